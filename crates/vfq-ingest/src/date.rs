@@ -123,6 +123,13 @@ pub(crate) fn parse_date_with_format(text: &str, format: &str) -> Result<ParsedD
     Ok(parsed)
 }
 
+/// Whether the strftime `format` has a time of day.
+pub(crate) fn has_time_of_day(format: &str) -> bool {
+    StrftimeItems::new(format).any(|item| {
+        matches!(item, Item::Numeric(Numeric::Hour | Numeric::Hour12 | Numeric::Timestamp, _))
+    })
+}
+
 /// Whether `text` is too short for numbers that `format` does not separate, as `10225` is for `%m%d%y`.
 fn lacks_digits(mut text: &str, format: &str) -> bool {
     use Numeric::*;

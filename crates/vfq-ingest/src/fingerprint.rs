@@ -44,6 +44,8 @@ pub struct SourceBatch {
     pub fingerprints: Vec<u64>,
     /// Like `fingerprints`, but of the row's values these cover only its `service_date`.
     pub field_hashes: Vec<u64>,
+    /// `fingerprints` and `field_hashes` in [`FingerprintVersion::V1`], unless they are the same.
+    pub(crate) hashes_v1: Option<[Vec<u64>; 2]>,
     /// The hash of each row's key. Empty unless a key is declared.
     pub key_hashes: Vec<u64>,
     /// The hashes with which earlier loads may have stored the keys: one entry for each result of
@@ -53,6 +55,17 @@ pub struct SourceBatch {
     pub(crate) respelled_key_hashes: BTreeMap<usize, Vec<u64>>,
     /// The hash that release 0.1.0 computed from the same columns as `key_hashes`.
     pub identifier_hashes: Vec<u64>,
+}
+
+/// The part of a row's unmapped fields that its fingerprint covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FingerprintVersion {
+    /// That of profiles up to version 5: JSON as it is written, and neither a time without a colon,
+    /// a Parquet list nor the end of a long Parquet text.
+    V1,
+    /// The whole content of every field.
+    #[default]
+    V2,
 }
 
 /// One way to hash a key.
@@ -83,6 +96,8 @@ struct KeySum {
 pub(crate) struct FieldSums {
     /// The fields that the row's values do not determine.
     pub unmapped: u64,
+    /// The same in [`FingerprintVersion::V1`].
+    unmapped_v1: u64,
     key_by_value: KeySum,
     key_by_spelling: KeySum,
     /// What `key_by_spelling` would gain if its fields were hashed in each of [`visit_spellings`].
@@ -102,6 +117,8 @@ pub(crate) struct FieldHasher {
     pub column_use: ColumnUse,
     /// Whether the column is named like one of the key, so that hashes by spelling cover it.
     pub is_key: bool,
+    /// Whether a declared date format has a time of day, which then needs no colon.
+    pub has_time_format: bool,
     /// Present if the column belongs to the key.
     pub key_column: Option<KeyColumn>,
 }
@@ -127,6 +144,22 @@ pub(crate) enum ColumnUse {
 }
 
 impl SourceBatch {
+    /// Returns the fingerprint of each row in `version`.
+    pub(crate) fn get_fingerprints(&self, version: FingerprintVersion) -> &[u64] {
+        match (version, &self.hashes_v1) {
+            (FingerprintVersion::V1, Some([fingerprints, _])) => fingerprints,
+            _ => &self.fingerprints,
+        }
+    }
+
+    /// Returns the field hash of each row in `version`.
+    pub(crate) fn get_field_hashes(&self, version: FingerprintVersion) -> &[u64] {
+        match (version, &self.hashes_v1) {
+            (FingerprintVersion::V1, Some([_, field_hashes])) => field_hashes,
+            _ => &self.field_hashes,
+        }
+    }
+
     /// Returns the hash of each row's key in `encoding`.
     pub(crate) fn get_key_hashes(&self, encoding: KeyEncoding) -> &[u64] {
         if encoding == KeyEncoding::default() {
@@ -189,21 +222,17 @@ impl FingerprintKey {
         sums: &[FieldSums],
         key_attributes: Option<&KeyAttributes>,
     ) -> SourceBatch {
-        let (fingerprints, field_hashes) = (vec![0; rows.row_count], vec![0; rows.row_count]);
-        let mut batch =
-            SourceBatch { rows, positions, fingerprints, field_hashes, ..SourceBatch::default() };
-        if sums.iter().any(|sums| sums.unmapped != 0) {
-            let hash_with_values = |attributes| {
-                let hashes = sums.par_iter().zip(hash_rows(&batch.rows, &attributes));
-                let hashes = hashes.map(|(sums, value_hash)| match sums.unmapped {
-                    0 => 0,
-                    sum => self.hash_words([value_hash, sum]),
-                });
-                hashes.collect()
-            };
-            batch.fingerprints = hash_with_values(batch.rows.columns.keys().copied().collect());
-            batch.field_hashes = hash_with_values([SERVICE_DATE].into());
-        }
+        let [fingerprints, field_hashes] = self.hash_fields(&rows, sums, |sums| sums.unmapped);
+        let hashes_v1 = (sums.iter().any(|sums| sums.unmapped_v1 != sums.unmapped))
+            .then(|| self.hash_fields(&rows, sums, |sums| sums.unmapped_v1));
+        let mut batch = SourceBatch {
+            rows,
+            positions,
+            fingerprints,
+            field_hashes,
+            hashes_v1,
+            ..SourceBatch::default()
+        };
         if let Some(attributes) = key_attributes {
             for (subset_index, subset) in attributes.list_subsets().enumerate() {
                 let hash_key = |value_hash, key: KeySum| {
@@ -238,6 +267,26 @@ impl FingerprintKey {
         self.hash_words([value_hash, identifier_hash]) & IDENTIFIER_MASK
     }
 
+    /// Returns the fingerprints and the field hashes of `rows`, with the sums that `get_sum` selects.
+    fn hash_fields(
+        &self,
+        rows: &RowBatch,
+        sums: &[FieldSums],
+        get_sum: impl Fn(&FieldSums) -> u64 + Sync,
+    ) -> [Vec<u64>; 2] {
+        if sums.iter().all(|sums| get_sum(sums) == 0) {
+            return [vec![0; rows.row_count], vec![0; rows.row_count]];
+        }
+        [rows.columns.keys().copied().collect(), [SERVICE_DATE].into()].map(|attributes| {
+            let hashes = sums.par_iter().zip(hash_rows(rows, &attributes));
+            let hashes = hashes.map(|(sums, value_hash)| match get_sum(sums) {
+                0 => 0,
+                sum => self.hash_words([value_hash, sum]),
+            });
+            hashes.collect()
+        })
+    }
+
     fn hash_words(&self, words: [u64; 2]) -> u64 {
         let mut hasher = SipHasher24::new_with_key(&self.0);
         hasher.write(words.map(u64::to_le_bytes).as_flattened());
@@ -247,39 +296,57 @@ impl FingerprintKey {
 
 impl FieldHasher {
     pub fn new(column_name: &str, column_use: ColumnUse, is_key: bool) -> Self {
-        Self { name_hash: hash_names([column_name]), column_use, is_key, key_column: None }
+        let name_hash = hash_names([column_name]);
+        Self { name_hash, column_use, is_key, has_time_format: false, key_column: None }
     }
 
-    /// Adds `field` to `sums`. If the column belongs to the key, `decode_field` returns the field as
-    /// text, without the encoding of its file format.
+    /// Adds a field to `sums`: `field` in [`FingerprintVersion::V1`], and otherwise `content`. If the
+    /// column belongs to the key, `decode_field` returns it as text, without the encoding of its file
+    /// format.
     #[inline]
     pub fn add_field<T: AsRef<[u8]>>(
         &self,
         sums: &mut FieldSums,
         field: &[u8],
+        content: &[u8],
         decode_field: impl FnOnce() -> T,
     ) {
         let earlier_sum = sums.key_by_spelling.sum;
-        self.add_written_field(sums, field);
+        let term_v1 = self.add_written_field(sums, field);
+        let is_timed_date = self.column_use == ColumnUse::Date && self.has_time_format;
+        let term = match term_v1 {
+            1.. if content == field => term_v1,
+            _ if content.is_empty() || !is_timed_date && !self.is_unmapped(content) => 0,
+            _ => self.hash_field(content),
+        };
+        sums.unmapped = sums.unmapped.wrapping_add(term);
         if let Some(column) = &self.key_column {
             let written_term = sums.key_by_spelling.sum.wrapping_sub(earlier_sum);
             self.add_key_value(sums, column, decode_field().as_ref(), written_term);
         }
     }
 
-    /// Adds `field` to `sums` as it is written. An empty field hashes like a missing one.
+    /// Whether the rows' values lack a part of `field`, apart from a time without a colon.
     #[inline]
-    fn add_written_field(&self, sums: &mut FieldSums, field: &[u8]) {
-        let is_unmapped = match self.column_use {
+    fn is_unmapped(&self, field: &[u8]) -> bool {
+        match self.column_use {
             ColumnUse::Unmapped => true,
             ColumnUse::Date => field.contains(&b':'),
             ColumnUse::Mapped => false,
-        };
+        }
+    }
+
+    /// Adds `field` to `sums` as it is written, and returns its term in `unmapped_v1`. An empty field
+    /// hashes like a missing one.
+    #[inline]
+    fn add_written_field(&self, sums: &mut FieldSums, field: &[u8]) -> u64 {
+        let is_unmapped = self.is_unmapped(field);
         if field.is_empty() || !is_unmapped && !self.is_key {
-            return;
+            return 0;
         }
         let hash = self.hash_field(field);
-        sums.unmapped = sums.unmapped.wrapping_add(hash * u64::from(is_unmapped));
+        let term = hash * u64::from(is_unmapped);
+        sums.unmapped_v1 = sums.unmapped_v1.wrapping_add(term);
         sums.identifiers = sums.identifiers.wrapping_add(hash * u64::from(self.is_key));
         if self.is_key
             && let Some(key) = trim_key(field)
@@ -288,6 +355,7 @@ impl FieldHasher {
             let late_index = self.key_column.as_ref().and_then(|column| column.late_index);
             sums.key_by_spelling.add_term(hash * u64::from(is_unmapped), hash, late_index);
         }
+        term
     }
 
     /// Adds the value of the decoded `field` to the key. Its spelling has added `written_term`.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
 
+use crate::date::has_time_of_day;
 use crate::error::{ColumnError, IngestError};
 use crate::fingerprint::{ColumnUse, FieldHasher, KeyAttributes, KeyColumn};
 use crate::{IngestOptions, Setting};
@@ -185,6 +186,7 @@ impl Mapping {
                 false => is_key.then_some(ColumnUse::Mapped)?,
             };
             let mut hasher = FieldHasher::new(name, column_use, is_key);
+            hasher.has_time_format = self.date_format.as_deref().is_some_and(has_time_of_day);
             hasher.key_column = key_indexes.contains(&index).then(|| KeyColumn {
                 column_use,
                 date_format: self.date_format.clone(),

@@ -10,7 +10,6 @@ use std::ops::Range;
 use rayon::prelude::*;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::json_path::{PathStep, list_steps};
@@ -26,6 +25,8 @@ use crate::options::{IngestOptions, TotalsRows};
 const MAX_CACHED_LAYOUT_COUNT: usize = 64;
 /// Beyond this number of distinct keys, messages omit further unmapped ones.
 const MAX_LISTED_KEY_COUNT: usize = 256;
+/// A value with more parents is hashed as it is written. Each level parses its children again.
+const MAX_CANONICAL_DEPTH: usize = 32;
 
 pub struct JsonLinesSource<'a> {
     reader: TextReader<'a>,
@@ -157,7 +158,7 @@ impl ObjectParser {
             spans.extend(members.iter().map(|(_, value)| locate_value(text, value.get())));
             let get_text = |span: &_| remove_quotes(get_span(&block.bytes, span));
             chunk.push_row(line, layout, &spans, get_text, |span| {
-                decode_key(get_span(&block.bytes, span))
+                decode_text(get_span(&block.bytes, span))
             });
         }
         Ok(())
@@ -272,17 +273,56 @@ fn remove_quotes(value: &[u8]) -> &[u8] {
     text
 }
 
-/// Returns the text of a key's `value`, whatever its escapes, spacing and order of members.
-fn decode_key(value: &[u8]) -> Cow<'_, [u8]> {
-    let is_encoded = value.contains(&b'\\') || matches!(value, [b'[' | b'{', ..]);
-    match is_encoded.then(|| serde_json::from_slice(value)) {
-        Some(Ok(Value::String(text))) => text.into_bytes().into(),
-        Some(Ok(mut composite)) => {
-            composite.sort_all_objects();
-            composite.to_string().into_bytes().into()
+/// Returns the text of `value`, whatever its escapes, spacing and order of members.
+fn decode_text(value: &[u8]) -> Cow<'_, [u8]> {
+    let text = match value {
+        [b'"', ..] if value.contains(&b'\\') => {
+            serde_json::from_slice(value).map(String::into_bytes).ok()
         }
-        _ => remove_quotes(value).into(),
+        [b'[' | b'{', ..] => {
+            let mut text = Vec::new();
+            let value = serde_json::from_slice(value);
+            value.and_then(|value| write_canonical_json(value, 0, &mut text)).map(|()| text).ok()
+        }
+        _ => None,
+    };
+    text.map_or(remove_quotes(value).into(), Cow::from)
+}
+
+/// Appends `value`, which has `depth` parents, with sorted members and without optional escapes or
+/// spaces. Unlike [`serde_json::Value`], this keeps every digit and every duplicate key.
+fn write_canonical_json(
+    value: &RawValue,
+    depth: usize,
+    output: &mut Vec<u8>,
+) -> serde_json::Result<()> {
+    let text = value.get();
+    match text.as_bytes()[0] {
+        b'"' if text.contains('\\') => serde_json::to_writer(output, &String::deserialize(value)?)?,
+        b'[' if depth < MAX_CANONICAL_DEPTH => {
+            output.push(b'[');
+            for (index, element) in Vec::<&RawValue>::deserialize(value)?.into_iter().enumerate() {
+                output.extend((index > 0).then_some(b','));
+                write_canonical_json(element, depth + 1, output)?;
+            }
+            output.push(b']');
+        }
+        b'{' if depth < MAX_CANONICAL_DEPTH => {
+            let mut members = Vec::new();
+            value.deserialize_map(MemberCollector(&mut members))?;
+            members.sort_by(|(Key(left), _), (Key(right), _)| left.cmp(right));
+            output.push(b'{');
+            for (index, (Key(name), member)) in members.into_iter().enumerate() {
+                output.extend((index > 0).then_some(b','));
+                serde_json::to_writer(&mut *output, &name)?;
+                output.push(b':');
+                write_canonical_json(member, depth + 1, output)?;
+            }
+            output.push(b'}');
+        }
+        _ => output.extend_from_slice(text.as_bytes()),
     }
+    Ok(())
 }
 
 fn decode_field(value: &[u8]) -> Result<Field<'_>, ValueError> {

@@ -223,7 +223,7 @@ impl ChunkBuilder {
 
     /// Adds the row on `line` as a record, unless it is blank or has a totals label. `spans` locates
     /// its fields in the buffer of [`Self::finish`], and `get_text` returns the text of a span.
-    /// `decode_key` returns it without escapes.
+    /// `decode_text` returns it without escapes.
     #[inline]
     pub fn push_row<'a>(
         &mut self,
@@ -231,7 +231,7 @@ impl ChunkBuilder {
         layout: &RowLayout,
         spans: &[Range<u32>],
         get_text: impl Fn(&Range<u32>) -> &'a [u8],
-        decode_key: impl Fn(&Range<u32>) -> Cow<'a, [u8]>,
+        decode_text: impl Fn(&Range<u32>) -> Cow<'a, [u8]>,
     ) {
         if layout.has_unmapped_columns && spans.iter().all(|span| get_text(span).is_empty()) {
             return self.skip_rows(Notice::BlankRow, 1);
@@ -256,7 +256,8 @@ impl ChunkBuilder {
         }
         let sums = self.chunk.sums.push_mut(FieldSums::default());
         for &(index, ref hasher) in &layout.hashers {
-            hasher.add_field(sums, get_text(&spans[index]), || decode_key(&spans[index]));
+            let content = decode_text(&spans[index]);
+            hasher.add_field(sums, get_text(&spans[index]), &content, || &content);
         }
         for (column, field_index) in self.columns.iter_mut().zip(&layout.field_indexes) {
             column.push(field_index.map_or(0..0, |index| spans[index].clone()));

@@ -1,5 +1,6 @@
 //! Matches the rows of a file with the stored rows of one layout. It states facts, and decides nothing.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
@@ -14,7 +15,7 @@ use super::index::{HistoryIndex, Scope, Tokenizer, get_segment, list_date_tokens
 use super::profile::{Layout, StoredHash};
 use super::stored_rows::{StoredRow, StoredRows, count_lower_hashes, take_first_row};
 use super::{FileLoad, History, LoadError};
-use crate::fingerprint::{IDENTIFIER_MASK, KeyEncoding};
+use crate::fingerprint::{FingerprintVersion, IDENTIFIER_MASK, KeyEncoding};
 use crate::row_hash::{hash_rows, list_dates};
 use crate::{FileColumns, FingerprintKey, Position, SourceBatch};
 
@@ -127,7 +128,11 @@ impl<'a> Comparison<'a> {
         comparisons.extend(respellings);
         comparisons
             .retain(|entry| entry.method != Method::Values || !entry.shared_attributes.is_empty());
-        comparisons.sort_by_key(|entry| (entry.method, usize::MAX - entry.shared_attributes.len()));
+        // The more exact comparison is first, so that no row takes the stored row of another.
+        comparisons.sort_by_key(|entry| {
+            let version = entry.layout.get_fingerprint_version();
+            (entry.method, Reverse((entry.shared_attributes.len(), version)))
+        });
         // One comparison by key covers all layouts of its scope.
         let mut key_scopes = BTreeSet::new();
         comparisons.retain(|entry| {
@@ -163,7 +168,7 @@ impl<'a> Comparison<'a> {
         for layout in file.list_layouts(index, source) {
             let mut comparison = Self { method: Method::Fields, ..Self::new(file, layout) };
             // Without dates, every row number or name that recurs would match.
-            if matches!(layout.stored_hash, StoredHash::Fields { .. })
+            if layout.get_field_names_hash().is_some()
                 && comparison.compares_dates()
             {
                 comparison.fetch_stored_rows(load, index, &is_unmatched).await?;
@@ -207,9 +212,20 @@ impl<'a> Comparison<'a> {
             return self.match_changed_legacy_rows(batch, indexes);
         }
         let lookup_hashes = self.compute_lookup_hashes(batch);
-        let hashes =
-            if self.layout.is_legacy() { &batch.fingerprints } else { &batch.field_hashes };
-        let detail_hashes = self.compute_detail_hashes(&batch.rows, hashes);
+        let compute_details = |version| {
+            let hashes = match self.layout.is_legacy() {
+                true => batch.get_fingerprints(version),
+                false => batch.get_field_hashes(version),
+            };
+            self.compute_detail_hashes(&batch.rows, hashes)
+        };
+        let version = self.layout.get_fingerprint_version();
+        let detail_hashes = compute_details(version);
+        let requires_detail = (pass, self.method) == (Pass::Exact, Method::Values);
+        // JSON that was written canonically has the same hash in both versions.
+        let canonical_details =
+            (requires_detail && version == FingerprintVersion::V1 && batch.hashes_v1.is_some())
+                .then(|| compute_details(FingerprintVersion::V2));
         let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
         let start_indexes = self.stored_rows.find_start_indexes(&lookup_hashes);
         if (pass, self.method) == (Pass::Exact, Method::Fields) {
@@ -223,7 +239,6 @@ impl<'a> Comparison<'a> {
             }
             return Vec::new();
         }
-        let requires_detail = (pass, self.method) == (Pass::Exact, Method::Values);
         // Identical rows have the same key, but 16 bits of a fingerprint are too few to decide.
         let implies_key =
             self.file.columns.key.is_some() && self.get_fingerprint_mask() == u64::MAX;
@@ -232,8 +247,10 @@ impl<'a> Comparison<'a> {
         let match_row = |&index: &usize| {
             let (lookup_hash, detail_hash) = (lookup_hashes[index], detail_hashes[index]);
             let required_detail = requires_detail.then_some(detail_hash);
-            let row =
-                self.stored_rows.take_row(start_indexes[index], lookup_hash, required_detail)?;
+            let mut take_row =
+                |detail| self.stored_rows.take_row(start_indexes[index], lookup_hash, detail);
+            let row = take_row(required_detail)
+                .or_else(|| take_row(Some(canonical_details.as_ref()?[index])))?;
             self.has_same_columns |= requires_detail;
             let kind = match self.method {
                 Method::Keys(_) | Method::LegacyKeys => compare_record(&row, detail_hash),
@@ -276,7 +293,7 @@ impl<'a> Comparison<'a> {
             method,
             shared_attributes: attributes & &layout.attributes,
             has_same_columns: layout.attributes.is_subset(&file.columns.mapped_attributes)
-                && layout.stored_hash == StoredHash::Fields { names_hash: *unmapped_names_hash },
+                && layout.get_field_names_hash() == Some(*unmapped_names_hash),
             legacy_pair_count: 0,
             stored_rows: StoredRows::new(Vec::new()),
         }
@@ -461,7 +478,7 @@ impl<'a> Comparison<'a> {
     fn compute_lookup_hashes(&self, batch: &SourceBatch) -> Vec<u64> {
         match self.method {
             Method::Keys(encoding) => batch.get_key_hashes(encoding).into(),
-            Method::Fields => batch.field_hashes.clone(),
+            Method::Fields => batch.get_field_hashes(self.layout.get_fingerprint_version()).into(),
             Method::LegacyKeys => (hash_rows(&batch.rows, &self.layout.attributes).into_iter())
                 .zip(&batch.identifier_hashes)
                 .map(|(values_hash, &hash)| hash_legacy_key(self.file.key, values_hash, hash))

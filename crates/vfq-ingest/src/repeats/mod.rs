@@ -30,6 +30,7 @@ use self::index::HistoryIndex;
 pub use self::profile::FileProfile;
 use self::profile::RowDigests;
 pub use self::refusal::{Evidence, Refusal};
+use crate::fingerprint::FingerprintVersion;
 use crate::row_hash::{hash_rows, mix_bits};
 use crate::selection::remove_items;
 use crate::{FileColumns, FingerprintKey, IngestOptions, RepeatedRows, SourceBatch};
@@ -223,10 +224,11 @@ pub async fn check_reused_load_id<L: FileLoad>(
         *sum = hashes.map(|(hash, stored)| mix_bits(hash ^ stored)).fold(*sum, u64::wrapping_add);
     };
     let (mut digests, mut file_sum, mut stored_sum) = (RowDigests::default(), 0, 0);
+    let version =
+        earlier.profile.as_ref().map_or(FingerprintVersion::V2, |file| file.fingerprint_version);
     let scanning = load.scan_file(|batch| {
-        digests.add_batch(batch, |_| {});
-        let (rows, hashes) = remove_rows(batch.clone(), &[]);
-        add_rows(&mut file_sum, &rows, &hashes);
+        digests.add_batch_in_version(batch, version, |_| {});
+        add_rows(&mut file_sum, &batch.rows, get_stored_hashes(batch, version));
     });
     scanning.await?;
     // The fingerprints of release 0.1.0 cannot be computed again.
@@ -292,10 +294,15 @@ async fn run_with_index<H: History, T>(
     }
 }
 
+/// Returns the hash that a load with fingerprints of `version` stores with each row of `batch`.
+fn get_stored_hashes(batch: &SourceBatch, version: FingerprintVersion) -> &[u64] {
+    if batch.key_hashes.is_empty() { batch.get_field_hashes(version) } else { &batch.key_hashes }
+}
+
 /// Returns the other rows of `batch`, and the hash to store with each.
 fn remove_rows(batch: SourceBatch, is_omitted: &[bool]) -> (RowBatch, Vec<u64>) {
-    let SourceBatch { mut rows, field_hashes, key_hashes, .. } = batch;
-    let mut hashes = if key_hashes.is_empty() { field_hashes } else { key_hashes };
+    let mut hashes = get_stored_hashes(&batch, FingerprintVersion::V2).to_vec();
+    let mut rows = batch.rows;
     if is_omitted.contains(&true) {
         remove_items(&mut hashes, is_omitted);
         rows.row_count = hashes.len();

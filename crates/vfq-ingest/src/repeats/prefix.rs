@@ -4,12 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io;
 
-use chrono::format::{Item, Numeric, StrftimeItems};
+use chrono::format::{Item, StrftimeItems};
 use rayon::prelude::*;
 
 use super::index::{HistoryIndex, Scope};
 use super::profile::{FileProfile, RowDigests};
 use super::{Declarations, EarlierLoad, FileLoad, History, LoadError};
+use crate::date::has_time_of_day;
+use crate::fingerprint::FingerprintVersion;
 use crate::{RepeatedRows, SourceBatch};
 
 /// The number of prefixes that are looked up together.
@@ -31,7 +33,10 @@ pub struct PrefixFinder<'a> {
     declarations: &'a Declarations<'a>,
     source: &'a str,
     digests: RowDigests,
+    digests_v1: RowDigests,
     pending_prefixes: Vec<RowDigests>,
+    /// The digests in [`FingerprintVersion::V1`] of the batches in which those differ.
+    pending_prefixes_v1: Vec<RowDigests>,
     candidates: io::Result<Candidates>,
 }
 
@@ -39,6 +44,8 @@ pub struct PrefixFinder<'a> {
 #[derive(Default)]
 struct Candidates {
     by_digests: Vec<(RowDigests, u64)>,
+    /// These count only for a load with [`FingerprintVersion::V1`].
+    by_digests_v1: Vec<(RowDigests, u64)>,
     /// The fingerprints of release 0.1.0 depend on the columns that it took for identifiers. So its
     /// files are found by their values, and confirmed by their bytes.
     by_legacy_values: Vec<(RowDigests, u64)>,
@@ -50,13 +57,28 @@ impl<'a> PrefixFinder<'a> {
         declarations: &'a Declarations<'a>,
         source: &'a str,
     ) -> Self {
-        let (digests, candidates) = (RowDigests::default(), Ok(Candidates::default()));
-        Self { index, declarations, source, digests, pending_prefixes: Vec::new(), candidates }
+        Self {
+            index,
+            declarations,
+            source,
+            digests: RowDigests::default(),
+            digests_v1: RowDigests::default(),
+            pending_prefixes: Vec::new(),
+            pending_prefixes_v1: Vec::new(),
+            candidates: Ok(Candidates::default()),
+        }
     }
 
     /// Adds the next rows of the file.
     pub fn add_batch(&mut self, batch: &SourceBatch) {
+        let differs_in_v1 = self.digests_v1 != self.digests || batch.hashes_v1.is_some();
         self.digests.add_batch(batch, |digests| self.pending_prefixes.push(digests));
+        if differs_in_v1 {
+            let add_prefix = |digests| self.pending_prefixes_v1.push(digests);
+            self.digests_v1.add_batch_in_version(batch, FingerprintVersion::V1, add_prefix);
+        } else {
+            self.digests_v1 = self.digests;
+        }
         if self.pending_prefixes.len() + batch.rows.row_count > LOOKUP_BATCH_SIZE {
             self.look_up_pending_prefixes();
         }
@@ -75,15 +97,21 @@ impl<'a> PrefixFinder<'a> {
         let is_usable = |file: &Prefix| !file.load.may_lack_rows || declarations.keeps_equal_rows();
         let has_digests =
             |file: &Prefix, digests| is_usable(file) && file.profile.digests == digests;
-        let mut prefix = find_longest(load, source, candidates.by_digests, has_digests).await?;
+        let has_digests_v1 = |file: &Prefix, digests| {
+            file.profile.fingerprint_version == FingerprintVersion::V1 && has_digests(file, digests)
+        };
+        let prefix = find_longest(load, source, candidates.by_digests, has_digests).await?;
+        let mut prefix_v1 =
+            find_longest(load, source, candidates.by_digests_v1, has_digests_v1).await?;
         // The keys cover such a time, and so decide better than the digests.
-        if let Some(file) = &prefix
+        if let Some(file) = &prefix_v1
             && !declarations.options.id_columns.is_empty()
             && declarations.options.date_format.as_deref().is_some_and(has_unhashed_time)
             && !file.is_byte_prefix(load).await?
         {
-            prefix = None;
+            prefix_v1 = None;
         }
+        let mut prefix = prefix_v1.into_iter().chain(prefix).max_by_key(Prefix::row_count);
 
         let mut replaced_file = None;
         // Files of release 0.1.0 are indexed without a source.
@@ -119,7 +147,7 @@ impl<'a> PrefixFinder<'a> {
     }
 
     fn look_up_pending_prefixes(&mut self) {
-        let Self { index, pending_prefixes: prefixes, .. } = self;
+        let Self { index, pending_prefixes: prefixes, pending_prefixes_v1: prefixes_v1, .. } = self;
         let source = self.source;
         let result = self.candidates.as_mut().map_or(Ok(()), |candidates| {
             let has_legacy_files =
@@ -128,6 +156,7 @@ impl<'a> PrefixFinder<'a> {
                 let tokenizer = Scope::File(source).create_tokenizer();
                 let compute_token = |digests: &RowDigests| tokenizer.hash_digests(*digests);
                 look_up_prefixes(index, prefixes, compute_token, &mut candidates.by_digests)?;
+                look_up_prefixes(index, prefixes_v1, compute_token, &mut candidates.by_digests_v1)?;
             }
             if !has_legacy_files {
                 return Ok(());
@@ -137,6 +166,7 @@ impl<'a> PrefixFinder<'a> {
             look_up_prefixes(index, prefixes, compute_token, &mut candidates.by_legacy_values)
         });
         prefixes.clear();
+        prefixes_v1.clear();
         if let Err(error) = result {
             self.candidates = Err(error);
         }
@@ -155,13 +185,11 @@ impl Prefix {
     }
 }
 
-/// Whether `date_format` has a time of day that fingerprints omit, because it has no colon.
+/// Whether `date_format` has a time of day that [`FingerprintVersion::V1`] omits, because it has
+/// no colon.
 fn has_unhashed_time(date_format: &str) -> bool {
-    let is_hour = |item| {
-        matches!(item, Item::Numeric(Numeric::Hour | Numeric::Hour12 | Numeric::Timestamp, _))
-    };
     let has_colon = |item| matches!(item, Item::Literal(text) if text.contains(':'));
-    StrftimeItems::new(date_format).any(is_hour) && !StrftimeItems::new(date_format).any(has_colon)
+    has_time_of_day(date_format) && !StrftimeItems::new(date_format).any(has_colon)
 }
 
 fn look_up_prefixes(

@@ -10,12 +10,12 @@ use vfq_core::value::Value;
 use vfq_files::FileFormat;
 use vfq_rows::{Column, RowBatch};
 
-use crate::fingerprint::KeyEncoding;
+use crate::fingerprint::{FingerprintVersion, KeyEncoding};
 use crate::row_hash::{hash_rows, mix_bits};
 use crate::{FileColumns, SourceBatch};
 
 const FORMAT: FileFormat = FileFormat { magic: b"vfq-source", version: 6 };
-/// The same fields, but its loads hashed keys by spelling.
+/// The same fields, but its loads hashed keys by spelling, and have [`FingerprintVersion::V1`].
 const SPELLED_KEY_FORMAT: FileFormat = FileFormat { version: 5, ..FORMAT };
 const LEGACY_FORMAT: FileFormat = FileFormat { version: 4, ..FORMAT };
 
@@ -27,6 +27,9 @@ pub struct FileProfile {
     pub(super) digests: RowDigests,
     /// The digests of the earlier file that is a prefix of this one.
     pub(super) extended_digests: Option<RowDigests>,
+    /// That of `digests`. It follows from the version of the profile's format.
+    #[serde(skip)]
+    pub(super) fingerprint_version: FingerprintVersion,
 }
 
 /// What decides how the rows of a load are compared. An owner has few distinct layouts.
@@ -41,7 +44,8 @@ pub(super) struct Layout {
 /// The meaning of the hash that is stored with each row. `names_hash` covers the hashed columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum StoredHash {
-    Fields {
+    /// A field hash in [`FingerprintVersion::V1`].
+    FieldsV1 {
         names_hash: u64,
     },
     Key {
@@ -51,6 +55,9 @@ pub(super) enum StoredHash {
     LegacyFingerprint,
     /// 16 bits of such a fingerprint, and 48 bits that cover the identifiers and the values.
     LegacyIdentifiers {
+        names_hash: u64,
+    },
+    Fields {
         names_hash: u64,
     },
 }
@@ -94,7 +101,7 @@ impl FileProfile {
         };
         let attributes = columns.filled_attributes.clone();
         let layout = Layout { source: source.into(), attributes, stored_hash };
-        Self { layout, digests, extended_digests }
+        Self { layout, digests, extended_digests, fingerprint_version: FingerprintVersion::V2 }
     }
 
     /// Returns the source of the load, unless its rows belong to `source`.
@@ -121,7 +128,8 @@ impl FileProfile {
     pub fn decode(summary: &[u8]) -> Result<Self, String> {
         (FORMAT.decode(summary)).or_else(|reason| {
             let decode_legacy = |_| LEGACY_FORMAT.decode::<LegacyProfile>(summary).map(Self::from);
-            SPELLED_KEY_FORMAT.decode(summary).or_else(decode_legacy).or(Err(reason))
+            let profile = SPELLED_KEY_FORMAT.decode(summary).or_else(decode_legacy).or(Err(reason));
+            profile.map(|profile| Self { fingerprint_version: FingerprintVersion::V1, ..profile })
         })
     }
 }
@@ -137,6 +145,7 @@ impl From<LegacyProfile> for FileProfile {
             layout: Layout { source: String::new(), attributes, stored_hash },
             digests: RowDigests { row_count, values, fingerprints },
             extended_digests: None,
+            fingerprint_version: FingerprintVersion::V1,
         }
     }
 }
@@ -153,6 +162,24 @@ impl Layout {
             self.stored_hash,
             StoredHash::LegacyFingerprint | StoredHash::LegacyIdentifiers { .. }
         )
+    }
+
+    /// Returns the `names_hash` of the unmapped columns, if each row is stored with its field hash.
+    pub fn get_field_names_hash(&self) -> Option<u64> {
+        match self.stored_hash {
+            StoredHash::Fields { names_hash } | StoredHash::FieldsV1 { names_hash } => {
+                Some(names_hash)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the version of the fingerprints or field hashes that are stored with the rows.
+    pub fn get_fingerprint_version(&self) -> FingerprintVersion {
+        match self.stored_hash {
+            StoredHash::Fields { .. } => FingerprintVersion::V2,
+            _ => FingerprintVersion::V1,
+        }
     }
 
     /// Returns the names of the attributes that have values in `columns` and none in this layout.
@@ -184,9 +211,19 @@ impl Layout {
 
 impl RowDigests {
     /// Adds the rows of `batch`, and passes the digests after each one to `visit`.
-    pub fn add_batch(&mut self, batch: &SourceBatch, mut visit: impl FnMut(Self)) {
+    pub fn add_batch(&mut self, batch: &SourceBatch, visit: impl FnMut(Self)) {
+        self.add_batch_in_version(batch, FingerprintVersion::V2, visit);
+    }
+
+    /// Like [`Self::add_batch`], with the fingerprints of `version`.
+    pub fn add_batch_in_version(
+        &mut self,
+        batch: &SourceBatch,
+        version: FingerprintVersion,
+        mut visit: impl FnMut(Self),
+    ) {
         let hashes = hash_rows(&batch.rows, &batch.rows.columns.keys().copied().collect());
-        for (value_hash, &fingerprint) in hashes.into_iter().zip(&batch.fingerprints) {
+        for (value_hash, &fingerprint) in hashes.into_iter().zip(batch.get_fingerprints(version)) {
             self.row_count += 1;
             self.values = mix_bits(self.values).wrapping_add(value_hash);
             self.fingerprints = mix_bits(self.fingerprints).wrapping_add(fingerprint);

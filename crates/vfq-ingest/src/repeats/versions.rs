@@ -5,6 +5,7 @@ use rustc_hash::FxHashSet;
 use super::prefix::Prefix;
 use super::profile::RowDigests;
 use super::{Declarations, FileLoad};
+use crate::fingerprint::FingerprintVersion;
 
 /// The stored loads whose files are prefixes of a new file.
 #[derive(Default)]
@@ -31,7 +32,11 @@ pub async fn find_versions<L: FileLoad>(
     let row_counts = FxHashSet::from_iter(candidates.iter().map(Prefix::row_count));
     let mut known_digests = FxHashSet::from_iter([longest.profile.digests]);
     let (mut digests, mut value_digests) = (RowDigests::default(), FxHashSet::default());
+    let (mut digests_v1, mut known_digests_v1) = (RowDigests::default(), FxHashSet::default());
     let scanning = load.scan_file(|batch| {
+        digests_v1.add_batch_in_version(batch, FingerprintVersion::V1, |digests| {
+            known_digests_v1.extend(row_counts.contains(&digests.row_count).then_some(digests));
+        });
         digests.add_batch(batch, |digests| {
             if row_counts.contains(&digests.row_count) {
                 known_digests.insert(digests);
@@ -48,6 +53,8 @@ pub async fn find_versions<L: FileLoad>(
         let may_have_bytes = [declarations.name, &longest.load.name].contains(&&*file.load.name)
             || value_digests.contains(&file.profile.digests.values);
         if known_digests.contains(&file.profile.digests)
+            || file.profile.fingerprint_version == FingerprintVersion::V1
+                && known_digests_v1.contains(&file.profile.digests)
             || may_have_bytes && file.is_byte_prefix(load).await?
         {
             let (rows, extended_digests) = (&file.load.rows, file.profile.extended_digests);

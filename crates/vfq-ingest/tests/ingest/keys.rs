@@ -176,7 +176,7 @@ fn stored_profiles_and_hashes_match_the_test_vector() {
     assert_eq!(
         actual,
         [
-            "010762696c6c696e6702000300ceb3e1898daacec37801d5d3b5c280d5ffb0c101c896efb1d6f093\
+            "010762696c6c696e6702000304ceb3e1898daacec37801d5d3b5c280d5ffb0c101c896efb1d6f093\
              e52d0001cfd9e5a7dc86e8b7de01",
             "010762696c6c696e6702000301899ccd91aea5cada0202b2aaf79fe3dacaeff301b4bac7d3bcc8\
              c8fa91010101d5d3b5c280d5ffb0c101c896efb1d6f093e52d01b2deb2ead687caa135"

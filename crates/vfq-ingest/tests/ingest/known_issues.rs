@@ -1,10 +1,8 @@
 //! Open bugs. Each test asserts the right behavior, and is expected to fail.
 
-use parquet::data_type::Int32Type;
 use vfq_core::base_schema::DIAGNOSIS_CODE;
 
 use crate::owner::MemoryOwner;
-use crate::parquet::{create_writer, write_column};
 use crate::released_loads::{open_owner, read_file};
 use crate::support::*;
 
@@ -70,38 +68,4 @@ fn known_issue_refuses_a_utc_text_without_a_time_zone() {
 fn known_issue_refuses_to_drop_a_column_without_a_mapping() {
     let result = load_values("service_date,diagnosis\n2026-03-01,E11.9\n", "");
     assert!(result.is_err(), "known issue: an unmapped column is only noted");
-}
-
-#[test]
-#[should_panic(expected = "known issue: fingerprints depend on spelling")]
-fn known_issue_skips_an_identical_row_with_other_json_escapes() {
-    let mut owner = MemoryOwner::with_file(r#"{"note":"a/b","age":1}"#, "");
-    let result = owner.load_file(r#"{"note":"a\/b","age":1}"#, "--repeated-rows skip-identical");
-    assert_ne!(result, Ok(1), "known issue: fingerprints depend on spelling");
-}
-
-#[test]
-#[should_panic(expected = "known issue: fingerprints omit Parquet lists")]
-fn known_issue_distinguishes_files_that_differ_only_in_a_parquet_list() {
-    let [earlier, input] = [1, 2].map(|element| {
-        let mut writer = create_writer("optional int32 age; repeated int32 ids;");
-        let mut group = writer.next_row_group().unwrap();
-        write_column::<Int32Type>(&mut group, [Some(7)].into_iter());
-        let mut column = group.next_column().unwrap().unwrap();
-        column.typed::<Int32Type>().write_batch(&[element], Some(&[1]), Some(&[0])).unwrap();
-        column.close().unwrap();
-        group.close().unwrap();
-        writer.into_inner().unwrap()
-    });
-    let result = MemoryOwner::with_file(earlier, "").load_file(input, "");
-    assert_ne!(result, Ok(0), "known issue: fingerprints omit Parquet lists");
-}
-
-#[test]
-#[should_panic(expected = "known issue: fingerprints omit a time without a colon")]
-fn known_issue_rows_that_differ_in_a_time_without_a_colon_are_not_identical() {
-    let flags = "--date-format %Y%m%d%H%M --repeated-rows skip-identical";
-    let mut owner = MemoryOwner::with_file("service_date,age\n202503040800,7\n", flags);
-    let result = owner.load_file("service_date,age\n202503042000,7\n", flags);
-    assert_ne!(result, Ok(0), "known issue: fingerprints omit a time without a colon");
 }

@@ -2,6 +2,7 @@
 
 mod csv;
 mod dates;
+mod fingerprints;
 mod footers;
 mod formats;
 mod history_index;

@@ -52,7 +52,8 @@ impl RawEncoding {
     }
 }
 
-/// Returns the hasher for `column` and the type in which to read it, unless it adds nothing.
+/// Returns the hasher for `column` and the type in which to read it, unless it adds nothing or is
+/// a list.
 ///
 /// Numbers and dates hash as their text, as in other formats. Any other value hashes as its bytes,
 /// so a timestamp keeps its time of day.
@@ -62,12 +63,13 @@ pub fn plan_hashing(
 ) -> Option<(FieldHasher, ColumnType)> {
     let column_type = match (ColumnType::new(column, None), hasher.column_use) {
         _ if column.max_rep_level() > 0 => return None,
+        (Ok(ColumnType::Date), ColumnUse::Date) if !hasher.is_key => return None,
         (Ok(ColumnType::Timestamp { .. }), ColumnUse::Date) => {
             hasher.column_use = ColumnUse::Unmapped;
             ColumnType::Text
         }
         (Ok(ColumnType::Timestamp { .. } | ColumnType::Text) | Err(_), _) => ColumnType::Text,
-        (_, ColumnUse::Date) if !hasher.is_key => return None,
+        (_, ColumnUse::Date) if !hasher.is_key && !hasher.has_time_format => return None,
         (Ok(column_type), _) => column_type,
     };
     Some((hasher, column_type))
@@ -85,11 +87,12 @@ pub fn hash_field(
     match is_typed.then(|| column_type.decode_field(bytes)) {
         Some(Ok(field)) => {
             let text = field.to_string();
-            hasher.add_field(sums, text.as_bytes(), || &text);
+            hasher.add_field(sums, text.as_bytes(), text.as_bytes(), || &text);
             sums.has_rounded_key |= hasher.key_column.is_some() && field.is_rounded_integer();
         }
         _ => {
-            hasher.add_field(sums, bytes, || encoding.decode_key(bytes));
+            let truncated = &bytes[..bytes.len().min(MAX_FIELD_SIZE_BYTES + 1)];
+            hasher.add_field(sums, truncated, bytes, || encoding.decode_key(truncated));
             sums.has_rounded_key |=
                 hasher.key_column.is_some() && bytes.len() > MAX_FIELD_SIZE_BYTES;
         }

@@ -10,6 +10,7 @@ mod values;
 
 use jiff::tz::TimeZone;
 use parquet::basic::Type;
+use parquet::column::reader::ColumnReader;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use rayon::prelude::*;
@@ -21,10 +22,10 @@ use self::pages::PageDecoder;
 use self::panics::catch_decoder_panic;
 pub use self::panics::set_decoder_panic_handler;
 use self::records::RecordFilter;
-use self::values::check_row_count;
+use self::values::{ValueRequest, check_row_count};
 use super::{FieldChunk, FieldSource};
 use crate::error::{IngestError, Position};
-use crate::field::FieldDecoder;
+use crate::field::{FieldColumn, FieldDecoder};
 use crate::fingerprint::{FieldHasher, FieldSums};
 use crate::mapping::{MappedColumn, Mapping};
 use crate::totals::FieldRole;
@@ -42,6 +43,10 @@ pub struct ParquetSource {
     hashed_columns: Vec<(usize, FieldHasher, ColumnType)>,
     /// The readers of `columns` and then of `hashed_columns` in the current row group.
     readers: Vec<PageDecoder>,
+    /// The fingerprinted leaf columns of lists and maps, each with its index in `names`.
+    list_columns: Vec<(usize, FieldHasher)>,
+    /// The readers of `list_columns` in the current row group.
+    list_readers: Vec<ColumnReader>,
     filter: RecordFilter,
     next_group_index: usize,
     unread_group_row_count: u64,
@@ -94,6 +99,10 @@ impl ParquetSource {
                 return Err(IngestError::ListKey { column: names[*index].clone() });
             }
         }
+        let list_columns = (hashers.iter())
+            .filter(|(index, _)| descriptors[*index].max_rep_level() > 0)
+            .cloned()
+            .collect();
         let hashed_columns = hashers.into_iter().filter_map(|(index, hasher)| {
             let (hasher, column_type) = plan_hashing(&descriptors[index], hasher)?;
             Some((index, hasher, column_type))
@@ -119,6 +128,8 @@ impl ParquetSource {
             file,
             names,
             readers: Vec::new(),
+            list_columns,
+            list_readers: Vec::new(),
             next_group_index: 0,
             unread_group_row_count: 0,
             read_row_count: 0,
@@ -137,8 +148,34 @@ impl ParquetSource {
                 .map(|pages| PageDecoder::new(pages, descriptor, column_type.clone()))
         });
         self.readers = readers.collect::<Result<_, _>>()?;
+        let readers = self.list_columns.iter().map(|&(index, _)| group.get_column_reader(index));
+        self.list_readers = readers.collect::<Result<_, _>>()?;
         self.unread_group_row_count = group.metadata().num_rows().try_into()?;
         self.next_group_index += 1;
+        Ok(())
+    }
+
+    /// Adds the lists of the next rows to their `sums`.
+    fn hash_lists(&mut self, sums: &mut [FieldSums]) -> Result<(), IngestError> {
+        let schema = self.file.metadata().file_metadata().schema_descr();
+        let readers = self.list_readers.par_iter_mut().zip(&self.list_columns);
+        let columns = readers.map(|(reader, &(index, _))| {
+            let max_level = schema.column(index).max_def_level();
+            let request = ValueRequest { row_count: sums.len(), max_level, is_list: true };
+            catch_decoder_panic(|| request.read_fields(reader, &ColumnType::Text))
+        });
+        let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
+        for (fields, (index, hasher)) in columns.into_iter().zip(&self.list_columns) {
+            // The leaves of one list have the same name.
+            let leaf_index =
+                self.names[..*index].iter().filter(|&name| *name == self.names[*index]).count();
+            let (fields, suffix) = (FieldColumn::Plain(fields), (leaf_index as u64).to_le_bytes());
+            for (row_index, sums) in sums.iter_mut().enumerate() {
+                if let hash @ [_, ..] = fields.get_field(row_index) {
+                    hasher.add_field(sums, &[], &[hash, &suffix].concat(), || []);
+                }
+            }
+        }
         Ok(())
     }
 }
@@ -187,6 +224,7 @@ impl FieldSource for ParquetSource {
                 hash_field(fields.get_field(row_index), column_type, encoding, hasher, sums);
             });
         }
+        self.hash_lists(&mut sums)?;
         let positions = (0..row_count).map(|index| Position::Row(self.read_row_count + index + 1));
         let mut chunk =
             FieldChunk { positions: positions.collect(), columns, sums, ..FieldChunk::default() };

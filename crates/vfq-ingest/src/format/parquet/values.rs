@@ -1,11 +1,17 @@
 //! Turns the values that the library decodes into fields.
 
+use std::hash::Hasher;
+
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::errors::ParquetError;
+use siphasher::sip::SipHasher13;
 
 use super::column_type::ColumnType;
 use crate::field::{EncodedFields, MAX_FIELD_SIZE_BYTES};
+
+/// The number of rows whose lists are decoded at once.
+const LIST_BATCH_ROW_COUNT: usize = 64;
 
 /// The next values to read from one column.
 #[derive(Clone, Copy)]
@@ -13,6 +19,8 @@ pub struct ValueRequest {
     pub row_count: usize,
     /// The definition level of a value that is not NULL.
     pub max_level: i16,
+    /// Whether the column is repeated. The field of a row is then a hash of its elements.
+    pub is_list: bool,
 }
 
 impl ValueRequest {
@@ -23,6 +31,9 @@ impl ValueRequest {
     ) -> Result<EncodedFields, ParquetError> {
         let append_bytes = |value: &[u8], output: &mut Vec<u8>| {
             output.extend_from_slice(&value[..value.len().min(MAX_FIELD_SIZE_BYTES + 1)]);
+            if value.len() > MAX_FIELD_SIZE_BYTES + 1 {
+                output.extend(SipHasher13::new().hash(value).to_le_bytes());
+            }
         };
         match reader {
             ColumnReader::BoolColumnReader(reader) => self.read_values(reader, |&value, output| {
@@ -60,7 +71,7 @@ impl ValueRequest {
         reader: &mut ColumnReaderImpl<T>,
         mut map_value: impl FnMut(Option<&T::T>) -> U,
     ) -> Result<Vec<U>, ParquetError> {
-        let Self { row_count, max_level } = self;
+        let Self { row_count, max_level, .. } = self;
         let (mut levels, mut values) =
             (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
         let (read_count, ..) =
@@ -81,12 +92,50 @@ impl ValueRequest {
         reader: &mut ColumnReaderImpl<T>,
         append_field: impl Fn(&T::T, &mut Vec<u8>),
     ) -> Result<EncodedFields, ParquetError> {
+        if self.is_list {
+            return self.hash_lists(reader, append_field);
+        }
         let mut bytes = Vec::with_capacity(8 * self.row_count);
         let spans = self.map_values(reader, |value| {
             let start = bytes.len() as u32;
             value.into_iter().for_each(|value| append_field(value, &mut bytes));
             start..bytes.len() as u32
         })?;
+        Ok(EncodedFields { bytes: bytes.into(), spans })
+    }
+
+    /// Hashes the nesting and the elements of each row. Writers differ in the levels of NULL, so a
+    /// NULL list, an empty one and one with only a NULL all give an empty field.
+    fn hash_lists<T: DataType>(
+        self,
+        reader: &mut ColumnReaderImpl<T>,
+        append_field: impl Fn(&T::T, &mut Vec<u8>),
+    ) -> Result<EncodedFields, ParquetError> {
+        let (mut bytes, mut spans, mut element) = (Vec::new(), Vec::new(), Vec::new());
+        while spans.len() < self.row_count {
+            let row_count = LIST_BATCH_ROW_COUNT.min(self.row_count - spans.len());
+            let (mut levels, mut repetitions, mut values) = (Vec::new(), Vec::new(), Vec::new());
+            reader.read_records(row_count, Some(&mut levels), Some(&mut repetitions), &mut values)?;
+            let rows = Vec::from_iter(repetitions.chunk_by(|_, &repetition| repetition > 0));
+            check_row_count(rows.len(), row_count)?;
+            let (mut levels, mut values) = (levels.into_iter(), values.iter());
+            for row in rows {
+                let mut hasher = SipHasher13::new();
+                for (repetition, level) in row.iter().zip(&mut levels) {
+                    element.clear();
+                    let value = (level == self.max_level).then(|| values.next()).flatten();
+                    value.inspect(|value| append_field(value, &mut element));
+                    hasher.write(&repetition.to_le_bytes());
+                    hasher.write(&(element.len() as u16).to_le_bytes());
+                    hasher.write(&element);
+                }
+                let start = bytes.len() as u32;
+                if row.len() > 1 || !element.is_empty() {
+                    bytes.extend(hasher.finish().to_le_bytes());
+                }
+                spans.push(start..bytes.len() as u32);
+            }
+        }
         Ok(EncodedFields { bytes: bytes.into(), spans })
     }
 }

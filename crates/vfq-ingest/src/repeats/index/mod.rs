@@ -175,7 +175,7 @@ async fn add_segment<H: History>(
     let scanning = history.scan_rows(rows, attributes, |mut batch, stored_hashes| {
         layout.normalize_rows(&mut batch, &schema);
         dates.extend(list_dates(&batch, attributes));
-        if let StoredHash::Fields { .. } = layout.stored_hash {
+        if layout.get_field_names_hash().is_some() {
             let hashes = stored_hashes.iter().filter(|&&hash| hash != 0);
             builder.add_tokens(first_row, hashes.map(|&hash| field_tokenizer.hash_word(hash)));
         }

@@ -1,0 +1,119 @@
+//! Without a key, rows are identical exactly if all their fields have the same content.
+
+use parquet::data_type::{ByteArrayType, Int32Type};
+use vfq_ingest::repeats::FileProfile;
+
+use crate::owner::MemoryOwner;
+use crate::parquet::{create_writer, write_column};
+
+const SKIP: &str = "--repeated-rows skip-identical";
+const COMPACT_TIMES: &str = "--date-format %Y%m%d%H%M --repeated-rows skip-identical";
+
+/// Returns a Parquet file with a row for each of `lists`, which has the age 7.
+fn write_lists(lists: &[Vec<i32>]) -> Vec<u8> {
+    let mut writer = create_writer("optional int32 age; repeated int32 ids;");
+    for lists in lists.chunks(100) {
+        let mut group = writer.next_row_group().unwrap();
+        write_column::<Int32Type>(&mut group, lists.iter().map(|_| Some(7)));
+        let mut column = group.next_column().unwrap().unwrap();
+        for list in lists {
+            let levels = vec![i16::from(!list.is_empty()); list.len().max(1)];
+            let repetitions = Vec::from_iter((0..levels.len()).map(|index| i16::from(index > 0)));
+            let writer = column.typed::<Int32Type>();
+            writer.write_batch(list, Some(&levels), Some(&repetitions)).unwrap();
+        }
+        column.close().unwrap();
+        group.close().unwrap();
+    }
+    writer.into_inner().unwrap()
+}
+
+#[test]
+fn skips_an_identical_row_with_other_json_escapes() {
+    let mut owner = MemoryOwner::new();
+    for notes in [
+        [r#""a/b""#, r#""a\/b""#],
+        [r#""K\u00f6ln""#, r#""Köln""#],
+        [r#"{"a": [1, "\/"], "b": null}"#, r#"{"b":null,"\u0061":[1,"/"]}"#],
+        ["[123456789012345678901]", "[ 123456789012345678901 ]"],
+        ["[123456789012345678902]", "[ 123456789012345678902 ]"],
+    ] {
+        let results =
+            notes.map(|note| owner.load_file(format!(r#"{{"note":{note},"age":1}}"#), SKIP));
+        assert_eq!(results, [Ok(1), Ok(0)], "{notes:?}");
+    }
+    let nested = format!(r#"{{"note":{}{},"age":1}}"#, "[".repeat(50_000), "]".repeat(50_000));
+    assert_eq!(owner.load_file(nested, SKIP), Ok(1));
+}
+
+#[test]
+fn distinguishes_files_that_differ_only_in_a_parquet_list() {
+    let mut owner = MemoryOwner::with_file(write_lists(&[vec![1]]), "");
+    owner.assert_refusal(write_lists(&[vec![2]]), "", &["may be repeats"]);
+    let mut lists = Vec::from_iter((0..250).map(|count| Vec::from_iter(1..=count)));
+    assert_eq!(owner.load_file(write_lists(&lists), SKIP), Ok(249));
+    lists.push(vec![2, 1]);
+    lists.reverse();
+    assert_eq!(owner.load_file(write_lists(&lists), SKIP), Ok(1));
+}
+
+#[test]
+fn distinguishes_long_parquet_texts_that_differ_only_at_their_end() {
+    let mut owner = MemoryOwner::new();
+    for (ending, expected) in [("left", 1), ("right", 1), ("left", 0)] {
+        let mut writer = create_writer("optional int32 age; optional binary note (STRING);");
+        let mut group = writer.next_row_group().unwrap();
+        write_column::<Int32Type>(&mut group, [Some(7)].into_iter());
+        let note = format!("{ending:.>500}").into_bytes();
+        write_column::<ByteArrayType>(&mut group, [Some(note.into())].into_iter());
+        group.close().unwrap();
+        assert_eq!(owner.load_file(writer.into_inner().unwrap(), SKIP), Ok(expected), "{ending}");
+    }
+}
+
+#[test]
+fn rows_that_differ_in_a_time_without_a_colon_are_not_identical() {
+    let mut owner = MemoryOwner::with_file("service_date,age\n202503040800,7\n", COMPACT_TIMES);
+    for expected in [1, 0] {
+        let result = owner.load_file("service_date,age\n202503042000,7\n", COMPACT_TIMES);
+        assert_eq!(result, Ok(expected));
+    }
+}
+
+const RELEASED_RECORDS: [&str; 3] = [
+    r#"{"note":"a\/b","service_date":"202503040800","age":1}"#,
+    r#"{"note":"a","service_date":"202503040800","age":2}"#,
+    r#"{"note":"a","service_date":"202503050800","age":3}"#,
+];
+
+/// Returns an owner with the profile (version 5) and the hashes that commit d04b6dd stored for
+/// [`RELEASED_RECORDS`].
+fn create_released_owner() -> MemoryOwner {
+    let mut owner = MemoryOwner::with_file(RELEASED_RECORDS.join("\n"), COMPACT_TIMES);
+    let summary = "SUMMARY";
+    owner.loads[0].0.profile = Some(FileProfile::decode(&hex::decode(summary).unwrap()).unwrap());
+    owner.batches[0].2 = vec![HASHES];
+    owner.file_name = "renamed.json";
+    owner
+}
+
+#[test]
+fn rows_of_released_loads_still_match() {
+    let [first, second, third] = RELEASED_RECORDS;
+    let (mut owner, evening) = (create_released_owner(), second.replace("0800", "2000"));
+    let grown = [first, second, third, &evening].join("\n");
+    assert_eq!(owner.load_file(&grown, "--date-format %Y%m%d%H%M --repeated-rows keep"), Ok(1));
+    for rows in [[third, &evening, second, first], [first, second, &evening, third]] {
+        assert_eq!(owner.load_file(rows.join("\n"), COMPACT_TIMES), Ok(0));
+    }
+    let corrected = third.replace(":3}", ":4}");
+    owner.assert_refusal(corrected, "--date-format %Y%m%d%H%M", &["may be corrections"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a released fingerprint omits a time without a colon")]
+fn known_issue_released_row_differs_from_one_with_another_time() {
+    let evening = RELEASED_RECORDS[1].replace("0800", "2000");
+    let result = create_released_owner().load_file(evening, COMPACT_TIMES);
+    assert_ne!(result, Ok(0), "known issue: a released fingerprint omits a time without a colon");
+}
