@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
+use vfq_core::value::Value;
 use vfq_rows::{Column, NULL_INTEGER};
 
 use crate::date::find_time_of_day;
@@ -68,6 +69,12 @@ impl ColumnReader {
 
     pub fn parser(&self) -> &ValueParser {
         &self.parser
+    }
+
+    /// Returns the value of the field with `bytes`, if it is valid, without adding it to the column.
+    pub fn parse_field(&self, bytes: &[u8]) -> Option<Value> {
+        let field = decode_field(&self.decoder, bytes).ok()?;
+        self.parser.parse_field(&field).ok().map(|(value, _)| value)
     }
 
     /// Appends the fields of the rows at `positions`.

@@ -59,6 +59,11 @@ impl RowShape {
         Self { filled: shape.with_digit | shape.labels, ..shape }
     }
 
+    /// Whether this row has one field, and `record` has several.
+    fn has_one_field(self, record: Self) -> bool {
+        self.filled.count_ones() == 1 && record.filled.count_ones() > 1
+    }
+
     fn intersect(self, other: Option<Self>) -> Self {
         let other = other.unwrap_or(self);
         let with_digit = self.with_digit & other.with_digit;
@@ -118,9 +123,8 @@ impl ShapeChecker {
         let Some(((position, row), (_, first_row))) = self.last_row.zip(self.first_row) else {
             return Ok(());
         };
-        let has_one_field = row.filled.count_ones() == 1 && first_row.filled.count_ones() > 1;
         let is_unmapped = row.filled != 0 && row.filled & (FIRST_UNMAPPED_BIT - 1) == 0;
-        if has_one_field || is_unmapped {
+        if row.has_one_field(first_row) || is_unmapped {
             Err(IngestError::UnlikeRecords { position })
         } else {
             Ok(())
@@ -136,6 +140,17 @@ impl ShapeChecker {
             None => self.dimensions != 0 && self.lacks_dimensions(row),
         };
         row.filled & (FIRST_UNMAPPED_BIT - 1) != 0 && !may_be_footer
+    }
+
+    /// Whether `row` has a single field unlike the first record, as a line of text has.
+    pub fn is_single_field(&self, row: RowShape) -> bool {
+        self.first_row.is_some_and(|(_, first_row)| row.has_one_field(first_row))
+    }
+
+    /// Whether `row` lacks a column that every record has.
+    pub fn lacks_common_column(&self, row: RowShape) -> bool {
+        (self.first_row)
+            .is_some_and(|(_, first)| first.intersect(self.later_pattern).filled & !row.filled != 0)
     }
 
     /// Returns the position from which the rows so far may be a footer.

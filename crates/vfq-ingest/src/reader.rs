@@ -7,6 +7,7 @@ use std::io::Read;
 use rayon::prelude::*;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::value::Value;
 use vfq_rows::RowBatch;
 
 use crate::column::ColumnReader;
@@ -20,7 +21,7 @@ use crate::mapping::{MappedColumn, Mapping, is_similar_name};
 use crate::notation::Notation;
 use crate::notice::{Notice, Notices};
 use crate::row_hash::mix_bits;
-use crate::totals::{FieldRole, TotalsChecker};
+use crate::totals::{FieldRole, LabelKind, LabeledRow, TotalsChecker};
 use crate::value::ValueParser;
 use crate::{Delimiter, IngestOptions};
 
@@ -295,19 +296,30 @@ impl<'a> RowReader<'a> {
         self.source.release_footer();
         let chunks = self.source.read_chunks().unwrap_or_default();
         self.next_chunks = Some(Ok(Vec::new()));
-        let Some(position) = chunks.first().and_then(|chunk| self.find_first_record(chunk)) else {
-            return Ok(());
+        let Some(chunk) = chunks.first() else { return Ok(()) };
+        let Some(&position) = chunk.positions.first() else { return Ok(()) };
+        let shape = chunk.shapes.first().copied();
+        let is_label = |row: &LabeledRow| {
+            row.position <= position && row.kind != LabelKind::PossibleSum
         };
-        self.has_record_as_footer = true;
+        let fields = self.column_readers.iter().zip(&chunk.columns);
+        let values =
+            Vec::from_iter(fields.map(|(reader, column)| reader.parse_field(column.get_field(0))));
+        // An invalid value alone does not tell a footer from a record that has a mistake.
+        let is_text = values.contains(&None)
+            && values.iter().flatten().all(Value::is_null)
+            && shape.is_some_and(|row| self.shapes.lacks_common_column(row));
+        if is_text
+            || shape.is_some_and(|row| !self.shapes.has_record_shape(row))
+            || chunk.labeled_rows.iter().any(is_label)
+        {
+            return Ok(());
+        }
+        // The saved permission ends this check for all later files, so it needs a valid record.
+        self.has_record_as_footer = !values.contains(&None)
+            && chunk.labeled_rows.iter().all(|row| row.position > position)
+            && shape.is_none_or(|row| !self.shapes.is_single_field(row));
         if is_allowed { Ok(()) } else { Err(IngestError::RecordAsFooter { position }) }
-    }
-
-    /// Returns the position of the first row of `chunk` if it has a record's shape.
-    fn find_first_record(&self, chunk: &FieldChunk) -> Option<Position> {
-        let position = *chunk.positions.first()?;
-        let has_shape = chunk.shapes.first().is_none_or(|&row| self.shapes.has_record_shape(row));
-        let has_label = chunk.labeled_rows.iter().any(|row| row.position <= position);
-        (has_shape && !has_label).then_some(position)
     }
 
     fn check_keys(&self, sums: &[FieldSums], positions: &[Position]) -> Result<(), IngestError> {

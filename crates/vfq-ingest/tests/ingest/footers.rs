@@ -90,6 +90,29 @@ fn saved_footer_omits_no_valid_record_unless_the_mapping_allows_it() {
 }
 
 #[test]
+fn saved_mapping_of_a_file_with_a_text_footer_omits_no_record() {
+    for (records, footer, is_recognized) in [
+        ("service_date,age,sex\n2026-03-02,1,F\n2026-03-03,2,M\n", "Printed 31 Jan 2026,,", true),
+        ("service_date,age,sex\n2026-03-02,1,F\n2026-03-03,2,M\n", "Page 1,of 1,End", false),
+        ("ward,age,sex\nA1,1,F\nB2,2,M\n", "Printed 31 Jan 2026,,", false),
+    ] {
+        let (input, flags) = (format!("{records}{footer}\n"), parse_options("--footer-lines 1"));
+        let mut reader = open_reader(input.as_bytes(), &flags).unwrap();
+        assert!(reader.all(|batch| batch.is_ok()));
+        let options = parse_options("").with_defaults(flags.with_defaults(reader.infer_options()));
+        assert!(load(records.as_bytes(), &options).is_err(), "{footer}");
+        assert_eq!(load(input.as_bytes(), &options).is_ok(), is_recognized, "{footer}");
+    }
+}
+
+#[test]
+fn saved_footer_omits_no_record_with_a_totals_phrase() {
+    let input = "service_date,age,note\n2026-03-02,1,Cast\n2026-03-03,2,Total knee replacement\n";
+    let error = load(input.as_bytes(), &build_saved_footer(1)).unwrap_err().to_string();
+    assert!(error.contains("line 3: the mapping's footer_lines"), "{error}");
+}
+
+#[test]
 fn refuses_header_and_trailer_records_before_and_between_records() {
     let records = format_records(3);
     assert_error(format!("{HEADER}HDR,2026-03-05,,\n{records}"), &["line 2", "may be a header"]);
