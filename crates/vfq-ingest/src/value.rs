@@ -46,7 +46,6 @@ pub(crate) struct ValueParser {
     sentinel_dates: Option<SentinelDates>,
     is_service_date: bool,
     notation: Option<Notation>,
-    is_comma_delimited: bool,
     /// Whether a saved decimal separator is unusual for the delimiter, and no value has confirmed it.
     is_notation_doubtful: bool,
 }
@@ -80,7 +79,6 @@ impl ValueParser {
                 ValueType::Date => options.date_order.map(Notation::from),
                 _ => options.decimal_separator.map(Notation::from),
             },
-            is_comma_delimited: delimiter == Some(b','),
             is_notation_doubtful: options.is_separator_saved
                 && attribute.value_type.numeric_scale().is_some()
                 && options
@@ -127,9 +125,8 @@ impl ValueParser {
             }
             let scale = self.value_type.numeric_scale()?;
             let contains = |character| texts.clone().any(|text| text.contains(character));
-            // `1.234` has a decimal point if the attribute has three decimal places, or if the file
-            // is comma-delimited, which files from decimal-comma locales are not.
-            let implies_point = self.is_comma_delimited || scale >= DIGIT_GROUP_SIZE;
+            // `1.234` has a decimal point if the attribute has three decimal places.
+            let implies_point = scale >= DIGIT_GROUP_SIZE;
             texts.clone().find_map(|text| interpret_number(text).get_required_notation()).or_else(
                 || (implies_point && contains('.') && !contains(',')).then_some(Notation::American),
             )

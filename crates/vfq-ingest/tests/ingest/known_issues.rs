@@ -50,13 +50,6 @@ fn known_issue_refuses_a_column_of_icd9_codes_with_letters() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the delimiter decides the decimal separator")]
-fn known_issue_refuses_an_ambiguous_number_in_a_comma_delimited_file() {
-    let result = load_values("sex,dispense_amount\nF,1.250\n", "");
-    assert!(result.is_err(), "known issue: the delimiter decides the decimal separator");
-}
-
-#[test]
 #[should_panic(expected = "known issue: a UTC timestamp keeps its written date")]
 fn known_issue_refuses_a_utc_text_without_a_time_zone() {
     let result = load_values("service_date\n2026-03-01T03:00:00Z\n", "");
