@@ -107,6 +107,11 @@ pub enum IngestError {
          {MAX_FIELD_SIZE_BYTES} bytes in a Parquet column; export it as an integer or a short text"
     )]
     RoundedKey { position: Position, id_columns: Vec<String> },
+    #[error(
+        "{position}: the timestamp in the key {id_columns:?} depends on the order of day and \
+         month; pass --date-order"
+    )]
+    AmbiguousKey { position: Position, id_columns: Vec<String> },
     #[error("column {column:?} is a Parquet list or map, so it cannot be an --id-column")]
     ListKey { column: String },
     #[error(

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 
+use jiff::tz::TimeZone;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::{SipHasher13, SipHasher24};
@@ -16,8 +17,9 @@ use vfq_rows::RowBatch;
 
 use crate::error::Position;
 use crate::field::Field;
-use crate::key_text::{SPELLING_COUNT, canonicalize_text, canonicalize_time, visit_spellings};
+use crate::key_text::{SPELLING_COUNT, canonicalize_text, canonicalize_time, count_shift_days, visit_spellings};
 use crate::mapping::normalize_name;
+use crate::notation::Notation;
 use crate::number::is_scientific_integer;
 use crate::row_hash::hash_rows;
 use crate::value::is_null_marker;
@@ -108,6 +110,8 @@ pub(crate) struct FieldSums {
     pub has_key: bool,
     /// Whether a field of the key is like `1.23457E+11`.
     pub has_rounded_key: bool,
+    /// Whether the hash of the key depends on an undeclared order of day and month.
+    pub has_ambiguous_key: bool,
 }
 
 /// Hashes the fields of one column.
@@ -128,6 +132,10 @@ pub(crate) struct FieldHasher {
 pub(crate) struct KeyColumn {
     pub column_use: ColumnUse,
     pub date_format: Option<String>,
+    /// The declared order of day and month.
+    pub date_notation: Option<Notation>,
+    /// The zone to which timestamps are converted.
+    pub zone: Option<TimeZone>,
     /// The result of [`KeyAttributes::find_late_index`] for its attribute.
     pub late_index: Option<usize>,
 }
@@ -373,8 +381,11 @@ impl FieldHasher {
             ColumnUse::Unmapped => text_hash,
             ColumnUse::Mapped => 0,
             ColumnUse::Date => {
-                let time =
-                    canonicalize_time(&String::from_utf8_lossy(key), column.date_format.as_deref());
+                let (text, format) = (String::from_utf8_lossy(key), column.date_format.as_deref());
+                let shift_days = (column.zone.as_ref())
+                    .map_or(Some(0), |zone| count_shift_days(&text, format, column.date_notation, zone));
+                sums.has_ambiguous_key |= shift_days.is_none();
+                let time = canonicalize_time(&text, format, shift_days.unwrap_or(0));
                 if time.is_empty() { 0 } else { self.hash_field(time.as_bytes()) }
             }
         };

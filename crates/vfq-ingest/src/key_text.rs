@@ -5,9 +5,12 @@
 use std::borrow::Cow;
 
 use chrono::{NaiveDate, NaiveTime, TimeDelta};
+use jiff::tz::TimeZone;
 
-use crate::date::{parse_date, parse_date_with_format};
-use crate::time_zone::{UTC_NAMES, parse_format_fields, parse_offset_seconds, split_time};
+use crate::date::{ParsedDate, Precision, parse_date, parse_date_with_format};
+use crate::error::ValueError;
+use crate::notation::Notation;
+use crate::time_zone::{UTC_NAMES, convert_timestamp, parse_format_fields, parse_offset_seconds, split_time};
 
 const ISO_DATE_SIZE_BYTES: usize = "2024-12-31".len();
 const UUID_GROUP_SIZES: [usize; 5] = [8, 4, 4, 4, 12];
@@ -25,23 +28,55 @@ pub(crate) fn canonicalize_text(field: &[u8]) -> Cow<'_, [u8]> {
 }
 
 /// Returns the time of day of the date `text`, which has any strftime `format`: in UTC if it has an
-/// offset. A written midnight gives an empty text, since it is how many programs write a date.
-pub(crate) fn canonicalize_time(text: &str, format: Option<&str>) -> String {
+/// offset, and with the number of days since its stored date. The written date is `shift_days` after
+/// that one. A written midnight of the stored date gives an empty text, since it is how many programs
+/// write a date.
+pub(crate) fn canonicalize_time(text: &str, format: Option<&str>, shift_days: i64) -> String {
     let fields = parse_format_fields(text, format);
     let (time, zone) = split_time(text).unwrap_or_default();
-    let time = fields.to_naive_time().unwrap_or(time);
-    if time == NaiveTime::MIN && fields.timestamp().is_none() {
-        return String::new();
-    }
     if let Some(instant) = fields.timestamp().and_then(chrono::DateTime::from_timestamp_secs) {
-        return canonicalize_time(&instant.time().to_string(), None);
+        return canonicalize_time(&instant.time().to_string(), None, shift_days);
+    }
+    let time = fields.to_naive_time().unwrap_or(time);
+    if time == NaiveTime::MIN && shift_days == 0 {
+        return String::new();
     }
     let zone = zone.to_ascii_uppercase();
     let zone = UTC_NAMES.iter().find_map(|name| zone.strip_prefix(name)).unwrap_or(&zone).trim();
-    match fields.offset().or_else(|| parse_offset_seconds(zone)) {
-        Some(offset_seconds) => (time - TimeDelta::seconds(offset_seconds.into())).to_string(),
-        None => format!("{time}{zone}"),
+    let offset_seconds = fields.offset().or_else(|| parse_offset_seconds(zone));
+    let zone = if offset_seconds.is_some() { "" } else { zone };
+    let (time, carry_seconds) =
+        time.overflowing_add_signed(-TimeDelta::seconds(offset_seconds.unwrap_or(0).into()));
+    // On a day of 25 hours, a time in UTC occurs twice.
+    match shift_days + TimeDelta::seconds(carry_seconds).num_days() {
+        0 => format!("{time}{zone}"),
+        day_count => format!("{time}{zone}{day_count:+}d"),
     }
+}
+
+/// Returns the number of days by which the written date of the timestamp `text` follows its date in
+/// `site_zone`, or `None` if that depends on an unknown `notation`.
+pub(crate) fn count_shift_days(
+    text: &str,
+    format: Option<&str>,
+    notation: Option<Notation>,
+    site_zone: &TimeZone,
+) -> Option<i64> {
+    let written = match format {
+        Some(format) => parse_date_with_format(text, format),
+        None => parse_date(text, notation),
+    };
+    if notation.is_none() && matches!(written, Err(ValueError::AmbiguousDate)) {
+        let [american, european] = [Notation::American, Notation::European]
+            .map(|notation| count_shift_days(text, format, Some(notation), site_zone));
+        return american.filter(|_| american == european);
+    }
+    let count_days = |written: ParsedDate| {
+        let stored = convert_timestamp(text, written, format, site_zone).ok()?;
+        Some((written.date - stored.date).num_days())
+    };
+    let written = written.ok().filter(|written| written.precision == Precision::Time);
+    Some(written.and_then(count_days).unwrap_or(0))
 }
 
 /// Returns `bytes` if they are plain text with any padding after it, and otherwise a UUID or hexadecimal digits.

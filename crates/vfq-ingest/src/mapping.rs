@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use jiff::tz::TimeZone;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
 
 use crate::date::has_time_of_day;
 use crate::error::{ColumnError, IngestError};
 use crate::fingerprint::{ColumnUse, FieldHasher, KeyAttributes, KeyColumn};
+use crate::notation::Notation;
 use crate::{IngestOptions, Setting};
 
 /// An attribute and the name of the column that supplies it.
@@ -29,6 +31,8 @@ pub(crate) struct Mapping {
     /// The columns of the declared key.
     pub id_columns: Vec<String>,
     date_format: Option<String>,
+    date_notation: Option<Notation>,
+    zone: Option<TimeZone>,
 }
 
 impl Mapping {
@@ -75,6 +79,8 @@ impl Mapping {
             required_attributes: options.required_attributes.clone(),
             id_columns: options.id_columns.clone(),
             date_format: options.date_format.clone(),
+date_notation: options.date_order.map(Notation::from),
+zone: options.find_time_zone()?,
         })
     }
 
@@ -190,6 +196,8 @@ impl Mapping {
             hasher.key_column = key_indexes.contains(&index).then(|| KeyColumn {
                 column_use,
                 date_format: self.date_format.clone(),
+date_notation: self.date_notation,
+zone: self.zone.clone(),
                 late_index: find_late_index(index),
             });
             Some((index, hasher))

@@ -324,12 +324,13 @@ impl<'a> RowReader<'a> {
 
     fn check_keys(&self, sums: &[FieldSums], positions: &[Position]) -> Result<(), IngestError> {
         let mut rows = sums.iter().zip(positions).take_while(|_| self.key_attributes.is_some());
-        let Some((sums, &position)) = rows.find(|(sums, _)| !sums.has_key || sums.has_rounded_key)
+        let Some((sums, &position)) = rows.find(|(sums, _)| !sums.has_key || sums.has_rounded_key || sums.has_ambiguous_key)
         else {
             return Ok(());
         };
         let id_columns = self.mapping.id_columns.clone();
         let error = match sums.has_key {
+            true if sums.has_ambiguous_key => IngestError::AmbiguousKey { position, id_columns },
             true => IngestError::RoundedKey { position, id_columns },
             false => IngestError::MissingKey { position, id_columns },
         };

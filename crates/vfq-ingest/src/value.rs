@@ -88,7 +88,7 @@ impl ValueParser {
         };
         for (text, value) in replacements {
             // A declared time of day does not stand for its whole date.
-            if canonicalize_time(&text, parser.date_format.as_deref()).is_empty() {
+            if canonicalize_time(&text, parser.date_format.as_deref(), 0).is_empty() {
                 let is_padded = parser.value_type != ValueType::Date
                     && matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..]);
                 let meaning = parser.interpret_field(&Field::Text(text.into()));

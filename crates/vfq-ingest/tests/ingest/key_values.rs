@@ -211,12 +211,29 @@ fn unmapped_timestamp_key_is_an_instant() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a mapped timestamp key repeats on a day of 25 hours")]
-fn known_issue_mapped_timestamp_keys_differ_on_a_day_of_25_hours() {
-    let format_file = |time| format!("service_date,age\n2025-11-02T{time},7\n");
-    let mut owner = MemoryOwner::with_file(format_file("00:30:00-04:00"), DATE_KEY);
-    let result = owner.load_file(format_file("23:30:00-05:00"), DATE_KEY);
-    assert_ne!(result, Ok(0), "known issue: a mapped timestamp key repeats on a day of 25 hours");
+fn mapped_timestamp_keys_differ_on_a_day_of_25_hours() {
+    let format_file = |time: &str| format!("service_date,age\n{time},7\n").into_bytes();
+    let mut groups = [
+        ["2025-11-02T00:30:00-04:00", "2025-11-02T04:30Z"],
+        ["2025-11-02T23:30:00-05:00", "2025-11-03T04:30Z"],
+        ["2025-11-02T19:00:00-05:00", "2025-11-03T00:00Z"],
+        ["2025-11-02T00:00:00-04:00", "2025-11-02"],
+    ]
+    .map(|times| Vec::from(times.map(format_file)));
+    assert_record_groups(&groups.clone().map(|group| group[..1].into()), DATE_KEY);
+
+    for (group, second) in groups.iter_mut().zip([1_762_057_800, 1_762_144_200, 1_762_128_000]) {
+        let field = "int64 service_date (TIMESTAMP(MILLIS,true))";
+        group.push(write_record::<Int64Type>(field, second * 1_000));
+    }
+    let flags = format!("{DATE_KEY} --time-zone America/New_York");
+    assert_record_groups(&groups, &flags);
+
+    // The date in New York is the written one in July, and the previous one in January.
+    let input = "service_date,age\n13/07/2025 12:00Z,7\n01/07/2025 04:30Z,7\n";
+    let mut owner = MemoryOwner::with_file(format_file("2025-07-01T00:30-04:00"), &flags);
+    owner.assert_refusal(input, &flags, &["line 3", "--date-order"]);
+    assert_eq!(owner.load_file(input, &format!("{flags} --date-order day-first")), Ok(1));
 }
 
 #[test]

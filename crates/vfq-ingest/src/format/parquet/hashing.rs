@@ -38,7 +38,7 @@ impl RawEncoding {
                 value.rem_euclid(units_per_second) * (1_000_000_000 / units_per_second);
             let time =
                 DateTime::from_timestamp(value.div_euclid(units_per_second), nanosecond as u32)?;
-            Some(time.naive_utc().to_string().into_bytes())
+            Some(format!("{}Z", time.naive_utc()).into_bytes())
         };
         match self {
             Self::Text => bytes.into(),

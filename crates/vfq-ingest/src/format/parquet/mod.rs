@@ -103,11 +103,18 @@ impl ParquetSource {
             .filter(|(index, _)| descriptors[*index].max_rep_level() > 0)
             .cloned()
             .collect();
-        let hashed_columns = hashers.into_iter().filter_map(|(index, hasher)| {
+        let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
+        let hashed_columns = hashers.into_iter().filter_map(|(index, mut hasher)| {
+            // A typed timestamp is hashed as an ISO text, and a local one is not converted.
+            if let Some(key_column) = &mut hasher.key_column
+                && let Some((.., ColumnType::Timestamp { zone, .. })) =
+                    columns.iter().find(|column| column.0 == index)
+            {
+                (key_column.date_format, key_column.zone) = (None, zone.clone());
+            }
             let (hasher, column_type) = plan_hashing(&descriptors[index], hasher)?;
             Some((index, hasher, column_type))
         });
-        let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
         let mut hashed_columns = Vec::from_iter(hashed_columns);
         let mut filter = RecordFilter::new(options);
         let row_count = file.metadata().file_metadata().num_rows().cast_unsigned();
