@@ -145,6 +145,9 @@ pub(crate) fn get_status(context: &Context) -> Status {
     let logged_root = state.as_ref().and_then(|state| state.record().current_root());
     let roots = logged_root.into_iter().chain(progress.publication.as_ref().map(Publication::root));
     let root = roots.max_by_key(|root| root.version);
+    let attribute_rows = state.iter().map(|state| state.record()).flat_map(|record| {
+        record.attributes.iter().filter_map(|held| record.count_predating_rows(held.attribute))
+    });
     Status {
         owner_id: context.config.owner_id,
         is_ready: progress.publication.is_some() && progress.row_loss.is_none(),
@@ -152,6 +155,7 @@ pub(crate) fn get_status(context: &Context) -> Status {
         version: root.map_or(0, |root| root.version),
         committed_row_count: root.map_or(0, |root| root.row_count),
         stored_row_count: progress.stored_row_count,
+        next_attribute_row: attribute_rows.filter(|&row| row > progress.stored_row_count).min(),
         row_loss: progress.row_loss.clone(),
         view_count: trees.len(),
         view_bytes: trees.into_iter().map(ViewTree::size_bytes).sum(),

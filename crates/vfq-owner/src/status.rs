@@ -33,6 +33,8 @@ pub struct Status {
     pub committed_row_count: u64,
     /// The number of durable rows before the first missing one: the index of the next load.
     pub stored_row_count: u64,
+    /// The first row after `stored_row_count` that has more attributes. A load ended before it.
+    pub next_attribute_row: Option<u64>,
     /// Set while the owner lacks committed rows.
     pub row_loss: Option<RowLoss>,
     /// The number of views in the newest version.

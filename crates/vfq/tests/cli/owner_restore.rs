@@ -206,6 +206,27 @@ fn keep_restores_no_row_that_an_earlier_version_skipped() {
 }
 
 #[test]
+fn grown_file_keeps_the_values_of_an_attribute_that_was_announced_before_the_loss() {
+    for logged_row_count in [20, 25] {
+        let clinic = Clinic::start();
+        let ingest_export = |row_count: u32| {
+            let rows = (0..row_count).map(|id| format!("K{id},{id},{}\n", if id < 20 { "" } else { "70" }));
+            let content = format!("claim_id,age,body_mass\n{}", String::from_iter(rows));
+            clinic.ingest_text("--id-column claim_id", &content).assert_success();
+        };
+        ingest_export(20);
+        clinic.run_command("announce body_mass --type integer").assert_success();
+        ingest_export(logged_row_count);
+        clinic.kill_process();
+        clinic.delete_data();
+        ingest_export(30);
+        clinic.start_process();
+        let sql = "SELECT COUNT(*), COUNT(body_mass) FROM records WHERE owner_id = 1";
+        assert_eq!(clinic.0.query_rows(sql), serde_json::json!([[30, 10]]));
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: a grown file is stored whole")]
 fn known_issue_grown_file_restores_a_load_that_another_lost_load_follows() {
     let clinic = Clinic::start();

@@ -323,23 +323,29 @@ async fn begin_load(
     }
 }
 
-/// Returns the first missing rows if stored rows follow them, unless the input is a `duplicate`
-/// that cannot have them.
+/// Returns the first missing rows if stored rows or an announcement follow them, unless the input is
+/// a `duplicate` that cannot have them.
 async fn find_gap(
     client: &mut ControlClient,
     duplicate: Option<&LoadDescription>,
 ) -> CommandResult<Option<Range<u64>>> {
-    let loss = client.get_status().await.map_err(classify_error)?.row_loss;
-    let Some(RowLoss::Missing { missing_rows: gap, logged_row_count }) = loss else {
+    let status = client.get_status().await.map_err(classify_error)?;
+    let Some(RowLoss::Missing { missing_rows, logged_row_count }) = status.row_loss else {
         return Ok(None);
     };
+    // A load has the attributes of its first row, so it must not continue past an announcement.
+    let next_load_row = Some(missing_rows.end).filter(|&row| row < logged_row_count);
+    let Some(gap_end) = next_load_row.into_iter().chain(status.next_attribute_row).min() else {
+        return Ok(None);
+    };
+    let gap = missing_rows.start..gap_end;
     let may_have_rows = match duplicate {
         Some(load) => {
             load.stored.rows.start >= gap.end && count_omitted_rows(load)? >= gap.end - gap.start
         }
         None => true,
     };
-    Ok((may_have_rows && gap.end < logged_row_count).then_some(gap))
+    Ok(may_have_rows.then_some(gap))
 }
 
 /// Reports a write that failed after the commit. Exit codes 1 and 2 would say that no row is stored.
