@@ -269,6 +269,7 @@ impl Context {
             tracker.wait().await;
         }
         self.coordinators.disconnect();
+        self.handler.query_buffer.as_ref().inspect(|buffer| buffer.close());
         if let Err(error) = self.directory_lock.unlock() {
             tracing::warn!(%error, "cannot unlock the data directory");
         }

@@ -21,7 +21,6 @@ use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::load::{Load, LoadId, LoadStart, fetch_current_version, wait_until_published};
 use crate::publisher::Publisher;
-use crate::query_log::write_query_log;
 use crate::row_proofs::serve_row_proofs;
 use crate::scrub::scrub_periodically;
 use crate::status::{Publication, Status};
@@ -47,6 +46,7 @@ pub async fn start_owner(
     let open_context = move || Context::open(config, options, context_workers).map(Arc::new);
     let context = workers.run_job(Queue::Foreground, open_context).await?;
 
+    context.handler.query_buffer.as_ref().inspect(|buffer| buffer.open(&context));
     if context.options.control_socket {
         let listener = ControlListener::bind(&context.config.data_directory)?;
         context.spawn_task(listener.accept_clients(context.clone()));
@@ -57,7 +57,6 @@ pub async fn start_owner(
     context.spawn_task(scrub_periodically(context.clone()));
     context.spawn_task(answer_challenges(context.clone()));
     context.spawn_task(answer_challenges_v1(context.clone()));
-    context.spawn_to_completion(write_query_log(context.clone()));
     Ok(OwnerHandle { _stop_on_drop: Arc::new(context.cancellation.clone().drop_guard()), context })
 }
 

@@ -1,20 +1,18 @@
 //! The log of who asked what, for the site's data steward.
 //!
-//! The proof path only copies each request into a buffer. A task writes the buffer as one record
-//! to the file `queries`, which replaces `queries.old` when it reaches half of the size limit.
-//! Records are not synced, so a crash loses the last [`FLUSH_DELAY`] or more.
+//! Each request is written to the file `queries` before its reply is sent. That file replaces
+//! `queries.old` when it reaches half of the size limit. Records are not synced, so they survive a
+//! crash of the owner, but the last ones do not survive one of the operating system.
 
 mod definition;
 mod names;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
 use vfq_core::base_schema::{BASE_ATTRIBUTE_COUNT, build_base_schema};
 use vfq_core::encoding::{count_encoded_bytes, decode, encode};
 use vfq_core::ids::{AttributeId, MemberId, ViewId};
@@ -31,16 +29,10 @@ use vfq_net::rounds::{LaneRequest, expand_scan};
 pub use self::names::fetch_member_names;
 use crate::clock::read_wall_clock_ms;
 use crate::context::Context;
-use crate::workers::Queue;
 
 /// The name of the current file, and the start of the previous one's.
 pub(crate) const FILE_NAME: &str = "queries";
 const PREVIOUS_FILE_NAME: &str = "queries.old";
-const FLUSH_DELAY: Duration = Duration::from_secs(5);
-/// A buffer of this size is written without delay, usually before its capacity doubles again.
-const FLUSH_BYTES: usize = 112 << 10;
-/// While the disk is this far behind, requests are counted instead of logged.
-const MAX_BUFFER_BYTES: usize = 16 << 20;
 
 /// One logged request.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -155,23 +147,24 @@ impl LogEntry<'_> {
     }
 }
 
-/// The requests that have not been written yet.
+/// Writes requests to the log. Its methods block until the operating system has them.
 #[derive(Default)]
 pub(crate) struct QueryBuffer {
-    pending: Mutex<PendingEntries>,
-    /// Signals that the buffer has received its first entry, or has reached [`FLUSH_BYTES`].
-    has_grown: Notify,
-}
-
-#[derive(Default)]
-struct PendingEntries {
-    /// The announced attributes that the row scans in `entries` read.
-    attributes: BTreeSet<AttributeId>,
-    entries: Vec<u8>,
-    dropped_count: u64,
+    /// Present while the owner holds the lock of its data directory.
+    writer: Mutex<Option<(Weak<Context>, LogWriter)>>,
 }
 
 impl QueryBuffer {
+    /// Starts to write to the data directory of `context`.
+    pub fn open(&self, context: &Arc<Context>) {
+        *self.writer.lock() = Some((Arc::downgrade(context), LogWriter::default()));
+    }
+
+    /// Waits for a write in progress, and allows no further one.
+    pub fn close(&self) {
+        *self.writer.lock() = None;
+    }
+
     /// Adds one request.
     pub fn record_request(&self, request: ProofRequest, refusal: Option<MissingReason>) {
         let outcome = refusal.map_or(LoggedOutcome::Proved, LoggedOutcome::ProofRefused);
@@ -212,18 +205,14 @@ impl QueryBuffer {
         entries: impl IntoIterator<Item = (ProofRequest<'a>, LoggedOutcome)>,
         attributes: &BTreeSet<AttributeId>,
     ) {
-        let (mut pending, mut attributes) = (self.pending.lock(), Some(attributes));
-        let (time_ms, was_empty) = (read_wall_clock_ms(), pending.entries.is_empty());
+        let mut writer = self.writer.lock();
+        let Some((context, writer)) = &mut *writer else { return };
+        let (time_ms, mut bytes) = (read_wall_clock_ms(), Vec::new());
         for (request, outcome) in entries {
-            if pending.entries.len() < MAX_BUFFER_BYTES {
-                append_item(&mut pending.entries, &LogEntry { time_ms, request, outcome });
-                pending.attributes.extend(attributes.take().into_iter().flatten());
-            } else {
-                pending.dropped_count += 1;
-            }
+            append_item(&mut bytes, &LogEntry { time_ms, request, outcome });
         }
-        if was_empty || pending.entries.len() >= FLUSH_BYTES {
-            self.has_grown.notify_one();
+        if let Some(context) = context.upgrade() {
+            writer.write_entries(&context, &bytes, attributes);
         }
     }
 }
@@ -233,31 +222,6 @@ pub(crate) fn add_announced_attributes(scan: &RowScan, attributes: &mut BTreeSet
     scan.visit_attributes(|id| {
         attributes.extend((id.index() >= BASE_ATTRIBUTE_COUNT).then_some(id))
     });
-}
-
-/// Writes the buffer until the owner stops, and once more then.
-pub(crate) async fn write_query_log(context: Arc<Context>) {
-    let Some(buffer) = &context.handler.query_buffer else { return };
-    let mut writer = LogWriter::default();
-    let mut is_running = true;
-    while is_running {
-        let flush_time = async {
-            buffer.has_grown.notified().await;
-            // The jitter keeps the owners of one machine from all writing at once.
-            let delay = FLUSH_DELAY.mul_f64(rand::random_range(0.5..1.0));
-            tokio::time::timeout(delay, buffer.has_grown.notified()).await
-        };
-        is_running = context.run_until_stopped(flush_time).await.is_ok();
-        let pending = std::mem::take(&mut *buffer.pending.lock());
-        if !pending.entries.is_empty() {
-            let job_context = context.clone();
-            let job = move || {
-                writer.write_entries(&job_context, &pending);
-                writer
-            };
-            writer = context.workers.run_job(Queue::Disk, job).await;
-        }
-    }
 }
 
 #[derive(Default)]
@@ -273,12 +237,11 @@ struct LogWriter {
 
 impl LogWriter {
     /// A failure must not stop the owner from answering, so it is reported and counted.
-    fn write_entries(&mut self, context: &Context, pending: &PendingEntries) {
-        self.dropped_count += pending.dropped_count;
-        self.used_attributes.clone_from(&pending.attributes);
+    fn write_entries(&mut self, context: &Context, entries: &[u8], attributes: &BTreeSet<AttributeId>) {
+        self.used_attributes.clone_from(attributes);
         let max_file_bytes = context.config.limits.get_query_log_bytes() / 2;
         let mut parts =
-            VecDeque::from_iter(split_entries(&pending.entries, max_file_bytes as usize / 4));
+            VecDeque::from_iter(split_entries(entries, max_file_bytes as usize / 4));
         while let Some(entries) = parts.pop_front() {
             let Err(error) = self.append_record(context, entries, max_file_bytes) else {
                 self.dropped_count = 0;
@@ -344,6 +307,9 @@ impl LogWriter {
             new_ids.into_iter().filter_map(|id| Some((id, describe_view(context, id)?))).collect();
         self.defined_views.extend(new_views.iter().map(|(id, _)| id));
         let record = LogRecord { new_views, entries, dropped_count: self.dropped_count };
+        if self.used_attributes.is_subset(&self.defined_attributes) {
+            return encode(&record);
+        }
         let state = context.coordinators.watch_state().borrow().clone();
         let schema = state.as_ref().map_or(&[][..], |state| state.catalog().attributes());
         let new_ids = self.used_attributes.difference(&self.defined_attributes);

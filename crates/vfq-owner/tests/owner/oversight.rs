@@ -173,8 +173,7 @@ async fn query_log_keeps_the_newest_requests_within_its_limit() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a crash loses answered queries")]
-async fn known_issue_query_is_logged_before_it_is_answered() {
+async fn query_is_logged_before_it_is_answered() {
     let network = Network::start();
     let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
     for request_count in 1..=20 {
@@ -183,6 +182,6 @@ async fn known_issue_query_is_logged_before_it_is_answered() {
             .await
             .unwrap();
         let logged_count = list_queries(&network).len();
-        assert_eq!(logged_count, request_count, "known issue: a crash loses answered queries");
+        assert_eq!(logged_count, request_count);
     }
 }
