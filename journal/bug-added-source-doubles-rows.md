@@ -14,3 +14,6 @@ now count only for a source that has all their columns (`source_with_other_colum
 
 A second tester found that one dropped column then turned the comparison off. A source whose columns are a subset counts too
 (`source_with_fewer_columns_repeats_rows`).
+
+A model tester of the operator's tools found that a column without values did not count, so one file of another table was skipped.
+It counts now (`source_with_another_column_that_is_empty_repeats_no_row`).

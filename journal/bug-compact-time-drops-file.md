@@ -11,3 +11,5 @@
 
 A second tester found that `keep` then stored a grown file with a footer twice. The bytes are now consulted only if there is a key
 (`grown_file_with_times_without_a_colon_adds_only_its_new_rows`). Without one, such times are still ignored.
+
+[New fingerprints](bug-fingerprint-omits-content.md) cover them, so all this now applies only to the loads of earlier releases.

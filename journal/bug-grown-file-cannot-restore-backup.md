@@ -9,3 +9,13 @@
 - **Tests:** `known_issue_grown_file_restores_a_load_that_another_lost_load_follows`,
   `refusal_of_a_grown_file_names_the_way_to_restore_its_earlier_version`.
 - **Cost:** None.
+
+## A second attempt
+
+An announcement shows where a load ended, and [is now used](bug-restored-file-drops-attribute.md). Three other sources were examined:
+
+- The segments of the logged root. Merges erase their boundaries. And at a boundary, nothing tells whether the same file continued or
+  another followed, so stopping there would break the common restore of one growing file with one command.
+- Earlier roots, which would verify each prefix. No request returns an earlier log entry to an owner.
+- Trying each split against the last root. Salts depend on the row index, so each split hashes all later rows again, and the
+  number of orders grows exponentially with the loads.

@@ -17,7 +17,9 @@ use vfq_rows::RowBatch;
 
 use crate::error::Position;
 use crate::field::Field;
-use crate::key_text::{SPELLING_COUNT, canonicalize_text, canonicalize_time, count_shift_days, visit_spellings};
+use crate::key_text::{
+    SPELLING_COUNT, canonicalize_text, canonicalize_time, count_shift_days, visit_spellings,
+};
 use crate::mapping::normalize_name;
 use crate::notation::Notation;
 use crate::number::is_scientific_integer;
@@ -382,8 +384,9 @@ impl FieldHasher {
             ColumnUse::Mapped => 0,
             ColumnUse::Date => {
                 let (text, format) = (String::from_utf8_lossy(key), column.date_format.as_deref());
-                let shift_days = (column.zone.as_ref())
-                    .map_or(Some(0), |zone| count_shift_days(&text, format, column.date_notation, zone));
+                let shift_days = (column.zone.as_ref()).map_or(Some(0), |zone| {
+                    count_shift_days(&text, format, column.date_notation, zone)
+                });
                 sums.has_ambiguous_key |= shift_days.is_none();
                 let time = canonicalize_time(&text, format, shift_days.unwrap_or(0));
                 if time.is_empty() { 0 } else { self.hash_field(time.as_bytes()) }

@@ -10,7 +10,9 @@ use jiff::tz::TimeZone;
 use crate::date::{ParsedDate, Precision, parse_date, parse_date_with_format};
 use crate::error::ValueError;
 use crate::notation::Notation;
-use crate::time_zone::{UTC_NAMES, convert_timestamp, parse_format_fields, parse_offset_seconds, split_time};
+use crate::time_zone::{
+    UTC_NAMES, convert_timestamp, parse_format_fields, parse_offset_seconds, split_time,
+};
 
 const ISO_DATE_SIZE_BYTES: usize = "2024-12-31".len();
 const UUID_GROUP_SIZES: [usize; 5] = [8, 4, 4, 4, 12];

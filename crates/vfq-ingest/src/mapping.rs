@@ -79,8 +79,8 @@ impl Mapping {
             required_attributes: options.required_attributes.clone(),
             id_columns: options.id_columns.clone(),
             date_format: options.date_format.clone(),
-date_notation: options.date_order.map(Notation::from),
-zone: options.find_time_zone()?,
+            date_notation: options.date_order.map(Notation::from),
+            zone: options.find_time_zone()?,
         })
     }
 
@@ -196,8 +196,8 @@ zone: options.find_time_zone()?,
             hasher.key_column = key_indexes.contains(&index).then(|| KeyColumn {
                 column_use,
                 date_format: self.date_format.clone(),
-date_notation: self.date_notation,
-zone: self.zone.clone(),
+                date_notation: self.date_notation,
+                zone: self.zone.clone(),
                 late_index: find_late_index(index),
             });
             Some((index, hasher))

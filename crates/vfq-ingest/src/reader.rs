@@ -299,9 +299,8 @@ impl<'a> RowReader<'a> {
         let Some(chunk) = chunks.first() else { return Ok(()) };
         let Some(&position) = chunk.positions.first() else { return Ok(()) };
         let shape = chunk.shapes.first().copied();
-        let is_label = |row: &LabeledRow| {
-            row.position <= position && row.kind != LabelKind::PossibleSum
-        };
+        let is_label =
+            |row: &LabeledRow| row.position <= position && row.kind != LabelKind::PossibleSum;
         let fields = self.column_readers.iter().zip(&chunk.columns);
         let values =
             Vec::from_iter(fields.map(|(reader, column)| reader.parse_field(column.get_field(0))));
@@ -324,7 +323,8 @@ impl<'a> RowReader<'a> {
 
     fn check_keys(&self, sums: &[FieldSums], positions: &[Position]) -> Result<(), IngestError> {
         let mut rows = sums.iter().zip(positions).take_while(|_| self.key_attributes.is_some());
-        let Some((sums, &position)) = rows.find(|(sums, _)| !sums.has_key || sums.has_rounded_key || sums.has_ambiguous_key)
+        let Some((sums, &position)) =
+            rows.find(|(sums, _)| !sums.has_key || sums.has_rounded_key || sums.has_ambiguous_key)
         else {
             return Ok(());
         };

@@ -109,7 +109,7 @@ impl NewFile {
         index.list_layouts(source).into_iter().filter(move |layout| {
             layout.source == source
                 || layout.attributes.is_subset(&self.columns.mapped_attributes)
-                || layout.attributes.is_superset(&self.columns.filled_attributes)
+                || layout.attributes.is_superset(&self.columns.mapped_attributes)
         })
     }
 }
@@ -168,9 +168,7 @@ impl<'a> Comparison<'a> {
         for layout in file.list_layouts(index, source) {
             let mut comparison = Self { method: Method::Fields, ..Self::new(file, layout) };
             // Without dates, every row number or name that recurs would match.
-            if layout.get_field_names_hash().is_some()
-                && comparison.compares_dates()
-            {
+            if layout.get_field_names_hash().is_some() && comparison.compares_dates() {
                 comparison.fetch_stored_rows(load, index, &is_unmatched).await?;
                 comparison.stored_rows.retain_unique_rows();
                 comparisons.extend((!comparison.stored_rows.is_empty()).then_some(comparison));

@@ -117,7 +117,7 @@ fn keeps_free_text_codes_as_written() {
 #[test]
 fn names_line_column_and_cause_of_a_bad_value() {
     for (column, text, cause) in [
-        ("dispense_amount", "1.005", "more than 2 decimal places"),
+        ("dispense_amount", "0.005", "more than 2 decimal places"),
         ("dispense_amount", "1000000.01", "to 1000000.00"),
         ("age", "41.5", "more than 0 decimal places"),
         ("age", "99999999999999999999999", "from 0 to 110"),

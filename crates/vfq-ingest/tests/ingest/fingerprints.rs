@@ -90,9 +90,10 @@ const RELEASED_RECORDS: [&str; 3] = [
 /// [`RELEASED_RECORDS`].
 fn create_released_owner() -> MemoryOwner {
     let mut owner = MemoryOwner::with_file(RELEASED_RECORDS.join("\n"), COMPACT_TIMES);
-    let summary = "SUMMARY";
+    let summary = "7666712d736f7572636505000002000500afa19f9bcd889397a90103cfbe82fee4abc4c8649d98c8\
+        90d589adc8c3010047b230784ec917e69e78aafb74d44020acb64ad4b566e80e616b3484033f39f5";
     owner.loads[0].0.profile = Some(FileProfile::decode(&hex::decode(summary).unwrap()).unwrap());
-    owner.batches[0].2 = vec![HASHES];
+    owner.batches[0].2 = vec![9582715999960942007, 9778848637839201765, 10271894034272339225];
     owner.file_name = "renamed.json";
     owner
 }

@@ -204,6 +204,6 @@ fn int96_timestamp_needs_a_declared_zone() {
 fn refuses_an_ambiguous_number_in_a_comma_delimited_file() {
     let input = "sex,dispense_amount\nF,1.250\n";
     assert_error(input, &["line 2", "--decimal-separator"]);
-    assert_eq!(load_values(input, "--decimal-separator comma").unwrap(), ["F|1250.00"]);
-    assert_eq!(load_values(format!("{input}M,0.500\n"), "").unwrap(), ["F|1.25", "M|0.50"]);
+    assert_eq!(load_values(input, "--decimal-separator comma").unwrap(), ["1250.00|F"]);
+    assert_eq!(load_values(format!("{input}M,0.500\n"), "").unwrap(), ["1.25|F", "0.50|M"]);
 }

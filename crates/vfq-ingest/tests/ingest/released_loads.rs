@@ -132,6 +132,12 @@ fn source_with_other_columns_repeats_no_row() {
 }
 
 #[test]
+fn source_with_another_column_that_is_empty_repeats_no_row() {
+    let input = "claim_id,service_date,ndc\nK2,2026-03-02,\n";
+    assert_eq!(open_owner().load_file(input, &format!("{KEY} --source pharmacy")), Ok(1));
+}
+
+#[test]
 fn source_with_fewer_columns_repeats_rows() {
     let input = "claim_id,service_date,diagnosis_code\nK2,2026-03-02,E119\n";
     assert_eq!(open_owner().load_file(input, &format!("{KEY} --source billing")), Ok(0));

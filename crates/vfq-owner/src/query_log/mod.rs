@@ -147,7 +147,7 @@ impl LogEntry<'_> {
     }
 }
 
-/// Writes requests to the log. Its methods block until the operating system has them.
+/// Encodes the requests of one reply, and blocks until the operating system has written them.
 #[derive(Default)]
 pub(crate) struct QueryBuffer {
     /// Present while the owner holds the lock of its data directory.
@@ -237,11 +237,15 @@ struct LogWriter {
 
 impl LogWriter {
     /// A failure must not stop the owner from answering, so it is reported and counted.
-    fn write_entries(&mut self, context: &Context, entries: &[u8], attributes: &BTreeSet<AttributeId>) {
+    fn write_entries(
+        &mut self,
+        context: &Context,
+        entries: &[u8],
+        attributes: &BTreeSet<AttributeId>,
+    ) {
         self.used_attributes.clone_from(attributes);
         let max_file_bytes = context.config.limits.get_query_log_bytes() / 2;
-        let mut parts =
-            VecDeque::from_iter(split_entries(entries, max_file_bytes as usize / 4));
+        let mut parts = VecDeque::from_iter(split_entries(entries, max_file_bytes as usize / 4));
         while let Some(entries) = parts.pop_front() {
             let Err(error) = self.append_record(context, entries, max_file_bytes) else {
                 self.dropped_count = 0;

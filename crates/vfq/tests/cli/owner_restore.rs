@@ -210,7 +210,8 @@ fn grown_file_keeps_the_values_of_an_attribute_that_was_announced_before_the_los
     for logged_row_count in [20, 25] {
         let clinic = Clinic::start();
         let ingest_export = |row_count: u32| {
-            let rows = (0..row_count).map(|id| format!("K{id},{id},{}\n", if id < 20 { "" } else { "70" }));
+            let rows = (0..row_count)
+                .map(|id| format!("K{id},{id},{}\n", if id < 20 { "" } else { "70" }));
             let content = format!("claim_id,age,body_mass\n{}", String::from_iter(rows));
             clinic.ingest_text("--id-column claim_id", &content).assert_success();
         };

@@ -115,7 +115,12 @@ impl ValueRequest {
         while spans.len() < self.row_count {
             let row_count = LIST_BATCH_ROW_COUNT.min(self.row_count - spans.len());
             let (mut levels, mut repetitions, mut values) = (Vec::new(), Vec::new(), Vec::new());
-            reader.read_records(row_count, Some(&mut levels), Some(&mut repetitions), &mut values)?;
+            reader.read_records(
+                row_count,
+                Some(&mut levels),
+                Some(&mut repetitions),
+                &mut values,
+            )?;
             let rows = Vec::from_iter(repetitions.chunk_by(|_, &repetition| repetition > 0));
             check_row_count(rows.len(), row_count)?;
             let (mut levels, mut values) = (levels.into_iter(), values.iter());

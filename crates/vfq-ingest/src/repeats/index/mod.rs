@@ -148,7 +148,7 @@ fn list_run_files(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 }
 
 fn list_file_tokens(name: &str, profile: &FileProfile) -> impl Iterator<Item = u64> {
-    let FileProfile { layout, digests, extended_digests } = profile;
+    let FileProfile { layout, digests, extended_digests, .. } = profile;
     let source = &layout.source;
     let tokens = [
         Some(Scope::Name(source, name.as_bytes()).to_token()),

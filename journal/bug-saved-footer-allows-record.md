@@ -1,0 +1,11 @@
+# A saved footer dropped a record in two more cases
+
+- **Found by:** A model tester of the operator's tools, in [an earlier fix](bug-saved-footer-drops-record.md).
+- **Symptom:** After a first file that ended with `Printed on 31 Jan 2026,,,`, each file without a footer lost its last record. So did
+  any such file whose last record had a description like `Total knee replacement`.
+- **Cause:** The lenient test for a record, which suits the refusal, also made `--save-mapping` write `allow_record_as_footer`. And
+  every totals phrase counted as a label, even one that the reader takes for a record elsewhere.
+- **Fix:** The permission needs a valid record with several fields. A row is plainly a footer if none of its mapped values is valid
+  and it lacks a column that all records have. A phrase beside a date or a code is no label.
+- **Tests:** `saved_mapping_of_a_file_with_a_text_footer_omits_no_record`, `saved_footer_omits_no_record_with_a_totals_phrase`.
+- **Cost:** A footer between those two kinds refuses later files until the mapping has the permission.
