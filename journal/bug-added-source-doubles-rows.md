@@ -17,3 +17,8 @@ A second tester found that one dropped column then turned the comparison off. A 
 
 A model tester of the operator's tools found that a column without values did not count, so one file of another table was skipped.
 It counts now (`source_with_another_column_that_is_empty_repeats_no_row`).
+
+The same tester found that `watch` retried a refused file after another had become the source's first, which ended the check. Every
+file of a named source is now checked, for the rows that it would add
+(`refuses_a_later_file_of_a_source_that_repeats_records_without_a_source`). That costs one more comparison for each file of an owner
+that also has loads without a source.

@@ -101,7 +101,7 @@ enum Method {
 impl NewFile {
     /// Returns the layouts whose rows the file can repeat. Release 0.1.0 did not record sources, so
     /// its rows count for each named source, unless each has a column that the other lacks.
-    fn list_layouts<'a>(
+    pub fn list_layouts<'a>(
         &self,
         index: &'a HistoryIndex,
         source: &str,

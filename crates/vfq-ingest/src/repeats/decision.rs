@@ -16,12 +16,14 @@ use vfq_core::base_schema::SERVICE_DATE;
 
 use super::comparison::{Comparison, MatchKind, NewFile, Pass};
 use super::index::HistoryIndex;
+use super::overlap::check_overlap;
 use super::prefix::{Prefix, PrefixFinder};
 use super::profile::RowDigests;
 use super::versions::find_versions;
 use super::{Declarations, Evidence, FileLoad, History, LoadError, Refusal};
 use crate::error::Position;
 use crate::row_hash::{NULL_DATE, hash_rows, list_dates};
+use crate::selection::remove_items;
 use crate::{FileColumns, RepeatedRows, SourceBatch};
 
 /// The number of batches at the end of a file that are kept in memory.
@@ -67,7 +69,7 @@ pub async fn select_rows<L: FileLoad>(
     let (file, prefix) = read_new_file(load, index, declarations, source).await?;
     let mut matches = Matches::new(load, &file, prefix.as_ref()).await?;
     let unchecked_keys = match declarations.keeps_equal_rows() {
-        true => None,
+        true => check_overlap(load, index, source, &file).await.map(|()| None)?,
         false => matches.compare_rows(load, index, source).await?,
     };
     let has_changed_rows = matches.match_summaries.contains_key(&MatchKind::ChangedRecord);
@@ -125,22 +127,31 @@ async fn select_lost_rows<L: FileLoad>(
     Ok(())
 }
 
-/// Refuses the first file of a source if it repeats records that were loaded without a source.
+/// Refuses a file of a named source if the rows that `selection` adds repeat records that were
+/// loaded without a source.
 pub async fn check_new_source<L: FileLoad>(
     load: &mut L,
     index: &HistoryIndex,
     declarations: &Declarations<'_>,
+    selection: &Selection,
 ) -> Result<(), LoadError<L::Error>> {
-    let has_loads = |source| index.list_layouts(source).iter().any(|layout| !layout.is_legacy());
+    let has_unnamed_loads = index.list_layouts("").iter().any(|layout| !layout.is_legacy());
     let is_declared_new = declarations.options.repeated_rows == Some(RepeatedRows::Keep)
         && !declarations.is_action_saved;
-    if is_declared_new || has_loads(declarations.options.get_source()) || !has_loads("") {
+    if is_declared_new || declarations.options.get_source().is_empty() || !has_unnamed_loads {
         return Ok(());
     }
     let (file, prefix) = read_new_file(load, index, declarations, "").await?;
     let mut matches = Matches::new(load, &file, prefix.as_ref()).await?;
+    let prefix_kind = matches.match_summaries.keys().next().copied();
     matches.compare_rows(load, index, "").await?;
-    let get_summary = |kind| matches.match_summaries.get(&kind).copied();
+    matches.kinds[..file.prefix_row_count].fill(prefix_kind);
+    remove_items(&mut matches.kinds, &selection.is_omitted);
+    let get_summary = |kind| {
+        let row_count = matches.kinds.iter().filter(|&&other| other == Some(kind)).count();
+        let summary = matches.match_summaries.get(&kind).filter(|_| row_count > 0)?;
+        Some(MatchSummary { row_count, ..*summary })
+    };
     // The keys of two systems can coincide, but then mostly with other values.
     let changed_count = get_summary(MatchKind::ChangedRecord).map_or(0, |rows| rows.row_count);
     let identical = get_summary(MatchKind::Identical).filter(|_| file.columns.has_varying_fields);

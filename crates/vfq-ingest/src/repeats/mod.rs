@@ -9,6 +9,7 @@
 mod comparison;
 mod decision;
 mod index;
+mod overlap;
 mod prefix;
 mod profile;
 mod refusal;
@@ -176,11 +177,12 @@ pub async fn append_new_rows<L: FileLoad>(
         if declarations.keeps_every_row() {
             return Ok(Selection::default());
         }
-        check_new_source(load, index, declarations).await?;
-        if index.list_layouts(options.get_source()).is_empty() {
-            return Ok(Selection::default());
-        }
-        select_rows(load, index, declarations).await
+        let selection = match index.list_layouts(options.get_source()).is_empty() {
+            true => Selection::default(),
+            false => select_rows(load, index, declarations).await?,
+        };
+        check_new_source(load, index, declarations, &selection).await?;
+        Ok(selection)
     });
     let Selection { is_omitted, extended_digests, repeated, notices } = selection.await?;
 

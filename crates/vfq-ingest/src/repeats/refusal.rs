@@ -110,6 +110,12 @@ pub enum Refusal {
          equal no stored row, pass --repeated-rows skip-equal. {RESET_HINT}"
     )]
     AmbiguousLostRows(String),
+    #[error(
+        "{0} equal the first rows of that load in their order, so both may be versions of one \
+         export. If they are, pass --repeated-rows skip-equal. If they are new records, pass an \
+         unused --load-id"
+    )]
+    PossibleVersion(Evidence),
 }
 
 impl fmt::Display for Evidence {

@@ -23,3 +23,41 @@ fn refuses_a_new_source_that_repeats_records_without_a_source() {
         assert_eq!(owner.load_file(&input, &format!("{flags} --repeated-rows keep")), Ok(3));
     }
 }
+
+#[test]
+fn refuses_a_later_file_of_a_source_that_repeats_records_without_a_source() {
+    let mut owner =
+        MemoryOwner::with_file(format_claims("1,02,10 2,02,20"), "--id-column claim_id");
+    let flags = "--id-column claim_id --source billing";
+    assert_eq!(owner.load_file(format_claims("3,03,5 4,03,5"), flags), Ok(2));
+    owner.assert_refusal(format_claims("2,02,20 3,03,5"), flags, &["1 of its", "without --source"]);
+    // A row that was declared new belongs to the source from then on.
+    let keep = format!("{flags} --repeated-rows keep");
+    assert_eq!(owner.load_file(format_claims("2,02,20 3,03,5"), &keep), Ok(1));
+    assert_eq!(owner.load_file(format_claims("5,03,5 2,02,20"), flags), Ok(1));
+}
+
+/// Returns an export with a totals row, whose claims have the numbers `ids`.
+fn format_export(ids: std::ops::Range<u32>) -> String {
+    let rows = ids.enumerate().map(|(index, id)| format!("K{id},{},1\n", index % 90));
+    format!("claim_id,age,paid\n{}Total,,\n", String::from_iter(rows))
+}
+
+#[test]
+fn keep_refuses_an_earlier_version_of_a_stored_file() {
+    let keep = "--repeated-rows keep";
+    let mut owner = MemoryOwner::with_file(format_export(0..10), keep);
+    assert_eq!(owner.load_file(format_export(0..400_000), keep), Ok(399_990));
+    for (row_count, expected) in [(8, "8 of its"), (30, "20 of its"), (390_000, "389990 of its")] {
+        owner.assert_refusal(format_export(0..row_count), keep, &[expected, "versions of one"]);
+    }
+    assert_eq!(owner.load_file(format_export(0..30), "--repeated-rows skip-equal"), Ok(0));
+    assert_eq!(owner.load_file(format_export(1..31), keep), Ok(30));
+}
+
+#[test]
+fn keep_refuses_a_grown_file_that_neither_digests_nor_bytes_identify() {
+    let mut owner = MemoryOwner::with_file(format_export(0..20), "");
+    let flags = "--repeated-rows keep --map age=age --map dispense_amount=paid";
+    owner.assert_refusal(format_export(0..30), flags, &["20 of its", "versions of one"]);
+}

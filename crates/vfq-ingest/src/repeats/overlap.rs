@@ -1,0 +1,111 @@
+//! Finds another version of a file that no digest identifies. `--repeated-rows keep` compares no single
+//! rows, so it would store them again.
+//!
+//! That version is a later one, or an earlier one that another release or other options have read.
+
+use vfq_rows::RowBatch;
+
+use super::comparison::NewFile;
+use super::index::{HistoryIndex, Scope};
+use super::profile::{Layout, StoredHash};
+use super::{EarlierLoad, Evidence, FileLoad, LoadError, Refusal};
+use crate::row_hash::hash_rows;
+use crate::{Position, SourceBatch};
+
+/// Fewer rows can be equal by coincidence, and `keep` declares them new.
+const MIN_CONCLUSIVE_ROW_COUNT: usize = 8;
+
+/// Refuses `file` if its rows after the prefix and the rows of a load are equal until either ends.
+pub async fn check_overlap<L: FileLoad>(
+    load: &mut L,
+    index: &HistoryIndex,
+    source: &str,
+    file: &NewFile,
+) -> Result<(), LoadError<L::Error>> {
+    let Some((first_row, first_position)) = read_first_new_row(load, file).await? else {
+        return Ok(());
+    };
+    for layout in file.list_layouts(index, source) {
+        if layout.attributes.is_empty() || matches!(layout.stored_hash, StoredHash::Key { .. }) {
+            continue;
+        }
+        let value_hash = hash_rows(&first_row, &layout.attributes)[0];
+        let token = Scope::of_rows(layout).create_tokenizer().hash_word(value_hash);
+        let first_rows = index.find_segments(&[token])?;
+        let loads = load.describe_loads(&first_rows).await?.into_iter().zip(first_rows);
+        let candidates = loads.filter_map(|(earlier, first_row)| {
+            let earlier = earlier.filter(|earlier| earlier.rows.start == first_row)?;
+            (earlier.profile.as_ref()?.layout == *layout).then_some(earlier)
+        });
+        let candidates = Vec::from_iter(candidates);
+        if let Some((earlier, row_count)) = find_equal_load(load, file, layout, candidates).await? {
+            let (latest_stored_row, file_name) = (earlier.rows.start, earlier.name);
+            let evidence = Evidence { row_count, first_position, latest_stored_row, file_name };
+            return Err(LoadError::Refused(Refusal::PossibleVersion(evidence).into()));
+        }
+    }
+    Ok(())
+}
+
+async fn read_first_new_row<L: FileLoad>(
+    load: &mut L,
+    file: &NewFile,
+) -> Result<Option<(RowBatch, Position)>, L::Error> {
+    let select_row = |first_row: usize, batch: &SourceBatch| {
+        let index = file.prefix_row_count.checked_sub(first_row)?;
+        let position = *batch.positions.get(index)?;
+        Some((batch.rows.slice(index..index + 1), position))
+    };
+    let mut row = file.last_batches.iter().find_map(|(start, batch)| select_row(*start, batch));
+    if row.is_none() && file.prefix_row_count < file.row_count {
+        let mut first_row = 0;
+        let scanning = load.scan_file(|batch| {
+            row = row.take().or_else(|| select_row(first_row, batch));
+            first_row += batch.rows.row_count;
+        });
+        scanning.await?;
+    }
+    Ok(row)
+}
+
+/// Returns the first of `candidates`, which have `layout`, that overlaps `file`, and the number of
+/// equal rows.
+async fn find_equal_load<L: FileLoad>(
+    load: &mut L,
+    file: &NewFile,
+    layout: &Layout,
+    candidates: Vec<EarlierLoad>,
+) -> Result<Option<(EarlierLoad, usize)>, L::Error> {
+    if candidates.is_empty() {
+        return Ok(None);
+    }
+    let has_same_columns = layout.get_field_names_hash() == Some(file.columns.unmapped_names_hash);
+    let hash_with_fields = |rows: &RowBatch, field_hashes: &[u64]| {
+        let hashes = hash_rows(rows, &layout.attributes).into_iter().zip(field_hashes);
+        Vec::from_iter(hashes.map(|(hash, fields)| hash ^ (fields * u64::from(has_same_columns))))
+    };
+    let (mut file_hashes, version) = (Vec::new(), layout.get_fingerprint_version());
+    let scanning = load.scan_file(|batch| {
+        file_hashes.extend(hash_with_fields(&batch.rows, batch.get_field_hashes(version)));
+    });
+    scanning.await?;
+    let (new_hashes, schema) = (&file_hashes[file.prefix_row_count..], load.attributes().to_vec());
+    let mut starts_with_new_rows = async |first_row: u64, row_count: usize| {
+        let (rows, mut hashes) = (first_row..first_row + row_count as u64, Vec::new());
+        let scanning = load.scan_rows(rows, &layout.attributes, |mut batch, field_hashes| {
+            layout.normalize_rows(&mut batch, &schema);
+            hashes.extend(hash_with_fields(&batch, &field_hashes));
+        });
+        scanning.await.map(|()| hashes == new_hashes[..row_count])
+    };
+    for earlier in candidates {
+        let row_count = new_hashes.len().min((earlier.rows.end - earlier.rows.start) as usize);
+        if row_count >= MIN_CONCLUSIVE_ROW_COUNT
+            && starts_with_new_rows(earlier.rows.start, MIN_CONCLUSIVE_ROW_COUNT).await?
+            && starts_with_new_rows(earlier.rows.start, row_count).await?
+        {
+            return Ok(Some((earlier, row_count)));
+        }
+    }
+    Ok(None)
+}
