@@ -7,4 +7,4 @@
 - **Test:** `query_is_logged_before_it_is_answered`.
 - **Cost:** One unsynced write for each lane or proof request. A stalled disk now delays answers.
 - **Open:** A power failure loses unflushed entries. An `fsync` for each request would block the connection's thread for
-  milliseconds, about 60 times a second at peak load.
+  milliseconds, about 60 times a second at peak load (`known_issue_query_log_is_synced_before_an_answer`).
