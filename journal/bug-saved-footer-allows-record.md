@@ -9,3 +9,6 @@
   and it lacks a column that all records have. A phrase beside a date or a code is no label.
 - **Tests:** `saved_mapping_of_a_file_with_a_text_footer_omits_no_record`, `saved_footer_omits_no_record_with_a_totals_phrase`.
 - **Cost:** A footer between those two kinds refuses later files until the mapping has the permission.
+- **Open:** A last record is still omitted if it has a wrong number of fields, or has both an empty field and an identifier without
+  a digit. Real trailers such as `TRL,2026-03-05,,12` have exactly those shapes, so refusing them would refuse files that load
+  rightly (`known_issue_saved_footer_omits_no_record_that_resembles_a_trailer`).

@@ -81,6 +81,8 @@ pub struct Comparison<'a> {
     shared_attributes: BTreeSet<AttributeId>,
     /// Whether unequal fingerprints show that rows differ, and not just that columns do.
     has_same_columns: bool,
+    /// If keys are respelled, the encoding of the comparison that finds them as they are written.
+    written_encoding: Option<KeyEncoding>,
     legacy_pair_count: usize,
     pub stored_rows: StoredRows,
 }
@@ -292,6 +294,7 @@ impl<'a> Comparison<'a> {
             shared_attributes: attributes & &layout.attributes,
             has_same_columns: layout.attributes.is_subset(&file.columns.mapped_attributes)
                 && layout.get_field_names_hash() == Some(*unmapped_names_hash),
+            written_encoding: None,
             legacy_pair_count: 0,
             stored_rows: StoredRows::new(Vec::new()),
         }
@@ -318,8 +321,9 @@ impl<'a> Comparison<'a> {
         let others = (key.spelling_indexes.iter().filter(|_| encoding.subset_index == 0))
             .map(|&index| KeyEncoding { spelling_index: Some(index), ..encoding });
         (key.has_noncanonical_key.then_some(canonical).into_iter().chain(others))
-            .map(|encoding| Self {
-                method: Method::Keys(encoding),
+            .map(|respelled| Self {
+                method: Method::Keys(respelled),
+                written_encoding: Some(encoding),
                 ..Self::new(self.file, self.layout)
             })
             .collect()
@@ -402,9 +406,13 @@ impl<'a> Comparison<'a> {
         let (tokenizer, mut tokens) = (self.create_tokenizer(), Vec::new());
         let mut row_indexes = first_row.unwrap_or(0)..;
         let add_batch = |batch: &SourceBatch| {
-            let rows = self.compute_lookup_hashes(batch).into_iter().zip(&mut row_indexes);
-            let rows = rows.filter(|&(_, row_index)| is_selected(row_index));
-            tokens.extend(rows.map(|(hash, _)| tokenizer.hash_word(hash)));
+            // Otherwise each respelling would hold the stored row of every key that it leaves as is.
+            let written = self.written_encoding.map(|encoding| batch.get_key_hashes(encoding));
+            let hashes = self.compute_lookup_hashes(batch).into_iter().enumerate();
+            let rows = hashes.zip(&mut row_indexes).filter(|&((index, hash), row_index)| {
+                is_selected(row_index) && written.is_none_or(|hashes| hashes[index] != hash)
+            });
+            tokens.extend(rows.map(|((_, hash), _)| tokenizer.hash_word(hash)));
         };
         match first_row {
             Some(_) => last_batches.iter().map(|(_, batch)| batch).for_each(add_batch),

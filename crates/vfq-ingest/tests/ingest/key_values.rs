@@ -188,6 +188,19 @@ fn keys_that_were_hashed_by_spelling_still_match() {
 }
 
 #[test]
+fn other_spellings_read_no_stored_key_that_returns_as_it_was_written() {
+    let count_reads = |new_key: &str| {
+        let mut owner = create_owner_with_spelled_keys();
+        let new_record = format!(r#"{{"rx":"{new_key}","service_date":"2025-03-05"}}"#);
+        let input = format!("{new_record}\n{}", SPELLED_RECORDS[1]);
+        assert_eq!(owner.load_file(input, SPELLED_KEY), Ok(1));
+        owner.read_count
+    };
+    // Only the second key adds a comparison, for its JSON escapes.
+    assert_eq!(count_reads("4"), count_reads("4ü"));
+}
+
+#[test]
 fn keys_of_both_profile_versions_are_compared() {
     let mut owner = create_owner_with_spelled_keys();
     let format_record = |rx| format!("{{\"rx\":{rx},\"service_date\":\"2025-03-05T08:00\"}}\n");
