@@ -1,5 +1,6 @@
 //! Matches the rows of a file with the stored rows of one layout. It states facts, and decides nothing.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
@@ -14,7 +15,7 @@ use super::index::{HistoryIndex, Scope, Tokenizer, get_segment, list_date_tokens
 use super::profile::{Layout, StoredHash};
 use super::stored_rows::{StoredRow, StoredRows, count_lower_hashes, take_first_row};
 use super::{FileLoad, History, LoadError};
-use crate::fingerprint::{IDENTIFIER_MASK, KeyEncoding};
+use crate::fingerprint::{FingerprintVersion, IDENTIFIER_MASK, KeyEncoding};
 use crate::row_hash::{hash_rows, list_dates};
 use crate::{FileColumns, FingerprintKey, Position, SourceBatch};
 
@@ -80,6 +81,8 @@ pub struct Comparison<'a> {
     shared_attributes: BTreeSet<AttributeId>,
     /// Whether unequal fingerprints show that rows differ, and not just that columns do.
     has_same_columns: bool,
+    /// If keys are respelled, the encoding of the comparison that finds them as they are written.
+    written_encoding: Option<KeyEncoding>,
     legacy_pair_count: usize,
     pub stored_rows: StoredRows,
 }
@@ -100,7 +103,7 @@ enum Method {
 impl NewFile {
     /// Returns the layouts whose rows the file can repeat. Release 0.1.0 did not record sources, so
     /// its rows count for each named source, unless each has a column that the other lacks.
-    fn list_layouts<'a>(
+    pub fn list_layouts<'a>(
         &self,
         index: &'a HistoryIndex,
         source: &str,
@@ -108,7 +111,7 @@ impl NewFile {
         index.list_layouts(source).into_iter().filter(move |layout| {
             layout.source == source
                 || layout.attributes.is_subset(&self.columns.mapped_attributes)
-                || layout.attributes.is_superset(&self.columns.filled_attributes)
+                || layout.attributes.is_superset(&self.columns.mapped_attributes)
         })
     }
 }
@@ -127,7 +130,11 @@ impl<'a> Comparison<'a> {
         comparisons.extend(respellings);
         comparisons
             .retain(|entry| entry.method != Method::Values || !entry.shared_attributes.is_empty());
-        comparisons.sort_by_key(|entry| (entry.method, usize::MAX - entry.shared_attributes.len()));
+        // The more exact comparison is first, so that no row takes the stored row of another.
+        comparisons.sort_by_key(|entry| {
+            let version = entry.layout.get_fingerprint_version();
+            (entry.method, Reverse((entry.shared_attributes.len(), version)))
+        });
         // One comparison by key covers all layouts of its scope.
         let mut key_scopes = BTreeSet::new();
         comparisons.retain(|entry| {
@@ -163,9 +170,7 @@ impl<'a> Comparison<'a> {
         for layout in file.list_layouts(index, source) {
             let mut comparison = Self { method: Method::Fields, ..Self::new(file, layout) };
             // Without dates, every row number or name that recurs would match.
-            if matches!(layout.stored_hash, StoredHash::Fields { .. })
-                && comparison.compares_dates()
-            {
+            if layout.get_field_names_hash().is_some() && comparison.compares_dates() {
                 comparison.fetch_stored_rows(load, index, &is_unmatched).await?;
                 comparison.stored_rows.retain_unique_rows();
                 comparisons.extend((!comparison.stored_rows.is_empty()).then_some(comparison));
@@ -207,9 +212,20 @@ impl<'a> Comparison<'a> {
             return self.match_changed_legacy_rows(batch, indexes);
         }
         let lookup_hashes = self.compute_lookup_hashes(batch);
-        let hashes =
-            if self.layout.is_legacy() { &batch.fingerprints } else { &batch.field_hashes };
-        let detail_hashes = self.compute_detail_hashes(&batch.rows, hashes);
+        let compute_details = |version| {
+            let hashes = match self.layout.is_legacy() {
+                true => batch.get_fingerprints(version),
+                false => batch.get_field_hashes(version),
+            };
+            self.compute_detail_hashes(&batch.rows, hashes)
+        };
+        let version = self.layout.get_fingerprint_version();
+        let detail_hashes = compute_details(version);
+        let requires_detail = (pass, self.method) == (Pass::Exact, Method::Values);
+        // JSON that was written canonically has the same hash in both versions.
+        let canonical_details =
+            (requires_detail && version == FingerprintVersion::V1 && batch.hashes_v1.is_some())
+                .then(|| compute_details(FingerprintVersion::V2));
         let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
         let start_indexes = self.stored_rows.find_start_indexes(&lookup_hashes);
         if (pass, self.method) == (Pass::Exact, Method::Fields) {
@@ -223,7 +239,6 @@ impl<'a> Comparison<'a> {
             }
             return Vec::new();
         }
-        let requires_detail = (pass, self.method) == (Pass::Exact, Method::Values);
         // Identical rows have the same key, but 16 bits of a fingerprint are too few to decide.
         let implies_key =
             self.file.columns.key.is_some() && self.get_fingerprint_mask() == u64::MAX;
@@ -232,8 +247,10 @@ impl<'a> Comparison<'a> {
         let match_row = |&index: &usize| {
             let (lookup_hash, detail_hash) = (lookup_hashes[index], detail_hashes[index]);
             let required_detail = requires_detail.then_some(detail_hash);
-            let row =
-                self.stored_rows.take_row(start_indexes[index], lookup_hash, required_detail)?;
+            let mut take_row =
+                |detail| self.stored_rows.take_row(start_indexes[index], lookup_hash, detail);
+            let row = take_row(required_detail)
+                .or_else(|| take_row(Some(canonical_details.as_ref()?[index])))?;
             self.has_same_columns |= requires_detail;
             let kind = match self.method {
                 Method::Keys(_) | Method::LegacyKeys => compare_record(&row, detail_hash),
@@ -276,7 +293,8 @@ impl<'a> Comparison<'a> {
             method,
             shared_attributes: attributes & &layout.attributes,
             has_same_columns: layout.attributes.is_subset(&file.columns.mapped_attributes)
-                && layout.stored_hash == StoredHash::Fields { names_hash: *unmapped_names_hash },
+                && layout.get_field_names_hash() == Some(*unmapped_names_hash),
+            written_encoding: None,
             legacy_pair_count: 0,
             stored_rows: StoredRows::new(Vec::new()),
         }
@@ -303,8 +321,9 @@ impl<'a> Comparison<'a> {
         let others = (key.spelling_indexes.iter().filter(|_| encoding.subset_index == 0))
             .map(|&index| KeyEncoding { spelling_index: Some(index), ..encoding });
         (key.has_noncanonical_key.then_some(canonical).into_iter().chain(others))
-            .map(|encoding| Self {
-                method: Method::Keys(encoding),
+            .map(|respelled| Self {
+                method: Method::Keys(respelled),
+                written_encoding: Some(encoding),
                 ..Self::new(self.file, self.layout)
             })
             .collect()
@@ -387,9 +406,13 @@ impl<'a> Comparison<'a> {
         let (tokenizer, mut tokens) = (self.create_tokenizer(), Vec::new());
         let mut row_indexes = first_row.unwrap_or(0)..;
         let add_batch = |batch: &SourceBatch| {
-            let rows = self.compute_lookup_hashes(batch).into_iter().zip(&mut row_indexes);
-            let rows = rows.filter(|&(_, row_index)| is_selected(row_index));
-            tokens.extend(rows.map(|(hash, _)| tokenizer.hash_word(hash)));
+            // Otherwise each respelling would hold the stored row of every key that it leaves as is.
+            let written = self.written_encoding.map(|encoding| batch.get_key_hashes(encoding));
+            let hashes = self.compute_lookup_hashes(batch).into_iter().enumerate();
+            let rows = hashes.zip(&mut row_indexes).filter(|&((index, hash), row_index)| {
+                is_selected(row_index) && written.is_none_or(|hashes| hashes[index] != hash)
+            });
+            tokens.extend(rows.map(|((_, hash), _)| tokenizer.hash_word(hash)));
         };
         match first_row {
             Some(_) => last_batches.iter().map(|(_, batch)| batch).for_each(add_batch),
@@ -461,7 +484,7 @@ impl<'a> Comparison<'a> {
     fn compute_lookup_hashes(&self, batch: &SourceBatch) -> Vec<u64> {
         match self.method {
             Method::Keys(encoding) => batch.get_key_hashes(encoding).into(),
-            Method::Fields => batch.field_hashes.clone(),
+            Method::Fields => batch.get_field_hashes(self.layout.get_fingerprint_version()).into(),
             Method::LegacyKeys => (hash_rows(&batch.rows, &self.layout.attributes).into_iter())
                 .zip(&batch.identifier_hashes)
                 .map(|(values_hash, &hash)| hash_legacy_key(self.file.key, values_hash, hash))

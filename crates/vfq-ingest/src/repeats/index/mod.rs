@@ -148,7 +148,7 @@ fn list_run_files(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 }
 
 fn list_file_tokens(name: &str, profile: &FileProfile) -> impl Iterator<Item = u64> {
-    let FileProfile { layout, digests, extended_digests } = profile;
+    let FileProfile { layout, digests, extended_digests, .. } = profile;
     let source = &layout.source;
     let tokens = [
         Some(Scope::Name(source, name.as_bytes()).to_token()),
@@ -175,7 +175,7 @@ async fn add_segment<H: History>(
     let scanning = history.scan_rows(rows, attributes, |mut batch, stored_hashes| {
         layout.normalize_rows(&mut batch, &schema);
         dates.extend(list_dates(&batch, attributes));
-        if let StoredHash::Fields { .. } = layout.stored_hash {
+        if layout.get_field_names_hash().is_some() {
             let hashes = stored_hashes.iter().filter(|&&hash| hash != 0);
             builder.add_tokens(first_row, hashes.map(|&hash| field_tokenizer.hash_word(hash)));
         }
