@@ -64,8 +64,12 @@ pub const MAX_LATE_AGE: Duration = Duration::from_secs(1);
 pub const MIN_STALL_AGE: Duration = Duration::from_millis(1500);
 /// The age of an unanswered request at which any silent owner is stalled.
 pub const MAX_STALL_AGE: Duration = Duration::from_secs(4);
-/// The same while parts of the reply are arriving. No later result can be logged in its round.
+/// The same while progress reports or parts of the reply are arriving. No later result can be
+/// logged in its round.
 pub const MAX_TRANSFER_AGE: Duration = Duration::from_secs(9);
+/// From this estimated evaluation time of a lane, an honest owner may reach its timeout of 5 s.
+/// With a lower value, a dishonest owner could make more queries fail.
+pub const MIN_COSTLY_LANE_TIME: Duration = Duration::from_millis(250);
 
 /// The silence about a row-proof task after which its owner is stalled.
 pub const ROW_PROOF_REPORT_TIMEOUT: Duration = Duration::from_secs(5);

@@ -62,6 +62,12 @@ pub enum Outcome<'a> {
     Missing(MissingReason),
     /// The reply is overdue by the owner's own round-trip times. A final outcome follows.
     Late,
+    /// The reply to a lane is overdue, and the owner reports progress. A final outcome follows.
+    Evaluating {
+        /// Whether the estimated cost of this lane, or of one before it in the owner's queue,
+        /// explains the delay.
+        is_costly: bool,
+    },
 }
 
 impl Outcome<'_> {

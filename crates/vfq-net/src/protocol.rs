@@ -52,6 +52,8 @@ pub enum OwnerMessage {
     LaneOutcomes(Lane, Bytes),
     /// Leading bytes of the lane's next [`Self::LaneOutcomes`]. Other messages pass between parts.
     LaneOutcomesPart(Lane, Bytes),
+    /// The owner is still evaluating the lane's oldest unanswered request.
+    LaneProgress(Lane),
 }
 
 /// A message from the server.

@@ -304,10 +304,13 @@ fn build_proof_request() -> ServerMessage {
     ServerMessage::ProofRequests(encode(&request).into())
 }
 
+/// Skips progress reports, whose number depends on timing.
 async fn read_owner_message(reader: &mut FrameReader) -> OwnerMessage {
     loop {
         let message = reader.read_message(MAX_SERVER_FRAME_BYTES).await.unwrap();
-        if let ClientMessage::Owner(message) = message {
+        if let ClientMessage::Owner(message) = message
+            && !matches!(message, OwnerMessage::LaneProgress(_))
+        {
             return message;
         }
     }

@@ -53,6 +53,8 @@ pub(super) struct FetchOutcome {
     pub has_lost_results: bool,
     /// The owners that a coordinator has reported as overdue.
     pub late_owners: BTreeSet<OwnerId>,
+    /// An owner that was still evaluating the round's scans when the fetch ended.
+    pub evaluating_owner: Option<OwnerId>,
     /// The checkpoint that extends those of the round and of all its results.
     pub result_checkpoint: Option<VerifiedCheckpoint>,
 }
@@ -107,6 +109,7 @@ pub(super) async fn fetch_contributions(
     let synchronizer = session.synchronizer();
     let has_lost_results = fetch.count_lost_results() > routes.len() / TOLERATED_LOSS_DIVISOR;
     let late_owners = fetch.scatter.list_late_owners().collect();
+    let evaluating_owner = fetch.scatter.find_evaluating_owner();
     if let Some(evidence) = fetch.fork {
         return Err(synchronizer.stop_session(evidence));
     }
@@ -114,7 +117,7 @@ pub(super) async fn fetch_contributions(
     let checkpoints =
         fetch.list_lanes().flat_map(|lane| lane.verifier.list_checkpoints()).collect();
     let result_checkpoint = fetch.links.verify_history(synchronizer, checkpoints).await?;
-    Ok(FetchOutcome { has_lost_results, late_owners, result_checkpoint })
+    Ok(FetchOutcome { has_lost_results, late_owners, evaluating_owner, result_checkpoint })
 }
 
 /// What one scan of the scatter stands for.
@@ -401,7 +404,7 @@ impl Fetch<'_> {
                         BatchItem::TreeProof(TreeProof { scan_index, owner, proof, wire_bytes });
                     self.unverified.push(request, item, 1, arrival_time);
                 }
-                Outcome::Late => self.scatter.record_late(request, owner, arrival_time),
+                Outcome::Late | Outcome::Evaluating { .. } => self.scatter.record_late(request, owner, arrival_time),
                 Outcome::Missing(reason) => {
                     self.scatter.record_failure(request, owner, convert_reason(reason));
                 }

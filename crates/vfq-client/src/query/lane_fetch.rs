@@ -100,6 +100,9 @@ impl LaneFetch {
         for (owner, outcome) in chunk.outcomes.iter().map_while(Result::ok) {
             match outcome {
                 Outcome::Late => scatter.record_late(request, owner, now),
+                Outcome::Evaluating { is_costly } => {
+                    scatter.record_evaluating(request, owner, is_costly, now);
+                }
                 Outcome::Missing(MissingReason::NotInRound) => scatter.record_loss(request, owner),
                 Outcome::Missing(reason) => {
                     scatter.record_failure(request, owner, convert_reason(reason));

@@ -248,8 +248,8 @@ impl Session {
             }
             let round = round_context.as_ref().map(|round_context| &round_context.round);
             let fetch = fetch_contributions(self, &mut verifier, round, &known, limits, stats);
-            let (FetchOutcome { has_lost_results, late_owners, result_checkpoint }, ()) =
-                tokio::try_join!(fetch, adoption)?;
+            let (outcome, ()) = tokio::try_join!(fetch, adoption)?;
+            let FetchOutcome { has_lost_results, late_owners, evaluating_owner, result_checkpoint } = outcome;
             drop((reservation, fetch_permit.take()));
             if let Some(checkpoint) = &result_checkpoint {
                 synchronizer.note_checkpoint(checkpoint, Some(snapshot.state.checkpoint())).await?;
@@ -268,6 +268,17 @@ impl Session {
                 Some(failure) if !failure.is_transient => return Err(failure.error),
                 failure => failure.map(|failure| failure.error),
             };
+            // The cause may be another analyst's scans, or the owner may have paused meanwhile.
+            if let Some(owner) = evaluating_owner {
+                expired_round_count += 1;
+                if expired_round_count < MAX_EXPIRED_ROUNDS {
+                    continue;
+                }
+                return Err(QueryError::Unavailable(format!(
+                    "owner {owner} did not evaluate the scans of the round in time; retry, use \
+                     fewer groups or FILTER clauses, or add the condition owner_id <> {owner}"
+                )));
+            }
             let failure = find_coordinator_failure(&verifier, &late_owners);
             let is_coverage_met = verifier.is_coverage_met(|_| false);
             let mut refetch_delay = None;

@@ -58,6 +58,16 @@ impl<J: Job> Collector<J> {
         self.chunk.has_late_notice = true;
     }
 
+    pub fn is_costly(&self, owner: OwnerId) -> bool {
+        self.query.is_costly(owner)
+    }
+
+    /// Records that `owner`, which was reported as late, is evaluating.
+    pub fn record_evaluating_notice(&mut self, owner: OwnerId, is_costly: bool, now: Duration) {
+        self.append_outcome(owner, Outcome::Evaluating { is_costly }, now);
+        self.chunk.has_late_notice = true;
+    }
+
     /// Records a final `outcome`, and sends the chunk if it is full or only late targets remain.
     pub fn record_outcome(
         &mut self,

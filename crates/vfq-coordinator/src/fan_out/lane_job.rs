@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
@@ -24,6 +24,8 @@ pub struct Task {
 pub struct LaneJob {
     pub tasks: FxHashMap<OwnerId, Arc<Task>>,
     pub expected_time: Duration,
+    /// The owners for which [`Job::is_costly`] is true.
+    pub costly_owners: FxHashSet<OwnerId>,
     pub chunks: mpsc::UnboundedSender<ProofChunk>,
 }
 
@@ -40,6 +42,10 @@ impl Job for LaneJob {
 
     fn estimate_target_bytes(&self) -> usize {
         (self.expected_time.as_micros() as u64 * ASSUMED_UPLINK_BYTES_PER_MS / 1_000) as usize
+    }
+
+    fn is_costly(&self, owner: OwnerId) -> bool {
+        self.costly_owners.contains(&owner)
     }
 
     fn get_max_proof_bytes(&self) -> usize {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
-use vfq_core::ids::MemberId;
+use vfq_core::ids::{MemberId, OwnerId};
 use vfq_net::proofs::{ProofChunk, ProofRequest, ProofTarget, ProveRequest, append_item};
 
 use crate::admission::Reservation;
@@ -37,6 +37,11 @@ pub trait Job {
 
     /// Returns the bytes that one more target is expected to cost: its request and its reply.
     fn estimate_target_bytes(&self) -> usize;
+
+    /// Returns whether the estimated cost of the request explains a long evaluation at `owner`.
+    fn is_costly(&self, _owner: OwnerId) -> bool {
+        false
+    }
 
     /// Returns the size above which a reply is dropped.
     fn get_max_proof_bytes(&self) -> usize;

@@ -24,7 +24,7 @@ impl RedialCheck {
     /// Returns whether the coordinator's start or outage may have caused `outcome` of `owner`.
     pub fn is_redial_pending(&self, owner: OwnerId, outcome: Outcome<'_>) -> bool {
         let reason = match outcome {
-            Outcome::Proof(_) => return false,
+            Outcome::Proof(_) | Outcome::Evaluating { .. } => return false,
             // Clients may exclude a late owner whose final outcome is omitted.
             Outcome::Late => MissingReason::Stalled,
             Outcome::Missing(reason) => reason,

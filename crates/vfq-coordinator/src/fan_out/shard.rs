@@ -241,6 +241,9 @@ impl Service for OwnerService {
             OwnerMessage::LaneOutcomesPart(lane, part) => {
                 shard.lane_routers[lane.index()].handle_outcomes_part(self.id, &part, now)?;
             }
+            OwnerMessage::LaneProgress(lane) => {
+                shard.lane_routers[lane.index()].handle_progress(self.id, now);
+            }
             OwnerMessage::Outcomes(batch) => shard.router.handle_outcomes(self.id, &batch, now)?,
         }
         Ok(())

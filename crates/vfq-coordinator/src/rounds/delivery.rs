@@ -116,13 +116,15 @@ impl Delivery {
                     Event::Outcomes(outcomes) => {
                         let (results, notices): (Vec<_>, Vec<_>) = (outcomes.iter())
                             .partition(|(_, outcome)| matches!(outcome, OwnerOutcome::Result(_)));
-                        let mut needs_retry = false;
+                        let mut is_urgent = false;
                         for (owner, notice) in notices {
-                            needs_retry |= self.stages[owner.index()] != Stage::Finished
-                                && !self.retried_owners.contains(*owner);
+                            // The analyst must retry the owner, or must not stop waiting for it.
+                            is_urgent |= self.stages[owner.index()] != Stage::Finished
+                                && (!self.retried_owners.contains(*owner)
+                                    || matches!(notice, OwnerOutcome::Evaluating { .. }));
                             self.add_outcome(*owner, notice);
                         }
-                        if needs_retry {
+                        if is_urgent {
                             send_response(self.take_results());
                         }
                         for (owner, outcome) in results {
@@ -156,6 +158,7 @@ impl Delivery {
         let mut opening = std::mem::take(&mut self.opening);
         let (assignment, outcome) = match outcome {
             OwnerOutcome::Late => (Hash::ZERO, Outcome::Late),
+            &OwnerOutcome::Evaluating { is_costly } => (Hash::ZERO, Outcome::Evaluating { is_costly }),
             OwnerOutcome::Missing(reason) => (Hash::ZERO, Outcome::Missing(*reason)),
             OwnerOutcome::Result(result) => match self.open_result(owner, result, &mut opening) {
                 Ok(()) => (result.assignment, Outcome::Proof(&opening)),

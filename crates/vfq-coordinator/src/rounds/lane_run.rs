@@ -19,11 +19,12 @@ use vfq_core::keys::{Signable, Signature};
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Opening, ResultRoot};
+use vfq_core::state::OwnerRecord;
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget};
 use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::rounds::SubmittedRoot;
 
-use super::plan::LanePlan;
+use super::plan::{LaneCost, LanePlan};
 use super::{LoggedEntry, RESUBMIT_DELAY};
 use crate::backend::Backend;
 use crate::fan_out::{LaneJob, RedialCheck};
@@ -51,6 +52,7 @@ pub enum OwnerOutcome {
     Result(OwnerResult),
     Missing(MissingReason),
     Late,
+    Evaluating { is_costly: bool },
 }
 
 /// An owner's reply, indexed for opening any of its leaves.
@@ -70,7 +72,7 @@ struct Collector {
     backend: Arc<Backend>,
     redial_check: RedialCheck,
     plan: LanePlan,
-    expected_time: Duration,
+    cost: LaneCost,
     layout: MultiproofLayout,
     chunks: mpsc::UnboundedSender<ProofChunk>,
     events: watch::Sender<Vec<Arc<Event>>>,
@@ -98,7 +100,7 @@ impl LaneRun {
         let collector = Collector {
             redial_check: backend.fan_out.create_redial_check(),
             backend,
-            expected_time: plan.estimate_time(),
+            cost: plan.estimate_cost(),
             layout: MultiproofLayout::complete(plan.get_scan_digests().len() as u32)
                 .expect("the lane has a scan"),
             plan,
@@ -193,8 +195,13 @@ impl Collector {
         }
         self.publish_event(Event::Outcomes(unasked));
         if !targets.is_empty() {
-            let job =
-                LaneJob { tasks, expected_time: self.expected_time, chunks: self.chunks.clone() };
+            let LaneCost { expected_time, min_costly_row_count } = self.cost;
+            let get_row_count =
+                |owner| self.plan.round.state.get_owner(owner).map(OwnerRecord::row_count);
+            let costly_owners = (tasks.keys().copied())
+                .filter(|&owner| get_row_count(owner) >= Some(min_costly_row_count))
+                .collect();
+            let job = LaneJob { tasks, expected_time, costly_owners, chunks: self.chunks.clone() };
             self.backend.fan_out.send_lane(self.plan.lane.lane, job, targets);
         }
     }
@@ -216,6 +223,7 @@ impl Collector {
                         continue;
                     }
                     Outcome::Late => OwnerOutcome::Late,
+                    Outcome::Evaluating { is_costly } => OwnerOutcome::Evaluating { is_costly },
                     // Clients exclude no owner for this reason, so an owner could block answers with it.
                     Outcome::Missing(MissingReason::NotInRound) => {
                         OwnerOutcome::Missing(MissingReason::InvalidResult)

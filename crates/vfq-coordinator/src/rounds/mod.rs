@@ -176,7 +176,7 @@ pub async fn send_results(
         backend.require_auditor(analyst)?;
         // Owners must log and limit every reader, so an auditor's results come from them anew.
         let plan = LanePlan::new(round, lane, Some((analyst, request.positions)));
-        let charge = MIN_AUDIT_CHARGE.max(plan.estimate_time() * AUDIT_CHARGE_FACTOR);
+        let charge = MIN_AUDIT_CHARGE.max(plan.estimate_cost().expected_time * AUDIT_CHARGE_FACTOR);
         let request_count = charge.as_secs_f64() * f64::from(MAX_REQUESTS_PER_SECOND);
         account.charge_requests(request_count as u32, Instant::now());
         LaneRun::start(backend.clone(), plan)

@@ -16,7 +16,15 @@ use vfq_net::rounds::{AssignedScan, LaneTask, compress_scan};
 
 use super::OpenRound;
 use crate::fan_out::Task;
-use crate::limits::ASSUMED_UPLINK_BYTES_PER_MS;
+use crate::limits::{ASSUMED_UPLINK_BYTES_PER_MS, MIN_COSTLY_LANE_TIME};
+
+/// The estimated cost of a lane.
+pub struct LaneCost {
+    /// The time that the largest owner needs to evaluate the lane and to send its reply.
+    pub expected_time: Duration,
+    /// The row count from which an owner's evaluation takes [`MIN_COSTLY_LANE_TIME`].
+    pub min_costly_row_count: u64,
+}
 
 pub struct LanePlan {
     pub round: Arc<OpenRound>,
@@ -37,18 +45,23 @@ impl LanePlan {
         &self.round.manifest.lanes[self.lane.lane.index()]
     }
 
-    /// Estimates the time that the largest owner needs to evaluate the lane and to send its reply.
-    pub fn estimate_time(&self) -> Duration {
+    pub fn estimate_cost(&self) -> LaneCost {
         let state = &self.round.state;
         let schema = state.catalog().attributes();
         let row_count = state.owners().map(|record| record.row_count()).max().unwrap_or(0);
         let scans = self.get_scans().iter().filter_map(|other| decode::<RowScan>(&other.scan).ok());
-        let times_us = scans.filter(|scan| scan.validate(schema).is_ok()).map(|scan| {
+        let (mut evaluation_us, mut transfer_us) = (0, 0);
+        for scan in scans.filter(|scan| scan.validate(schema).is_ok()) {
             let cost = estimate_scan_cost(&scan, schema, row_count);
             let result_bytes = cost.result_bytes.min(MAX_PROOF_BYTES as u64);
-            cost.evaluation_us + result_bytes * 1_000 / ASSUMED_UPLINK_BYTES_PER_MS
-        });
-        Duration::from_micros(times_us.sum())
+            evaluation_us += cost.evaluation_us;
+            transfer_us += result_bytes * 1_000 / ASSUMED_UPLINK_BYTES_PER_MS;
+        }
+        let costly_us = MIN_COSTLY_LANE_TIME.as_micros() as u64;
+        LaneCost {
+            expected_time: Duration::from_micros(evaluation_us + transfer_us),
+            min_costly_row_count: (row_count * costly_us).div_ceil(evaluation_us.max(1)),
+        }
     }
 
     /// Returns the task of `owner`, or `None` if no scan of the lane asks it.

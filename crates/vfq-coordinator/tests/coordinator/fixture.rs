@@ -203,7 +203,7 @@ pub async fn collect_outcomes(link: &Link, request: ProveRequest) -> Result<Outc
             match outcome {
                 Outcome::Proof(proof) => outcomes.insert(owner.0, Ok(proof.to_vec())),
                 Outcome::Missing(reason) => outcomes.insert(owner.0, Err(reason)),
-                Outcome::Late => None,
+                Outcome::Late | Outcome::Evaluating { .. } => None,
             };
         }
     }

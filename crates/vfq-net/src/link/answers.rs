@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use serde::Deserialize;
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 use vfq_core::round::Lane;
 
 use super::Prover;
@@ -28,9 +28,14 @@ const MAX_LANE_QUEUE_BYTES: usize = 64 << 20;
 /// A larger reply to a lane is sent in parts of this size.
 const REPLY_PART_BYTES: usize = 32 << 10;
 
-/// The time after its arrival at which the evaluation of a lane is cancelled. A coordinator waits
-/// at most 4 s for the reply to start, and the second one, which shares the evaluation, starts 1 s later.
+/// The time after its arrival at which the evaluation of a lane is cancelled.
 const LANE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The age of an evaluation at its first progress report, which must precede the coordinator's
+/// notice that the owner is late.
+const FIRST_PROGRESS_DELAY: Duration = Duration::from_millis(50);
+/// The interval between further progress reports.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The time after which an evaluation of the fast lane leaves the link's task, and restarts on a
 /// blocking thread. Only an estimate of its cost puts a scan into that lane.
@@ -41,8 +46,8 @@ pub struct LaneQueue {
     lane: Lane,
     /// Each batch with its deadline.
     batches: VecDeque<(Bytes, Instant)>,
-    /// The evaluation of the first request of the first batch.
-    evaluation: Option<JoinHandle<Result<LaneAnswer, FrameError>>>,
+    /// The evaluation of the first request of the first batch, and its next progress report's time.
+    evaluation: Option<(JoinHandle<Result<LaneAnswer, FrameError>>, Instant)>,
     /// The remainder of a reply whose first parts have been sent.
     unsent_outcome: Bytes,
 }
@@ -78,13 +83,16 @@ impl LaneQueue {
         }
     }
 
-    /// Returns the next part of the answer to the oldest request. The lane must be ready. Cancel safe.
+    /// Returns a progress report or the next part of the answer to the oldest request. The lane must
+    /// be ready. Cancel safe.
     pub async fn answer_next(
         &mut self,
         prover: Option<&Arc<dyn Prover>>,
     ) -> Result<ClientMessage, FrameError> {
         if self.unsent_outcome.is_empty() {
-            let answer = self.evaluate_next(require_prover(prover)?).await?;
+            let Some(answer) = self.evaluate_next(require_prover(prover)?).await? else {
+                return Ok(ClientMessage::Owner(OwnerMessage::LaneProgress(self.lane)));
+            };
             (self.batches[0].0, self.unsent_outcome) = (answer.remaining_requests, answer.outcome);
             self.batches.pop_front_if(|(batch, _)| batch.is_empty());
         }
@@ -98,22 +106,30 @@ impl LaneQueue {
         }))
     }
 
-    async fn evaluate_next(&mut self, prover: &Arc<dyn Prover>) -> Result<LaneAnswer, FrameError> {
-        let (batch, deadline) = self.batches[0].clone();
+    /// Returns `None` when a progress report is due.
+    async fn evaluate_next(
+        &mut self,
+        prover: &Arc<dyn Prover>,
+    ) -> Result<Option<LaneAnswer>, FrameError> {
+        let ((batch, deadline), start_time) = (self.batches[0].clone(), Instant::now());
         if self.lane == Lane::Fast && self.evaluation.is_none() {
-            let inline_deadline = deadline.min(Instant::now() + INLINE_TIMEOUT);
+            let inline_deadline = deadline.min(start_time + INLINE_TIMEOUT);
             let answer = answer_first_request(&**prover, &batch, inline_deadline)?;
             if !answer.is_timed_out {
-                return Ok(answer);
+                return Ok(Some(answer));
             }
         }
-        let evaluation = self.evaluation.get_or_insert_with(|| {
+        let (evaluation, progress_time) = self.evaluation.get_or_insert_with(|| {
             let (runtime, prover) = (prover.get_slow_lane_runtime(), prover.clone());
-            runtime.spawn_blocking(move || answer_first_request(&*prover, &batch, deadline))
+            let evaluate = move || answer_first_request(&*prover, &batch, deadline);
+            (runtime.spawn_blocking(evaluate), start_time + FIRST_PROGRESS_DELAY)
         });
-        let result = evaluation.await;
+        let Ok(result) = timeout_at((*progress_time).into(), evaluation).await else {
+            *progress_time = Instant::now() + PROGRESS_INTERVAL;
+            return Ok(None);
+        };
         self.evaluation = None;
-        result.map_err(|error| FrameError::Io(error.into()))?
+        result.map_err(|error| FrameError::Io(error.into()))?.map(Some)
     }
 }
 

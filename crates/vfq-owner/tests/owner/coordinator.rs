@@ -273,6 +273,6 @@ fn convert_outcome(outcome: Outcome) -> ProofResult {
     match outcome {
         Outcome::Proof(proof) => Ok(proof.to_vec()),
         Outcome::Missing(reason) => Err(reason),
-        Outcome::Late => panic!("only a coordinator reports Late"),
+        outcome => panic!("only a coordinator reports {outcome:?}"),
     }
 }

@@ -108,15 +108,49 @@ async fn a_lane_is_cancelled_once_no_coordinator_waits_for_it() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[should_panic(expected = "known issue: a costly lane excludes its owners")]
-async fn known_issue_owner_that_is_evaluating_a_costly_lane_is_excluded() {
+async fn owner_that_is_evaluating_a_costly_lane_is_not_excluded() {
     let sleep = |_, _: &mut Vec<u8>| std::thread::sleep(Duration::from_millis(700));
     let (_cluster, session) = start_network(ClusterSettings::for_tests(1), sleep).await;
     // An attempt can also fail for want of a round, on a loaded machine.
     for _ in 0..3 {
         if let Ok(answer) = session.query(&build_statement(0..32), &require_coverage(0.0)).await {
-            assert!(answer.excluded().is_empty(), "known issue: a costly lane excludes its owners");
+            assert!(answer.excluded().is_empty(), "a costly lane excludes its owners");
         }
+    }
+}
+
+/// Returns the exclusions of a statement whose 32 scans take owner 0 of three over 20 s. The result
+/// of each scan is empty.
+async fn query_with_one_slow_owner(row_count: u64) -> Result<Vec<String>, QueryError> {
+    let settings = ClusterSettings { owner_count: 3, ..build_settings(row_count) };
+    let empty_cells = build_amount_codec().encode_cells(&Default::default());
+    let (_cluster, session) = start_network(settings, move |owner, cells| {
+        cells.clone_from(&empty_cells);
+        if owner == OwnerId(0) {
+            std::thread::sleep(Duration::from_millis(700));
+        }
+    })
+    .await;
+    let counts = Vec::from_iter((0..32).map(|age| format!("COUNT(*) FILTER (WHERE age > {age})")));
+    let columns = format!("dispense_amount, diagnosis_code, {}", counts.join(", "));
+    let sql = format!("SELECT {columns} FROM records GROUP BY 1, 2 LIMIT 1");
+    session.query(&sql, &require_coverage(0.0)).await.map(|answer| list_exclusions(&answer))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn query_fails_if_the_estimated_cost_explains_the_timeout_of_one_owner() {
+    let result = query_with_one_slow_owner(150_000).await;
+    assert!(matches!(result, Err(QueryError::Unavailable(_))), "{result:?}");
+}
+
+/// A dishonest owner can behave in the same way, and must not be able to make the query fail.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[should_panic(expected = "known issue: a slow evaluation excludes its owner")]
+async fn known_issue_owner_far_slower_than_the_estimate_is_not_excluded() {
+    // An attempt can also fail on a loaded machine.
+    for _ in 0..3 {
+        let exclusions = query_with_one_slow_owner(1_000).await.unwrap_or_default();
+        assert!(exclusions.is_empty(), "known issue: a slow evaluation excludes its owner");
     }
 }
 

@@ -4,6 +4,7 @@
 //! Coordinators are untrusted, so an owner is given up only after both of its coordinators were
 //! asked, and nothing that one of them sends or withholds can prevent asking the other.
 
+mod evaluations;
 mod target;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use vfq_core::ids::OwnerId;
 use vfq_verify::answer::ReportedReason;
 
+use self::evaluations::Evaluations;
 use self::target::{Attempt, Phase, Target};
 pub(super) use self::timeouts::Step;
 use self::timeouts::{Latencies, REFUSAL_PAUSE};
@@ -76,6 +78,8 @@ pub(super) struct Scatter<'a> {
     in_flight: Vec<RequestId>,
     /// Indexed by scan.
     latencies: Vec<Latencies>,
+    /// Indexed by scan.
+    evaluations: Vec<Evaluations>,
     /// The coordinators that have reported overload. They are not asked again.
     overloaded_coordinators: BTreeSet<u16>,
     paused_until: Option<Duration>,
@@ -112,6 +116,7 @@ impl<'a> Scatter<'a> {
             requests: Vec::new(),
             in_flight: Vec::new(),
             latencies: Vec::new(),
+            evaluations: Vec::new(),
             overloaded_coordinators: BTreeSet::new(),
             paused_until: None,
             last_progress: Duration::ZERO,
@@ -322,6 +327,7 @@ impl<'a> Scatter<'a> {
             }
         }
         self.targets.push(targets);
+        self.evaluations.push(Evaluations::new(planned_count));
         self.phase_counts[Phase::PlannedQuery as usize] += planned_count;
         self.phase_counts[Phase::Resolved as usize] += self.routes.len() - planned_count;
 
@@ -421,8 +427,12 @@ impl<'a> Scatter<'a> {
         self.set_attempt(scan_index, owner, second, attempt);
     }
 
+    fn find_route_position(&self, owner: OwnerId, coordinator: u16) -> usize {
+        usize::from(self.routes[owner.index()][0] != coordinator)
+    }
+
     fn set_attempt(&mut self, scan_index: usize, owner: OwnerId, coordinator: u16, new: Attempt) {
-        let position = usize::from(self.routes[owner.index()][0] != coordinator);
+        let position = self.find_route_position(owner, coordinator);
         let target = &mut self.targets[scan_index][owner.index()];
         self.phase_counts[target.get_phase() as usize] -= 1;
         target.attempts[position] = new;

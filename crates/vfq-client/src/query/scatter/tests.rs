@@ -378,3 +378,38 @@ fn fetch_with_coverage_waits_for_a_retry_whose_bytes_are_arriving() {
     assert_eq!(scatter.poll(ms(3_000), || true), Step::WaitUntil(ms(3_500)));
     assert_eq!(scatter.poll(ms(3_500), || true), Step::Finish);
 }
+
+#[test]
+fn waits_for_an_evaluating_owner_only_if_the_lane_is_costly() {
+    let routes = build_routes(4_000);
+    for (is_costly, deadline) in [(false, ms(140)), (true, ms(80) + COVERAGE_TIMEOUT)] {
+        let (mut scatter, request) = start_fetch_with_late_owner(&routes);
+        scatter.record_evaluating(request, OwnerId(0), is_costly, ms(90));
+        assert_eq!(scatter.poll(deadline - ms(1), || true), Step::WaitUntil(deadline));
+        assert_eq!(scatter.poll(deadline, || true), Step::Finish);
+        assert_eq!(scatter.find_evaluating_owner(), is_costly.then_some(OwnerId(0)));
+        scatter.record_verified(request, OwnerId(0), deadline);
+        assert_eq!(scatter.find_evaluating_owner(), None);
+    }
+}
+
+#[test]
+fn one_coordinator_cannot_claim_that_a_failed_owner_is_evaluating() {
+    let routes = build_routes(40);
+    for (is_confirmed, reason, expected) in [
+        (false, Offline, None),
+        (false, Stalled, None),
+        (true, InvalidProof, None),
+        (true, Stalled, Some(OwnerId(0))),
+        (false, Unreachable, Some(OwnerId(0))),
+    ] {
+        let (mut scatter, [even, _]) = start_fetch(&routes);
+        scatter.record_evaluating(even, OwnerId(0), true, ms(80));
+        let retry = scatter.pop_retry(ms(80)).unwrap();
+        if is_confirmed {
+            scatter.record_evaluating(retry, OwnerId(0), true, ms(90));
+        }
+        scatter.record_failure(retry, OwnerId(0), reason);
+        assert_eq!(scatter.find_evaluating_owner(), expected, "{is_confirmed} {reason:?}");
+    }
+}

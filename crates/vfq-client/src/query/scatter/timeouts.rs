@@ -16,7 +16,8 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(10);
 const MIN_COORDINATOR_TIMEOUT: Duration = Duration::from_millis(300);
 /// The greatest such time.
 const MAX_COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
-/// Time without progress after which the fetch ends although coverage is not met.
+/// Time without progress after which the fetch ends although coverage is not met, or an owner is
+/// still evaluating.
 pub(super) const COVERAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The grace period is at least the median latency divided by this.
 const GRACE_DIVISOR: u32 = 4;
@@ -96,7 +97,7 @@ impl Scatter<'_> {
         let uncovered_deadline = self.last_progress + COVERAGE_TIMEOUT;
         if now < covered_deadline {
             Step::WaitUntil(covered_deadline)
-        } else if now < uncovered_deadline && !is_coverage_met() {
+        } else if now < uncovered_deadline && (self.is_evaluation_pending() || !is_coverage_met()) {
             Step::WaitUntil(uncovered_deadline)
         } else {
             Step::Finish

@@ -85,7 +85,10 @@ struct OwnerConnection {
     abandoned_count: usize,
     /// The leading parts of the next batch of outcomes.
     partial_outcomes: Vec<u8>,
+    /// When the last such part or progress report arrived.
     last_part_time: Option<Duration>,
+    /// Whether the owner has reported progress since its last outcome.
+    is_evaluating: bool,
     min_round_trip: Duration,
     round_trip: Option<RoundTripEstimate>,
 }
@@ -95,6 +98,7 @@ struct PendingRequest {
     known_prefix_bytes: u32,
     sent_at: Duration,
     is_late: bool,
+    is_reported_evaluating: bool,
 }
 
 struct Collectors<J>(Slab<Collector<J>>);
@@ -128,6 +132,7 @@ impl<J: Job> Router<J> {
             abandoned_count: 0,
             partial_outcomes: Vec::new(),
             last_part_time: None,
+            is_evaluating: false,
             min_round_trip: Duration::MAX,
             round_trip: None,
         }));
@@ -201,6 +206,7 @@ impl<J: Job> Router<J> {
                 known_prefix_bytes,
                 sent_at: now,
                 is_late: false,
+                is_reported_evaluating: false,
             };
             let route = self.owners.get(&owner).ok_or(MissingReason::Offline);
             let connection = route.and_then(|route| route.selected).and_then(|id| {
@@ -245,6 +251,12 @@ impl<J: Job> Router<J> {
         Ok(())
     }
 
+    /// Records that the owner is still evaluating the connection's oldest request.
+    pub fn handle_progress(&mut self, id: ConnectionId, now: Duration) {
+        let connection = &mut self.connections[id.0];
+        (connection.is_evaluating, connection.last_part_time) = (true, Some(now));
+    }
+
     /// Matches a batch of `outcomes` to the connection's oldest requests. After an error, the
     /// connection must be removed.
     pub fn handle_outcomes(
@@ -277,10 +289,10 @@ impl<J: Job> Router<J> {
                 *estimate = Some(RoundTripEstimate::add_sample(*estimate, sample));
             }
         }
-        connection.is_late = false;
+        (connection.is_late, connection.is_evaluating) = (false, false);
         for outcome in decode_items(outcomes) {
             let outcome = outcome?;
-            if outcome == Outcome::Late {
+            if !matches!(outcome, Outcome::Proof(_) | Outcome::Missing(_)) {
                 return Err(FrameError::ProtocolViolation("an owner's outcome must be final"));
             } else if connection.abandoned_count > 0 {
                 connection.abandoned_count -= 1;
@@ -336,6 +348,10 @@ impl<J: Job> Router<J> {
                     self.collectors.report_late(request, owner, now);
                 }
             }
+            let connection = &mut self.connections[index];
+            if connection.is_late && connection.is_evaluating && is_transferring {
+                self.collectors.report_evaluating(connection, now);
+            }
         }
         self.collectors.0.iter_mut().for_each(|(_, collector)| collector.send_due_chunk(now));
     }
@@ -382,6 +398,18 @@ impl<J: Job> Collectors<J> {
     fn report_late(&mut self, request: &mut PendingRequest, owner: OwnerId, now: Duration) {
         request.is_late = true;
         self.0[request.collector_index].record_late_notice(owner, now);
+    }
+
+    /// Reports each unanswered request once. A costly request also delays those after it.
+    fn report_evaluating(&mut self, connection: &mut OwnerConnection, now: Duration) {
+        let mut is_costly = false;
+        for request in &mut connection.pending {
+            let collector = &mut self.0[request.collector_index];
+            is_costly |= collector.is_costly(connection.owner);
+            if !std::mem::replace(&mut request.is_reported_evaluating, true) {
+                collector.record_evaluating_notice(connection.owner, is_costly, now);
+            }
+        }
     }
 
     fn complete_request(

@@ -144,6 +144,25 @@ fn owner_is_late_by_its_own_round_trip_time_and_then_stalled() {
 }
 
 #[test]
+fn owner_is_reported_once_as_evaluating_and_is_stalled_when_its_progress_ends() {
+    for (last_progress_ms, expected_stall_ms) in [(3_000, 4_500), (60_000, 9_000)] {
+        let mut simulation = Simulation::new(|_| 10);
+        let query = simulation.start_query(b"scan");
+        (1..8).for_each(|index| simulation.answer_requests(index));
+        let stall_ms = (500..20_000).step_by(500).find(|&time_ms| {
+            simulation.advance_time(500);
+            if time_ms <= last_progress_ms {
+                simulation.router.handle_progress(simulation.ids[0], simulation.now);
+            }
+            !query.list_stalled_owners().is_empty()
+        });
+        assert_eq!(stall_ms, Some(expected_stall_ms));
+        let notice = Outcome::Evaluating { is_costly: false };
+        assert_eq!(query.list_owners(|outcome| outcome == notice), [0]);
+    }
+}
+
+#[test]
 fn large_proof_gets_time_for_its_transmission() {
     let mut simulation = Simulation::new(|_| 10);
     let query = simulation.start_query_with_estimate(b"scan", 125_000);

@@ -1,0 +1,25 @@
+# A costly lane excluded the owners that were still evaluating it
+
+**Found by:** A model developer, while fixing lanes without a deadline.
+
+**Symptom:** An answer with exit code 0 listed a healthy owner as `stalled`, if that owner took longer than the grace period or the
+coordinator's 1.5 to 4 s. Large owners were hit first, and in every query that shared the lane.
+
+**Cause:** An owner sent nothing until it had evaluated the whole lane, so it could not be told from a paused one.
+
+**Fix:** The owner reports progress, and coordinators relay that with a flag for lanes that are estimated to take this owner 250 ms
+or more. The client waits for the owner if the flag is set or most owners of the lane report progress, unless the other coordinator
+reports another failure. After two rounds that the owner did not finish, the query fails with exit code 5.
+
+**Tests:** `owner_that_is_evaluating_a_costly_lane_is_not_excluded` and
+`query_fails_if_the_estimated_cost_explains_the_timeout_of_one_owner` fail without the fix.
+`waits_for_an_evaluating_owner_only_if_the_lane_is_costly` and `one_coordinator_cannot_claim_that_a_failed_owner_is_evaluating`
+test its limits.
+
+**Cost:** Two new messages in `vfq/3`. Such a query takes up to 5 s for each round, and about 10 s to fail. A dishonest owner can
+delay or fail the queries of a lane that is costly for its row count, and of the lanes behind it. Together with one of its
+coordinators it can do so for any round. The error names the owner.
+
+**Not fixed:** An owner that alone is late for a lane with a lower estimate is still excluded
+(`known_issue_owner_far_slower_than_the_estimate_is_not_excluded`). Its messages equal those of an owner that only pretends to work,
+which could otherwise fail every round.
