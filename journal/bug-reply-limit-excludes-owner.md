@@ -17,5 +17,4 @@ its largest cells, not its last ones.
 `each_later_stage_accepts_what_an_earlier_one_does`. No test covers which cells are withheld.
 
 **Cost:** A dishonest owner with over about 100,000 rows can fail any statement with as many possible groups, until the analyst
-leaves it out or the steward revokes it. With `--standing-only`, a tree proof above 4 MiB still excludes its owner, because the
-chaos tests require answers beside an owner that sends one.
+leaves it out or the steward revokes it. Tree proofs with `--standing-only` were [fixed later](bug-large-tree-proof-excludes-owner.md).

@@ -6,7 +6,7 @@ use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_verify::answer::AnswerVerifier;
 
 /// A proof may be this many times larger than the planner's estimate,
-const PROOF_SIZE_TOLERANCE: usize = 64;
+pub(super) const PROOF_SIZE_TOLERANCE: usize = 64;
 /// and may always have this size.
 const MIN_PROOF_LIMIT_BYTES: usize = 256 << 10;
 /// A transfer is awaited for as long as proofs of this multiple of the estimate take.

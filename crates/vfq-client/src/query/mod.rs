@@ -249,7 +249,8 @@ impl Session {
             let round = round_context.as_ref().map(|round_context| &round_context.round);
             let fetch = fetch_contributions(self, &mut verifier, round, &known, limits, stats);
             let (outcome, ()) = tokio::try_join!(fetch, adoption)?;
-            let FetchOutcome { has_lost_results, late_owners, evaluating_owner, result_checkpoint } = outcome;
+            let FetchOutcome { has_lost_results, late_owners, evaluating_owner, result_checkpoint } =
+                outcome;
             drop((reservation, fetch_permit.take()));
             if let Some(checkpoint) = &result_checkpoint {
                 synchronizer.note_checkpoint(checkpoint, Some(snapshot.state.checkpoint())).await?;
@@ -264,7 +265,12 @@ impl Session {
             if options.min_coverage > 0.0 {
                 check_group_limit(&verifier)?;
             }
-            let size_error = match find_size_failure(&verifier, round, limits.max_proof_bytes) {
+            let size_error = match find_size_failure(
+                &verifier,
+                &snapshot.state,
+                round,
+                limits.max_proof_bytes,
+            ) {
                 Some(failure) if !failure.is_transient => return Err(failure.error),
                 failure => failure.map(|failure| failure.error),
             };

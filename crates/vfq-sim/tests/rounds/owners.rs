@@ -32,7 +32,14 @@ const SITE: OwnerId = OwnerId(1);
 
 impl OwnerFixture {
     async fn start(edit: impl FnOnce(&mut OwnerConfig, &mut OwnerOptions)) -> Self {
-        let mut network = Network::start(ClusterSettings::for_tests(1)).await;
+        Self::start_with(ClusterSettings::for_tests(1), edit).await
+    }
+
+    async fn start_with(
+        settings: ClusterSettings,
+        edit: impl FnOnce(&mut OwnerConfig, &mut OwnerOptions),
+    ) -> Self {
+        let mut network = Network::start(settings).await;
         let directory = &mut network.cluster.directory;
         directory.add_owner("fixture", "clinic", "west").await.unwrap();
         let mut config = OwnerConfig::read(&directory.get_config_file("fixture")).unwrap();
@@ -236,14 +243,26 @@ async fn an_owner_without_a_tree_proof_answers_in_a_round() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a size limit excludes an owner without rounds")]
-async fn known_issue_large_tree_proof_excludes_no_owner_with_standing_only() {
-    let interceptor = Arc::new(ViewFailure(MissingReason::TooLarge));
-    let fixture = OwnerFixture::start(|_, options| options.interceptor = Some(interceptor)).await;
+async fn large_tree_proof_excludes_no_owner_with_standing_only_unless_it_is_implausible() {
+    const LARGE_SQL: &str = "SELECT LEFT(diagnosis_code, 3), DATE_TRUNC('month', service_date), \
+                             SUM(dispense_amount) FROM records GROUP BY 1, 2 LIMIT 1";
     let options = QueryOptions { standing_only: true, ..require_coverage(0.1) };
-    let result = fixture.network.session.query(VIEW_SQL, &options).await;
-    let exclusions = result.map(|answer| list_exclusions(&answer)).unwrap_or_default();
-    assert!(exclusions.is_empty(), "known issue: a size limit excludes an owner without rounds");
+    let is_size_limit = |error: &QueryError| matches!(error, QueryError::SizeLimit(_));
+    let exclusion = Ok(vec!["1 proof_too_large".to_owned()]);
+    for (row_count, expected) in [(300_000, Err(true)), (1_000, exclusion.clone())] {
+        let mut settings = ClusterSettings::for_tests(1);
+        (settings.dataset.min_rows, settings.dataset.max_rows) = (row_count, row_count);
+        let interceptor = Arc::new(ViewFailure(MissingReason::TooLarge));
+        let fixture = OwnerFixture::start_with(settings, |_, options| {
+            options.interceptor = Some(interceptor)
+        })
+        .await;
+        for (sql, expected) in [(LARGE_SQL, &expected), (VIEW_SQL, &exclusion)] {
+            let result = fixture.network.session.query(sql, &options).await;
+            let actual = result.as_ref().map(list_exclusions).map_err(is_size_limit);
+            assert_eq!(&actual, expected, "{row_count} rows, {sql}: {:?}", result.err());
+        }
+    }
 }
 
 struct InflatedCount;
