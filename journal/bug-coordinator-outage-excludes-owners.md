@@ -16,4 +16,4 @@ failed before it are reported at once. The client repeats a request for a row pr
 `reports_no_owner_as_offline_before_it_could_redial_after_an_outage` fail without the fix.
 
 **Cost:** If an owner fails during an outage of the registry, queries exit with 5 until 5 s after its end. A coordinator that keeps
-the registry's feed cannot tell a partition from a failure of the owners behind it, and reports them as offline.
+the registry's feed but loses its owners was [fixed later](bug-isolated-coordinator-excludes-owners.md).

@@ -93,6 +93,9 @@ pub const MIN_OUTAGE_TIME: Duration = vfq_net::limits::PING_TIMEOUT;
 /// The time within which every owner redials after such an outage, in which its attempts time out.
 pub const REDIAL_TIME: Duration =
     vfq_net::limits::CONNECT_TIMEOUT.saturating_add(vfq_net::limits::MAX_RECONNECT_DELAY);
+/// The silence of all owners at which the coordinator is isolated. An idle owner sends a ping at
+/// least every 2.5 s.
+pub const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The longest time that a shutdown waits for open requests.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time that their last responses then get to leave the sockets.

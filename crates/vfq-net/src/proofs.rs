@@ -68,6 +68,9 @@ pub enum Outcome<'a> {
         /// explains the delay.
         is_costly: bool,
     },
+    /// [`Self::Missing`] from a coordinator that reaches no owner, so that the cause may be its own
+    /// links. Final.
+    Unconfirmed(MissingReason),
 }
 
 impl Outcome<'_> {

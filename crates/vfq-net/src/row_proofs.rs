@@ -62,6 +62,8 @@ pub enum RowProofOutcome {
     /// Replaces [`Self::Accepted`] while the owner delivers proofs, but too slowly to reach this
     /// one before its checkpoint expires.
     Backlogged,
+    /// [`Self::Missing`] from a coordinator that reaches no owner. Final.
+    Unconfirmed(MissingReason),
 }
 
 /// An owner's cells for each scan of a request, and their proof.

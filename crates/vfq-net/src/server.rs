@@ -46,6 +46,9 @@ pub trait Service {
     /// Starts `request`. Calls are made in order of arrival.
     fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future;
 
+    /// Records that bytes have arrived from the peer, even if they are only a ping.
+    fn record_activity(&mut self) {}
+
     /// Handles an owner's message. An error closes the connection.
     fn handle_owner_message(&mut self, _message: OwnerMessage) -> Result<(), FrameError> {
         Err(FrameError::ProtocolViolation("only an owner may send this message"))
@@ -134,7 +137,9 @@ async fn run_connection<S: Service>(
                 writer.queue_message(&message);
             }
             frame = reader.read_frame_part(MAX_CLIENT_FRAME_BYTES) => {
-                let Some(frame) = frame? else {
+                let frame = frame?;
+                service.record_activity();
+                let Some(frame) = frame else {
                     // The peer's pings wait behind this frame, so it gets replies without them.
                     let silence = acknowledgement_time.get_or_insert_with(Instant::now).elapsed();
                     if silence >= BUSY_PING_INTERVAL {

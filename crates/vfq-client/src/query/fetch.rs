@@ -404,9 +404,14 @@ impl Fetch<'_> {
                         BatchItem::TreeProof(TreeProof { scan_index, owner, proof, wire_bytes });
                     self.unverified.push(request, item, 1, arrival_time);
                 }
-                Outcome::Late | Outcome::Evaluating { .. } => self.scatter.record_late(request, owner, arrival_time),
+                Outcome::Late | Outcome::Evaluating { .. } => {
+                    self.scatter.record_late(request, owner, arrival_time)
+                }
                 Outcome::Missing(reason) => {
                     self.scatter.record_failure(request, owner, convert_reason(reason));
+                }
+                Outcome::Unconfirmed(reason) => {
+                    self.scatter.record_unconfirmed(request, owner, convert_reason(reason));
                 }
             }
         }

@@ -107,6 +107,9 @@ impl LaneFetch {
                 Outcome::Missing(reason) => {
                     scatter.record_failure(request, owner, convert_reason(reason));
                 }
+                Outcome::Unconfirmed(reason) => {
+                    scatter.record_unconfirmed(request, owner, convert_reason(reason));
+                }
                 // A log proof needs all of its owners, even those that another request has delivered.
                 Outcome::Proof(opening) => {
                     if let Ok(index) = scatter.get_request(request).owners.binary_search(&owner)

@@ -242,6 +242,7 @@ impl<'a> ProofFetch<'a> {
                 Attempt::schedule_retry(now)
             }
             RowProofOutcome::Missing(reason) => Attempt::Failed(reason),
+            RowProofOutcome::Unconfirmed(reason) => Attempt::Unconfirmed(reason),
             RowProofOutcome::Proof(reply) => {
                 let proof = RowProof { cells: reply.cells, argument: reply.proof };
                 stats.answer_bytes += proof.size_bytes() as u64;

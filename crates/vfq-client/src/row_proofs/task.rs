@@ -67,6 +67,8 @@ pub(super) enum Attempt {
     Verifying,
     /// The coordinator has reported a failure of the owner, or has relayed an invalid proof.
     Failed(MissingReason),
+    /// A failure that the coordinator's own links may have caused. It counts only beside another.
+    Unconfirmed(MissingReason),
 }
 
 /// The reason that a task ends without a proof.
@@ -87,6 +89,13 @@ impl TaskFailure {
 impl Attempt {
     pub fn schedule_retry(now: Instant) -> Self {
         Self::SendAt(now + RETRY_DELAY)
+    }
+
+    fn get_failure(self) -> Option<MissingReason> {
+        match self {
+            Self::Failed(reason) | Self::Unconfirmed(reason) => Some(reason),
+            _ => None,
+        }
     }
 }
 
@@ -124,7 +133,7 @@ impl Task {
     /// Records a reply of the coordinator with `rank`, which leads to `attempt`.
     pub fn record_reply(&mut self, rank: usize, attempt: Attempt, has_backlog: bool, now: Instant) {
         let relay = &mut self.relays[rank];
-        let is_offline = attempt == Attempt::Failed(MissingReason::Offline);
+        let is_offline = attempt.get_failure() == Some(MissingReason::Offline);
         if is_offline && matches!(relay.attempt, Attempt::Sent { is_accepted: true, .. }) {
             self.drop_time.get_or_insert(now);
         }
@@ -176,7 +185,7 @@ impl Task {
         let first = &self.relays[0];
         let is_first_late = match first.attempt {
             Attempt::Verifying => false,
-            Attempt::Failed(_) => true,
+            Attempt::Failed(_) | Attempt::Unconfirmed(_) => true,
             Attempt::Sent { is_accepted: true, .. } => {
                 measure_silence(first, now) > HEARTBEAT_INTERVAL + HEDGE_DELAY
             }
@@ -193,15 +202,16 @@ impl Task {
         }
 
         let is_silent = |relay: &Relay, time| measure_silence(relay, time) > SILENCE_TIMEOUT;
-        let report =
-            self.relays.iter().enumerate().filter_map(|(rank, relay)| match relay.attempt {
-                Attempt::Failed(reason) => Some((rank, reason, relay.last_reply_time)),
-                _ => None,
-            });
+        let have_all_failed = self.relays.iter().all(|relay| relay.attempt.get_failure().is_some());
+        let report = self.relays.iter().enumerate().filter_map(|(rank, relay)| {
+            let is_confirmed = have_all_failed || matches!(relay.attempt, Attempt::Failed(_));
+            let reason = relay.attempt.get_failure().filter(|_| is_confirmed)?;
+            Some((rank, reason, relay.last_reply_time))
+        });
         let report = report.min_by_key(|&(_, reason, _)| reason == MissingReason::Offline);
         if let Some((rank, reason, report_time)) = report {
             let other = &self.relays[self.relays.len() - 1 - rank];
-            if matches!(other.attempt, Attempt::Failed(_)) || is_silent(other, report_time) {
+            if have_all_failed || is_silent(other, report_time) {
                 return Some(TaskFailure::Owner(reason));
             } else if is_silent(other, now) {
                 // Only a new report shows that the analyst's link is not the cause of the silence.
@@ -266,7 +276,12 @@ mod tests {
     #[test]
     fn owner_fails_only_on_a_report_that_no_outage_of_the_link_follows() {
         let (offline, never) = (Attempt::Failed(Offline), u32::MAX);
+        let unconfirmed = Attempt::Unconfirmed(Offline);
         for (replies, expected) in [
+            ([(unconfirmed, never), (unconfirmed, never)], (1, TaskFailure::Owner(Offline))),
+            ([(unconfirmed, never), (offline, never)], (1, TaskFailure::Owner(Offline))),
+            ([(unconfirmed, never), (ACCEPTED, 0)], (16, TaskFailure::Unreachable)),
+            ([(unconfirmed, never), (ACCEPTED, never)], (61, TaskFailure::Overloaded)),
             ([(offline, never), (offline, never)], (1, TaskFailure::Owner(Offline))),
             ([(offline, never), (ACCEPTED, 0)], (10, TaskFailure::Owner(Offline))),
             ([(offline, never), (ACCEPTED, never)], (16, TaskFailure::Owner(Stalled))),
@@ -280,8 +295,8 @@ mod tests {
             let actual = (0..100).find_map(|time_s| {
                 let now = start + time_s * SECOND;
                 for (rank, (reply, end_time_s)) in replies.into_iter().enumerate() {
-                    let is_closed =
-                        matches!(task.relays[rank].attempt, Attempt::Unused | Attempt::Failed(_));
+                    let attempt = task.relays[rank].attempt;
+                    let is_closed = attempt == Attempt::Unused || attempt.get_failure().is_some();
                     if time_s < end_time_s && !is_closed {
                         task.record_reply(rank, reply, false, now);
                     }

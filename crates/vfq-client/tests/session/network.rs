@@ -53,6 +53,8 @@ pub enum Behavior {
     Silent,
     Overloaded,
     ClaimsOffline,
+    /// Is honest, but has lost its link to owner 0.
+    LosesOneOwner,
     ClaimsLate,
     DropsProofs,
     AltersProofs,
@@ -342,8 +344,9 @@ impl Backend {
         let proofs: Vec<_> = request.targets.iter().map(prove).collect();
         let items = request.targets.iter().zip(&proofs).flat_map(|(target, proof)| {
             let owner = target.owner;
-            let is_offline =
-                behavior == Behavior::ClaimsOffline || self.owners[owner.index()].is_offline;
+            let is_offline = behavior == Behavior::ClaimsOffline
+                || behavior == Behavior::LosesOneOwner && owner == OwnerId(0)
+                || self.owners[owner.index()].is_offline;
             let outcome = match proof {
                 _ if behavior == Behavior::ClaimsLate => Outcome::Late,
                 _ if behavior == Behavior::ClaimsNothingNew => Outcome::Proof(&[]),

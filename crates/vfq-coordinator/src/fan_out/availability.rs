@@ -57,6 +57,10 @@ impl AvailabilityTable {
         unavailable
     }
 
+    pub fn has_serving_owner(&self) -> bool {
+        self.0.read().iter().flatten().any(|status| status.availability.is_ok())
+    }
+
     pub fn count_serving_owners(&self) -> usize {
         self.0.read().iter().flatten().filter(|status| status.availability.is_ok()).count()
     }

@@ -12,6 +12,7 @@
 mod availability;
 mod collector;
 mod dispatcher;
+mod isolation;
 mod lane_job;
 mod query;
 mod redial;
@@ -39,6 +40,7 @@ use vfq_net::proofs::{Outcome, ProofTarget, ProveRequest};
 use vfq_net::protocol::RequestError;
 
 use self::availability::AvailabilityTable;
+use self::isolation::IsolationDetector;
 pub use self::lane_job::{LaneJob, Task};
 use self::query::Query;
 pub use self::query::{ChunkSink, Job};
@@ -61,6 +63,7 @@ const MAX_DEFAULT_SHARD_COUNT: usize = 8;
 /// A handle to the dispatcher and the shards.
 pub struct FanOut {
     availability: Arc<AvailabilityTable>,
+    isolation: Arc<IsolationDetector>,
     /// One for each shard.
     backlogs: Vec<Backlog>,
     mirror: Arc<Mirror>,
@@ -89,7 +92,8 @@ impl FanOut {
         let build_router = |index: usize| {
             Router::new(availability.clone(), queueing_delay.clone(), backlogs[index].clone())
         };
-        let shards = Shards::start(shard_count, build_router, mirror, tasks)?;
+        let isolation = Arc::<IsolationDetector>::default();
+        let shards = Shards::start(shard_count, build_router, mirror, &isolation, tasks)?;
         let (jobs, job_receiver) = mpsc::unbounded_channel();
         let min_interval = Duration::from_millis(interval_ms.into());
         tasks.spawn(dispatcher::dispatch_jobs(
@@ -101,6 +105,7 @@ impl FanOut {
         ));
         Ok(Self {
             availability,
+            isolation,
             backlogs,
             mirror: mirror.clone(),
             load: Load::default(),
@@ -129,6 +134,7 @@ impl FanOut {
         RedialCheck {
             mirror: self.mirror.clone(),
             availability: self.availability.clone(),
+            isolation: self.isolation.clone(),
             request_time: std::time::Instant::now(),
         }
     }

@@ -1,4 +1,5 @@
-//! A coordinator blames no owner that has had no time to redial since its own start or outage.
+//! A coordinator blames no owner that has had no time to redial since its own start or outage, and
+//! marks its reports as unconfirmed while it reaches no owner.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,6 +10,7 @@ use vfq_net::proofs::{MissingReason, Outcome, ProofChunk};
 
 use super::ChunkSink;
 use super::availability::AvailabilityTable;
+use super::isolation::IsolationDetector;
 use crate::limits::{REDIAL_TIME, WARM_UP_TIME};
 use crate::mirror::Mirror;
 
@@ -17,6 +19,7 @@ use crate::mirror::Mirror;
 pub struct RedialCheck {
     pub(super) mirror: Arc<Mirror>,
     pub(super) availability: Arc<AvailabilityTable>,
+    pub(super) isolation: Arc<IsolationDetector>,
     pub(super) request_time: Instant,
 }
 
@@ -27,10 +30,26 @@ impl RedialCheck {
             Outcome::Proof(_) | Outcome::Evaluating { .. } => return false,
             // Clients may exclude a late owner whose final outcome is omitted.
             Outcome::Late => MissingReason::Stalled,
-            Outcome::Missing(reason) => reason,
+            Outcome::Missing(reason) | Outcome::Unconfirmed(reason) => reason,
         };
         let status = self.availability.get_status(owner);
         self.is_pending_since(owner, reason, status.and_then(|status| status.connect_time))
+    }
+
+    /// Returns whether the coordinator's isolation from all owners may have caused `reason`.
+    pub fn is_unconfirmed(&self, reason: MissingReason) -> bool {
+        matches!(reason, MissingReason::Offline | MissingReason::Stalled) && self.is_isolated()
+    }
+
+    /// Applies [`Self::is_unconfirmed`] to `outcome`. Returns `None` for a notice to be omitted.
+    pub fn mark_unconfirmed<'a>(&self, outcome: Outcome<'a>) -> Option<Outcome<'a>> {
+        match outcome {
+            Outcome::Late if self.is_isolated() => None,
+            Outcome::Missing(reason) if self.is_unconfirmed(reason) => {
+                Some(Outcome::Unconfirmed(reason))
+            }
+            outcome => Some(outcome),
+        }
     }
 
     /// Like [`Self::is_redial_pending`], for a channel that `owner` last opened at `connect_time`.
@@ -58,6 +77,10 @@ impl RedialCheck {
             && status.failure_time.is_none_or(|time| time >= outage.start)
     }
 
+    fn is_isolated(&self) -> bool {
+        self.isolation.is_isolated(Instant::now()) || !self.availability.has_serving_owner()
+    }
+
     fn is_during_warm_up(&self) -> bool {
         self.mirror.get_uptime() < WARM_UP_TIME + self.request_time.elapsed()
     }
@@ -70,6 +93,7 @@ impl RedialCheck {
 }
 
 /// Omits the outcomes for which `check` finds a pending redial. A final one sets `has_omitted`.
+/// Marks the others while the coordinator is isolated.
 pub struct RedialFilter {
     pub check: RedialCheck,
     pub sink: Box<dyn ChunkSink>,
@@ -80,15 +104,18 @@ impl ChunkSink for RedialFilter {
     fn send_chunk(&self, chunk: ProofChunk) {
         let is_pending = |(owner, outcome)| self.check.is_redial_pending(owner, outcome);
         let list_outcomes = || chunk.iter().map_while(Result::ok);
-        if !self.check.is_during_recovery() || !list_outcomes().any(is_pending) {
+        let has_pending = self.check.is_during_recovery() && list_outcomes().any(is_pending);
+        if !has_pending && !self.check.is_isolated() {
             return self.sink.send_chunk(chunk);
         }
         let (omitted, kept): (Vec<_>, Vec<_>) = list_outcomes().partition(|&item| is_pending(item));
         if omitted.iter().any(|(_, outcome)| !matches!(outcome, Outcome::Late)) {
             self.has_omitted.store(true, Ordering::Release);
         }
-        if !kept.is_empty() {
-            self.sink.send_chunk(kept.into_iter().collect());
+        let mark_item = |(owner, outcome)| Some((owner, self.check.mark_unconfirmed(outcome)?));
+        let chunk: ProofChunk = kept.into_iter().filter_map(mark_item).collect();
+        if !chunk.0.is_empty() {
+            self.sink.send_chunk(chunk);
         }
     }
 

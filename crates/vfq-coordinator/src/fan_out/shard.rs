@@ -22,6 +22,7 @@ use vfq_net::protocol::{OwnerMessage, Request, ServerMessage};
 use vfq_net::{Connection, Responder, Service};
 
 use super::LaneJob;
+use super::isolation::IsolationDetector;
 use super::router::{Assignment, ConnectionId, Router};
 use super::timing::ShardClock;
 use crate::connection::{RequestFuture, RequestHandler, serve_until_revoked};
@@ -51,6 +52,7 @@ impl Shards {
         shard_count: usize,
         build_router: impl Fn(usize) -> Router,
         mirror: &Arc<Mirror>,
+        isolation: &Arc<IsolationDetector>,
         tasks: &mut JoinSet<()>,
     ) -> io::Result<Self> {
         let shutdown = CancellationToken::new();
@@ -63,10 +65,10 @@ impl Shards {
         let start_shard = |index| {
             let (sender, inbox) = mpsc::unbounded_channel();
             let (router, mirror) = (build_router(index), mirror.clone());
-            let shutdown = shutdown.clone();
+            let (isolation, shutdown) = (isolation.clone(), shutdown.clone());
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
-                let shard = run_shard(router, inbox, mirror, notice_limit);
+                let shard = run_shard(router, inbox, mirror, isolation, notice_limit);
                 LocalSet::new().block_on(&runtime, shutdown.run_until_cancelled(shard));
             })?;
             Ok(sender)
@@ -135,6 +137,8 @@ struct Shard {
     lane_routers: [Router<LaneJob>; Lane::ALL.len()],
     clock: ShardClock,
     tasks: FxHashMap<ConnectionId, AbortHandle>,
+    /// Whether bytes of any owner have arrived since the last sweep.
+    has_activity: bool,
 }
 
 impl Shard {
@@ -147,13 +151,19 @@ async fn run_shard(
     router: Router,
     mut inbox: mpsc::UnboundedReceiver<ShardMessage>,
     mirror: Arc<Mirror>,
+    isolation: Arc<IsolationDetector>,
     notice_limit: usize,
 ) {
     let clock = ShardClock::new(Instant::now());
     let lane_routers =
         Lane::ALL.map(|_| Router::new(Arc::default(), Default::default(), Default::default()));
-    let shard =
-        Rc::new(RefCell::new(Shard { router, lane_routers, clock, tasks: FxHashMap::default() }));
+    let shard = Rc::new(RefCell::new(Shard {
+        router,
+        lane_routers,
+        clock,
+        tasks: FxHashMap::default(),
+        has_activity: false,
+    }));
     let mut notices = NoticeQueue::default();
     let mut sweeps = interval(SWEEP_INTERVAL);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -179,8 +189,10 @@ async fn run_shard(
             _ = sweeps.tick() => {
                 let shard = &mut *shard.borrow_mut();
                 let now = shard.read_clock();
+                let has_activity = std::mem::take(&mut shard.has_activity);
+                isolation.record_sweep(has_activity, shard.router.has_serving_owner(), Instant::now());
                 shard.router.sweep(now);
-        shard.lane_routers.iter_mut().for_each(|router| router.sweep(now));
+                shard.lane_routers.iter_mut().for_each(|router| router.sweep(now));
                 if let Some(sealed) = mirror.get_latest() {
                     notices.send_notices(&sealed.state, &mut shard.router, notice_limit);
                 }
@@ -222,6 +234,10 @@ impl Service for OwnerService {
 
     fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future {
         self.handler.start_request(request, responder)
+    }
+
+    fn record_activity(&mut self) {
+        self.shard.borrow_mut().has_activity = true;
     }
 
     fn handle_owner_message(&mut self, message: OwnerMessage) -> Result<(), FrameError> {

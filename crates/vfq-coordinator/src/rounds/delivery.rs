@@ -158,14 +158,17 @@ impl Delivery {
         let mut opening = std::mem::take(&mut self.opening);
         let (assignment, outcome) = match outcome {
             OwnerOutcome::Late => (Hash::ZERO, Outcome::Late),
-            &OwnerOutcome::Evaluating { is_costly } => (Hash::ZERO, Outcome::Evaluating { is_costly }),
+            &OwnerOutcome::Evaluating { is_costly } => {
+                (Hash::ZERO, Outcome::Evaluating { is_costly })
+            }
             OwnerOutcome::Missing(reason) => (Hash::ZERO, Outcome::Missing(*reason)),
+            OwnerOutcome::Unconfirmed(reason) => (Hash::ZERO, Outcome::Unconfirmed(*reason)),
             OwnerOutcome::Result(result) => match self.open_result(owner, result, &mut opening) {
                 Ok(()) => (result.assignment, Outcome::Proof(&opening)),
                 Err(reason) => (Hash::ZERO, Outcome::Missing(reason)),
             },
         };
-        if let Outcome::Missing(_) = outcome {
+        if let Outcome::Missing(_) | Outcome::Unconfirmed(_) = outcome {
             self.advance_owner(owner, Stage::Finished);
         }
         let items = match self.chunks.iter().position(|(other, _)| *other == assignment) {

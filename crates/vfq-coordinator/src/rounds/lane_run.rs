@@ -51,6 +51,7 @@ pub enum Event {
 pub enum OwnerOutcome {
     Result(OwnerResult),
     Missing(MissingReason),
+    Unconfirmed(MissingReason),
     Late,
     Evaluating { is_costly: bool },
 }
@@ -218,6 +219,7 @@ impl Collector {
         while let Some(chunk) = next_chunk.take() {
             for (owner, outcome) in chunk.iter().map_while(Result::ok) {
                 self.silent_owners.remove(&owner);
+                let Some(outcome) = self.redial_check.mark_unconfirmed(outcome) else { continue };
                 let outcome = match outcome {
                     Outcome::Late if self.redial_check.is_redial_pending(owner, outcome) => {
                         continue;
@@ -228,10 +230,13 @@ impl Collector {
                     Outcome::Missing(MissingReason::NotInRound) => {
                         OwnerOutcome::Missing(MissingReason::InvalidResult)
                     }
-                    Outcome::Missing(_) if self.redial_check.is_redial_pending(owner, outcome) => {
+                    Outcome::Missing(_) | Outcome::Unconfirmed(_)
+                        if self.redial_check.is_redial_pending(owner, outcome) =>
+                    {
                         OwnerOutcome::Missing(MissingReason::NotInRound)
                     }
                     Outcome::Missing(reason) => OwnerOutcome::Missing(reason),
+                    Outcome::Unconfirmed(reason) => OwnerOutcome::Unconfirmed(reason),
                     Outcome::Proof(reply) => match self.parse_reply(owner, &chunk.0, reply) {
                         Ok((result, root, digest)) => {
                             roots.push(root);

@@ -117,6 +117,9 @@ impl RowProofRelay {
                     Err(reason) if redial_check.is_pending_since(owner, reason, subscribe_time) => {
                         RowProofOutcome::Busy
                     }
+                    Err(reason) if redial_check.is_unconfirmed(reason) => {
+                        RowProofOutcome::Unconfirmed(reason)
+                    }
                     Err(reason) => RowProofOutcome::Missing(reason),
                 };
                 delivery.send_outcome(owner, outcome);

@@ -202,7 +202,9 @@ pub async fn collect_outcomes(link: &Link, request: ProveRequest) -> Result<Outc
             assert!(!outcomes.contains_key(&owner.0), "owner {owner} already has an outcome");
             match outcome {
                 Outcome::Proof(proof) => outcomes.insert(owner.0, Ok(proof.to_vec())),
-                Outcome::Missing(reason) => outcomes.insert(owner.0, Err(reason)),
+                Outcome::Missing(reason) | Outcome::Unconfirmed(reason) => {
+                    outcomes.insert(owner.0, Err(reason))
+                }
                 Outcome::Late | Outcome::Evaluating { .. } => None,
             };
         }

@@ -2,6 +2,7 @@
 
 mod faults;
 mod forks;
+mod isolation;
 mod limits;
 mod owners;
 mod positions;

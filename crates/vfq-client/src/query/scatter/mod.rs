@@ -256,6 +256,11 @@ impl<'a> Scatter<'a> {
         }
     }
 
+    /// Like [`Self::record_failure`], for a coordinator that reaches no owner.
+    pub fn record_unconfirmed(&mut self, id: RequestId, owner: OwnerId, reason: ReportedReason) {
+        self.retry_after(id, owner, Attempt::Unconfirmed(reason));
+    }
+
     /// Records that the coordinator of request `id` has lost the contribution of `owner`.
     pub fn record_loss(&mut self, id: RequestId, owner: OwnerId) {
         self.retry_after(id, owner, Attempt::Failed(ReportedReason::Unreachable));
@@ -290,6 +295,9 @@ impl<'a> Scatter<'a> {
     pub fn list_late_owners(&self) -> impl Iterator<Item = OwnerId> {
         self.late_reports
             .iter()
+            .filter(|(_, scan_index, owner)| {
+                !self.targets[*scan_index][owner.index()].is_unconfirmed()
+            })
             .map(|&(_, _, owner)| owner)
             .chain(self.failed_owners.iter().copied())
     }

@@ -22,6 +22,8 @@ pub(super) enum Attempt {
     Sent(RequestId),
     Late(RequestId),
     Failed(ReportedReason),
+    /// A failure that the coordinator's own links may have caused.
+    Unconfirmed(ReportedReason),
     Succeeded,
 }
 
@@ -51,6 +53,10 @@ impl Target {
         self.attempts.iter().any(|attempt| matches!(attempt, Attempt::Late(_)))
     }
 
+    pub fn is_unconfirmed(&self) -> bool {
+        self.attempts.iter().any(|attempt| matches!(attempt, Attempt::Unconfirmed(_)))
+    }
+
     pub fn get_phase(&self) -> Phase {
         use Attempt::{Late, PlannedQuery, Queued, Sent, Succeeded};
         match self.attempts {
@@ -73,8 +79,11 @@ impl Target {
                 Some(ReportedReason::Timeout)
             }
             Attempt::Late(_) => Some(ReportedReason::Stalled),
-            Attempt::Failed(reason) => Some(*reason),
+            Attempt::Failed(reason) | Attempt::Unconfirmed(reason) => Some(*reason),
         });
-        reasons.reduce(ReportedReason::combine)
+        // An unconfirmed report says nothing about the owner unless the other coordinator makes one.
+        let coordinator_failure =
+            reasons.clone().find(|reason| reason.is_coordinator_failure() && self.is_unconfirmed());
+        coordinator_failure.or_else(|| reasons.reduce(ReportedReason::combine))
     }
 }

@@ -160,6 +160,11 @@ impl<J: Job> Router<J> {
         self.owners.keys().copied()
     }
 
+    /// Returns whether any owner of any shard can answer.
+    pub fn has_serving_owner(&self) -> bool {
+        self.availability.has_serving_owner()
+    }
+
     pub fn set_serving(&mut self, id: ConnectionId, is_serving: bool) {
         self.connections[id.0].is_serving = Some(is_serving);
         self.select_connection(self.connections[id.0].owner);

@@ -1,0 +1,24 @@
+# A coordinator that had lost its links to owners excluded them
+
+**Found by:** A model developer, while fixing the outages of coordinators. A second one reproduced it on real processes.
+
+**Symptom:** One of three coordinators kept the registry's feed and its analysts, but lost all 12 owners' links. That alone excluded
+nobody. When another coordinator then paused for 2.5 s, queries exited with 0 and listed 3 or 4 healthy owners as `offline` or
+`stalled`. A coordinator that refuses a request as overload has the same effect.
+
+**Cause:** One coordinator's report excludes an owner if the other gives none, so that a dead owner and a dead coordinator together
+fail no query. A coordinator without any owner made the same report as a healthy one.
+
+**Fix:** A coordinator is isolated while no owner can answer through it or all have been silent for 3 s, and for 5 s afterwards. It
+then sends no late notices, and marks `offline` and `stalled` as unconfirmed, for views, rounds and row proofs. Such a report counts
+only beside one of the other coordinator. Otherwise the query exits with code 5.
+
+**Tests:** `coordinator_that_reaches_no_owner_excludes_none_without_the_other` fails without the fix.
+`owner_fails_only_on_a_report_that_no_outage_of_the_link_follows` has the cases for row proofs.
+
+**Cost:** Two new outcomes in `vfq/3`. If all owners of a coordinator are really down, and their other coordinator is too, queries
+exit with 5 instead of excluding them or exiting with 3.
+
+**Not fixed:** A coordinator that still reaches some owner, or whose links have been silent for under 3 s, makes an ordinary report
+(`known_issue_lost_link_excludes_no_owner_while_its_other_coordinator_is_overloaded`). The client then receives the same messages as
+for a dead owner. Refusing in that case would fail nearly every query of a large network while one coordinator is down.
