@@ -52,6 +52,14 @@ impl FeedTimes {
         let adjacent = last_outage.filter(|outage| self.updated_at < outage.end + REDIAL_TIME);
         Some(adjacent.map_or(self.updated_at, |outage| outage.start)..now)
     }
+
+    /// Returns the outage that a new epoch at `now` stands for, since every owner restarts. Owners
+    /// may have learned of it from their other coordinator.
+    fn get_epoch_outage(&self, now: Instant) -> Range<Instant> {
+        let start = now.checked_sub(MIN_OUTAGE_TIME).unwrap_or(now);
+        let adjacent = self.get_last_outage(now).filter(|outage| now < outage.end + REDIAL_TIME);
+        adjacent.map_or(start, |outage| outage.start.min(start))..now
+    }
 }
 
 /// A new checkpoint, with the entries about rounds since the previous one.
@@ -102,7 +110,7 @@ impl Mirror {
     }
 
     /// Returns the latest period of at least [`MIN_OUTAGE_TIME`] between two checkpoints, or since
-    /// the last one. The coordinator may have been unreachable during it.
+    /// the last one. The coordinator may have been unreachable during it. A new epoch counts too.
     pub fn get_last_outage(&self) -> Option<Range<Instant>> {
         self.feed_times.lock().get_last_outage(Instant::now())
     }
@@ -212,8 +220,15 @@ impl Mirror {
         drop(log);
 
         let sealed = Arc::new(sealed);
+        let epoch_number = sealed.checkpoint.signed.epoch_number();
+        let is_new_epoch = (self.get_latest())
+            .is_some_and(|latest| latest.checkpoint.signed.epoch_number() < epoch_number);
         let (mut feed_times, now) = (self.feed_times.lock(), Instant::now());
-        let last_outage = self.first_update_time.get().and(feed_times.get_last_outage(now));
+        let last_outage = if is_new_epoch {
+            Some(feed_times.get_epoch_outage(now))
+        } else {
+            self.first_update_time.get().and(feed_times.get_last_outage(now))
+        };
         *feed_times = FeedTimes { updated_at: now, last_outage };
         drop(feed_times);
         self.first_update_time.get_or_init(|| now);

@@ -161,6 +161,11 @@ impl Deployment {
         assert!(previous.is_none(), "{name} is already running");
     }
 
+    pub fn pause_server(&self, name: &str) {
+        let command = format!("kill -STOP {}", self.servers[name].id());
+        assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
+    }
+
     pub fn kill_server(&mut self, name: &str) {
         let mut server = self.servers.remove(name).unwrap();
         server.kill().and_then(|()| server.wait()).unwrap();

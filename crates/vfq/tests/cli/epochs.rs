@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Instant;
 
 use serde_json::json;
+use vfq_coordinator::limits::WARM_UP_TIME;
 use vfq_core::format_version::FormatVersion;
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
@@ -95,6 +97,21 @@ fn excludes_an_owner_until_it_has_published_its_lost_rows() {
     assert_eq!([&exclusion["reason"], &exclusion["row_count"]], [&json!("no_root"), &json!(2)]);
     deployment.start_server("clinic");
     assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
+}
+
+#[test]
+fn excludes_no_owner_before_it_could_restart_for_a_new_epoch() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.ingest_text("clinic", "age\n1\n");
+    // The owner's connections close after the epoch has begun, and it never returns.
+    deployment.pause_server("clinic");
+    let start_time = Instant::now();
+    deployment.recover_network();
+    deployment.kill_server("clinic");
+    let command = "query --config alice/analyst.toml --format json --min-coverage 0";
+    let answer = deployment.repeat_with(command, &[SQL]).parse_json();
+    assert_eq!(answer["excluded"][0]["reason"], json!("offline"));
+    assert!(start_time.elapsed() >= WARM_UP_TIME, "{:?}", start_time.elapsed());
 }
 
 #[test]
