@@ -80,6 +80,11 @@ impl OwnerAccount {
         }
     }
 
+    /// Returns the number of analysts that have a task.
+    pub fn count_analysts(&self) -> usize {
+        self.queues.len()
+    }
+
     /// Returns whether an honest owner is working on the task.
     pub fn is_timed(&self, task_number: u64) -> bool {
         self.queues.iter().take(TIMED_ANALYST_COUNT).any(|(_, tasks)| tasks[0] == task_number)

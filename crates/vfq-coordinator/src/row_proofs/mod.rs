@@ -53,6 +53,10 @@ const UNSENT_BYTES_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The delay before a task is started again at an owner that was busy.
 const RESTART_DELAY: Duration = Duration::from_millis(200);
 
+/// A task's cost counts once for each analyst that waits for the owner, at most this often. With the
+/// margin of a deadline, that covers the 14 proofs among which an owner divides its processor.
+const MAX_SHARING_FACTOR: usize = 4;
+
 type SharedAccount = Arc<Mutex<OwnerAccount>>;
 
 /// The state of the relay.
@@ -163,7 +167,9 @@ impl RowProofRelay {
         let Some(proving_time) = compute_proving_time(task.priority, estimated_cost) else {
             return self.run_task(owner, &task, &timer, delivery).await;
         };
-        let refusal = timer.wait_for_refusal(owner, proving_time, &delivery.progress);
+        let get_shared_time = || self.compute_shared_time(owner, task.priority, estimated_cost);
+        let refusal =
+            timer.wait_for_refusal(owner, proving_time, get_shared_time, &delivery.progress);
         tokio::select! {
             biased;
             () = refusal => Err(MissingReason::Stalled),
@@ -175,6 +181,16 @@ impl RowProofRelay {
                 result
             }
         }
+    }
+
+    /// Returns the time after which a task is due while `owner` has its current tasks.
+    fn compute_shared_time(&self, owner: OwnerId, priority: Priority, cost: Duration) -> Duration {
+        let accounts = self.owner_accounts.lock();
+        let counts = [Priority::DefaultRule, Priority::Save].map(|priority| {
+            accounts.get(&(owner, priority)).map_or(0, |account| account.lock().count_analysts())
+        });
+        let factor = counts.iter().sum::<usize>().min(MAX_SHARING_FACTOR);
+        compute_proving_time(priority, cost * factor as u32).unwrap_or_default()
     }
 
     async fn run_task(
@@ -269,6 +285,29 @@ mod tests {
     use vfq_net::row_proofs::Priority;
 
     use super::*;
+
+    /// The times are the deadline for a cost of 1 s for each analyst, plus the tolerated delay of 8 s.
+    #[tokio::test(start_paused = true)]
+    async fn deadline_grows_with_the_analysts_that_share_the_owner() {
+        let (owner, cost, progress) =
+            (OwnerId(0), Duration::from_secs(1), RequestProgress::default());
+        for (save_count, expected_s) in [(0, 16), (1, 22), (3, 34), (20, 34)] {
+            let relay = RowProofRelay::default();
+            let start_timer = |priority, analyst| {
+                let account =
+                    relay.owner_accounts.lock().entry((owner, priority)).or_default().clone();
+                TaskTimer::new(account, MemberId(analyst)).unwrap()
+            };
+            let _saves = Vec::from_iter(
+                (1..=save_count).map(|analyst| start_timer(Priority::Save, analyst)),
+            );
+            let (timer, start_time) = (start_timer(Priority::DefaultRule, 0), Instant::now());
+            let proving_time = compute_proving_time(Priority::DefaultRule, cost).unwrap();
+            let get_shared_time = || relay.compute_shared_time(owner, Priority::DefaultRule, cost);
+            timer.wait_for_refusal(owner, proving_time, get_shared_time, &progress).await;
+            assert_eq!(start_time.elapsed().as_secs(), expected_s);
+        }
+    }
 
     #[test]
     fn each_analyst_has_its_own_rate_which_falls_with_the_target_count() {

@@ -65,25 +65,29 @@ impl TaskTimer {
     }
 
     /// Returns once the analyst must no longer wait for `owner`. Every task gets its `proving_time`,
-    /// so an owner that has recovered is not excluded for its earlier delays.
+    /// so an owner that has recovered is not excluded for its earlier delays. Unless the analyst is
+    /// refused, it gets the greatest value of `get_shared_time`, which allows for concurrent proofs.
     pub async fn wait_for_refusal(
         &self,
         owner: OwnerId,
         proving_time: Duration,
+        get_shared_time: impl Fn() -> Duration,
         progress: &RequestProgress,
     ) {
         let read_progress = || {
             (progress.proof_count.load(Relaxed), progress.within_deadline_tick_count.load(Relaxed))
         };
-        let mut elapsed = Duration::ZERO;
+        let (mut elapsed, mut shared_time) = (Duration::ZERO, proving_time);
         loop {
             let before = read_progress();
             sleep(TICK).await;
+            // This locks the account.
+            shared_time = shared_time.max(get_shared_time());
             let (after, mut account, now) = (read_progress(), self.account.lock(), Instant::now());
             let is_refused = account.is_refused(self.analyst, now);
             if after.0 != before.0 || !(is_refused || account.is_timed(self.task_number)) {
                 elapsed = Duration::ZERO;
-            } else if elapsed < proving_time {
+            } else if elapsed < if is_refused { proving_time } else { shared_time } {
                 elapsed += TICK;
                 progress.within_deadline_tick_count.fetch_add(1, Relaxed);
             } else if is_refused {
@@ -114,7 +118,14 @@ mod tests {
             let timer = TaskTimer::new(Arc::default(), MemberId(0)).unwrap();
             let proving_time = compute_proving_time(priority, estimated_cost).unwrap();
             let start_time = Instant::now();
-            timer.wait_for_refusal(OwnerId(0), proving_time, &RequestProgress::default()).await;
+            timer
+                .wait_for_refusal(
+                    OwnerId(0),
+                    proving_time,
+                    || proving_time,
+                    &RequestProgress::default(),
+                )
+                .await;
             assert_eq!(
                 start_time.elapsed(),
                 Duration::from_secs(expected_s) + TICK,
@@ -122,7 +133,13 @@ mod tests {
             );
             // During the refusal, a task at any position in the queue gets only its deadline.
             let next = TaskTimer::new(timer.account.clone(), MemberId(0)).unwrap();
-            next.wait_for_refusal(OwnerId(0), proving_time, &RequestProgress::default()).await;
+            next.wait_for_refusal(
+                OwnerId(0),
+                proving_time,
+                || 4 * proving_time,
+                &RequestProgress::default(),
+            )
+            .await;
             assert_eq!(next.start_time.elapsed(), proving_time + TICK, "{priority:?}");
         }
         assert_eq!(compute_proving_time(Priority::Background, estimated_cost), None);
