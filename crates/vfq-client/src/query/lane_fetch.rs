@@ -100,9 +100,15 @@ impl LaneFetch {
         for (owner, outcome) in chunk.outcomes.iter().map_while(Result::ok) {
             match outcome {
                 Outcome::Late => scatter.record_late(request, owner, now),
+                Outcome::Evaluating { is_costly } => {
+                    scatter.record_evaluating(request, owner, is_costly, now);
+                }
                 Outcome::Missing(MissingReason::NotInRound) => scatter.record_loss(request, owner),
                 Outcome::Missing(reason) => {
                     scatter.record_failure(request, owner, convert_reason(reason));
+                }
+                Outcome::Unconfirmed(reason) => {
+                    scatter.record_unconfirmed(request, owner, convert_reason(reason));
                 }
                 // A log proof needs all of its owners, even those that another request has delivered.
                 Outcome::Proof(opening) => {
