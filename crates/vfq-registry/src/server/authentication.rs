@@ -40,13 +40,14 @@ const BATCH_DELAY: Duration = Duration::from_millis(4);
 
 /// A longer row transition is verified by itself. Every merge is longer.
 const MAX_BATCHED_TRANSITION_BYTES: usize = 1024;
-const MAX_CONCURRENT_MERGE_CHECKS: usize = 2;
+/// The most merges that are being verified or logged.
+const MAX_CONCURRENT_MERGE_CHECKS: usize = 3;
 
 /// Verifies the root updates that hold a merge. No owner can take more than its turn.
 struct MergeChecker {
     driver: DriverHandle,
     threads: Arc<Semaphore>,
-    /// Held from before a check waits for `threads` until it ends.
+    /// Held from before a check waits for `threads` until its write has an outcome.
     owner_locks: HashMap<OwnerId, Arc<Mutex<()>>>,
 }
 
@@ -177,14 +178,7 @@ impl Authenticator {
                 "{MAX_PENDING_GROWTH_BYTES} bytes of writes are pending"
             ))
         })?;
-        let (sender, outcome) = oneshot::channel();
-        tokio::spawn(async move {
-            let _permit = permit;
-            if let Ok(outcome) = outcome.await {
-                let _ = reply.send(outcome);
-            }
-        });
-        Ok(sender)
+        Ok(hold_until_outcome(permit, reply))
     }
 }
 
@@ -211,14 +205,43 @@ impl MergeChecker {
         let (driver, threads) = (self.driver.clone(), self.threads.clone());
         let owner_lock = self.owner_locks.entry(owner).or_default().clone();
         tokio::spawn(async move {
-            let _turn = (owner_lock.lock().await, threads.acquire().await);
-            let log = driver.get_latest_log()?;
-            let check = move || authenticate_batch(&log.sealed.state, vec![queued]);
-            driver.send_input(Input::Writes(tokio::task::spawn_blocking(check).await.ok()?)).await;
+            let get_state = || Some(driver.get_latest_log()?.sealed.state.clone());
+            let writes = check_merge(queued, owner_lock, threads, get_state).await?;
+            driver.send_input(Input::Writes(writes)).await;
             Some(())
         });
         None
     }
+}
+
+/// Authenticates `queued` in its turn, which lasts until the write has an outcome. A follower
+/// verifies merges one by one before any later entry, so more of them would delay every checkpoint.
+async fn check_merge(
+    mut queued: QueuedWrite,
+    owner_lock: Arc<Mutex<()>>,
+    threads: Arc<Semaphore>,
+    get_state: impl FnOnce() -> Option<Replica>,
+) -> Option<Vec<AuthenticatedWrite>> {
+    let turn = tokio::select! {
+        turn = async { (owner_lock.lock_owned().await, threads.acquire_owned().await) } => turn,
+        // The owner repeats a write that has timed out, and each copy would take quota and a turn.
+        () = queued.submission.reply.closed() => return None,
+    };
+    queued.submission.reply = hold_until_outcome(turn, queued.submission.reply);
+    let state = get_state()?;
+    tokio::task::spawn_blocking(move || authenticate_batch(&state, vec![queued])).await.ok()
+}
+
+/// Returns a sender that forwards to `reply`. `guard` is dropped once it has been used or dropped.
+fn hold_until_outcome(guard: impl Send + 'static, reply: WriteReply) -> WriteReply {
+    let (sender, outcome) = oneshot::channel();
+    tokio::spawn(async move {
+        let _guard = guard;
+        if let Ok(outcome) = outcome.await {
+            let _ = reply.send(outcome);
+        }
+    });
+    sender
 }
 
 impl AsRef<[u8]> for ChargedBytes {
@@ -267,5 +290,29 @@ fn check_keys(write: &Write) -> Result<(), Rejection> {
     match write.list_admitted_keys().iter().find(|key| !key.has_prime_order()) {
         Some(key) => Err(Rejection::Malformed(format!("key {key} is not a point of prime order"))),
         None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::entry::Action;
+    use vfq_replica::testing::{TestRegistry, derive_key};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn turn_of_a_merge_lasts_until_its_outcome() {
+        let state = TestRegistry::new(1).state().clone();
+        let action = Action::ResetOwner(OwnerId(0));
+        let write = Write::sign_request(action, state.catalog(), &derive_key("steward", 0));
+        let (reply, outcome) = oneshot::channel();
+        let submission = AuthenticatedWrite { encoded_write: encode(&write).into(), reply };
+        let (queued, threads) = (QueuedWrite { write, submission }, Arc::new(Semaphore::new(1)));
+        let writes = check_merge(queued, Arc::default(), threads.clone(), || Some(state)).await;
+        let proposal = writes.unwrap().pop().unwrap();
+        assert_eq!(threads.available_permits(), 0);
+        let _ = proposal.reply.send(Err(RequestError::Unavailable("no leader".into())));
+        assert!(matches!(outcome.await, Ok(Err(RequestError::Unavailable(_)))));
+        assert!(threads.acquire().await.is_ok());
     }
 }
