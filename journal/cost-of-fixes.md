@@ -18,3 +18,15 @@ vfq bench --dir net --rate 30 --warm-up 5 --seconds 35
 
 No difference in latency exceeds the spread between runs. This load is a tenth of the peak, and its owners are too small to show
 what followers' verification of merges costs. Each `bug-*.md` file has the costs of its own fix.
+
+The same comparison after further fixes, which include writing each owner's query log before its reply:
+
+| | `d04b6dd` | `cdeb3f5` |
+| --- | --- | --- |
+| Answered, of 1,066 in each run | All | All |
+| p50 | 132.5 to 133.2 ms | 133.7 to 135.3 ms |
+| p95 | 319 to 334 ms | 327 to 329 ms |
+| p99 | 374 to 405 ms | 381 to 393 ms |
+| Processor time of a run, with its start | 1,006 to 1,075 s | 1,022 to 1,102 s |
+
+The median is about 1 ms higher. The host was busier during two runs of `cdeb3f5`.
