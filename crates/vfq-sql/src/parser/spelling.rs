@@ -76,7 +76,8 @@ impl TextSubject<'_> {
     }
 
     /// Returns the spelling of `text` as the bound of a range, which need not be a value.
-    pub fn normalize_bound(self, text: &str) -> Result<String, String> {
+    /// `is_inclusive_end` holds for `<=` and its negation.
+    pub fn normalize_bound(self, text: &str, is_inclusive_end: bool) -> Result<String, String> {
         let bound = match (self.rules, self.get_code_system()) {
             (LiteralRules::Verbatim, _) => text.to_owned(),
             (_, CodeSystem::Plain) => match self.find_value(text) {
@@ -103,7 +104,7 @@ impl TextSubject<'_> {
             }
         };
         let dotted = self.insert_icd_dot(&bound);
-        if dotted != bound && self.is_undotted_code(bound.as_bytes()) {
+        if dotted != bound && self.is_undotted_code(bound.as_bytes(), is_inclusive_end) {
             return Err(format!(
                 "the bound '{text}' is ambiguous, because codes are ordered with their dot: write \
                  '{dotted}'"
@@ -123,11 +124,13 @@ impl TextSubject<'_> {
     }
 
     /// Returns whether an undotted `bound` of over three characters names an ICD code. A category
-    /// that only `Z` follows, such as `E11Z`, is the usual bound above all of its codes.
-    fn is_undotted_code(self, bound: &[u8]) -> bool {
+    /// that only `Z` follows, such as `E11Z`, is the usual bound above all of its codes. With one
+    /// `Z` it can also be a code, such as `C91.Z`, which only an inclusive end selects either way.
+    fn is_undotted_code(self, bound: &[u8], is_inclusive_end: bool) -> bool {
         let (has_category, suffix) = (bound[1].is_ascii_digit(), &bound[3..]);
-        suffix[0].is_ascii_digit()
-            || !self.is_legacy && has_category && suffix.iter().any(|&byte| byte != b'Z')
+        let ends_category =
+            suffix.iter().all(|&byte| byte == b'Z') && (is_inclusive_end || suffix.len() > 1);
+        suffix[0].is_ascii_digit() || !self.is_legacy && has_category && !ends_category
     }
 
     /// Returns whether literals lose their padding here. A list of values has its own matching.

@@ -81,16 +81,16 @@ impl<'a> Subject<'a> {
                         (literal.locate(self.argument_type))
                             .map_err(|message| Diagnostic::at(syntax, message))?
                     }
-                    _ => self.locate_literal(syntax, false, names)?,
+                    _ => {
+                        self.locate_literal(syntax, &[Ordering::Greater, Ordering::Equal], names)?
+                    }
                 };
                 Ok(position.map_or_else(ValueSet::empty, |position| {
                     select_orderings(position, &[Ordering::Equal], truth)
                 }))
             }
             Test::Compare(orderings, syntax) => {
-                let is_equality =
-                    orderings.contains(&Ordering::Less) == orderings.contains(&Ordering::Greater);
-                let position = self.locate_literal(syntax, is_equality, names)?;
+                let position = self.locate_literal(syntax, orderings, names)?;
                 Ok(position.map_or_else(ValueSet::empty, |position| {
                     select_orderings(position, orderings, truth)
                 }))
@@ -141,14 +141,21 @@ impl<'a> Subject<'a> {
     fn locate_literal(
         self,
         syntax: &Expr,
-        is_equality: bool,
+        orderings: &[Ordering],
         names: &Scope,
     ) -> Translation<Option<Position>> {
+        let [has_less, has_equal, has_greater] =
+            [Ordering::Less, Ordering::Equal, Ordering::Greater]
+                .map(|item| orderings.contains(&item));
+        let is_equality = has_less == has_greater;
         let (mut literal, texts) = (Literal::require(syntax)?, self.describe_texts(names));
         let locate_error = |message| Diagnostic::at(syntax, message);
         if let (Literal::Text(text), true) = (&mut literal, self.argument_type.is_text()) {
-            let spelling =
-                if is_equality { texts.normalize_value(text) } else { texts.normalize_bound(text) };
+            let spelling = if is_equality {
+                texts.normalize_value(text)
+            } else {
+                texts.normalize_bound(text, has_less == has_equal)
+            };
             *text = spelling.map_err(locate_error)?;
         }
         let result_type = match self.function {

@@ -158,13 +158,18 @@ fn rejects_an_undotted_bound_with_a_letter_after_the_category() {
         ("BETWEEN 'W19XXXA' AND 'W19XXXA'", "'W19.XXXA'"),
         ("BETWEEN 'W01' AND 'w19xxxa'", "'W19.XXXA'"),
         (">= 'C91Z0'", "'C91.Z0'"),
+        ("BETWEEN 'C91Z' AND 'C91Z'", "'C91.Z'"),
+        ("BETWEEN 'C91Z' AND 'C92.9'", "'C91.Z'"),
+        ("< 'C91Z'", "'C91.Z'"),
     ] {
         let sql = format_count(&format!("WHERE diagnosis_code {condition}"));
         let error = parse_query(&sql, &build_schema()).expect_err(&sql);
         assert!(error.message.contains(dotted), "{error}");
         parse_saved_query(&sql, &build_schema(), 2).expect(&sql);
     }
-    for condition in ["BETWEEN 'E10' AND 'E14Z'", "<= 'E14ZZZ'", "BETWEEN 'AAAA' AND 'ZZZZ'"] {
+    for condition in
+        ["BETWEEN 'E10' AND 'E14Z'", "> 'E14Z'", "< 'E14ZZZ'", "BETWEEN 'AAAA' AND 'ZZZZ'"]
+    {
         let sql = format_count(&format!("WHERE diagnosis_code {condition}"));
         parse_query(&sql, &build_schema()).expect(&sql);
     }
