@@ -42,6 +42,8 @@ pub struct Scratch {
     totals: Totals,
     /// The records so far, those of the current segment, and the target of their merge.
     records: [Vec<u64>; 3],
+    /// Whether the last evaluation ended early, which leaves its rows in `totals`.
+    is_incomplete: bool,
 }
 
 impl Scratch {
@@ -64,12 +66,14 @@ impl Scratch {
         max_cell_count: usize,
     ) -> Result<&[u64], EvaluationError> {
         let lengths = self.records.iter().map(Vec::capacity).chain([self.totals.capacity()]);
-        if lengths.max() > Some(MAX_RETAINED_LENGTH) {
+        if self.is_incomplete || lengths.max() > Some(MAX_RETAINED_LENGTH) {
             let deadline = self.buffers.deadline;
             *self = Self::new(self.simd);
             self.buffers.deadline = deadline;
         }
-        let Self { simd, buffers, runs, totals, records: [records, added, merged] } = self;
+        let Self { simd, buffers, runs, totals, records: [records, added, merged], is_incomplete } =
+            self;
+        *is_incomplete = true;
         records.clear();
         for filter in list_disjoint_filters(scan).iter() {
             for segment in segments {
@@ -91,6 +95,7 @@ impl Scratch {
                 }
             }
         }
+        *is_incomplete = false;
         Ok(records)
     }
 }

@@ -3,6 +3,7 @@
 mod generator;
 
 use std::convert::Infallible;
+use std::time::{Duration, Instant};
 
 use vfq_core::base_schema::*;
 use vfq_core::ids::AttributeId;
@@ -213,4 +214,29 @@ fn spans_several_segments_and_limits_the_cells() {
     };
     assert_eq!(count_rows(0), Err(EvaluationError::TooLarge));
     assert_eq!(count_rows(1), Ok(row_count - 6));
+}
+
+#[test]
+fn scan_after_a_timeout_has_none_of_its_rows() {
+    let mut fixture = Fixture::new(1);
+    fixture.append_rows(500_000, 1);
+    let groups = vec![RowGrouping { attribute: SEX, partition: Partition::Level(Level::Exact) }];
+    let scan = RowScan { filter: Predicate::TRUE, groups, measures: vec![DISPENSE_AMOUNT] };
+    let mut scratch = Scratch::default();
+    let mut evaluate_within = |timeout| {
+        let (schema, mut output) = (&fixture.generator.schema, Vec::new());
+        scratch.set_deadline(Instant::now() + timeout);
+        fixture
+            .index
+            .evaluate(&scan, schema, usize::MAX, &mut scratch, &mut output)
+            .map(|()| output)
+    };
+    let (long_timeout, mut timeout) = (Duration::from_secs(3_600), Duration::from_nanos(10));
+    let expected = evaluate_within(long_timeout).unwrap();
+    // The deadline moves through the whole scan.
+    while evaluate_within(timeout) == Err(EvaluationError::TimedOut) {
+        assert!(evaluate_within(long_timeout).unwrap() == expected, "after {timeout:?}");
+        timeout = timeout.mul_f64(1.2);
+    }
+    assert!(timeout > Duration::from_nanos(10));
 }
