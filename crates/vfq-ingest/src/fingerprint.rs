@@ -324,6 +324,12 @@ impl FieldHasher {
         let earlier_sum = sums.key_by_spelling.sum;
         let term_v1 = self.add_written_field(sums, field);
         let is_timed_date = self.column_use == ColumnUse::Date && self.has_time_format;
+        // A missing date has no time of day, whichever marker stands for it.
+        let is_date = |text: &&[u8]| text.iter().any(|byte| matches!(byte, b'1'..=b'9'));
+        let content = match is_timed_date && !self.is_unmapped(content) {
+            true => trim_key(content).filter(is_date).unwrap_or_default(),
+            false => content,
+        };
         let term = match term_v1 {
             1.. if content == field => term_v1,
             _ if content.is_empty() || !is_timed_date && !self.is_unmapped(content) => 0,

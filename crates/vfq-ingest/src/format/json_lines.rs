@@ -275,18 +275,25 @@ fn remove_quotes(value: &[u8]) -> &[u8] {
 
 /// Returns the text of `value`, whatever its escapes, spacing and order of members.
 fn decode_text(value: &[u8]) -> Cow<'_, [u8]> {
-    let text = match value {
-        [b'"', ..] if value.contains(&b'\\') => {
-            serde_json::from_slice(value).map(String::into_bytes).ok()
+    match value {
+        [b'"', ..]
+            if value.contains(&b'\\')
+                && let Ok(text) = serde_json::from_slice::<String>(value) =>
+        {
+            canonicalize_json(text.as_bytes()).into_owned().into()
         }
-        [b'[' | b'{', ..] => {
-            let mut text = Vec::new();
-            let value = serde_json::from_slice(value);
-            value.and_then(|value| write_canonical_json(value, 0, &mut text)).map(|()| text).ok()
-        }
-        _ => None,
-    };
-    text.map_or(remove_quotes(value).into(), Cow::from)
+        _ => canonicalize_json(remove_quotes(value)),
+    }
+}
+
+/// Returns `text`, in one spelling if it is a JSON array or object. Formats without such values
+/// hold them as text.
+pub(super) fn canonicalize_json(text: &[u8]) -> Cow<'_, [u8]> {
+    let mut output = Vec::new();
+    let is_json = matches!(text, [b'[', .., b']'] | [b'{', .., b'}'])
+        && serde_json::from_slice(text)
+            .is_ok_and(|value| write_canonical_json(value, 0, &mut output).is_ok());
+    if is_json { output.into() } else { text.into() }
 }
 
 /// Appends `value`, which has `depth` parents, with sorted members and without optional escapes or

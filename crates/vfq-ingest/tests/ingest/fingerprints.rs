@@ -1,6 +1,6 @@
 //! Without a key, rows are identical exactly if all their fields have the same content.
 
-use parquet::data_type::{ByteArrayType, Int32Type};
+use parquet::data_type::{ByteArrayType, Int32Type, Int64Type};
 use vfq_ingest::repeats::FileProfile;
 
 use crate::owner::MemoryOwner;
@@ -78,6 +78,105 @@ fn rows_that_differ_in_a_time_without_a_colon_are_not_identical() {
         let result = owner.load_file("service_date,age\n202503042000,7\n", COMPACT_TIMES);
         assert_eq!(result, Ok(expected));
     }
+}
+
+/// Returns a Parquet file with one row: the age 7, and `field`, whose INT64 `leaves` each have two
+/// elements with the definition level 1.
+fn write_repeated_field(field: &str, leaves: &[[i64; 2]]) -> Vec<u8> {
+    let mut writer = create_writer(&format!("optional int32 age; {field}"));
+    let mut group = writer.next_row_group().unwrap();
+    write_column::<Int32Type>(&mut group, [Some(7)].into_iter());
+    for values in leaves {
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<Int64Type>().write_batch(values, Some(&[1, 1]), Some(&[0, 1])).unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[test]
+fn parquet_lists_are_compared_by_value() {
+    let mut owner = MemoryOwner::new();
+    for (annotation, values, expected) in [
+        ("DECIMAL(9,2)", [100, 200], 1),
+        ("DECIMAL(9,1)", [10, 20], 0),
+        ("INT_64", [1, 2], 0),
+        ("INT_64", [100, 200], 1),
+        ("TIMESTAMP(MILLIS,true)", [5, 6], 1),
+        ("TIMESTAMP(MICROS,true)", [5_000, 6_000], 0),
+        ("TIMESTAMP(NANOS,true)", [5_000_000, 6_000_000], 0),
+        ("TIMESTAMP(NANOS,true)", [5_000_000, 6_000_001], 1),
+    ] {
+        let file = write_repeated_field(&format!("repeated int64 note ({annotation});"), &[values]);
+        assert_eq!(owner.load_file(file, SKIP), Ok(expected), "{annotation} {values:?}");
+    }
+}
+
+#[test]
+fn unit_of_a_parquet_timestamp_does_not_distinguish_rows() {
+    let mut owner = MemoryOwner::new();
+    for (unit, value, expected) in [("MILLIS", 5, 1), ("NANOS", 5_000_000, 0), ("MICROS", 5, 1)] {
+        let field = format!("optional int64 note (TIMESTAMP({unit},true));");
+        let mut writer = create_writer(&format!("optional int32 age; {field}"));
+        let mut group = writer.next_row_group().unwrap();
+        write_column::<Int32Type>(&mut group, [Some(7)].into_iter());
+        write_column::<Int64Type>(&mut group, [Some(value)].into_iter());
+        group.close().unwrap();
+        assert_eq!(owner.load_file(writer.into_inner().unwrap(), SKIP), Ok(expected), "{unit}");
+    }
+}
+
+#[test]
+fn order_of_parquet_struct_fields_does_not_distinguish_rows() {
+    let mut owner = MemoryOwner::new();
+    for ([first, second], leaves, expected) in [
+        (["low", "high"], [[1, 2], [3, 4]], 1),
+        (["high", "low"], [[3, 4], [1, 2]], 0),
+        (["high", "low"], [[1, 2], [3, 4]], 1),
+    ] {
+        let field =
+            format!("repeated group note {{ required int64 {first}; required int64 {second}; }}");
+        assert_eq!(owner.load_file(write_repeated_field(&field, &leaves), SKIP), Ok(expected));
+    }
+}
+
+#[test]
+fn order_of_parquet_map_entries_does_not_distinguish_rows() {
+    let field = "required group note (MAP) { \
+        repeated group key_value { required int64 key; required int64 value; } }";
+    let mut owner = MemoryOwner::new();
+    for (leaves, expected) in [([[1, 2], [3, 4]], 1), ([[2, 1], [4, 3]], 0), ([[1, 2], [4, 3]], 1)]
+    {
+        assert_eq!(owner.load_file(write_repeated_field(field, &leaves), SKIP), Ok(expected));
+    }
+}
+
+#[test]
+fn json_in_a_text_field_equals_the_json_value() {
+    let mut owner = MemoryOwner::with_file(r#"{"age":1,"note":{"b": [1, 2], "a": 3}}"#, "");
+    for file in [
+        "age,note\n1,\"{\"\"b\"\": [1, 2], \"\"a\"\": 3}\"\n",
+        r#"{"age":1,"note":"{\"b\": [1, 2], \"a\": 3}"}"#,
+    ] {
+        assert_eq!(owner.load_file(file, SKIP), Ok(0), "{file}");
+    }
+}
+
+#[test]
+fn missing_date_has_no_time_of_day() {
+    let mut owner = MemoryOwner::with_file("service_date,age\n,7\n", COMPACT_TIMES);
+    assert_eq!(owner.load_file("service_date,age\nNULL,7\n", COMPACT_TIMES), Ok(0));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the order of a nested map counts")]
+fn known_issue_order_of_a_nested_parquet_map_does_not_distinguish_rows() {
+    let field = "required group note { required group tags (MAP) { \
+        repeated group key_value { required int64 key; required int64 value; } } }";
+    let mut owner = MemoryOwner::with_file(write_repeated_field(field, &[[1, 2], [3, 4]]), "");
+    let result = owner.load_file(write_repeated_field(field, &[[2, 1], [4, 3]]), SKIP);
+    assert_ne!(result, Ok(1), "known issue: the order of a nested map counts");
 }
 
 const RELEASED_RECORDS: [&str; 3] = [

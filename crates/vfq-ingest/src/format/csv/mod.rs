@@ -9,6 +9,7 @@ use rayon::prelude::*;
 
 use self::first_rows::check_first_rows;
 use self::records::{Dialect, Record, RecordReader, find_last_record_end};
+use super::json_lines::canonicalize_json;
 use super::text::{ChunkBuilder, RowLayout, TextBlock, TextReader, get_span};
 use super::{FieldChunk, FieldSource};
 use crate::error::IngestError;
@@ -157,7 +158,9 @@ impl Header {
             } else {
                 self.check_field_count(record, first_row.get_or_insert((line, spans.len())).1)?;
                 let get_text = |span: &_| get_span(buffer, span);
-                chunk.push_row(line, &self.layout, spans, get_text, |span| get_text(span).into());
+                chunk.push_row(line, &self.layout, spans, get_text, |span| {
+                    canonicalize_json(get_text(span))
+                });
             }
         }
         Ok(())

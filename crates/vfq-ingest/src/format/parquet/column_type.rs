@@ -44,6 +44,14 @@ pub enum ColumnType {
 impl ColumnType {
     /// Returns the type of `column`, or its name if it is unsupported. `zone` is the site's.
     pub fn new(column: &ColumnDescriptor, zone: Option<&TimeZone>) -> Result<Self, String> {
+        match column.max_rep_level() {
+            0 => Self::of_elements(column, zone),
+            _ => Err(ConvertedType::LIST.to_string()),
+        }
+    }
+
+    /// Like [`Self::new`], but for a repeated `column` returns the type of its elements.
+    pub fn of_elements(column: &ColumnDescriptor, zone: Option<&TimeZone>) -> Result<Self, String> {
         use ConvertedType::*;
         let build_timestamp = |units_per_second, is_utc| Self::Timestamp {
             units_per_second,
@@ -52,7 +60,6 @@ impl ColumnType {
         };
         let scale = u8::try_from(column.type_scale()).map_err(|_| DECIMAL.to_string());
         Ok(match (column.logical_type_ref(), column.converted_type(), column.physical_type()) {
-            _ if column.max_rep_level() > 0 => return Err(LIST.to_string()),
             (Some(LogicalType::Timestamp(timestamp)), ..) => {
                 let units_per_second = match timestamp.unit {
                     TimeUnit::MILLIS => 1_000,

@@ -9,6 +9,7 @@ use parquet::schema::types::ColumnDescriptor;
 use super::column_type::ColumnType;
 use crate::field::MAX_FIELD_SIZE_BYTES;
 use crate::fingerprint::{ColumnUse, FieldHasher, FieldSums};
+use crate::format::json_lines::canonicalize_json;
 use crate::key_text::format_binary_key;
 
 /// The meaning of the bytes of a column that is read as [`ColumnType::Text`].
@@ -21,12 +22,30 @@ pub enum RawEncoding {
 
 impl RawEncoding {
     pub fn new(column: &ColumnDescriptor) -> Self {
-        match (ColumnType::new(column, None), column.converted_type()) {
+        match (ColumnType::of_elements(column, None), column.converted_type()) {
             (Ok(ColumnType::Timestamp { units_per_second, .. }), _) => {
                 Self::Timestamp { units_per_second }
             }
             (_, ConvertedType::UTF8 | ConvertedType::ENUM) => Self::Text,
             _ => Self::Binary,
+        }
+    }
+
+    /// Returns `bytes` in a form that does not depend on the unit of a timestamp or on JSON spacing.
+    pub fn decode_content(self, bytes: &[u8]) -> Cow<'_, [u8]> {
+        match (self, <[u8; 8]>::try_from(bytes)) {
+            (Self::Timestamp { units_per_second }, Ok(value)) if units_per_second != 1_000_000 => {
+                let nanoseconds = i128::from(i64::from_le_bytes(value))
+                    * i128::from(1_000_000_000 / units_per_second);
+                match i64::try_from(nanoseconds / 1_000) {
+                    Ok(microseconds) if nanoseconds % 1_000 == 0 => {
+                        microseconds.to_le_bytes().to_vec().into()
+                    }
+                    _ => nanoseconds.to_le_bytes().to_vec().into(),
+                }
+            }
+            (Self::Timestamp { .. }, _) => bytes.into(),
+            _ => canonicalize_json(bytes),
         }
     }
 
@@ -41,7 +60,7 @@ impl RawEncoding {
             Some(format!("{}Z", time.naive_utc()).into_bytes())
         };
         match self {
-            Self::Text => bytes.into(),
+            Self::Text => canonicalize_json(bytes),
             Self::Timestamp { units_per_second }
                 if let Some(text) = format_timestamp(units_per_second) =>
             {
@@ -92,7 +111,8 @@ pub fn hash_field(
         }
         _ => {
             let truncated = &bytes[..bytes.len().min(MAX_FIELD_SIZE_BYTES + 1)];
-            hasher.add_field(sums, truncated, bytes, || encoding.decode_key(truncated));
+            let content = encoding.decode_content(bytes);
+            hasher.add_field(sums, truncated, &content, || encoding.decode_key(truncated));
             sums.has_rounded_key |=
                 hasher.key_column.is_some() && bytes.len() > MAX_FIELD_SIZE_BYTES;
         }

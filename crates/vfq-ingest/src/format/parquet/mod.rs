@@ -3,6 +3,7 @@
 mod column_type;
 mod hashing;
 mod input;
+mod lists;
 mod pages;
 mod panics;
 mod records;
@@ -18,6 +19,7 @@ use rayon::prelude::*;
 use self::column_type::ColumnType;
 use self::hashing::{RawEncoding, hash_field, plan_hashing};
 pub use self::input::ParquetInput;
+use self::lists::{ListLeaf, combine_entries};
 use self::pages::PageDecoder;
 use self::panics::catch_decoder_panic;
 pub use self::panics::set_decoder_panic_handler;
@@ -44,7 +46,7 @@ pub struct ParquetSource {
     /// The readers of `columns` and then of `hashed_columns` in the current row group.
     readers: Vec<PageDecoder>,
     /// The fingerprinted leaf columns of lists and maps, each with its index in `names`.
-    list_columns: Vec<(usize, FieldHasher)>,
+    list_columns: Vec<(usize, FieldHasher, ListLeaf)>,
     /// The readers of `list_columns` in the current row group.
     list_readers: Vec<ColumnReader>,
     filter: RecordFilter,
@@ -99,9 +101,10 @@ impl ParquetSource {
                 return Err(IngestError::ListKey { column: names[*index].clone() });
             }
         }
+        let schema = file.metadata().file_metadata().schema_descr();
         let list_columns = (hashers.iter())
             .filter(|(index, _)| descriptors[*index].max_rep_level() > 0)
-            .cloned()
+            .map(|(index, hasher)| (*index, hasher.clone(), ListLeaf::new(schema, *index)))
             .collect();
         let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
         let hashed_columns = hashers.into_iter().filter_map(|(index, mut hasher)| {
@@ -155,7 +158,7 @@ impl ParquetSource {
                 .map(|pages| PageDecoder::new(pages, descriptor, column_type.clone()))
         });
         self.readers = readers.collect::<Result<_, _>>()?;
-        let readers = self.list_columns.iter().map(|&(index, _)| group.get_column_reader(index));
+        let readers = self.list_columns.iter().map(|&(index, ..)| group.get_column_reader(index));
         self.list_readers = readers.collect::<Result<_, _>>()?;
         self.unread_group_row_count = group.metadata().num_rows().try_into()?;
         self.next_group_index += 1;
@@ -166,21 +169,21 @@ impl ParquetSource {
     fn hash_lists(&mut self, sums: &mut [FieldSums]) -> Result<(), IngestError> {
         let schema = self.file.metadata().file_metadata().schema_descr();
         let readers = self.list_readers.par_iter_mut().zip(&self.list_columns);
-        let columns = readers.map(|(reader, &(index, _))| {
-            let max_level = schema.column(index).max_def_level();
-            let request = ValueRequest { row_count: sums.len(), max_level, is_list: true };
-            catch_decoder_panic(|| request.read_fields(reader, &ColumnType::Text))
+        let columns = readers.map(|(reader, (index, _, leaf))| {
+            let max_level = schema.column(*index).max_def_level();
+            let request = ValueRequest { row_count: sums.len(), max_level, list_leaf: Some(leaf) };
+            catch_decoder_panic(|| request.read_fields(reader, &leaf.column_type))
         });
         let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
-        for (fields, (index, hasher)) in columns.into_iter().zip(&self.list_columns) {
-            // The leaves of one list have the same name.
-            let leaf_index =
-                self.names[..*index].iter().filter(|&name| *name == self.names[*index]).count();
-            let (fields, suffix) = (FieldColumn::Plain(fields), (leaf_index as u64).to_le_bytes());
+        let mut columns = columns.into_iter().map(FieldColumn::Plain);
+        // The leaves of one list have the same name.
+        for leaves in
+            self.list_columns.chunk_by(|left, right| self.names[left.0] == self.names[right.0])
+        {
+            let (fields, hasher) =
+                (Vec::from_iter(columns.by_ref().take(leaves.len())), &leaves[0].1);
             for (row_index, sums) in sums.iter_mut().enumerate() {
-                if let hash @ [_, ..] = fields.get_field(row_index) {
-                    hasher.add_field(sums, &[], &[hash, &suffix].concat(), || []);
-                }
+                hasher.add_field(sums, &[], &combine_entries(&fields, row_index), || []);
             }
         }
         Ok(())

@@ -66,7 +66,7 @@ impl PageDecoder {
     pub fn read_fields(&mut self, row_count: usize) -> Result<FieldColumn> {
         self.unread_row_count -= row_count;
         let request =
-            ValueRequest { row_count, max_level: self.descriptor.max_def_level(), is_list: false };
+            ValueRequest { row_count, max_level: self.descriptor.max_def_level(), list_leaf: None };
         Ok(match self.page.as_mut().expect("fill_page has opened a page") {
             OpenPage::Values(reader) => {
                 FieldColumn::Plain(request.read_fields(reader, &self.column_type)?)
@@ -94,7 +94,7 @@ impl PageDecoder {
         };
         let mut reader = create_reader(self.descriptor.self_type_ptr(), 0, vec![entry_page]);
         let request =
-            ValueRequest { row_count: entry_count as usize, max_level: 0, is_list: false };
+            ValueRequest { row_count: entry_count as usize, max_level: 0, list_leaf: None };
         let mut entries = request.read_fields(&mut reader, &self.column_type)?;
         entries.spans.push(0..0);
         let index_page = Page::DictionaryPage {

@@ -8,6 +8,7 @@ use parquet::errors::ParquetError;
 use siphasher::sip::SipHasher13;
 
 use super::column_type::ColumnType;
+use super::lists::ListLeaf;
 use crate::field::{EncodedFields, MAX_FIELD_SIZE_BYTES};
 
 /// The number of rows whose lists are decoded at once.
@@ -15,15 +16,15 @@ const LIST_BATCH_ROW_COUNT: usize = 64;
 
 /// The next values to read from one column.
 #[derive(Clone, Copy)]
-pub struct ValueRequest {
+pub struct ValueRequest<'a> {
     pub row_count: usize,
     /// The definition level of a value that is not NULL.
     pub max_level: i16,
-    /// Whether the column is repeated. The field of a row is then a hash of its elements.
-    pub is_list: bool,
+    /// Present if the column is repeated. The field of a row then has a hash for each of its entries.
+    pub list_leaf: Option<&'a ListLeaf>,
 }
 
-impl ValueRequest {
+impl ValueRequest<'_> {
     pub fn read_fields(
         self,
         reader: &mut ColumnReader,
@@ -92,8 +93,8 @@ impl ValueRequest {
         reader: &mut ColumnReaderImpl<T>,
         append_field: impl Fn(&T::T, &mut Vec<u8>),
     ) -> Result<EncodedFields, ParquetError> {
-        if self.is_list {
-            return self.hash_lists(reader, append_field);
+        if let Some(leaf) = self.list_leaf {
+            return self.hash_lists(reader, leaf, append_field);
         }
         let mut bytes = Vec::with_capacity(8 * self.row_count);
         let spans = self.map_values(reader, |value| {
@@ -109,6 +110,7 @@ impl ValueRequest {
     fn hash_lists<T: DataType>(
         self,
         reader: &mut ColumnReaderImpl<T>,
+        leaf: &ListLeaf,
         append_field: impl Fn(&T::T, &mut Vec<u8>),
     ) -> Result<EncodedFields, ParquetError> {
         let (mut bytes, mut spans, mut element) = (Vec::new(), Vec::new(), Vec::new());
@@ -125,18 +127,22 @@ impl ValueRequest {
             check_row_count(rows.len(), row_count)?;
             let (mut levels, mut values) = (levels.into_iter(), values.iter());
             for row in rows {
-                let mut hasher = SipHasher13::new();
-                for (repetition, level) in row.iter().zip(&mut levels) {
-                    element.clear();
-                    let value = (level == self.max_level).then(|| values.next()).flatten();
-                    value.inspect(|value| append_field(value, &mut element));
-                    hasher.write(&repetition.to_le_bytes());
-                    hasher.write(&(element.len() as u16).to_le_bytes());
-                    hasher.write(&element);
-                }
                 let start = bytes.len() as u32;
-                if row.len() > 1 || !element.is_empty() {
-                    bytes.extend(hasher.finish().to_le_bytes());
+                for entry in row.chunk_by(|_, &repetition| !leaf.is_map || repetition > 1) {
+                    let mut hasher = SipHasher13::new_with_keys(leaf.path_hash, 0);
+                    for (index, (repetition, level)) in entry.iter().zip(&mut levels).enumerate() {
+                        element.clear();
+                        let value = (level == self.max_level).then(|| values.next()).flatten();
+                        value.inspect(|value| append_field(value, &mut element));
+                        let content = leaf.decode_element(&element);
+                        // The first level of an entry only states its position.
+                        hasher.write(&(repetition * i16::from(index > 0)).to_le_bytes());
+                        hasher.write(&(content.len() as u16).to_le_bytes());
+                        hasher.write(&content);
+                    }
+                    if row.len() > 1 || !element.is_empty() {
+                        bytes.extend(hasher.finish().to_le_bytes());
+                    }
                 }
                 spans.push(start..bytes.len() as u32);
             }
