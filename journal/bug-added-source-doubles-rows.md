@@ -16,7 +16,7 @@ A second tester found that one dropped column then turned the comparison off. A 
 (`source_with_fewer_columns_repeats_rows`).
 
 A model tester of the operator's tools found that a column without values did not count, so one file of another table was skipped.
-It counts now (`source_with_another_column_that_is_empty_repeats_no_row`).
+Such a file [is now refused](bug-empty-column-doubles-released-rows.md).
 
 The same tester found that `watch` retried a refused file after another had become the source's first, which ended the check. Every
 file of a named source is now checked, for the rows that it would add

@@ -70,6 +70,8 @@ pub struct NewFile {
     pub last_batches: VecDeque<(usize, SourceBatch)>,
     /// The first row of each load that is compared, or `None` for all loads.
     pub compared_loads: Option<FxHashSet<u64>>,
+    /// Whether the layouts of [`Self::list_uncertain_layouts`] are compared, instead of the others.
+    pub compares_uncertain_layouts: bool,
 }
 
 pub struct Comparison<'a> {
@@ -109,10 +111,33 @@ impl NewFile {
         source: &str,
     ) -> impl Iterator<Item = &'a Layout> {
         index.list_layouts(source).into_iter().filter(move |layout| {
-            layout.source == source
-                || layout.attributes.is_subset(&self.columns.mapped_attributes)
-                || layout.attributes.is_superset(&self.columns.mapped_attributes)
+            match self.compares_uncertain_layouts {
+                true => self.is_uncertain_layout(layout, source),
+                false => self.is_own_layout(layout, source),
+            }
         })
+    }
+
+    /// Returns the layouts of release 0.1.0 that lack only columns without values. Their profiles
+    /// omit empty columns, so they may or may not have had those.
+    pub fn list_uncertain_layouts<'a>(
+        &self,
+        index: &'a HistoryIndex,
+        source: &str,
+    ) -> impl Iterator<Item = &'a Layout> {
+        let layouts = index.list_layouts(source).into_iter();
+        layouts.filter(move |layout| self.is_uncertain_layout(layout, source))
+    }
+
+    fn is_own_layout(&self, layout: &Layout, source: &str) -> bool {
+        layout.source == source
+            || layout.attributes.is_subset(&self.columns.mapped_attributes)
+            || layout.attributes.is_superset(&self.columns.mapped_attributes)
+    }
+
+    fn is_uncertain_layout(&self, layout: &Layout, source: &str) -> bool {
+        !self.is_own_layout(layout, source)
+            && layout.attributes.is_superset(&self.columns.filled_attributes)
     }
 }
 

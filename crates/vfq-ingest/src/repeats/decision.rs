@@ -66,7 +66,7 @@ pub async fn select_rows<L: FileLoad>(
     declarations: &Declarations<'_>,
 ) -> Result<Selection, LoadError<L::Error>> {
     let source = declarations.options.get_source();
-    let (file, prefix) = read_new_file(load, index, declarations, source).await?;
+    let (mut file, prefix) = read_new_file(load, index, declarations, source).await?;
     let mut matches = Matches::new(load, &file, prefix.as_ref()).await?;
     let unchecked_keys = match declarations.keeps_equal_rows() {
         true => check_overlap(load, index, source, &file).await.map(|()| None)?,
@@ -80,12 +80,44 @@ pub async fn select_rows<L: FileLoad>(
         let (evidence, _) = match_summary.describe(load, &file.columns).await?;
         return Err(LoadError::Refused(Refusal::UncheckedKeys(evidence).into()));
     }
+    if !declarations.keeps_equal_rows() && !declarations.has_keep_flag() {
+        file.compares_uncertain_layouts = true;
+        check_uncertain_layouts(load, index, declarations, &file, &selection).await?;
+        file.compares_uncertain_layouts = false;
+    }
     if let Some(prefix) = prefix.as_ref().filter(|prefix| prefix.load.may_lack_rows)
         && !has_changed_rows
     {
         select_lost_rows(load, index, declarations, file, prefix, &mut selection).await?;
     }
     Ok(Selection { extended_digests: prefix.map(|prefix| prefix.profile.digests), ..selection })
+}
+
+/// Refuses `file` if the rows that `selection` adds depend on whether its uncertain layouts belong
+/// to its source.
+async fn check_uncertain_layouts<L: FileLoad>(
+    load: &mut L,
+    index: &HistoryIndex,
+    declarations: &Declarations<'_>,
+    file: &NewFile,
+    selection: &Selection,
+) -> Result<(), LoadError<L::Error>> {
+    let source = declarations.options.get_source();
+    if file.list_uncertain_layouts(index, source).next().is_none() {
+        return Ok(());
+    }
+    let mut matches = Matches::new(load, file, None).await?;
+    matches.compare_rows(load, index, source).await?;
+    remove_items(&mut matches.kinds, &selection.is_omitted);
+    let kinds = (matches.match_summaries.keys().copied())
+        .filter(|&kind| !matches!(decide_omission(kind, declarations, true), Ok(false)));
+    match kinds.filter_map(|kind| matches.summarize_kind(kind)).reduce(MatchSummary::merge) {
+        Some(repeats) => {
+            let (evidence, _) = repeats.describe(load, &file.columns).await?;
+            Err(LoadError::Refused(Refusal::UncertainSource(evidence).into()))
+        }
+        None => Ok(()),
+    }
 }
 
 /// Changes `selection` to append the rows of `prefix` that no stored version of `file` has. Under
@@ -135,10 +167,9 @@ pub async fn check_new_source<L: FileLoad>(
     declarations: &Declarations<'_>,
     selection: &Selection,
 ) -> Result<(), LoadError<L::Error>> {
-    let has_unnamed_loads = index.list_layouts("").iter().any(|layout| !layout.is_legacy());
-    let is_declared_new = declarations.options.repeated_rows == Some(RepeatedRows::Keep)
-        && !declarations.is_action_saved;
-    if is_declared_new || declarations.options.get_source().is_empty() || !has_unnamed_loads {
+    let source = declarations.options.get_source();
+    let has_loads = |source| index.list_layouts(source).iter().any(|layout| !layout.is_legacy());
+    if declarations.has_keep_flag() || source.is_empty() || !has_loads("") {
         return Ok(());
     }
     let (file, prefix) = read_new_file(load, index, declarations, "").await?;
@@ -147,14 +178,13 @@ pub async fn check_new_source<L: FileLoad>(
     matches.compare_rows(load, index, "").await?;
     matches.kinds[..file.prefix_row_count].fill(prefix_kind);
     remove_items(&mut matches.kinds, &selection.is_omitted);
-    let get_summary = |kind| {
-        let row_count = matches.kinds.iter().filter(|&&other| other == Some(kind)).count();
-        let summary = matches.match_summaries.get(&kind).filter(|_| row_count > 0)?;
-        Some(MatchSummary { row_count, ..*summary })
-    };
+    let get_summary = |kind| matches.summarize_kind(kind);
     // The keys of two systems can coincide, but then mostly with other values.
     let changed_count = get_summary(MatchKind::ChangedRecord).map_or(0, |rows| rows.row_count);
-    let identical = get_summary(MatchKind::Identical).filter(|_| file.columns.has_varying_fields);
+    // So can whole rows without a key, and an established source must not stop at each of those.
+    let min_identical_count = if has_loads(source) { matches.kinds.len().div_ceil(2) } else { 1 };
+    let identical = get_summary(MatchKind::Identical)
+        .filter(|rows| file.columns.has_varying_fields && rows.row_count >= min_identical_count);
     match get_summary(MatchKind::SameRecord).or(identical) {
         Some(repeats) if repeats.row_count > changed_count => {
             let (evidence, _) = repeats.describe(load, &file.columns).await?;
@@ -205,6 +235,7 @@ async fn read_new_file<L: FileLoad>(
         dates,
         last_batches,
         compared_loads: None,
+        compares_uncertain_layouts: false,
     };
     Ok((file, prefix))
 }
@@ -253,6 +284,13 @@ impl<'a> Matches<'a> {
             self.run_passes(load, &mut comparisons).await?;
         }
         Ok(unchecked_keys)
+    }
+
+    /// Returns the summary of `kind`, counting only the rows that remain in `self.kinds`.
+    fn summarize_kind(&self, kind: MatchKind) -> Option<MatchSummary> {
+        let row_count = self.kinds.iter().filter(|&&other| other == Some(kind)).count();
+        let summary = self.match_summaries.get(&kind).filter(|_| row_count > 0)?;
+        Some(MatchSummary { row_count, ..*summary })
     }
 
     /// Counts the rows of `prefix`, which are changed if its bytes now give other values.

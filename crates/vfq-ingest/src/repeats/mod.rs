@@ -131,6 +131,11 @@ impl Declarations<'_> {
         self.has_load_id && self.keeps_equal_rows()
     }
 
+    /// Whether `--repeated-rows keep` was given for this file.
+    fn has_keep_flag(&self) -> bool {
+        self.options.repeated_rows == Some(RepeatedRows::Keep) && !self.is_action_saved
+    }
+
     /// Whether a row is a new record even if it equals a stored one in every column.
     fn keeps_equal_rows(&self) -> bool {
         self.options.repeated_rows == Some(RepeatedRows::Keep) && self.options.id_columns.is_empty()

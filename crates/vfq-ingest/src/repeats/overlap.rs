@@ -25,7 +25,8 @@ pub async fn check_overlap<L: FileLoad>(
     let Some((first_row, first_position)) = read_first_new_row(load, file).await? else {
         return Ok(());
     };
-    for layout in file.list_layouts(index, source) {
+    for layout in file.list_layouts(index, source).chain(file.list_uncertain_layouts(index, source))
+    {
         if layout.attributes.is_empty() || matches!(layout.stored_hash, StoredHash::Key { .. }) {
             continue;
         }

@@ -7,6 +7,9 @@ use crate::error::Position;
 const RESET_HINT: &str = "Stored rows never change: to replace them, ask the steward for vfq \
     owner reset, and load the right files into an empty data directory";
 
+const KEEP_HINT: &str = "Without a key, that also adds the rows that repeat earlier files of this \
+    source, so first remove the rows that those files had";
+
 /// Rows of a file that are related to stored rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Evidence {
@@ -91,9 +94,16 @@ pub enum Refusal {
     ReloadWithOtherValues,
     #[error(
         "{0} repeat records that were loaded without --source. If the file comes from the same \
-         system, omit --source. If they are different records, pass --repeated-rows keep"
+         system, omit --source. If they are different records, pass --repeated-rows keep. \
+         {KEEP_HINT}"
     )]
     RepeatsWithoutSource(Evidence),
+    #[error(
+        "{0} match rows of release 0.1.0, which recorded neither their source nor their empty \
+         columns. If the file comes from the same table, name only its filled columns with --map. \
+         If they are different records, pass --repeated-rows keep. {KEEP_HINT}"
+    )]
+    UncertainSource(Evidence),
     #[error(
         "the same bytes or the same --load-id were already loaded with the source {0:?}. If this \
          file holds different records, pass an unused --load-id and --repeated-rows keep"

@@ -132,9 +132,14 @@ fn source_with_other_columns_repeats_no_row() {
 }
 
 #[test]
-fn source_with_another_column_that_is_empty_repeats_no_row() {
-    let input = "claim_id,service_date,ndc\nK2,2026-03-02,\n";
-    assert_eq!(open_owner().load_file(input, &format!("{KEY} --source pharmacy")), Ok(1));
+fn refuses_matching_rows_of_a_source_whose_only_other_column_is_empty() {
+    let (mut owner, flags) = (open_owner(), format!("{KEY} --source pharmacy"));
+    assert_eq!(owner.load_file("claim_id,service_date,ndc\nK9,2026-03-09,\n", &flags), Ok(1));
+    let input = "claim_id,service_date,ndc\nK2,2026-03-02,\nK9,2026-03-09,\n";
+    owner.assert_refusal(input, &flags, &["1 of its", "empty columns"]);
+    assert_eq!(owner.load_file(input, &format!("{flags} --repeated-rows keep")), Ok(1));
+    let flags = format!("{flags} --map service_date=service_date");
+    assert_eq!(open_owner().load_file(input, &flags), Ok(1));
 }
 
 #[test]

@@ -37,6 +37,29 @@ fn refuses_a_later_file_of_a_source_that_repeats_records_without_a_source() {
     assert_eq!(owner.load_file(format_claims("5,03,5 2,02,20"), flags), Ok(1));
 }
 
+/// Returns an owner with the rows 1 and 2 without a source, and 3 and 4 in the source `branch`.
+fn create_owner_with_branch() -> MemoryOwner {
+    let mut owner = MemoryOwner::with_file("age,room\n1,A\n2,B\n", "");
+    assert_eq!(owner.load_file("age,room\n3,A\n4,B\n", "--source branch"), Ok(2));
+    owner
+}
+
+#[test]
+fn one_equal_row_without_a_source_does_not_block_a_later_file_of_a_source() {
+    let (mut owner, flags) =
+        (create_owner_with_branch(), "--source branch --repeated-rows skip-identical");
+    owner.assert_refusal("age,room\n2,B\n3,A\n", flags, &["without --source", "remove the rows"]);
+    assert_eq!(owner.load_file("age,room\n4,B\n2,B\n5,A\n6,B\n", flags), Ok(3));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a minority of repeats counts as a coincidence")]
+fn known_issue_later_file_of_a_source_adds_no_row_that_was_loaded_without_one() {
+    let input = "age,room\n2,B\n5,A\n6,B\n";
+    let result = create_owner_with_branch().load_file(input, "--source branch");
+    assert_ne!(result, Ok(3), "known issue: a minority of repeats counts as a coincidence");
+}
+
 /// Returns an export with a totals row, whose claims have the numbers `ids`.
 fn format_export(ids: std::ops::Range<u32>) -> String {
     let rows = ids.enumerate().map(|(index, id)| format!("K{id},{},1\n", index % 90));
