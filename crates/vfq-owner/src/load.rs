@@ -46,6 +46,11 @@ impl LoadId {
     pub fn derive_successor(self) -> Self {
         Self(hash_value("vfq/load-successor/v1", &self))
     }
+
+    /// Returns the key for only the start of the same input, which is stored from `first_row` on.
+    pub fn derive_prefix(self, first_row: u64) -> Self {
+        Self(hash_value("vfq/load-prefix/v1", &(self, first_row)))
+    }
 }
 
 /// A reader that derives a [`LoadId`] from the bytes that pass through it.

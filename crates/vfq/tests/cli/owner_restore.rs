@@ -228,6 +228,27 @@ fn grown_file_keeps_the_values_of_an_attribute_that_was_announced_before_the_los
 }
 
 #[test]
+fn grown_file_that_is_split_at_an_announcement_adds_each_row_once() {
+    let keep = "--repeated-rows keep";
+    for (action, is_repeated) in [(keep, false), (keep, true), ("", false), ("", true)] {
+        let clinic = Clinic::start();
+        let ingest_export = |flags: &str, row_count: u32| {
+            let rows = String::from_iter((0..row_count).map(|age| format!("{age},70\n")));
+            clinic.ingest_text(&format!("{flags} {action}"), &format!("age,body_mass\n{rows}"))
+        };
+        ingest_export("", 5).assert_success();
+        clinic.run_command("announce body_mass --type integer").assert_success();
+        clinic.kill_process();
+        clinic.delete_data();
+        if is_repeated {
+            ingest_export("", 30).assert_failure(5, "--changed-rows skip");
+        }
+        let output = ingest_export("--changed-rows skip", 30);
+        assert!(output.assert_success().stdout.ends_with("with 30 rows\n"), "{}", output.stdout);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: a grown file is stored whole")]
 fn known_issue_grown_file_restores_a_load_that_another_lost_load_follows() {
     let clinic = Clinic::start();

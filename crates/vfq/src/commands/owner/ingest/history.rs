@@ -2,6 +2,7 @@
 //!
 //! A file's profile and hashes are committed with its rows, so no crash separates them.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
@@ -26,6 +27,8 @@ pub struct InputLoad<'a> {
     pub schema: Schema,
     /// What the latest reading of `input` has found.
     pub report: ReadReport,
+    /// Set once the start of `input` has replaced missing rows.
+    pub has_restored_rows: &'a Cell<bool>,
 }
 
 impl InputLoad<'_> {
@@ -127,6 +130,9 @@ impl FileLoad for InputLoad<'_> {
         line_counts: Range<u64>,
     ) -> CommandResult<bool> {
         let content_id = self.describe_load(earlier.rows.start).await?.stored.id;
+        if content_id == self.input.content_id.derive_prefix(earlier.rows.start) {
+            return Ok(true);
+        }
         self.input.starts_with_content(content_id, line_counts).await
     }
 }

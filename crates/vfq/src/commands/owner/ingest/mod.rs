@@ -4,6 +4,7 @@
 mod history;
 mod input;
 
+use std::cell::Cell;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -94,10 +95,18 @@ impl Arguments {
             pipe_attributes = Some(attributes.clone());
             Input::from_pipe(file, &create_schema(attributes))?
         };
+        let has_restored_rows = &Cell::new(false);
         let run_attempt = async |client: &mut ControlClient| {
             let load_id = self.load_id.as_deref().map_or(input.content_id, LoadId::from_label);
             let (schema, report) = (create_schema(Vec::new()), ReadReport::default());
-            let mut load = InputLoad { client, config: &config, input: &input, schema, report };
+            let mut load = InputLoad {
+                client,
+                config: &config,
+                input: &input,
+                schema,
+                report,
+                has_restored_rows,
+            };
             let mut can_fill_gap = true;
             let duplicate = loop {
                 // From here on the owner admits no other load, so the earlier files cannot change.
@@ -154,7 +163,10 @@ impl Arguments {
                 }
             }
         });
-        operation.await
+        match operation.await {
+            Err(failure) if has_restored_rows.get() => Err(report_partial_restore(failure)),
+            result => result,
+        }
     }
 
     fn create_declarations<'a>(&self, input: &'a Input, schema: &'a Schema) -> Declarations<'a> {
@@ -184,9 +196,15 @@ impl Arguments {
     /// Restores the rows `gap` from the start of an input that has grown since it supplied them.
     /// Stores nothing and returns `false` if the input ends within the gap.
     async fn fill_gap(&self, load: &mut InputLoad<'_>, gap: Range<u64>) -> CommandResult<bool> {
-        // The key of the input stays unused, because this load has only a part of it.
-        let name = load.input.absolute_name.clone();
-        load.client.begin_load(LoadId::generate(), name).await.map_err(classify_error)?;
+        // The key of the input stays unused, because this load has only a part of it. The derived
+        // key identifies that part even if an announced attribute changes how the input is read.
+        let name = &load.input.absolute_name;
+        for id in [load.input.content_id.derive_prefix(gap.start), LoadId::generate()] {
+            let start = load.client.begin_load(id, name.clone()).await.map_err(classify_error)?;
+            if matches!(start, LoadStart::New(_)) {
+                break;
+            }
+        }
         if find_gap(load.client, None).await?.as_ref() != Some(&gap) {
             return Ok(true);
         }
@@ -223,6 +241,7 @@ impl Arguments {
         let result = load.client.commit_load(outcome.profile.encode()).await;
         let stored = result.map_err(classify_error)?;
         let is_filled = stored.rows == gap;
+        load.has_restored_rows.set(true);
         match load.client.wait_until_published(stored).await {
             Ok(_) | Err(OwnerError::RowsLost(_)) => {}
             Err(error) => return Err(classify_error(error)),
@@ -352,6 +371,16 @@ async fn find_gap(
 fn report_failed_output(summary: &str, error: impl std::fmt::Display) -> Failure {
     let error = anyhow!("{summary}, but cannot write {error}; repeating this command adds nothing");
     Failure::new(FailureKind::Unavailable, error)
+}
+
+/// Reports a `failure` after the start of the input was committed, unless that has been discarded.
+/// Exit codes 1 and 2 would say that no row is stored.
+fn report_partial_restore(failure: Failure) -> Failure {
+    match failure.downcast_ref() {
+        Some(OwnerError::LoadDiscarded | OwnerError::ReloadTooLong { .. }) => failure,
+        _ => failure
+            .into_unavailable("the start of the file has replaced missing rows, but after that"),
+    }
 }
 
 /// Begins a load that is to store nothing, and returns the owner's attributes.
