@@ -11,3 +11,5 @@
 - **Cost:** Each number in a list is formatted, and text in brackets is parsed. The hashes of the unreleased profile version 6 changed.
 - **Open:** The order of a map inside another Parquet value still counts, because its entries would have to be paired across leaves at
   each level (`known_issue_order_of_a_nested_parquet_map_does_not_distinguish_rows`).
+  As in earlier releases, text over 401 bytes differs between Parquet and the other formats
+  (`known_issue_long_text_is_identical_in_csv_and_parquet`). No fix was attempted.

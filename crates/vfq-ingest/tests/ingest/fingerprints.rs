@@ -179,6 +179,20 @@ fn known_issue_order_of_a_nested_parquet_map_does_not_distinguish_rows() {
     assert_ne!(result, Ok(1), "known issue: the order of a nested map counts");
 }
 
+#[test]
+#[should_panic(expected = "known issue: a long text hashes differently in Parquet")]
+fn known_issue_long_text_is_identical_in_csv_and_parquet() {
+    let note = "x".repeat(500);
+    let mut owner = MemoryOwner::with_file(format!("age,note\n7,{note}\n"), "");
+    let mut writer = create_writer("optional int32 age; optional binary note (STRING);");
+    let mut group = writer.next_row_group().unwrap();
+    write_column::<Int32Type>(&mut group, [Some(7)].into_iter());
+    write_column::<ByteArrayType>(&mut group, [Some(note.as_str().into())].into_iter());
+    group.close().unwrap();
+    let result = owner.load_file(writer.into_inner().unwrap(), SKIP);
+    assert_ne!(result, Ok(1), "known issue: a long text hashes differently in Parquet");
+}
+
 const RELEASED_RECORDS: [&str; 3] = [
     r#"{"note":"a\/b","service_date":"202503040800","age":1}"#,
     r#"{"note":"a","service_date":"202503040800","age":2}"#,
