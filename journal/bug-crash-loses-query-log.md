@@ -5,6 +5,7 @@
 - **Cause:** A task wrote the log from a buffer.
 - **Fix:** The thread that answers a request writes its entry first. The buffer, its limit and the task are gone.
 - **Test:** `query_is_logged_before_it_is_answered`.
-- **Cost:** One unsynced write for each lane or proof request. A stalled disk now delays answers.
+- **Cost:** One unsynced write for each lane or proof request. A slow disk then excluded its owner, which was
+  [fixed later](bug-slow-disk-excludes-owner.md).
 - **Open:** A power failure loses unflushed entries. An `fsync` for each request would block the connection's thread for
   milliseconds, about 60 times a second at peak load (`known_issue_query_log_is_synced_before_an_answer`).

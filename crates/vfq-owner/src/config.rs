@@ -82,6 +82,9 @@ pub struct OwnerOptions {
     pub max_transition_proof_bytes: usize,
     /// The time between two checks of every checksum in the `rows` file.
     pub scrub_interval: Duration,
+    /// The longest time that a reply waits for its entry in the query log. The default is below
+    /// the clients' default grace period for a late owner.
+    pub query_log_timeout: Duration,
 }
 
 /// Simulates outages of an owner's connections.
@@ -205,6 +208,7 @@ impl Default for OwnerOptions {
             max_segment_count: vfq_core::root::MAX_SEGMENT_COUNT,
             max_transition_proof_bytes: vfq_row_proof::MAX_TRANSITION_PROOF_BYTES,
             scrub_interval: Duration::from_hours(24),
+            query_log_timeout: Duration::from_millis(40),
         }
     }
 }

@@ -269,7 +269,9 @@ impl Context {
             tracker.wait().await;
         }
         self.coordinators.disconnect();
-        self.handler.query_buffer.as_ref().inspect(|buffer| buffer.close());
+        if let Some(buffer) = &self.handler.query_buffer {
+            buffer.close().await;
+        }
         if let Err(error) = self.directory_lock.unlock() {
             tracing::warn!(%error, "cannot unlock the data directory");
         }

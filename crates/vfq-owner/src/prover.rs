@@ -1,5 +1,5 @@
 //! Answers proof requests from the retained versions. It runs on the connections' tasks, so it
-//! never waits for a worker, or for the disk apart from one unsynced write to the query log.
+//! never waits for the disk or for a worker, apart from a wait with a timeout for the query log.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -93,6 +93,11 @@ impl WorkerPool {
         self.slow_lane.get_handle().clone()
     }
 
+    /// Queues `job` on [`Queue::Disk`] without waiting for it.
+    pub(crate) fn spawn_disk_job(&self, job: impl FnOnce() + Send + 'static) {
+        self.disk.get_handle().spawn_blocking(job);
+    }
+
     /// Runs `job` and returns its result. A job that has started finishes even if the returned
     /// future is dropped.
     pub(crate) async fn run_job<T: Send + 'static>(

@@ -1,8 +1,9 @@
 //! The log of who asked what, for the site's data steward.
 //!
-//! Each request is written to the file `queries` before its reply is sent. That file replaces
-//! `queries.old` when it reaches half of the size limit. Records are not synced, so they survive a
-//! crash of the owner, but the last ones do not survive one of the operating system.
+//! Each request is written to the file `queries` before its reply is sent, unless the disk is slow:
+//! clients would exclude an owner that waited for it. That file replaces `queries.old` when it
+//! reaches half of the size limit. Records are not synced, so they survive a crash of the owner,
+//! but the last ones do not survive one of the operating system.
 
 mod definition;
 mod names;
@@ -10,8 +11,9 @@ mod names;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use vfq_core::base_schema::{BASE_ATTRIBUTE_COUNT, build_base_schema};
 use vfq_core::encoding::{count_encoded_bytes, decode, encode};
@@ -29,10 +31,16 @@ use vfq_net::rounds::{LaneRequest, expand_scan};
 pub use self::names::fetch_member_names;
 use crate::clock::read_wall_clock_ms;
 use crate::context::Context;
+use crate::workers::Queue;
 
 /// The name of the current file, and the start of the previous one's.
 pub(crate) const FILE_NAME: &str = "queries";
 const PREVIOUS_FILE_NAME: &str = "queries.old";
+/// While the disk is this far behind, requests are counted instead of logged.
+const MAX_BUFFER_BYTES: usize = 16 << 20;
+/// A write is slow if it exceeds `query_log_timeout` divided by this. The threshold is lower than
+/// the timeout because the waits of a link's requests add up.
+const SLOW_WRITE_DIVISOR: u32 = 20;
 
 /// One logged request.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -147,22 +155,53 @@ impl LogEntry<'_> {
     }
 }
 
-/// Encodes the requests of one reply, and blocks until the operating system has written them.
+/// Passes requests to a disk thread. The `record_*` methods block until the operating system has
+/// them, for at most `query_log_timeout`, and not at all while the disk is slow.
 #[derive(Default)]
 pub(crate) struct QueryBuffer {
-    /// Present while the owner holds the lock of its data directory.
-    writer: Mutex<Option<(Weak<Context>, LogWriter)>>,
+    state: Mutex<BufferState>,
+    /// Signals that `written_count` has grown.
+    has_written: Condvar,
+    /// Locked before `state`.
+    writer: Mutex<LogWriter>,
+}
+
+#[derive(Default)]
+struct BufferState {
+    /// Set while the owner holds the lock of its data directory.
+    context: Weak<Context>,
+    pending: PendingEntries,
+    /// The number of calls of `push_entries`.
+    pushed_count: u64,
+    /// The number of those whose write has ended.
+    written_count: u64,
+    /// Whether a job will write `pending`.
+    is_flush_scheduled: bool,
+    /// Whether the last write was slow, or a wait has timed out since.
+    is_disk_slow: bool,
+}
+
+#[derive(Default)]
+struct PendingEntries {
+    /// The announced attributes that the row scans in `entries` read.
+    attributes: BTreeSet<AttributeId>,
+    entries: Vec<u8>,
+    dropped_count: u64,
 }
 
 impl QueryBuffer {
     /// Starts to write to the data directory of `context`.
     pub fn open(&self, context: &Arc<Context>) {
-        *self.writer.lock() = Some((Arc::downgrade(context), LogWriter::default()));
+        self.state.lock().context = Arc::downgrade(context);
     }
 
-    /// Waits for a write in progress, and allows no further one.
-    pub fn close(&self) {
-        *self.writer.lock() = None;
+    /// Accepts no further request, and waits until the pending ones are written.
+    pub async fn close(&self) {
+        let context = std::mem::take(&mut self.state.lock().context);
+        if let Some(context) = context.upgrade() {
+            let workers = context.workers.clone();
+            workers.run_job(Queue::Disk, move || flush_buffer(&context)).await;
+        }
     }
 
     /// Adds one request.
@@ -205,16 +244,48 @@ impl QueryBuffer {
         entries: impl IntoIterator<Item = (ProofRequest<'a>, LoggedOutcome)>,
         attributes: &BTreeSet<AttributeId>,
     ) {
-        let mut writer = self.writer.lock();
-        let Some((context, writer)) = &mut *writer else { return };
-        let (time_ms, mut bytes) = (read_wall_clock_ms(), Vec::new());
+        let mut state = self.state.lock();
+        let Some(context) = state.context.upgrade() else { return };
+        let (time_ms, pending) = (read_wall_clock_ms(), &mut state.pending);
+        pending.attributes.extend(attributes);
         for (request, outcome) in entries {
-            append_item(&mut bytes, &LogEntry { time_ms, request, outcome });
+            if pending.entries.len() < MAX_BUFFER_BYTES {
+                append_item(&mut pending.entries, &LogEntry { time_ms, request, outcome });
+            } else {
+                pending.dropped_count += 1;
+            }
         }
-        if let Some(context) = context.upgrade() {
-            writer.write_entries(&context, &bytes, attributes);
+        state.pushed_count += 1;
+        if !std::mem::replace(&mut state.is_flush_scheduled, true) {
+            let job_context = context.clone();
+            context.workers.spawn_disk_job(move || flush_buffer(&job_context));
+        }
+        if !state.is_disk_slow {
+            let (pushed_count, timeout) = (state.pushed_count, context.options.query_log_timeout);
+            let is_unwritten = |state: &mut BufferState| state.written_count < pushed_count;
+            self.has_written.wait_while_for(&mut state, is_unwritten, timeout);
+            state.is_disk_slow |= is_unwritten(&mut state);
         }
     }
+}
+
+/// Writes the pending entries of the query buffer of `context` until none are left.
+fn flush_buffer(context: &Context) {
+    let Some(buffer) = &context.handler.query_buffer else { return };
+    let mut writer = buffer.writer.lock();
+    let mut state = buffer.state.lock();
+    while state.written_count < state.pushed_count {
+        let (pending, pushed_count) = (std::mem::take(&mut state.pending), state.pushed_count);
+        drop(state);
+        let start_time = Instant::now();
+        writer.write_entries(context, &pending);
+        let write_time = start_time.elapsed();
+        state = buffer.state.lock();
+        state.is_disk_slow = write_time > context.options.query_log_timeout / SLOW_WRITE_DIVISOR;
+        state.written_count = pushed_count;
+        buffer.has_written.notify_all();
+    }
+    state.is_flush_scheduled = false;
 }
 
 /// Adds the announced attributes that `scan` reads to `attributes`.
@@ -237,12 +308,9 @@ struct LogWriter {
 
 impl LogWriter {
     /// A failure must not stop the owner from answering, so it is reported and counted.
-    fn write_entries(
-        &mut self,
-        context: &Context,
-        entries: &[u8],
-        attributes: &BTreeSet<AttributeId>,
-    ) {
+    fn write_entries(&mut self, context: &Context, pending: &PendingEntries) {
+        let PendingEntries { attributes, entries, dropped_count } = pending;
+        self.dropped_count += dropped_count;
         self.used_attributes.clone_from(attributes);
         let max_file_bytes = context.config.limits.get_query_log_bytes() / 2;
         let mut parts = VecDeque::from_iter(split_entries(entries, max_file_bytes as usize / 4));

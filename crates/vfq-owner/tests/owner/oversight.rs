@@ -1,6 +1,8 @@
 //! Challenges, the on-site audit and the query log.
 
+use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX};
 use vfq_core::encoding::encode;
@@ -175,7 +177,11 @@ async fn query_log_keeps_the_newest_requests_within_its_limit() {
 #[tokio::test]
 async fn query_is_logged_before_it_is_answered() {
     let network = Network::start();
-    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    // On a loaded machine, the disk thread can exceed the default timeout.
+    let options = OwnerOptions { query_log_timeout: Duration::from_secs(600), ..build_options() };
+    let owner = network.start_owner_with(options).await;
+    await_with_timeout(owner.wait_until_ready()).await.unwrap();
+    load_batch(&owner, &generate_batches::<1>()[0]).await.unwrap();
     for request_count in 1..=20 {
         network
             .request_cells(&network.get_view(SEX_VIEW), network.get_root().version)
@@ -184,4 +190,36 @@ async fn query_is_logged_before_it_is_answered() {
         let logged_count = list_queries(&network).len();
         assert_eq!(logged_count, request_count);
     }
+}
+
+/// Opening a FIFO for writing blocks until it has a reader. The write at an offset then fails.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answers_while_a_write_to_the_query_log_blocks() {
+    let network = Network::start();
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let [log_path, fifo_path] = ["queries", "fifo"].map(|file_name| network.get_path(file_name));
+    assert!(Command::new("mkfifo").arg(&log_path).status().unwrap().success());
+    let (view, version) = (network.get_view(SEX_VIEW), network.get_root().version);
+    let (answered_sender, answered_receiver) = std::sync::mpsc::channel();
+    // A blocked link can stop the runtime's timers, so a thread measures the timeout.
+    let reader = std::thread::spawn(move || {
+        let is_answered = answered_receiver.recv_timeout(Duration::from_secs(30)).is_ok();
+        std::fs::rename(log_path, &fifo_path).unwrap();
+        (is_answered, std::fs::File::options().read(true).write(true).open(fifo_path).unwrap())
+    });
+    for _ in 0..20 {
+        network.request_cells(&view, version).await.unwrap();
+    }
+    answered_sender.send(()).ok();
+    let (is_answered, _fifo) = reader.join().unwrap();
+    assert!(is_answered, "the replies waited for the blocked write");
+
+    network.request_cells(&view, version).await.unwrap();
+    owner.shutdown().await;
+    let mut logged_count = 0;
+    let dropped_count = read_query_log(&network.config.data_directory, |_| {
+        logged_count += 1;
+        Ok(())
+    });
+    assert_eq!(dropped_count.unwrap() + logged_count, 21);
 }
