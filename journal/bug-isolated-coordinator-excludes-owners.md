@@ -10,7 +10,7 @@ nobody. When another coordinator then paused for 2.5 s, queries exited with 0 an
 fail no query. A coordinator without any owner made the same report as a healthy one.
 
 **Fix:** A coordinator is isolated while no owner can answer through it or all have been silent for 3 s, and for 5 s afterwards. It
-then sends no late notices, and marks `offline` and `stalled` as unconfirmed, for views, rounds and row proofs. Such a report counts
+then sends no late notices ([changed later](bug-paused-owner-fails-round.md)), and marks `offline` and `stalled` as unconfirmed, for views, rounds and row proofs. Such a report counts
 only beside one of the other coordinator. Otherwise the query exits with code 5.
 
 **Tests:** `coordinator_that_reaches_no_owner_excludes_none_without_the_other` fails without the fix.

@@ -71,6 +71,8 @@ pub enum Outcome<'a> {
     /// [`Self::Missing`] from a coordinator that reaches no owner, so that the cause may be its own
     /// links. Final.
     Unconfirmed(MissingReason),
+    /// [`Self::Late`] from such a coordinator. A final outcome follows.
+    UnconfirmedLate,
 }
 
 impl Outcome<'_> {

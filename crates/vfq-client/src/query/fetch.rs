@@ -407,6 +407,9 @@ impl Fetch<'_> {
                 Outcome::Late | Outcome::Evaluating { .. } => {
                     self.scatter.record_late(request, owner, arrival_time)
                 }
+                Outcome::UnconfirmedLate => {
+                    self.scatter.record_unconfirmed_late(request, owner, arrival_time);
+                }
                 Outcome::Missing(reason) => {
                     self.scatter.record_failure(request, owner, convert_reason(reason));
                 }

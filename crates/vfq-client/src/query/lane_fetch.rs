@@ -100,6 +100,7 @@ impl LaneFetch {
         for (owner, outcome) in chunk.outcomes.iter().map_while(Result::ok) {
             match outcome {
                 Outcome::Late => scatter.record_late(request, owner, now),
+                Outcome::UnconfirmedLate => scatter.record_unconfirmed_late(request, owner, now),
                 Outcome::Evaluating { is_costly } => {
                     scatter.record_evaluating(request, owner, is_costly, now);
                 }

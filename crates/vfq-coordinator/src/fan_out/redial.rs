@@ -29,7 +29,7 @@ impl RedialCheck {
         let reason = match outcome {
             Outcome::Proof(_) | Outcome::Evaluating { .. } => return false,
             // Clients may exclude a late owner whose final outcome is omitted.
-            Outcome::Late => MissingReason::Stalled,
+            Outcome::Late | Outcome::UnconfirmedLate => MissingReason::Stalled,
             Outcome::Missing(reason) | Outcome::Unconfirmed(reason) => reason,
         };
         let status = self.availability.get_status(owner);
@@ -41,14 +41,12 @@ impl RedialCheck {
         matches!(reason, MissingReason::Offline | MissingReason::Stalled) && self.is_isolated()
     }
 
-    /// Applies [`Self::is_unconfirmed`] to `outcome`. Returns `None` for a notice to be omitted.
-    pub fn mark_unconfirmed<'a>(&self, outcome: Outcome<'a>) -> Option<Outcome<'a>> {
+    /// Applies [`Self::is_unconfirmed`] to `outcome`.
+    pub fn mark_unconfirmed<'a>(&self, outcome: Outcome<'a>) -> Outcome<'a> {
         match outcome {
-            Outcome::Late if self.is_isolated() => None,
-            Outcome::Missing(reason) if self.is_unconfirmed(reason) => {
-                Some(Outcome::Unconfirmed(reason))
-            }
-            outcome => Some(outcome),
+            Outcome::Late if self.is_isolated() => Outcome::UnconfirmedLate,
+            Outcome::Missing(reason) if self.is_unconfirmed(reason) => Outcome::Unconfirmed(reason),
+            outcome => outcome,
         }
     }
 
@@ -112,8 +110,8 @@ impl ChunkSink for RedialFilter {
         if omitted.iter().any(|(_, outcome)| !matches!(outcome, Outcome::Late)) {
             self.has_omitted.store(true, Ordering::Release);
         }
-        let mark_item = |(owner, outcome)| Some((owner, self.check.mark_unconfirmed(outcome)?));
-        let chunk: ProofChunk = kept.into_iter().filter_map(mark_item).collect();
+        let mark_item = |(owner, outcome)| (owner, self.check.mark_unconfirmed(outcome));
+        let chunk: ProofChunk = kept.into_iter().map(mark_item).collect();
         if !chunk.0.is_empty() {
             self.sink.send_chunk(chunk);
         }

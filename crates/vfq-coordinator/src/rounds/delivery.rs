@@ -158,6 +158,7 @@ impl Delivery {
         let mut opening = std::mem::take(&mut self.opening);
         let (assignment, outcome) = match outcome {
             OwnerOutcome::Late => (Hash::ZERO, Outcome::Late),
+            OwnerOutcome::UnconfirmedLate => (Hash::ZERO, Outcome::UnconfirmedLate),
             &OwnerOutcome::Evaluating { is_costly } => {
                 (Hash::ZERO, Outcome::Evaluating { is_costly })
             }

@@ -53,6 +53,7 @@ pub enum OwnerOutcome {
     Missing(MissingReason),
     Unconfirmed(MissingReason),
     Late,
+    UnconfirmedLate,
     Evaluating { is_costly: bool },
 }
 
@@ -219,12 +220,14 @@ impl Collector {
         while let Some(chunk) = next_chunk.take() {
             for (owner, outcome) in chunk.iter().map_while(Result::ok) {
                 self.silent_owners.remove(&owner);
-                let Some(outcome) = self.redial_check.mark_unconfirmed(outcome) else { continue };
-                let outcome = match outcome {
-                    Outcome::Late if self.redial_check.is_redial_pending(owner, outcome) => {
+                let outcome = match self.redial_check.mark_unconfirmed(outcome) {
+                    Outcome::Late | Outcome::UnconfirmedLate
+                        if self.redial_check.is_redial_pending(owner, outcome) =>
+                    {
                         continue;
                     }
                     Outcome::Late => OwnerOutcome::Late,
+                    Outcome::UnconfirmedLate => OwnerOutcome::UnconfirmedLate,
                     Outcome::Evaluating { is_costly } => OwnerOutcome::Evaluating { is_costly },
                     // Clients exclude no owner for this reason, so an owner could block answers with it.
                     Outcome::Missing(MissingReason::NotInRound) => {

@@ -205,7 +205,7 @@ pub async fn collect_outcomes(link: &Link, request: ProveRequest) -> Result<Outc
                 Outcome::Missing(reason) | Outcome::Unconfirmed(reason) => {
                     outcomes.insert(owner.0, Err(reason))
                 }
-                Outcome::Late | Outcome::Evaluating { .. } => None,
+                Outcome::Late | Outcome::UnconfirmedLate | Outcome::Evaluating { .. } => None,
             };
         }
     }

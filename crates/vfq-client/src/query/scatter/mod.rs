@@ -234,6 +234,16 @@ impl<'a> Scatter<'a> {
         }
     }
 
+    /// Like [`Self::record_late`], for a coordinator that reaches no owner.
+    pub fn record_unconfirmed_late(&mut self, id: RequestId, owner: OwnerId, now: Duration) {
+        if self.is_awaited(id, owner) {
+            let Share { scan_index, coordinator, .. } = *self.get_request(id);
+            let position = self.find_route_position(owner, coordinator);
+            self.targets[scan_index][owner.index()].has_unconfirmed_notice[position] = true;
+            self.record_late(id, owner, now);
+        }
+    }
+
     /// Records that request `id` has delivered a result of `owner` that is not logged yet. If the
     /// owner was late, only the coordinator is awaited from now on.
     pub fn record_unlogged(&mut self, id: RequestId, owner: OwnerId, now: Duration) {
@@ -296,7 +306,8 @@ impl<'a> Scatter<'a> {
         self.late_reports
             .iter()
             .filter(|(_, scan_index, owner)| {
-                !self.targets[*scan_index][owner.index()].is_unconfirmed()
+                let target = &self.targets[*scan_index][owner.index()];
+                !target.is_unconfirmed() && !target.has_unconfirmed_notice.contains(&true)
             })
             .map(|&(_, _, owner)| owner)
             .chain(self.failed_owners.iter().copied())

@@ -8,6 +8,8 @@ use super::RequestId;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Target {
     pub attempts: [Attempt; 2],
+    /// Whether each coordinator has sent a late notice while it reached no owner.
+    pub has_unconfirmed_notice: [bool; 2],
 }
 
 /// The state of a contribution at one coordinator.
@@ -53,8 +55,14 @@ impl Target {
         self.attempts.iter().any(|attempt| matches!(attempt, Attempt::Late(_)))
     }
 
+    /// Returns whether a coordinator that reaches no owner has made the report of an attempt.
     pub fn is_unconfirmed(&self) -> bool {
-        self.attempts.iter().any(|attempt| matches!(attempt, Attempt::Unconfirmed(_)))
+        let mut attempts = self.attempts.iter().zip(self.has_unconfirmed_notice);
+        attempts.any(|(attempt, has_unconfirmed_notice)| match attempt {
+            Attempt::Unconfirmed(_) => true,
+            Attempt::Late(_) => has_unconfirmed_notice,
+            _ => false,
+        })
     }
 
     pub fn get_phase(&self) -> Phase {

@@ -413,3 +413,23 @@ fn one_coordinator_cannot_claim_that_a_failed_owner_is_evaluating() {
         assert_eq!(scatter.find_evaluating_owner(), expected, "{is_confirmed} {reason:?}");
     }
 }
+
+#[test]
+fn unconfirmed_late_notice_counts_only_beside_a_report_of_the_other_coordinator() {
+    let (routes, owner) = (build_routes(2), OwnerId(0));
+    let (mut scatter, [even, odd]) = start_fetch(&routes);
+    deliver_except(&mut scatter, odd, &[], ms(10));
+    scatter.record_unconfirmed_late(even, owner, ms(80));
+    let retry = scatter.pop_retry(ms(80)).unwrap();
+    assert_eq!(scatter.list_failures(), [(0, owner, Timeout)]);
+    assert_eq!(scatter.list_late_owners().count(), 0);
+
+    scatter.record_unconfirmed_late(retry, owner, ms(160));
+    assert_eq!(scatter.list_failures(), [(0, owner, Stalled)]);
+
+    for request in [even, retry] {
+        scatter.close_request(request, Unreachable, ms(200));
+        assert_eq!(scatter.list_failures(), [(0, owner, Unreachable)]);
+        assert_eq!(scatter.list_late_owners().count(), 0);
+    }
+}
