@@ -7,6 +7,6 @@
   silence for a failure of the coordinator, and its three attempts ended first.
 - **Fix:** The coordinator sends the notice, marked as unconfirmed. Like its other reports, it counts only beside one of the owner's
   other coordinator.
-- **Tests:** `round_excludes_a_paused_owner_whose_coordinators_are_both_isolated`, and
+- **Tests:** `isolated_coordinator_sends_an_unconfirmed_late_notice`, and
   `unconfirmed_late_notice_counts_only_beside_a_report_of_the_other_coordinator` for the client's rule.
 - **Cost:** One new outcome in `vfq/3`.

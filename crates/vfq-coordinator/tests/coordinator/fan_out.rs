@@ -7,11 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use vfq_coordinator::limits::{MAX_BACKLOG, MAX_CONNECTIONS_PER_OWNER, MIN_BACKLOG_REQUESTS};
+use vfq_coordinator::limits::{
+    ISOLATION_TIMEOUT, MAX_BACKLOG, MAX_CONNECTIONS_PER_OWNER, MIN_BACKLOG_REQUESTS,
+};
 use vfq_net::frame::{FrameReader, FrameWriter};
 use vfq_net::limits::{MAX_CLIENT_FRAME_BYTES, MAX_PROOF_BYTES, MAX_SERVER_FRAME_BYTES};
 use vfq_net::proofs::MissingReason::{self, DataLost, Offline, Stalled, TooLarge};
-use vfq_net::proofs::{ProofRequest, ProveRequest};
+use vfq_net::proofs::{Outcome, ProofRequest, ProveRequest};
 use vfq_net::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
 };
@@ -96,6 +98,18 @@ async fn reports_a_stalled_owner_and_uses_it_again_when_it_resumes() {
     owners[2].set_stalled(false);
     wait_until(|| coordinator.get_status().serving_owner_count == 3).await;
     assert_eq!(run_query(b"third").await, build_expected_outcomes(b"third", 3));
+}
+
+#[tokio::test]
+async fn isolated_coordinator_sends_an_unconfirmed_late_notice() {
+    let (_network, host, coordinator) = start_network(1).await;
+    let owners = host.connect_owners(&coordinator, 1).await;
+    owners[0].set_stalled(true);
+    tokio::time::sleep(2 * ISOLATION_TIMEOUT).await;
+    let analyst = host.connect("analyst", 0);
+    let mut chunks = analyst.prove(build_request(b"scan", [0], 0));
+    let chunk = run_with_timeout(chunks.next()).await.unwrap().unwrap();
+    assert_eq!(chunk.iter().next().unwrap().unwrap().1, Outcome::UnconfirmedLate);
 }
 
 #[tokio::test]

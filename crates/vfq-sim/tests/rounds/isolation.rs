@@ -72,17 +72,3 @@ async fn coordinator_that_reaches_no_owner_excludes_none_without_the_other() {
         }
     }
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn round_excludes_a_paused_owner_whose_coordinators_are_both_isolated() {
-    let cluster = InProcessCluster::start(ClusterSettings::for_tests(1)).await.unwrap();
-    let session = cluster.connect_analyst(0).await.unwrap();
-    while !cluster.coordinators.iter().all(|coordinator| coordinator.is_warmed_up()) {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
-    cluster.owners.set_availability(OwnerId(0), Availability::Stalled);
-    // The pause exceeds `ISOLATION_TIMEOUT`, but the owner is not yet stalled or disconnected.
-    tokio::time::sleep(Duration::from_millis(3_500)).await;
-    let answer = session.query(SQL, &require_coverage(0.0)).await.unwrap();
-    assert_eq!(answer.excluded().len(), 1);
-}
