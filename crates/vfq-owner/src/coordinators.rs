@@ -210,12 +210,18 @@ impl Coordinators {
     pub async fn follow_state(&self, bootstrap_endpoints: &[Endpoint]) {
         self.dial_assigned(bootstrap_endpoints);
         let widen_bootstrap = async {
-            while timeout(BOOTSTRAP_TIMEOUT, self.wait_for_state(|_| true)).await.is_err() {
-                if self.links.borrow().iter().all(Link::is_disconnected) {
-                    self.configure_links(|settings| {
-                        settings.endpoints = bootstrap_endpoints.to_vec()
-                    });
-                }
+            sleep(BOOTSTRAP_TIMEOUT).await;
+            // The status of the links is irrelevant: a revoked coordinator accepts connections.
+            let _guard = self.install_lock.lock();
+            if self.state.borrow().is_none() {
+                // The order of the existing links stays, so that equal lists restart no sync.
+                self.configure_links(|LinkSettings { endpoints, .. }| {
+                    for endpoint in bootstrap_endpoints {
+                        if !endpoints.contains(endpoint) {
+                            endpoints.push(endpoint.clone());
+                        }
+                    }
+                });
             }
         };
         let follow_links = self.run_on_current_links(|links| async move {

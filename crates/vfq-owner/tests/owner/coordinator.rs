@@ -269,6 +269,27 @@ impl Coordinators {
     }
 }
 
+/// Keeps connections alive and fails their requests, like a coordinator that has been revoked.
+pub async fn serve_without_registry(mut listener: Listener<()>) {
+    async fn fail_requests(connection: Connection) -> Result<(), FrameError> {
+        let (mut reader, mut writer) = connection.into_split();
+        loop {
+            let message = match reader.read_message(MAX_CLIENT_FRAME_BYTES).await? {
+                ClientMessage::Ping => ServerMessage::Pong,
+                ClientMessage::Request(id, _) => {
+                    ServerMessage::Final(id, Err(RequestError::Unavailable("revoked".to_owned())))
+                }
+                _ => continue,
+            };
+            writer.write_message(&message).await?;
+        }
+    }
+    let mut tasks = JoinSet::new();
+    loop {
+        tasks.spawn(fail_requests(listener.accept().await.0));
+    }
+}
+
 fn convert_outcome(outcome: Outcome) -> ProofResult {
     match outcome {
         Outcome::Proof(proof) => Ok(proof.to_vec()),

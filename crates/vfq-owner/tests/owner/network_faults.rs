@@ -1,11 +1,16 @@
 //! Outages, lost acknowledgments and dishonest coordinators.
 
+use std::net::TcpListener;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use vfq_core::assignment::select_coordinators;
+use vfq_net::{Endpoint, Listener};
 use vfq_owner::{Availability, ControlClient, LoadId, OwnerError, OwnerOptions};
+use vfq_replica::testing::derive_key;
 
 use crate::coordinator::WriteHandling::{self, *};
+use crate::coordinator::serve_without_registry;
 use crate::harness::*;
 
 fn count_submissions(network: &Network) -> usize {
@@ -107,6 +112,27 @@ async fn load_times_out_if_the_owner_has_never_reached_the_registry() {
         ControlClient::connect_or_start(&network.config, Duration::from_secs(1)).await.unwrap();
     let result = await_with_timeout(client.begin_load(LoadId::generate(), String::new())).await;
     assert!(matches!(result, Err(OwnerError::Timeout { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn starts_although_its_first_two_coordinators_are_revoked_and_running() {
+    let mut network = Network::start();
+    let endpoints = &mut network.config.coordinators;
+    let enrolled_count = endpoints.len();
+    for index in 0.. {
+        let assigned = select_coordinators(OWNER, endpoints.iter().map(|known| &known.public_key));
+        if assigned.unwrap().iter().all(|&index| index >= enrolled_count) {
+            break;
+        }
+        let (socket, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), derive_key("old", index));
+        let address = socket.local_addr().unwrap().to_string();
+        endpoints.push(Endpoint { address, public_key: key.public_key() });
+        tokio::spawn(serve_without_registry(Listener::new(socket, &key, |_| Ok(())).unwrap()));
+    }
+    let batches = generate_batches::<1>();
+    let owner = network.start_loaded_owner(&batches).await;
+    network.assert_committed_rows(&batches).await;
+    assert_eq!(owner.get_status().coordinators.len(), enrolled_count);
 }
 
 /// A revoked coordinator cannot get a checkpoint that seals the owner's nonce.
