@@ -199,6 +199,6 @@ pub(crate) fn convert_to_unix_ms(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
-fn read_unix_time_ms() -> u64 {
+pub(crate) fn read_unix_time_ms() -> u64 {
     convert_to_unix_ms(SystemTime::now())
 }

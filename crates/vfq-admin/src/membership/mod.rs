@@ -30,7 +30,8 @@ pub struct Enrollment {
     pub party: Party,
     /// Its node index, member identifier or `owner_id`.
     pub id: u32,
-    /// The number of earlier statements.
+    /// The number of earlier statements. A registry node has none in the log, and its moves raise
+    /// this to the Unix time in seconds.
     pub sequence: u32,
     /// Whether the party has left the network.
     pub is_revoked: bool,

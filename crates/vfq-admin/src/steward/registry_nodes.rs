@@ -8,6 +8,7 @@ use vfq_core::keys::Signed;
 use vfq_registry::sign_next_key_set;
 
 use super::Steward;
+use crate::network::read_unix_time_ms;
 use crate::{AdminError, Change, ChangeKind, Enrollment, Network};
 
 impl Steward {
@@ -42,14 +43,19 @@ impl Steward {
                 continue;
             }
             let (index, public_key) = (enrollment.id as usize, enrollment.party.public_key);
-            let previous = &membership.iter().nth(index).expect("the node count is fixed").party;
+            let Enrollment { party: previous, sequence, .. } =
+                membership.iter().nth(index).expect("the node count is fixed");
+            let mut sequence = *sequence;
             if previous.role != enrollment.party.role {
+                // Servers order moves by `sequence`, and a count would restart with a backup.
+                let time_s = u32::try_from(read_unix_time_ms() / 1_000).unwrap_or_default();
+                sequence = time_s.max(enrollment.sequence);
                 new_names.push((index, build_key_name(enrollment)));
             }
             if *kind == ChangeKind::Rotate && previous.public_key != public_key {
                 new_keys.push((index, public_key));
             }
-            membership.insert(enrollment.clone());
+            membership.insert(Enrollment { sequence, ..enrollment.clone() });
         }
         // Offline, a key set that precedes another closes the epoch, which a move must not cause.
         if new_keys.is_empty() && (new_names.is_empty() || self.registry.is_none()) {

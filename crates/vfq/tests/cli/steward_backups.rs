@@ -147,6 +147,20 @@ fn servers_refuse_a_file_that_undoes_an_offline_move() {
 }
 
 #[test]
+fn servers_accept_an_offline_move_after_a_backup_that_lacks_rotations() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    let restore_backup = back_up_steward(&deployment);
+    (0..2).for_each(|_| deployment.rotate_node_key("r2"));
+    restore_backup();
+    deployment.repeat_command(&format!("steward revoke {STEWARD} alice"));
+    deployment.kill_server("r2");
+    deployment.forget_ports("r2");
+    deployment.initialize_party("registry", "r2");
+    deployment.run_command(&format!("steward rotate {STEWARD} --offline r2.csv")).assert_success();
+    deployment.join_network("r2").assert_success();
+}
+
+#[test]
 #[should_panic(expected = "known issue: an old backup reverts an offline move")]
 fn known_issue_does_not_revert_an_offline_move_of_a_node() {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
