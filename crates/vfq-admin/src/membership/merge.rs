@@ -56,6 +56,43 @@ impl Membership {
         }
     }
 
+    /// Gives a later sequence to each rotation whose sequence the surviving log `state` has used to
+    /// revoke another key, and returns those parties. It must precede [`Self::adopt_enrollments`],
+    /// in which the revocation would win. A coordinator's revocations are confirmed, so they do win.
+    pub(crate) fn supersede_unconfirmed_revocations(
+        &mut self,
+        state: &RegistryState,
+        epoch_number: u32,
+    ) -> Vec<Party> {
+        let mut parties = Vec::new();
+        if state.catalog().key_set().body.epoch.number > epoch_number {
+            return parties;
+        }
+        let logged = Self::from_state(state);
+        for known in self.enrollments.values_mut() {
+            let revocation = logged.find_conflicting_revocation(known);
+            if revocation.is_some_and(|revoked| revoked.party.public_key != known.party.public_key)
+            {
+                known.sequence += 1;
+                parties.push(known.party.clone());
+            }
+        }
+        parties
+    }
+
+    /// Returns the revocation that has the party and the sequence of the unrevoked `enrollment`.
+    pub(crate) fn find_conflicting_revocation(
+        &self,
+        enrollment: &Enrollment,
+    ) -> Option<&Enrollment> {
+        self.find_same_id(enrollment).filter(|other| {
+            (other.is_revoked && !enrollment.is_revoked)
+                && other.sequence == enrollment.sequence
+                && other.party.name == enrollment.party.name
+                && other.party.role.name() == enrollment.party.role.name()
+        })
+    }
+
     /// Returns each enrollment that `state` lacks, with the first sequence that it lacks.
     pub(crate) fn list_unlogged(&self, state: &RegistryState) -> Vec<(&Enrollment, u32)> {
         let logged = Self::from_state(state);

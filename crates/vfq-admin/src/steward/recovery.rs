@@ -20,7 +20,7 @@ use super::Steward;
 use super::recovery_plan::RecoveryPlan;
 use crate::network::UNBOUNDED_END_INDEX;
 use crate::registry_session::RegistrySession;
-use crate::{AdminError, Membership};
+use crate::{AdminError, Membership, Party};
 
 /// The time that each coordinator has to send its state.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(20);
@@ -35,6 +35,7 @@ impl Steward {
         let state = self.fetch_surviving_state(&session).await?;
         let mut epoch_number = self.network.key_set.body.epoch.number;
         let mut provisional = self.network.membership.clone();
+        provisional.supersede_unconfirmed_revocations(&state, epoch_number);
         provisional.adopt_enrollments(&state, epoch_number);
         // In this order, a coordinator is ahead of the registry only if entries are lost.
         let (mirrored_states, ignored_states): (Vec<_>, Vec<_>) =
@@ -55,6 +56,8 @@ impl Steward {
             }
         }
         // The log comes last, because only it can hold statements that were never confirmed.
+        let reinstated =
+            self.network.membership.supersede_unconfirmed_revocations(&state, epoch_number);
         self.network.membership.adopt_enrollments(&state, epoch_number);
         self.network.adopt_key_set(&state);
         // That can have stored an end index of the shortened log.
@@ -82,6 +85,12 @@ impl Steward {
                 "Ignored: a coordinator's checkpoint {}, because a majority of its keys was \
                  replaced at a smaller size. Repeat your recent changes.",
                 ignored.tree_size()
+            ));
+        }
+        for Party { name, role, .. } in reinstated {
+            plan.add_line(format_args!(
+                "Replaced: a revocation of {} {name:?}, by the confirmed rotation of the revoked key.",
+                role.name()
             ));
         }
         abandoned.inspect(|abandoned| plan.restore_catalog(abandoned.catalog()));

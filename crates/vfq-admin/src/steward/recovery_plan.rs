@@ -96,6 +96,18 @@ impl<'a> RecoveryPlan<'a> {
             let (role, name) = (party.role.name(), &party.name);
             self.add_line(format_args!("Restored: the {statement} of {role} {name:?}."));
         }
+        let mut revoked_names = HashSet::new();
+        for enrollment in sources.into_iter().flat_map(Membership::iter) {
+            let (role, name) = (enrollment.party.role.name(), &enrollment.party.name);
+            if merged.find_conflicting_revocation(enrollment).is_some()
+                && revoked_names.insert(name)
+            {
+                self.add_line(format_args!(
+                    "Lost: the latest enrollment of {role} {name:?}, which conflicts with a \
+                     revocation. `vfq steward rotate --reinstate` admits it with a new key."
+                ));
+            }
+        }
         let mut listed_names = HashSet::<_>::from_iter(merged.iter().map(|kept| &kept.party.name));
         for source in sources.into_iter().chain([&logged]) {
             for Enrollment { party, is_revoked, .. } in source.list_displaced(merged) {

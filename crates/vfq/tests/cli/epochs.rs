@@ -221,6 +221,37 @@ fn restores_an_owner_whose_identifier_the_log_has_given_to_another() {
 }
 
 #[test]
+fn confirmed_rotation_replaces_an_unconfirmed_revocation() {
+    let deployment = start_with_conflicting_log(
+        |deployment| {
+            deployment.ingest_text("clinic", "age\n1\n");
+            deployment.write_roster("clinic", "party rotate-key --dir clinic");
+            deployment.repeat_command(&format!("steward rotate {STEWARD} clinic.csv"));
+            deployment.kill_server("clinic");
+            deployment.join_and_start(&["clinic"]);
+        },
+        |deployment| drop(deployment.repeat_command(&format!("steward revoke {STEWARD} clinic"))),
+    );
+    let report = deployment.recover_network();
+    assert!(report.contains("Replaced: a revocation of owner \"clinic\""), "{report}");
+    assert_eq!(deployment.query_rows("", SQL), json!([[1]]));
+}
+
+#[test]
+fn reports_an_update_that_a_revocation_of_the_same_key_replaces() {
+    let deployment = start_with_conflicting_log(
+        |deployment| {
+            deployment.kill_server("c1");
+            deployment.forget_ports("c1");
+            deployment.enroll_party("coordinator", "c1");
+        },
+        |deployment| drop(deployment.repeat_command(&format!("steward revoke {STEWARD} c1"))),
+    );
+    let report = deployment.repeat_command(&format!("steward recover {STEWARD}"));
+    assert!(report.contains("Lost: the latest enrollment of coordinator \"c1\""), "{report}");
+}
+
+#[test]
 fn repeated_revocation_fails_while_the_log_has_another_statement() {
     let revocation = format!("steward revoke {STEWARD} alice");
     let deployment = start_with_conflicting_log(
