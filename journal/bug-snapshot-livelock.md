@@ -8,7 +8,10 @@
   been silent for 10 s.
 - **Test:** `follower_catches_up_if_writes_exceed_the_retained_size_during_a_transfer`
 - **Cost:** Meanwhile the leader holds as many entries in memory as before that fix, and the follower verifies their writes.
-- **Open:** The reproduction now has one snapshot, but its link stays saturated afterwards, and the follower is still behind after
-  60 s. One cause is that the leader repeats its probing append for each heartbeat that has queued behind the snapshot
-  (`known_issue_leader_sends_entries_once_for_a_burst_of_heartbeat_responses`). Dropping such repeats for 2 s let only one of two
-  runs catch up, so it was not kept. Block requests that time out behind appends were not examined.
+- **Second cause:** A model tester confirmed that the reproduction still failed, although `d04b6dd` passes it. After the one
+  snapshot, the Raft library probed the follower, and repeated that append of 1 MiB for each heartbeat that had queued behind the
+  snapshot. Dropping such repeats for 2 s let only one of two runs catch up, so it was not kept.
+- **Second fix:** The acknowledgment of a snapshot counts as a successful probe, so the leader sends each later entry once
+  (`leader_sends_entries_once_after_a_snapshot`). The reproduction catches up in 15 s, with 14 MB sent.
+- **Open:** After a rejected append, the leader still repeats its probe for each queued heartbeat
+  (`known_issue_leader_sends_entries_once_for_a_burst_of_heartbeat_responses`).

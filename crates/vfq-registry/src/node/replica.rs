@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use raft::eraftpb::{self, MessageType};
-use raft::{RawNode, SnapshotStatus, StateRole};
+use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
 use vfq_core::checkpoint::NodeSignature;
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, Signature};
@@ -256,9 +256,25 @@ impl Replica {
             MessageType::MsgAppend => {
                 self.appends.push_append(eraftpb::Message { from: get_raft_id(peer), ..message })
             }
+            MessageType::MsgAppendResponse if !message.reject && message.term == raft.term => {
+                self.finish_snapshot(peer, message.index);
+                self.step(peer, message);
+            }
             _ => self.step(peer, message),
         }
         Ok(())
+    }
+
+    /// Lets the acknowledgment of a snapshot, up to `index`, count as a successful probe. Otherwise
+    /// the library probes afterwards, and repeats that append for each heartbeat that has queued
+    /// behind the snapshot.
+    fn finish_snapshot(&mut self, peer: usize, index: u64) {
+        if let Some(progress) = self.raw_node.raft.mut_prs().get_mut(get_raft_id(peer))
+            && progress.state == ProgressState::Snapshot
+            && index >= progress.pending_snapshot
+        {
+            progress.become_probe();
+        }
     }
 
     pub fn handle_snapshot(&mut self, peer: usize, term: u64, snapshot: Snapshot, store: &Store) {

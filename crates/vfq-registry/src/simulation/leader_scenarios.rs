@@ -201,6 +201,52 @@ fn follower_catches_up_if_writes_exceed_the_retained_size_during_a_transfer()
 }
 
 #[test]
+fn leader_sends_entries_once_after_a_snapshot() {
+    let mut cluster = start_cluster().unwrap();
+    cluster.workload = None;
+    cluster.run_for(500).unwrap();
+    cluster.kill_node(1);
+    let submit_write = |cluster: &mut Cluster| {
+        let encoded_write = vec![u8::MAX; 512 << 10].into();
+        let write = AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 };
+        cluster.step_node(0, |node, _| node.submit_write(write)).unwrap();
+    };
+    for _ in 0..6 {
+        submit_write(&mut cluster);
+        cluster.run_for(500).unwrap();
+    }
+    cluster.run_for(2_000).unwrap();
+
+    let (term, key) = (get_term(&cluster), cluster.hosts[1].key.public_key());
+    let deliver_messages = |cluster: &mut Cluster, messages: Vec<Message>| {
+        let (node, mut effects) = (cluster.hosts[0].node.as_mut().unwrap(), Effects::default());
+        for message in messages {
+            let message = RaftMessage::from_library(Message { term, ..message }).unwrap();
+            node.handle_message(key, PeerMessage::Raft(message), &mut effects);
+            node.flush(&mut effects);
+        }
+        Vec::from_iter(effects.messages.into_iter().map(|(_, sent)| sent))
+    };
+    let response = Message { msg_type: MessageType::MsgAppendResponse, ..Message::default() };
+    let index = cluster.hosts[0].latest_log.as_ref().unwrap().last_id.index;
+    let rejection = Message { index, reject: true, ..response.clone() };
+    let sent = deliver_messages(&mut cluster, vec![rejection]);
+    let snapshot_index = sent.iter().find_map(|message| match message {
+        PeerMessage::Snapshot { snapshot, .. } => Some(snapshot.last_id.index),
+        _ => None,
+    });
+    submit_write(&mut cluster);
+    cluster.run_for(200).unwrap();
+
+    let mut messages = vec![Message { index: snapshot_index.unwrap(), ..response }];
+    messages
+        .resize(11, Message { msg_type: MessageType::MsgHeartbeatResponse, ..Message::default() });
+    let size_bytes: usize =
+        deliver_messages(&mut cluster, messages).iter().map(count_encoded_bytes).sum();
+    assert!((512 << 10..1 << 20).contains(&size_bytes), "the leader sent {size_bytes} bytes");
+}
+
+#[test]
 #[should_panic(expected = "known issue: each queued heartbeat repeats an append")]
 fn known_issue_leader_sends_entries_once_for_a_burst_of_heartbeat_responses() {
     let mut cluster = start_cluster().unwrap();
@@ -212,7 +258,7 @@ fn known_issue_leader_sends_entries_once_for_a_burst_of_heartbeat_responses() {
     cluster.step_node(0, |node, _| node.submit_write(write)).unwrap();
     cluster.run_for(500).unwrap();
 
-    // After a rejection, as after a snapshot, the leader probes the follower.
+    // After a rejection, the leader probes the follower.
     let (term, key) = (get_term(&cluster), cluster.hosts[1].key.public_key());
     let index = cluster.hosts[0].latest_log.as_ref().unwrap().last_id.index;
     let msg_type = MessageType::MsgAppendResponse;
