@@ -91,7 +91,7 @@ async fn feed_replays_to_each_checkpoint_and_includes_nonce_roots() {
         .unwrap();
 
     let mut last_entry = None;
-    while !matches!(&last_entry, Some(Entry::Seal(seal)) if seal.nonce_roots.starts_with(&[nonce_root]))
+    while !matches!(&last_entry, Some(Entry::Seal(seal)) if seal.nonce_roots.starts_with(&[nonce_root]) && seal.nonce_roots.len() == 2)
     {
         let Ok(Response::Entries { leaves, checkpoint }) = feed.receive_response().await else {
             panic!("the feed continues with entries");
