@@ -12,6 +12,9 @@
   snapshot, the Raft library probed the follower, and repeated that append of 1 MiB for each heartbeat that had queued behind the
   snapshot. Dropping such repeats for 2 s let only one of two runs catch up, so it was not kept.
 - **Second fix:** The acknowledgment of a snapshot counts as a successful probe, so the leader sends each later entry once
-  (`leader_sends_entries_once_after_a_snapshot`). The reproduction catches up in 15 s, with 14 MB sent.
-- **Open:** After a rejected append, the leader still repeats its probe for each queued heartbeat
+  (`leader_sends_entries_once_after_a_snapshot`). Of six runs of the reproduction on a loaded machine, four caught up in 14 to
+  15 s and one in 44 s. Before it, none did.
+- **Open:** One run was still behind after 60 s, and its cause was not traced. `d04b6dd` has no such failure at this rate, but its
+  stall of the whole registry needs no slow link, so the earlier fix stays. After a rejected append, the leader still repeats its
+  probe for each queued heartbeat
   (`known_issue_leader_sends_entries_once_for_a_burst_of_heartbeat_responses`).
