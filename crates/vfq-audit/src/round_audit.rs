@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use vfq_client::{AuditedRound, QueryError};
 use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::RoundId;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::OwnerRecord;
 use vfq_verify::fraud::{Claim, Contradiction, FraudProof};
@@ -17,7 +18,6 @@ use crate::{AuditOutcome, AuditReport, Auditor, ROUND_SAMPLE_INTERVAL};
 const MAX_COMPARED_OWNERS: usize = 256;
 /// The approximate size of a result without its cells.
 const RESULT_OVERHEAD_BYTES: usize = 256;
-const ROUND_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Auditor {
     /// Audits a random scan of the next round of another analyst, if there is one within some seconds.
@@ -68,8 +68,12 @@ impl Auditor {
     /// Returns the next round that has other analysts' scans, with only those.
     async fn wait_for_foreign_round(&self) -> Result<Option<AuditedRound>, QueryError> {
         let deadline = Instant::now() + ROUND_SAMPLE_INTERVAL;
+        let mut min_size = 0;
         while Instant::now() < deadline {
-            let mut audited = match self.session.get_round(None).await {
+            // A round before the session's state would cost a download of the whole state.
+            let size = self.session.get_recent_state().await?.tree_size().max(min_size);
+            let first = RoundId::from_checkpoint_size(size);
+            let mut audited = match self.session.get_round(Some(first)).await {
                 Err(QueryError::Unavailable(_)) => break,
                 result => result?,
             };
@@ -77,8 +81,7 @@ impl Auditor {
             if !audited.scans.is_empty() {
                 return Ok(Some(audited));
             }
-            // The session's state passes its own round meanwhile.
-            sleep(ROUND_POLL_INTERVAL).await;
+            min_size = audited.round.id().checkpoint_size() + 1;
         }
         Ok(None)
     }

@@ -94,6 +94,32 @@ async fn auditor_samples_none_of_its_own_scans() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn auditor_samples_a_round_between_its_own() {
+    let network = Network::start(1).await;
+    // Only its own rounds advance the auditor's state.
+    let options = SessionOptions { sync_interval: None, ..Network::build_options() };
+    let session = network.connect_analyst(0, options).await;
+    let auditor = vfq_audit::Auditor::new(session, vfq_audit::AuditOptions::for_foreground());
+    let analyst = network.connect_analyst(1, Network::build_options()).await;
+    let alternate_rounds = async {
+        for days in 0.. {
+            auditor.audit_owner(OWNER).await.unwrap();
+            let sql = format!("SELECT SUM(age) FROM records WHERE days_supply < {}", 7000 + days);
+            query_unproved(&analyst, &sql).await;
+        }
+    };
+    let take_samples = async {
+        for _ in 0..5 {
+            assert!(auditor.audit_next_round().await.unwrap().is_some());
+        }
+    };
+    tokio::select! {
+        () = take_samples => {}
+        () = alternate_rounds => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn two_results_for_one_root_and_scan_suspend_the_owner() {
     let (mut network, owner) = (Network::start(1).await, EmptyResults::default());
     network.corrupt_owner(owner.clone()).await;
