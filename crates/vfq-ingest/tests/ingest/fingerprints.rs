@@ -193,6 +193,22 @@ fn known_issue_long_text_is_identical_in_csv_and_parquet() {
     assert_ne!(result, Ok(1), "known issue: a long text hashes differently in Parquet");
 }
 
+#[test]
+#[should_panic(expected = "known issue: a time of day hashes in its unit")]
+fn known_issue_time_of_day_is_identical_in_each_parquet_unit() {
+    let [first, second] = [("MICROS", 1_000), ("NANOS", 1_000_000)].map(|(unit, time)| {
+        let schema = format!("optional int32 age; optional int64 start (TIME({unit}, false));");
+        let mut writer = create_writer(&schema);
+        let mut group = writer.next_row_group().unwrap();
+        write_column::<Int32Type>(&mut group, [Some(7)].into_iter());
+        write_column::<Int64Type>(&mut group, [Some(time)].into_iter());
+        group.close().unwrap();
+        writer.into_inner().unwrap()
+    });
+    let result = MemoryOwner::with_file(first, "").load_file(second, SKIP);
+    assert_ne!(result, Ok(1), "known issue: a time of day hashes in its unit");
+}
+
 const RELEASED_RECORDS: [&str; 3] = [
     r#"{"note":"a\/b","service_date":"202503040800","age":1}"#,
     r#"{"note":"a","service_date":"202503040800","age":2}"#,
