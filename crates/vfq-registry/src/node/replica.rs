@@ -258,8 +258,10 @@ impl Replica {
             }
             MessageType::MsgAppendResponse if !message.reject && message.term == raft.term => {
                 self.finish_snapshot(peer, message.index);
+                self.finish_empty_probe(peer, message.index);
                 self.step(peer, message);
             }
+            MessageType::MsgHeartbeatResponse => self.handle_heartbeat_response(peer, message),
             _ => self.step(peer, message),
         }
         Ok(())
@@ -274,6 +276,28 @@ impl Replica {
             && index >= progress.pending_snapshot
         {
             progress.become_probe();
+        }
+    }
+
+    /// The library repeats an unanswered probe for each heartbeat response. On a slow link, the copies
+    /// would queue behind the first, so they go without its entries.
+    fn handle_heartbeat_response(&mut self, peer: usize, response: eraftpb::Message) {
+        let message_count = self.raw_node.raft.msgs.len();
+        self.step(peer, response);
+        let raft = &mut self.raw_node.raft;
+        let progress = raft.prs().get(get_raft_id(peer));
+        if progress.is_some_and(|progress| progress.state == ProgressState::Probe) {
+            raft.msgs[message_count..].iter_mut().for_each(eraftpb::Message::clear_entries);
+        }
+    }
+
+    /// The library ignores the acknowledgment of a probe without entries if `index` had matched before.
+    fn finish_empty_probe(&mut self, peer: usize, index: u64) {
+        if let Some(progress) = self.raw_node.raft.mut_prs().get_mut(get_raft_id(peer))
+            && progress.state == ProgressState::Probe
+            && (index, index.saturating_add(1)) == (progress.matched, progress.next_idx)
+        {
+            progress.become_replicate();
         }
     }
 

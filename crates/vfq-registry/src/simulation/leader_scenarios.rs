@@ -200,33 +200,44 @@ fn follower_catches_up_if_writes_exceed_the_retained_size_during_a_transfer()
     Ok(())
 }
 
+fn submit_large_write(cluster: &mut Cluster) {
+    let encoded_write = vec![u8::MAX; 512 << 10].into();
+    let write = AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 };
+    cluster.step_node(0, |node, _| node.submit_write(write)).unwrap();
+}
+
+/// Returns what node 0 sends after it has received `messages` from node 1.
+fn deliver_messages(cluster: &mut Cluster, messages: Vec<Message>) -> Vec<PeerMessage> {
+    let (term, key) = (get_term(cluster), cluster.hosts[1].key.public_key());
+    let (node, mut effects) = (cluster.hosts[0].node.as_mut().unwrap(), Effects::default());
+    for message in messages {
+        let message = RaftMessage::from_library(Message { term, ..message }).unwrap();
+        node.handle_message(key, PeerMessage::Raft(message), &mut effects);
+        node.flush(&mut effects);
+    }
+    Vec::from_iter(effects.messages.into_iter().map(|(_, sent)| sent))
+}
+
+/// Returns the number of large writes that node 0 sends for `first` and 10 heartbeat responses.
+fn count_sent_writes(cluster: &mut Cluster, first: Message) -> usize {
+    let mut messages = vec![first];
+    messages
+        .resize(11, Message { msg_type: MessageType::MsgHeartbeatResponse, ..Message::default() });
+    deliver_messages(cluster, messages).iter().map(count_encoded_bytes).sum::<usize>() / (512 << 10)
+}
+
 #[test]
 fn leader_sends_entries_once_after_a_snapshot() {
     let mut cluster = start_cluster().unwrap();
     cluster.workload = None;
     cluster.run_for(500).unwrap();
     cluster.kill_node(1);
-    let submit_write = |cluster: &mut Cluster| {
-        let encoded_write = vec![u8::MAX; 512 << 10].into();
-        let write = AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 };
-        cluster.step_node(0, |node, _| node.submit_write(write)).unwrap();
-    };
     for _ in 0..6 {
-        submit_write(&mut cluster);
+        submit_large_write(&mut cluster);
         cluster.run_for(500).unwrap();
     }
     cluster.run_for(2_000).unwrap();
 
-    let (term, key) = (get_term(&cluster), cluster.hosts[1].key.public_key());
-    let deliver_messages = |cluster: &mut Cluster, messages: Vec<Message>| {
-        let (node, mut effects) = (cluster.hosts[0].node.as_mut().unwrap(), Effects::default());
-        for message in messages {
-            let message = RaftMessage::from_library(Message { term, ..message }).unwrap();
-            node.handle_message(key, PeerMessage::Raft(message), &mut effects);
-            node.flush(&mut effects);
-        }
-        Vec::from_iter(effects.messages.into_iter().map(|(_, sent)| sent))
-    };
     let response = Message { msg_type: MessageType::MsgAppendResponse, ..Message::default() };
     let index = cluster.hosts[0].latest_log.as_ref().unwrap().last_id.index;
     let rejection = Message { index, reject: true, ..response.clone() };
@@ -235,43 +246,31 @@ fn leader_sends_entries_once_after_a_snapshot() {
         PeerMessage::Snapshot { snapshot, .. } => Some(snapshot.last_id.index),
         _ => None,
     });
-    submit_write(&mut cluster);
+    submit_large_write(&mut cluster);
     cluster.run_for(200).unwrap();
 
-    let mut messages = vec![Message { index: snapshot_index.unwrap(), ..response }];
-    messages
-        .resize(11, Message { msg_type: MessageType::MsgHeartbeatResponse, ..Message::default() });
-    let size_bytes: usize =
-        deliver_messages(&mut cluster, messages).iter().map(count_encoded_bytes).sum();
-    assert!((512 << 10..1 << 20).contains(&size_bytes), "the leader sent {size_bytes} bytes");
+    let acknowledgment = Message { index: snapshot_index.unwrap(), ..response };
+    assert_eq!(count_sent_writes(&mut cluster, acknowledgment), 1);
 }
 
 #[test]
-#[should_panic(expected = "known issue: each queued heartbeat repeats an append")]
-fn known_issue_leader_sends_entries_once_for_a_burst_of_heartbeat_responses() {
+fn leader_repeats_the_entries_of_a_probe_only_if_it_was_lost() {
     let mut cluster = start_cluster().unwrap();
     cluster.workload = None;
     cluster.run_for(500).unwrap();
     cluster.kill_node(1);
-    let encoded_write = vec![u8::MAX; 512 << 10].into();
-    let write = AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 };
-    cluster.step_node(0, |node, _| node.submit_write(write)).unwrap();
+    let build_response = |cluster: &Cluster, reject| {
+        let index = cluster.hosts[0].latest_log.as_ref().unwrap().last_id.index;
+        Message { msg_type: MessageType::MsgAppendResponse, index, reject, ..Message::default() }
+    };
+    let acknowledgment = build_response(&cluster, false);
+    assert_eq!(count_sent_writes(&mut cluster, acknowledgment.clone()), 0);
+    submit_large_write(&mut cluster);
     cluster.run_for(500).unwrap();
 
     // After a rejection, the leader probes the follower.
-    let (term, key) = (get_term(&cluster), cluster.hosts[1].key.public_key());
-    let index = cluster.hosts[0].latest_log.as_ref().unwrap().last_id.index;
-    let msg_type = MessageType::MsgAppendResponse;
-    let rejection = Message { msg_type, term, index, reject: true, ..Message::default() };
-    let response =
-        Message { msg_type: MessageType::MsgHeartbeatResponse, term, ..Message::default() };
-    let (node, mut effects) = (cluster.hosts[0].node.as_mut().unwrap(), Effects::default());
-    for message in [rejection].into_iter().chain(vec![response; 10]) {
-        let message = PeerMessage::Raft(RaftMessage::from_library(message).unwrap());
-        node.handle_message(key, message, &mut effects);
-        node.flush(&mut effects);
-    }
-    let size_bytes: usize =
-        effects.messages.iter().map(|(_, sent)| count_encoded_bytes(sent)).sum();
-    assert!(size_bytes < 2 << 20, "known issue: each queued heartbeat repeats an append");
+    let rejection = build_response(&cluster, true);
+    assert_eq!(count_sent_writes(&mut cluster, rejection), 1);
+    // This answers a repeated probe, so the first did not arrive.
+    assert_eq!(count_sent_writes(&mut cluster, acknowledgment), 1);
 }
