@@ -3,6 +3,7 @@
 pub mod spelling;
 
 use std::fmt;
+use std::sync::Arc;
 
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
@@ -46,7 +47,9 @@ pub enum ValueType {
     /// Text without a hierarchy.
     Category {
         /// The permitted values in ascending order, or `None` for any text.
-        values: Option<Vec<CompactString>>,
+        ///
+        /// Clones share them, because every change to a catalog copies its schema.
+        values: Option<Arc<[CompactString]>>,
     },
     /// ASCII text whose prefixes form a hierarchy. No code list is consulted.
     Code {
@@ -171,7 +174,7 @@ impl ValueType {
     /// Returns the set of raw values.
     pub fn domain(&self) -> Domain {
         match *self {
-            Self::Category { values: Some(ref values) } => Domain::Enumerated(values.clone()),
+            Self::Category { values: Some(ref values) } => Domain::Enumerated(values.to_vec()),
             Self::Category { values: None } => Domain::Texts { max_length: MAX_TEXT_BYTES as u8 },
             Self::Code { max_length, .. } => Domain::Texts { max_length },
             Self::Integer { min, max } | Self::Decimal { min, max, .. } => {
@@ -362,7 +365,7 @@ mod tests {
             ValueType::Integer { min: i64::MIN, max: 0 },
             ValueType::Decimal { min: 0, max: 1, scale: MAX_SCALE + 1 },
             ValueType::Code { system: CodeSystem::Plain, max_length: 0 },
-            ValueType::Category { values: Some(vec!["b".into(), "a".into()]) },
+            ValueType::Category { values: Some(["b".into(), "a".into()].into()) },
         ] {
             assert!(Attribute::new("a", value_type.clone()).validate().is_err(), "{value_type}");
         }

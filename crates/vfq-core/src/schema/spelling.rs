@@ -184,7 +184,7 @@ mod tests {
 
     #[test]
     fn requires_the_exact_spelling_of_similar_listed_values() {
-        let value_type = ValueType::Category { values: Some(vec!["MG".into(), "mg".into()]) };
+        let value_type = ValueType::Category { values: Some(["MG".into(), "mg".into()].into()) };
         assert_eq!(normalize_text(&value_type, "mg").as_deref(), Ok("mg"));
         assert!(normalize_text(&value_type, "Mg").is_err());
     }

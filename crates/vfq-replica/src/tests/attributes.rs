@@ -83,3 +83,20 @@ fn upgrade_lifts_the_attribute_limit_and_later_announcements_add_no_views() {
     registry.submit(&sign_retirement(&registry, "steward", &[first_id])).unwrap();
     assert!(announce(&mut registry, 0, 5_001));
 }
+
+/// The leader applies each write that it may refuse to a clone of the state.
+#[test]
+fn announcement_copies_no_category_values_of_a_cloned_state() {
+    let list_addresses = |state: &Replica| {
+        let attributes = state.catalog().attributes().iter();
+        Vec::from_iter(attributes.filter_map(|attribute| match &attribute.value_type {
+            ValueType::Category { values: Some(values) } => Some(values.as_ptr()),
+            _ => None,
+        }))
+    };
+    let mut registry = TestRegistry::new(1);
+    let original = registry.state().clone();
+    registry.announce_attribute(OWNER, build_attribute("bmi", 90)).unwrap();
+    assert!(!list_addresses(&original).is_empty());
+    assert_eq!(list_addresses(registry.state()), list_addresses(&original));
+}

@@ -162,7 +162,7 @@ impl TextSubject<'_> {
             let prefixes = values.iter().map(|value| value.chars().take(self.get_max_length()));
             let mut values: Vec<_> = prefixes.map(Iterator::collect).collect();
             values.dedup();
-            return normalize_text(&ValueType::Category { values: Some(values) }, text)
+            return normalize_text(&ValueType::Category { values: Some(values.into()) }, text)
                 .map(Into::into)
                 .map_err(|error| error.to_string());
         }

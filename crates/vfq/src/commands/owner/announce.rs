@@ -106,7 +106,7 @@ impl Arguments {
                     self.values.iter().map(|value| value.trim().into()).collect();
                 values.sort();
                 values.dedup();
-                ValueType::Category { values: (!values.is_empty()).then_some(values) }
+                ValueType::Category { values: (!values.is_empty()).then(|| values.into()) }
             }
             TypeName::Code => ValueType::Code {
                 system: match self.code_system {
