@@ -9,6 +9,7 @@ use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::RoundId;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::OwnerRecord;
+use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::fraud::{Claim, Contradiction, FraudProof};
 use vfq_verify::round::VerifiedResult;
 
@@ -23,9 +24,9 @@ impl Auditor {
     /// Audits a random scan of the next round of another analyst, if there is one within some seconds.
     ///
     /// Many owners evaluate the scan again, which costs each microseconds and exposes one that gives
-    /// analysts different results. Then one of them proves its first result.
+    /// analysts different results. Then one of them proves its first result, if `cpu_percent` allows.
     pub async fn audit_next_round(&self) -> Result<Option<AuditReport>, QueryError> {
-        self.throttle.reserve_cost(Duration::ZERO).await;
+        self.throttle.wait_for_sample().await;
         let Some(AuditedRound { round, scans }) = self.wait_for_foreign_round().await? else {
             return Ok(None);
         };
@@ -47,6 +48,7 @@ impl Auditor {
         let cells = results.iter().chain(&repeated).flat_map(|result| result.get_cells(&digest));
         let size_bytes: usize = cells.map(|cells| RESULT_OVERHEAD_BYTES + cells.len()).sum();
         self.throttle.charge_cost(Duration::ZERO, size_bytes as u64);
+        self.throttle.record_sample_download(size_bytes as u64);
 
         let find_fraud = |first: &VerifiedResult| {
             let second = repeated.iter().find(|second| second.owner() == first.owner())?;
@@ -62,7 +64,15 @@ impl Auditor {
         let claim =
             results.choose(&mut rand::rng()).and_then(|result| Claim::from_result(result, scan));
         let Some(claim) = claim else { return Ok(None) };
-        self.audit_claims(round.state(), &[claim], Duration::ZERO).await.map(Some)
+        let row_count = claim.root.signed.body.row_count;
+        let cost =
+            Duration::from_micros(estimate_proving_cost_us(std::slice::from_ref(scan), row_count));
+        if !self.throttle.try_reserve_sample_proof(cost) {
+            return Ok(None);
+        }
+        let report = self.audit_claims(round.state(), &[claim], cost).await?;
+        self.throttle.record_sample_download(report.downloaded_bytes);
+        Ok(Some(report))
     }
 
     /// Returns the next round that has other analysts' scans, with only those.

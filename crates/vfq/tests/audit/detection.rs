@@ -120,6 +120,22 @@ async fn auditor_samples_a_round_between_its_own() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn sample_does_not_wait_for_the_cost_of_a_sweep() {
+    let network = Network::start(1).await;
+    let session = network.connect_analyst(0, Network::build_options()).await;
+    // At this rate, one audit delays the next by hours.
+    let options =
+        vfq_audit::AuditOptions { bytes_per_second: 1.try_into().unwrap(), ..Default::default() };
+    let auditor = vfq_audit::Auditor::new(session, options);
+    let analyst = network.connect_analyst(1, Network::build_options()).await;
+    assert!(auditor.audit_owner(OWNER).await.unwrap().downloaded_bytes > 3_600);
+    let take_sample = async || {
+        tokio::join!(auditor.audit_next_round(), query_unproved(&analyst, ON_DEMAND_SQL)).0.unwrap()
+    };
+    wait_for(async { while take_sample().await.is_none() {} }).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn two_results_for_one_root_and_scan_suspend_the_owner() {
     let (mut network, owner) = (Network::start(1).await, EmptyResults::default());
     network.corrupt_owner(owner.clone()).await;
