@@ -100,6 +100,10 @@ impl BlockTransfer {
                 return Ok(());
             }
             self.peer += 1;
+            // The response may still be on a slow link, which repetitions of its size would fill.
+            if self.tick_count - search.start_tick >= REQUEST_TIMEOUT_TICKS {
+                self.blocks_per_request = MIN_BLOCKS_PER_REQUEST;
+            }
         }
         if let Some(search) = self.search.take_if(|search| search.asked_count + 1 >= node_count)
             && !rebuild_blocks(archive, search.first)?
@@ -151,9 +155,12 @@ impl BlockTransfer {
             self.search.take_if(|search| search.first == first && !blocks.is_empty())
         {
             let is_fast = self.tick_count - search.start_tick <= TARGET_RESPONSE_TICKS;
-            self.blocks_per_request =
-                if is_fast { self.blocks_per_request * 2 } else { self.blocks_per_request / 2 };
-            archive.store.write_blocks(first, blocks.as_chunks().0)?;
+            let (blocks, _) = blocks.as_chunks();
+            self.blocks_per_request = match is_fast {
+                true => self.blocks_per_request.max(2 * blocks.len()),
+                false => self.blocks_per_request / 2,
+            };
+            archive.store.write_blocks(first, blocks)?;
             archive.store.sync()?;
         }
         Ok(())

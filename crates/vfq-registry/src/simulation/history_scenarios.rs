@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use super::checker::Violation;
 use super::cluster::Cluster;
-use super::host::Host;
+use super::host::{Effects, Host};
 use crate::NodeStatus;
-use crate::archive::blocks::{BLOCK_SIZE_BYTES, BlockId, BlockStore};
-use crate::node::STALL_TIMEOUT_MS;
+use crate::archive::blocks::{BLOCK_SIZE_BYTES, BlockId, BlockStore, Stream};
+use crate::node::message::PeerMessage;
+use crate::node::{STALL_TIMEOUT_MS, TICK_INTERVAL};
 use crate::storage::memory_disk::Files;
 use crate::storage::wal::WAL_FILE_NAME;
 
@@ -48,6 +49,30 @@ fn wiped_node_completes_a_majority_before_it_has_any_block() -> Result<(), Viola
     cluster.start_node(0);
     assert_eq!(get_status(&cluster, 0).missing_block_count, missing_count);
     cluster.check_after_faults()
+}
+
+/// A late response may still be on a slow link, where each repetition would queue behind it.
+#[test]
+fn node_repeats_an_unanswered_block_request_with_few_blocks() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(10, 3)?;
+    extend_history(&mut cluster)?;
+    cluster.restore_disk(0, Files::new());
+    cluster.check_after_faults()?;
+    let archive = cluster.hosts[0].latest_log.as_ref().unwrap().archive.clone();
+    archive.store.mark_missing(Stream::Entries, 0..archive.head.get_block_count(Stream::Entries));
+
+    let (node, mut effects) = (cluster.hosts[0].node.as_mut().unwrap(), Effects::default());
+    for _ in 0..2_500 / TICK_INTERVAL.as_millis() {
+        node.tick(&mut effects);
+        node.flush(&mut effects);
+    }
+    let block_counts = effects.messages.iter().filter_map(|(_, message)| match message {
+        PeerMessage::BlockRequest { block_count, .. } => Some(*block_count),
+        _ => None,
+    });
+    let block_counts = Vec::from_iter(block_counts);
+    assert!(matches!(block_counts[..], [17..=256, 16, 16]), "{block_counts:?}");
+    Ok(())
 }
 
 /// Only node 0 has the newest Raft entries. The others have the blocks of these entries, but no
