@@ -12,7 +12,6 @@ use crate::date::ParsedDate;
 use crate::error::ValueError;
 
 /// No value is this long, even with JSON escapes. A longer field is truncated, then rejected.
-/// In Parquet, a hash of the whole field follows the truncated bytes.
 pub(crate) const MAX_FIELD_SIZE_BYTES: usize = 400;
 
 /// The fields of one column in consecutive rows.

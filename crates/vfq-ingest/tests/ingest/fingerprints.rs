@@ -1,6 +1,6 @@
 //! Without a key, rows are identical exactly if all their fields have the same content.
 
-use parquet::data_type::{ByteArrayType, Int32Type, Int64Type};
+use parquet::data_type::{ByteArrayType, DataType, Int32Type, Int64Type};
 use vfq_ingest::repeats::FileProfile;
 
 use crate::owner::MemoryOwner;
@@ -170,43 +170,103 @@ fn missing_date_has_no_time_of_day() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the order of a nested map counts")]
-fn known_issue_order_of_a_nested_parquet_map_does_not_distinguish_rows() {
+fn order_of_a_nested_parquet_map_does_not_distinguish_rows() {
     let field = "required group note { required group tags (MAP) { \
         repeated group key_value { required int64 key; required int64 value; } } }";
-    let mut owner = MemoryOwner::with_file(write_repeated_field(field, &[[1, 2], [3, 4]]), "");
-    let result = owner.load_file(write_repeated_field(field, &[[2, 1], [4, 3]]), SKIP);
-    assert_ne!(result, Ok(1), "known issue: the order of a nested map counts");
+    let mut owner = MemoryOwner::new();
+    for (leaves, expected) in [([[1, 2], [3, 4]], 1), ([[2, 1], [4, 3]], 0), ([[1, 2], [4, 3]], 1)]
+    {
+        assert_eq!(owner.load_file(write_repeated_field(field, &leaves), SKIP), Ok(expected));
+    }
 }
 
-#[test]
-#[should_panic(expected = "known issue: a long text hashes differently in Parquet")]
-fn known_issue_long_text_is_identical_in_csv_and_parquet() {
-    let note = "x".repeat(500);
-    let mut owner = MemoryOwner::with_file(format!("age,note\n7,{note}\n"), "");
-    let mut writer = create_writer("optional int32 age; optional binary note (STRING);");
+/// Returns a Parquet file with one row: the age 7, and `field`. Each of `leaves` has a definition
+/// level, and its values with their repetition levels.
+fn write_nested_field(field: &str, leaves: [(i16, &[i64], &[i16]); 2]) -> Vec<u8> {
+    let mut writer = create_writer(&format!("optional int32 age; {field}"));
     let mut group = writer.next_row_group().unwrap();
     write_column::<Int32Type>(&mut group, [Some(7)].into_iter());
-    write_column::<ByteArrayType>(&mut group, [Some(note.as_str().into())].into_iter());
+    for (level, values, repetitions) in leaves {
+        let (mut column, levels) =
+            (group.next_column().unwrap().unwrap(), vec![level; values.len()]);
+        column.typed::<Int64Type>().write_batch(values, Some(&levels), Some(repetitions)).unwrap();
+        column.close().unwrap();
+    }
     group.close().unwrap();
-    let result = owner.load_file(writer.into_inner().unwrap(), SKIP);
-    assert_ne!(result, Ok(1), "known issue: a long text hashes differently in Parquet");
+    writer.into_inner().unwrap()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a time of day hashes in its unit")]
-fn known_issue_time_of_day_is_identical_in_each_parquet_unit() {
-    let [first, second] = [("MICROS", 1_000), ("NANOS", 1_000_000)].map(|(unit, time)| {
-        let schema = format!("optional int32 age; optional int64 start (TIME({unit}, false));");
-        let mut writer = create_writer(&schema);
-        let mut group = writer.next_row_group().unwrap();
-        write_column::<Int32Type>(&mut group, [Some(7)].into_iter());
-        write_column::<Int64Type>(&mut group, [Some(time)].into_iter());
-        group.close().unwrap();
-        writer.into_inner().unwrap()
-    });
-    let result = MemoryOwner::with_file(first, "").load_file(second, SKIP);
-    assert_ne!(result, Ok(1), "known issue: a time of day hashes in its unit");
+fn list_of_parquet_maps_has_an_order_only_between_its_maps() {
+    let field = "repeated group note { required group tags (MAP) { \
+        repeated group key_value { required int64 key; required int64 value; } } }";
+    let mut owner = MemoryOwner::new();
+    for (keys, values, repetitions, expected) in [
+        ([1, 2, 3], [4, 5, 6], [0, 2, 1], 1),
+        ([2, 1, 3], [5, 4, 6], [0, 2, 1], 0),
+        ([2, 1, 3], [4, 5, 6], [0, 2, 1], 1),
+        ([1, 2, 3], [4, 5, 6], [0, 1, 2], 1),
+        ([3, 1, 2], [6, 4, 5], [0, 1, 2], 1),
+    ] {
+        let file =
+            write_nested_field(field, [(2, &keys, &repetitions), (2, &values, &repetitions)]);
+        assert_eq!(owner.load_file(file, SKIP), Ok(expected), "{keys:?} {values:?}");
+    }
+}
+
+#[test]
+fn parquet_map_of_lists_has_an_order_only_within_its_lists() {
+    let field = "required group note (MAP) { \
+        repeated group key_value { required int64 key; repeated int64 value; } }";
+    let mut owner = MemoryOwner::new();
+    for (keys, values, repetitions, expected) in [
+        ([1, 2], [4, 5, 6], [0, 2, 1], 1),
+        ([2, 1], [6, 4, 5], [0, 1, 2], 0),
+        ([1, 2], [5, 4, 6], [0, 2, 1], 1),
+        ([1, 2], [6, 4, 5], [0, 1, 2], 1),
+    ] {
+        let file = write_nested_field(field, [(1, &keys, &[0, 1]), (2, &values, &repetitions)]);
+        assert_eq!(owner.load_file(file, SKIP), Ok(expected), "{keys:?} {values:?}");
+    }
+}
+
+/// Returns a Parquet file with one row: the age 7, and `value` in the optional `field`.
+fn write_field<T: DataType>(field: &str, value: T::T) -> Vec<u8> {
+    let mut writer = create_writer(&format!("optional int32 age; optional {field};"));
+    let mut group = writer.next_row_group().unwrap();
+    write_column::<Int32Type>(&mut group, [Some(7)].into_iter());
+    write_column::<T>(&mut group, [Some(value)].into_iter());
+    group.close().unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[test]
+fn long_text_is_identical_in_csv_and_parquet() {
+    let (text, mut owner) = ("1".repeat(500), MemoryOwner::new());
+    for [csv_note, note] in
+        [[text.clone(), text.clone()], [format!("[{text}]"), format!("[ {text} ]")]]
+    {
+        assert_eq!(owner.load_file(format!("age,note\n7,{csv_note}\n"), SKIP), Ok(1));
+        let file = write_field::<ByteArrayType>("binary note (STRING)", note.as_str().into());
+        assert_eq!(owner.load_file(file, SKIP), Ok(0));
+    }
+}
+
+#[test]
+fn time_of_day_is_identical_in_each_parquet_unit() {
+    for flags in [SKIP, "--id-column start"] {
+        let files = [
+            write_field::<Int64Type>("int64 start (TIME(MICROS,false))", 61_000_000),
+            write_field::<Int64Type>("int64 start (TIME(NANOS,false))", 61_000_000_000),
+            write_field::<Int32Type>("int32 start (TIME_MILLIS)", 61_000),
+            "age,start\n7,00:01:01\n".into(),
+            write_field::<Int64Type>("int64 start (TIME(NANOS,false))", 61_000_000),
+            write_field::<Int64Type>("int64 start (TIME(NANOS,false))", 61_000_000_001),
+            write_field::<Int64Type>("int64 start (TIME(MICROS,false))", i64::MIN),
+        ];
+        let mut owner = MemoryOwner::new();
+        assert_eq!(files.map(|file| owner.load_file(file, flags)), [1, 0, 0, 0, 1, 1, 1].map(Ok));
+    }
 }
 
 const RELEASED_RECORDS: [&str; 3] = [

@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
-use chrono::DateTime;
-use parquet::basic::ConvertedType;
+use chrono::{DateTime, NaiveDateTime};
+use parquet::basic::{ConvertedType, LogicalType};
 use parquet::schema::types::ColumnDescriptor;
 
 use super::column_type::ColumnType;
@@ -18,6 +18,7 @@ pub enum RawEncoding {
     Text,
     Binary,
     Timestamp { units_per_second: i64 },
+    TimeOfDay { units_per_second: i64 },
 }
 
 impl RawEncoding {
@@ -27,11 +28,17 @@ impl RawEncoding {
                 Self::Timestamp { units_per_second }
             }
             (_, ConvertedType::UTF8 | ConvertedType::ENUM) => Self::Text,
+            (_, ConvertedType::TIME_MILLIS) => Self::TimeOfDay { units_per_second: 1_000 },
+            (_, ConvertedType::TIME_MICROS) => Self::TimeOfDay { units_per_second: 1_000_000 },
+            // Only nanoseconds have no converted type.
+            _ if matches!(column.logical_type_ref(), Some(LogicalType::Time(_))) => {
+                Self::TimeOfDay { units_per_second: 1_000_000_000 }
+            }
             _ => Self::Binary,
         }
     }
 
-    /// Returns `bytes` in a form that does not depend on the unit of a timestamp or on JSON spacing.
+    /// Returns `bytes` in a form that does not depend on the unit of a time or on JSON spacing.
     pub fn decode_content(self, bytes: &[u8]) -> Cow<'_, [u8]> {
         match (self, <[u8; 8]>::try_from(bytes)) {
             (Self::Timestamp { units_per_second }, Ok(value)) if units_per_second != 1_000_000 => {
@@ -44,31 +51,39 @@ impl RawEncoding {
                     _ => nanoseconds.to_le_bytes().to_vec().into(),
                 }
             }
-            (Self::Timestamp { .. }, _) => bytes.into(),
+            (Self::TimeOfDay { units_per_second }, _)
+                if let Some(time) = decode_timestamp(bytes, units_per_second) =>
+            {
+                // A value outside of one day, such as 24:00:00, keeps its date.
+                time.to_string().trim_start_matches("1970-01-01 ").as_bytes().to_vec().into()
+            }
+            (Self::Timestamp { .. } | Self::TimeOfDay { .. }, _) => bytes.into(),
             _ => canonicalize_json(bytes),
         }
     }
 
     /// Returns a key's `bytes` as the text that other formats have for them.
     fn decode_key(self, bytes: &[u8]) -> Cow<'_, [u8]> {
-        let format_timestamp = |units_per_second| {
-            let value = i64::from_le_bytes(bytes.try_into().ok()?);
-            let nanosecond =
-                value.rem_euclid(units_per_second) * (1_000_000_000 / units_per_second);
-            let time =
-                DateTime::from_timestamp(value.div_euclid(units_per_second), nanosecond as u32)?;
-            Some(format!("{}Z", time.naive_utc()).into_bytes())
-        };
         match self {
-            Self::Text => canonicalize_json(bytes),
+            Self::Text | Self::TimeOfDay { .. } => self.decode_content(bytes),
             Self::Timestamp { units_per_second }
-                if let Some(text) = format_timestamp(units_per_second) =>
+                if let Some(time) = decode_timestamp(bytes, units_per_second) =>
             {
-                text.into()
+                format!("{time}Z").into_bytes().into()
             }
             _ => format_binary_key(bytes),
         }
     }
+}
+
+/// Decodes a number of units since 1970.
+fn decode_timestamp(bytes: &[u8], units_per_second: i64) -> Option<NaiveDateTime> {
+    let value = i64::from_le_bytes(bytes.try_into().ok()?);
+    let nanosecond = value.rem_euclid(units_per_second) * (1_000_000_000 / units_per_second);
+    Some(
+        DateTime::from_timestamp(value.div_euclid(units_per_second), nanosecond as u32)?
+            .naive_utc(),
+    )
 }
 
 /// Returns the hasher for `column` and the type in which to read it, unless it adds nothing or is

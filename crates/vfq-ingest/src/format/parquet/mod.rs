@@ -19,7 +19,7 @@ use rayon::prelude::*;
 use self::column_type::ColumnType;
 use self::hashing::{RawEncoding, hash_field, plan_hashing};
 pub use self::input::ParquetInput;
-use self::lists::{ListLeaf, combine_entries};
+use self::lists::{ListLeaf, hash_value};
 use self::pages::PageDecoder;
 use self::panics::catch_decoder_panic;
 pub use self::panics::set_decoder_panic_handler;
@@ -182,9 +182,14 @@ impl ParquetSource {
         {
             let (fields, hasher) =
                 (Vec::from_iter(columns.by_ref().take(leaves.len())), &leaves[0].1);
-            for (row_index, sums) in sums.iter_mut().enumerate() {
-                hasher.add_field(sums, &[], &combine_entries(&fields, row_index), || []);
-            }
+            sums.par_iter_mut().enumerate().for_each(|(row_index, sums)| {
+                let elements = (leaves.iter().zip(&fields))
+                    .map(|((.., leaf), fields)| (leaf, fields.get_field(row_index).as_chunks().0));
+                let hash = hash_value(&Vec::from_iter(elements), 0);
+                if hash != 0 {
+                    hasher.add_field(sums, &[], &hash.to_le_bytes(), || []);
+                }
+            });
         }
         Ok(())
     }

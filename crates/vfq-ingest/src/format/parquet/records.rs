@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 use super::column_type::ColumnType;
-use crate::field::FieldColumn;
+use crate::field::{FieldColumn, MAX_FIELD_SIZE_BYTES};
 use crate::footer::RowShape;
 use crate::format::FieldChunk;
 use crate::notice::Notice;
@@ -51,7 +51,9 @@ impl RecordFilter {
             columns[index].get_field(row_index),
             &self.types[index],
         ) {
-            (field, ColumnType::Text) | (field @ [], _) => field.trim_ascii(),
+            (field, ColumnType::Text) | (field @ [], _) => {
+                field[..field.len().min(MAX_FIELD_SIZE_BYTES + 1)].trim_ascii()
+            }
             (_, ColumnType::Date | ColumnType::Timestamp { .. }) => b"1970-01-01",
             _ => b"0",
         };

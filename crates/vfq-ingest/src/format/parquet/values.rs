@@ -1,11 +1,10 @@
 //! Turns the values that the library decodes into fields.
 
-use std::hash::Hasher;
+use std::ops::Range;
 
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::errors::ParquetError;
-use siphasher::sip::SipHasher13;
 
 use super::column_type::ColumnType;
 use super::lists::ListLeaf;
@@ -20,7 +19,8 @@ pub struct ValueRequest<'a> {
     pub row_count: usize,
     /// The definition level of a value that is not NULL.
     pub max_level: i16,
-    /// Present if the column is repeated. The field of a row then has a hash for each of its entries.
+    /// Present if the column is repeated. The field of a row then has the result of
+    /// [`ListLeaf::encode_element`] for each element.
     pub list_leaf: Option<&'a ListLeaf>,
 }
 
@@ -30,11 +30,13 @@ impl ValueRequest<'_> {
         reader: &mut ColumnReader,
         column_type: &ColumnType,
     ) -> Result<EncodedFields, ParquetError> {
+        // Fingerprints cover the whole of a text.
+        let max_size_bytes = match column_type {
+            ColumnType::Text => usize::MAX,
+            _ => MAX_FIELD_SIZE_BYTES + 1,
+        };
         let append_bytes = |value: &[u8], output: &mut Vec<u8>| {
-            output.extend_from_slice(&value[..value.len().min(MAX_FIELD_SIZE_BYTES + 1)]);
-            if value.len() > MAX_FIELD_SIZE_BYTES + 1 {
-                output.extend(SipHasher13::new().hash(value).to_le_bytes());
-            }
+            output.extend_from_slice(&value[..value.len().min(max_size_bytes)]);
         };
         match reader {
             ColumnReader::BoolColumnReader(reader) => self.read_values(reader, |&value, output| {
@@ -102,11 +104,10 @@ impl ValueRequest<'_> {
             value.into_iter().for_each(|value| append_field(value, &mut bytes));
             start..bytes.len() as u32
         })?;
-        Ok(EncodedFields { bytes: bytes.into(), spans })
+        build_fields(bytes, spans)
     }
 
-    /// Hashes the nesting and the elements of each row. Writers differ in the levels of NULL, so a
-    /// NULL list, an empty one and one with only a NULL all give an empty field.
+    /// Hashes the elements of each row.
     fn hash_lists<T: DataType>(
         self,
         reader: &mut ColumnReaderImpl<T>,
@@ -128,26 +129,27 @@ impl ValueRequest<'_> {
             let (mut levels, mut values) = (levels.into_iter(), values.iter());
             for row in rows {
                 let start = bytes.len() as u32;
-                for entry in row.chunk_by(|_, &repetition| !leaf.is_map || repetition > 1) {
-                    let mut hasher = SipHasher13::new_with_keys(leaf.path_hash, 0);
-                    for (index, (repetition, level)) in entry.iter().zip(&mut levels).enumerate() {
-                        element.clear();
-                        let value = (level == self.max_level).then(|| values.next()).flatten();
-                        value.inspect(|value| append_field(value, &mut element));
-                        let content = leaf.decode_element(&element);
-                        // The first level of an entry only states its position.
-                        hasher.write(&(repetition * i16::from(index > 0)).to_le_bytes());
-                        hasher.write(&(content.len() as u16).to_le_bytes());
-                        hasher.write(&content);
-                    }
-                    if row.len() > 1 || !element.is_empty() {
-                        bytes.extend(hasher.finish().to_le_bytes());
-                    }
+                for (&repetition, level) in row.iter().zip(&mut levels) {
+                    element.clear();
+                    let value = (level == self.max_level).then(|| values.next()).flatten();
+                    value.inspect(|value| append_field(value, &mut element));
+                    bytes.extend(leaf.encode_element(repetition, &element));
                 }
                 spans.push(start..bytes.len() as u32);
             }
         }
-        Ok(EncodedFields { bytes: bytes.into(), spans })
+        build_fields(bytes, spans)
+    }
+}
+
+/// Fails if the offsets in `spans` have overflowed.
+fn build_fields(bytes: Vec<u8>, spans: Vec<Range<u32>>) -> Result<EncodedFields, ParquetError> {
+    match u32::try_from(bytes.len()) {
+        Ok(_) => Ok(EncodedFields { bytes: bytes.into(), spans }),
+        Err(_) => Err(ParquetError::General(format!(
+            "{} consecutive values of a column exceed 4 GiB; write smaller row groups",
+            spans.len()
+        ))),
     }
 }
 
