@@ -25,6 +25,10 @@ pub struct IngestOptions {
     /// The system or table that the file comes from. Only files of one source can repeat each other
     #[arg(long, value_name = "NAME")]
     pub source: Option<String>,
+    /// Declare that no record of this --source was loaded without a source; by default a row that may be one is an error
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub independent_source: bool,
     /// What to do with rows that have stored values and no stored key; by default they are an error
     #[arg(long, value_name = "ACTION")]
     pub repeated_rows: Option<RepeatedRows>,
@@ -230,6 +234,11 @@ impl IngestOptions {
             } else {
                 self.id_columns
             },
+            independent_source: self.independent_source
+                || defaults.independent_source
+                    && (self.source.is_none()
+                        || defaults.source.is_none()
+                        || self.source == defaults.source),
             source: self.source.or(defaults.source),
             repeated_rows: self.repeated_rows.or(defaults.repeated_rows),
             changed_rows: self.changed_rows.or(defaults.changed_rows),

@@ -110,34 +110,27 @@ impl NewFile {
         index: &'a HistoryIndex,
         source: &str,
     ) -> impl Iterator<Item = &'a Layout> {
-        index.list_layouts(source).into_iter().filter(move |layout| {
-            match self.compares_uncertain_layouts {
-                true => self.is_uncertain_layout(layout, source),
-                false => self.is_own_layout(layout, source),
-            }
+        let layouts = index.list_layouts(source).into_iter();
+        layouts.filter(move |layout| {
+            self.is_own_layout(layout, source) != self.compares_uncertain_layouts
         })
     }
 
-    /// Returns the layouts of release 0.1.0 that lack only columns without values. Their profiles
-    /// omit empty columns, so they may or may not have had those.
+    /// Returns the other layouts of release 0.1.0. Their profiles omit empty columns, so they may
+    /// have those rows of the file that are NULL in every column which they lack.
     pub fn list_uncertain_layouts<'a>(
         &self,
         index: &'a HistoryIndex,
         source: &str,
     ) -> impl Iterator<Item = &'a Layout> {
         let layouts = index.list_layouts(source).into_iter();
-        layouts.filter(move |layout| self.is_uncertain_layout(layout, source))
+        layouts.filter(move |layout| !self.is_own_layout(layout, source))
     }
 
     fn is_own_layout(&self, layout: &Layout, source: &str) -> bool {
         layout.source == source
             || layout.attributes.is_subset(&self.columns.mapped_attributes)
             || layout.attributes.is_superset(&self.columns.mapped_attributes)
-    }
-
-    fn is_uncertain_layout(&self, layout: &Layout, source: &str) -> bool {
-        !self.is_own_layout(layout, source)
-            && layout.attributes.is_superset(&self.columns.filled_attributes)
     }
 }
 
@@ -231,10 +224,15 @@ impl<'a> Comparison<'a> {
         &mut self,
         pass: Pass,
         batch: &SourceBatch,
-        indexes: &[usize],
+        mut indexes: Vec<usize>,
     ) -> Vec<(usize, MatchKind, u32)> {
+        let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
+        if self.file.compares_uncertain_layouts {
+            let shared_hashes = hash_rows(&batch.rows, &self.layout.attributes);
+            indexes.retain(|&index| shared_hashes[index] == value_hashes[index]);
+        }
         if (pass, self.method) == (Pass::Remaining, Method::LegacyKeys) {
-            return self.match_changed_legacy_rows(batch, indexes);
+            return self.match_changed_legacy_rows(batch, &indexes);
         }
         let lookup_hashes = self.compute_lookup_hashes(batch);
         let compute_details = |version| {
@@ -251,7 +249,6 @@ impl<'a> Comparison<'a> {
         let canonical_details =
             (requires_detail && version == FingerprintVersion::V1 && batch.hashes_v1.is_some())
                 .then(|| compute_details(FingerprintVersion::V2));
-        let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
         let start_indexes = self.stored_rows.find_start_indexes(&lookup_hashes);
         if (pass, self.method) == (Pass::Exact, Method::Fields) {
             // A stored row that the file also has unchanged is not corrected by it.

@@ -80,7 +80,7 @@ pub async fn select_rows<L: FileLoad>(
         let (evidence, _) = match_summary.describe(load, &file.columns).await?;
         return Err(LoadError::Refused(Refusal::UncheckedKeys(evidence).into()));
     }
-    if !declarations.keeps_equal_rows() && !declarations.has_keep_flag() {
+    if !declarations.keeps_equal_rows() && !declarations.is_independent() {
         file.compares_uncertain_layouts = true;
         check_uncertain_layouts(load, index, declarations, &file, &selection).await?;
         file.compares_uncertain_layouts = false;
@@ -168,8 +168,8 @@ pub async fn check_new_source<L: FileLoad>(
     selection: &Selection,
 ) -> Result<(), LoadError<L::Error>> {
     let source = declarations.options.get_source();
-    let has_loads = |source| index.list_layouts(source).iter().any(|layout| !layout.is_legacy());
-    if declarations.has_keep_flag() || source.is_empty() || !has_loads("") {
+    let has_unnamed_loads = index.list_layouts("").iter().any(|layout| !layout.is_legacy());
+    if declarations.is_independent() || source.is_empty() || !has_unnamed_loads {
         return Ok(());
     }
     let (file, prefix) = read_new_file(load, index, declarations, "").await?;
@@ -181,11 +181,7 @@ pub async fn check_new_source<L: FileLoad>(
     let get_summary = |kind| matches.summarize_kind(kind);
     // The keys of two systems can coincide, but then mostly with other values.
     let changed_count = get_summary(MatchKind::ChangedRecord).map_or(0, |rows| rows.row_count);
-    // So can whole rows without a key, and an established source must not stop at each of those.
-    let min_identical_count = if has_loads(source) { matches.kinds.len().div_ceil(2) } else { 1 };
-    let identical = get_summary(MatchKind::Identical)
-        .filter(|rows| file.columns.has_varying_fields && rows.row_count >= min_identical_count);
-    match get_summary(MatchKind::SameRecord).or(identical) {
+    match get_summary(MatchKind::SameRecord).or(get_summary(MatchKind::Identical)) {
         Some(repeats) if repeats.row_count > changed_count => {
             let (evidence, _) = repeats.describe(load, &file.columns).await?;
             Err(LoadError::Refused(Refusal::RepeatsWithoutSource(evidence).into()))
@@ -368,7 +364,7 @@ impl<'a> Matches<'a> {
         let prefix_end = self.file.prefix_row_count.saturating_sub(first_row);
         for comparison in comparisons {
             let indexes = Vec::from_iter((0..kinds.len()).filter(|&index| kinds[index].is_none()));
-            for (index, kind, stored_row) in comparison.match_rows(pass, batch, &indexes) {
+            for (index, kind, stored_row) in comparison.match_rows(pass, batch, indexes) {
                 kinds[index] = Some(kind);
                 if index >= prefix_end {
                     let (first_position, latest_stored_row) =

@@ -131,9 +131,10 @@ impl Declarations<'_> {
         self.has_load_id && self.keeps_equal_rows()
     }
 
-    /// Whether `--repeated-rows keep` was given for this file.
-    fn has_keep_flag(&self) -> bool {
-        self.options.repeated_rows == Some(RepeatedRows::Keep) && !self.is_action_saved
+    /// Whether rows are declared new even if they match rows whose source is unknown.
+    fn is_independent(&self) -> bool {
+        self.options.independent_source
+            || self.options.repeated_rows == Some(RepeatedRows::Keep) && !self.is_action_saved
     }
 
     /// Whether a row is a new record even if it equals a stored one in every column.

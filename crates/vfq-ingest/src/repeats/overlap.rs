@@ -12,7 +12,8 @@ use super::{EarlierLoad, Evidence, FileLoad, LoadError, Refusal};
 use crate::row_hash::hash_rows;
 use crate::{Position, SourceBatch};
 
-/// Fewer rows can be equal by coincidence, and `keep` declares them new.
+/// Fewer rows can be equal by coincidence, and `keep` declares them new, unless their positions are
+/// those of two versions of one file.
 const MIN_CONCLUSIVE_ROW_COUNT: usize = 8;
 
 /// Refuses `file` if its rows after the prefix and the rows of a load are equal until either ends.
@@ -25,8 +26,10 @@ pub async fn check_overlap<L: FileLoad>(
     let Some((first_row, first_position)) = read_first_new_row(load, file).await? else {
         return Ok(());
     };
-    for layout in file.list_layouts(index, source).chain(file.list_uncertain_layouts(index, source))
-    {
+    let first_row_hash = hash_rows(&first_row, &file.columns.filled_attributes);
+    let uncertain_layouts = (file.list_uncertain_layouts(index, source))
+        .filter(|layout| hash_rows(&first_row, &layout.attributes) == first_row_hash);
+    for layout in file.list_layouts(index, source).chain(uncertain_layouts) {
         if layout.attributes.is_empty() || matches!(layout.stored_hash, StoredHash::Key { .. }) {
             continue;
         }
@@ -100,9 +103,15 @@ async fn find_equal_load<L: FileLoad>(
         scanning.await.map(|()| hashes == new_hashes[..row_count])
     };
     for earlier in candidates {
-        let row_count = new_hashes.len().min((earlier.rows.end - earlier.rows.start) as usize);
-        if row_count >= MIN_CONCLUSIVE_ROW_COUNT
-            && starts_with_new_rows(earlier.rows.start, MIN_CONCLUSIVE_ROW_COUNT).await?
+        let stored_row_count = (earlier.rows.end - earlier.rows.start) as usize;
+        let row_count = new_hashes.len().min(stored_row_count);
+        // A version of the file has omitted the rows of the prefix too.
+        let may_be_version = earlier.profile.as_ref().is_some_and(|profile| {
+            profile.get_row_count() as usize >= file.prefix_row_count + stored_row_count
+        });
+        if (may_be_version || row_count >= MIN_CONCLUSIVE_ROW_COUNT)
+            && starts_with_new_rows(earlier.rows.start, row_count.min(MIN_CONCLUSIVE_ROW_COUNT))
+                .await?
             && starts_with_new_rows(earlier.rows.start, row_count).await?
         {
             return Ok(Some((earlier, row_count)));

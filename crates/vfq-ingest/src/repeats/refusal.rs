@@ -7,8 +7,8 @@ use crate::error::Position;
 const RESET_HINT: &str = "Stored rows never change: to replace them, ask the steward for vfq \
     owner reset, and load the right files into an empty data directory";
 
-const KEEP_HINT: &str = "Without a key, that also adds the rows that repeat earlier files of this \
-    source, so first remove the rows that those files had";
+const INDEPENDENCE_HINT: &str = "If they are different records, pass --independent-source, or set \
+    independent_source = true in the mapping";
 
 /// Rows of a file that are related to stored rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,14 +94,13 @@ pub enum Refusal {
     ReloadWithOtherValues,
     #[error(
         "{0} repeat records that were loaded without --source. If the file comes from the same \
-         system, omit --source. If they are different records, pass --repeated-rows keep. \
-         {KEEP_HINT}"
+         system, omit --source. {INDEPENDENCE_HINT}"
     )]
     RepeatsWithoutSource(Evidence),
     #[error(
         "{0} match rows of release 0.1.0, which recorded neither their source nor their empty \
-         columns. If the file comes from the same table, name only its filled columns with --map. \
-         If they are different records, pass --repeated-rows keep. {KEEP_HINT}"
+         columns. If the file comes from the same table, remove the rows that 0.1.0 loaded or, if \
+         its other columns are empty, name only the filled ones with --map. {INDEPENDENCE_HINT}"
     )]
     UncertainSource(Evidence),
     #[error(
@@ -122,8 +121,8 @@ pub enum Refusal {
     AmbiguousLostRows(String),
     #[error(
         "{0} equal the first rows of that load in their order, so both may be versions of one \
-         export. If they are, pass --repeated-rows skip-equal. If they are new records, pass an \
-         unused --load-id"
+         export. If they are, pass --repeated-rows skip-equal. If they are new records, remove any \
+         rows before them, and pass an unused --load-id"
     )]
     PossibleVersion(Evidence),
 }

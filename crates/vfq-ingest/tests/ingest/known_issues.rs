@@ -62,19 +62,3 @@ fn known_issue_refuses_to_drop_a_column_without_a_mapping() {
     let result = load_values("service_date,diagnosis\n2026-03-01,E11.9\n", "");
     assert!(result.is_err(), "known issue: an unmapped column is only noted");
 }
-
-#[test]
-#[should_panic(expected = "known issue: keep adds a short earlier version")]
-fn known_issue_keep_adds_no_short_earlier_version() {
-    let mut owner = MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20 K3,03,5"), "");
-    let result = owner.load_file(format_claims("K1,02,10 K2,02,20"), "--repeated-rows keep");
-    assert_ne!(result, Ok(2), "known issue: keep adds a short earlier version");
-}
-
-#[test]
-#[should_panic(expected = "known issue: one value in another column hides the keys of 0.1.0")]
-fn known_issue_source_with_a_newly_filled_column_repeats_no_released_key() {
-    let input = "claim_id,service_date,ndc\nK2,2026-03-02,\nK9,2026-03-09,A10BA02\n";
-    let result = open_owner().load_file(input, "--id-column claim_id --source billing");
-    assert_ne!(result, Ok(2), "known issue: one value in another column hides the keys of 0.1.0");
-}

@@ -143,6 +143,16 @@ fn refuses_matching_rows_of_a_source_whose_only_other_column_is_empty() {
 }
 
 #[test]
+fn source_with_a_newly_filled_column_repeats_no_released_key() {
+    let input = "claim_id,service_date,ndc\nK1,2026-03-02,A10BA02\nK2,2026-03-02,\n";
+    for flags in [format!("{KEY} --source billing"), "--source billing".into()] {
+        let mut owner = open_owner();
+        owner.assert_refusal(input, &flags, &["1 of its rows, from line 3", "empty columns"]);
+        assert_eq!(owner.load_file(input, &format!("{flags} --independent-source")), Ok(2));
+    }
+}
+
+#[test]
 fn source_with_fewer_columns_repeats_rows() {
     let input = "claim_id,service_date,diagnosis_code\nK2,2026-03-02,E119\n";
     assert_eq!(open_owner().load_file(input, &format!("{KEY} --source billing")), Ok(0));

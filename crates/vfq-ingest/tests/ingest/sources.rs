@@ -1,7 +1,7 @@
 //! A `--source` or `--repeated-rows keep` that is added to a job does not store its rows again.
 
 use crate::owner::MemoryOwner;
-use crate::support::format_claims;
+use crate::support::{format_claims, parse_options};
 
 #[test]
 fn keep_adds_only_the_new_rows_of_a_grown_file() {
@@ -45,19 +45,51 @@ fn create_owner_with_branch() -> MemoryOwner {
 }
 
 #[test]
-fn one_equal_row_without_a_source_does_not_block_a_later_file_of_a_source() {
+fn independent_source_skips_only_its_own_repeats() {
     let (mut owner, flags) =
         (create_owner_with_branch(), "--source branch --repeated-rows skip-identical");
-    owner.assert_refusal("age,room\n2,B\n3,A\n", flags, &["without --source", "remove the rows"]);
-    assert_eq!(owner.load_file("age,room\n4,B\n2,B\n5,A\n6,B\n", flags), Ok(3));
+    let input = "age,room\n4,B\n2,B\n5,A\n6,B\n";
+    owner.assert_refusal(input, flags, &["1 of its", "without --source", "--independent-source"]);
+    assert_eq!(owner.load_file(input, &format!("{flags} --independent-source")), Ok(3));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a minority of repeats counts as a coincidence")]
-fn known_issue_later_file_of_a_source_adds_no_row_that_was_loaded_without_one() {
+fn saved_independence_applies_only_to_its_source() {
+    for (flags, expected) in [("", true), ("--source branch", true), ("--source billing", false)] {
+        let saved = parse_options("--source branch --independent-source");
+        assert_eq!(parse_options(flags).with_defaults(saved).independent_source, expected);
+    }
+}
+
+#[test]
+fn later_file_of_a_source_adds_no_row_that_was_loaded_without_one() {
     let input = "age,room\n2,B\n5,A\n6,B\n";
-    let result = create_owner_with_branch().load_file(input, "--source branch");
-    assert_ne!(result, Ok(3), "known issue: a minority of repeats counts as a coincidence");
+    create_owner_with_branch().assert_refusal(input, "--source branch", &["without --source"]);
+}
+
+#[test]
+fn source_without_unmapped_columns_adds_no_row_that_was_loaded_without_one() {
+    let mut owner = MemoryOwner::with_file("age\n1\n2\n", "");
+    owner.assert_refusal("age\n2\n3\n", "--source branch", &["without --source"]);
+    assert_eq!(owner.load_file("age\n2\n3\n", "--source branch --independent-source"), Ok(2));
+}
+
+#[test]
+fn keep_adds_no_short_earlier_version() {
+    let keep = "--repeated-rows keep";
+    let mut owner = MemoryOwner::with_file(format_export(0..3), "");
+    assert_eq!(owner.load_file(format_export(0..6), keep), Ok(3));
+    for row_count in [1, 2, 4, 5] {
+        owner.assert_refusal(format_export(0..row_count), keep, &["versions of one"]);
+    }
+    assert_eq!(owner.load_file(format_export(0..7), keep), Ok(1));
+}
+
+#[test]
+fn keep_refuses_an_unidentified_later_version_of_a_short_file() {
+    let mut owner = MemoryOwner::with_file(format_export(0..2), "");
+    let flags = "--repeated-rows keep --map age=age --map dispense_amount=paid";
+    owner.assert_refusal(format_export(0..30), flags, &["2 of its", "versions of one"]);
 }
 
 /// Returns an export with a totals row, whose claims have the numbers `ids`.
