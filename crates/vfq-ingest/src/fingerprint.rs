@@ -4,6 +4,7 @@
 //! record's key or its date, so none links a patient's records of different days.
 //! Owners store these hashes, so the functions must never change.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 
@@ -50,6 +51,9 @@ pub struct SourceBatch {
     pub field_hashes: Vec<u64>,
     /// `fingerprints` and `field_hashes` in [`FingerprintVersion::V1`], unless they are the same.
     pub(crate) hashes_v1: Option<[Vec<u64>; 2]>,
+    /// What `hashes_v1` would be if the file had canonical JSON and Parquet timestamps in
+    /// microseconds, unless it has.
+    pub(crate) respelled_hashes_v1: Option<[Vec<u64>; 2]>,
     /// The hash of each row's key. Empty unless a key is declared.
     pub key_hashes: Vec<u64>,
     /// The hashes with which earlier loads may have stored the keys: one entry for each result of
@@ -67,7 +71,7 @@ pub(crate) enum FingerprintVersion {
     /// That of profiles up to version 5: JSON as it is written, and neither a time without a colon,
     /// a Parquet list nor the end of a long Parquet text.
     V1,
-    /// The whole content of every field.
+    /// The whole content of every field, with ISO timestamps and UUIDs by value.
     #[default]
     V2,
 }
@@ -102,6 +106,8 @@ pub(crate) struct FieldSums {
     pub unmapped: u64,
     /// The same in [`FingerprintVersion::V1`].
     unmapped_v1: u64,
+    /// The sum for [`SourceBatch::respelled_hashes_v1`].
+    respelled_v1: u64,
     key_by_value: KeySum,
     key_by_spelling: KeySum,
     /// What `key_by_spelling` would gain if its fields were hashed in each of [`visit_spellings`].
@@ -125,6 +131,10 @@ pub(crate) struct FieldHasher {
     pub is_key: bool,
     /// Whether a declared date format has a time of day, which then needs no colon.
     pub has_time_format: bool,
+    /// Whether the column is mapped to a date, even if `column_use` has been changed since.
+    is_date: bool,
+    /// Whether the fields are the bytes of timestamps or UUIDs, which other formats have as text.
+    pub has_binary_values: bool,
     /// Present if the column belongs to the key.
     pub key_column: Option<KeyColumn>,
 }
@@ -235,12 +245,15 @@ impl FingerprintKey {
         let [fingerprints, field_hashes] = self.hash_fields(&rows, sums, |sums| sums.unmapped);
         let hashes_v1 = (sums.iter().any(|sums| sums.unmapped_v1 != sums.unmapped))
             .then(|| self.hash_fields(&rows, sums, |sums| sums.unmapped_v1));
+        let respelled_hashes_v1 = (sums.iter().any(|sums| sums.respelled_v1 != sums.unmapped_v1))
+            .then(|| self.hash_fields(&rows, sums, |sums| sums.respelled_v1));
         let mut batch = SourceBatch {
             rows,
             positions,
             fingerprints,
             field_hashes,
             hashes_v1,
+            respelled_hashes_v1,
             ..SourceBatch::default()
         };
         if let Some(attributes) = key_attributes {
@@ -307,25 +320,33 @@ impl FingerprintKey {
 impl FieldHasher {
     pub fn new(column_name: &str, column_use: ColumnUse, is_key: bool) -> Self {
         let name_hash = hash_names([column_name]);
-        Self { name_hash, column_use, is_key, has_time_format: false, key_column: None }
+        Self {
+            name_hash,
+            column_use,
+            is_key,
+            has_time_format: false,
+            is_date: column_use == ColumnUse::Date,
+            has_binary_values: false,
+            key_column: None,
+        }
     }
 
     /// Adds a field to `sums`: `field` in [`FingerprintVersion::V1`], and otherwise `content`. If the
-    /// column belongs to the key, `decode_field` returns it as text, without the encoding of its file
-    /// format.
+    /// column belongs to the key or `has_binary_values`, `decode_field` returns it as text, without
+    /// the encoding of its file format.
     #[inline]
     pub fn add_field<T: AsRef<[u8]>>(
         &self,
         sums: &mut FieldSums,
         field: &[u8],
         content: &[u8],
-        decode_field: impl FnOnce() -> T,
+        decode_field: impl Fn() -> T,
     ) {
         let earlier_sum = sums.key_by_spelling.sum;
         let term_v1 = self.add_written_field(sums, field);
         let is_timed_date = self.column_use == ColumnUse::Date && self.has_time_format;
         // A missing date has no time of day, whichever marker stands for it.
-        let is_date = |text: &&[u8]| text.iter().any(|byte| matches!(byte, b'1'..=b'9'));
+        let is_date = |text: &&[u8]| has_nonzero_digit(text);
         let content = match is_timed_date && !self.is_unmapped(content) {
             true => trim_key(content).filter(is_date).unwrap_or_default(),
             false => content,
@@ -335,10 +356,30 @@ impl FieldHasher {
             _ if content.is_empty() || !is_timed_date && !self.is_unmapped(content) => 0,
             _ => self.hash_field(content),
         };
-        sums.unmapped = sums.unmapped.wrapping_add(term);
+        sums.respelled_v1 = sums.respelled_v1.wrapping_add(term * u64::from(term_v1 != 0));
+        sums.unmapped = sums.unmapped.wrapping_add(match term {
+            0 => 0,
+            _ if self.has_binary_values => self.hash_value(decode_field().as_ref(), None),
+            _ => self.hash_value(content, Some(term)),
+        });
         if let Some(column) = &self.key_column {
             let written_term = sums.key_by_spelling.sum.wrapping_sub(earlier_sum);
             self.add_key_value(sums, column, decode_field().as_ref(), written_term);
+        }
+    }
+
+    /// Hashes the canonical spelling of the non-empty `text`, whose own hash may be known.
+    #[inline]
+    fn hash_value(&self, text: &[u8], text_hash: Option<u64>) -> u64 {
+        // A written midnight equals the bare `date`, which the row's values have.
+        let is_midnight = |date: &[u8]| {
+            !date.contains(&b':')
+                && text.strip_prefix(date).is_some_and(|time| !has_nonzero_digit(time))
+        };
+        match canonicalize_text(text) {
+            Cow::Borrowed(_) => text_hash.unwrap_or_else(|| self.hash_field(text)),
+            Cow::Owned(value) if self.is_date && is_midnight(&value) => 0,
+            Cow::Owned(value) => self.hash_field(&value),
         }
     }
 
@@ -426,6 +467,10 @@ impl FieldHasher {
 pub(crate) fn hash_names(names: impl IntoIterator<Item = impl AsRef<str>>) -> u64 {
     let names = names.into_iter().map(|name| String::from_iter(normalize_name(name.as_ref())));
     names.map(|name| SipHasher13::new().hash(name.as_bytes())).fold(0, u64::wrapping_add)
+}
+
+fn has_nonzero_digit(text: &[u8]) -> bool {
+    text.iter().any(|byte| matches!(byte, b'1'..=b'9'))
 }
 
 /// Returns the text of a key's `field`, unless it is NULL.

@@ -235,20 +235,17 @@ impl<'a> Comparison<'a> {
             return self.match_changed_legacy_rows(batch, &indexes);
         }
         let lookup_hashes = self.compute_lookup_hashes(batch);
-        let compute_details = |version| {
-            let hashes = match self.layout.is_legacy() {
-                true => batch.get_fingerprints(version),
-                false => batch.get_field_hashes(version),
-            };
+        let compute_details = |fingerprints: &[u64], field_hashes: &[u64]| {
+            let hashes = if self.layout.is_legacy() { fingerprints } else { field_hashes };
             self.compute_detail_hashes(&batch.rows, hashes)
         };
         let version = self.layout.get_fingerprint_version();
-        let detail_hashes = compute_details(version);
+        let detail_hashes =
+            compute_details(batch.get_fingerprints(version), batch.get_field_hashes(version));
         let requires_detail = (pass, self.method) == (Pass::Exact, Method::Values);
-        // JSON that was written canonically has the same hash in both versions.
-        let canonical_details =
-            (requires_detail && version == FingerprintVersion::V1 && batch.hashes_v1.is_some())
-                .then(|| compute_details(FingerprintVersion::V2));
+        let canonical_details = (batch.respelled_hashes_v1.as_ref())
+            .filter(|_| requires_detail && version == FingerprintVersion::V1)
+            .map(|[fingerprints, field_hashes]| compute_details(fingerprints, field_hashes));
         let start_indexes = self.stored_rows.find_start_indexes(&lookup_hashes);
         if (pass, self.method) == (Pass::Exact, Method::Fields) {
             // A stored row that the file also has unchanged is not corrected by it.

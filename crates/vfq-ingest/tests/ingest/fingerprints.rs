@@ -1,6 +1,6 @@
 //! Without a key, rows are identical exactly if all their fields have the same content.
 
-use parquet::data_type::{ByteArrayType, DataType, Int32Type, Int64Type};
+use parquet::data_type::{ByteArrayType, DataType, FixedLenByteArrayType, Int32Type, Int64Type};
 use vfq_ingest::repeats::FileProfile;
 
 use crate::owner::MemoryOwner;
@@ -269,6 +269,53 @@ fn time_of_day_is_identical_in_each_parquet_unit() {
     }
 }
 
+#[test]
+fn timestamp_is_identical_in_each_format() {
+    const MIDNIGHT_MILLISECOND: i64 = 1_706_745_600_000;
+    for name in ["service_date", "updated"] {
+        let field = format!("int64 {name} (TIMESTAMP(MILLIS,false))");
+        let write_parquet =
+            |offset: i64| write_field::<Int64Type>(&field, MIDNIGHT_MILLISECOND + offset);
+        let write_csv = |time| format!("age,{name}\n7,2024-02-01{time}\n").into_bytes();
+        let mut owner = MemoryOwner::new();
+        for (index, (file, expected)) in [
+            (write_csv(""), 1),
+            (write_parquet(0), 0),
+            (write_csv(" 00:00:00"), 0),
+            (write_parquet(60_000), 1),
+            (write_csv(" 00:01:00"), 0),
+            (write_csv("T01:01:00.000+01:00"), 0),
+            (write_parquet(60_500), 1),
+            (write_csv(" 00:01:00.5"), 0),
+            (write_csv(" 00:01:00.501"), 1),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            assert_eq!(owner.load_file(file, SKIP), Ok(expected), "file {index} with {name}");
+        }
+    }
+}
+
+#[test]
+fn uuid_is_identical_in_csv_and_parquet() {
+    let mut owner =
+        MemoryOwner::with_file("age,visit\n7,ABABABAB-ABAB-ABAB-ABAB-ABABABABABAB\n", "");
+    for (byte, expected) in [(0xab, 0), (0xac, 1)] {
+        let field = "fixed_len_byte_array(16) visit (UUID)";
+        let file = write_field::<FixedLenByteArrayType>(field, vec![byte; 16].into());
+        assert_eq!(owner.load_file(file, SKIP), Ok(expected));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unmapped number is compared as text")]
+fn known_issue_unmapped_number_is_identical_in_csv_and_parquet() {
+    let file = write_field::<Int32Type>("int32 fee (DECIMAL(9,2))", 1_250);
+    let result = MemoryOwner::with_file("age,fee\n7,12.50\n", "").load_file(file, SKIP);
+    assert_ne!(result, Ok(1), "known issue: an unmapped number is compared as text");
+}
+
 const RELEASED_RECORDS: [&str; 3] = [
     r#"{"note":"a\/b","service_date":"202503040800","age":1}"#,
     r#"{"note":"a","service_date":"202503040800","age":2}"#,
@@ -296,6 +343,7 @@ fn rows_of_released_loads_still_match() {
     for rows in [[third, &evening, second, first], [first, second, &evening, third]] {
         assert_eq!(owner.load_file(rows.join("\n"), COMPACT_TIMES), Ok(0));
     }
+    assert_eq!(owner.load_file(second.replace(r#""a""#, r#""\u0061""#), COMPACT_TIMES), Ok(0));
     let corrected = third.replace(":3}", ":4}");
     owner.assert_refusal(corrected, "--date-format %Y%m%d%H%M", &["may be corrections"]);
 }

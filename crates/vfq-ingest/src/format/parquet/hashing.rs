@@ -89,7 +89,7 @@ fn decode_timestamp(bytes: &[u8], units_per_second: i64) -> Option<NaiveDateTime
 /// Returns the hasher for `column` and the type in which to read it, unless it adds nothing or is
 /// a list.
 ///
-/// Numbers and dates hash as their text, as in other formats. Any other value hashes as its bytes,
+/// Numbers and dates hash as their text, as in other formats. Any other value is read as its bytes,
 /// so a timestamp keeps its time of day.
 pub fn plan_hashing(
     column: &ColumnDescriptor,
@@ -106,6 +106,8 @@ pub fn plan_hashing(
         (_, ColumnUse::Date) if !hasher.is_key && !hasher.has_time_format => return None,
         (Ok(column_type), _) => column_type,
     };
+    hasher.has_binary_values = matches!(RawEncoding::new(column), RawEncoding::Timestamp { .. })
+        || matches!(column.logical_type_ref(), Some(LogicalType::Uuid));
     Some((hasher, column_type))
 }
 
