@@ -14,12 +14,13 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::{SipHasher13, SipHasher24};
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
-use vfq_rows::RowBatch;
+use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 use crate::error::Position;
 use crate::field::Field;
 use crate::key_text::{
-    SPELLING_COUNT, canonicalize_text, canonicalize_time, count_shift_days, visit_spellings,
+    SPELLING_COUNT, canonicalize_text, canonicalize_time, count_shift_days, has_zone,
+    visit_spellings,
 };
 use crate::mapping::normalize_name;
 use crate::notation::Notation;
@@ -32,6 +33,12 @@ pub(crate) const IDENTIFIER_MASK: u64 = (1 << 48) - 1;
 
 /// The number of a key's attributes that can be mapped later without losing the stored keys.
 const MAX_LATE_ATTRIBUTE_COUNT: usize = 2;
+
+/// The number of a key's dates that another time zone can shift without losing the stored keys.
+pub(crate) const MAX_SHIFTED_DATE_COUNT: usize = 2;
+
+/// The numbers of days by which another time zone can shift the date of a timestamp.
+const DATE_SHIFTS: [i64; 3] = [0, -1, 1];
 
 /// An owner's secret for fingerprints.
 #[derive(Clone, Copy)]
@@ -61,6 +68,8 @@ pub struct SourceBatch {
     pub(crate) earlier_key_hashes: Vec<[Vec<u64>; 2]>,
     /// For each of [`visit_spellings`] that any key has, the hashes by spelling of the keys in it.
     pub(crate) respelled_key_hashes: BTreeMap<usize, Vec<u64>>,
+    /// For each [`KeyEncoding::shift_index`] that changes any key, its hashes by value and by spelling.
+    pub(crate) shifted_key_hashes: BTreeMap<usize, [Vec<u64>; 2]>,
     /// The hash that release 0.1.0 computed from the same columns as `key_hashes`.
     pub identifier_hashes: Vec<u64>,
 }
@@ -85,11 +94,23 @@ pub(crate) struct KeyEncoding {
     pub subset_index: usize,
     /// The index in [`visit_spellings`] of a spelling that replaces the written one.
     pub spelling_index: Option<usize>,
+    /// A digit for each date of the key, which is an index in [`DATE_SHIFTS`].
+    pub shift_index: usize,
 }
 
-/// The attributes to which the columns of a key are mapped.
+/// The attributes to which the columns of a key are mapped, and the first
+/// [`MAX_SHIFTED_DATE_COUNT`] dates among them.
 #[derive(Clone)]
-pub(crate) struct KeyAttributes(pub BTreeSet<AttributeId>);
+pub(crate) struct KeyAttributes(pub BTreeSet<AttributeId>, pub Vec<AttributeId>);
+
+/// A timestamp of a key that names a zone, so that its date depends on `--time-zone`.
+#[derive(Clone, Copy)]
+struct ZonedDate {
+    /// What the sum by value would gain with each of [`DATE_SHIFTS`].
+    value_terms: [u64; DATE_SHIFTS.len()],
+    /// Whether the sum by spelling covers the timestamp. If not, another date is another key.
+    has_written_term: bool,
+}
 
 /// The sum of the parts of a key's fields that the row's values lack.
 #[derive(Clone, Copy, Default)]
@@ -112,6 +133,8 @@ pub(crate) struct FieldSums {
     key_by_spelling: KeySum,
     /// What `key_by_spelling` would gain if its fields were hashed in each of [`visit_spellings`].
     spelling_terms: [u64; SPELLING_COUNT],
+    /// One entry for each date of [`KeyAttributes`].
+    zoned_dates: [Option<ZonedDate>; MAX_SHIFTED_DATE_COUNT],
     /// All fields of the key, as release 0.1.0 hashed them.
     identifiers: u64,
     /// Whether a field of the key is not NULL.
@@ -150,6 +173,8 @@ pub(crate) struct KeyColumn {
     pub zone: Option<TimeZone>,
     /// The result of [`KeyAttributes::find_late_index`] for its attribute.
     pub late_index: Option<usize>,
+    /// The index of its attribute among the dates of [`KeyAttributes`].
+    pub date_index: Option<usize>,
 }
 
 /// The part of a column's fields that the rows' values lack.
@@ -184,6 +209,12 @@ impl SourceBatch {
     pub(crate) fn get_key_hashes(&self, encoding: KeyEncoding) -> &[u64] {
         if encoding == KeyEncoding::default() {
             return &self.key_hashes;
+        }
+        if encoding.shift_index > 0 {
+            return match self.shifted_key_hashes.get(&encoding.shift_index) {
+                Some(hashes) => &hashes[usize::from(encoding.is_by_spelling)],
+                None => self.get_key_hashes(KeyEncoding { shift_index: 0, ..encoding }),
+            };
         }
         let written =
             &self.earlier_key_hashes[encoding.subset_index][usize::from(encoding.is_by_spelling)];
@@ -278,6 +309,11 @@ impl FingerprintKey {
                     batch.respelled_key_hashes.insert(index, hashes.collect());
                 }
             }
+            for index in 1..DATE_SHIFTS.len().pow(attributes.1.len() as u32) {
+                if let Some(hashes) = self.hash_shifted_keys(&batch.rows, sums, attributes, index) {
+                    batch.shifted_key_hashes.insert(index, hashes);
+                }
+            }
             batch.key_hashes = std::mem::take(&mut batch.earlier_key_hashes[0][0]);
             batch.identifier_hashes =
                 sums.par_iter().map(|sums| self.hash_words([0, sums.identifiers])).collect();
@@ -288,6 +324,45 @@ impl FingerprintKey {
     /// Returns the bits under [`IDENTIFIER_MASK`] of a fingerprint of release 0.1.0.
     pub(crate) fn compute_identifier_bits(&self, value_hash: u64, identifier_hash: u64) -> u64 {
         self.hash_words([value_hash, identifier_hash]) & IDENTIFIER_MASK
+    }
+
+    /// Returns the hashes, by value and by spelling, that the keys would have if their zoned dates
+    /// were shifted by `shift_index`. Returns `None` if that shifts a column which has no such date.
+    fn hash_shifted_keys(
+        &self,
+        rows: &RowBatch,
+        sums: &[FieldSums],
+        attributes: &KeyAttributes,
+        shift_index: usize,
+    ) -> Option<[Vec<u64>; 2]> {
+        let digits = attributes.1.iter().enumerate().map(|(index, id)| {
+            (index, id, shift_index / DATE_SHIFTS.len().pow(index as u32) % DATE_SHIFTS.len())
+        });
+        let digits = Vec::from_iter(digits.filter(|&(.., digit)| digit > 0));
+        let is_zoned = |index: usize| sums.iter().any(|sums| sums.zoned_dates[index].is_some());
+        let hash_keys = |is_by_spelling: bool| {
+            let mut rows = rows.clone();
+            let mut key_sums = Vec::from_iter(sums.iter().map(|sums| match is_by_spelling {
+                true => sums.key_by_spelling.sum,
+                false => sums.key_by_value.sum,
+            }));
+            for &(index, id, digit) in &digits {
+                let Some(Column::Integers(dates)) = rows.columns.get_mut(id) else { continue };
+                for ((date, key_sum), sums) in dates.iter_mut().zip(&mut key_sums).zip(sums) {
+                    if let Some(zoned) = sums.zoned_dates[index]
+                        && *date != NULL_INTEGER
+                        && (zoned.has_written_term || !is_by_spelling)
+                    {
+                        *date += DATE_SHIFTS[digit];
+                        let term = if is_by_spelling { 0 } else { zoned.value_terms[digit] };
+                        *key_sum = key_sum.wrapping_add(term);
+                    }
+                }
+            }
+            let keys = hash_rows(&rows, &attributes.0).into_par_iter().zip(key_sums);
+            keys.map(|(value_hash, key_sum)| self.hash_words([value_hash, key_sum])).collect()
+        };
+        digits.iter().all(|&(index, ..)| is_zoned(index)).then(|| [false, true].map(hash_keys))
     }
 
     /// Returns the fingerprints and the field hashes of `rows`, with the sums that `get_sum` selects.
@@ -435,8 +510,22 @@ impl FieldHasher {
                     count_shift_days(&text, format, column.date_notation, zone)
                 });
                 sums.has_ambiguous_key |= shift_days.is_none();
-                let time = canonicalize_time(&text, format, shift_days.unwrap_or(0));
-                if time.is_empty() { 0 } else { self.hash_field(time.as_bytes()) }
+                let hash_time = |date_shift: i64| {
+                    let time =
+                        canonicalize_time(&text, format, shift_days.unwrap_or(0) - date_shift);
+                    if time.is_empty() { 0 } else { self.hash_field(time.as_bytes()) }
+                };
+                match column.date_index.filter(|_| has_zone(&text, format)) {
+                    Some(index) => {
+                        let terms = DATE_SHIFTS.map(hash_time);
+                        sums.zoned_dates[index] = Some(ZonedDate {
+                            value_terms: terms.map(|term| term.wrapping_sub(terms[0])),
+                            has_written_term: written_term != 0,
+                        });
+                        terms[0]
+                    }
+                    None => hash_time(0),
+                }
             }
         };
         sums.key_by_value.add_term(term, text_hash, column.late_index);

@@ -56,6 +56,14 @@ pub(crate) fn canonicalize_time(text: &str, format: Option<&str>, shift_days: i6
     }
 }
 
+/// Whether the date `text`, which has any strftime `format`, has a time of day with a zone.
+pub(crate) fn has_zone(text: &str, format: Option<&str>) -> bool {
+    let fields = parse_format_fields(text, format);
+    fields.timestamp().is_some()
+        || fields.offset().is_some()
+        || split_time(text).is_some_and(|(_, zone)| !zone.is_empty())
+}
+
 /// Returns the number of days by which the written date of the timestamp `text` follows its date in
 /// `site_zone`, or `None` if that depends on an unknown `notation`.
 pub(crate) fn count_shift_days(

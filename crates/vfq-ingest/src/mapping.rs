@@ -8,7 +8,9 @@ use vfq_core::schema::{Attribute, ValueType};
 
 use crate::date::has_time_of_day;
 use crate::error::{ColumnError, IngestError};
-use crate::fingerprint::{ColumnUse, FieldHasher, KeyAttributes, KeyColumn};
+use crate::fingerprint::{
+    ColumnUse, FieldHasher, KeyAttributes, KeyColumn, MAX_SHIFTED_DATE_COUNT,
+};
 use crate::notation::Notation;
 use crate::{IngestOptions, Setting};
 
@@ -159,7 +161,11 @@ impl Mapping {
                     && find_matches(names, id_column) == find_matches(names, &column.name)
             })
         });
-        KeyAttributes(columns.map(|column| column.attribute_id).collect())
+        let dates = columns.clone().filter(|column| column.attribute.value_type == ValueType::Date);
+        KeyAttributes(
+            columns.map(|column| column.attribute_id).collect(),
+            dates.map(|column| column.attribute_id).take(MAX_SHIFTED_DATE_COUNT).collect(),
+        )
     }
 
     /// Whether the column called `name` can belong to the declared key.
@@ -178,10 +184,10 @@ impl Mapping {
         let key_indexes =
             Vec::from_iter(self.id_columns.iter().flat_map(|name| find_matches(names, name)));
         let key_attributes = self.list_key_attributes(names);
-        let find_late_index = |index| {
+        let find_attribute = |index| {
             let columns = (self.columns.iter())
                 .filter(|column| find_matches(names, &column.name).contains(&index));
-            key_attributes.find_late_index(columns.map(|column| column.attribute_id).min()?)
+            columns.map(|column| column.attribute_id).min()
         };
         let create_hasher = |(index, name): (usize, &String)| {
             let is_key =
@@ -198,7 +204,11 @@ impl Mapping {
                 date_format: self.date_format.clone(),
                 date_notation: self.date_notation,
                 zone: self.zone.clone(),
-                late_index: find_late_index(index),
+                late_index: find_attribute(index).and_then(|id| key_attributes.find_late_index(id)),
+                date_index: key_attributes
+                    .1
+                    .iter()
+                    .position(|&id| Some(id) == find_attribute(index)),
             });
             Some((index, hasher))
         };

@@ -45,6 +45,7 @@ pub struct RowReader<'a> {
     key_attributes: Option<KeyAttributes>,
     has_noncanonical_key: bool,
     spelling_indexes: BTreeSet<usize>,
+    shift_indexes: BTreeSet<usize>,
     filled_attributes: BTreeSet<AttributeId>,
     /// The least and the greatest sum of a row's unmapped fields, and the number of rows.
     unmapped_sums: (u64, u64, usize),
@@ -83,6 +84,8 @@ pub(crate) struct KeyColumns {
     pub has_noncanonical_key: bool,
     /// The index of each other common spelling that any key has.
     pub spelling_indexes: BTreeSet<usize>,
+    /// Each [`KeyEncoding::shift_index`] that changes any key.
+    pub shift_indexes: BTreeSet<usize>,
 }
 
 impl KeyColumns {
@@ -98,7 +101,7 @@ impl KeyColumns {
             [false, true].map(|is_by_spelling| KeyEncoding {
                 is_by_spelling,
                 subset_index,
-                spelling_index: None,
+                ..KeyEncoding::default()
             })
         });
         encodings.find(|&encoding| self.compute_names_hash(encoding) == names_hash)
@@ -141,6 +144,7 @@ impl<'a> RowReader<'a> {
                 legacy_names_hash,
                 has_noncanonical_key: self.has_noncanonical_key,
                 spelling_indexes: self.spelling_indexes.clone(),
+                shift_indexes: self.shift_indexes.clone(),
             }
         });
         let unmapped_names = self.mapping.list_unmapped_names(self.source.column_names());
@@ -222,6 +226,7 @@ impl<'a> RowReader<'a> {
                 .then(|| mapping.list_key_attributes(source.column_names())),
             has_noncanonical_key: false,
             spelling_indexes: BTreeSet::new(),
+            shift_indexes: BTreeSet::new(),
             filled_attributes: BTreeSet::new(),
             unmapped_sums: (u64::MAX, 0, 0),
             shapes: ShapeChecker::new(
@@ -287,6 +292,7 @@ impl<'a> RowReader<'a> {
             self.key.fingerprint_rows(batch, positions, &sums, self.key_attributes.as_ref());
         self.has_noncanonical_key |= batch.has_noncanonical_key();
         self.spelling_indexes.extend(batch.respelled_key_hashes.keys());
+        self.shift_indexes.extend(batch.shifted_key_hashes.keys());
         Ok(Some(batch))
     }
 

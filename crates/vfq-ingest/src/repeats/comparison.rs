@@ -328,18 +328,19 @@ impl<'a> Comparison<'a> {
         &self.file.columns.stated_attributes & &self.layout.attributes != self.shared_attributes
     }
 
-    /// Returns the further comparisons that keys need if they were hashed by an unknown spelling: with
-    /// the canonical spelling, and with other common ones.
+    /// Returns the further comparisons that keys need: with the dates of other time zones, and if they
+    /// were hashed by an unknown spelling, with the canonical spelling and with other common ones.
     fn list_respellings(&self) -> Vec<Self> {
-        let (Some(key), Method::Keys(encoding @ KeyEncoding { is_by_spelling: true, .. })) =
-            (&self.file.columns.key, self.method)
-        else {
+        let (Some(key), Method::Keys(encoding)) = (&self.file.columns.key, self.method) else {
             return Vec::new();
         };
-        let canonical = KeyEncoding { is_by_spelling: false, ..encoding };
-        let others = (key.spelling_indexes.iter().filter(|_| encoding.subset_index == 0))
+        let canonical = (encoding.is_by_spelling && key.has_noncanonical_key)
+            .then_some(KeyEncoding { is_by_spelling: false, ..encoding });
+        let spellings = (key.spelling_indexes.iter().filter(|_| encoding.is_by_spelling))
             .map(|&index| KeyEncoding { spelling_index: Some(index), ..encoding });
-        (key.has_noncanonical_key.then_some(canonical).into_iter().chain(others))
+        let shifts =
+            key.shift_indexes.iter().map(|&shift_index| KeyEncoding { shift_index, ..encoding });
+        (spellings.chain(shifts).filter(|_| encoding.subset_index == 0).chain(canonical))
             .map(|respelled| Self {
                 method: Method::Keys(respelled),
                 written_encoding: Some(encoding),

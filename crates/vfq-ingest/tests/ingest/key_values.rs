@@ -1,7 +1,8 @@
 //! A record's identity depends on the value of its key, and not on its spelling or its mapping.
 
 use parquet::data_type::{
-    ByteArray, DataType, DoubleType, FixedLenByteArrayType, FloatType, Int32Type, Int64Type,
+    ByteArray, DataType, DoubleType, FixedLenByteArrayType, FloatType, Int32Type, Int64Type, Int96,
+    Int96Type,
 };
 use vfq_ingest::repeats::FileProfile;
 
@@ -62,6 +63,52 @@ fn timestamp_key_matches_in_every_spelling() {
     let mut owner = MemoryOwner::with_file("service_date,age\n2025-03-04 13:00,7\n", DATE_KEY);
     let input = "service_date,age\n202503041400,7\n202503041300,7\n";
     assert_eq!(owner.load_file(input, &format!("{DATE_KEY} --date-format %Y%m%d%H%M")), Ok(1));
+}
+
+#[test]
+fn int96_timestamp_keeps_its_nanoseconds() {
+    let write_int96 = |nanosecond| {
+        write_record::<Int96Type>("int96 filled", Int96::from(vec![nanosecond, 0, 2_460_739]))
+    };
+    for flags in ["--id-column filled", "--repeated-rows skip-identical"] {
+        let field = "int64 filled (TIMESTAMP(MICROS,false))";
+        let int64 = write_record::<Int64Type>(field, 1_741_046_400_123_456);
+        let (files, mut owner) =
+            ([write_int96(123_456_000), int64, write_int96(123_456_001)], MemoryOwner::new());
+        assert_eq!(files.map(|file| owner.load_file(file, flags)), [1, 0, 1].map(Ok), "{flags}");
+    }
+}
+
+#[test]
+fn timestamp_key_matches_after_a_change_of_the_time_zone() {
+    let zones = ["", "--time-zone America/Chicago", "--time-zone Asia/Tokyo"];
+    let format_days = |days: [u8; 2]| {
+        let rows =
+            (0..48).map(|hour| format!("2025-03-0{}T{:02}:00:00Z,7\n", days[hour / 24], hour % 24));
+        format!("service_date,age\n{}", String::from_iter(rows))
+    };
+    for (earlier_zone, zone) in zones.iter().flat_map(|&earlier| zones.map(|zone| (earlier, zone)))
+    {
+        let mut owner =
+            MemoryOwner::with_file(format_days([3, 4]), &format!("{DATE_KEY} {earlier_zone}"));
+        let mut flags = format!("{DATE_KEY} {zone}");
+        if zone != earlier_zone {
+            owner.assert_refusal(format_days([4, 5]), &flags, &["other values"]);
+            flags += " --changed-rows skip";
+        }
+        assert_eq!(owner.load_file(format_days([4, 5]), &flags), Ok(24), "{earlier_zone}, {zone}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: another reading of a key column gives a new key")]
+fn known_issue_key_matches_after_a_change_of_the_date_order() {
+    let flags =
+        ["day-first", "month-first"].map(|order| format!("{DATE_KEY} --date-order {order}"));
+    let mut owner =
+        MemoryOwner::with_file("service_date,age\n03/04/2025,6\n03/04/2025,7\n", &flags[0]);
+    let result = owner.load_file("service_date,age\n03/04/2025,7\n", &flags[1]);
+    assert_ne!(result, Ok(1), "known issue: another reading of a key column gives a new key");
 }
 
 #[test]

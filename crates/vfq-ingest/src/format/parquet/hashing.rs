@@ -40,10 +40,10 @@ impl RawEncoding {
 
     /// Returns `bytes` in a form that does not depend on the unit of a time or on JSON spacing.
     pub fn decode_content(self, bytes: &[u8]) -> Cow<'_, [u8]> {
-        match (self, <[u8; 8]>::try_from(bytes)) {
-            (Self::Timestamp { units_per_second }, Ok(value)) if units_per_second != 1_000_000 => {
-                let nanoseconds = i128::from(i64::from_le_bytes(value))
-                    * i128::from(1_000_000_000 / units_per_second);
+        match self {
+            Self::Timestamp { units_per_second }
+                if let Some(nanoseconds) = decode_nanoseconds(bytes, units_per_second) =>
+            {
                 match i64::try_from(nanoseconds / 1_000) {
                     Ok(microseconds) if nanoseconds % 1_000 == 0 => {
                         microseconds.to_le_bytes().to_vec().into()
@@ -51,14 +51,14 @@ impl RawEncoding {
                     _ => nanoseconds.to_le_bytes().to_vec().into(),
                 }
             }
-            (Self::TimeOfDay { units_per_second }, _)
+            Self::TimeOfDay { units_per_second }
                 if let Some(time) = decode_timestamp(bytes, units_per_second) =>
             {
                 // A value outside of one day, such as 24:00:00, keeps its date.
                 time.to_string().trim_start_matches("1970-01-01 ").as_bytes().to_vec().into()
             }
-            (Self::Timestamp { .. } | Self::TimeOfDay { .. }, _) => bytes.into(),
-            _ => canonicalize_json(bytes),
+            Self::Timestamp { .. } | Self::TimeOfDay { .. } => bytes.into(),
+            Self::Text | Self::Binary => canonicalize_json(bytes),
         }
     }
 
@@ -76,12 +76,21 @@ impl RawEncoding {
     }
 }
 
-/// Decodes a number of units since 1970.
-fn decode_timestamp(bytes: &[u8], units_per_second: i64) -> Option<NaiveDateTime> {
-    let value = i64::from_le_bytes(bytes.try_into().ok()?);
-    let nanosecond = value.rem_euclid(units_per_second) * (1_000_000_000 / units_per_second);
+/// Decodes a number of units. For INT96, a number of further nanoseconds can follow it.
+fn decode_nanoseconds(bytes: &[u8], units_per_second: i64) -> Option<i128> {
+    let (units, remainder) = bytes.split_first_chunk()?;
+    let remainder = remainder.try_into().map_or(0, i64::from_le_bytes);
     Some(
-        DateTime::from_timestamp(value.div_euclid(units_per_second), nanosecond as u32)?
+        i128::from(i64::from_le_bytes(*units)) * i128::from(1_000_000_000 / units_per_second)
+            + i128::from(remainder),
+    )
+}
+
+fn decode_timestamp(bytes: &[u8], units_per_second: i64) -> Option<NaiveDateTime> {
+    let nanoseconds = decode_nanoseconds(bytes, units_per_second)?;
+    let seconds = nanoseconds.div_euclid(1_000_000_000).try_into().ok()?;
+    Some(
+        DateTime::from_timestamp(seconds, nanoseconds.rem_euclid(1_000_000_000) as u32)?
             .naive_utc(),
     )
 }
@@ -127,9 +136,13 @@ pub fn hash_field(
             sums.has_rounded_key |= hasher.key_column.is_some() && field.is_rounded_integer();
         }
         _ => {
-            let truncated = &bytes[..bytes.len().min(MAX_FIELD_SIZE_BYTES + 1)];
+            let size_bytes_v1 = match encoding {
+                RawEncoding::Timestamp { .. } => size_of::<i64>(),
+                _ => MAX_FIELD_SIZE_BYTES + 1,
+            };
+            let truncated = &bytes[..bytes.len().min(size_bytes_v1)];
             let content = encoding.decode_content(bytes);
-            hasher.add_field(sums, truncated, &content, || encoding.decode_key(truncated));
+            hasher.add_field(sums, truncated, &content, || encoding.decode_key(bytes));
             sums.has_rounded_key |=
                 hasher.key_column.is_some() && bytes.len() > MAX_FIELD_SIZE_BYTES;
         }

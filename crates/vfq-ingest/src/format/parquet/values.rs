@@ -52,6 +52,10 @@ impl ValueRequest<'_> {
                 }),
             ColumnReader::Int96ColumnReader(reader) => self.read_values(reader, |value, output| {
                 output.extend(column_type.encode_int64(value.to_millis()));
+                let nanosecond = i64::from(value.data()[1]) << 32 | i64::from(value.data()[0]);
+                if matches!(column_type, ColumnType::Text) && nanosecond % 1_000_000 != 0 {
+                    output.extend((nanosecond % 1_000_000).to_le_bytes());
+                }
             }),
             ColumnReader::FloatColumnReader(reader) => {
                 self.read_values(reader, |value, output| output.extend(value.to_le_bytes()))
