@@ -9,7 +9,21 @@
   canonicalized too. A date needs a nonzero digit to have a time. Timestamps outside lists had the same mistake, and ignore their unit.
 - **Tests:** `tests/ingest/fingerprints.rs`, from `parquet_lists_are_compared_by_value` to `missing_date_has_no_time_of_day`.
 - **Cost:** Each number in a list is formatted, and text in brackets is parsed. The hashes of the unreleased profile version 6 changed.
-- **Open:** The order of a map inside another Parquet value still counts, because its entries would have to be paired across leaves at
-  each level (`known_issue_order_of_a_nested_parquet_map_does_not_distinguish_rows`).
-  As in earlier releases, text over 401 bytes differs between Parquet and the other formats
-  (`known_issue_long_text_is_identical_in_csv_and_parquet`). No fix was attempted.
+
+## A second fix
+
+A model tester of the operator's tools found the two cases of timestamps, each as 200 rows instead of 150.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Nested maps | Entries were paired across leaves only at the top level | The value is rebuilt from the repetition levels, and every map is sorted | `order_of_a_nested_parquet_map_does_not_distinguish_rows`, `list_of_parquet_maps_has_an_order_only_between_its_maps` |
+| Text over 401 bytes | Only Parquet replaced its end by a hash | The whole text is hashed | `long_text_is_identical_in_csv_and_parquet` |
+| Timestamps and UUIDs | Parquet hashed their bytes, and other formats their spelling | They hash by value, as in keys | `timestamp_is_identical_in_each_format`, `uuid_is_identical_in_csv_and_parquet` |
+| INT96, also in keys | It was cut to milliseconds, which also merged different rows | The remainder is kept, except in released hashes | `int96_timestamp_keeps_its_nanoseconds` |
+
+- **A wrong first try:** Midnight in UTC equalled the bare date in a mapped column too. A fingerprint must separate whatever the key
+  separates, because a file with stored digests is skipped before keys are compared. An existing test of keys showed this.
+- **Cost:** The hashes of profile version 6 changed again. Each text timestamp is parsed, and its row hashed in both versions. A third
+  sum keeps the matches with released rows of canonical JSON. Long texts are copied once more. The time was not measured.
+- **Open:** `12.50` in CSV differs from that number in Parquet (`known_issue_unmapped_number_is_identical_in_csv_and_parquet`), as
+  `True` does from a boolean. Reading such text as a number would merge the codes `250.1` and `250.10`, and so lose rows. Nothing else was tried.

@@ -19,3 +19,10 @@ An announcement shows where a load ended, and [is now used](bug-restored-file-dr
 - Earlier roots, which would verify each prefix. No request returns an earlier log entry to an owner.
 - Trying each split against the last root. Salts depend on the row index, so each split hashes all later rows again, and the
   number of orders grows exponentially with the loads.
+
+## A third look, without code
+
+Ingest alone cannot fix this. In the test, the first command sees an empty owner, a file of 30 rows, and a logged root of 33 rows. The
+other 3 rows may follow any of the 30, and the root cannot be checked without them. Once they arrive, 31 positions must be tried at up
+to 33 row hashes each, which is about 10^12 hashes for a million rows. A fix needs a request that returns an owner's earlier roots, and
+a row store that verifies each prefix against them.

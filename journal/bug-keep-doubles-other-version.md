@@ -8,5 +8,4 @@
   until either ends, the file is refused. Skipping them would be a guess, since `keep` declares equal rows new.
 - **Tests:** `keep_refuses_an_earlier_version_of_a_stored_file`, `keep_refuses_a_grown_file_that_neither_digests_nor_bytes_identify`.
 - **Cost:** Up to two more passes over such a file. New records that do match need `--load-id`.
-- **Open:** Fewer than 8 rows can be equal by coincidence, so they are still added
-  (`known_issue_keep_adds_no_short_earlier_version`).
+- **Later:** Fewer than 8 rows were still added, until [a further fix](bug-remaining-doubled-rows.md).

@@ -1,6 +1,6 @@
 //! Footers and stray quotes never change the number of records silently.
 
-use parquet::data_type::{ByteArrayType, Int32Type};
+use parquet::data_type::{ByteArrayType, Int32Type, Int64Type};
 use vfq_ingest::IngestOptions;
 
 use crate::parquet::{create_writer, write_column};
@@ -158,4 +158,17 @@ fn refuses_quotes_that_enclose_rows_until_their_meaning_is_declared() {
     }
     assert_error("age,\"note\n1,a\n2,b\"\n3,c\n", &["line 1", "--quotes"]);
     assert_rows("age,sex,note\n1,F,\"Main St\nSpringfield, IL, US\"\n", &["1|F"]);
+}
+
+#[test]
+fn bytes_of_an_unmapped_parquet_time_are_no_label() {
+    for annotation in ["TIMESTAMP_MICROS", "TIME_MICROS"] {
+        let mut writer =
+            create_writer(&format!("optional int32 age; optional int64 start ({annotation});"));
+        let mut group = writer.next_row_group().unwrap();
+        write_column::<Int32Type>(&mut group, [Some(7); 3].into_iter());
+        write_column::<Int64Type>(&mut group, b"01A".iter().map(|&byte| Some(byte.into())));
+        group.close().unwrap();
+        assert_eq!(load_values(writer.into_inner().unwrap(), "").map(|rows| rows.len()), Ok(3));
+    }
 }

@@ -128,7 +128,13 @@ impl ParquetSource {
         }
         let is_mapped = |index: usize| columns.iter().any(|column| column.0 == index);
         hashed_columns.sort_by_key(|&(index, ..)| is_mapped(index));
-        for (index, _, column_type) in hashed_columns.iter().filter(|column| !is_mapped(column.0)) {
+        for (index, hasher, column_type) in
+            hashed_columns.iter().filter(|column| !is_mapped(column.0))
+        {
+            // The bytes of these values are no text, so they cannot be a label.
+            let is_binary = hasher.has_binary_values
+                || matches!(RawEncoding::new(&descriptors[*index]), RawEncoding::TimeOfDay { .. });
+            let column_type = if is_binary { &ColumnType::Date } else { column_type };
             filter.add_column(&names[*index], FieldRole::Unmapped, column_type);
         }
         Ok(Self {
