@@ -63,6 +63,11 @@ pub enum IngestError {
     StrayQuote { line: u64, last_line: u64 },
     #[error("line {line}: the row exceeds {max_size_bytes} bytes; a closing quote may be missing")]
     RowTooLarge { line: u64, max_size_bytes: usize },
+    #[error(
+        "line {line} has at least {min_size_bytes} consecutive zero bytes, which may have replaced \
+         rows in a crash; export the file again, or remove them if they are padding"
+    )]
+    ZeroedSector { line: u64, min_size_bytes: usize },
     #[error("line {line}, byte {offset}: {reason}; expected one JSON object on each line")]
     InvalidJson { line: u64, offset: usize, reason: String },
     #[error("the Parquet file is incomplete, damaged or unsupported: {0}")]

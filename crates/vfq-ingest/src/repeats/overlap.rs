@@ -94,13 +94,15 @@ async fn find_equal_load<L: FileLoad>(
     });
     scanning.await?;
     let (new_hashes, schema) = (&file_hashes[file.prefix_row_count..], load.attributes().to_vec());
-    let mut starts_with_new_rows = async |first_row: u64, row_count: usize| {
+    let mut count_equal_rows = async |first_row: u64, row_count: usize| {
         let (rows, mut hashes) = (first_row..first_row + row_count as u64, Vec::new());
         let scanning = load.scan_rows(rows, &layout.attributes, |mut batch, field_hashes| {
             layout.normalize_rows(&mut batch, &schema);
             hashes.extend(hash_with_fields(&batch, &field_hashes));
         });
-        scanning.await.map(|()| hashes == new_hashes[..row_count])
+        scanning.await.map(|()| {
+            hashes.iter().zip(new_hashes).take_while(|(left, right)| left == right).count()
+        })
     };
     for earlier in candidates {
         let stored_row_count = (earlier.rows.end - earlier.rows.start) as usize;
@@ -109,12 +111,20 @@ async fn find_equal_load<L: FileLoad>(
         let may_be_version = earlier.profile.as_ref().is_some_and(|profile| {
             profile.get_row_count() as usize >= file.prefix_row_count + stored_row_count
         });
-        if (may_be_version || row_count >= MIN_CONCLUSIVE_ROW_COUNT)
-            && starts_with_new_rows(earlier.rows.start, row_count.min(MIN_CONCLUSIVE_ROW_COUNT))
-                .await?
-            && starts_with_new_rows(earlier.rows.start, row_count).await?
+        // The shorter file may have been read while its last line was incomplete.
+        let min_equal_count = row_count.saturating_sub(1).max(if may_be_version {
+            1
+        } else {
+            MIN_CONCLUSIVE_ROW_COUNT
+        });
+        let sample_count = min_equal_count.min(MIN_CONCLUSIVE_ROW_COUNT);
+        if row_count >= min_equal_count
+            && count_equal_rows(earlier.rows.start, sample_count).await? == sample_count
         {
-            return Ok(Some((earlier, row_count)));
+            let equal_count = count_equal_rows(earlier.rows.start, row_count).await?;
+            if equal_count >= min_equal_count {
+                return Ok(Some((earlier, equal_count)));
+            }
         }
     }
     Ok(None)

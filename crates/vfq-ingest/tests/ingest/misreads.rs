@@ -207,3 +207,11 @@ fn refuses_an_ambiguous_number_in_a_comma_delimited_file() {
     assert_eq!(load_values(input, "--decimal-separator comma").unwrap(), ["1250.00|F"]);
     assert_eq!(load_values(format!("{input}M,0.500\n"), "").unwrap(), ["1.25|F", "0.50|M"]);
 }
+
+#[test]
+fn rejects_a_zeroed_sector_in_an_unmapped_field() {
+    let [sector, padding] = [512, 511].map(|size| "\0".repeat(size));
+    assert_error(format!("age,note\n1,a\n2,b{sector}c\n"), &["line 3", "zero bytes"]);
+    assert_error(format!("{{\"age\":2,\"note\":\"b{sector}c\"}}\n"), &["line 1"]);
+    assert_rows(format!("age,note\n1,a\n2,b{padding}c{padding}\n").as_str(), &["1", "2"]);
+}

@@ -116,3 +116,13 @@ fn keep_refuses_a_grown_file_that_neither_digests_nor_bytes_identify() {
     let flags = "--repeated-rows keep --map age=age --map dispense_amount=paid";
     owner.assert_refusal(format_export(0..30), flags, &["20 of its", "versions of one"]);
 }
+
+#[test]
+fn keep_refuses_another_version_of_a_file_with_an_incomplete_last_line() {
+    let complete = "age,note\n1,first\n2,second\n3,third\n4,fourth\n";
+    let incomplete = complete.strip_suffix("rd\n4,fourth\n").unwrap();
+    for [earlier, input] in [[incomplete, complete], [complete, incomplete]] {
+        let mut owner = MemoryOwner::with_file(earlier, "");
+        owner.assert_refusal(input, "--repeated-rows keep", &["2 of its", "versions of one"]);
+    }
+}
