@@ -4,6 +4,7 @@
 //! record's key or its date, so none links a patient's records of different days.
 //! Owners store these hashes, so the functions must never change.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 
@@ -13,12 +14,13 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::{SipHasher13, SipHasher24};
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
-use vfq_rows::RowBatch;
+use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 use crate::error::Position;
 use crate::field::Field;
 use crate::key_text::{
-    SPELLING_COUNT, canonicalize_text, canonicalize_time, count_shift_days, visit_spellings,
+    SPELLING_COUNT, canonicalize_text, canonicalize_time, count_shift_days, has_zone,
+    visit_spellings,
 };
 use crate::mapping::normalize_name;
 use crate::notation::Notation;
@@ -31,6 +33,12 @@ pub(crate) const IDENTIFIER_MASK: u64 = (1 << 48) - 1;
 
 /// The number of a key's attributes that can be mapped later without losing the stored keys.
 const MAX_LATE_ATTRIBUTE_COUNT: usize = 2;
+
+/// The number of a key's dates that another time zone can shift without losing the stored keys.
+pub(crate) const MAX_SHIFTED_DATE_COUNT: usize = 2;
+
+/// The numbers of days by which another time zone can shift the date of a timestamp.
+const DATE_SHIFTS: [i64; 3] = [0, -1, 1];
 
 /// An owner's secret for fingerprints.
 #[derive(Clone, Copy)]
@@ -50,6 +58,9 @@ pub struct SourceBatch {
     pub field_hashes: Vec<u64>,
     /// `fingerprints` and `field_hashes` in [`FingerprintVersion::V1`], unless they are the same.
     pub(crate) hashes_v1: Option<[Vec<u64>; 2]>,
+    /// What `hashes_v1` would be if the file had canonical JSON and Parquet timestamps in
+    /// microseconds, unless it has.
+    pub(crate) respelled_hashes_v1: Option<[Vec<u64>; 2]>,
     /// The hash of each row's key. Empty unless a key is declared.
     pub key_hashes: Vec<u64>,
     /// The hashes with which earlier loads may have stored the keys: one entry for each result of
@@ -57,6 +68,8 @@ pub struct SourceBatch {
     pub(crate) earlier_key_hashes: Vec<[Vec<u64>; 2]>,
     /// For each of [`visit_spellings`] that any key has, the hashes by spelling of the keys in it.
     pub(crate) respelled_key_hashes: BTreeMap<usize, Vec<u64>>,
+    /// For each [`KeyEncoding::shift_index`] that changes any key, its hashes by value and by spelling.
+    pub(crate) shifted_key_hashes: BTreeMap<usize, [Vec<u64>; 2]>,
     /// The hash that release 0.1.0 computed from the same columns as `key_hashes`.
     pub identifier_hashes: Vec<u64>,
 }
@@ -67,7 +80,7 @@ pub(crate) enum FingerprintVersion {
     /// That of profiles up to version 5: JSON as it is written, and neither a time without a colon,
     /// a Parquet list nor the end of a long Parquet text.
     V1,
-    /// The whole content of every field.
+    /// The whole content of every field, with ISO timestamps and UUIDs by value.
     #[default]
     V2,
 }
@@ -81,11 +94,23 @@ pub(crate) struct KeyEncoding {
     pub subset_index: usize,
     /// The index in [`visit_spellings`] of a spelling that replaces the written one.
     pub spelling_index: Option<usize>,
+    /// A digit for each date of the key, which is an index in [`DATE_SHIFTS`].
+    pub shift_index: usize,
 }
 
-/// The attributes to which the columns of a key are mapped.
+/// The attributes to which the columns of a key are mapped, and the first
+/// [`MAX_SHIFTED_DATE_COUNT`] dates among them.
 #[derive(Clone)]
-pub(crate) struct KeyAttributes(pub BTreeSet<AttributeId>);
+pub(crate) struct KeyAttributes(pub BTreeSet<AttributeId>, pub Vec<AttributeId>);
+
+/// A timestamp of a key that names a zone, so that its date depends on `--time-zone`.
+#[derive(Clone, Copy)]
+struct ZonedDate {
+    /// What the sum by value would gain with each of [`DATE_SHIFTS`].
+    value_terms: [u64; DATE_SHIFTS.len()],
+    /// Whether the sum by spelling covers the timestamp. If not, another date is another key.
+    has_written_term: bool,
+}
 
 /// The sum of the parts of a key's fields that the row's values lack.
 #[derive(Clone, Copy, Default)]
@@ -102,10 +127,14 @@ pub(crate) struct FieldSums {
     pub unmapped: u64,
     /// The same in [`FingerprintVersion::V1`].
     unmapped_v1: u64,
+    /// The sum for [`SourceBatch::respelled_hashes_v1`].
+    respelled_v1: u64,
     key_by_value: KeySum,
     key_by_spelling: KeySum,
     /// What `key_by_spelling` would gain if its fields were hashed in each of [`visit_spellings`].
     spelling_terms: [u64; SPELLING_COUNT],
+    /// One entry for each date of [`KeyAttributes`].
+    zoned_dates: [Option<ZonedDate>; MAX_SHIFTED_DATE_COUNT],
     /// All fields of the key, as release 0.1.0 hashed them.
     identifiers: u64,
     /// Whether a field of the key is not NULL.
@@ -125,6 +154,10 @@ pub(crate) struct FieldHasher {
     pub is_key: bool,
     /// Whether a declared date format has a time of day, which then needs no colon.
     pub has_time_format: bool,
+    /// Whether the column is mapped to a date, even if `column_use` has been changed since.
+    is_date: bool,
+    /// Whether the fields are the bytes of timestamps or UUIDs, which other formats have as text.
+    pub has_binary_values: bool,
     /// Present if the column belongs to the key.
     pub key_column: Option<KeyColumn>,
 }
@@ -140,6 +173,8 @@ pub(crate) struct KeyColumn {
     pub zone: Option<TimeZone>,
     /// The result of [`KeyAttributes::find_late_index`] for its attribute.
     pub late_index: Option<usize>,
+    /// The index of its attribute among the dates of [`KeyAttributes`].
+    pub date_index: Option<usize>,
 }
 
 /// The part of a column's fields that the rows' values lack.
@@ -174,6 +209,12 @@ impl SourceBatch {
     pub(crate) fn get_key_hashes(&self, encoding: KeyEncoding) -> &[u64] {
         if encoding == KeyEncoding::default() {
             return &self.key_hashes;
+        }
+        if encoding.shift_index > 0 {
+            return match self.shifted_key_hashes.get(&encoding.shift_index) {
+                Some(hashes) => &hashes[usize::from(encoding.is_by_spelling)],
+                None => self.get_key_hashes(KeyEncoding { shift_index: 0, ..encoding }),
+            };
         }
         let written =
             &self.earlier_key_hashes[encoding.subset_index][usize::from(encoding.is_by_spelling)];
@@ -235,12 +276,15 @@ impl FingerprintKey {
         let [fingerprints, field_hashes] = self.hash_fields(&rows, sums, |sums| sums.unmapped);
         let hashes_v1 = (sums.iter().any(|sums| sums.unmapped_v1 != sums.unmapped))
             .then(|| self.hash_fields(&rows, sums, |sums| sums.unmapped_v1));
+        let respelled_hashes_v1 = (sums.iter().any(|sums| sums.respelled_v1 != sums.unmapped_v1))
+            .then(|| self.hash_fields(&rows, sums, |sums| sums.respelled_v1));
         let mut batch = SourceBatch {
             rows,
             positions,
             fingerprints,
             field_hashes,
             hashes_v1,
+            respelled_hashes_v1,
             ..SourceBatch::default()
         };
         if let Some(attributes) = key_attributes {
@@ -265,6 +309,11 @@ impl FingerprintKey {
                     batch.respelled_key_hashes.insert(index, hashes.collect());
                 }
             }
+            for index in 1..DATE_SHIFTS.len().pow(attributes.1.len() as u32) {
+                if let Some(hashes) = self.hash_shifted_keys(&batch.rows, sums, attributes, index) {
+                    batch.shifted_key_hashes.insert(index, hashes);
+                }
+            }
             batch.key_hashes = std::mem::take(&mut batch.earlier_key_hashes[0][0]);
             batch.identifier_hashes =
                 sums.par_iter().map(|sums| self.hash_words([0, sums.identifiers])).collect();
@@ -275,6 +324,45 @@ impl FingerprintKey {
     /// Returns the bits under [`IDENTIFIER_MASK`] of a fingerprint of release 0.1.0.
     pub(crate) fn compute_identifier_bits(&self, value_hash: u64, identifier_hash: u64) -> u64 {
         self.hash_words([value_hash, identifier_hash]) & IDENTIFIER_MASK
+    }
+
+    /// Returns the hashes, by value and by spelling, that the keys would have if their zoned dates
+    /// were shifted by `shift_index`. Returns `None` if that shifts a column which has no such date.
+    fn hash_shifted_keys(
+        &self,
+        rows: &RowBatch,
+        sums: &[FieldSums],
+        attributes: &KeyAttributes,
+        shift_index: usize,
+    ) -> Option<[Vec<u64>; 2]> {
+        let digits = attributes.1.iter().enumerate().map(|(index, id)| {
+            (index, id, shift_index / DATE_SHIFTS.len().pow(index as u32) % DATE_SHIFTS.len())
+        });
+        let digits = Vec::from_iter(digits.filter(|&(.., digit)| digit > 0));
+        let is_zoned = |index: usize| sums.iter().any(|sums| sums.zoned_dates[index].is_some());
+        let hash_keys = |is_by_spelling: bool| {
+            let mut rows = rows.clone();
+            let mut key_sums = Vec::from_iter(sums.iter().map(|sums| match is_by_spelling {
+                true => sums.key_by_spelling.sum,
+                false => sums.key_by_value.sum,
+            }));
+            for &(index, id, digit) in &digits {
+                let Some(Column::Integers(dates)) = rows.columns.get_mut(id) else { continue };
+                for ((date, key_sum), sums) in dates.iter_mut().zip(&mut key_sums).zip(sums) {
+                    if let Some(zoned) = sums.zoned_dates[index]
+                        && *date != NULL_INTEGER
+                        && (zoned.has_written_term || !is_by_spelling)
+                    {
+                        *date += DATE_SHIFTS[digit];
+                        let term = if is_by_spelling { 0 } else { zoned.value_terms[digit] };
+                        *key_sum = key_sum.wrapping_add(term);
+                    }
+                }
+            }
+            let keys = hash_rows(&rows, &attributes.0).into_par_iter().zip(key_sums);
+            keys.map(|(value_hash, key_sum)| self.hash_words([value_hash, key_sum])).collect()
+        };
+        digits.iter().all(|&(index, ..)| is_zoned(index)).then(|| [false, true].map(hash_keys))
     }
 
     /// Returns the fingerprints and the field hashes of `rows`, with the sums that `get_sum` selects.
@@ -307,25 +395,33 @@ impl FingerprintKey {
 impl FieldHasher {
     pub fn new(column_name: &str, column_use: ColumnUse, is_key: bool) -> Self {
         let name_hash = hash_names([column_name]);
-        Self { name_hash, column_use, is_key, has_time_format: false, key_column: None }
+        Self {
+            name_hash,
+            column_use,
+            is_key,
+            has_time_format: false,
+            is_date: column_use == ColumnUse::Date,
+            has_binary_values: false,
+            key_column: None,
+        }
     }
 
     /// Adds a field to `sums`: `field` in [`FingerprintVersion::V1`], and otherwise `content`. If the
-    /// column belongs to the key, `decode_field` returns it as text, without the encoding of its file
-    /// format.
+    /// column belongs to the key or `has_binary_values`, `decode_field` returns it as text, without
+    /// the encoding of its file format.
     #[inline]
     pub fn add_field<T: AsRef<[u8]>>(
         &self,
         sums: &mut FieldSums,
         field: &[u8],
         content: &[u8],
-        decode_field: impl FnOnce() -> T,
+        decode_field: impl Fn() -> T,
     ) {
         let earlier_sum = sums.key_by_spelling.sum;
         let term_v1 = self.add_written_field(sums, field);
         let is_timed_date = self.column_use == ColumnUse::Date && self.has_time_format;
         // A missing date has no time of day, whichever marker stands for it.
-        let is_date = |text: &&[u8]| text.iter().any(|byte| matches!(byte, b'1'..=b'9'));
+        let is_date = |text: &&[u8]| has_nonzero_digit(text);
         let content = match is_timed_date && !self.is_unmapped(content) {
             true => trim_key(content).filter(is_date).unwrap_or_default(),
             false => content,
@@ -335,10 +431,30 @@ impl FieldHasher {
             _ if content.is_empty() || !is_timed_date && !self.is_unmapped(content) => 0,
             _ => self.hash_field(content),
         };
-        sums.unmapped = sums.unmapped.wrapping_add(term);
+        sums.respelled_v1 = sums.respelled_v1.wrapping_add(term * u64::from(term_v1 != 0));
+        sums.unmapped = sums.unmapped.wrapping_add(match term {
+            0 => 0,
+            _ if self.has_binary_values => self.hash_value(decode_field().as_ref(), None),
+            _ => self.hash_value(content, Some(term)),
+        });
         if let Some(column) = &self.key_column {
             let written_term = sums.key_by_spelling.sum.wrapping_sub(earlier_sum);
             self.add_key_value(sums, column, decode_field().as_ref(), written_term);
+        }
+    }
+
+    /// Hashes the canonical spelling of the non-empty `text`, whose own hash may be known.
+    #[inline]
+    fn hash_value(&self, text: &[u8], text_hash: Option<u64>) -> u64 {
+        // A written midnight equals the bare `date`, which the row's values have.
+        let is_midnight = |date: &[u8]| {
+            !date.contains(&b':')
+                && text.strip_prefix(date).is_some_and(|time| !has_nonzero_digit(time))
+        };
+        match canonicalize_text(text) {
+            Cow::Borrowed(_) => text_hash.unwrap_or_else(|| self.hash_field(text)),
+            Cow::Owned(value) if self.is_date && is_midnight(&value) => 0,
+            Cow::Owned(value) => self.hash_field(&value),
         }
     }
 
@@ -394,8 +510,22 @@ impl FieldHasher {
                     count_shift_days(&text, format, column.date_notation, zone)
                 });
                 sums.has_ambiguous_key |= shift_days.is_none();
-                let time = canonicalize_time(&text, format, shift_days.unwrap_or(0));
-                if time.is_empty() { 0 } else { self.hash_field(time.as_bytes()) }
+                let hash_time = |date_shift: i64| {
+                    let time =
+                        canonicalize_time(&text, format, shift_days.unwrap_or(0) - date_shift);
+                    if time.is_empty() { 0 } else { self.hash_field(time.as_bytes()) }
+                };
+                match column.date_index.filter(|_| has_zone(&text, format)) {
+                    Some(index) => {
+                        let terms = DATE_SHIFTS.map(hash_time);
+                        sums.zoned_dates[index] = Some(ZonedDate {
+                            value_terms: terms.map(|term| term.wrapping_sub(terms[0])),
+                            has_written_term: written_term != 0,
+                        });
+                        terms[0]
+                    }
+                    None => hash_time(0),
+                }
             }
         };
         sums.key_by_value.add_term(term, text_hash, column.late_index);
@@ -426,6 +556,10 @@ impl FieldHasher {
 pub(crate) fn hash_names(names: impl IntoIterator<Item = impl AsRef<str>>) -> u64 {
     let names = names.into_iter().map(|name| String::from_iter(normalize_name(name.as_ref())));
     names.map(|name| SipHasher13::new().hash(name.as_bytes())).fold(0, u64::wrapping_add)
+}
+
+fn has_nonzero_digit(text: &[u8]) -> bool {
+    text.iter().any(|byte| matches!(byte, b'1'..=b'9'))
 }
 
 /// Returns the text of a key's `field`, unless it is NULL.

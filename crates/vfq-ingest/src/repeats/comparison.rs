@@ -110,34 +110,27 @@ impl NewFile {
         index: &'a HistoryIndex,
         source: &str,
     ) -> impl Iterator<Item = &'a Layout> {
-        index.list_layouts(source).into_iter().filter(move |layout| {
-            match self.compares_uncertain_layouts {
-                true => self.is_uncertain_layout(layout, source),
-                false => self.is_own_layout(layout, source),
-            }
+        let layouts = index.list_layouts(source).into_iter();
+        layouts.filter(move |layout| {
+            self.is_own_layout(layout, source) != self.compares_uncertain_layouts
         })
     }
 
-    /// Returns the layouts of release 0.1.0 that lack only columns without values. Their profiles
-    /// omit empty columns, so they may or may not have had those.
+    /// Returns the other layouts of release 0.1.0. Their profiles omit empty columns, so they may
+    /// have those rows of the file that are NULL in every column which they lack.
     pub fn list_uncertain_layouts<'a>(
         &self,
         index: &'a HistoryIndex,
         source: &str,
     ) -> impl Iterator<Item = &'a Layout> {
         let layouts = index.list_layouts(source).into_iter();
-        layouts.filter(move |layout| self.is_uncertain_layout(layout, source))
+        layouts.filter(move |layout| !self.is_own_layout(layout, source))
     }
 
     fn is_own_layout(&self, layout: &Layout, source: &str) -> bool {
         layout.source == source
             || layout.attributes.is_subset(&self.columns.mapped_attributes)
             || layout.attributes.is_superset(&self.columns.mapped_attributes)
-    }
-
-    fn is_uncertain_layout(&self, layout: &Layout, source: &str) -> bool {
-        !self.is_own_layout(layout, source)
-            && layout.attributes.is_superset(&self.columns.filled_attributes)
     }
 }
 
@@ -231,27 +224,28 @@ impl<'a> Comparison<'a> {
         &mut self,
         pass: Pass,
         batch: &SourceBatch,
-        indexes: &[usize],
+        mut indexes: Vec<usize>,
     ) -> Vec<(usize, MatchKind, u32)> {
+        let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
+        if self.file.compares_uncertain_layouts {
+            let shared_hashes = hash_rows(&batch.rows, &self.layout.attributes);
+            indexes.retain(|&index| shared_hashes[index] == value_hashes[index]);
+        }
         if (pass, self.method) == (Pass::Remaining, Method::LegacyKeys) {
-            return self.match_changed_legacy_rows(batch, indexes);
+            return self.match_changed_legacy_rows(batch, &indexes);
         }
         let lookup_hashes = self.compute_lookup_hashes(batch);
-        let compute_details = |version| {
-            let hashes = match self.layout.is_legacy() {
-                true => batch.get_fingerprints(version),
-                false => batch.get_field_hashes(version),
-            };
+        let compute_details = |fingerprints: &[u64], field_hashes: &[u64]| {
+            let hashes = if self.layout.is_legacy() { fingerprints } else { field_hashes };
             self.compute_detail_hashes(&batch.rows, hashes)
         };
         let version = self.layout.get_fingerprint_version();
-        let detail_hashes = compute_details(version);
+        let detail_hashes =
+            compute_details(batch.get_fingerprints(version), batch.get_field_hashes(version));
         let requires_detail = (pass, self.method) == (Pass::Exact, Method::Values);
-        // JSON that was written canonically has the same hash in both versions.
-        let canonical_details =
-            (requires_detail && version == FingerprintVersion::V1 && batch.hashes_v1.is_some())
-                .then(|| compute_details(FingerprintVersion::V2));
-        let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
+        let canonical_details = (batch.respelled_hashes_v1.as_ref())
+            .filter(|_| requires_detail && version == FingerprintVersion::V1)
+            .map(|[fingerprints, field_hashes]| compute_details(fingerprints, field_hashes));
         let start_indexes = self.stored_rows.find_start_indexes(&lookup_hashes);
         if (pass, self.method) == (Pass::Exact, Method::Fields) {
             // A stored row that the file also has unchanged is not corrected by it.
@@ -334,18 +328,19 @@ impl<'a> Comparison<'a> {
         &self.file.columns.stated_attributes & &self.layout.attributes != self.shared_attributes
     }
 
-    /// Returns the further comparisons that keys need if they were hashed by an unknown spelling: with
-    /// the canonical spelling, and with other common ones.
+    /// Returns the further comparisons that keys need: with the dates of other time zones, and if they
+    /// were hashed by an unknown spelling, with the canonical spelling and with other common ones.
     fn list_respellings(&self) -> Vec<Self> {
-        let (Some(key), Method::Keys(encoding @ KeyEncoding { is_by_spelling: true, .. })) =
-            (&self.file.columns.key, self.method)
-        else {
+        let (Some(key), Method::Keys(encoding)) = (&self.file.columns.key, self.method) else {
             return Vec::new();
         };
-        let canonical = KeyEncoding { is_by_spelling: false, ..encoding };
-        let others = (key.spelling_indexes.iter().filter(|_| encoding.subset_index == 0))
+        let canonical = (encoding.is_by_spelling && key.has_noncanonical_key)
+            .then_some(KeyEncoding { is_by_spelling: false, ..encoding });
+        let spellings = (key.spelling_indexes.iter().filter(|_| encoding.is_by_spelling))
             .map(|&index| KeyEncoding { spelling_index: Some(index), ..encoding });
-        (key.has_noncanonical_key.then_some(canonical).into_iter().chain(others))
+        let shifts =
+            key.shift_indexes.iter().map(|&shift_index| KeyEncoding { shift_index, ..encoding });
+        (spellings.chain(shifts).filter(|_| encoding.subset_index == 0).chain(canonical))
             .map(|respelled| Self {
                 method: Method::Keys(respelled),
                 written_encoding: Some(encoding),

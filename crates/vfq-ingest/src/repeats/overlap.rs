@@ -12,7 +12,8 @@ use super::{EarlierLoad, Evidence, FileLoad, LoadError, Refusal};
 use crate::row_hash::hash_rows;
 use crate::{Position, SourceBatch};
 
-/// Fewer rows can be equal by coincidence, and `keep` declares them new.
+/// Fewer rows can be equal by coincidence, and `keep` declares them new, unless their positions are
+/// those of two versions of one file.
 const MIN_CONCLUSIVE_ROW_COUNT: usize = 8;
 
 /// Refuses `file` if its rows after the prefix and the rows of a load are equal until either ends.
@@ -25,8 +26,10 @@ pub async fn check_overlap<L: FileLoad>(
     let Some((first_row, first_position)) = read_first_new_row(load, file).await? else {
         return Ok(());
     };
-    for layout in file.list_layouts(index, source).chain(file.list_uncertain_layouts(index, source))
-    {
+    let first_row_hash = hash_rows(&first_row, &file.columns.filled_attributes);
+    let uncertain_layouts = (file.list_uncertain_layouts(index, source))
+        .filter(|layout| hash_rows(&first_row, &layout.attributes) == first_row_hash);
+    for layout in file.list_layouts(index, source).chain(uncertain_layouts) {
         if layout.attributes.is_empty() || matches!(layout.stored_hash, StoredHash::Key { .. }) {
             continue;
         }
@@ -91,21 +94,37 @@ async fn find_equal_load<L: FileLoad>(
     });
     scanning.await?;
     let (new_hashes, schema) = (&file_hashes[file.prefix_row_count..], load.attributes().to_vec());
-    let mut starts_with_new_rows = async |first_row: u64, row_count: usize| {
+    let mut count_equal_rows = async |first_row: u64, row_count: usize| {
         let (rows, mut hashes) = (first_row..first_row + row_count as u64, Vec::new());
         let scanning = load.scan_rows(rows, &layout.attributes, |mut batch, field_hashes| {
             layout.normalize_rows(&mut batch, &schema);
             hashes.extend(hash_with_fields(&batch, &field_hashes));
         });
-        scanning.await.map(|()| hashes == new_hashes[..row_count])
+        scanning.await.map(|()| {
+            hashes.iter().zip(new_hashes).take_while(|(left, right)| left == right).count()
+        })
     };
     for earlier in candidates {
-        let row_count = new_hashes.len().min((earlier.rows.end - earlier.rows.start) as usize);
-        if row_count >= MIN_CONCLUSIVE_ROW_COUNT
-            && starts_with_new_rows(earlier.rows.start, MIN_CONCLUSIVE_ROW_COUNT).await?
-            && starts_with_new_rows(earlier.rows.start, row_count).await?
+        let stored_row_count = (earlier.rows.end - earlier.rows.start) as usize;
+        let row_count = new_hashes.len().min(stored_row_count);
+        // A version of the file has omitted the rows of the prefix too.
+        let may_be_version = earlier.profile.as_ref().is_some_and(|profile| {
+            profile.get_row_count() as usize >= file.prefix_row_count + stored_row_count
+        });
+        // The shorter file may have been read while its last line was incomplete.
+        let min_equal_count = row_count.saturating_sub(1).max(if may_be_version {
+            1
+        } else {
+            MIN_CONCLUSIVE_ROW_COUNT
+        });
+        let sample_count = min_equal_count.min(MIN_CONCLUSIVE_ROW_COUNT);
+        if row_count >= min_equal_count
+            && count_equal_rows(earlier.rows.start, sample_count).await? == sample_count
         {
-            return Ok(Some((earlier, row_count)));
+            let equal_count = count_equal_rows(earlier.rows.start, row_count).await?;
+            if equal_count >= min_equal_count {
+                return Ok(Some((earlier, equal_count)));
+            }
         }
     }
     Ok(None)

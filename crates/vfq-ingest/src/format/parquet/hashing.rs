@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
-use chrono::DateTime;
-use parquet::basic::ConvertedType;
+use chrono::{DateTime, NaiveDateTime};
+use parquet::basic::{ConvertedType, LogicalType};
 use parquet::schema::types::ColumnDescriptor;
 
 use super::column_type::ColumnType;
@@ -18,6 +18,7 @@ pub enum RawEncoding {
     Text,
     Binary,
     Timestamp { units_per_second: i64 },
+    TimeOfDay { units_per_second: i64 },
 }
 
 impl RawEncoding {
@@ -27,16 +28,22 @@ impl RawEncoding {
                 Self::Timestamp { units_per_second }
             }
             (_, ConvertedType::UTF8 | ConvertedType::ENUM) => Self::Text,
+            (_, ConvertedType::TIME_MILLIS) => Self::TimeOfDay { units_per_second: 1_000 },
+            (_, ConvertedType::TIME_MICROS) => Self::TimeOfDay { units_per_second: 1_000_000 },
+            // Only nanoseconds have no converted type.
+            _ if matches!(column.logical_type_ref(), Some(LogicalType::Time(_))) => {
+                Self::TimeOfDay { units_per_second: 1_000_000_000 }
+            }
             _ => Self::Binary,
         }
     }
 
-    /// Returns `bytes` in a form that does not depend on the unit of a timestamp or on JSON spacing.
+    /// Returns `bytes` in a form that does not depend on the unit of a time or on JSON spacing.
     pub fn decode_content(self, bytes: &[u8]) -> Cow<'_, [u8]> {
-        match (self, <[u8; 8]>::try_from(bytes)) {
-            (Self::Timestamp { units_per_second }, Ok(value)) if units_per_second != 1_000_000 => {
-                let nanoseconds = i128::from(i64::from_le_bytes(value))
-                    * i128::from(1_000_000_000 / units_per_second);
+        match self {
+            Self::Timestamp { units_per_second }
+                if let Some(nanoseconds) = decode_nanoseconds(bytes, units_per_second) =>
+            {
                 match i64::try_from(nanoseconds / 1_000) {
                     Ok(microseconds) if nanoseconds % 1_000 == 0 => {
                         microseconds.to_le_bytes().to_vec().into()
@@ -44,37 +51,54 @@ impl RawEncoding {
                     _ => nanoseconds.to_le_bytes().to_vec().into(),
                 }
             }
-            (Self::Timestamp { .. }, _) => bytes.into(),
-            _ => canonicalize_json(bytes),
+            Self::TimeOfDay { units_per_second }
+                if let Some(time) = decode_timestamp(bytes, units_per_second) =>
+            {
+                // A value outside of one day, such as 24:00:00, keeps its date.
+                time.to_string().trim_start_matches("1970-01-01 ").as_bytes().to_vec().into()
+            }
+            Self::Timestamp { .. } | Self::TimeOfDay { .. } => bytes.into(),
+            Self::Text | Self::Binary => canonicalize_json(bytes),
         }
     }
 
     /// Returns a key's `bytes` as the text that other formats have for them.
     fn decode_key(self, bytes: &[u8]) -> Cow<'_, [u8]> {
-        let format_timestamp = |units_per_second| {
-            let value = i64::from_le_bytes(bytes.try_into().ok()?);
-            let nanosecond =
-                value.rem_euclid(units_per_second) * (1_000_000_000 / units_per_second);
-            let time =
-                DateTime::from_timestamp(value.div_euclid(units_per_second), nanosecond as u32)?;
-            Some(format!("{}Z", time.naive_utc()).into_bytes())
-        };
         match self {
-            Self::Text => canonicalize_json(bytes),
+            Self::Text | Self::TimeOfDay { .. } => self.decode_content(bytes),
             Self::Timestamp { units_per_second }
-                if let Some(text) = format_timestamp(units_per_second) =>
+                if let Some(time) = decode_timestamp(bytes, units_per_second) =>
             {
-                text.into()
+                format!("{time}Z").into_bytes().into()
             }
             _ => format_binary_key(bytes),
         }
     }
 }
 
+/// Decodes a number of units. For INT96, a number of further nanoseconds can follow it.
+fn decode_nanoseconds(bytes: &[u8], units_per_second: i64) -> Option<i128> {
+    let (units, remainder) = bytes.split_first_chunk()?;
+    let remainder = remainder.try_into().map_or(0, i64::from_le_bytes);
+    Some(
+        i128::from(i64::from_le_bytes(*units)) * i128::from(1_000_000_000 / units_per_second)
+            + i128::from(remainder),
+    )
+}
+
+fn decode_timestamp(bytes: &[u8], units_per_second: i64) -> Option<NaiveDateTime> {
+    let nanoseconds = decode_nanoseconds(bytes, units_per_second)?;
+    let seconds = nanoseconds.div_euclid(1_000_000_000).try_into().ok()?;
+    Some(
+        DateTime::from_timestamp(seconds, nanoseconds.rem_euclid(1_000_000_000) as u32)?
+            .naive_utc(),
+    )
+}
+
 /// Returns the hasher for `column` and the type in which to read it, unless it adds nothing or is
 /// a list.
 ///
-/// Numbers and dates hash as their text, as in other formats. Any other value hashes as its bytes,
+/// Numbers and dates hash as their text, as in other formats. Any other value is read as its bytes,
 /// so a timestamp keeps its time of day.
 pub fn plan_hashing(
     column: &ColumnDescriptor,
@@ -91,6 +115,8 @@ pub fn plan_hashing(
         (_, ColumnUse::Date) if !hasher.is_key && !hasher.has_time_format => return None,
         (Ok(column_type), _) => column_type,
     };
+    hasher.has_binary_values = matches!(RawEncoding::new(column), RawEncoding::Timestamp { .. })
+        || matches!(column.logical_type_ref(), Some(LogicalType::Uuid));
     Some((hasher, column_type))
 }
 
@@ -110,9 +136,13 @@ pub fn hash_field(
             sums.has_rounded_key |= hasher.key_column.is_some() && field.is_rounded_integer();
         }
         _ => {
-            let truncated = &bytes[..bytes.len().min(MAX_FIELD_SIZE_BYTES + 1)];
+            let size_bytes_v1 = match encoding {
+                RawEncoding::Timestamp { .. } => size_of::<i64>(),
+                _ => MAX_FIELD_SIZE_BYTES + 1,
+            };
+            let truncated = &bytes[..bytes.len().min(size_bytes_v1)];
             let content = encoding.decode_content(bytes);
-            hasher.add_field(sums, truncated, &content, || encoding.decode_key(truncated));
+            hasher.add_field(sums, truncated, &content, || encoding.decode_key(bytes));
             sums.has_rounded_key |=
                 hasher.key_column.is_some() && bytes.len() > MAX_FIELD_SIZE_BYTES;
         }
