@@ -93,6 +93,8 @@ pub enum AuditOutcome {
     Checked(Finding),
     /// The owner gave no row proof, but answered the challenge at this log index.
     ChallengeAnswered(u64),
+    /// The owner proved its claims, but no valid result arrived for this number of scans.
+    MissingResults(usize),
     /// The owner made no claim, or went offline before its row proof.
     Unreachable,
     /// Answers already exclude the owner.
@@ -152,11 +154,13 @@ impl Auditor {
     }
 
     /// Checks `claims`, which one owner has made at its root in `state`. `reserved_cost` is the
-    /// part of the owner's cost that the throttle has been charged.
+    /// part of the owner's cost that the throttle has been charged. `missing_count` further scans
+    /// have no claim.
     async fn audit_claims(
         &self,
         state: &VerifiedState,
         claims: &[Claim],
+        missing_count: usize,
         reserved_cost: Duration,
     ) -> Result<AuditReport, QueryError> {
         let (owner, mut stats) = (claims[0].owner(), AnswerStats::default());
@@ -167,7 +171,12 @@ impl Auditor {
         let claim_sizes = claims.iter().map(|claim| count_encoded_bytes(&claim.opening));
         let downloaded_bytes = stats.answer_bytes + claim_sizes.sum::<usize>() as u64;
         self.throttle.charge_cost(cost + stats.verify_cpu_time, downloaded_bytes);
+        // No row proof contradicts a claim whose cells are malformed or exceed the owner's rows.
+        let is_invalid =
+            |claim: &&Claim| claim.verify(self.session.trust(), state.catalog()).is_err();
+        let missing_count = missing_count + claims.iter().filter(is_invalid).count();
         let outcome = match finding {
+            Finding::Proved if missing_count > 0 => AuditOutcome::MissingResults(missing_count),
             Finding::Withheld(Ok(index)) => self.wait_for_challenge(owner, index).await?,
             Finding::Unreachable => AuditOutcome::Unreachable,
             finding => AuditOutcome::Checked(finding),

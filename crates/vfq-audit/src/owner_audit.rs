@@ -37,11 +37,13 @@ impl Auditor {
             .iter()
             .map(|(view, scan)| self.sample_view(round.state(), owner, view, scan));
         let (results, views) = tokio::join!(try_join_all(results), join_all(views));
-        let claims = Vec::from_iter(views.into_iter().chain(results?).flatten());
+        let results = results?;
+        let missing_count = results.iter().filter(|claims| claims.is_empty()).count();
+        let claims = Vec::from_iter(views.into_iter().chain(results).flatten());
         if claims.is_empty() {
             return build_report(AuditOutcome::Unreachable);
         }
-        self.audit_claims(round.state(), &claims, scans.estimate_cost()).await
+        self.audit_claims(round.state(), &claims, missing_count, scans.estimate_cost()).await
     }
 
     async fn fetch_result_claims(

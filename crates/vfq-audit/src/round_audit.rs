@@ -70,7 +70,7 @@ impl Auditor {
         if !self.throttle.try_reserve_sample_proof(cost) {
             return Ok(None);
         }
-        let report = self.audit_claims(round.state(), &[claim], cost).await?;
+        let report = self.audit_claims(round.state(), &[claim], 0, cost).await?;
         self.throttle.record_sample_download(report.downloaded_bytes);
         Ok(Some(report))
     }

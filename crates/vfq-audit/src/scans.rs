@@ -6,6 +6,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use vfq_catalog::cardinality::estimate_cell_count;
 use vfq_catalog::disclosure::to_row_scan;
+use vfq_core::base_schema::AGE;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -39,7 +40,8 @@ const COARSE_LEVELS: [Level; 8] = [
 pub(super) struct AuditScans<'a> {
     /// Each totals all rows of a random view.
     pub view_scans: Vec<(&'a View, RowScan)>,
-    /// Each is the distribution of one attribute over all rows.
+    /// Each is the distribution of one attribute over all rows. The first is repeated for a random
+    /// range of ages, because an owner can hide or add rows only under a filter.
     pub round_scans: Vec<RowScan>,
     row_count: u64,
 }
@@ -67,6 +69,10 @@ impl<'a> AuditScans<'a> {
                 filter: Predicate::TRUE,
             };
             scans.round_scans.push(coarsen_view(definition, schema, row_count, rng));
+            if index == 0 {
+                let filter = draw_age_filter(rng);
+                scans.round_scans.push(RowScan { filter, ..scans.round_scans[0].clone() });
+            }
             if scans.estimate_cost() > MAX_COST {
                 break;
             }
@@ -82,6 +88,13 @@ impl<'a> AuditScans<'a> {
             self.row_count,
         ))
     }
+}
+
+/// The bounds are whole decades, which every owner's disclosure limits allow.
+fn draw_age_filter(rng: &mut impl Rng) -> Predicate<AttributeId> {
+    let start: i64 = rng.random_range(0..10);
+    let end = rng.random_range(start + 1..=10);
+    Predicate::In(AGE, ValueSet::range((10 * start).into(), Some((10 * end).into())))
 }
 
 /// Returns the scan of the cells of `view` within the group `key` of its coarser `scan`. So an

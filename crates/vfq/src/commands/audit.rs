@@ -70,11 +70,21 @@ impl AuditCommand {
             session.require_analyst()?;
             let auditor = Auditor::new(session.clone(), options);
             let mut summary = Summary::default();
-            tokio::select! {
-                result = self.run_audits(&session, &auditor, &mut summary) => result?,
-                result = wait_for_shutdown_signal() => result?,
+            let result = tokio::select! {
+                result = self.run_audits(&session, &auditor, &mut summary) => result,
+                result = wait_for_shutdown_signal() => result.map_err(Failure::from),
+            };
+            let result = result.and_then(|()| summary.report(self.is_finite()));
+            if !self.is_finite() || summary.violation_count == 0 {
+                return result;
             }
-            summary.report(self.is_finite())
+            // A repeated audit would skip the excluded owner, so no later error may hide a violation.
+            if let Err(failure) = result {
+                failure.report();
+            }
+            let Summary { audit_count, violation_count, .. } = summary;
+            let error = anyhow!("{violation_count} of {audit_count} audits failed");
+            Err(Failure::new(FailureKind::Verification, error))
         })
     }
 
@@ -148,14 +158,16 @@ impl AuditCommand {
         report: &AuditReport,
         summary: &mut Summary,
     ) -> CommandResult {
-        use AuditOutcome::{Checked, Excluded, Unreachable};
+        use AuditOutcome::{Checked, Excluded, MissingResults, Unreachable};
         let outcome = &report.outcome;
         summary.audit_count += 1;
         summary.downloaded_bytes += report.downloaded_bytes;
         summary.violation_count +=
             u64::from(matches!(outcome, Checked(Finding::Fraud { .. } | Finding::Withheld(Ok(_)))));
-        summary.unfinished_count +=
-            u64::from(matches!(outcome, Unreachable | Checked(Finding::Withheld(Err(_)))));
+        summary.unfinished_count += u64::from(matches!(
+            outcome,
+            Unreachable | MissingResults(_) | Checked(Finding::Withheld(Err(_)))
+        ));
         let line = describe_outcome(session, outcome, &self.evidence_directory)?;
         let is_routine = matches!(outcome, Checked(Finding::Proved) | Excluded(_));
         if self.is_finite() || !is_routine {
@@ -173,12 +185,6 @@ impl Summary {
             stdout(),
             "audits: {audit_count}, violations: {violation_count}, unfinished: {unfinished_count}, downloaded: {megabytes:.1} MB"
         )?;
-        if is_finite && *violation_count > 0 {
-            return Err(Failure::new(
-                FailureKind::Verification,
-                anyhow!("{violation_count} of {audit_count} audits failed"),
-            ));
-        }
         if is_finite && *audit_count > 0 && unfinished_count == audit_count {
             let error = anyhow!("none of {audit_count} audits finished");
             return Err(Failure::new(FailureKind::Unavailable, error));
@@ -193,7 +199,7 @@ fn describe_outcome(
     outcome: &AuditOutcome,
     evidence_directory: &Path,
 ) -> CommandResult<String> {
-    use AuditOutcome::{ChallengeAnswered, Checked, Excluded, Unreachable};
+    use AuditOutcome::{ChallengeAnswered, Checked, Excluded, MissingResults, Unreachable};
     Ok(match outcome {
         Checked(Finding::Proved) => "consistent".into(),
         Checked(Finding::Fraud { proof, state, report }) => {
@@ -214,6 +220,9 @@ fn describe_outcome(
         }
         ChallengeAnswered(index) => {
             format!("gave no row proof, but answered the challenge at log index {index}")
+        }
+        MissingResults(scan_count) => {
+            format!("no valid result arrived for {scan_count} of its scans")
         }
         Unreachable | Checked(Finding::Unreachable) => "unreachable".into(),
         Excluded(status) => format!("already excluded ({status:?})"),

@@ -13,7 +13,7 @@ use vfq_files::write_secret_key;
 use vfq_replica::testing::derive_key;
 
 use crate::network::{Network, OWNER, wait_for};
-use crate::owners::Forger;
+use crate::owners::{AlteredResults, Forger};
 
 pub const QUERY: &str =
     "query --config analyst.toml --format json --save answer -- SELECT COUNT(*) FROM records";
@@ -127,4 +127,23 @@ async fn audit_stores_its_checkpoint_in_the_session_file() {
     vfq_files::write_toml(&config_path, &config).unwrap();
     run_command(&network, "audit --config analyst.toml --once", 0).await;
     assert!(session_path.with_extension("checkpoint").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_does_not_pass_an_owner_with_invalid_results() {
+    let mut network = Network::start(1).await;
+    network.corrupt_owner(AlteredResults(|_, cells| *cells = vec![u8::MAX])).await;
+    let output = run_command(&network, "audit --config analyst.toml --once", 5).await;
+    assert!(output.contains("owner 0: no valid result arrived for"), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_exits_with_4_if_an_error_follows_a_violation() {
+    let mut network = Network::start(1).await;
+    network.corrupt_owner(Forger::change_sex(None)).await;
+    let mut command = Command::new(env!("CARGO_BIN_EXE_vfq"));
+    command.args(["audit", "--config", "analyst.toml", "--once"]);
+    command.stdout(std::fs::File::options().write(true).open("/dev/full").unwrap());
+    command.current_dir(network.directory.path()).stderr(Stdio::null()).kill_on_drop(true);
+    assert_eq!(wait_for(command.status()).await.unwrap().code(), Some(4));
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use vfq_audit::{AuditOutcome, AuditReport};
 use vfq_client::{Finding, FraudReport, SessionOptions};
 use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, PAYER};
+use vfq_core::predicate::Predicate;
 use vfq_core::state::OwnerStatus;
 use vfq_verify::fraud::{Contradiction, FraudProof};
 
@@ -13,7 +14,7 @@ use crate::commands::run_command;
 use crate::network::{
     AMOUNT_VIEW, CODE_SQL, COHORT_VIEW, Network, ON_DEMAND_SQL, OWNER, query_unproved, wait_for,
 };
-use crate::owners::{EmptyResults, Forger};
+use crate::owners::{AlteredResults, EmptyResults, Forger};
 
 /// Audits `OWNER` until a sample holds its lie.
 pub async fn audit_until_suspended(network: &Network) {
@@ -46,6 +47,14 @@ async fn audit_finds_one_false_value_in_one_view_or_only_in_results() {
         network.corrupt_owner(forger).await;
         audit_until_suspended(&network).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_finds_an_owner_that_lies_only_to_filtered_scans() {
+    let mut network = Network::start(1).await;
+    let owner = AlteredResults(|scan, cells| cells.retain(|_| scan.filter == Predicate::TRUE));
+    network.corrupt_owner(owner).await;
+    audit_until_suspended(&network).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -41,6 +41,9 @@ pub struct SlowFirstChallenge(pub Mutex<Option<mpsc::Receiver<()>>>);
 #[derive(Clone, Default)]
 pub struct EmptyResults(pub Arc<AtomicBool>);
 
+/// Changes the encoded cells of its results. Its views and row proofs are true.
+pub struct AlteredResults(pub fn(&RowScan, &mut Vec<u8>));
+
 impl Forger {
     pub fn new(row_count: u64, attribute: AttributeId, alter_value: fn(Value) -> Value) -> Self {
         Self { view: None, row_count, attribute, alter_value, withholds_proofs: false }
@@ -106,5 +109,11 @@ impl Interceptor for EmptyResults {
         if self.0.load(Ordering::SeqCst) {
             cells.clear();
         }
+    }
+}
+
+impl Interceptor for AlteredResults {
+    fn alter_cells(&self, scan: &RowScan, _: &[Attribute], _: &OwnerRoot, cells: &mut Vec<u8>) {
+        self.0(scan, cells);
     }
 }
