@@ -185,6 +185,26 @@ fn known_issue_does_not_revert_an_offline_move_of_a_node() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: an old backup admits a replaced key")]
+fn known_issue_old_backup_does_not_admit_a_replaced_key_again() {
+    let deployment = Deployment::start(FormatVersion::CURRENT);
+    let restore_backup = back_up_steward(&deployment);
+    for name in ["replaced", "current"] {
+        deployment.write_roster(name, "party rotate-key --dir alice");
+        deployment.repeat_command(&format!("steward rotate {STEWARD} {name}.csv"));
+        deployment.join_network("alice").assert_success();
+    }
+    restore_backup();
+    let mut exit_code = None;
+    wait_until("the steward succeeds or refuses", || {
+        exit_code =
+            deployment.run_command(&format!("steward rotate {STEWARD} replaced.csv")).exit_code;
+        exit_code != Some(5)
+    });
+    assert_ne!(exit_code, Some(0), "known issue: an old backup admits a replaced key");
+}
+
+#[test]
 fn repeated_retirement_keeps_an_attribute_that_was_announced_again() {
     let deployment = Deployment::start(FormatVersion::CURRENT);
     let wait_for_attribute = |kind: &str| {
