@@ -16,8 +16,8 @@
   15 s and one in 44 s. Before it, none did.
 - **Wrong guess:** Some runs were still behind after 60 s. After a rejected append, the leader also repeated its probe for each queued
   heartbeat. A repeated probe now has no entries (`leader_repeats_the_entries_of_a_probe_only_if_it_was_lost`), which costs a round
-  trip if the first is lost. That was not the main cause: two of three runs still failed.
-- **Third cause:** A trace of three slow runs showed 21 to 33 MB of archive blocks, where 7 MB were missing. Fast responses of single
+  trip if the first is lost. That was not the main cause: three runs still took 42 to 60 s.
+- **Third cause:** A trace of those runs showed 21 to 33 MB of archive blocks, where 7 MB were missing. Fast responses of single
   blocks had doubled the request to 2 MiB. It then timed out after 1 s, and went to the next peer at the same size.
 - **Third fix:** A request grows only to twice what has arrived quickly, and a timeout resets it to 128 KiB
   (`node_repeats_an_unanswered_block_request_with_few_blocks`). All 44 runs then caught up: 42 within 20 s, and two on a heavily
