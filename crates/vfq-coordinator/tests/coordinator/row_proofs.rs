@@ -1,6 +1,9 @@
 //! The relay of row proofs, with owners that the tests drive message by message.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use tokio::task::JoinSet;
 use vfq_core::encoding::encode;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_net::proofs::MissingReason;
@@ -13,9 +16,12 @@ use vfq_net::{Link, LinkError, ResponseStream};
 
 use crate::fixture::{Host, run_with_timeout, start_network, wait_until};
 
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
+
 struct MockOwner {
     link: Link,
     commands: ResponseStream,
+    _keepalive: JoinSet<()>,
 }
 
 impl MockOwner {
@@ -25,7 +31,15 @@ impl MockOwner {
         let commands = link.send_request(Request::SubscribeRowProofs);
         // Requests start in order, so the subscription exists once this one ends.
         link.call(Request::ReportRowProofs(Vec::new())).await.unwrap();
-        Self { link, commands }
+        // The pings of an idle link leave only 0.5 s until the coordinator counts as isolated.
+        let (mut keepalive, keepalive_link) = (JoinSet::new(), link.clone());
+        keepalive.spawn(async move {
+            loop {
+                tokio::time::sleep(KEEPALIVE_INTERVAL).await;
+                keepalive_link.call(Request::ReportRowProofs(Vec::new())).await.ok();
+            }
+        });
+        Self { link, commands, _keepalive: keepalive }
     }
 
     async fn receive_command(&mut self) -> (TaskId, TaskCommand) {
@@ -89,10 +103,6 @@ async fn assembles_parts_and_reports_absent_and_silent_owners() {
         actual.push(receive_outcome(&mut outcomes).await);
     }
     actual.sort_by_key(|(owner, _)| *owner);
-    // A loaded machine can delay the idle owners' pings until the coordinator is isolated.
-    if let RowProofOutcome::Unconfirmed(reason) = actual[1].1 {
-        actual[1].1 = RowProofOutcome::Missing(reason);
-    }
     let [stalled, offline] =
         [MissingReason::Stalled, MissingReason::Offline].map(RowProofOutcome::Missing);
     assert_eq!(actual, [(0, RowProofOutcome::Proof(expected)), (1, stalled), (2, offline)]);

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX};
 use vfq_core::encoding::encode;
@@ -174,22 +174,67 @@ async fn query_log_keeps_the_newest_requests_within_its_limit() {
     assert!(queries.iter().map(|query| query.version).eq(400 - queries.len() as u64..400));
 }
 
+/// Returns the time from a request to its reply.
+async fn measure_reply_time(network: &Network) -> Duration {
+    let (view, version) = (network.get_view(SEX_VIEW), network.get_root().version);
+    let start_time = Instant::now();
+    network.request_cells(&view, version).await.unwrap();
+    start_time.elapsed()
+}
+
+/// With the default options, a reply may precede its entry only after it has waited for 40 ms, or
+/// after a write of over 2 ms.
 #[tokio::test]
 async fn query_is_logged_before_it_is_answered() {
     let network = Network::start();
-    // On a loaded machine, the disk thread can exceed the default timeout.
-    let options = OwnerOptions { query_log_timeout: Duration::from_secs(600), ..build_options() };
+    let mut owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    for request_count in 1..=20 {
+        let reply_time = measure_reply_time(&network).await;
+        if reply_time < Duration::from_millis(40) {
+            assert_eq!(list_queries(&network).len(), request_count, "reply after {reply_time:?}");
+        }
+        // The write may have been slow, and a restart discards that state.
+        if reply_time >= Duration::from_millis(2) {
+            owner.shutdown().await;
+            assert_eq!(list_queries(&network).len(), request_count);
+            owner = network.start_loaded_owner(&[]).await;
+        }
+    }
+}
+
+/// Like [`measure_reply_time`], while a FIFO in place of the query log blocks the entry's write.
+async fn measure_blocked_reply_time(network: &Network) -> Duration {
+    let [log_path, fifo_path] = ["queries", "fifo"].map(|file_name| network.get_path(file_name));
+    assert!(Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    std::fs::rename(&fifo_path, &log_path).unwrap();
+    let reply_time = measure_reply_time(network).await;
+    // This waits until the owner has opened and closed the FIFO.
+    std::fs::read(&log_path).unwrap();
+    std::fs::remove_file(log_path).unwrap();
+    reply_time
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reply_waits_for_the_query_log_again_after_the_disk_has_recovered() {
+    let (network, query_log_timeout) = (Network::start(), Duration::from_secs(1));
+    let options = OwnerOptions { query_log_timeout, ..build_options() };
     let owner = network.start_owner_with(options).await;
     await_with_timeout(owner.wait_until_ready()).await.unwrap();
     load_batch(&owner, &generate_batches::<1>()[0]).await.unwrap();
-    for request_count in 1..=20 {
-        network
-            .request_cells(&network.get_view(SEX_VIEW), network.get_root().version)
-            .await
-            .unwrap();
-        let logged_count = list_queries(&network).len();
-        assert_eq!(logged_count, request_count);
+    assert!(measure_blocked_reply_time(&network).await >= query_log_timeout);
+    // The disk has recovered once a write takes at most 50 ms, which a loaded machine can exceed.
+    for _ in 0..10 {
+        for _ in 0..2 {
+            let read_length = || read_file_length(&network.get_path("queries"));
+            let previous_length = read_length();
+            measure_reply_time(&network).await;
+            wait_until(|| read_length() > previous_length).await;
+        }
+        if measure_blocked_reply_time(&network).await >= query_log_timeout {
+            return;
+        }
     }
+    panic!("no reply waited for its entry after a fast write");
 }
 
 /// Opening a FIFO for writing blocks until it has a reader. The write at an offset then fails.
