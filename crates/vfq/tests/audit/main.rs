@@ -2,6 +2,7 @@
 
 mod challenges;
 mod commands;
+mod deferred_save;
 mod detection;
 mod false_values;
 mod fixture;
