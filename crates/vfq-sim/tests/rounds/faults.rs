@@ -13,7 +13,7 @@ use vfq_registry::NodeRole;
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster};
 use vfq_sim::hooks::Hooks;
 
-use crate::{Network, OWNER_COUNT, SQL, list_exclusions, require_coverage};
+use crate::{Network, OWNER_COUNT, SQL, list_exclusions, require_coverage, skip_row_proofs};
 
 /// Returns a statement whose size alone puts it in the slow lane.
 pub fn build_slow_statement() -> String {
@@ -81,7 +81,7 @@ async fn a_large_batch_is_answered_and_the_session_passes_every_round() {
     let network = Network::start(ClusterSettings::for_tests(2)).await;
     let run_query = async |index| {
         let sql = format!("{SQL} AND days_supply < {index} AND diagnosis_code = 'A00.0'");
-        let answer = network.session.query(&sql, &require_coverage(1.0)).await?;
+        let answer = network.session.query(&sql, &skip_row_proofs(1.0)).await?;
         assert!(network.session.state().tree_size() >= answer.checkpoint().size());
         anyhow::Ok(())
     };
@@ -90,7 +90,7 @@ async fn a_large_batch_is_answered_and_the_session_passes_every_round() {
 
 /// Drops the log proofs of the first round, as the loss of the leader's trees would.
 #[derive(Default)]
-struct LostPaths(OnceLock<RoundId>);
+pub struct LostPaths(OnceLock<RoundId>);
 
 impl FaultHook for LostPaths {
     fn intercept_request(&self, _: &mut Request) -> Interception {

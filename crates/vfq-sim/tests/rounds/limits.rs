@@ -1,7 +1,7 @@
 //! Scans whose time or results exceed the estimates by which they were admitted.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use vfq_client::{Answer, ErrorKind, QueryError, QueryOptions, Session};
@@ -19,7 +19,8 @@ use vfq_owner::{Interceptor, OwnerOptions};
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
 use vfq_sim::hooks::Hooks;
 
-use crate::{SQL, list_exclusions, require_coverage};
+use crate::faults::build_slow_statement;
+use crate::{SQL, list_exclusions, require_coverage, skip_row_proofs};
 
 type AlterCells = dyn Fn(OwnerId, &mut Vec<u8>) + Send + Sync;
 
@@ -59,7 +60,7 @@ pub async fn query_until_timely(
     min_coverage: f64,
 ) -> Result<Answer, QueryError> {
     const MAX_ATTEMPTS: usize = 10;
-    let options = require_coverage(min_coverage);
+    let options = skip_row_proofs(min_coverage);
     for _ in 1..MAX_ATTEMPTS {
         match session.query(sql, &options).await {
             Ok(answer) if list_exclusions(&answer).concat().contains("stalled") => {}
@@ -88,14 +89,15 @@ async fn a_lane_is_cancelled_once_no_coordinator_waits_for_it() {
     const SCAN_COUNT: u32 = 32;
     let evaluation_count = Arc::new(AtomicUsize::new(0));
     let counter = evaluation_count.clone();
-    let (_cluster, session) = start_network(ClusterSettings::for_tests(1), move |_, _| {
+    let (cluster, session) = start_network(ClusterSettings::for_tests(1), move |_, _| {
         counter.fetch_add(1, Ordering::Relaxed);
         std::thread::sleep(Duration::from_millis(700));
     })
     .await;
     let statement = build_statement(0..SCAN_COUNT);
-    let answer = session.query(&statement, &require_coverage(0.0)).await;
-    assert!(!answer.is_ok_and(|answer| answer.excluded().is_empty()));
+    let result = session.query(&statement, &skip_row_proofs(0.0)).await;
+    let result = result.as_ref().map(list_exclusions).map_err(QueryError::kind);
+    assert_eq!(result, Err(ErrorKind::Unavailable));
     let mut previous_count = 0;
     while let count = evaluation_count.load(Ordering::Relaxed)
         && count > previous_count
@@ -104,19 +106,32 @@ async fn a_lane_is_cancelled_once_no_coordinator_waits_for_it() {
         tokio::time::sleep(Duration::from_secs(2)).await;
     }
     assert!((1..SCAN_COUNT as usize).contains(&previous_count), "{previous_count} evaluations");
-    query_until_timely(&session, SQL, 1.0).await.unwrap();
+    let other_session = cluster.connect_analyst(1).await.unwrap();
+    for sql in [SQL, &build_slow_statement()] {
+        query_until_timely(&other_session, sql, 1.0).await.unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn owner_that_is_evaluating_a_costly_lane_is_not_excluded() {
-    let sleep = |_, _: &mut Vec<u8>| std::thread::sleep(Duration::from_millis(700));
-    let (_cluster, session) = start_network(ClusterSettings::for_tests(1), sleep).await;
-    // An attempt can also fail for want of a round, on a loaded machine.
-    for _ in 0..3 {
-        if let Ok(answer) = session.query(&build_statement(0..32), &require_coverage(0.0)).await {
-            assert!(answer.excluded().is_empty(), "a costly lane excludes its owners");
+    let is_next_scan_costly = Arc::new(AtomicBool::new(false));
+    let is_costly = is_next_scan_costly.clone();
+    let (_cluster, session) = start_network(ClusterSettings::for_tests(1), move |_, _| {
+        if is_costly.swap(false, Ordering::SeqCst) {
+            // This exceeds the grace period, and a coordinator's timeout for a silent owner.
+            std::thread::sleep(Duration::from_millis(4_500));
         }
-    }
+    })
+    .await;
+    let sql = build_slow_statement() + " GROUP BY sex";
+    let expected = query_until_timely(&session, &sql, 1.0).await.unwrap();
+    // The owner has cached the result of `sql`. No row has the additional amount.
+    let sql = sql.replacen("IN (", "IN (99999.99, ", 1);
+    is_next_scan_costly.store(true, Ordering::SeqCst);
+    let answer = session.query(&sql, &skip_row_proofs(0.0)).await.unwrap();
+    assert!(!is_next_scan_costly.load(Ordering::SeqCst), "the owner has not evaluated the scan");
+    assert_eq!(list_exclusions(&answer), [""; 0]);
+    assert_eq!(answer.table(), expected.table());
 }
 
 /// Returns the exclusions of a statement whose 32 scans take owner 0 of three over 20 s. The result
@@ -134,7 +149,7 @@ async fn query_with_one_slow_owner(row_count: u64) -> Result<Vec<String>, QueryE
     let counts = Vec::from_iter((0..32).map(|age| format!("COUNT(*) FILTER (WHERE age > {age})")));
     let columns = format!("dispense_amount, diagnosis_code, {}", counts.join(", "));
     let sql = format!("SELECT {columns} FROM records GROUP BY 1, 2 LIMIT 1");
-    session.query(&sql, &require_coverage(0.0)).await.map(|answer| list_exclusions(&answer))
+    session.query(&sql, &skip_row_proofs(0.0)).await.map(|answer| list_exclusions(&answer))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -243,7 +258,7 @@ async fn a_scan_adds_one_byte_for_each_owner_that_it_does_not_ask() {
     let (counts, classes) =
         (Vec::from_iter(counts).join(", "), Vec::from_iter(classes).join(" OR "));
     let sql = format!("SELECT {counts} FROM records WHERE days_supply > 2 AND ({classes})");
-    let answer = session.query(&sql, &require_coverage(1.0)).await.unwrap();
+    let answer = session.query(&sql, &skip_row_proofs(1.0)).await.unwrap();
     let results = answer.list_round_scans().flat_map(|scan| scan.results());
     let max_bytes = results.map(|result| result.count_bytes()).max().unwrap();
     assert!(max_bytes < 2_000, "{max_bytes} bytes for 15 of 240 scans");
@@ -267,7 +282,7 @@ async fn known_issue_second_coordinator_divides_the_uplink_of_an_owner_with_a_la
     let cluster =
         InProcessCluster::start_with(settings, LoadSettings::default(), Arc::new(SlowUplink));
     let cluster = cluster.await.unwrap();
-    let options = QueryOptions { grace_period: Duration::from_secs(9), ..require_coverage(0.0) };
+    let options = QueryOptions { grace_period: Duration::from_secs(9), ..skip_row_proofs(0.0) };
     let result = cluster.connect_analyst(0).await.unwrap().query(AMOUNT_SQL, &options).await;
     // A coordinator reports the size only of a result that has arrived.
     let has_arrived = result.is_ok_and(|answer| list_exclusions(&answer) == ["0 proof_too_large"]);

@@ -14,6 +14,7 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 use vfq_client::{Answer, PROVE_NONE, QueryOptions, Session};
+use vfq_coordinator::{CoordinatorOptions, FaultHook};
 use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
@@ -37,7 +38,7 @@ struct Probe {
     resumption: Condvar,
 }
 
-struct ProbeHooks(Arc<Probe>);
+struct ProbeHooks(Arc<Probe>, Option<Arc<dyn FaultHook>>);
 
 struct Network {
     cluster: InProcessCluster,
@@ -65,6 +66,10 @@ impl Interceptor for Probe {
 }
 
 impl Hooks for ProbeHooks {
+    fn configure_coordinator(&self, _: &str, options: &mut CoordinatorOptions) {
+        options.fault_hook = self.1.clone();
+    }
+
     fn configure_owner(&self, _: OwnerId, options: &mut OwnerOptions) {
         options.interceptor = Some(self.0.clone());
     }
@@ -72,8 +77,12 @@ impl Hooks for ProbeHooks {
 
 impl Network {
     async fn start(settings: ClusterSettings) -> Self {
+        Self::start_with(settings, None).await
+    }
+
+    async fn start_with(settings: ClusterSettings, fault_hook: Option<Arc<dyn FaultHook>>) -> Self {
         let probe = Arc::<Probe>::default();
-        let hooks = Arc::new(ProbeHooks(probe.clone()));
+        let hooks = Arc::new(ProbeHooks(probe.clone(), fault_hook));
         let cluster = InProcessCluster::start_with(settings, LoadSettings::default(), hooks);
         let cluster = cluster.await.unwrap();
         Self { session: cluster.connect_analyst(0).await.unwrap(), cluster, probe }
@@ -84,14 +93,14 @@ impl Network {
     }
 }
 
-/// Asks for no row proofs. The grace period is long enough for a loaded machine.
+/// Applies the default rule for row proofs. The grace period is long enough for a loaded machine.
 fn require_coverage(min_coverage: f64) -> QueryOptions {
-    QueryOptions {
-        min_coverage,
-        max_unproved_share: PROVE_NONE,
-        grace_period: Duration::from_secs(3),
-        ..Default::default()
-    }
+    QueryOptions { min_coverage, grace_period: Duration::from_secs(3), ..Default::default() }
+}
+
+/// Like [`require_coverage`], for a test that replaces cells or has hundreds of scans.
+fn skip_row_proofs(min_coverage: f64) -> QueryOptions {
+    QueryOptions { max_unproved_share: PROVE_NONE, ..require_coverage(min_coverage) }
 }
 
 /// Returns each exclusion of the first statement as `"OWNER REASON"`.

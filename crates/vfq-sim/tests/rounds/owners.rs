@@ -17,6 +17,7 @@ use vfq_sim::cluster::ClusterSettings;
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_verify::proof::MAX_SCAN_GROUPS;
 
+use crate::faults::LostPaths;
 use crate::limits::query_until_timely;
 use crate::{Network, OWNER_COUNT, SQL, list_exclusions, require_coverage};
 
@@ -39,7 +40,13 @@ impl OwnerFixture {
         settings: ClusterSettings,
         edit: impl FnOnce(&mut OwnerConfig, &mut OwnerOptions),
     ) -> Self {
-        let mut network = Network::start(settings).await;
+        Self::start_in(Network::start(settings).await, edit).await
+    }
+
+    async fn start_in(
+        mut network: Network,
+        edit: impl FnOnce(&mut OwnerConfig, &mut OwnerOptions),
+    ) -> Self {
         let directory = &mut network.cluster.directory;
         directory.add_owner("fixture", "clinic", "west").await.unwrap();
         let mut config = OwnerConfig::read(&directory.get_config_file("fixture")).unwrap();
@@ -171,9 +178,8 @@ async fn an_owner_applies_its_disclosure_limits_to_each_statement() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_analyst_over_the_rate_limit_cannot_read_a_statement_that_it_shares() {
-    // The limit allows for rounds that get no checkpoint, which the client repeats.
     let fixture =
-        OwnerFixture::start(|config, _| config.limits.analyst_scans_per_minute = Some(5)).await;
+        OwnerFixture::start(|config, _| config.limits.analyst_scans_per_minute = Some(1)).await;
     let options = require_coverage(0.0);
     let sessions = [
         fixture.network.session.clone(),
@@ -181,8 +187,7 @@ async fn an_analyst_over_the_rate_limit_cannot_read_a_statement_that_it_shares()
     ];
     // The requests that follow this answer wait for the same round.
     sessions[0].query(&format!("{SQL} AND owner_id = 0"), &options).await.unwrap();
-    let others = [30, 40, 50, 60, 70].map(|age| format!("{SQL} AND age < {age}"));
-    let statements = Vec::from_iter(others.iter().map(String::as_str).chain([SQL]));
+    let statements = [SQL, &format!("{SQL} AND sex = 'F'")];
     let (limited, admitted) = tokio::join!(
         sessions[0].query_group(&statements, &options),
         sessions[1].query(SQL, &options)
@@ -193,6 +198,19 @@ async fn an_analyst_over_the_rate_limit_cannot_read_a_statement_that_it_shares()
     let outcomes =
         BTreeSet::from_iter(queries.iter().map(|query| (query.refusal.is_none(), query.analyst)));
     assert!(outcomes.iter().map(|outcome| outcome.0).eq([false, true]), "{outcomes:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_repeated_round_and_its_row_proof_count_once_against_the_rate_limit() {
+    let fault_hook = Arc::<LostPaths>::default();
+    let network = Network::start_with(ClusterSettings::for_tests(1), Some(fault_hook)).await;
+    let fixture = OwnerFixture::start_in(network, |config, _| {
+        config.limits.analyst_scans_per_minute = Some(1)
+    })
+    .await;
+    let answer = fixture.network.session.query(SQL, &require_coverage(0.0)).await.unwrap();
+    assert_eq!(list_exclusions(&answer), [""; 0]);
+    assert!(answer.stats.round_count >= 2 && answer.is_proved(), "{:?}", answer.stats);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
