@@ -18,8 +18,10 @@ use vfq_core::state::{OwnerRecord, RegistryState};
 use vfq_rows::RowSource;
 
 use self::expression::{Datum, Expression};
+pub(crate) use self::proof_rule::MAX_UNPROVED_SHARE;
 use self::proof_rule::list_large_contributors;
 use self::scan::{GroupScan, Groups, list_conjuncts, read_owner_column};
+pub(crate) use self::select::AVERAGE_TOLERANCE;
 use self::select::Select;
 
 /// The rows of one owner that an answer includes.

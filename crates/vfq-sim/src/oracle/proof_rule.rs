@@ -1,6 +1,7 @@
 //! The default rule for row proofs, as `docs/trust-model.md` states it, applied to scanned rows.
 //!
-//! It covers an owner's rows, its total count and the returned cells, but not the dropped ones.
+//! It covers an owner's rows, its total count, the returned cells, and the counts of each dropped
+//! cell that one owner's contribution has kept from being returned.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +13,7 @@ use super::expression::{Datum, Expression};
 use super::scan::{Groups, Total, add_group};
 use super::select::Select;
 
-const MAX_UNPROVED_SHARE: f64 = 0.05;
+pub(crate) const MAX_UNPROVED_SHARE: f64 = 0.05;
 const MAX_UNPROVED_RECORD_COUNT: f64 = 25.0;
 
 /// Returns those of `owners` that need a row proof. `contributions` has the groups of each.
@@ -36,11 +37,19 @@ pub(super) fn list_large_contributors(
                 || is_large(own.sum, all.sum, compute_mean(own, all).max(scan_mean))
         })
     };
+    let displaced_keys = select.list_displaced_keys(contributions, returned_keys);
+    let displaced_cells = build_cells(select, contributions, &displaced_keys);
+    let has_large_displaced_cell = |groups: &Groups| {
+        let own_cells = build_cells(select, std::slice::from_ref(groups), &displaced_keys);
+        (own_cells.iter())
+            .any(|(key, totals)| is_large(totals[0].count, displaced_cells[key][0].count, 1.0))
+    };
     let large = owners.iter().zip(contributions).filter(|&(owner, groups)| {
         let own_cells = build_cells(select, std::slice::from_ref(groups), returned_keys);
         owner.row_count as f64 > MAX_UNPROVED_SHARE * row_count as f64
             || is_large(count_records(groups), record_count, 1.0)
             || (0..all_totals.len()).any(|index| has_large_cell(&own_cells, index))
+            || has_large_displaced_cell(groups)
     });
     large.map(|(owner, _)| owner.id).collect()
 }

@@ -15,7 +15,7 @@ use super::expression::{Datum, Expression, Operator};
 use super::scan::{Groups, Total, add_group};
 
 /// The relative error allowed in an average, which answers give as a floating-point number.
-const AVERAGE_TOLERANCE: f64 = 1e-12;
+pub(crate) const AVERAGE_TOLERANCE: f64 = 1e-12;
 
 pub(super) struct Select {
     pub filter: Expression,
@@ -110,12 +110,8 @@ impl Select {
         parts: &[Groups],
         actual_rows: &[Vec<Json>],
     ) -> anyhow::Result<BTreeSet<Vec<Datum>>> {
-        let mut groups = Groups::new();
-        for (key, totals) in parts.iter().flatten() {
-            add_group(&mut groups, key.clone(), totals.iter().copied());
-        }
         let mut expected_rows =
-            self.evaluate_rows(groups).context("an output has invalid operands")?;
+            self.evaluate_rows(merge_parts(parts)).context("an output has invalid operands")?;
         expected_rows.sort_by(|left, right| self.compare_rows(left, right));
         let (actual_count, expected_count) =
             (actual_rows.len(), expected_rows.len().min(self.limit));
@@ -138,6 +134,35 @@ impl Select {
             expected_rows.swap(index, index + offset);
         }
         Ok(expected_rows.into_iter().take(actual_count).map(|row| row.keys).collect())
+    }
+
+    /// Returns the keys of the groups that `HAVING` or `LIMIT` has dropped, and would have kept
+    /// without what one of `parts` adds to them.
+    pub fn list_displaced_keys(
+        &self,
+        parts: &[Groups],
+        returned_keys: &BTreeSet<Vec<Datum>>,
+    ) -> BTreeSet<Vec<Datum>> {
+        let (returned, dropped): (Groups, Groups) =
+            merge_parts(parts).into_iter().partition(|(key, _)| returned_keys.contains(key));
+        let returned_rows = self.evaluate_rows(returned).unwrap_or_default();
+        let is_within_limit = |row: &ExpectedRow| {
+            returned_keys.len() < self.limit
+                || (returned_rows.iter().take(self.limit))
+                    .any(|other| self.compare_rows(row, other).is_lt())
+        };
+        let evaluate_remainder = |(key, own_totals): (&Vec<Datum>, &Vec<Total>)| {
+            let pairs = dropped.get(key)?.iter().zip(own_totals);
+            let totals =
+                Vec::from_iter(pairs.map(|(all, own)| Total {
+                    count: all.count - own.count,
+                    sum: all.sum - own.sum,
+                }));
+            let remainder = (totals[0].count > 0).then(|| Groups::from([(key.clone(), totals)]))?;
+            self.evaluate_rows(remainder)?.pop()
+        };
+        let rows = parts.iter().flatten().filter_map(evaluate_remainder);
+        rows.filter(is_within_limit).map(|row| row.keys).collect()
     }
 
     fn evaluate_rows(&self, mut groups: Groups) -> Option<Vec<ExpectedRow>> {
@@ -190,6 +215,14 @@ impl Select {
             ordering.then(if is_reversed { right.cmp(left) } else { left.cmp(right) })
         })
     }
+}
+
+fn merge_parts(parts: &[Groups]) -> Groups {
+    let mut groups = Groups::new();
+    for (key, totals) in parts.iter().flatten() {
+        add_group(&mut groups, key.clone(), totals.iter().copied());
+    }
+    groups
 }
 
 fn list_arguments<'a>(expressions: impl Iterator<Item = &'a Expression>) -> Vec<Expression> {

@@ -1,13 +1,17 @@
 //! Compares answers with a scan of the included owners' rows.
 
+use std::collections::HashMap;
+
 use anyhow::{Result, ensure};
+use serde_json::Value as Json;
 use vfq_core::ids::OwnerId;
 use vfq_core::state::OwnerRecord;
 
-use super::promises::get_record;
-use super::{CheckResult, Evidence, list_answers};
-use crate::chaos::history::{AnswerRecord, Event, QueryOutcome, QueryRecord};
-use crate::oracle::{OwnerRows, check_contributions};
+use super::promises::{MAX_CHECKPOINT_AGE_MS, build_observed_timeline, get_record};
+use super::{CheckResult, Evidence, list_answers, list_queries};
+use crate::chaos::history::{AnswerRecord, Event, QueryOutcome, QueryRecord, QueryRequest};
+use crate::dishonest_owner::OwnerBehavior;
+use crate::oracle::{AVERAGE_TOLERANCE, MAX_UNPROVED_SHARE, OwnerRows, check_contributions};
 
 /// A query starts at a checkpoint of at most 5 s of age. So a shorter one cannot outlast that
 /// checkpoint, and rely on a row proof of an earlier root, which an answer does not list.
@@ -36,21 +40,58 @@ pub(super) fn scan_answers<'a>(
     sample.map(|(query, answer)| (query, scan_answer(evidence, query, answer))).collect()
 }
 
-/// An answer's rows equal the scan. They may count an injected lie only of an unproved owner.
+/// An answer's rows equal the scan. They may count an injected lie only of an unproved owner, and
+/// then every answer to that statement from the same owners at the same checkpoint counts it.
 pub(super) fn check_values(evidence: &Evidence, result: &mut CheckResult) {
     for (query, scanned) in &evidence.scanned_answers {
         result.assert_ok(query, scanned.as_ref().map(drop));
     }
+    let mut previous_answers = HashMap::new();
+    for query in list_queries(evidence.events) {
+        let QueryOutcome::Answered(answer) = &query.outcome else { continue };
+        let QueryRequest { sql, is_standing_only, .. } = &query.request;
+        let owners = Vec::from_iter(answer.included.iter().map(|owner| owner.owner_id));
+        // An owner commits to its views and to its results in a round separately.
+        let key = (sql, is_standing_only, answer.checkpoint.size, owners);
+        if let Some((other_query, other_rows)) = previous_answers.insert(key, (query, &answer.rows))
+        {
+            result.assert(are_equal_rows(&answer.rows, other_rows), || {
+                format!("{query} and {other_query} differ at one checkpoint: `{sql}`")
+            });
+        }
+    }
 }
 
-/// P3a: each contribution that the default rule names is proved, so none of them is a lie.
+/// JSON does not preserve the last bits of a fraction.
+fn are_equal_rows(left: &[Vec<Json>], right: &[Vec<Json>]) -> bool {
+    let are_equal = |(left, right): (&Json, &Json)| match (left.as_f64(), right.as_f64()) {
+        (Some(first), Some(second)) if left.is_f64() => {
+            (first - second).abs() <= first.abs() * AVERAGE_TOLERANCE
+        }
+        _ => left == right,
+    };
+    left.iter().map(Vec::len).eq(right.iter().map(Vec::len))
+        && left.iter().flatten().zip(right.iter().flatten()).all(are_equal)
+}
+
+/// P3a: each contribution that the default rule names is proved, so none of them is a lie. A slow
+/// query may have proved an earlier root instead, if the owner has appended few rows meanwhile.
 pub(super) fn check_row_proofs(evidence: &Evidence, result: &mut CheckResult) {
+    let observed = build_observed_timeline(evidence);
     for (query, scanned) in &evidence.scanned_answers {
         let Ok(ScannedAnswer { unproved_owners, false_contributors }) = scanned else { continue };
-        let may_reuse_proofs = query.period_ms.end >= query.period_ms.start + MIN_EXPIRY_TIME_MS;
+        let Some(answer) = query.outcome.get_record() else { continue };
+        let is_slow = query.period_ms.end >= query.period_ms.start + MIN_EXPIRY_TIME_MS;
+        let expired_size =
+            observed.get_size_before(query.period_ms.start.saturating_sub(MAX_CHECKPOINT_AGE_MS));
+        let row_count: u64 = answer.included.iter().map(|owner| owner.row_count).sum();
         let check_owner = |owner| {
             ensure!(!false_contributors.contains(owner), "it counts a large lie of owner {owner}");
-            ensure!(may_reuse_proofs, "it lacks the row proof of owner {owner}");
+            let appended_count =
+                evidence.log.count_appended_rows(*owner, expired_size, answer.checkpoint.size);
+            let is_small = |count| count as f64 <= MAX_UNPROVED_SHARE * row_count as f64;
+            let may_reuse_proof = is_slow && appended_count.is_some_and(is_small);
+            ensure!(may_reuse_proof, "it lacks the row proof of owner {owner}");
             Ok(())
         };
         result.assert_ok(
@@ -78,6 +119,8 @@ fn scan_answer(
         if let &Event::DishonestOwner { ref period_ms, owner, behavior } = event
             && period_ms.start <= query.period_ms.end
             && query.period_ms.start <= period_ms.end
+            // The other lies change only the results of rounds.
+            && (matches!(behavior, OwnerBehavior::FalsifyRows(_)) || !query.request.is_standing_only)
             && let Some(index) = find_unproved(owner)
             && let Some(false_rows) = behavior.falsify_rows(&candidates[0].0[index])
         {

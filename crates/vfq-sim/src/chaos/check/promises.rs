@@ -21,7 +21,7 @@ use crate::chaos::history::{
 use crate::hooks::{Change, OwnerWrite};
 use crate::oracle::select_owners;
 
-const MAX_CHECKPOINT_AGE_MS: u64 = 10_000;
+pub(super) const MAX_CHECKPOINT_AGE_MS: u64 = 10_000;
 /// JSON does not preserve the last bits of a fraction.
 const COVERAGE_TOLERANCE: f64 = 1e-9;
 
@@ -109,10 +109,7 @@ pub(super) fn check_freshness(evidence: &Evidence, result: &mut CheckResult) {
         let returned = returned_by_session.entry(&query.session).or_default();
         returned.push((query.period_ms.end, answer.checkpoint.size));
     }
-    let served = list_served_checkpoints(evidence)
-        .filter_map(|(time_ms, _, checkpoint)| Some((time_ms, checkpoint.ok()?.size)));
-    let observed =
-        SizeTimeline::new(returned_by_session.values().flatten().copied().chain(served).collect());
+    let observed = build_observed_timeline(evidence);
     let sessions: HashMap<&str, SizeTimeline> = returned_by_session
         .into_iter()
         .map(|(session, sizes)| (session, SizeTimeline::new(sizes)))
@@ -279,8 +276,17 @@ fn list_served_checkpoints<'a>(
     })
 }
 
+/// Returns the timeline of the checkpoints in all answers, and of those that nodes served.
+pub(super) fn build_observed_timeline(evidence: &Evidence) -> SizeTimeline {
+    let returned = list_answers(evidence.events)
+        .map(|(query, answer)| (query.period_ms.end, answer.checkpoint.size));
+    let served = list_served_checkpoints(evidence)
+        .filter_map(|(time_ms, _, checkpoint)| Some((time_ms, checkpoint.ok()?.size)));
+    SizeTimeline::new(returned.chain(served).collect())
+}
+
 /// The largest checkpoint size that had been observed at each time.
-struct SizeTimeline(Vec<(u64, u64)>);
+pub(super) struct SizeTimeline(Vec<(u64, u64)>);
 
 impl SizeTimeline {
     /// `observations` holds pairs of a time and a size.
@@ -290,7 +296,7 @@ impl SizeTimeline {
         Self(observations)
     }
 
-    fn get_size_before(&self, time_ms: u64) -> u64 {
+    pub fn get_size_before(&self, time_ms: u64) -> u64 {
         let earlier = &self.0[..self.0.partition_point(|&(observed_ms, _)| observed_ms < time_ms)];
         earlier.last().map_or(0, |&(_, size)| size)
     }

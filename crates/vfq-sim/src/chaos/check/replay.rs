@@ -3,8 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, bail};
-use vfq_core::entry::{Entry, EntryDecoder};
+use vfq_core::entry::{Entry, EntryDecoder, Write};
 use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
 use vfq_core::merkle::{Frontier, LogHasher, TreeHasher};
 use vfq_replica::Replica;
 
@@ -13,7 +14,16 @@ pub(super) struct ReplayedLog {
     /// The root at each size at which the log ends with a seal.
     sealed_roots: HashMap<u64, Hash>,
     states: HashMap<u64, Replica>,
+    /// The roots of each owner, in log order.
+    owner_roots: HashMap<OwnerId, Vec<LoggedRoot>>,
     pub final_state: Replica,
+}
+
+struct LoggedRoot {
+    /// The least size of the log that holds the root.
+    log_size: u64,
+    reset_count: u32,
+    row_count: u64,
 }
 
 impl ReplayedLog {
@@ -23,6 +33,7 @@ impl ReplayedLog {
         let genesis_size = state.tree_size();
         let leaf_hashes: Vec<Hash> = leaves.iter().map(|leaf| LogHasher::hash_leaf(leaf)).collect();
         let (mut sealed_roots, mut states) = (HashMap::new(), HashMap::new());
+        let mut owner_roots = HashMap::<_, Vec<_>>::new();
         let mut frontier = Frontier::<LogHasher>::new();
         for (size, (leaf, &leaf_hash)) in (1..).zip(leaves.iter().zip(&leaf_hashes)) {
             frontier.push(leaf_hash);
@@ -30,12 +41,19 @@ impl ReplayedLog {
                 continue;
             }
             let entry = state.replay_leaf(leaf).with_context(|| format!("leaf {}", size - 1))?;
+            if let Some(Entry::Write(Write::UpdateRoot(update))) = &entry
+                && let Some(record) = state.get_owner(update.root.body.owner)
+            {
+                let (reset_count, row_count) = (record.reset_count, update.root.body.row_count);
+                let root = LoggedRoot { log_size: size, reset_count, row_count };
+                owner_roots.entry(record.id()).or_default().push(root);
+            }
             if let Some(Entry::Seal(_)) = entry {
                 sealed_roots.insert(size, frontier.root());
                 states.extend(state_sizes.contains(&size).then(|| (size, state.clone())));
             }
         }
-        Ok(Self { leaf_hashes, sealed_roots, states, final_state: state })
+        Ok(Self { leaf_hashes, sealed_roots, states, owner_roots, final_state: state })
     }
 
     /// Returns whether the log holds `leaves` from `first_index` on.
@@ -47,6 +65,16 @@ impl ReplayedLog {
     /// Returns the root of the first `size` leaves, if they end with a seal.
     pub fn get_root(&self, size: u64) -> Option<Hash> {
         self.sealed_roots.get(&size).copied()
+    }
+
+    /// Returns the number of rows that the last root of `owner` at `new_size` has added, unless the
+    /// log held that root at `old_size`, or it is the first since a reset.
+    pub fn count_appended_rows(&self, owner: OwnerId, old_size: u64, new_size: u64) -> Option<u64> {
+        let roots = self.owner_roots.get(&owner)?;
+        let end_index = roots.partition_point(|root| root.log_size <= new_size);
+        let [previous, last] = roots[..end_index].last_chunk()?;
+        let is_append = last.log_size > old_size && last.reset_count == previous.reset_count;
+        last.row_count.checked_sub(previous.row_count).filter(|_| is_append)
     }
 
     pub fn get_state(&self, size: u64) -> anyhow::Result<&Replica> {

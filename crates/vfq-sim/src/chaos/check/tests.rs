@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use serde_json::json;
+use vfq_core::base_schema::AGE;
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_owner::Publication;
 use vfq_registry::NodeRole;
 use vfq_replica::testing::{TestRegistry, derive_key};
+use vfq_rows::RowSource;
 
 use super::promises::describe_root;
 use super::*;
@@ -33,13 +35,15 @@ struct HistoryBuilder {
     time_ms: u64,
     /// The statement of the next queries.
     sql: String,
+    is_standing_only: bool,
 }
 
 impl HistoryBuilder {
     /// Starts with one append by each owner, and one query.
     fn new(owner_count: u32) -> Self {
         let (registry, sql) = (TestRegistry::new(owner_count), COUNT_SQL.into());
-        let mut builder = Self { registry, events: Vec::new(), time_ms: 1, sql };
+        let mut builder =
+            Self { registry, events: Vec::new(), time_ms: 1, sql, is_standing_only: true };
         (0..owner_count).for_each(|owner_index| builder.append_rows(owner_index));
         builder.add_answer(|_| {});
         builder
@@ -99,7 +103,7 @@ impl HistoryBuilder {
 
     fn add_query(&mut self, min_coverage: f64, duration_ms: u64, outcome: QueryOutcome) {
         let sql = self.sql.clone();
-        let request = QueryRequest { sql, min_coverage, is_standing_only: true };
+        let request = QueryRequest { sql, min_coverage, is_standing_only: self.is_standing_only };
         let period_ms = self.advance_time(duration_ms);
         self.events.push(Event::Query(Box::new(QueryRecord {
             session: "a".into(),
@@ -107,6 +111,20 @@ impl HistoryBuilder {
             request,
             outcome,
         })));
+    }
+
+    /// Makes owner 0 dishonest for the next 60 s.
+    fn add_behavior(&mut self, behavior: OwnerBehavior) {
+        let (owner, period_ms) = (OwnerId(0), self.time_ms + 1..self.time_ms + 60_000);
+        self.events.push(Event::DishonestOwner { period_ms, owner, behavior });
+    }
+
+    /// Adds an answer with `rows` that lists no row proof of owner 0.
+    fn add_unproved_answer(&mut self, rows: serde_json::Value) {
+        self.add_answer(|answer| {
+            answer.rows = serde_json::from_value(rows).unwrap();
+            answer.included[0].proved = false;
+        });
     }
 
     /// Adds a fault that lasts 1 s, and so permits the next 10 s.
@@ -135,6 +153,11 @@ impl HistoryBuilder {
 
 fn create_dataset() -> Dataset {
     Dataset::new(DatasetConfig { min_rows: 1_000, max_rows: 1_000, ..Default::default() }).unwrap()
+}
+
+fn build_false_rows(false_count: u64) -> OwnerBehavior {
+    let false_rows = FalseRows::new(&create_dataset().owner(OwnerId(0)), false_count);
+    OwnerBehavior::FalsifyRows(false_rows.unwrap())
 }
 
 fn name_process(name: &str) -> ProcessName {
@@ -385,6 +408,91 @@ fn accepts_only_an_injected_lie_that_is_unproved_and_within_the_rule() {
             let mut answer = history.build_answer();
             (answer.rows[0][0], answer.included[0].proved) = (json!(answered_count), proved);
             history.add_query(0.5, duration_ms, QueryOutcome::Answered(answer));
+        });
+    }
+}
+
+#[test]
+fn accepts_a_missing_row_proof_only_of_a_slow_query_after_a_small_recent_append() {
+    // With fewer than 18 owners, an append has over 5% of all rows.
+    for (owner_count, appending_owner, delay_ms, duration_ms, expected) in [
+        (20, 0, 0, 6_000, &[][..]),
+        (20, 0, 9_000, 6_000, &[]),
+        (20, 0, 11_000, 6_000, &[Check::RowProofs]),
+        (20, 0, 0, 4_900, &[Check::RowProofs]),
+        (18, 1, 0, 6_000, &[Check::RowProofs]),
+        (17, 0, 0, 6_000, &[Check::RowProofs]),
+    ] {
+        assert_failed_checks(expected, |history| {
+            *history = HistoryBuilder::new(owner_count);
+            history.append_rows(appending_owner);
+            history.add_answer(|_| {});
+            history.advance_time(delay_ms);
+            history.append_rows(2);
+            let mut answer = history.build_answer();
+            answer.included[0].proved = false;
+            history.add_query(0.5, duration_ms, QueryOutcome::Answered(answer));
+            history.append_rows(0);
+        });
+    }
+}
+
+#[test]
+fn detects_a_small_lie_that_only_one_answer_at_a_checkpoint_counts() {
+    for (second_count, is_same_checkpoint, expected) in
+        [(25, true, &[][..]), (0, true, &[Check::Values]), (0, false, &[])]
+    {
+        assert_failed_checks(expected, |history| {
+            *history = HistoryBuilder::new(21);
+            history.sql = format!("{COUNT_SQL} WHERE diagnosis_code = '{FALSE_CODE}'");
+            history.add_behavior(build_false_rows(25));
+            history.add_unproved_answer(json!([[25]]));
+            if !is_same_checkpoint {
+                history.append_rows(1);
+            }
+            history.add_unproved_answer(json!([[second_count]]));
+        });
+    }
+}
+
+#[test]
+fn detects_a_lie_of_rounds_in_an_answer_from_views() {
+    let sql = "SELECT COUNT(*) FROM records WHERE age = 40";
+    let count_records = |owner_index| {
+        let (rows, mut count) = (create_dataset().owner(OwnerId(owner_index)), 0);
+        rows.scan_rows(0..APPEND_ROW_COUNT, None, &mut |batch| {
+            let ages = (0..batch.row_count).map(|index| batch.columns[&AGE].get_value(index));
+            count += ages.filter(|age| *age == 40.into()).count();
+        })
+        .unwrap();
+        count
+    };
+    let false_count = (0..21).chain([0]).map(count_records).sum::<usize>();
+    for (is_standing_only, expected) in [(false, &[][..]), (true, &[Check::Values])] {
+        assert_failed_checks(expected, |history| {
+            *history = HistoryBuilder::new(21);
+            (history.sql, history.is_standing_only) = (sql.into(), is_standing_only);
+            history.add_behavior(OwnerBehavior::DoubleResults);
+            history.add_unproved_answer(json!([[false_count]]));
+        });
+    }
+}
+
+#[test]
+fn detects_a_missing_row_proof_of_a_contribution_that_drops_a_row() {
+    // Owners 0 and 1 form the dropped group of 200 records. Each has under 5% of the total count.
+    for (clauses, rows, expected) in [
+        ("HAVING COUNT(*) <= 100", json!([]), &[Check::RowProofs][..]),
+        ("HAVING COUNT(*) > 200", json!([[1_900]]), &[]),
+        ("HAVING COUNT(*) <> 200 ORDER BY 1 LIMIT 1", json!([[1_900]]), &[Check::RowProofs]),
+        ("HAVING COUNT(*) <> 200 ORDER BY 1 DESC LIMIT 1", json!([[1_900]]), &[]),
+        ("ORDER BY 1 DESC LIMIT 1", json!([[1_900]]), &[]),
+        ("LIMIT 0", json!([]), &[]),
+    ] {
+        assert_failed_checks(expected, |history| {
+            *history = HistoryBuilder::new(21);
+            history.sql = format!("{COUNT_SQL} GROUP BY owner_id < 2 {clauses}");
+            history.add_unproved_answer(rows);
         });
     }
 }
