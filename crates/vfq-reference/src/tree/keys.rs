@@ -6,6 +6,7 @@ use anyhow::Result;
 use vfq_sql::model::{Attribute, Domain, Level, Predicate, Value};
 
 use crate::binding::ViewScan;
+use crate::bits::count_bits;
 use crate::cells::{convert_boundaries, decode_value, find_least_number, list_radixes};
 
 /// The keys from `min` to `max` on one axis. A box has one interval for each axis.
@@ -62,6 +63,21 @@ impl<'a> KeySpace<'a> {
         });
         let limit = if is_in_one_group { Relation::Inside } else { Relation::Undecided };
         self.evaluate_filter(&self.scan.filter, bounds).min(limit)
+    }
+
+    /// Returns the number of 64-bit words in a packed group key: 32 bits, and then each grouped axis.
+    pub fn count_group_words(&self) -> usize {
+        let (mut word_count, mut used_bit_count) = (1, 32);
+        for axis in &self.root_bounds {
+            if self.scan.groups.iter().any(|&(dimension, _)| dimension == axis.dimension) {
+                let bit_count = count_bits(axis.max).max(1);
+                used_bit_count += bit_count;
+                if used_bit_count > 64 {
+                    (word_count, used_bit_count) = (word_count + 1, bit_count);
+                }
+            }
+        }
+        word_count
     }
 
     /// Returns the group of a box that is in one group.

@@ -124,7 +124,9 @@ impl ProofReader<'_> {
         ensure!(depth < MAX_DEPTH, "the tree is over {MAX_DEPTH} nodes deep");
         let start = self.bits.position;
         if !self.bits.read_bit()? {
-            for cell in records::read_leaf(&mut self.bits, &node)? {
+            let (cells, key_count) = records::read_leaf(&mut self.bits, &node)?;
+            self.word_count += key_count;
+            for cell in cells {
                 check_totals(&cell.totals, &self.ranges)?;
                 self.word_count += 1 + 2 * self.ranges.len();
                 self.select_if_inside(cell)?;
@@ -149,7 +151,7 @@ impl ProofReader<'_> {
     fn select_if_inside(&mut self, node: Node) -> Result<()> {
         if self.space.classify_box(&node.bounds) == Relation::Inside {
             self.selected.push(node);
-            self.word_count += 2 + 2 * self.ranges.len();
+            self.word_count += self.space.count_group_words() + 1 + 2 * self.ranges.len();
         }
         ensure!(self.word_count < MAX_PROOF_WORDS, "the tree proof has too many cells");
         Ok(())

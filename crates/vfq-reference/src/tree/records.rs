@@ -43,8 +43,9 @@ pub fn read_inner(bits: &mut BitReader, Node { bounds, totals }: &Node) -> Resul
     Ok((left, right))
 }
 
-/// Returns the cells of the leaf `node`. The totals of the last one are the remainder.
-pub fn read_leaf(bits: &mut BitReader, node: &Node) -> Result<Vec<Node>> {
+/// Returns the cells of the leaf `node`, and the number of keys in its dictionaries. The totals of
+/// the last cell are the remainder.
+pub fn read_leaf(bits: &mut BitReader, node: &Node) -> Result<(Vec<Node>, usize)> {
     let (mut dictionaries, mut grid_size) = (Vec::new(), 1);
     for &axis in &node.bounds {
         let keys = if axis.min == axis.max { vec![axis.min] } else { read_dictionary(bits, axis)? };
@@ -74,7 +75,7 @@ pub fn read_leaf(bits: &mut BitReader, node: &Node) -> Result<Vec<Node>> {
     for remainder in &mut last.totals.measures {
         read_measure(bits, others, remainder, node.totals.count)?;
     }
-    Ok(cells)
+    Ok((cells, dictionaries.iter().map(Vec::len).sum()))
 }
 
 /// Moves the totals of one measure from `remainder`, which starts as the leaf's, to `cells`.

@@ -149,7 +149,7 @@ fn generate_cells(random: &mut impl Rng) -> (RowScan, Cells) {
 }
 
 /// Returns the row of `view` in the catalog, with zeros for the fields that no verifier reads.
-fn encode_view(view: &View) -> Vec<u8> {
+pub fn encode_view(view: &View) -> Vec<u8> {
     encode(&(view.id, view.slot, &view.definition, [0u8; 3]))
 }
 

@@ -2,6 +2,7 @@
 
 mod commitments;
 mod false_contributions;
+mod limits;
 mod mutations;
 mod network;
 mod valid_answers;
