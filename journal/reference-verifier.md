@@ -98,7 +98,7 @@ development profile, from before those two changes.
 
 ## Known differences
 
-- For `MAX_PROOF_WORDS`, the reference counts no dictionary keys and one word for each group key. So it accepts slightly larger tree proofs.
 - It applies the group limit to the included owners, and never drops a contribution.
 - It also rejects a root of over 900 million rows.
-- No test reaches these limits or halves a part of a row proof. No test gives the reference an invalid catalog under a valid seal.
+- Its count for `MAX_PROOF_WORDS` differed too, and was [corrected](bug-tests-cannot-fail.md).
+- No test reaches the first two limits or halves a part of a row proof. No test gives the reference an invalid catalog under a valid seal.
