@@ -108,23 +108,25 @@ def private_cluster(tmp_path_factory):
         cluster.run_command("down")
 
 
-def test_refusal_masks_a_claimed_count(private_cluster, tmp_path):
-    cluster, path = private_cluster, tmp_path / "rows.csv"
-    path.write_text("age,diagnosis_code\n" + "30,A00.1\n" * 3 + "40,I10\n" * 500)
-    cluster.run_owner_command("clinic", "ingest", path)
-    sql = f"{COUNT} WHERE diagnosis_code = 'A00.1'"
-    with start_proxy(cluster.config) as proxy, psycopg.connect(proxy.uri) as connection:
-        # This caches the owner's contribution without a row proof.
-        connection.execute("SET vfq.cross_check = off; SET vfq.min_coverage = 0")
-        wait_until(lambda: connection.execute(sql).fetchone() == (3,))
-        os.kill(cluster.find_pids("clinic")[0], signal.SIGKILL)
-        connection.execute("RESET vfq.min_coverage")
-        for limit in [3, 11]:
-            with pytest.raises(psycopg.DatabaseError) as raised:
-                connection.execute(
-                    f"SET vfq.cross_check = on; SET vfq.min_cell_count = {limit}; {sql}"
-                )
-            assert ("claimed a count of 3" in raised.value.diag.message_detail) == (limit == 3)
+@pytest.mark.parametrize("limit", [3, 11])
+def test_refusal_masks_a_claimed_count(tmp_path_factory, limit):
+    cluster = Cluster(tmp_path_factory.mktemp("net"))
+    sql = f"{COUNT} WHERE diagnosis_code = 'A00.0'"
+    try:
+        cluster.run_command(
+            "up", "--owners=1", "--rows=500..500", "--registry-nodes=1", "--false-rows=0:3"
+        )
+        with (
+            start_proxy(cluster.config) as proxy,
+            psycopg.connect(proxy.uri) as connection,
+            pytest.raises(psycopg.DatabaseError) as raised,
+        ):
+            connection.execute(f"SET vfq.cross_check = on; SET vfq.min_cell_count = {limit}; {sql}")
+    finally:
+        cluster.run_command("down")
+    detail = raised.value.diag.message_detail
+    assert "these owners could add" in detail
+    assert ("claimed a count of 3" in detail) == (limit == 3)
 
 
 def test_prepared_statement_fails_after_its_column_type_changes(private_cluster, tmp_path):

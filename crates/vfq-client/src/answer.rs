@@ -35,7 +35,7 @@ pub struct AnswerStats {
     pub verify_cpu_time: Duration,
     /// The size of the proofs and of their prefixes that the session's cache supplied.
     pub cached_bytes: u64,
-    /// The number of proofs that came from that cache whole, without a request to their owners.
+    /// The number of proofs that the cache held whole, so that coordinators sent no byte of them.
     pub cached_proof_count: usize,
     /// The CPU time spent searching and filling that cache.
     pub cache_cpu_time: Duration,

@@ -51,7 +51,7 @@ pub struct SessionOptions {
     #[cfg(feature = "simulation")]
     pub link_shape: Option<vfq_net::LinkShape>,
     /// The memory for the proofs of recent queries, which refreshes, drill-downs and sweeps then
-    /// need not receive again. With 0, every query asks every owner for its whole proof.
+    /// need not receive again. With 0, every query receives every proof whole.
     pub proof_cache_bytes: usize,
     /// The least mean delay between row proofs of random contributions, which no query waits for.
     pub check_interval: Option<Duration>,

@@ -49,7 +49,12 @@ impl KnownProofs {
         Self(scans.map(match_scan).collect())
     }
 
-    /// Verifies the proofs that are known whole, so that their owners are not asked.
+    pub fn count_whole_proofs(&self) -> usize {
+        self.0.iter().map(|scan| scan.whole_proofs.len()).sum()
+    }
+
+    /// Verifies the proofs that are known whole, so that their owners are not asked. They must have
+    /// answered an earlier attempt of the same query.
     pub async fn add_whole_proofs(&self, verifier: &mut AnswerVerifier, stats: &mut AnswerStats) {
         for (scan_index, scan) in self.0.iter().enumerate() {
             let total_bytes: usize = scan.whole_proofs.iter().map(|(_, proof)| proof.len()).sum();
@@ -96,10 +101,9 @@ impl KnownScan {
             let Some((bytes, is_whole)) = matcher.find_shared_bytes(owner) else { continue };
             let bytes = matcher.cached.bytes.slice_ref(bytes);
             if is_whole {
-                known.whole_proofs.push((owner, bytes));
-            } else {
-                known.prefixes[owner.index()] = bytes;
+                known.whole_proofs.push((owner, bytes.clone()));
             }
+            known.prefixes[owner.index()] = bytes;
         }
         known
     }

@@ -3,6 +3,7 @@
 //! A slot hash and a scan have exactly one valid proof. So while an owner's slot hash is unchanged,
 //! its cached proof is the proof of the same scan, and a prefix of the proof of a related one. The
 //! cache is not trusted: whatever comes from it is verified like a proof from the network.
+//! It only shortens replies: each owner is still asked, so the same owners are included without it.
 
 mod known_proofs;
 
@@ -55,18 +56,12 @@ impl ProofCache {
         Self { capacity_bytes, scans: Mutex::default() }
     }
 
-    /// Adds the proofs that the cache has whole to `verifier`, and returns the prefixes of others.
-    pub async fn supply_proofs(
-        &self,
-        verifier: &mut AnswerVerifier,
-        stats: &mut AnswerStats,
-    ) -> KnownProofs {
-        let known = measure_cpu_time(&mut stats.cache_cpu_time, || {
+    /// Returns the parts of the missing proofs of `verifier` that the cache has.
+    pub fn find_proofs(&self, verifier: &AnswerVerifier, stats: &mut AnswerStats) -> KnownProofs {
+        measure_cpu_time(&mut stats.cache_cpu_time, || {
             let scans = verifier.scans().iter();
             KnownProofs::new(scans.map(|scan| (scan, self.list_candidates(&scan.bound().scan))))
-        });
-        known.add_whole_proofs(verifier, stats).await;
-        known
+        })
     }
 
     /// Stores the verified proofs of `scans`.
@@ -86,11 +81,6 @@ impl ProofCache {
             });
             cached_scans.push_front(Arc::new(CachedScan::new(scan, proof_bytes)));
         }
-    }
-
-    /// Removes all proofs, so that the next queries ask every owner.
-    pub fn clear(&self) {
-        self.scans.lock().clear();
     }
 
     /// Returns the cached run of `scan`, if there is one, and the latest other scans of its view.

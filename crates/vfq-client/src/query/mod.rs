@@ -238,10 +238,12 @@ impl Session {
             let cache = self.proof_cache();
             let is_fresh = || synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE;
             let mut carried_stats = AnswerStats::default();
-            carried_proofs.supply_proofs(&mut verifier, &mut carried_stats).await;
+            let carried = carried_proofs.find_proofs(&verifier, &mut carried_stats);
+            carried.add_whole_proofs(&mut verifier, &mut carried_stats).await;
             stats.reused_proof_count = carried_stats.cached_proof_count;
             stats.verify_cpu_time += carried_stats.verify_cpu_time;
-            let known = cache.supply_proofs(&mut verifier, stats).await;
+            let known = cache.find_proofs(&verifier, stats);
+            stats.cached_proof_count += known.count_whole_proofs();
             let mut limits = FetchLimits::new(&verifier, estimated_bytes, options.grace_period);
             if refetch_delays.len() < REFETCH_DELAYS.len() {
                 limits.max_proof_bytes = MAX_PROOF_BYTES;

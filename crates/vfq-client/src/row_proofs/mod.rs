@@ -330,8 +330,6 @@ impl Session {
         let failures: BTreeSet<_> =
             included.filter_map(|&owner| Some((owner, committed.get_exclusion(owner)?))).collect();
         if !failures.is_empty() {
-            // Otherwise a repeated query would include the owners that have gone offline again.
-            self.proof_cache().clear();
             return Err(QueryError::Unproved(failures.into_iter().collect()));
         }
         let verified =

@@ -32,7 +32,7 @@ async fn count_days(session: &Session, (year, month): (u32, u32), day_count: u32
 }
 
 #[tokio::test]
-async fn refresh_asks_only_the_owners_whose_slot_has_changed() {
+async fn refresh_receives_proofs_only_from_the_owners_whose_slot_has_changed() {
     let (network, session) = start_session(1 << 20).await;
     let first = count_days(&session, (2027, 3), 20).await;
     assert_eq!((first.stats.cached_proof_count, first.stats.cached_bytes), (0, 0));
@@ -42,7 +42,6 @@ async fn refresh_asks_only_the_owners_whose_slot_has_changed() {
     network.lock().registry.submit_action(retirement, &derive_key("steward", 0)).unwrap();
     network.lock().publish_root(4);
     network.lock().set_rows(5, 2 * ROW_COUNT);
-    network.lock().owners[6].is_offline = true;
     let refresh = count_days(&session, (2027, 3), 20).await;
     assert_eq!(
         (refresh.stats.cached_proof_count, refresh.included().count()),
@@ -130,16 +129,15 @@ async fn evicts_the_scan_that_ran_longest_ago() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a cached offline owner fails the first save")]
-async fn known_issue_first_save_succeeds_although_a_cached_owner_is_offline() {
+async fn first_save_succeeds_although_a_cached_owner_is_offline() {
     let (network, options) = (MockNetwork::start(), require_coverage(0.1));
     let (session, sql) =
         (network.connect_with_cache(1 << 20).await, format!("{COUNT_ALL} WHERE owner_id < 3"));
     session.query(&sql, &options).await.unwrap();
     network.lock().owners[1].is_offline = true;
     let answer = session.query(&sql, &options).await.unwrap();
-    let result = session.certify_answer(&answer, &options).await;
-    assert!(result.is_ok(), "known issue: a cached offline owner fails the first save");
+    let certified = session.certify_answer(&answer, &options).await.unwrap();
+    assert_eq!(list_exclusions(&certified), ["1 offline"]);
 }
 
 #[tokio::test]
