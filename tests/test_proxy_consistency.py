@@ -197,6 +197,8 @@ def test_masks_a_small_difference_of_converted_counts(connection):
         f"CAST({left} AS DOUBLE) - {right}",
         f"{left} - COALESCE({right}, 0)",
         f"-{right} + ROUND({left}, 0)",
+        f"1.0 * {left} - {right}",
+        f"100 - 100.0 * {right} / {left}",
     ]:
         assert connection.execute(f"SELECT {difference} {AT_CLINIC}").fetchone() == (None,)
 

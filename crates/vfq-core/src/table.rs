@@ -38,7 +38,8 @@ pub struct ResultRow {
     /// One cell for each column.
     pub cells: Vec<Cell>,
     /// For each cell, the number of records that it summarizes. For a cell that is computed from
-    /// several aggregates, this is the least positive one of their numbers.
+    /// several aggregates, this is the least positive one of their numbers, and of the numbers of
+    /// records that remain of its differences.
     #[serde(skip)]
     pub record_counts: Vec<u64>,
 }

@@ -151,7 +151,7 @@ impl BoundPlan {
                     .clone()
                     .map(|term| group.evaluate_term(term))
                     .collect::<Result<_, _>>()?,
-                record_counts: terms.clone().map(|term| group.count_records(term)).collect(),
+                record_counts: group.count_records(terms.clone()),
             })
         })?;
         let last_row = kept.get(offset.saturating_add(limit).saturating_sub(1));

@@ -4,6 +4,7 @@
 //! the query, so no plan, however it was made, can change what the result means.
 
 mod arithmetic;
+mod differences;
 mod evaluation;
 mod grouping;
 mod histogram;

@@ -4,11 +4,12 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use super::arithmetic::{apply_operator, cast_cell, round_cell};
+use super::differences::Differences;
 use super::histogram::ValueRange;
 use super::{BoundPlan, Quantity, Source};
 use crate::aggregate::MeasureTotal;
 use crate::predicate::Predicate;
-use crate::query::{Formula, HavingColumn, Operation, Operator, Rank, Term};
+use crate::query::{Formula, HavingColumn, Operation, Rank, Term};
 use crate::table::Cell;
 use crate::value::Value;
 
@@ -33,21 +34,13 @@ pub(super) enum TermError {
     CoarseHistogram,
 }
 
-/// The result of a formula in one group.
-struct FormulaResult {
-    /// An error counts only once the value is used, because `CASE` may guard the formula.
-    cell: Result<Cell, TermError>,
-    record_count: u64,
-    /// Whether the formula is a count, or a sum or difference of counts, in any type or sign.
-    is_count: bool,
-}
-
 /// One result group, with the value of each formula.
 pub(super) struct ResultGroup<'a> {
     pub plan: &'a BoundPlan,
     pub keys: &'a [Value],
     pub totals: Totals<'a>,
-    formulas: Vec<FormulaResult>,
+    /// An error counts only once the value is used, because `CASE` may guard the formula.
+    formulas: Vec<Result<Cell, TermError>>,
     /// The ranges with several values that hold an order statistic, each with its histogram's index.
     pub coarse_ranges: Vec<(usize, ValueRange)>,
 }
@@ -58,33 +51,7 @@ impl<'a> ResultGroup<'a> {
             Self { plan, keys, totals, formulas: Vec::new(), coarse_ranges: Vec::new() };
         for formula in &plan.query.formulas {
             let cell = group.evaluate_formula(formula);
-            let is_count = match formula.operation {
-                Operation::Filter { aggregate, .. } => group.is_count(aggregate),
-                Operation::Arithmetic(Operator::Add | Operator::Subtract, left, right) => {
-                    group.is_count(left) && group.is_count(right)
-                }
-                Operation::Arithmetic(
-                    Operator::Multiply,
-                    Term::Constant { unscaled: -1, scale: 0 },
-                    operand,
-                )
-                | Operation::Cast(operand, _)
-                | Operation::Round(operand, _) => group.is_count(operand),
-                Operation::Case(ref branches) => {
-                    branches.iter().any(|&(_, result)| group.is_count(result))
-                }
-                _ => false,
-            };
-            // The difference of two large counts can be a small count.
-            let own_count = match (&cell, &formula.operation) {
-                (Ok(count), Operation::Arithmetic(..)) if is_count => {
-                    count.to_float().map(|count| count.abs() as u64)
-                }
-                _ => None,
-            };
-            let counts = group.list_record_counts(&formula.operation).into_iter().chain(own_count);
-            let record_count = counts.filter(|&count| count > 0).min().unwrap_or(0);
-            group.formulas.push(FormulaResult { cell, record_count, is_count });
+            group.formulas.push(cell);
         }
         group
     }
@@ -121,12 +88,15 @@ impl<'a> ResultGroup<'a> {
         }
     }
 
-    /// Returns the number of records that decides whether the value of `term` is masked.
-    pub fn count_records(&self, term: Term) -> u64 {
-        match term {
-            Term::Formula(index) => self.formulas[index].record_count,
-            _ => self.get_total(term, None).non_null_count,
+    /// Returns, for each of `terms`, the number of records that decides whether it is masked.
+    pub fn count_records(&self, terms: impl Iterator<Item = Term>) -> Vec<u64> {
+        let (mut differences, mut formula_counts) = (Differences::new(self), Vec::<u64>::new());
+        for Formula { operation, .. } in &self.plan.query.formulas {
+            let counts = self.list_record_counts(operation, &formula_counts).into_iter();
+            let counts = counts.chain(differences.add_formula(operation));
+            formula_counts.push(counts.filter(|&count| count > 0).min().unwrap_or(0));
         }
+        terms.map(|term| self.get_record_count(term, &formula_counts)).collect()
     }
 
     /// Returns the histogram and the key of `formula`, if it is a minimum (false) or a maximum (true).
@@ -156,7 +126,7 @@ impl<'a> ResultGroup<'a> {
         let MeasureTotal { non_null_count, sum } = self.get_total(term, filter_index);
         let cell_type = self.plan.query.get_cell_type(term, schema);
         Ok(match term {
-            Term::Formula(index) => self.formulas[index].cell.clone()?,
+            Term::Formula(index) => self.formulas[index].clone()?,
             Term::Key(index) => cell_type.convert_value(&self.keys[index]),
             Term::Constant { unscaled, .. } => cell_type.build_cell(unscaled),
             Term::CountRows | Term::Count(_) => Cell::Integer(non_null_count.into()),
@@ -203,25 +173,28 @@ impl<'a> ResultGroup<'a> {
             Operation::Round(operand, digits) => {
                 round_cell(&self.evaluate_term(operand)?, digits.into(), cell_type)
             }
-            Operation::Case(ref branches) => cast_cell(&self.select_branch(branches)?, cell_type),
+            Operation::Case(ref branches) => match self.select_branch(branches)? {
+                Some(result) => cast_cell(&self.evaluate_term(result)?, cell_type),
+                None => Some(Cell::Null),
+            },
         };
         cell.ok_or(TermError::Overflow)
     }
 
-    fn select_branch(
+    pub fn select_branch(
         &self,
         branches: &[(Predicate<HavingColumn>, Term)],
-    ) -> Result<Cell, TermError> {
+    ) -> Result<Option<Term>, TermError> {
         for (condition, result) in branches {
             if self.evaluate_condition(condition)? {
-                return self.evaluate_term(*result);
+                return Ok(Some(*result));
             }
         }
-        Ok(Cell::Null)
+        Ok(None)
     }
 
     /// Returns the record count of each aggregated value that `operation` reads.
-    fn list_record_counts(&self, operation: &Operation) -> Vec<u64> {
+    fn list_record_counts(&self, operation: &Operation, formula_counts: &[u64]) -> Vec<u64> {
         match *operation {
             Operation::Filter { aggregate, filter_index } => {
                 vec![self.get_total(aggregate, Some(filter_index)).non_null_count]
@@ -233,19 +206,19 @@ impl<'a> ResultGroup<'a> {
             }
             _ => (operation.list_operands().into_iter())
                 .filter(|term| !matches!(term, Term::Key(_) | Term::Constant { .. }))
-                .map(|term| self.count_records(term))
+                .map(|term| self.get_record_count(term, formula_counts))
                 .collect(),
         }
     }
 
-    fn is_count(&self, term: Term) -> bool {
+    fn get_record_count(&self, term: Term, formula_counts: &[u64]) -> u64 {
         match term {
-            Term::Formula(index) => self.formulas[index].is_count,
-            _ => matches!(term, Term::CountRows | Term::Count(_)),
+            Term::Formula(index) => formula_counts[index],
+            _ => self.get_total(term, None).non_null_count,
         }
     }
 
-    fn get_total(&self, term: Term, filter_index: Option<usize>) -> MeasureTotal {
+    pub fn get_total(&self, term: Term, filter_index: Option<usize>) -> MeasureTotal {
         let quantity = Quantity::for_term(term, &self.plan.schema);
         self.totals.measures.get(&(filter_index, quantity)).copied().unwrap_or_default()
     }

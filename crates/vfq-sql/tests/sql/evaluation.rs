@@ -148,6 +148,51 @@ fn a_derived_cell_has_the_least_record_count_of_its_operands() {
 }
 
 #[test]
+fn record_count_of_a_difference_does_not_depend_on_its_spelling() {
+    let owner = Owner::new((0..100).map(|age| (age, if age == 0 { 900_000 } else { 100 })));
+    let cases = [
+        ("1.0 * {all} - {most}", 2),
+        ("100 * {all} - {most} * 100", 2),
+        ("{all} / 7 - {most} / 7", 2),
+        ("0.1 * {all} + 0.2 * {all} - 0.3 * {most}", 2),
+        ("(1 + 1) * {all} - {most} - {all}", 2),
+        ("{all} + 1000 - {most}", 2),
+        ("1000 * {none} + {all} - {most}", 2),
+        ("{all} + {young} / {old} - {most}", 2),
+        ("1 - {most} / {all}", 2),
+        ("100 - ROUND(100.0 * {most} / NULLIF({all}, 0), 1)", 2),
+        ("{all} / {old} - {most} / {old}", 2),
+        ("1 - {most} / ({young} + {old})", 1),
+        ("1 - {young} / {all} - {old} / {all}", 1),
+        ("{all} * {all} - {most} * {all}", 2),
+        ("{all} - {all} * ({most} / {all})", 2),
+        ("MAX(age) * {all} - MAX(age) * {most}", 2),
+        ("CASE WHEN {all} < 0 THEN {old} ELSE 3 * {all} END - 3 * {most}", 2),
+        ("SUM(dispense_amount) - SUM(dispense_amount) FILTER (WHERE age > 1)", 2),
+        ("AVG(age) * COUNT(age) - SUM(age) FILTER (WHERE age > 1)", 2),
+        // These have close counts, but no small difference.
+        ("{young} / {old}", 49),
+        ("100.0 * {most} / {all}", 98),
+        ("{young} + {old}", 49),
+        ("{young} / {all} - {old} / {most}", 49),
+        ("AVG(age) - AVG(age) FILTER (WHERE age > 1)", 98),
+        ("SUM(age) - {most}", 98),
+        ("0.1 * {all} + 0.2 * {all} - 0.3 * COUNT(age)", 100),
+    ];
+    let filters = [("{most}", "> 1"), ("{young}", "< 50"), ("{old}", "> 50"), ("{none}", "> 105")];
+    let mismatches = cases.into_iter().filter_map(|(template, expected)| {
+        let mut output = template.replace("{all}", "COUNT(*)");
+        for (name, condition) in filters {
+            output = output.replace(name, &format!("COUNT(*) FILTER (WHERE age {condition})"));
+        }
+        let table = owner.evaluate(&format!("SELECT {output} FROM records")).table.unwrap();
+        let actual = table.rows[0].record_counts[0];
+        (actual != expected).then_some((template, actual))
+    });
+    assert_eq!(Vec::from_iter(mismatches), []);
+}
+
+#[test]
 fn a_returned_row_depends_on_its_groups_in_every_scan() {
     let owner = Owner::new([(10, 1), (30, 1), (70, 1), (80, 100), (90, 10_000)]);
     let evaluation = owner.evaluate(

@@ -1,0 +1,193 @@
+//! Finds the number of records that remain when aggregates are added and subtracted.
+//!
+//! The difference of two large aggregates can describe a few records, however it is scaled or
+//! spelled. So each sum is reduced to a common factor times a linear combination of aggregates:
+//! `100 - 100 * part / total` is `100 / total * (total - part)`. The same combination of the
+//! aggregates' record counts is the record count of the sum.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::result_group::ResultGroup;
+use crate::query::{Operation, Operator, Term};
+
+/// A count or a sum, and the index of its filter.
+type Aggregate = (Term, Option<usize>);
+/// The coefficient of each aggregate in a sum. Constant and nonlinear addends are omitted.
+type Coefficients = BTreeMap<Aggregate, f64>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Factor {
+    Aggregate(Aggregate),
+    /// The sum with this index into [`Differences::sums`].
+    Sum(usize),
+}
+
+/// A value as a constant times powers of factors, apart from rounding.
+#[derive(Clone)]
+struct Product {
+    constant: f64,
+    /// No exponent is 0.
+    exponents: BTreeMap<Factor, i32>,
+}
+
+impl Product {
+    fn from_constant(constant: f64) -> Self {
+        Self { constant, exponents: BTreeMap::new() }
+    }
+
+    fn from_factor(factor: Factor) -> Self {
+        Self { constant: 1.0, exponents: [(factor, 1)].into() }
+    }
+
+    fn from_aggregate(term: Term, filter_index: Option<usize>) -> Self {
+        let build_factor = |term| Self::from_factor(Factor::Aggregate((term, filter_index)));
+        let (sum, count) = match term {
+            Term::Average(id) => (Term::Sum(id), Term::Count(id)),
+            Term::OwnerIdAverage => (Term::OwnerIdSum, Term::CountRows),
+            _ => return build_factor(term),
+        };
+        build_factor(sum).divide_by(&build_factor(count))
+    }
+
+    fn multiply_by(self, other: &Self) -> Self {
+        Self { constant: self.constant * other.constant, ..self }.add_exponents(other, 1)
+    }
+
+    fn divide_by(self, other: &Self) -> Self {
+        Self { constant: self.constant / other.constant, ..self }.add_exponents(other, -1)
+    }
+
+    fn add_exponents(mut self, other: &Self, sign: i32) -> Self {
+        for (&factor, addend) in &other.exponents {
+            let exponent = self.exponents.entry(factor).or_default();
+            *exponent = exponent.saturating_add(addend.saturating_mul(sign));
+        }
+        self.exponents.retain(|_, exponent| *exponent != 0);
+        self
+    }
+
+    /// Returns the product of each factor to the lesser of its two exponents.
+    fn find_common_factor(&self, other: &Self) -> Self {
+        let factors = BTreeSet::from_iter(self.exponents.keys().chain(other.exponents.keys()));
+        let exponents = factors.into_iter().map(|factor| {
+            let get_exponent = |product: &Self| product.exponents.get(factor).copied().unwrap_or(0);
+            (*factor, get_exponent(self).min(get_exponent(other)))
+        });
+        Self {
+            constant: 1.0,
+            exponents: exponents.filter(|&(_, exponent)| exponent != 0).collect(),
+        }
+    }
+
+    fn is_linear(&self) -> bool {
+        self.exponents.is_empty() || self.exponents.values().eq([&1])
+    }
+}
+
+/// The formulas of one result group as products.
+pub(super) struct Differences<'a> {
+    group: &'a ResultGroup<'a>,
+    /// Indexed like the formulas.
+    products: Vec<Product>,
+    sums: Vec<Coefficients>,
+}
+
+impl<'a> Differences<'a> {
+    pub fn new(group: &'a ResultGroup<'a>) -> Self {
+        Self { group, products: Vec::new(), sums: Vec::new() }
+    }
+
+    /// Adds the next formula. If it is a sum, returns the numbers of records that remain of it.
+    pub fn add_formula(&mut self, operation: &Operation) -> Vec<u64> {
+        let sum_index = self.sums.len();
+        let product = self.reduce_operation(operation);
+        let product = (product.filter(|product| !product.exponents.is_empty()))
+            .unwrap_or_else(|| self.evaluate_constant(Term::Formula(self.products.len())));
+        self.products.push(product);
+        self.sums.get(sum_index).map(|sum| self.count_remaining_records(sum)).unwrap_or_default()
+    }
+
+    /// Returns `None` if the value is not computed from counts or sums.
+    fn reduce_operation(&mut self, operation: &Operation) -> Option<Product> {
+        Some(match *operation {
+            Operation::Literal(_) | Operation::OrderStatistic { .. } => return None,
+            Operation::Filter { aggregate, filter_index } => {
+                Product::from_aggregate(aggregate, Some(filter_index))
+            }
+            Operation::Cast(operand, _) | Operation::Round(operand, _) => self.get_product(operand),
+            Operation::Case(ref branches) => {
+                self.get_product(self.group.select_branch(branches).ok()??)
+            }
+            Operation::Arithmetic(operator, left, right) => {
+                let (left, right) = (self.get_product(left), self.get_product(right));
+                match operator {
+                    Operator::Multiply => left.multiply_by(&right),
+                    Operator::Divide => left.divide_by(&right),
+                    Operator::Add => self.add_products([left, right]),
+                    Operator::Subtract => {
+                        self.add_products([left, Product { constant: -right.constant, ..right }])
+                    }
+                    Operator::Midpoint => {
+                        self.add_products([left, right]).divide_by(&Product::from_constant(2.0))
+                    }
+                }
+            }
+        })
+    }
+
+    fn add_products(&mut self, addends: [Product; 2]) -> Product {
+        let [left, right] = &addends;
+        let common = left.find_common_factor(right);
+        if left.exponents == right.exponents {
+            return Product { constant: left.constant + right.constant, ..common };
+        }
+        let quotients = addends.clone().map(|addend| addend.divide_by(&common));
+        let (common, addends) = if quotients.iter().all(Product::is_linear) {
+            (common, quotients)
+        } else {
+            (Product::from_constant(1.0), addends)
+        };
+        let mut sum = Coefficients::new();
+        for addend in addends.into_iter().filter(Product::is_linear) {
+            let mut add_aggregate = |(&aggregate, coefficient): (&Aggregate, &f64)| {
+                *sum.entry(aggregate).or_default() += addend.constant * coefficient;
+            };
+            match addend.exponents.keys().next() {
+                Some(Factor::Aggregate(aggregate)) => add_aggregate((aggregate, &1.0)),
+                Some(&Factor::Sum(index)) => self.sums[index].iter().for_each(add_aggregate),
+                None => {}
+            }
+        }
+        self.sums.push(sum);
+        common.multiply_by(&Product::from_factor(Factor::Sum(self.sums.len() - 1)))
+    }
+
+    /// Counts cancel each other, and so do the sums of one attribute. Returns a number for each of
+    /// these kinds, in units of its greatest coefficient.
+    fn count_remaining_records(&self, sum: &Coefficients) -> Vec<u64> {
+        let mut kinds = BTreeMap::<Term, (f64, f64)>::new();
+        for (&(term, filter_index), coefficient) in sum {
+            let record_count = self.group.get_total(term, filter_index).non_null_count;
+            if record_count > 0 {
+                let kind = if matches!(term, Term::Count(_)) { Term::CountRows } else { term };
+                let (total, max_coefficient) = kinds.entry(kind).or_default();
+                *total += coefficient * record_count as f64;
+                *max_coefficient = max_coefficient.max(coefficient.abs());
+            }
+        }
+        kinds.into_values().map(|(total, unit)| (total / unit).abs().round() as u64).collect()
+    }
+
+    fn get_product(&self, term: Term) -> Product {
+        match term {
+            Term::Formula(index) => self.products[index].clone(),
+            Term::Key(_) | Term::Constant { .. } => self.evaluate_constant(term),
+            _ => Product::from_aggregate(term, None),
+        }
+    }
+
+    fn evaluate_constant(&self, term: Term) -> Product {
+        let value = self.group.evaluate_term(term).ok().and_then(|cell| cell.to_float());
+        Product::from_constant(value.unwrap_or(0.0))
+    }
+}
