@@ -18,5 +18,4 @@ refuses. The registry's admission of views keeps the earlier rule, because logs 
 `allow_single_day = false` declines 906, as before, and one with `allow_single_age = false` declines 812 instead of 750. The check
 takes 2.4 us for a statement instead of 0.24, in a test build.
 
-**What remains.** Ages end at 110, so the last band of 2, 5 or 10 years holds one age. Counting it would make an owner with
-`allow_single_age = false` decline every statement by age band (`known_issue_last_age_band_counts_as_a_single_age`).
+**What remains.** [The last band of ages](bug-last-age-band.md).

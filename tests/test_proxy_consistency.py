@@ -258,7 +258,8 @@ def test_chart_keeps_its_measure(page):
 def test_chart_skips_constants_dates_and_bucket_bounds(page):
     sql = (
         "SELECT FLOOR(age / 10) * 10 AS band, band + 9 AS last_age, 1 AS one, "
-        "MIN(service_date) AS first_day, 2 * COUNT(*) AS n FROM records GROUP BY band"
+        "MIN(service_date) AS first_day, 2 * COUNT(*) AS n FROM records "
+        "WHERE age < 110 GROUP BY band"
     )
     assert "n by band" in read_chart_texts(page, sql)
     assert page.locator("figure option").all_text_contents() == ["n"]

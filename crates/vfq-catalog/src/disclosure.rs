@@ -23,7 +23,10 @@ use crate::narrowing::{find_partition, get_flag, list_ranges};
 pub enum DisclosureError {
     #[error("dimension_count {dimension_count} exceeds the disclosure limit of {max_dimensions}")]
     TooManyDimensions { dimension_count: usize, max_dimensions: usize },
-    #[error("the disclosure limit forbids narrowing to both a single day and a single year of age")]
+    #[error(
+        "the disclosure limit forbids narrowing to both a single day and a single year of age; \
+         an age band that starts at 110 is a single year, so exclude it or use CASE"
+    )]
     SingleDayAndAge,
 }
 

@@ -31,17 +31,20 @@ type Alternative = BTreeMap<AttributeId, ValueSet>;
 
 /// Returns whether one alternative of the filter, together with the groups, has all of `flags`.
 pub fn narrows_to(scan: &RowScan, schema: &[Attribute], flags: u8) -> bool {
-    let narrow_groups = scan
-        .groups
-        .iter()
-        .filter(|group| is_narrow(group.attribute, &ValueSet::all(), scan, schema));
+    // Otherwise a limit on single ages alone would forbid all bands of 2, 5 or 10 years.
+    let ignores_last_band = flags == SINGLE_AGE;
+    let is_narrow =
+        |attribute, set: &ValueSet| is_narrow(attribute, set, scan, schema, ignores_last_band);
+    let narrow_groups =
+        scan.groups.iter().filter(|group| is_narrow(group.attribute, &ValueSet::all()));
     let flags =
         narrow_groups.fold(flags, |flags, group| flags & !get_flag(group.attribute, schema));
     let has_all_flags = |attributes: &mut dyn Iterator<Item = &AttributeId>| {
         attributes.fold(flags, |flags, &attribute| flags & !get_flag(attribute, schema)) == 0
     };
     let mut candidates = scan.filter.columns();
-    candidates.retain(|&id| get_flag(id, schema) & flags != 0 && may_be_narrow(id, scan, schema));
+    candidates
+        .retain(|&id| get_flag(id, schema) & flags != 0 && may_be_narrow(id, scan, is_narrow));
     if !has_all_flags(&mut candidates.iter()) {
         return false;
     }
@@ -51,7 +54,7 @@ pub fn narrows_to(scan: &RowScan, schema: &[Attribute], flags: u8) -> bool {
     });
     list_alternatives(&scan.filter, &candidates, &mut remaining_steps).is_none_or(|alternatives| {
         alternatives.iter().any(|alternative| {
-            let narrow = alternative.iter().filter(|&(&id, set)| is_narrow(id, set, scan, schema));
+            let narrow = alternative.iter().filter(|&(&id, set)| is_narrow(id, set));
             has_all_flags(&mut narrow.map(|(id, _)| id))
         })
     })
@@ -83,16 +86,19 @@ pub(crate) fn find_partition(attribute: AttributeId, scan: &RowScan) -> Option<&
 }
 
 /// Returns false only if no intersection of the filter's sets on `attribute` is narrow.
-fn may_be_narrow(attribute: AttributeId, scan: &RowScan, schema: &[Attribute]) -> bool {
+fn may_be_narrow(
+    attribute: AttributeId,
+    scan: &RowScan,
+    is_narrow: impl Fn(AttributeId, &ValueSet) -> bool,
+) -> bool {
     let mut boundaries = BTreeSet::from([&Value::Null]);
     scan.filter.visit_sets(&mut |column, set| {
         boundaries.extend(set.boundaries().iter().take_while(|_| column == attribute));
     });
     // Each intersection is a union of the ranges between consecutive boundaries.
     let ends = boundaries.iter().skip(1).map(|&end| Some(end.clone())).chain([None]);
-    (boundaries.iter().zip(ends)).any(|(&start, end)| {
-        is_narrow(attribute, &ValueSet::range(start.clone(), end), scan, schema)
-    })
+    (boundaries.iter().zip(ends))
+        .any(|(&start, end)| is_narrow(attribute, &ValueSet::range(start.clone(), end)))
 }
 
 /// Returns the satisfiable alternatives of `filter`, without its tests of other than `attributes`,
@@ -144,7 +150,13 @@ fn intersect_alternatives(mut left: Alternative, right: &Alternative) -> Option<
 }
 
 /// Returns whether `attribute` has a flag, and one of its groups has exactly one value of `set`.
-fn is_narrow(attribute: AttributeId, set: &ValueSet, scan: &RowScan, schema: &[Attribute]) -> bool {
+fn is_narrow(
+    attribute: AttributeId,
+    set: &ValueSet,
+    scan: &RowScan,
+    schema: &[Attribute],
+    ignores_last_band: bool,
+) -> bool {
     if get_flag(attribute, schema) == 0 {
         return false;
     }
@@ -154,7 +166,9 @@ fn is_narrow(attribute: AttributeId, set: &ValueSet, scan: &RowScan, schema: &[A
         None => matches!(&ranges[..], [range] if range.end - range.start == 1),
         Some(Partition::Level(Level::Exact)) => !ranges.is_empty(),
         Some(Partition::Classes(classes)) => has_class_of_one_value(classes, ranges),
-        Some(partition) => has_interval_of_one_value(partition, &ranges, &domain),
+        Some(partition) => {
+            has_interval_of_one_value(partition, &ranges, &domain, ignores_last_band)
+        }
     }
 }
 
@@ -164,6 +178,7 @@ fn has_interval_of_one_value(
     partition: &Partition,
     ranges: &[Range<i64>],
     domain: &Domain,
+    ignores_last_band: bool,
 ) -> bool {
     // Every period has several days, so only the ends of a range of days can be alone in one.
     let is_period =
@@ -172,9 +187,9 @@ fn has_interval_of_one_value(
         let head_end = if is_period { end.min(start + 2) } else { end };
         let values = (start..head_end).chain(head_end.max(end - 2)..end);
         values.map(move |value| {
-            // The last band of ages is open-ended, even if the domain ends at its first value.
-            let is_open_ended =
-                value > start && matches!(domain, &Domain::Integers { max, .. } if max == value);
+            let is_open_ended = ignores_last_band
+                && value > start
+                && matches!(domain, &Domain::Integers { max, .. } if max == value);
             let is_interior = is_period && value > start && value + 1 < end;
             (partition.apply(&value.into()), !is_open_ended && !is_interior)
         })

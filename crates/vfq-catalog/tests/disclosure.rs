@@ -162,6 +162,28 @@ fn a_weekday_filter_with_further_conditions_is_not_narrow() {
 }
 
 #[test]
+fn last_age_band_counts_as_a_single_age_beside_a_single_day() {
+    let select = |attribute, start: i64, end: i64| {
+        Predicate::In(attribute, ValueSet::range(start.into(), Some(end.into())))
+    };
+    for (date_level, band_width, filter, expected) in [
+        (Level::Exact, 2, Predicate::TRUE, true),
+        (Level::Exact, 10, select(AGE, 60, 200), true),
+        (Level::Month, 5, select(SERVICE_DATE, 19_810, 19_811), true),
+        (Level::Exact, 10, select(AGE, 0, 110), false),
+        (Level::Exact, 20, Predicate::TRUE, false),
+        (Level::Month, 10, Predicate::TRUE, false),
+    ] {
+        let groups = [(SERVICE_DATE, date_level), (AGE, Level::Bucket(band_width))].map(
+            |(attribute, level)| RowGrouping { attribute, partition: Partition::Level(level) },
+        );
+        let scan = RowScan { filter, groups: groups.into(), measures: Vec::new() };
+        let actual = narrows_to(&scan, &build_base_schema(), SINGLE_DAY | SINGLE_AGE);
+        assert_eq!(actual, expected, "{scan:?}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: the band of ages from 110 is a single age")]
 fn known_issue_last_age_band_counts_as_a_single_age() {
     let groups =
