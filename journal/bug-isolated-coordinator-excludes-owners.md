@@ -22,3 +22,12 @@ exit with 5 instead of excluding them or exiting with 3.
 **Not fixed:** A coordinator that still reaches some owner, or whose links have been silent for under 3 s, makes an ordinary report
 (`known_issue_lost_link_excludes_no_owner_while_its_other_coordinator_is_overloaded`). The client then receives the same messages as
 for a dead owner. Refusing in that case would fail nearly every query of a large network while one coordinator is down.
+
+**A later attempt** refused only if the other coordinator had answered `Overloaded`, and so was alive: `offline` or `stalled` then gave
+two refetches and exit code 5, and likewise for row proofs, which have the same fault. The known issue's case passed, and so did an
+offline owner beside a silent coordinator. But `one_faulty_coordinator_causes_no_false_exclusion` failed. It sends the client the same
+messages, one `offline` and a lasting `Overloaded`, and requires an answer, since otherwise one dishonest coordinator could stop all
+queries while any of its owners is offline. No rule in the client satisfies both tests, so the attempt was undone.
+
+Not tried: a coordinator that sheds load could still serve requests for the few owners that the other has reported as offline.
+That needs a flag in the protocol and a measurement under overload, and would not help at its hard limits.

@@ -2,10 +2,8 @@
 
 import asyncio
 import io
-import os
-import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from datetime import date
 from decimal import Decimal
 
@@ -307,6 +305,23 @@ def test_parameters_in_a_rate_a_default_and_a_cast(connection):
         (f"SELECT COUNT(*) {AT_CLINIC} AND cost > %s::INTEGER", 0, 2),
     ]:
         assert connection.execute(sql, [value]).fetchall() == [(expected,)]
+
+
+def test_division_as_sqlalchemy_writes_it_keeps_every_digit(connection):
+    for divisor, value in [("%s", Decimal("0.0125")), ("COUNT(*) / CAST(%s AS NUMERIC)", 400)]:
+        sql = f"SELECT COUNT(*) / CAST({divisor} AS NUMERIC) {AT_CLINIC}"
+        assert connection.execute(sql, [value]).fetchone() == (400,)
+
+
+def test_floor_division_by_a_parameter_as_sqlalchemy_writes_it_is_refused(connection):
+    with pytest.raises(psycopg.errors.SyntaxError, match="integer division"):
+        connection.execute(f"SELECT COUNT(*) / %s::INTEGER {AT_CLINIC}", [2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLAlchemy sends a // b as a / b")
+def test_known_issue_floor_division_as_sqlalchemy_writes_it_has_no_fraction(connection):
+    with suppress(psycopg.errors.SyntaxError):
+        assert connection.execute(f"SELECT COUNT(*) / COUNT(cost) {AT_CLINIC}").fetchone() == (1,)
 
 
 def test_asyncpg_binds_lists_and_floats(proxy):

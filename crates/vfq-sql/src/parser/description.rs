@@ -116,7 +116,7 @@ impl Scope<'_> {
 }
 
 /// Returns the name of the placeholder `syntax`, which may be cast or shifted by an interval.
-fn find_placeholder(mut syntax: &Expr) -> Option<&str> {
+pub(super) fn find_placeholder(mut syntax: &Expr) -> Option<&str> {
     loop {
         syntax = match syntax {
             Expr::Nested(operand) | Expr::Cast { expr: operand, .. } => operand,

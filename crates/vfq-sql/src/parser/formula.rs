@@ -10,6 +10,7 @@ use vfq_core::value::Value;
 
 use super::call::Call;
 use super::condition::{ConditionScope, Test, is_condition};
+use super::description::find_placeholder;
 use super::error::{Diagnostic, Translation};
 use super::group_expression::unify_types;
 use super::literal::Literal;
@@ -70,12 +71,20 @@ impl GroupScope<'_> {
                         ));
                     }
                 };
-                self.add_arithmetic(
-                    syntax,
-                    operator,
-                    self.resolve_number(left)?,
-                    self.resolve_number(right)?,
-                )
+                let operands = [self.resolve_number(left)?, self.resolve_number(right)?];
+                // This is SQLAlchemy's `a // 10`, which relies on PostgreSQL's truncation.
+                if operator == Operator::Divide
+                    && matches!(**right, Expr::Cast { .. })
+                    && find_placeholder(right).is_some()
+                    && operands.map(|operand| self.get_cell_type(operand)) == [CellType::Integer; 2]
+                {
+                    return Err(Diagnostic::at(
+                        syntax,
+                        "integer division is not supported, and / keeps the fraction: cast the divisor \
+                         to NUMERIC or DOUBLE PRECISION",
+                    ));
+                }
+                self.add_arithmetic(syntax, operator, operands[0], operands[1])
             }
             Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
                 let factor = Term::Constant { unscaled: -1, scale: 0 };
@@ -159,6 +168,17 @@ impl GroupScope<'_> {
             Some(literal @ Literal::Number(_)) => self.resolve_literal(operand, &literal)?,
             _ => self.resolve_number(operand)?,
         };
+        // Without a scale, DuckDB rounds to 3 digits. PostgreSQL keeps all, and its clients add this
+        // cast by themselves.
+        let operand_scale = self.get_cell_type(operand).exact_scale();
+        if matches!(
+            data_type,
+            DataType::Decimal(ExactNumberInfo::None) | DataType::Numeric(ExactNumberInfo::None)
+        ) && operand_scale.is_none_or(|scale| Some(scale) > cell_type.exact_scale())
+            && !self.names.is_legacy
+        {
+            return Ok(operand);
+        }
         let min = -max - i128::from(cell_type == CellType::Integer);
         self.add_formula(Operation::Cast(operand, min..=max), cell_type)
     }

@@ -101,3 +101,15 @@ fn a_cast_that_keeps_the_value_of_a_literal_has_no_effect() {
         parse(&format!("WHERE {condition}")).expect_err(condition);
     }
 }
+
+#[test]
+fn cast_without_a_scale_rounds_only_in_earlier_saved_answers() {
+    let schema = build_base_schema();
+    let parse =
+        |output| parse_query(&format!("SELECT {output} AS n FROM records"), &schema).unwrap();
+    assert_eq!(parse("AVG(age)::NUMERIC"), parse("AVG(age)"));
+    assert_eq!(parse("(0.0125 * COUNT(*))::DECIMAL"), parse("0.0125 * COUNT(*)"));
+    assert_eq!(parse("COUNT(*)::NUMERIC"), parse("COUNT(*)::DECIMAL(18, 3)"));
+    let saved = parse_saved_query("SELECT AVG(age)::NUMERIC AS n FROM records", &schema, 2);
+    assert_eq!(saved, Ok(parse("AVG(age)::DECIMAL(18, 3)")));
+}
