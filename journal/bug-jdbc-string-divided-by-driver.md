@@ -5,4 +5,4 @@
 - **Cause:** in simple mode, each statement of a prepared string is its own message. Otherwise the driver sends a `Sync` once it estimates 64,000 bytes of results.
 - **Fix:** a second query that the driver sent without waiting for the first one's result is refused. Every column has the size 1 for JDBC, and a string of over 40,000 columns is refused.
 - **Test:** `test_jdbc_string_in_simple_mode_is_refused_instead_of_divided`, `test_jdbc_never_divides_a_wide_string`.
-- **Cost:** those two refusals. The first relies on the next message arriving before the previous query has been answered.
+- **Cost:** those two refusals. The first depended on timing, and was [replaced](bug-jdbc-simple-mode-race.md).

@@ -209,7 +209,6 @@ def test_jdbc_string_in_simple_mode_is_refused_instead_of_divided(proxy, tmp_pat
     assert (result.stdout, "preferQueryMode" in result.stderr) == ("", True), result.stderr
 
 
-def test_jdbc_string_in_simple_mode_can_have_one_query(proxy, tmp_path):
-    sql = f"{COUNT_URGENT_SINCE}; SHOW vfq.excluded"
-    result = run_jdbc_group(proxy, tmp_path, sql, "?preferQueryMode=simple")
-    assert result.stdout.splitlines() == ["clinic 2"] * 8, result.stderr
+def test_jdbc_query_in_simple_mode_is_refused_before_another_arrives(proxy, tmp_path):
+    result = run_jdbc_group(proxy, tmp_path, COUNT_URGENT_SINCE, "?preferQueryMode=simple")
+    assert (result.stdout, "preferQueryMode" in result.stderr) == ("", True), result.stderr

@@ -36,9 +36,6 @@ pub(super) struct Connection<'a> {
     pub pending_results: VecDeque<PendingResult>,
     /// Whether the running pipeline has queries that its last group did not include.
     pub has_deferred_queries: bool,
-    /// Whether a JDBC client has sent every message since a query without waiting for its result.
-    /// With `preferQueryMode=simple`, each statement of a prepared string is a message of that kind.
-    follows_query_in_string: bool,
     /// A transaction has no effect and so cannot fail, but drivers track it.
     transaction_status: TransactionStatus,
 }
@@ -56,7 +53,6 @@ impl<'a> Connection<'a> {
             last_results: Vec::new(),
             pending_results: VecDeque::new(),
             has_deferred_queries: false,
-            follows_query_in_string: false,
             transaction_status: TransactionStatus::Idle,
         }
     }
@@ -186,13 +182,11 @@ impl<'a> Connection<'a> {
         if queries.len() > 1 && queries.iter().any(|(command, _)| *command != Command::Select) {
             return Err(report_split_group());
         }
-        if self.login.is_jdbc && !queries.is_empty() {
-            if self.follows_query_in_string {
-                let message = "the queries of a prepared string cannot share a checkpoint and \
-                    owners with preferQueryMode=simple: remove that option";
-                return Err(PostgresError::new(SqlState::NotSupported, message));
-            }
-            self.follows_query_in_string = true;
+        // In this mode, the driver sends each statement of a prepared string as its own message.
+        if self.login.is_jdbc && queries.iter().any(|(command, _)| *command == Command::Select) {
+            let message = "the queries of one JDBC string cannot share a checkpoint and owners \
+                in this preferQueryMode: remove that option";
+            return Err(PostgresError::new(SqlState::NotSupported, message));
         }
         let sqls: Vec<_> = queries.iter().map(|(_, span)| &script[span.clone()]).collect();
         for (command, span) in &statements {
@@ -235,8 +229,6 @@ impl<'a> Connection<'a> {
     fn finish_exchange(&mut self) {
         self.pending_results.clear();
         self.has_deferred_queries = false;
-        self.follows_query_in_string =
-            self.follows_query_in_string && self.transport.has_unread_input();
         if self.transaction_status == TransactionStatus::Idle {
             self.portals.clear();
         }

@@ -105,13 +105,6 @@ impl Transport {
         if self.output.len() > MAX_QUEUED_BYTES { self.flush().await } else { Ok(()) }
     }
 
-    /// Returns whether the client has sent anything after the last message that was read.
-    pub fn has_unread_input(&mut self) -> bool {
-        self.input.reserve(READ_BYTES);
-        // The next read reports an error again.
-        !self.input.is_empty() || matches!(self.stream.try_read_buf(&mut self.input), Ok(1..))
-    }
-
     /// Returns when the client closes the connection, unless it sends more input first.
     pub async fn wait_for_disconnect(&self) {
         if matches!(self.stream.peek(&mut [0]).await, Ok(1..)) {
