@@ -35,14 +35,18 @@ pub fn narrows_to(scan: &RowScan, schema: &[Attribute], flags: u8) -> bool {
     let ignores_last_band = flags == SINGLE_AGE;
     let is_narrow =
         |attribute, set: &ValueSet| is_narrow(attribute, set, scan, schema, ignores_last_band);
-    let narrow_groups =
-        scan.groups.iter().filter(|group| is_narrow(group.attribute, &ValueSet::all()));
+    let mut candidates = scan.filter.columns();
+    // A filter can exclude the only narrow group of a coarser partition.
+    let narrow_groups = scan.groups.iter().filter(|group| {
+        (group.partition == Partition::Level(Level::Exact)
+            || !candidates.contains(&group.attribute))
+            && is_narrow(group.attribute, &ValueSet::all())
+    });
     let flags =
         narrow_groups.fold(flags, |flags, group| flags & !get_flag(group.attribute, schema));
     let has_all_flags = |attributes: &mut dyn Iterator<Item = &AttributeId>| {
         attributes.fold(flags, |flags, &attribute| flags & !get_flag(attribute, schema)) == 0
     };
-    let mut candidates = scan.filter.columns();
     candidates
         .retain(|&id| get_flag(id, schema) & flags != 0 && may_be_narrow(id, scan, is_narrow));
     if !has_all_flags(&mut candidates.iter()) {
@@ -54,8 +58,9 @@ pub fn narrows_to(scan: &RowScan, schema: &[Attribute], flags: u8) -> bool {
     });
     list_alternatives(&scan.filter, &candidates, &mut remaining_steps).is_none_or(|alternatives| {
         alternatives.iter().any(|alternative| {
-            let narrow = alternative.iter().filter(|&(&id, set)| is_narrow(id, set));
-            has_all_flags(&mut narrow.map(|(id, _)| id))
+            let mut narrow = (candidates.iter())
+                .filter(|id| is_narrow(**id, alternative.get(id).unwrap_or(&ValueSet::all())));
+            has_all_flags(&mut narrow)
         })
     })
 }
