@@ -1,6 +1,7 @@
 //! Resolves the expressions that have a value for each group, and conditions on them.
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Ordering;
 use std::collections::{BTreeSet, HashMap};
 
 use rust_decimal::Decimal;
@@ -14,6 +15,7 @@ use vfq_core::query::{
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::table::CellType;
 use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
 
 use super::condition::{ConditionScope, Test};
 use super::error::{Diagnostic, Translation};
@@ -155,6 +157,29 @@ impl<'a> GroupScope<'a> {
         }
     }
 
+    /// If `term` is a `CASE` key that returns one scalar of a code or else constants, returns those.
+    fn find_code_results(&self, term: Term) -> Option<(Scalar, ValueSet)> {
+        let (Term::Key(index), false) = (term, self.names.is_legacy) else { return None };
+        let query = self.query.borrow();
+        let key = Some(&query.groups[index]).filter(|key| key.as_scalar().is_none())?;
+        let (mut pending, mut scalar, mut constants) = (vec![key], None, Vec::new());
+        while let Some(expression) = pending.pop() {
+            match expression {
+                GroupExpression::Scalar(other) if scalar.is_some_and(|first| first != *other) => {
+                    return None;
+                }
+                GroupExpression::Scalar(other) => scalar = Some(*other),
+                GroupExpression::Constant(value, _) => constants.push(value.clone()),
+                GroupExpression::Case(branches, _) => {
+                    pending.extend(branches.iter().map(|(_, result)| result))
+                }
+            }
+        }
+        let scalar: Scalar = scalar?;
+        matches!(scalar.column.get_type(self.names.schema), ValueType::Code { .. })
+            .then(|| (scalar, constants.into_iter().collect()))
+    }
+
     /// Returns a column type that has the values of `term`, unless they are numbers.
     fn find_value_type(&self, term: Term) -> Option<ValueType> {
         match (self.get_cell_type(term), term) {
@@ -238,10 +263,26 @@ impl ConditionScope for GroupScope<'_> {
             },
             (None, None) => return self.compare_terms(syntax, test, truth),
         };
-        Ok(Predicate::in_set(
-            HavingColumn::Value(term),
-            subject.select_results(test, truth, self.names)?,
-        ))
+        let mut results = subject.select_results(test, truth, self.names)?;
+        if let Some((scalar, constants)) = self.find_code_results(term) {
+            // A literal stands for a code unless it matches one of the key's constants.
+            let equality = match test {
+                Test::Compare(_, other) => Test::Compare(&[Ordering::Equal], other),
+                _ => test,
+            };
+            if subject
+                .select_results(equality, true, self.names)?
+                .intersection(&constants)
+                .is_empty()
+            {
+                let codes = Subject::new(syntax, scalar, self.names.schema)
+                    .select_results(test, truth, self.names)?;
+                results = results
+                    .intersection(&constants)
+                    .union(&codes.intersection(&constants.complement()));
+            }
+        }
+        Ok(Predicate::in_set(HavingColumn::Value(term), results))
     }
 }
 

@@ -191,3 +191,31 @@ fn rejects_a_literal_that_matches_no_owner() {
         }
     }
 }
+
+#[test]
+fn normalizes_a_code_that_is_compared_with_a_coalesce_key() {
+    let format_sql = |test| {
+        format!(
+            "SELECT COALESCE(diagnosis_code, 'none') AS code, COUNT(*) FROM records \
+             GROUP BY code HAVING code {test}"
+        )
+    };
+    let parse = |test| parse_query(&format_sql(test), &build_schema());
+    let list_matches = |query: vfq_core::query::Query| {
+        let is_match = |code: &&str| query.having.evaluate(&|_, set| set.contains(&(*code).into()));
+        Vec::from_iter(["E11.9", "I10", "none"].into_iter().filter(is_match)).join(" ")
+    };
+    for (test, expected) in [
+        ("IN ('E119', 'I10')", "E11.9 I10"),
+        ("<> 'e119'", "I10 none"),
+        ("LIKE 'e11%'", "E11.9"),
+        ("NOT LIKE 'no%'", "E11.9 I10"),
+        ("= 'none'", "none"),
+        ("> 'F'", "I10 none"),
+        ("IS NOT NULL", "E11.9 I10 none"),
+    ] {
+        assert_eq!(list_matches(parse(test).unwrap()), expected, "{test}");
+    }
+    let saved = parse_saved_query(&format_sql("IN ('E119', 'I10')"), &build_schema(), 2);
+    assert_eq!(list_matches(saved.unwrap()), "I10");
+}
