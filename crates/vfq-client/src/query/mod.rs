@@ -106,8 +106,9 @@ impl Session {
             let initial_cpu_time = stats.verify_cpu_time;
             let committed = committed.require_proofs(row_proofs.get_max_unproved_share());
             let mut committed = committed.map_err(QueryError::InvalidRequest)?;
-            refinement_counts
-                .iter()
+            // Proofs expose a lie that prolongs a search. But appends prolong it too, and the more
+            // the longer each step takes, so the steps that wait for proofs become rarer.
+            (refinement_counts.iter().filter(|(_, count)| count.is_power_of_two()))
                 .for_each(|(sql, &count)| committed.set_refinement_count(sql, count));
             if row_proofs.wait_for_window(&mut committed, &mut stats).await? > MAX_WINDOW_DELAY {
                 continue;

@@ -129,6 +129,20 @@ fn known_issue_medians_of_50_groups_take_five_requests() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: appends prolong the search for a quantile")]
+fn known_issue_quantile_takes_five_requests_while_rows_are_appended() {
+    let sql = "SELECT QUANTILE_DISC(dispense_amount, 0.99) FROM records";
+    let unfinished = (1_000..1_005).try_fold(Plan::OnDemand, |plan, row_count| {
+        let owner = Owner::new((0..row_count).map(|index| (0, 100 * index)));
+        match owner.evaluate_plan(sql, &plan) {
+            Err(EvaluationError::NeedsRefinement(refined)) => Some(refined),
+            _ => None,
+        }
+    });
+    assert!(unfinished.is_none(), "known issue: appends prolong the search for a quantile");
+}
+
+#[test]
 fn a_derived_cell_has_the_least_record_count_of_its_operands() {
     let owner = Owner::new((0..100).map(|age| (age, age)));
     for (output, expected) in [
