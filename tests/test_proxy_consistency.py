@@ -112,7 +112,12 @@ def test_refusal_masks_a_claimed_count(tmp_path_factory, limit):
     sql = f"{COUNT} WHERE diagnosis_code = 'A00.0'"
     try:
         cluster.run_command(
-            "up", "--owners=1", "--rows=500..500", "--registry-nodes=1", "--false-rows=0:3"
+            "up",
+            "--owners=1",
+            "--rows=500..500",
+            "--registry-nodes=1",
+            "--false-rows=0:3",
+            "--no-audit",
         )
         with (
             start_proxy(cluster.config) as proxy,
