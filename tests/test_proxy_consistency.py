@@ -2,10 +2,8 @@
 
 import asyncio
 import io
-import os
-import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from datetime import date
 from decimal import Decimal
 
@@ -108,23 +106,30 @@ def private_cluster(tmp_path_factory):
         cluster.run_command("down")
 
 
-def test_refusal_masks_a_claimed_count(private_cluster, tmp_path):
-    cluster, path = private_cluster, tmp_path / "rows.csv"
-    path.write_text("age,diagnosis_code\n" + "30,A00.1\n" * 3 + "40,I10\n" * 500)
-    cluster.run_owner_command("clinic", "ingest", path)
-    sql = f"{COUNT} WHERE diagnosis_code = 'A00.1'"
-    with start_proxy(cluster.config) as proxy, psycopg.connect(proxy.uri) as connection:
-        # This caches the owner's contribution without a row proof.
-        connection.execute("SET vfq.cross_check = off; SET vfq.min_coverage = 0")
-        wait_until(lambda: connection.execute(sql).fetchone() == (3,))
-        os.kill(cluster.find_pids("clinic")[0], signal.SIGKILL)
-        connection.execute("RESET vfq.min_coverage")
-        for limit in [3, 11]:
-            with pytest.raises(psycopg.DatabaseError) as raised:
-                connection.execute(
-                    f"SET vfq.cross_check = on; SET vfq.min_cell_count = {limit}; {sql}"
-                )
-            assert ("claimed a count of 3" in raised.value.diag.message_detail) == (limit == 3)
+@pytest.mark.parametrize("limit", [3, 11])
+def test_refusal_masks_a_claimed_count(tmp_path_factory, limit):
+    cluster = Cluster(tmp_path_factory.mktemp("net"))
+    sql = f"{COUNT} WHERE diagnosis_code = 'A00.0'"
+    try:
+        cluster.run_command(
+            "up",
+            "--owners=1",
+            "--rows=500..500",
+            "--registry-nodes=1",
+            "--false-rows=0:3",
+            "--no-audit",
+        )
+        with (
+            start_proxy(cluster.config) as proxy,
+            psycopg.connect(proxy.uri) as connection,
+            pytest.raises(psycopg.DatabaseError) as raised,
+        ):
+            connection.execute(f"SET vfq.cross_check = on; SET vfq.min_cell_count = {limit}; {sql}")
+    finally:
+        cluster.run_command("down")
+    detail = raised.value.diag.message_detail
+    assert "these owners could add" in detail
+    assert ("claimed a count of 3" in detail) == (limit == 3)
 
 
 def test_prepared_statement_fails_after_its_column_type_changes(private_cluster, tmp_path):
@@ -195,6 +200,8 @@ def test_masks_a_small_difference_of_converted_counts(connection):
         f"CAST({left} AS DOUBLE) - {right}",
         f"{left} - COALESCE({right}, 0)",
         f"-{right} + ROUND({left}, 0)",
+        f"1.0 * {left} - {right}",
+        f"100 - 100.0 * {right} / {left}",
     ]:
         assert connection.execute(f"SELECT {difference} {AT_CLINIC}").fetchone() == (None,)
 
@@ -254,7 +261,8 @@ def test_chart_keeps_its_measure(page):
 def test_chart_skips_constants_dates_and_bucket_bounds(page):
     sql = (
         "SELECT FLOOR(age / 10) * 10 AS band, band + 9 AS last_age, 1 AS one, "
-        "MIN(service_date) AS first_day, 2 * COUNT(*) AS n FROM records GROUP BY band"
+        "MIN(service_date) AS first_day, 2 * COUNT(*) AS n FROM records "
+        "WHERE age < 110 GROUP BY band"
     )
     assert "n by band" in read_chart_texts(page, sql)
     assert page.locator("figure option").all_text_contents() == ["n"]
@@ -302,6 +310,23 @@ def test_parameters_in_a_rate_a_default_and_a_cast(connection):
         (f"SELECT COUNT(*) {AT_CLINIC} AND cost > %s::INTEGER", 0, 2),
     ]:
         assert connection.execute(sql, [value]).fetchall() == [(expected,)]
+
+
+def test_division_as_sqlalchemy_writes_it_keeps_every_digit(connection):
+    for divisor, value in [("%s", Decimal("0.0125")), ("COUNT(*) / CAST(%s AS NUMERIC)", 400)]:
+        sql = f"SELECT COUNT(*) / CAST({divisor} AS NUMERIC) {AT_CLINIC}"
+        assert connection.execute(sql, [value]).fetchone() == (400,)
+
+
+def test_floor_division_by_a_parameter_as_sqlalchemy_writes_it_is_refused(connection):
+    with pytest.raises(psycopg.errors.SyntaxError, match="integer division"):
+        connection.execute(f"SELECT COUNT(*) / %s::INTEGER {AT_CLINIC}", [2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLAlchemy sends a // b as a / b")
+def test_known_issue_floor_division_as_sqlalchemy_writes_it_has_no_fraction(connection):
+    with suppress(psycopg.errors.SyntaxError):
+        assert connection.execute(f"SELECT COUNT(*) / COUNT(cost) {AT_CLINIC}").fetchone() == (1,)
 
 
 def test_asyncpg_binds_lists_and_floats(proxy):

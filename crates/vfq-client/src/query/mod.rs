@@ -106,8 +106,9 @@ impl Session {
             let initial_cpu_time = stats.verify_cpu_time;
             let committed = committed.require_proofs(row_proofs.get_max_unproved_share());
             let mut committed = committed.map_err(QueryError::InvalidRequest)?;
-            refinement_counts
-                .iter()
+            // Proofs expose a lie that prolongs a search. But appends prolong it too, and the more
+            // the longer each step takes, so the steps that wait for proofs become rarer.
+            (refinement_counts.iter().filter(|(_, count)| count.is_power_of_two()))
                 .for_each(|(sql, &count)| committed.set_refinement_count(sql, count));
             if row_proofs.wait_for_window(&mut committed, &mut stats).await? > MAX_WINDOW_DELAY {
                 continue;
@@ -238,10 +239,12 @@ impl Session {
             let cache = self.proof_cache();
             let is_fresh = || synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE;
             let mut carried_stats = AnswerStats::default();
-            carried_proofs.supply_proofs(&mut verifier, &mut carried_stats).await;
+            let carried = carried_proofs.find_proofs(&verifier, &mut carried_stats);
+            carried.add_whole_proofs(&mut verifier, &mut carried_stats).await;
             stats.reused_proof_count = carried_stats.cached_proof_count;
             stats.verify_cpu_time += carried_stats.verify_cpu_time;
-            let known = cache.supply_proofs(&mut verifier, stats).await;
+            let known = cache.find_proofs(&verifier, stats);
+            stats.cached_proof_count += known.count_whole_proofs();
             let mut limits = FetchLimits::new(&verifier, estimated_bytes, options.grace_period);
             if refetch_delays.len() < REFETCH_DELAYS.len() {
                 limits.max_proof_bytes = MAX_PROOF_BYTES;

@@ -129,6 +129,20 @@ fn known_issue_medians_of_50_groups_take_five_requests() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: appends prolong the search for a quantile")]
+fn known_issue_quantile_takes_five_requests_while_rows_are_appended() {
+    let sql = "SELECT QUANTILE_DISC(dispense_amount, 0.99) FROM records";
+    let unfinished = (1_000..1_005).try_fold(Plan::OnDemand, |plan, row_count| {
+        let owner = Owner::new((0..row_count).map(|index| (0, 100 * index)));
+        match owner.evaluate_plan(sql, &plan) {
+            Err(EvaluationError::NeedsRefinement(refined)) => Some(refined),
+            _ => None,
+        }
+    });
+    assert!(unfinished.is_none(), "known issue: appends prolong the search for a quantile");
+}
+
+#[test]
 fn a_derived_cell_has_the_least_record_count_of_its_operands() {
     let owner = Owner::new((0..100).map(|age| (age, age)));
     for (output, expected) in [
@@ -145,6 +159,51 @@ fn a_derived_cell_has_the_least_record_count_of_its_operands() {
         let table = owner.evaluate(&format!("SELECT {output} FROM records")).table.unwrap();
         assert_eq!(table.rows[0].record_counts, [expected], "{output}");
     }
+}
+
+#[test]
+fn record_count_of_a_difference_does_not_depend_on_its_spelling() {
+    let owner = Owner::new((0..100).map(|age| (age, if age == 0 { 900_000 } else { 100 })));
+    let cases = [
+        ("1.0 * {all} - {most}", 2),
+        ("100 * {all} - {most} * 100", 2),
+        ("{all} / 7 - {most} / 7", 2),
+        ("0.1 * {all} + 0.2 * {all} - 0.3 * {most}", 2),
+        ("(1 + 1) * {all} - {most} - {all}", 2),
+        ("{all} + 1000 - {most}", 2),
+        ("1000 * {none} + {all} - {most}", 2),
+        ("{all} + {young} / {old} - {most}", 2),
+        ("1 - {most} / {all}", 2),
+        ("100 - ROUND(100.0 * {most} / NULLIF({all}, 0), 1)", 2),
+        ("{all} / {old} - {most} / {old}", 2),
+        ("1 - {most} / ({young} + {old})", 1),
+        ("1 - {young} / {all} - {old} / {all}", 1),
+        ("{all} * {all} - {most} * {all}", 2),
+        ("{all} - {all} * ({most} / {all})", 2),
+        ("MAX(age) * {all} - MAX(age) * {most}", 2),
+        ("CASE WHEN {all} < 0 THEN {old} ELSE 3 * {all} END - 3 * {most}", 2),
+        ("SUM(dispense_amount) - SUM(dispense_amount) FILTER (WHERE age > 1)", 2),
+        ("AVG(age) * COUNT(age) - SUM(age) FILTER (WHERE age > 1)", 2),
+        // These have close counts, but no small difference.
+        ("{young} / {old}", 49),
+        ("100.0 * {most} / {all}", 98),
+        ("{young} + {old}", 49),
+        ("{young} / {all} - {old} / {most}", 49),
+        ("AVG(age) - AVG(age) FILTER (WHERE age > 1)", 98),
+        ("SUM(age) - {most}", 98),
+        ("0.1 * {all} + 0.2 * {all} - 0.3 * COUNT(age)", 100),
+    ];
+    let filters = [("{most}", "> 1"), ("{young}", "< 50"), ("{old}", "> 50"), ("{none}", "> 105")];
+    let mismatches = cases.into_iter().filter_map(|(template, expected)| {
+        let mut output = template.replace("{all}", "COUNT(*)");
+        for (name, condition) in filters {
+            output = output.replace(name, &format!("COUNT(*) FILTER (WHERE age {condition})"));
+        }
+        let table = owner.evaluate(&format!("SELECT {output} FROM records")).table.unwrap();
+        let actual = table.rows[0].record_counts[0];
+        (actual != expected).then_some((template, actual))
+    });
+    assert_eq!(Vec::from_iter(mismatches), []);
 }
 
 #[test]
