@@ -22,8 +22,9 @@ use crate::{AdminError, Enrollment, NETWORK_FILE, Network, Party, PartyRole, Ros
 
 /// Holds the next key from the start of a rotation until the steward has enrolled it.
 const NEXT_KEY_FILE: &str = "next-secret.key";
-/// The network file of the last join. Unlike [`NETWORK_FILE`], no download replaces it.
-const JOINED_FILE: &str = "joined.vfq";
+/// The network file from which the configuration was last derived. Unlike [`NETWORK_FILE`], no
+/// download replaces it.
+pub(crate) const JOINED_FILE: &str = "joined.vfq";
 const STEWARD_CONFIG_FILE: &str = "steward.toml";
 
 /// The directory of one party, which need not exist yet.
@@ -64,6 +65,7 @@ impl PartyDirectory<'_> {
         let network = Network::create(origin, &key, rows, configure)?;
         write_toml(&self.0.join(TRUST_FILE), &network.build_trust())?;
         write_toml(&self.0.join(STEWARD_CONFIG_FILE), &network.build_client_config())?;
+        network.write(&self.0.join(JOINED_FILE), &key)?;
         network.write(&network_file, &key)?;
         Ok(network)
     }

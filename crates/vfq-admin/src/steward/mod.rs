@@ -18,6 +18,7 @@ use vfq_files::{FileError, read_secret_key, read_toml, resolve_path};
 use vfq_replica::Replica;
 
 use crate::configuration::update_config_file;
+use crate::party_directory::JOINED_FILE;
 use crate::registry_session::RegistrySession;
 use crate::{AdminError, Change, NETWORK_FILE, Network, Problem, Problems};
 
@@ -55,6 +56,20 @@ impl Steward {
             registry: None,
             _lock: lock,
         })
+    }
+
+    /// Updates `config_file` and its trust file if they are the steward's, and the network file
+    /// beside them is newer than the one from which they were derived.
+    pub fn refresh_configuration(config_file: &Path) -> Result<(), AdminError> {
+        let [network_revision, joined_revision] = [NETWORK_FILE, JOINED_FILE].map(|name| {
+            Some(Network::read(&resolve_path(config_file, name.as_ref())).ok()?.revision)
+        });
+        if network_revision > joined_revision
+            && let Ok(steward) = Self::open(config_file)
+        {
+            steward.write_configuration()?;
+        }
+        Ok(())
     }
 
     /// Connects to the registry, and brings [`Self::network`] up to date with the log.
@@ -158,13 +173,20 @@ impl Steward {
 
     fn store_network(&mut self) -> Result<(), FileError> {
         self.network.advance_revision();
-        let (previous, next) = (Some(&self.stored_network), &self.network);
-        // The trust file can be from an older backup than the network file.
-        update_config_file(&self.trust_file, None, next, Network::build_trust)?;
-        update_config_file(&self.config_file, previous, next, Network::build_client_config)?;
-        next.write(&self.get_network_file(), &self.key)?;
-        self.stored_network = next.clone();
+        self.write_configuration()?;
+        self.network.write(&self.get_network_file(), &self.key)?;
+        self.stored_network = self.network.clone();
         Ok(())
+    }
+
+    /// The configuration can be from an older backup than the network file, so it is updated by the
+    /// difference from [`JOINED_FILE`]. Earlier programs did not write that file.
+    fn write_configuration(&self) -> Result<(), FileError> {
+        let joined_file = resolve_path(&self.config_file, JOINED_FILE.as_ref());
+        let (joined, next) = (Network::read(&joined_file).ok(), &self.network);
+        update_config_file(&self.trust_file, None, next, Network::build_trust)?;
+        update_config_file(&self.config_file, joined.as_ref(), next, Network::build_client_config)?;
+        next.write(&joined_file, &self.key)
     }
 }
 

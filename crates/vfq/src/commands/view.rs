@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
 use serde_json::json;
+use vfq_admin::Steward;
 use vfq_catalog::default_views::SHARED_SLOT;
 use vfq_catalog::disclosure::{check_scan, to_row_scan};
 use vfq_client::{QueryError, Session};
@@ -80,6 +81,7 @@ fn list_views(listing: &ListingCommand) -> CommandResult {
 }
 
 async fn create_view(CreateArguments { config, slot, sql }: CreateArguments) -> CommandResult {
+    Steward::refresh_configuration(&config)?;
     let session = open_session(&config, None).await?;
     let state = session.state();
     let schema = state.catalog().attributes();
@@ -101,6 +103,7 @@ async fn create_view(CreateArguments { config, slot, sql }: CreateArguments) -> 
 }
 
 async fn retire_view(RetireArguments { config, view_id }: RetireArguments) -> CommandResult {
+    Steward::refresh_configuration(&config)?;
     let session = open_session(&config, None).await?;
     submit_change(&session, Action::RetireView(ViewId(view_id))).await?;
     writeln!(io::stdout(), "Retired view {view_id}.")?;

@@ -13,7 +13,7 @@ const SQL: &str = "SELECT COUNT(*) FROM records";
 
 /// Returns a function that restores the steward's current files.
 fn back_up_steward(deployment: &Deployment) -> impl Fn() + use<> {
-    let files = ["network.vfq", "trust.toml", "steward.toml"].map(|name| {
+    let files = ["network.vfq", "joined.vfq", "trust.toml", "steward.toml"].map(|name| {
         let path = deployment.get_path("steward").join(name);
         (fs::read(&path).unwrap(), path)
     });
@@ -120,6 +120,37 @@ fn recovers_with_a_backup_that_lacks_every_coordinator() {
     deployment.replace_lost_majority();
     let report = deployment.repeat_command(&format!("steward recover {STEWARD}"));
     assert!(report.contains("Restored: the revocation of analyst \"alice\"."), "{report}");
+}
+
+#[test]
+fn latest_network_file_updates_the_coordinators_and_the_epoch_of_a_backup() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    let restore_backup = back_up_steward(&deployment);
+    deployment.enroll_party("coordinator", "c2");
+    deployment.join_and_start(&["c2"]);
+    for name in COORDINATORS {
+        deployment.repeat_command(&format!("steward revoke {STEWARD} {name}"));
+        deployment.kill_server(name);
+    }
+    deployment.repeat_command(&format!("steward recover {STEWARD}"));
+    let network_file = deployment.get_path("steward/network.vfq");
+    let published = fs::read(&network_file).unwrap();
+
+    // The backup of an earlier program has no `joined.vfq`.
+    for (command, argument, has_joined_file) in [
+        ("owner reset", "0", true),
+        ("view create", "SELECT COUNT(*) FROM records WHERE dispense_amount >= 17", false),
+        ("view retire", "0", true),
+        ("steward revoke", "alice", true),
+    ] {
+        restore_backup();
+        fs::write(&network_file, &published).unwrap();
+        if !has_joined_file {
+            fs::remove_file(deployment.get_path("steward/joined.vfq")).unwrap();
+        }
+        deployment.repeat_with(&format!("{command} {STEWARD}"), &[argument]).assert_success();
+        deployment.repeat_command(&format!("view list {STEWARD}"));
+    }
 }
 
 #[test]

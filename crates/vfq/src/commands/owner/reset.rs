@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::anyhow;
+use vfq_admin::Steward;
 use vfq_client::{ClientConfig, Session};
 use vfq_core::entry::Action;
 use vfq_core::ids::OwnerId;
@@ -21,10 +22,12 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self) -> CommandResult {
+        Steward::refresh_configuration(&self.config)?;
         let config = ClientConfig::read(&self.config).map_err(Failure::usage)?;
         let (session, owner) = (Session::connect(&config).await?, OwnerId(self.owner_id));
-        let row_count = (session.state().get_owner(owner).map(|record| record.row_count()))
-            .ok_or_else(|| Failure::usage(anyhow!("owner {owner} is not enrolled")))?;
+        let row_count =
+            (session.state().get_owner(owner).map(|record| record.get_confirmed_row_count()))
+                .ok_or_else(|| Failure::usage(anyhow!("owner {owner} is not enrolled")))?;
         let receipt = session.submit_action(Action::ResetOwner(owner)).await?;
         writeln!(
             io::stdout(),
