@@ -145,7 +145,7 @@ pub(crate) fn get_status(context: &Context) -> Status {
     let roots = logged_root.into_iter().chain(progress.publication.as_ref().map(Publication::root));
     let root = roots.max_by_key(|root| root.version);
     let attribute_rows = state.iter().map(|state| state.record()).flat_map(|record| {
-        record.attributes.iter().filter_map(|held| record.count_predating_rows(held.attribute))
+        record.attributes.iter().filter_map(|held| record.find_confirmed_first_row(held.attribute))
     });
     Status {
         owner_id: context.config.owner_id,

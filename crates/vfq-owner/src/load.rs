@@ -198,7 +198,11 @@ impl Load {
         let load_context = context.clone();
         let begin_load = move |store: &mut RowStore| {
             let min_version = store.get_min_schema_version();
-            if !is_loadable(state.record(), min_version) {
+            // The lost root of a disaster may be the only one since the last reset.
+            let is_replacement = store.loss().is_some()
+                && state.record().get_confirmed_row_count() > 0
+                && SchemaVersion::from_record(state.record()) >= min_version;
+            if !is_replacement && !is_loadable(state.record(), min_version) {
                 return Ok(Err(min_version));
             }
             if let Some(load) = store.describe_duplicate(id)? {
@@ -207,8 +211,9 @@ impl Load {
             if store.loss().is_none() {
                 store.record_attributes(&state)?;
             }
-            let next_row = store.begin_load(id, name)?;
-            let attributes = list_attributes(&state, next_row);
+            let attributes = list_attributes(&state, store.row_count());
+            let omits_attributes = attributes != list_attributes(&state, u64::MAX);
+            let next_row = store.begin_load(id, name, omits_attributes)?;
             let rules = Arc::new(LoadRules { state, attributes, _load_lock: load_lock });
             Ok(Ok(LoadStart::New(Self { context: load_context, rules, next_row })))
         };
@@ -363,7 +368,7 @@ fn list_attributes(state: &VerifiedOwnerState, row_index: u64) -> Vec<AttributeI
     let attributes =
         base_attributes.chain(record.attributes.iter().map(|announced| announced.attribute));
     attributes
-        .filter(|&id| record.count_predating_rows(id).is_some_and(|count| count <= row_index))
+        .filter(|&id| record.find_confirmed_first_row(id).is_some_and(|row| row <= row_index))
         .collect()
 }
 

@@ -229,7 +229,7 @@ pub enum RootStatus {
     Usable,
     Reset,
     LacksRowCommitment,
-    Incomplete { is_reset: bool, row_count: u64 },
+    Incomplete { is_reset: bool, row_count: u64, row_log_root: Hash },
 }
 
 /// Verification reads only the status of each challenge.

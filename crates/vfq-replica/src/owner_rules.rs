@@ -54,9 +54,13 @@ impl Replica {
         .map_err(|_| Rejection::InconsistentRowLog { logged_row_count, row_count })?;
 
         let mut root_state = self.check_row_commitment(update, &next)?;
-        if row_count < record.get_confirmed_row_count() {
-            let row_count = record.get_confirmed_row_count();
-            root_state = RootState::Incomplete { is_reset: false, row_count };
+        let is_incomplete = row_count < record.get_confirmed_row_count();
+        if is_incomplete {
+            root_state = RootState::Incomplete {
+                is_reset: false,
+                row_count: record.get_confirmed_row_count(),
+                row_log_root: record.get_confirmed_row_log_root(),
+            };
         }
         let mut record = OwnerRecord {
             root: Some(update.root.clone()),
@@ -66,7 +70,10 @@ impl Replica {
             ..record.clone()
         };
         for uncommitted in &mut record.attributes[root.attribute_count as usize..] {
-            uncommitted.first_row_index = row_count;
+            // A higher first row is that of a lost root.
+            if !is_incomplete || uncommitted.first_row_index < row_count {
+                uncommitted.first_row_index = row_count;
+            }
         }
         record.challenges = self.apply_timeout_v1(record.challenges, 1);
         self.state.set_owner(record);
@@ -135,7 +142,7 @@ impl Replica {
         if attribute.index() < BASE_ATTRIBUTE_COUNT {
             return Err(Rejection::BaseAttribute(announcement.attribute.name.clone()));
         }
-        let (entry_index, first_row_index) = (self.tree_size(), record.row_count());
+        let (entry_index, first_row_index) = (self.tree_size(), record.get_confirmed_row_count());
         match record.attributes.iter_mut().find(|announced| announced.attribute == attribute) {
             Some(announced) if announced.entry_index > record.enrollment_index => {
                 return Ok(Admission::Repeated(announced.entry_index));

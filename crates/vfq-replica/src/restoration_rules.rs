@@ -27,7 +27,7 @@ impl Replica {
                 }
             }
         }
-        for &attribute in &lost.attributes {
+        for &(attribute, _) in &lost.attributes {
             let announced_ids = BASE_ATTRIBUTE_COUNT..self.catalog().attributes().len();
             if !announced_ids.contains(&attribute.index()) {
                 return Err(Rejection::Malformed(format!(
@@ -36,7 +36,7 @@ impl Replica {
             }
             if record.attributes.iter().all(|announced| announced.attribute != attribute) {
                 // No entry is a receipt for the owner's announcement, so the owner can repeat it.
-                let (first_row_index, entry_index) = (record.row_count(), 0);
+                let (first_row_index, entry_index) = (record.get_confirmed_row_count(), 0);
                 let announced = AnnouncedAttribute { attribute, first_row_index, entry_index };
                 record.attributes.push(announced);
             }
@@ -46,7 +46,15 @@ impl Replica {
         {
             check_limit("row_count", lost.row_count, record.enrollment.body.max_rows)?;
             let is_reset = record.root_state.is_reset();
-            record.root_state = RootState::Incomplete { is_reset, row_count: lost.row_count };
+            let OwnerRestoration { row_count, row_log_root, .. } = *lost;
+            record.root_state = RootState::Incomplete { is_reset, row_count, row_log_root };
+            let committed_count = record.current_root().map_or(0, |root| root.attribute_count);
+            let committed_row_count = record.row_count();
+            for uncommitted in &mut record.attributes[committed_count as usize..] {
+                let stated = lost.attributes.iter().find(|(id, _)| *id == uncommitted.attribute);
+                let first_row = stated.map_or(row_count, |&(_, first_row)| first_row);
+                uncommitted.first_row_index = first_row.clamp(committed_row_count, row_count);
+            }
         }
         self.state.set_owner(record);
         Ok(())

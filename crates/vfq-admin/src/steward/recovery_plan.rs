@@ -147,7 +147,7 @@ impl<'a> RecoveryPlan<'a> {
 
         let (mut restoration, logged) =
             (OwnerRestoration::from(lost), OwnerRestoration::from(&kept));
-        restoration.attributes.retain(|&id| self.has_attribute(abandoned.catalog(), id));
+        restoration.attributes.retain(|&(id, _)| self.has_attribute(abandoned.catalog(), id));
         // Only a later reset can have preceded such a limit.
         if restoration.row_count > kept.enrollment.body.max_rows {
             restoration.row_count = 0;
@@ -157,8 +157,8 @@ impl<'a> RecoveryPlan<'a> {
             && restoration.row_count > if is_reset { 0 } else { logged.row_count };
         let lacks_suspension = (restoration.suspended_reset_counts.iter())
             .any(|reset_count| !logged.suspended_reset_counts.contains(reset_count));
-        let lacks_attribute =
-            restoration.attributes.iter().any(|id| !logged.attributes.contains(id));
+        let lacks_attribute = (restoration.attributes.iter())
+            .any(|(id, _)| logged.attributes.iter().all(|(logged_id, _)| logged_id != id));
         let parts = [
             (is_reset, "the reset"),
             (lacks_suspension, "the suspension"),

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::hash::Hash;
 use crate::ids::{AttributeId, OwnerId};
 use crate::state::OwnerRecord;
 
@@ -16,21 +17,24 @@ pub struct OwnerRestoration {
     pub reset_count: u32,
     /// The `reset_count` of each suspension.
     pub suspended_reset_counts: Vec<u32>,
-    /// The attributes that the owner has announced, in that order.
-    pub attributes: Vec<AttributeId>,
+    /// The attributes that the owner has announced, in that order, each with its first row.
+    pub attributes: Vec<(AttributeId, u64)>,
     /// Answers exclude the owner until a root has this many rows, or the steward resets it again.
     pub row_count: u64,
+    /// The root of those rows, with which the owner compares the stored ones.
+    pub row_log_root: Hash,
 }
 
 impl From<&OwnerRecord> for OwnerRestoration {
     fn from(record: &OwnerRecord) -> Self {
-        let suspensions = record.suspensions.iter();
+        let (suspensions, attributes) = (record.suspensions.iter(), record.attributes.iter());
         Self {
             owner: record.id(),
             reset_count: record.reset_count,
             suspended_reset_counts: suspensions.map(|suspension| suspension.reset_count).collect(),
-            attributes: record.attributes.iter().map(|announced| announced.attribute).collect(),
+            attributes: attributes.map(|held| (held.attribute, held.first_row_index)).collect(),
             row_count: record.get_confirmed_row_count(),
+            row_log_root: record.get_confirmed_row_log_root(),
         }
     }
 }

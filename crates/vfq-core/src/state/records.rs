@@ -78,6 +78,8 @@ pub enum RootState {
         is_reset: bool,
         /// The `row_count` of the lost root.
         row_count: u64,
+        /// The `row_log_root` of the lost root.
+        row_log_root: Hash,
     },
 }
 
@@ -223,6 +225,23 @@ impl OwnerRecord {
             RootState::Incomplete { row_count, .. } => row_count,
             _ => self.row_count(),
         }
+    }
+
+    /// Returns the root of the row log with [`Self::get_confirmed_row_count`] rows.
+    pub fn get_confirmed_row_log_root(&self) -> Hash {
+        match (self.root_state, self.current_root()) {
+            (RootState::Incomplete { row_log_root, .. }, _) => row_log_root,
+            (_, root) => root.map_or_else(Blake3Hasher::hash_empty, |root| root.row_log_root),
+        }
+    }
+
+    /// Like [`Self::count_predating_rows`], but also for an attribute that a lost root may hold.
+    pub fn find_confirmed_first_row(&self, attribute: AttributeId) -> Option<u64> {
+        self.count_predating_rows(attribute).or_else(|| {
+            let announced = self.attributes.iter().find(|held| held.attribute == attribute)?;
+            matches!(self.root_state, RootState::Incomplete { .. })
+                .then_some(announced.first_row_index)
+        })
     }
 
     /// Returns whether the current root holds `attribute`.

@@ -23,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use vfq_core::entry::{RootUpdate, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signable;
-use vfq_core::state::{NextRoot, OwnerRecord, OwnerStatus};
+use vfq_core::state::{NextRoot, OwnerRecord, OwnerStatus, RootState};
 use vfq_net::limits::EVIDENCE_BYTE_TIME;
 use vfq_tree::ViewMap;
 use vfq_verify::VerifiedOwnerState;
@@ -223,12 +223,18 @@ impl Publisher {
     /// Returns the number of rows to publish, or `None` if committed rows are lost.
     async fn reconcile_rows(&mut self, record: &OwnerRecord) -> Result<Option<u64>, OwnerError> {
         let NextRoot { base_row_count, base_row_log_root, .. } = self.next_root;
-        let (reset_count, has_root) = (record.reset_count, record.current_root().is_some());
+        let (logged_row_count, logged_root, has_root) = match record.root_state {
+            RootState::Incomplete { row_count, row_log_root, .. } if row_count > base_row_count => {
+                (row_count, row_log_root, true)
+            }
+            _ => (base_row_count, base_row_log_root, record.current_root().is_some()),
+        };
+        let reset_count = record.reset_count;
         let reconcile = move |store: &mut RowStore| {
-            if !store.reconcile_resets(reset_count, has_root.then_some(base_row_count))? {
+            if !store.reconcile_resets(reset_count, has_root.then_some(logged_row_count))? {
                 return Ok(None);
             }
-            store.reconcile(base_row_count, base_row_log_root)?;
+            store.reconcile(logged_row_count, logged_root)?;
             Ok(store.loss().is_none().then(|| (store.row_count(), store.count_confirmed_rows())))
         };
         let job = self.context.run_job(Queue::Disk, move |context| context.access_rows(reconcile));

@@ -41,6 +41,8 @@ pub struct RowStore {
     staged: Option<LoadRecord>,
     /// The digest of the columns of `staged`.
     staged_digest: u64,
+    /// Whether `staged` is read without attributes that were announced after its first row.
+    staged_omits_attributes: bool,
     /// New rows need a logged root with at least this version.
     min_schema_version: SchemaVersion,
     /// The size and root of the logged row log, once known.
@@ -110,6 +112,7 @@ impl RowStore {
             index,
             staged: None,
             staged_digest: 0,
+            staged_omits_attributes: false,
             min_schema_version: SchemaVersion::default(),
             logged: None,
             verified_prefix: RowLogRange::empty(0),
@@ -183,7 +186,7 @@ impl RowStore {
         let mut hash_batch = |batch: &RowBatch| load.row_log.append_batch(&self.hasher, batch);
         let result = history.scan_rows(0..history.row_count(), None, &mut hash_batch);
         result.map_err(FileError::with_path(&self.path))?;
-        self.write_load(load, 0)
+        self.write_load(load, 0, false)
     }
 
     pub(super) fn write_durably(&mut self, record: &RowRecord) -> Result<(), FileError> {
@@ -272,13 +275,18 @@ impl RowStore {
     }
 
     /// Starts a load, and returns the index of its first row.
-    pub fn begin_load(&mut self, id: LoadId, name: String) -> Result<u64, OwnerError> {
+    pub fn begin_load(
+        &mut self,
+        id: LoadId,
+        name: String,
+        omits_attributes: bool,
+    ) -> Result<u64, OwnerError> {
         if let Some(loss @ RowLoss::Diverged { .. }) = &self.loss {
             return Err(OwnerError::RowsLost(loss.clone()));
         }
         self.abort_load();
         self.staged = Some(self.create_load(id, name));
-        self.staged_digest = 0;
+        (self.staged_digest, self.staged_omits_attributes) = (0, omits_attributes);
         Ok(self.row_count())
     }
 
@@ -318,9 +326,11 @@ impl RowStore {
             } else if !load.name.is_empty() && !self.index.has_empty_load(&load) {
                 self.write_durably(&RowRecord::EmptyLoad(load))?;
             }
-        } else if let Err(error) =
-            self.write_load(LoadRecord { summary, ..load }, self.staged_digest)
-        {
+        } else if let Err(error) = self.write_load(
+            LoadRecord { summary, ..load },
+            self.staged_digest,
+            self.staged_omits_attributes,
+        ) {
             return Err(match self.writer.is_rollback_pending() {
                 true => OwnerError::LoadOutcomeUnknown(error.to_string()),
                 false => error.into(),
@@ -368,12 +378,20 @@ impl RowStore {
         }
     }
 
-    fn write_load(&mut self, load: LoadRecord, column_digest: u64) -> Result<(), FileError> {
+    fn write_load(
+        &mut self,
+        load: LoadRecord,
+        column_digest: u64,
+        omits_attributes: bool,
+    ) -> Result<(), FileError> {
         if load.row_log.rows().is_empty() {
             return Ok(());
         }
         let reset_count = self.index.reset_count;
-        self.write_durably(&RowRecord::CheckedLoad { load, column_digest, reset_count })
+        self.write_durably(&match omits_attributes {
+            true => RowRecord::ReplacementLoad { load, column_digest, reset_count },
+            false => RowRecord::CheckedLoad { load, column_digest, reset_count },
+        })
     }
 }
 
@@ -482,7 +500,8 @@ impl RowStore {
             self.select_rows(rows.clone()).read_rows(rows, None, &mut hash_batch)?;
             row_count = row_log.rows().end;
             let digest = load.hash_columns(&RecordReader::open(&self.path)?)?;
-            self.write_load(LoadRecord { row_log, moved_from: Some(first_row), ..load }, digest)?;
+            let moved = LoadRecord { row_log, moved_from: Some(first_row), ..load };
+            self.write_load(moved, digest, false)?;
         }
         Ok(())
     }

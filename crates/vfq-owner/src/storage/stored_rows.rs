@@ -47,6 +47,9 @@ pub(super) enum RowRecord<'a> {
     EmptyLoad(EmptyLoad),
     /// A load that added no row, because earlier loads had all rows of its file.
     RepeatedLoad(RepeatedLoad),
+    /// Like `CheckedLoad`, for a replacement of missing rows that was read without the attributes of
+    /// later rows. If it is the wrong file, it may have omitted their columns.
+    ReplacementLoad { load: LoadRecord, column_digest: u64, reset_count: Option<u32> },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -106,7 +109,8 @@ pub(super) struct LoadIndex {
     /// The keys of the `loads` that no checkpoint is known to include.
     pub unconfirmed: BTreeSet<u64>,
     /// The keys of the `unconfirmed` loads that fill a gap, and may have other rows than it had.
-    /// Their files were not compared with the later loads, so they can repeat those.
+    /// Their files were not compared with the later loads, so they can repeat those, or they were
+    /// read without later attributes.
     pub unverified_replacements: BTreeSet<u64>,
     pub secret_fingerprint: Option<u64>,
     /// The end of the last record that is not a column. Later bytes belong to no load.
@@ -140,7 +144,10 @@ impl LoadIndex {
             index.apply_record(&record, extent);
             let (load, expected_digest) = match record {
                 RowRecord::Load(load) => (load, None),
-                RowRecord::CheckedLoad { load, column_digest, .. } => (load, Some(column_digest)),
+                RowRecord::CheckedLoad { load, column_digest, .. }
+                | RowRecord::ReplacementLoad { load, column_digest, .. } => {
+                    (load, Some(column_digest))
+                }
                 RowRecord::Column(_) => {
                     digests_by_offset
                         .insert(extent.byte_range().start, hash_column(extent, payload));
@@ -169,9 +176,10 @@ impl LoadIndex {
                 self.staged_offset.get_or_insert(extent.byte_range().start);
                 return;
             }
-            RowRecord::Load(load) => self.apply_load(load, extent),
-            RowRecord::CheckedLoad { load, reset_count, .. } => {
-                self.apply_load(load, extent);
+            RowRecord::Load(load) => self.apply_load(load, extent, false),
+            RowRecord::CheckedLoad { load, reset_count, .. }
+            | RowRecord::ReplacementLoad { load, reset_count, .. } => {
+                self.apply_load(load, extent, matches!(record, RowRecord::ReplacementLoad { .. }));
                 self.reset_count = *reset_count;
             }
             RowRecord::Attributes(changes) => {
@@ -203,14 +211,15 @@ impl LoadIndex {
         }
     }
 
-    fn apply_load(&mut self, load: &LoadRecord, extent: Extent) {
+    fn apply_load(&mut self, load: &LoadRecord, extent: Extent, omits_attributes: bool) {
         let rows = load.row_log.rows();
         // Loads overlap only if the record that discarded the earlier one is damaged.
         let overlapped = self.select_loads(rows.clone()).into_iter();
         for first_row in overlapped.map(|entry| entry.rows.start).chain(load.moved_from) {
             self.remove_load(first_row);
         }
-        if load.moved_from.is_some() || self.loads.range(rows.end..).next().is_none() {
+        let is_append = !omits_attributes && self.loads.range(rows.end..).next().is_none();
+        if load.moved_from.is_some() || is_append {
             self.damaged_row_logs.split_off(&rows.start);
         } else if self.damaged_row_logs.get(&rows.start) != Some(&load.row_log) {
             self.unverified_replacements.insert(rows.start);

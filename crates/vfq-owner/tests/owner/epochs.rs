@@ -1,16 +1,19 @@
 //! An owner whose registry has lost its last writes, as after a disaster.
 
+use std::fs;
+
 use vfq_core::base_schema::{AGE, BASE_ATTRIBUTE_COUNT, DIAGNOSIS_CODE, SEX};
-use vfq_core::entry::{OwnerEnrollment, Write};
+use vfq_core::entry::{Action, OwnerEnrollment, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
+use vfq_core::state::OwnerStatus;
 use vfq_net::proofs::MissingReason;
-use vfq_owner::OwnerHandle;
+use vfq_owner::{OwnerError, OwnerHandle, RowLoss};
 use vfq_replica::testing::{TestRegistry, derive_key};
 
 use crate::coordinator::WriteHandling;
 use crate::harness::*;
-use crate::restore::{announce_integer, define_integer};
+use crate::restore::{add_column, announce_integer, define_integer, restore_rows};
 
 /// Stops `owner`, and replaces the registry with its `earlier` state.
 async fn lose_writes(network: &Network, owner: OwnerHandle, earlier: TestRegistry) {
@@ -76,4 +79,81 @@ async fn attribute_without_values_is_announced_again_once_its_identifier_is_the_
     define_other_attribute();
     wait_until(|| network.get_record().has_attribute(id)).await;
     assert_eq!(network.get_record().count_predating_rows(id), Some(100));
+}
+
+/// Like [`lose_writes`], followed by what `vfq steward recover` logs, and by a restore of `rows`.
+async fn lose_writes_and_rows(
+    network: &Network,
+    owner: OwnerHandle,
+    earlier: TestRegistry,
+    rows: &[u8],
+) -> OwnerHandle {
+    let (record, catalog) = (network.get_record(), network.get_catalog());
+    lose_writes(network, owner, earlier).await;
+    for id in record.attributes.iter().map(|announced| announced.attribute) {
+        let definition = catalog.attributes()[id.index()].clone();
+        network.submit_action(Action::RestoreAttribute(id, definition));
+    }
+    network.submit_action(Action::RestoreOwner((&record).into()));
+    restore_rows(network, rows);
+    network.start_owner().await
+}
+
+#[tokio::test]
+async fn restored_owner_accepts_only_the_rows_of_a_lost_root() {
+    for has_surviving_root in [true, false] {
+        let network = Network::start();
+        let mut earlier = network.coordinators.read_registry(Clone::clone);
+        let mut batches = generate_batches::<2>().to_vec();
+        let owner = network.start_loaded_owner(&batches[..1]).await;
+        let backup = fs::read(network.get_path("rows")).unwrap();
+        if has_surviving_root {
+            earlier = network.coordinators.read_registry(Clone::clone);
+        }
+        load_batch(&owner, &batches[1]).await.unwrap();
+        let mut first_rows = Vec::new();
+        for (name, row_count) in [("weight", 20), ("height", 30)] {
+            let id = announce_integer(&owner, name).await;
+            first_rows.push((id, count_rows(&batches)));
+            for batch in [generate_batch(row_count), add_column(generate_batch(row_count), id)] {
+                load_batch(&owner, &batch).await.unwrap();
+                batches.push(batch);
+            }
+        }
+
+        let owner = lose_writes_and_rows(&network, owner, earlier, &backup).await;
+        let loss = RowLoss::Missing { missing_rows: 100..400, logged_row_count: 400 };
+        let error = await_with_timeout(owner.wait_until_ready()).await.err();
+        assert_eq!(error, Some(OwnerError::RowsLost(loss)));
+        assert_eq!(load_batch(&owner, &generate_batch(301)).await, Err(OwnerError::LoadDiscarded));
+        let (last_batch, earlier_batches) = batches.split_last().unwrap();
+        for batch in earlier_batches {
+            let result = load_batch(&owner, batch).await;
+            assert!(matches!(result, Err(OwnerError::RowsLost(_))), "{result:?}");
+        }
+        load_batch(&owner, last_batch).await.unwrap();
+        assert_eq!(network.get_record().get_status(), OwnerStatus::Active);
+        network.assert_committed_rows(&batches).await;
+        for (id, first_row) in first_rows {
+            assert_eq!(network.get_record().count_predating_rows(id), Some(first_row));
+        }
+    }
+}
+
+#[tokio::test]
+async fn backup_from_before_a_lost_reset_does_not_publish_removed_rows() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    network.start_loaded_owner(&batches).await.shutdown().await;
+    let backup = fs::read(network.get_path("rows")).unwrap();
+    let earlier = network.coordinators.read_registry(Clone::clone);
+    restore_rows(&network, &[]);
+    network.submit_action(Action::ResetOwner(OWNER));
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+
+    let owner = lose_writes_and_rows(&network, owner, earlier, &backup).await;
+    let expected = OwnerError::RowsLost(RowLoss::Diverged { logged_row_count: 100 });
+    assert_eq!(load_batch(&owner, &generate_batch(1)).await.err(), Some(expected));
+    network.submit_action(Action::ResetOwner(OWNER));
+    wait_until(|| owner.get_status().is_ready).await;
+    network.assert_committed_rows(&batches).await;
 }

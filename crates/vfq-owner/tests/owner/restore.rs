@@ -195,6 +195,34 @@ async fn reset_keeps_a_replacement_only_if_it_has_the_rows_of_the_damaged_load()
 }
 
 #[tokio::test]
+async fn reset_discards_a_replacement_that_was_read_without_a_later_attribute() {
+    for has_later_attribute in [true, false] {
+        let (network, batches) = (Network::start(), generate_batches::<2>());
+        let owner = network.start_loaded_owner(&batches[..1]).await;
+        let backup = fs::read(network.get_path("rows")).unwrap();
+        if !has_later_attribute {
+            announce_integer(&owner, "weight").await;
+        }
+        load_batch(&owner, &batches[1]).await.unwrap();
+        let weights = add_column(generate_batch(30), announce_integer(&owner, "weight").await);
+        load_batch(&owner, &weights).await.unwrap();
+        owner.shutdown().await;
+
+        restore_rows(&network, &backup);
+        let owner = network.start_owner().await;
+        let replacement = if has_later_attribute { generate_batch(30) } else { weights.clone() };
+        assert!(matches!(load_batch(&owner, &replacement).await, Err(OwnerError::RowsLost(_))));
+        owner.shutdown().await;
+        network.submit_action(Action::ResetOwner(OWNER));
+        let owner = network.start_loaded_owner(&[]).await;
+        assert_eq!(network.get_root().row_count, if has_later_attribute { 100 } else { 130 });
+        announce_integer(&owner, "weight").await;
+        load_batch(&owner, &weights).await.unwrap();
+        network.assert_committed_rows(&[batches[0].clone(), weights]).await;
+    }
+}
+
+#[tokio::test]
 async fn column_of_an_aborted_load_in_a_live_copy_counts_as_damage() {
     let network = Network::start();
     let [aborted, corrected] = [40, 41].map(|age| RowBatch {

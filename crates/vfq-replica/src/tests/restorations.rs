@@ -46,14 +46,14 @@ fn only_the_steward_restores_and_only_what_the_log_could_have_held() {
     let write = registry.sign_action("steward", restore_attribute(AttributeId(id.0 + 1)));
     assert_rejected!(registry, write, Rejection::OutOfSequence { .. });
     for attribute in [AGE, id] {
-        let write = sign_restoration(&registry, |lost| lost.attributes.push(attribute));
+        let write = sign_restoration(&registry, |lost| lost.attributes.push((attribute, 0)));
         assert_rejected!(registry, write, Rejection::Malformed(_));
     }
     let write = sign_restoration(&registry, |lost| lost.suspended_reset_counts.push(1));
     assert_rejected!(registry, write, Rejection::LimitExceeded { .. });
 
     registry.submit(&registry.sign_action("steward", restore_attribute(id))).unwrap();
-    registry.submit(&sign_restoration(&registry, |lost| lost.attributes.push(id))).unwrap();
+    registry.submit(&sign_restoration(&registry, |lost| lost.attributes.push((id, 0)))).unwrap();
     let (network, key) = (registry.state().network(), derive_key("owner", 0));
     let announcement = Write::sign_announcement(OWNER, build_attribute("score", 9), network, &key);
     let expected_index = registry.state().tree_size();
