@@ -69,8 +69,7 @@ pub(crate) fn adopt_attribute(
     let is_v1 = catalog.format_version() == FormatVersion::V1;
     let max_count = if is_v1 { V1_MAX_ATTRIBUTES } else { MAX_ATTRIBUTES };
     check_limit("attribute_count", catalog.attributes().len() as u64 + 1, max_count)?;
-    let views = catalog.views().iter().filter(|record| record.view.slot == ATTRIBUTE_VIEW_SLOT);
-    if !is_v1 && views.count() >= MAX_ATTRIBUTE_VIEWS {
+    if !is_v1 && count_attribute_views(catalog) >= MAX_ATTRIBUTE_VIEWS {
         return Ok(catalog.push_attribute(attribute.clone()));
     }
     let mut extended = catalog.clone();
@@ -80,6 +79,35 @@ pub(crate) fn adopt_attribute(
     }
     *catalog = extended;
     Ok(id)
+}
+
+/// Gives the announced attribute `id` another definition, with the standing views of a new one.
+/// Retires any other attribute that has its name.
+pub(crate) fn redefine_attribute(
+    catalog: &mut Catalog,
+    id: AttributeId,
+    attribute: &Attribute,
+) -> Result<(), Rejection> {
+    attribute.validate().map_err(|error| Rejection::Malformed(error.to_string()))?;
+    let mut changed = catalog.clone();
+    if !changed.attributes()[id.index()].is_retired() {
+        retire_attributes(&mut changed, &[id])?;
+    }
+    if let Some(other_id) = find_attribute(changed.attributes(), &attribute.name) {
+        retire_attributes(&mut changed, &[other_id])?;
+    }
+    changed.replace_attribute(id, attribute.clone());
+    if count_attribute_views(&changed) < MAX_ATTRIBUTE_VIEWS {
+        for view in build_attribute_views(id, &attribute.value_type) {
+            declare_standing_view(&mut changed, &view)?;
+        }
+    }
+    *catalog = changed;
+    Ok(())
+}
+
+fn count_attribute_views(catalog: &Catalog) -> usize {
+    catalog.views().iter().filter(|record| record.view.slot == ATTRIBUTE_VIEW_SLOT).count()
 }
 
 pub(crate) fn retire_attributes(

@@ -14,7 +14,6 @@ use crate::catalog_rules::{
     declare_on_demand_view, declare_standing_view, require_view, retire_attributes,
 };
 use crate::error::check_sequence;
-use crate::restoration_rules::restore_attribute;
 use crate::{Admission, Rejection, Replica};
 
 /// The time for which a request is valid, and the period of the quotas.
@@ -118,7 +117,7 @@ impl Replica {
             Action::Upgrade(version) => self.upgrade_format(*version)?,
             Action::RetireAttributes(ids) => retire_attributes(catalog, ids)?,
             Action::ResetOwner(owner) => self.reset_owner(*owner)?,
-            Action::RestoreAttribute(id, attribute) => restore_attribute(catalog, *id, attribute)?,
+            Action::RestoreAttribute(id, attribute) => self.restore_attribute(*id, attribute)?,
             Action::RestoreOwner(lost) => self.restore_owner(lost)?,
             Action::ChallengeV1 { owner, view, keys } => {
                 self.challenge_owner_v1(*owner, *view, keys)?

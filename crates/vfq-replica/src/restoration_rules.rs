@@ -4,9 +4,9 @@ use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::entry::OwnerRestoration;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, find_attribute};
-use vfq_core::state::{AnnouncedAttribute, Catalog, Challenges, RootState, Suspension};
+use vfq_core::state::{AnnouncedAttribute, Challenges, RootState, Suspension};
 
-use crate::catalog_rules::adopt_attribute;
+use crate::catalog_rules::{adopt_attribute, redefine_attribute};
 use crate::error::{check_limit, check_sequence};
 use crate::owner_rules::reset_record;
 use crate::{Rejection, Replica};
@@ -59,16 +59,44 @@ impl Replica {
         self.state.set_owner(record);
         Ok(())
     }
-}
 
-/// Defines `attribute` like an announcement, but only if it gets the identifier `id`.
-pub(crate) fn restore_attribute(
-    catalog: &mut Catalog,
-    id: AttributeId,
-    attribute: &Attribute,
-) -> Result<(), Rejection> {
-    let existing_id = find_attribute(catalog.attributes(), &attribute.name);
-    let next_index = existing_id.map_or(catalog.attributes().len(), AttributeId::index);
-    check_sequence("attribute id", id.0.into(), next_index as u64)?;
-    adopt_attribute(catalog, attribute).map(drop)
+    /// Defines `attribute` like an announcement, but only if it gets the identifier `id`.
+    ///
+    /// A surviving node can hold an unconfirmed announcement with that identifier. No root commits
+    /// to such an attribute, so it is replaced, and its announcements are removed.
+    pub(crate) fn restore_attribute(
+        &mut self,
+        id: AttributeId,
+        attribute: &Attribute,
+    ) -> Result<(), Rejection> {
+        let schema = self.catalog().attributes();
+        if schema.get(id.index()).is_none_or(|logged| logged.to_announced() == *attribute) {
+            let existing_id = find_attribute(schema, &attribute.name);
+            let next_index = existing_id.map_or(schema.len(), AttributeId::index);
+            check_sequence("attribute id", id.0.into(), next_index as u64)?;
+            return adopt_attribute(self.state.catalog_mut(), attribute).map(drop);
+        }
+        let replaced_ids = [Some(id), find_attribute(schema, &attribute.name)];
+        let mut holders = Vec::new();
+        for record in self.state.owners() {
+            let committed_count = record.root.as_ref().map_or(0, |root| root.body.attribute_count);
+            let mut committed = record.attributes.iter().take(committed_count as usize);
+            if let Some(held) = committed.find(|held| replaced_ids.contains(&Some(held.attribute)))
+            {
+                let (owner, id) = (record.id(), held.attribute);
+                return Err(Rejection::Malformed(format!(
+                    "the root of owner {owner} commits to the conflicting attribute id {id}"
+                )));
+            }
+            if record.attributes.iter().any(|held| held.attribute == id) {
+                holders.push(record.clone());
+            }
+        }
+        redefine_attribute(self.state.catalog_mut(), id, attribute)?;
+        for mut record in holders {
+            record.attributes.retain(|held| held.attribute != id);
+            self.state.set_owner(record);
+        }
+        Ok(())
+    }
 }

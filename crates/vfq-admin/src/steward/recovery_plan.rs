@@ -38,6 +38,7 @@ impl<'a> RecoveryPlan<'a> {
     /// Restores the format version, the attributes and the standing views of `abandoned`.
     pub fn restore_catalog(&mut self, abandoned: &Catalog) {
         self.restore_upgrade(abandoned.format_version());
+        let logged_schema = self.state.catalog().share_attributes();
         for (id, lost) in (0..).map(AttributeId).zip(abandoned.attributes()) {
             let announced = lost.to_announced();
             let name = announced.name.clone();
@@ -56,6 +57,15 @@ impl<'a> RecoveryPlan<'a> {
             }
         }
         let kept = self.state.catalog().clone();
+        for (logged, restored) in logged_schema.iter().zip(kept.attributes()) {
+            if !logged.is_retired() && *logged != restored.to_announced() {
+                self.add_line(format_args!(
+                    "Lost: an unconfirmed announcement of attribute {}, whose identifier another \
+                     definition has.",
+                    logged.name
+                ));
+            }
+        }
         for ViewRecord { view, .. } in list_missing_views(&kept, abandoned) {
             if view.id.0 < abandoned.view_count() {
                 let description = format_args!("the retirement of standing view {}", view.id);
@@ -239,7 +249,9 @@ fn list_missing_views<'a>(
 
 #[cfg(test)]
 mod tests {
-    use vfq_replica::testing::derive_key;
+    use vfq_core::ids::OwnerId;
+    use vfq_core::schema::{Attribute, ValueType};
+    use vfq_replica::testing::{TestRegistry, derive_key};
 
     use super::*;
     use crate::{Change, Network, Party, PartyRole, RosterRow};
@@ -301,6 +313,49 @@ mod tests {
         merged.adopt_enrollments(&state, 0);
         assert!(merged.iter().skip(1).eq(Membership::from_state(&state).iter()));
         (merged, report)
+    }
+
+    /// Returns a registry in which `owner` has announced the integers `names`, and has
+    /// committed to them if it `has_root`.
+    fn announce_integers(owner: OwnerId, names: &str, max: i64, has_root: bool) -> TestRegistry {
+        let mut registry = TestRegistry::new(2);
+        for name in names.split_whitespace() {
+            let attribute = Attribute::new(name, ValueType::Integer { min: 0, max });
+            registry.announce_attribute(owner, attribute).unwrap();
+        }
+        if has_root {
+            registry.publish_root(owner, 5, Default::default()).unwrap();
+        }
+        registry
+    }
+
+    #[test]
+    fn confirmed_attributes_replace_unconfirmed_ones() {
+        let key = derive_key("steward", 0);
+        let abandoned = announce_integers(OwnerId(0), "weight score", 9, true);
+        let catalog = abandoned.state().catalog();
+        for unconfirmed in ["height", "weight", "score weight", "height size weight"] {
+            let survivor = announce_integers(OwnerId(1), unconfirmed, 99, false);
+            let mut plan = RecoveryPlan::new(survivor.state().clone(), &key);
+            plan.restore_catalog(catalog);
+            let restored = plan.state.catalog();
+            assert!(restored.attributes().starts_with(catalog.attributes()), "{}", plan.report);
+            assert_eq!(list_missing_views(catalog, restored).count(), 0);
+            assert_eq!(list_missing_views(restored, catalog).count(), 0);
+            let held = &plan.state.get_owner(OwnerId(1)).unwrap().attributes;
+            assert!(held.iter().all(|held| held.attribute.index() >= catalog.attributes().len()));
+            assert!(plan.report.contains("Lost: an unconfirmed announcement"), "{}", plan.report);
+        }
+    }
+
+    #[test]
+    fn attribute_of_a_surviving_root_is_not_replaced() {
+        let key = derive_key("steward", 0);
+        let survivor = announce_integers(OwnerId(1), "height", 9, true);
+        let mut plan = RecoveryPlan::new(survivor.state().clone(), &key);
+        plan.restore_catalog(announce_integers(OwnerId(0), "weight", 9, true).state().catalog());
+        assert_eq!(plan.state.catalog().attributes(), survivor.state().catalog().attributes());
+        assert!(plan.report.contains("Lost: the definition of attribute weight"));
     }
 
     #[test]

@@ -411,9 +411,13 @@ impl Catalog {
 
     /// Marks the attribute `id` as retired.
     pub fn retire_attribute(&mut self, id: AttributeId) {
-        let attribute = &mut Arc::make_mut(&mut self.attributes)[id.index()];
-        *attribute = attribute.to_retired();
+        self.replace_attribute(id, self.attributes[id.index()].to_retired());
+    }
+
+    /// Replaces the definition of the attribute `id`, which no view may read.
+    pub fn replace_attribute(&mut self, id: AttributeId, attribute: Attribute) {
         self.attribute_table.set(id.0, self.counters.tree_size, attribute.clone());
+        Arc::make_mut(&mut self.attributes)[id.index()] = attribute;
     }
 
     /// Adds `view`, or replaces the record with its identifier.
