@@ -302,11 +302,11 @@ impl LoadIndex {
 impl LoadRecord {
     pub fn read(reader: &RecordReader, extent: Extent) -> Result<Self, FileError> {
         reader.read_record(extent, |payload| match decode(payload) {
-            Ok(RowRecord::Load(load) | RowRecord::CheckedLoad { load, .. })
-                if load.has_valid_blocks() =>
-            {
-                Some(load)
-            }
+            Ok(
+                RowRecord::Load(load)
+                | RowRecord::CheckedLoad { load, .. }
+                | RowRecord::ReplacementLoad { load, .. },
+            ) if load.has_valid_blocks() => Some(load),
             _ => None,
         })
     }
