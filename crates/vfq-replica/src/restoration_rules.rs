@@ -4,9 +4,9 @@ use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::entry::OwnerRestoration;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, find_attribute};
-use vfq_core::state::{AnnouncedAttribute, Catalog, Challenges, RootState, Suspension};
+use vfq_core::state::{AnnouncedAttribute, Challenges, RootState, Suspension};
 
-use crate::catalog_rules::adopt_attribute;
+use crate::catalog_rules::{adopt_attribute, redefine_attribute};
 use crate::error::{check_limit, check_sequence};
 use crate::owner_rules::reset_record;
 use crate::{Rejection, Replica};
@@ -27,7 +27,7 @@ impl Replica {
                 }
             }
         }
-        for &attribute in &lost.attributes {
+        for &(attribute, _) in &lost.attributes {
             let announced_ids = BASE_ATTRIBUTE_COUNT..self.catalog().attributes().len();
             if !announced_ids.contains(&attribute.index()) {
                 return Err(Rejection::Malformed(format!(
@@ -36,7 +36,7 @@ impl Replica {
             }
             if record.attributes.iter().all(|announced| announced.attribute != attribute) {
                 // No entry is a receipt for the owner's announcement, so the owner can repeat it.
-                let (first_row_index, entry_index) = (record.row_count(), 0);
+                let (first_row_index, entry_index) = (record.get_confirmed_row_count(), 0);
                 let announced = AnnouncedAttribute { attribute, first_row_index, entry_index };
                 record.attributes.push(announced);
             }
@@ -46,21 +46,57 @@ impl Replica {
         {
             check_limit("row_count", lost.row_count, record.enrollment.body.max_rows)?;
             let is_reset = record.root_state.is_reset();
-            record.root_state = RootState::Incomplete { is_reset, row_count: lost.row_count };
+            let OwnerRestoration { row_count, row_log_root, .. } = *lost;
+            record.root_state = RootState::Incomplete { is_reset, row_count, row_log_root };
+            let committed_count = record.current_root().map_or(0, |root| root.attribute_count);
+            let committed_row_count = record.row_count();
+            for uncommitted in &mut record.attributes[committed_count as usize..] {
+                let stated = lost.attributes.iter().find(|(id, _)| *id == uncommitted.attribute);
+                let first_row = stated.map_or(row_count, |&(_, first_row)| first_row);
+                uncommitted.first_row_index = first_row.clamp(committed_row_count, row_count);
+            }
         }
         self.state.set_owner(record);
         Ok(())
     }
-}
 
-/// Defines `attribute` like an announcement, but only if it gets the identifier `id`.
-pub(crate) fn restore_attribute(
-    catalog: &mut Catalog,
-    id: AttributeId,
-    attribute: &Attribute,
-) -> Result<(), Rejection> {
-    let existing_id = find_attribute(catalog.attributes(), &attribute.name);
-    let next_index = existing_id.map_or(catalog.attributes().len(), AttributeId::index);
-    check_sequence("attribute id", id.0.into(), next_index as u64)?;
-    adopt_attribute(catalog, attribute).map(drop)
+    /// Defines `attribute` like an announcement, but only if it gets the identifier `id`.
+    ///
+    /// A surviving node can hold an unconfirmed announcement with that identifier. No root commits
+    /// to such an attribute, so it is replaced, and its announcements are removed.
+    pub(crate) fn restore_attribute(
+        &mut self,
+        id: AttributeId,
+        attribute: &Attribute,
+    ) -> Result<(), Rejection> {
+        let schema = self.catalog().attributes();
+        if schema.get(id.index()).is_none_or(|logged| logged.to_announced() == *attribute) {
+            let existing_id = find_attribute(schema, &attribute.name);
+            let next_index = existing_id.map_or(schema.len(), AttributeId::index);
+            check_sequence("attribute id", id.0.into(), next_index as u64)?;
+            return adopt_attribute(self.state.catalog_mut(), attribute).map(drop);
+        }
+        let replaced_ids = [Some(id), find_attribute(schema, &attribute.name)];
+        let mut holders = Vec::new();
+        for record in self.state.owners() {
+            let committed_count = record.root.as_ref().map_or(0, |root| root.body.attribute_count);
+            let mut committed = record.attributes.iter().take(committed_count as usize);
+            if let Some(held) = committed.find(|held| replaced_ids.contains(&Some(held.attribute)))
+            {
+                let (owner, id) = (record.id(), held.attribute);
+                return Err(Rejection::Malformed(format!(
+                    "the root of owner {owner} commits to the conflicting attribute id {id}"
+                )));
+            }
+            if record.attributes.iter().any(|held| held.attribute == id) {
+                holders.push(record.clone());
+            }
+        }
+        redefine_attribute(self.state.catalog_mut(), id, attribute)?;
+        for mut record in holders {
+            record.attributes.retain(|held| held.attribute != id);
+            self.state.set_owner(record);
+        }
+        Ok(())
+    }
 }
