@@ -177,7 +177,15 @@ impl Auditor {
         let missing_count = missing_count + claims.iter().filter(is_invalid).count();
         let outcome = match finding {
             Finding::Proved if missing_count > 0 => AuditOutcome::MissingResults(missing_count),
-            Finding::Withheld(Ok(index)) => self.wait_for_challenge(owner, index).await?,
+            Finding::Withheld(Ok(index)) => match self.wait_for_challenge(owner, index).await? {
+                // Coordinators notice a silent failure of the link only after the challenge has begun.
+                AuditOutcome::Checked(_)
+                    if self.session.is_owner_disconnected(state, &claims[0]).await =>
+                {
+                    AuditOutcome::Unreachable
+                }
+                outcome => outcome,
+            },
             Finding::Unreachable => AuditOutcome::Unreachable,
             finding => AuditOutcome::Checked(finding),
         };

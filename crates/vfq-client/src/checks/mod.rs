@@ -131,6 +131,12 @@ impl Session {
         Finding::Withheld(self.challenge_claim(claim.clone()).await)
     }
 
+    /// Returns whether a request for the row proof of `claim` finds its owner disconnected.
+    pub async fn is_owner_disconnected(&self, state: &VerifiedState, claim: &Claim) -> bool {
+        let groups = std::slice::from_ref(claim).chunks(1);
+        self.fetch_claim_proofs(state, groups, &mut AnswerStats::default()).await.is_disconnected()
+    }
+
     /// Reports `proof`, which is valid in `state`, and returns it as a finding. If that fails, the
     /// session's next query or check reports it again.
     pub async fn record_fraud(&self, state: &VerifiedState, proof: FraudProof) -> Finding {

@@ -51,6 +51,8 @@ pub(crate) struct RowProofs<'a> {
     reports: QueryReports<'a>,
     /// The owners that gave no proof.
     missing_owners: BTreeSet<OwnerId>,
+    /// Whether a checkpoint has expired. Only then can the proof of an earlier root count.
+    has_expired_attempt: bool,
     expired_attempt_count: usize,
     /// The number of proofs that the current attempt has requested.
     requested_count: usize,
@@ -75,6 +77,7 @@ impl<'a> RowProofs<'a> {
             verified: Vec::new(),
             reports: QueryReports::new(session),
             missing_owners: BTreeSet::new(),
+            has_expired_attempt: false,
             expired_attempt_count: 0,
             requested_count: 0,
             min_requested_count: None,
@@ -94,6 +97,7 @@ impl<'a> RowProofs<'a> {
 
     /// Records that the last attempt's checkpoint was no longer fresh after its proofs.
     pub fn record_expired_attempt(&mut self) -> Result<(), QueryError> {
+        self.has_expired_attempt = true;
         // Each attempt proves only the roots that have changed since the previous one. With every
         // owner to prove, it takes several attempts until they are few enough.
         let is_converging = self.options.max_unproved_share == PROVE_ALL
@@ -154,7 +158,9 @@ impl<'a> RowProofs<'a> {
         let state = answer.state().clone();
         self.requested_count = 0;
         measure_cpu_time(&mut stats.verify_cpu_time, || {
-            self.verified.iter().for_each(|proof| self.reports.add_row_proof(answer, proof));
+            (self.verified.iter())
+                .filter(|proof| self.has_expired_attempt || proof.is_current(&state))
+                .for_each(|proof| self.reports.add_row_proof(answer, proof));
         });
         if self.has_deferred_proofs {
             // An owner that gave no proof would also fail the deferred proofs.

@@ -278,3 +278,18 @@ async fn audit_reports_whether_the_owner_answered_its_challenge() {
     };
     tokio::join!(audit_owner(true, 0, "answered"), audit_owner(false, 4, "ignored"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_reports_no_violation_of_a_challenged_owner_that_is_offline() {
+    let mut network = Network::start(1).await;
+    // To a coordinator, a silent failure of the owner's link first looks like this.
+    network.corrupt_owner(ProofWithholdingOwner { answers_challenges: false }).await;
+    network.get_claim(CODE_SQL).await;
+    let disconnect_owner = async {
+        network.wait_for_record(|record| !record.challenges.as_slice().is_empty()).await;
+        network.owners[0].set_availability(Availability::Offline);
+    };
+    let audit = run_command(&network, "audit --config analyst.toml --once", 5);
+    let (output, ()) = tokio::join!(audit, disconnect_owner);
+    assert!(output.contains("owner 0: unreachable"), "{output}");
+}

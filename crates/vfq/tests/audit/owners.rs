@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
+use tokio::sync::oneshot;
 use vfq_core::base_schema::{DIAGNOSIS_CODE, SEX, build_base_schema};
 use vfq_core::ids::{AttributeId, MemberId, ViewId};
 use vfq_core::root::OwnerRoot;
@@ -36,6 +37,9 @@ pub struct TaskCounter(pub Arc<AtomicUsize>);
 
 /// Finishes the proof for its first challenge only once the sender is dropped.
 pub struct SlowFirstChallenge(pub Mutex<Option<mpsc::Receiver<()>>>);
+
+/// Gives analysts no row proof. It reports their first task, and ends it once the report is dropped.
+pub struct PausedFirstTask(pub Mutex<Option<oneshot::Sender<mpsc::Sender<()>>>>);
 
 /// Claims to have no matching rows in the rounds that it evaluates while the flag is set.
 #[derive(Clone, Default)]
@@ -100,6 +104,18 @@ impl Interceptor for SlowFirstChallenge {
     fn withholds_row_proof(&self, analyst: MemberId) -> bool {
         let receiver = self.0.lock().unwrap().take_if(|_| analyst == CHALLENGER);
         receiver.into_iter().flatten().for_each(drop);
+        analyst != CHALLENGER
+    }
+}
+
+impl Interceptor for PausedFirstTask {
+    fn withholds_row_proof(&self, analyst: MemberId) -> bool {
+        let mut reporter = self.0.lock().unwrap();
+        if let Some(reporter) = reporter.take() {
+            let (report, resumption) = mpsc::channel();
+            reporter.send(report).unwrap();
+            resumption.into_iter().for_each(drop);
+        }
         analyst != CHALLENGER
     }
 }

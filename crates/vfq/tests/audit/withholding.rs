@@ -8,6 +8,7 @@ use futures::future::join_all;
 use vfq_client::{
     Clock, ErrorKind, MAX_CHECKPOINT_AGE, PROVE_NONE, QueryError, QueryOptions, SessionOptions,
 };
+use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
@@ -15,8 +16,8 @@ use vfq_core::state::OwnerStatus;
 use vfq_owner::Interceptor;
 
 use crate::commands::{parse_report, run_command};
-use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL};
-use crate::owners::{EmptyResults, TaskCounter};
+use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL, wait_for};
+use crate::owners::{EmptyResults, PausedFirstTask, TaskCounter};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn owner_that_answers_only_challenges_is_excluded_until_it_gives_row_proofs_again() {
@@ -151,4 +152,23 @@ async fn key_that_is_newer_than_an_answer_cannot_certify_it() {
     network.enroll_analyst(2).await;
     let session = network.connect_analyst(2, Network::build_options()).await;
     assert!(session.certify_answer(&answer, &options).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owner_proves_its_new_root_if_an_exclusion_moves_a_quantile() {
+    let mut network = Network::start(2).await;
+    let (reporter, report) = tokio::sync::oneshot::channel();
+    network.corrupt_owner(PausedFirstTask(Some(reporter).into())).await;
+    let sqls = [
+        "SELECT COUNT(*) FROM records WHERE sex = 'F'",
+        "SELECT QUANTILE_DISC(dispense_amount, 0.9) FROM records",
+    ];
+    let options = QueryOptions { min_coverage: 0.1, ..Default::default() };
+    let append_row = async {
+        let _pause = wait_for(report).await.unwrap();
+        network.append_rows(OwnerId(1), 1).await;
+    };
+    let (answer, ()) = tokio::join!(network.session.query_group(&sqls, &options), append_row);
+    let answer = answer.unwrap();
+    assert!(answer.is_proved(), "{:?}", answer.stats);
 }
