@@ -6,3 +6,4 @@
 - **Fix:** Such a field counts as a date.
 - **Test:** `bytes_of_an_unmapped_parquet_time_are_no_label`.
 - **Cost:** As in CSV, a `Total` row that also has a timestamp always needs `--totals-rows`.
+- **Later:** This [stored summary rows](bug-parquet-summary-row-stored.md), and now holds only for UUIDs.

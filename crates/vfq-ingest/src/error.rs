@@ -68,6 +68,11 @@ pub enum IngestError {
          rows in a crash; export the file again, or remove them if they are padding"
     )]
     ZeroedSector { line: u64, min_size_bytes: usize },
+    #[error(
+        "line {line} ends the file with zero bytes, which may have replaced rows in a crash; export \
+         the file again, or remove them if they are padding"
+    )]
+    ZeroedEnd { line: u64 },
     #[error("line {line}, byte {offset}: {reason}; expected one JSON object on each line")]
     InvalidJson { line: u64, offset: usize, reason: String },
     #[error("the Parquet file is incomplete, damaged or unsupported: {0}")]

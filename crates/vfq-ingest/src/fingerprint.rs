@@ -19,8 +19,8 @@ use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 use crate::error::Position;
 use crate::field::Field;
 use crate::key_text::{
-    SPELLING_COUNT, canonicalize_text, canonicalize_time, count_shift_days, has_zone,
-    visit_spellings,
+    SPELLING_COUNT, canonicalize_content, canonicalize_text, canonicalize_time, count_shift_days,
+    has_zone, visit_spellings,
 };
 use crate::mapping::normalize_name;
 use crate::notation::Notation;
@@ -156,8 +156,10 @@ pub(crate) struct FieldHasher {
     pub has_time_format: bool,
     /// Whether the column is mapped to a date, even if `column_use` has been changed since.
     is_date: bool,
-    /// Whether the fields are the bytes of timestamps or UUIDs, which other formats have as text.
+    /// Whether the fields are the bytes of timestamps, which other formats have as text.
     pub has_binary_values: bool,
+    /// The zone to which the timestamps of a mapped date are converted.
+    pub zone: Option<TimeZone>,
     /// Present if the column belongs to the key.
     pub key_column: Option<KeyColumn>,
 }
@@ -169,8 +171,6 @@ pub(crate) struct KeyColumn {
     pub date_format: Option<String>,
     /// The declared order of day and month.
     pub date_notation: Option<Notation>,
-    /// The zone to which timestamps are converted.
-    pub zone: Option<TimeZone>,
     /// The result of [`KeyAttributes::find_late_index`] for its attribute.
     pub late_index: Option<usize>,
     /// The index of its attribute among the dates of [`KeyAttributes`].
@@ -402,18 +402,21 @@ impl FieldHasher {
             has_time_format: false,
             is_date: column_use == ColumnUse::Date,
             has_binary_values: false,
+            zone: None,
             key_column: None,
         }
     }
 
     /// Adds a field to `sums`: `field` in [`FingerprintVersion::V1`], and otherwise `content`. If the
     /// column belongs to the key or `has_binary_values`, `decode_field` returns it as text, without
-    /// the encoding of its file format.
+    /// the encoding of its file format. `respelled_field` replaces `field` in
+    /// [`SourceBatch::respelled_hashes_v1`].
     #[inline]
     pub fn add_field<T: AsRef<[u8]>>(
         &self,
         sums: &mut FieldSums,
         field: &[u8],
+        respelled_field: &[u8],
         content: &[u8],
         decode_field: impl Fn() -> T,
     ) {
@@ -431,7 +434,12 @@ impl FieldHasher {
             _ if content.is_empty() || !is_timed_date && !self.is_unmapped(content) => 0,
             _ => self.hash_field(content),
         };
-        sums.respelled_v1 = sums.respelled_v1.wrapping_add(term * u64::from(term_v1 != 0));
+        sums.respelled_v1 = sums.respelled_v1.wrapping_add(match term_v1 {
+            0 => 0,
+            _ if respelled_field == field => term_v1,
+            _ if respelled_field.is_empty() => 0,
+            _ => self.hash_field(respelled_field),
+        });
         sums.unmapped = sums.unmapped.wrapping_add(match term {
             0 => 0,
             _ if self.has_binary_values => self.hash_value(decode_field().as_ref(), None),
@@ -446,12 +454,16 @@ impl FieldHasher {
     /// Hashes the canonical spelling of the non-empty `text`, whose own hash may be known.
     #[inline]
     fn hash_value(&self, text: &[u8], text_hash: Option<u64>) -> u64 {
-        // A written midnight equals the bare `date`, which the row's values have.
+        // A written midnight equals the bare `date`, which the row's values have unless the zone
+        // shifts it.
         let is_midnight = |date: &[u8]| {
             !date.contains(&b':')
                 && text.strip_prefix(date).is_some_and(|time| !has_nonzero_digit(time))
+                && self.zone.as_ref().is_none_or(|zone| {
+                    count_shift_days(&String::from_utf8_lossy(text), None, None, zone) == Some(0)
+                })
         };
-        match canonicalize_text(text) {
+        match canonicalize_content(text) {
             Cow::Borrowed(_) => text_hash.unwrap_or_else(|| self.hash_field(text)),
             Cow::Owned(value) if self.is_date && is_midnight(&value) => 0,
             Cow::Owned(value) => self.hash_field(&value),
@@ -506,7 +518,7 @@ impl FieldHasher {
             ColumnUse::Mapped => 0,
             ColumnUse::Date => {
                 let (text, format) = (String::from_utf8_lossy(key), column.date_format.as_deref());
-                let shift_days = (column.zone.as_ref()).map_or(Some(0), |zone| {
+                let shift_days = (self.zone.as_ref()).map_or(Some(0), |zone| {
                     count_shift_days(&text, format, column.date_notation, zone)
                 });
                 sums.has_ambiguous_key |= shift_days.is_none();

@@ -59,6 +59,11 @@ impl RowShape {
         Self { filled: shape.with_digit | shape.labels, ..shape }
     }
 
+    /// Returns the shape in which the columns with `column_bits` are filled as before, without a digit.
+    pub fn ignore_digits(self, column_bits: u64) -> Self {
+        Self { with_digit: self.with_digit & !column_bits, ..self }
+    }
+
     /// Whether this row has one field, and `record` has several.
     fn has_one_field(self, record: Self) -> bool {
         self.filled.count_ones() == 1 && record.filled.count_ones() > 1

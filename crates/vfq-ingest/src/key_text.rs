@@ -29,6 +29,17 @@ pub(crate) fn canonicalize_text(field: &[u8]) -> Cow<'_, [u8]> {
     canonicalize_timestamp(field).map_or(field.into(), |text| text.into_bytes().into())
 }
 
+/// Returns the form in which a fingerprint covers `field`. A UUID gives its 16 bytes, which Parquet
+/// has with any annotation. A possible range of times is unchanged, even after a `T`.
+#[inline]
+pub(crate) fn canonicalize_content(field: &[u8]) -> Cow<'_, [u8]> {
+    if is_uuid(field) {
+        let digits = Vec::from_iter(field.iter().copied().filter(|&byte| byte != b'-'));
+        return hex::decode(digits).expect("a UUID has 32 hexadecimal digits").into();
+    }
+    if may_be_time_range(field) { field.into() } else { canonicalize_text(field) }
+}
+
 /// Returns the time of day of the date `text`, which has any strftime `format`: in UTC if it has an
 /// offset, and with the number of days since its stored date. The written date is `shift_days` after
 /// that one. A written midnight of the stored date gives an empty text, since it is how many programs
@@ -151,6 +162,12 @@ fn is_uuid(field: &[u8]) -> bool {
         && field.iter().all(|&byte| byte == b'-' || byte.is_ascii_hexdigit())
 }
 
+/// Whether `field` ends like `08:00-10:00`. If the end were read as an offset, all ranges with one
+/// midpoint would be equal.
+fn may_be_time_range(field: &[u8]) -> bool {
+    matches!(field, [start @ .., b'-', _, _, b':', _, _] if memchr::memchr_iter(b':', start).count() == 1)
+}
+
 /// Parses the `YYYY-MM-DD` with which `text` starts, if nothing or a time follows.
 fn parse_iso_date(text: &str) -> Option<NaiveDate> {
     let [_, _, _, _, b'-', _, _, b'-', _, _, suffix @ ..] = text.as_bytes() else { return None };
@@ -168,6 +185,7 @@ fn canonicalize_timestamp(field: &[u8]) -> Option<String> {
     let text = str::from_utf8(field).ok()?;
     let (date, (time, suffix)) = (parse_iso_date(text)?, split_time(text)?);
     let offset_seconds = match suffix.as_bytes() {
+        _ if field[ISO_DATE_SIZE_BYTES] != b'T' && may_be_time_range(field) => return None,
         [b'+', _, _] | [b'+' | b'-', _, _, b':', _, _] => parse_offset_seconds(suffix)?,
         _ if suffix.is_empty() || UTC_NAMES.contains(&suffix) => 0,
         // Any other suffix, such as `-0001`, may be a sequence number.

@@ -199,11 +199,11 @@ impl Mapping {
             };
             let mut hasher = FieldHasher::new(name, column_use, is_key);
             hasher.has_time_format = self.date_format.as_deref().is_some_and(has_time_of_day);
+            hasher.zone = self.zone.clone();
             hasher.key_column = key_indexes.contains(&index).then(|| KeyColumn {
                 column_use,
                 date_format: self.date_format.clone(),
                 date_notation: self.date_notation,
-                zone: self.zone.clone(),
                 late_index: find_attribute(index).and_then(|id| key_attributes.find_late_index(id)),
                 date_index: key_attributes
                     .1

@@ -93,10 +93,14 @@ pub(crate) fn open_file(
 
 /// Opens a sequential `input`. Text is decoded by its byte order mark.
 pub(crate) fn open_stream<'a>(
-    input: impl Read + Send + 'a,
+    mut input: impl Read + Send + 'a,
     mapping: &Mapping,
     options: &IngestOptions,
 ) -> Result<Box<dyn FieldSource + 'a>, IngestError> {
+    let mut prefix = Vec::new();
+    input.by_ref().take(2).read_to_end(&mut prefix)?;
+    let is_utf16 = matches!(prefix[..], [0xff, 0xfe] | [0xfe, 0xff]);
+    let input = Cursor::new(prefix).chain(input);
     let mut input =
         DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
     let mut sample = Vec::new();
@@ -113,8 +117,13 @@ pub(crate) fn open_stream<'a>(
     Ok(if sample.starts_with(&PARQUET_MAGIC) {
         Box::new(ParquetSource::new(ParquetInput::from_stream(input)?, mapping, options)?)
     } else if starts_with(b"{") {
-        Box::new(JsonLinesSource::new(TextReader::new(input, options), mapping, options))
+        Box::new(JsonLinesSource::new(TextReader::new(input, is_utf16, options), mapping, options))
     } else {
-        Box::new(CsvSource::new(TextReader::new(input, options), &sample, mapping, options)?)
+        Box::new(CsvSource::new(
+            TextReader::new(input, is_utf16, options),
+            &sample,
+            mapping,
+            options,
+        )?)
     })
 }

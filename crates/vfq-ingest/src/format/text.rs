@@ -22,6 +22,8 @@ const BLOCK_SIZE_BYTES: usize = 64 << 10;
 /// The number of blocks that are parsed in parallel.
 const BLOCKS_PER_STEP: usize = 24;
 const MAX_ROW_SIZE_BYTES: usize = 1 << 20;
+/// The smallest disk sector. A crash can leave one zeroed, which joins the rows around it.
+const SECTOR_SIZE_BYTES: usize = 512;
 /// DOS programs end a text with Ctrl-Z.
 const END_OF_FILE_MARK: u8 = 0x1a;
 
@@ -39,6 +41,8 @@ pub struct TextReader<'a> {
     next_line: u64,
     is_at_end: bool,
     is_footer_released: bool,
+    /// Whether `input` was decoded from UTF-16, which halves a run of zero bytes.
+    is_utf16: bool,
 }
 
 /// Reads `input` without its last `line_count` non-blank lines and any [`END_OF_FILE_MARK`].
@@ -72,7 +76,7 @@ pub struct ChunkBuilder {
 }
 
 impl<'a> TextReader<'a> {
-    pub fn new(input: impl Read + Send + 'a, options: &IngestOptions) -> Self {
+    pub fn new(input: impl Read + Send + 'a, is_utf16: bool, options: &IngestOptions) -> Self {
         let line_count = options.footer_lines.unwrap_or(0).into();
         let input: Box<dyn Read + Send + 'a> = Box::new(input);
         let input =
@@ -83,6 +87,7 @@ impl<'a> TextReader<'a> {
             next_line: 1,
             is_at_end: false,
             is_footer_released: false,
+            is_utf16,
         }
     }
 
@@ -131,7 +136,27 @@ impl<'a> TextReader<'a> {
             }
         }
         self.next_line += count_line_breaks(&bytes, bytes.len());
+        self.check_zero_bytes(&bytes, first_line)?;
+        if self.is_at_end {
+            self.check_zero_bytes(&self.input.held_bytes, self.next_line)?;
+        }
         Ok(TextBlock { first_line, bytes })
+    }
+
+    /// Rejects a zeroed sector in `bytes`, which end with a line break or with the file.
+    fn check_zero_bytes(&self, bytes: &[u8], first_line: u64) -> Result<(), IngestError> {
+        let find_line = |offset| first_line + count_line_breaks(bytes, offset);
+        let sector = &[0; SECTOR_SIZE_BYTES][..SECTOR_SIZE_BYTES >> u8::from(self.is_utf16)];
+        match memchr::memmem::find(bytes, sector).map(find_line) {
+            Some(line) => {
+                Err(IngestError::ZeroedSector { line, min_size_bytes: SECTOR_SIZE_BYTES })
+            }
+            // The last sector of a file can be shorter. One byte is too few to have been a row.
+            None if bytes.ends_with(&[0, 0]) => {
+                Err(IngestError::ZeroedEnd { line: find_line(bytes.len()) })
+            }
+            None => Ok(()),
+        }
     }
 }
 
@@ -257,7 +282,7 @@ impl ChunkBuilder {
         let sums = self.chunk.sums.push_mut(FieldSums::default());
         for &(index, ref hasher) in &layout.hashers {
             let content = decode_text(&spans[index]);
-            hasher.add_field(sums, get_text(&spans[index]), &content, || &content);
+            hasher.add_field(sums, get_text(&spans[index]), &content, &content, || &content);
         }
         for (column, field_index) in self.columns.iter_mut().zip(&layout.field_indexes) {
             column.push(field_index.map_or(0..0, |index| spans[index].clone()));

@@ -112,10 +112,11 @@ async fn find_equal_load<L: FileLoad>(
             profile.get_row_count() as usize >= file.prefix_row_count + stored_row_count
         });
         // The shorter file may have been read while its last line was incomplete.
-        let min_equal_count = row_count.saturating_sub(1).max(if may_be_version {
-            1
-        } else {
-            MIN_CONCLUSIVE_ROW_COUNT
+        let min_equal_count = row_count.saturating_sub(1).max(match may_be_version {
+            // Files that already differ in their second rows share too little for that.
+            true if file.prefix_row_count == 0 && row_count > 1 => 2,
+            true => 1,
+            false => MIN_CONCLUSIVE_ROW_COUNT,
         });
         let sample_count = min_equal_count.min(MIN_CONCLUSIVE_ROW_COUNT);
         if row_count >= min_equal_count

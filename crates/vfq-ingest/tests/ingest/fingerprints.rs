@@ -5,6 +5,7 @@ use vfq_ingest::repeats::FileProfile;
 
 use crate::owner::MemoryOwner;
 use crate::parquet::{create_writer, write_column};
+use crate::support::{open_reader, parse_options};
 
 const SKIP: &str = "--repeated-rows skip-identical";
 const COMPACT_TIMES: &str = "--date-format %Y%m%d%H%M --repeated-rows skip-identical";
@@ -354,4 +355,104 @@ fn known_issue_released_row_differs_from_one_with_another_time() {
     let evening = RELEASED_RECORDS[1].replace("0800", "2000");
     let result = create_released_owner().load_file(evening, COMPACT_TIMES);
     assert_ne!(result, Ok(0), "known issue: a released fingerprint omits a time without a colon");
+}
+
+#[test]
+fn uuid_is_identical_with_any_parquet_annotation() {
+    let bytes = vec![0xab; 16];
+    let [typed, untyped] = ["(UUID)", ""].map(|annotation| {
+        let field = format!("fixed_len_byte_array(16) visit {annotation}");
+        write_field::<FixedLenByteArrayType>(&field, bytes.clone().into())
+    });
+    let files = [typed, untyped, write_field::<ByteArrayType>("binary visit", bytes.into())];
+    let mut owner = MemoryOwner::new();
+    assert_eq!(files.map(|file| owner.load_file(file, SKIP)), [1, 0, 0].map(Ok));
+}
+
+#[test]
+fn time_ranges_with_one_midpoint_differ() {
+    for (separator, flags) in [(' ', SKIP), ('T', SKIP), (' ', "--id-column slot")] {
+        let files = ["08:00-10:00", "08:30-09:30", "08:00-10:00"]
+            .map(|range| format!("age,slot\n7,2025-03-03{separator}{range}\n"));
+        let mut owner = MemoryOwner::new();
+        assert_eq!(files.map(|file| owner.load_file(file, flags)), [1, 1, 0].map(Ok), "{flags}");
+    }
+}
+
+#[test]
+fn utc_midnight_of_another_local_date_is_a_time_of_day() {
+    for flags in [SKIP, "--id-column service_date"] {
+        let flags = format!("{flags} --time-zone America/Los_Angeles");
+        let write_csv = |time| format!("age,service_date\n7,{time}\n").into_bytes();
+        let write_parquet = |is_utc: bool, second: i64| {
+            let field = format!("int64 service_date (TIMESTAMP(MILLIS,{is_utc}))");
+            write_field::<Int64Type>(&field, second * 1_000)
+        };
+        let files = [
+            write_csv("2024-01-31 00:00:00"),
+            write_parquet(false, 1_706_659_200),
+            write_csv("2024-02-01T00:00:00Z"),
+            write_csv("2024-01-31T16:00:00-08:00"),
+            write_parquet(true, 1_706_745_600),
+        ];
+        let mut owner = MemoryOwner::new();
+        assert_eq!(files.map(|file| owner.load_file(file, &flags)), [1, 0, 1, 0, 0].map(Ok));
+    }
+}
+
+#[test]
+fn released_timestamp_matches_in_another_unit_beside_a_time_and_a_long_text() {
+    let [released, new] = [("MICROS", 1_000), ("NANOS", 1_000_000)].map(|(unit, timestamp)| {
+        let mut writer = create_writer(&format!(
+            "optional int64 age; optional int64 created (TIMESTAMP({unit},false)); \
+             optional int64 start (TIME_MICROS); optional binary note (STRING);"
+        ));
+        let mut group = writer.next_row_group().unwrap();
+        for value in [7, timestamp, 61_000_000] {
+            write_column::<Int64Type>(&mut group, [Some(value)].into_iter());
+        }
+        write_column::<ByteArrayType>(&mut group, [Some(vec![b'x'; 500].into())].into_iter());
+        group.close().unwrap();
+        let file = writer.into_inner().unwrap();
+        serde_json::to_value(
+            open_reader(&file, &parse_options("")).unwrap().next().unwrap().unwrap(),
+        )
+        .unwrap()
+    });
+    assert!(released["hashes_v1"].is_array());
+    assert_eq!(new["respelled_hashes_v1"], released["hashes_v1"]);
+}
+
+/// Returns the number of rows that the second of two files adds, whose `column` has `values`.
+fn count_added_rows(column: &str, values: [&str; 2], flags: &str) -> Result<u64, String> {
+    let [first, second] = values.map(|value| format!("age,{column}\n7,{value}\n"));
+    MemoryOwner::with_file(first, flags).load_file(second, flags)
+}
+
+#[test]
+#[should_panic(expected = "known issue: an ambiguous offset is compared as text")]
+fn known_issue_timestamp_with_an_ambiguous_offset_is_compared_by_value() {
+    let results = ["16:30:00-08", "16:30:00-0800", "16:30-08:00"].map(|time| {
+        count_added_rows("created", [&format!("2025-01-31 {time}"), "2025-02-01T00:30:00Z"], SKIP)
+    });
+    assert!(!results.contains(&Ok(1)), "known issue: an ambiguous offset is compared as text");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a written midnight loses its offset")]
+fn known_issue_mapped_midnight_matches_its_instant_in_another_offset() {
+    let flags = "--id-column service_date --time-zone America/Los_Angeles";
+    let earlier = "age,service_date\n6,2025-02-27\n7,2025-03-01T00:00:00-08:00\n";
+    let input = "age,service_date\n7,2025-03-01T08:00:00Z\n";
+    let result = MemoryOwner::with_file(earlier, flags).load_file(input, flags);
+    assert_ne!(result, Ok(1), "known issue: a written midnight loses its offset");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a time without an offset is compared as UTC")]
+fn known_issue_local_time_differs_from_that_time_in_utc() {
+    let values = ["2025-03-01 18:00:00", "2025-03-01T18:00:00Z"];
+    let flags = format!("{SKIP} --time-zone America/Los_Angeles");
+    let result = count_added_rows("service_date", values, &flags);
+    assert_ne!(result, Ok(0), "known issue: a time without an offset is compared as UTC");
 }

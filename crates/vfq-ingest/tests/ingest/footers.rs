@@ -172,3 +172,27 @@ fn bytes_of_an_unmapped_parquet_time_are_no_label() {
         assert_eq!(load_values(writer.into_inner().unwrap(), "").map(|rows| rows.len()), Ok(3));
     }
 }
+
+#[test]
+fn unmapped_parquet_timestamp_makes_no_summary_row_a_record() {
+    for (label, timestamp) in ["Total", "Sum", "Average", "TRAILER"]
+        .into_iter()
+        .flat_map(|label| b"\x011A".map(|byte| (label, i64::from(byte))))
+    {
+        let mut writer = create_writer(
+            "optional binary patient (STRING); optional int32 service_date (DATE); \
+             optional int32 age; optional int64 exported (TIMESTAMP_MICROS);",
+        );
+        let mut group = writer.next_row_group().unwrap();
+        let names = ["Ada"; 10].into_iter().chain([label]).map(|name| Some(name.into()));
+        write_column::<ByteArrayType>(&mut group, names);
+        write_column::<Int32Type>(&mut group, [Some(20_151); 10].into_iter().chain([None]));
+        write_column::<Int32Type>(&mut group, [Some(7); 11].into_iter());
+        write_column::<Int64Type>(&mut group, [Some(timestamp); 11].into_iter());
+        group.close().unwrap();
+        match load_values(writer.into_inner().unwrap(), "") {
+            Ok(rows) => assert_eq!((label, rows.len()), ("Total", 10)),
+            Err(error) => assert!(label != "Total" && error.contains("row 11"), "{error}"),
+        }
+    }
+}

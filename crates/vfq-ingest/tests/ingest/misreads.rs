@@ -215,3 +215,18 @@ fn rejects_a_zeroed_sector_in_an_unmapped_field() {
     assert_error(format!("{{\"age\":2,\"note\":\"b{sector}c\"}}\n"), &["line 1"]);
     assert_rows(format!("age,note\n1,a\n2,b{padding}c{padding}\n").as_str(), &["1", "2"]);
 }
+
+#[test]
+fn rejects_a_zeroed_sector_in_a_footer_at_the_end_or_in_utf16() {
+    let input = format!("age,note\n1,a\n{}End of report\n", "\0".repeat(512));
+    let error = load_values(input, "--footer-lines 1").unwrap_err();
+    assert!(error.contains("line 3 has at least 512"), "{error}");
+    assert_error("age,note\n1,a\n2,b\0\0\0\0\0", &["line 3", "zero bytes"]);
+    assert_rows("age,note\n1,a\n2,b\0", &["1", "2"]);
+    let [sector, padding] = [256, 255].map(|count| {
+        let text = format!("\u{feff}age,note\n1,a{}b\n", "\0".repeat(count));
+        Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))
+    });
+    assert_error(sector, &["line 2", "zero bytes"]);
+    assert_rows(padding, &["1"]);
+}

@@ -21,8 +21,6 @@ use crate::{IngestOptions, Quotes};
 
 /// The maximum number of non-blank title rows above the header.
 const MAX_TITLE_ROW_COUNT: usize = 20;
-/// The smallest disk sector. A crash can leave one zeroed, which joins the rows around it.
-const SECTOR_SIZE_BYTES: usize = 512;
 const DETECTABLE_DELIMITERS: &[u8] = b",;\t|^~";
 
 pub struct CsvSource<'a> {
@@ -148,14 +146,6 @@ impl Header {
     ) -> Result<(), IngestError> {
         while let Some(record) = records.read_record()? {
             let Record { line, buffer, spans, .. } = record;
-            if record.text.len() >= SECTOR_SIZE_BYTES
-                && record
-                    .text
-                    .split(|&byte| byte != 0)
-                    .any(|zeros| zeros.len() >= SECTOR_SIZE_BYTES)
-            {
-                return Err(IngestError::ZeroedSector { line, min_size_bytes: SECTOR_SIZE_BYTES });
-            }
             if self.checks_quotes && line >= self.line {
                 self.check_enclosed_lines(record)?;
             }

@@ -115,8 +115,7 @@ pub fn plan_hashing(
         (_, ColumnUse::Date) if !hasher.is_key && !hasher.has_time_format => return None,
         (Ok(column_type), _) => column_type,
     };
-    hasher.has_binary_values = matches!(RawEncoding::new(column), RawEncoding::Timestamp { .. })
-        || matches!(column.logical_type_ref(), Some(LogicalType::Uuid));
+    hasher.has_binary_values = matches!(RawEncoding::new(column), RawEncoding::Timestamp { .. });
     Some((hasher, column_type))
 }
 
@@ -132,7 +131,8 @@ pub fn hash_field(
     match is_typed.then(|| column_type.decode_field(bytes)) {
         Some(Ok(field)) => {
             let text = field.to_string();
-            hasher.add_field(sums, text.as_bytes(), text.as_bytes(), || &text);
+            let text = text.as_bytes();
+            hasher.add_field(sums, text, text, text, || text);
             sums.has_rounded_key |= hasher.key_column.is_some() && field.is_rounded_integer();
         }
         _ => {
@@ -142,7 +142,11 @@ pub fn hash_field(
             };
             let truncated = &bytes[..bytes.len().min(size_bytes_v1)];
             let content = encoding.decode_content(bytes);
-            hasher.add_field(sums, truncated, &content, || encoding.decode_key(bytes));
+            let respelled = match encoding {
+                RawEncoding::TimeOfDay { .. } => truncated,
+                _ => &content[..content.len().min(MAX_FIELD_SIZE_BYTES + 1)],
+            };
+            hasher.add_field(sums, truncated, respelled, &content, || encoding.decode_key(bytes));
             sums.has_rounded_key |=
                 hasher.key_column.is_some() && bytes.len() > MAX_FIELD_SIZE_BYTES;
         }

@@ -10,7 +10,7 @@ mod records;
 mod values;
 
 use jiff::tz::TimeZone;
-use parquet::basic::Type;
+use parquet::basic::{LogicalType, Type};
 use parquet::column::reader::ColumnReader;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
@@ -109,11 +109,13 @@ impl ParquetSource {
         let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
         let hashed_columns = hashers.into_iter().filter_map(|(index, mut hasher)| {
             // A typed timestamp is hashed as an ISO text, and a local one is not converted.
-            if let Some(key_column) = &mut hasher.key_column
-                && let Some((.., ColumnType::Timestamp { zone, .. })) =
-                    columns.iter().find(|column| column.0 == index)
+            if let Some((.., ColumnType::Timestamp { zone, .. })) =
+                columns.iter().find(|column| column.0 == index)
             {
-                (key_column.date_format, key_column.zone) = (None, zone.clone());
+                hasher.zone = zone.clone();
+                if let Some(key_column) = &mut hasher.key_column {
+                    key_column.date_format = None;
+                }
             }
             let (hasher, column_type) = plan_hashing(&descriptors[index], hasher)?;
             Some((index, hasher, column_type))
@@ -128,14 +130,18 @@ impl ParquetSource {
         }
         let is_mapped = |index: usize| columns.iter().any(|column| column.0 == index);
         hashed_columns.sort_by_key(|&(index, ..)| is_mapped(index));
-        for (index, hasher, column_type) in
-            hashed_columns.iter().filter(|column| !is_mapped(column.0))
-        {
-            // The bytes of these values are no text, so they cannot be a label.
-            let is_binary = hasher.has_binary_values
-                || matches!(RawEncoding::new(&descriptors[*index]), RawEncoding::TimeOfDay { .. });
-            let column_type = if is_binary { &ColumnType::Date } else { column_type };
-            filter.add_column(&names[*index], FieldRole::Unmapped, column_type);
+        for (index, _, column_type) in hashed_columns.iter().filter(|column| !is_mapped(column.0)) {
+            let (name, column) = (&names[*index], &descriptors[*index]);
+            // The bytes of times and UUIDs are no text, so they cannot be a label.
+            match RawEncoding::new(column) {
+                RawEncoding::Timestamp { .. } | RawEncoding::TimeOfDay { .. } => {
+                    filter.add_time_column(name);
+                }
+                _ if matches!(column.logical_type_ref(), Some(LogicalType::Uuid)) => {
+                    filter.add_column(name, FieldRole::Unmapped, &ColumnType::Date);
+                }
+                _ => filter.add_column(name, FieldRole::Unmapped, column_type),
+            }
         }
         Ok(Self {
             hashed_columns,
@@ -193,7 +199,7 @@ impl ParquetSource {
                     .map(|((.., leaf), fields)| (leaf, fields.get_field(row_index).as_chunks().0));
                 let hash = hash_value(&Vec::from_iter(elements), 0);
                 if hash != 0 {
-                    hasher.add_field(sums, &[], &hash.to_le_bytes(), || []);
+                    hasher.add_field(sums, &[], &[], &hash.to_le_bytes(), || []);
                 }
             });
         }

@@ -17,6 +17,8 @@ pub struct RecordFilter {
     roles: Vec<FieldRole>,
     types: Vec<ColumnType>,
     column_bits: Vec<u64>,
+    /// The indexes of the columns of [`Self::add_time_column`].
+    time_indexes: Vec<usize>,
     keeps_totals_rows: bool,
 }
 
@@ -27,6 +29,7 @@ impl RecordFilter {
             roles: Vec::new(),
             types: Vec::new(),
             column_bits: Vec::new(),
+            time_indexes: Vec::new(),
             keeps_totals_rows: options.totals_rows == Some(TotalsRows::Keep),
         }
     }
@@ -38,6 +41,13 @@ impl RecordFilter {
         self.names.push(name.to_owned());
         self.roles.push(role);
         self.types.push(column_type.clone());
+    }
+
+    /// Adds an unmapped timestamp or time. An export can put its own time in a summary row too, so
+    /// the value is neither a text nor an identifier.
+    pub fn add_time_column(&mut self, name: &str) {
+        self.time_indexes.push(self.names.len());
+        self.add_column(name, FieldRole::Unmapped, &ColumnType::Date);
     }
 
     /// Leaves only records in `chunk`. A row of NULLs is one, unless it has unmapped columns too.
@@ -54,7 +64,11 @@ impl RecordFilter {
             (field, ColumnType::Text) | (field @ [], _) => {
                 field[..field.len().min(MAX_FIELD_SIZE_BYTES + 1)].trim_ascii()
             }
-            (_, ColumnType::Date | ColumnType::Timestamp { .. }) => b"1970-01-01",
+            (_, ColumnType::Date | ColumnType::Timestamp { .. })
+                if !self.time_indexes.contains(&index) =>
+            {
+                b"1970-01-01"
+            }
             _ => b"0",
         };
         let roles = if self.keeps_totals_rows { &[] } else { &self.roles[..] };
@@ -65,8 +79,11 @@ impl RecordFilter {
             (is_blank || label.is_some()).then_some((row_index, label))
         });
         if !self.keeps_totals_rows {
-            let build_shape =
-                |row_index| RowShape::new(&self.column_bits, |index| get_text(index, row_index));
+            let time_bits = self.time_indexes.iter().map(|&index| self.column_bits[index]).sum();
+            let build_shape = |row_index| {
+                RowShape::new(&self.column_bits, |index| get_text(index, row_index))
+                    .ignore_digits(time_bits)
+            };
             chunk.shapes = (0..record_count).into_par_iter().map(build_shape).collect();
         }
         let mut is_removed = vec![false; record_count];
