@@ -7,4 +7,4 @@
 - **Test:** `unmapped_parquet_timestamp_makes_no_summary_row_a_record`.
 - **Cost:** A last record that alone lacks the mapped dates and codes, and has no identifier but a timestamp, always needs
   `--totals-rows`. Earlier releases decided by the timestamp's bytes.
-- **Limit:** In CSV, a timestamp still counts as an identifier, so such a footer must be declared.
+- **Limit:** In CSV, a timestamp still counts as an identifier, so such a footer must be declared. So must `TRAILER` after fewer than 8 records.

@@ -51,12 +51,14 @@ pub(crate) fn canonicalize_time(text: &str, format: Option<&str>, shift_days: i6
         return canonicalize_time(&instant.time().to_string(), None, shift_days);
     }
     let time = fields.to_naive_time().unwrap_or(time);
-    if time == NaiveTime::MIN && shift_days == 0 {
+    let is_range = format.is_none() && !text.contains('T') && may_be_time_range(text.as_bytes());
+    if time == NaiveTime::MIN && shift_days == 0 && !is_range {
         return String::new();
     }
     let zone = zone.to_ascii_uppercase();
     let zone = UTC_NAMES.iter().find_map(|name| zone.strip_prefix(name)).unwrap_or(&zone).trim();
-    let offset_seconds = fields.offset().or_else(|| parse_offset_seconds(zone));
+    let offset_seconds =
+        fields.offset().or_else(|| parse_offset_seconds(zone)).filter(|_| !is_range);
     let zone = if offset_seconds.is_some() { "" } else { zone };
     let (time, carry_seconds) =
         time.overflowing_add_signed(-TimeDelta::seconds(offset_seconds.unwrap_or(0).into()));

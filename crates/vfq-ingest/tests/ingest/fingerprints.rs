@@ -377,6 +377,12 @@ fn time_ranges_with_one_midpoint_differ() {
         let mut owner = MemoryOwner::new();
         assert_eq!(files.map(|file| owner.load_file(file, flags)), [1, 1, 0].map(Ok), "{flags}");
     }
+    for values in [
+        ["2025-03-03 08:00-10:00", "2025-03-03 08:30-09:30"],
+        ["2025-03-03 00:00-01:00", "2025-03-03 00:00-02:00"],
+    ] {
+        assert_eq!(count_added_rows("service_date", values, "--id-column service_date"), Ok(1));
+    }
 }
 
 #[test]
