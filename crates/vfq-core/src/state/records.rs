@@ -227,11 +227,12 @@ impl OwnerRecord {
         }
     }
 
-    /// Returns the root of the row log with [`Self::get_confirmed_row_count`] rows.
+    /// Returns the root of the row log with [`Self::get_confirmed_row_count`] rows, or
+    /// [`Hash::ZERO`] if the owner has had no root since its enrollment or reset.
     pub fn get_confirmed_row_log_root(&self) -> Hash {
         match (self.root_state, self.current_root()) {
             (RootState::Incomplete { row_log_root, .. }, _) => row_log_root,
-            (_, root) => root.map_or_else(Blake3Hasher::hash_empty, |root| root.row_log_root),
+            (_, root) => root.map_or(Hash::ZERO, |root| root.row_log_root),
         }
     }
 

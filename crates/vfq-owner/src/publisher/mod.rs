@@ -224,7 +224,9 @@ impl Publisher {
     async fn reconcile_rows(&mut self, record: &OwnerRecord) -> Result<Option<u64>, OwnerError> {
         let NextRoot { base_row_count, base_row_log_root, .. } = self.next_root;
         let (logged_row_count, logged_root, has_root) = match record.root_state {
-            RootState::Incomplete { row_count, row_log_root, .. } if row_count > base_row_count => {
+            RootState::Incomplete { row_count, row_log_root, .. }
+                if row_count >= base_row_count =>
+            {
                 (row_count, row_log_root, true)
             }
             _ => (base_row_count, base_row_log_root, record.current_root().is_some()),

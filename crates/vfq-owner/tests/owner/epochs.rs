@@ -142,18 +142,46 @@ async fn restored_owner_accepts_only_the_rows_of_a_lost_root() {
 
 #[tokio::test]
 async fn backup_from_before_a_lost_reset_does_not_publish_removed_rows() {
-    let (network, batches) = (Network::start(), generate_batches::<2>());
-    network.start_loaded_owner(&batches).await.shutdown().await;
-    let backup = fs::read(network.get_path("rows")).unwrap();
-    let earlier = network.coordinators.read_registry(Clone::clone);
-    restore_rows(&network, &[]);
-    network.submit_action(Action::ResetOwner(OWNER));
-    let owner = network.start_loaded_owner(&batches[..1]).await;
+    for (batch_count, logged_row_count) in [(1, 100), (0, 0)] {
+        let (network, batches) = (Network::start(), generate_batches::<2>());
+        network.start_loaded_owner(&batches).await.shutdown().await;
+        let backup = fs::read(network.get_path("rows")).unwrap();
+        let earlier = network.coordinators.read_registry(Clone::clone);
+        restore_rows(&network, &[]);
+        network.submit_action(Action::ResetOwner(OWNER));
+        let owner = network.start_loaded_owner(&batches[..batch_count]).await;
 
-    let owner = lose_writes_and_rows(&network, owner, earlier, &backup).await;
-    let expected = OwnerError::RowsLost(RowLoss::Diverged { logged_row_count: 100 });
-    assert_eq!(load_batch(&owner, &generate_batch(1)).await.err(), Some(expected));
+        let owner = lose_writes_and_rows(&network, owner, earlier, &backup).await;
+        let expected = OwnerError::RowsLost(RowLoss::Diverged { logged_row_count });
+        assert_eq!(load_batch(&owner, &generate_batch(1)).await.err(), Some(expected));
+        network.submit_action(Action::ResetOwner(OWNER));
+        wait_until(|| owner.get_status().is_ready).await;
+        network.assert_committed_rows(&batches).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a load before the restoration stops the owner")]
+async fn known_issue_load_before_a_restored_reset_does_not_stop_the_owner() {
+    let (network, batches) = (Network::start(), generate_batches::<3>());
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    let earlier = network.coordinators.read_registry(Clone::clone);
+    owner.shutdown().await;
     network.submit_action(Action::ResetOwner(OWNER));
-    wait_until(|| owner.get_status().is_ready).await;
-    network.assert_committed_rows(&batches).await;
+    let owner = network.start_loaded_owner(&[]).await;
+    let lost_record = network.get_record();
+    lose_writes(&network, owner, earlier).await;
+    let owner = network.start_loaded_owner(&[]).await;
+    load_batch(&owner, &batches[1]).await.unwrap();
+    owner.shutdown().await;
+
+    network.submit_action(Action::RestoreOwner((&lost_record).into()));
+    let owner = network.start_owner().await;
+    let is_stopped = load_batch(&owner, &batches[2]).await.is_err();
+    if is_stopped {
+        network.submit_action(Action::ResetOwner(OWNER));
+        wait_until(|| owner.get_status().is_ready).await;
+        network.assert_committed_rows(&batches[..2]).await;
+    }
+    assert!(!is_stopped, "known issue: a load before the restoration stops the owner");
 }
