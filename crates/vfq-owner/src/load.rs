@@ -200,7 +200,7 @@ impl Load {
             let min_version = store.get_min_schema_version();
             // The lost root of a disaster may be the only one since the last reset.
             let is_replacement = store.loss().is_some()
-                && state.record().get_confirmed_row_count() > 0
+                && state.record().get_confirmed_row_log_root() != Hash::ZERO
                 && SchemaVersion::from_record(state.record()) >= min_version;
             if !is_replacement && !is_loadable(state.record(), min_version) {
                 return Ok(Err(min_version));
