@@ -4,13 +4,13 @@ use futures::future::{join_all, try_join_all};
 use rand::seq::IteratorRandom;
 use vfq_client::QueryError;
 use vfq_core::ids::OwnerId;
+use vfq_core::round::Refusal;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::OwnerStatus;
 use vfq_core::view::View;
 use vfq_replica::Rejection;
 use vfq_verify::VerifiedState;
 use vfq_verify::fraud::Claim;
-use vfq_verify::round::VerifiedRound;
 
 use crate::scans::{AuditScans, refine_group};
 use crate::{AuditOutcome, AuditReport, Auditor};
@@ -30,30 +30,25 @@ impl Auditor {
 
         let owners = &[owner];
         let round = &self.start_own_round(&scans.round_scans, owners).await?;
-        let results =
-            scans.round_scans.iter().map(|scan| self.fetch_result_claims(round, scan, owners));
+        let results = scans
+            .round_scans
+            .iter()
+            .map(|scan| self.session.fetch_round_results(round, scan, owners));
         let views = scans
             .view_scans
             .iter()
             .map(|(view, scan)| self.sample_view(round.state(), owner, view, scan));
         let (results, views) = tokio::join!(try_join_all(results), join_all(views));
-        let results = results?;
-        let missing_count = results.iter().filter(|claims| claims.is_empty()).count();
-        let claims = Vec::from_iter(views.into_iter().chain(results).flatten());
+        let (mut claims, mut missing_count) = (Vec::from_iter(views.into_iter().flatten()), 0);
+        for (scan, results) in scans.round_scans.iter().zip(results?) {
+            let cells = results.first().map(|result| result.get_cells(&scan.compute_digest()));
+            missing_count += usize::from(!matches!(cells, Some(Ok(_) | Err(Refusal::Declined))));
+            claims.extend(results.iter().filter_map(|result| Claim::from_result(result, scan)));
+        }
         if claims.is_empty() {
             return build_report(AuditOutcome::Unreachable);
         }
         self.audit_claims(round.state(), &claims, missing_count, scans.estimate_cost()).await
-    }
-
-    async fn fetch_result_claims(
-        &self,
-        round: &VerifiedRound,
-        scan: &RowScan,
-        owners: &[OwnerId],
-    ) -> Result<Vec<Claim>, QueryError> {
-        let results = self.session.fetch_round_results(round, scan, owners).await?;
-        Ok(results.iter().filter_map(|result| Claim::from_result(result, scan)).collect())
     }
 
     /// Returns the claim about `scan`, and if that is coarser than `view`, one about the cells of a

@@ -71,7 +71,12 @@ impl GroupScope<'_> {
                         ));
                     }
                 };
-                let operands = [self.resolve_number(left)?, self.resolve_number(right)?];
+                let resolve_right = if operator == Operator::Divide {
+                    Self::resolve_divisor
+                } else {
+                    Self::resolve_number
+                };
+                let operands = [self.resolve_number(left)?, resolve_right(self, right)?];
                 // This is SQLAlchemy's `a // 10`, which relies on PostgreSQL's truncation.
                 if operator == Operator::Divide
                     && matches!(**right, Expr::Cast { .. })
@@ -95,7 +100,7 @@ impl GroupScope<'_> {
                 expr,
                 data_type,
                 format: None,
-            } => self.resolve_cast(syntax, expr, data_type),
+            } => self.resolve_cast(syntax, expr, data_type, false),
             Expr::Function(function) => self.resolve_call(syntax, function),
             _ => Err(Diagnostic::unsupported(syntax, TERM_FORMS)),
         }
@@ -147,11 +152,27 @@ impl GroupScope<'_> {
         self.add_formula(Operation::Round(operand, digits), cell_type)
     }
 
+    /// SQLAlchemy casts each divisor to `NUMERIC` by itself, which in DuckDB would round to 3 digits.
+    fn resolve_divisor(&self, syntax: &Expr) -> Translation<Term> {
+        match syntax {
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type: data_type @ (DataType::Decimal(precision) | DataType::Numeric(precision)),
+                format: None,
+            } if *precision == ExactNumberInfo::None && !self.names.is_legacy => {
+                self.resolve_cast(syntax, expr, data_type, true)
+            }
+            _ => self.resolve_number(syntax),
+        }
+    }
+
     fn resolve_cast(
         &self,
         syntax: &Expr,
         operand: &Expr,
         data_type: &DataType,
+        keeps_digits: bool,
     ) -> Translation<Term> {
         let (cell_type, max) = parse_number_type(data_type).ok_or_else(|| {
             Diagnostic::unsupported(
@@ -168,15 +189,8 @@ impl GroupScope<'_> {
             Some(literal @ Literal::Number(_)) => self.resolve_literal(operand, &literal)?,
             _ => self.resolve_number(operand)?,
         };
-        // Without a scale, DuckDB rounds to 3 digits. PostgreSQL keeps all, and its clients add this
-        // cast by themselves.
         let operand_scale = self.get_cell_type(operand).exact_scale();
-        if matches!(
-            data_type,
-            DataType::Decimal(ExactNumberInfo::None) | DataType::Numeric(ExactNumberInfo::None)
-        ) && operand_scale.is_none_or(|scale| Some(scale) > cell_type.exact_scale())
-            && !self.names.is_legacy
-        {
+        if keeps_digits && operand_scale.is_none_or(|scale| Some(scale) > cell_type.exact_scale()) {
             return Ok(operand);
         }
         let min = -max - i128::from(cell_type == CellType::Integer);

@@ -103,13 +103,17 @@ fn a_cast_that_keeps_the_value_of_a_literal_has_no_effect() {
 }
 
 #[test]
-fn cast_without_a_scale_rounds_only_in_earlier_saved_answers() {
+fn cast_without_a_scale_keeps_every_digit_only_in_a_divisor() {
     let schema = build_base_schema();
     let parse =
-        |output| parse_query(&format!("SELECT {output} AS n FROM records"), &schema).unwrap();
-    assert_eq!(parse("AVG(age)::NUMERIC"), parse("AVG(age)"));
-    assert_eq!(parse("(0.0125 * COUNT(*))::DECIMAL"), parse("0.0125 * COUNT(*)"));
-    assert_eq!(parse("COUNT(*)::NUMERIC"), parse("COUNT(*)::DECIMAL(18, 3)"));
-    let saved = parse_saved_query("SELECT AVG(age)::NUMERIC AS n FROM records", &schema, 2);
-    assert_eq!(saved, Ok(parse("AVG(age)::DECIMAL(18, 3)")));
+        |output: &str| parse_query(&format!("SELECT {output} AS n FROM records"), &schema).unwrap();
+    assert_eq!(parse("1 / AVG(age)::NUMERIC"), parse("1 / AVG(age)"));
+    assert_eq!(parse("1 / CAST(0.0125 * COUNT(*) AS DECIMAL)"), parse("1 / (0.0125 * COUNT(*))"));
+    for operand in ["1 / COUNT(*)", "AVG(age)", "COUNT(*) * 1.5000"] {
+        let [bare, explicit] =
+            ["NUMERIC", "DECIMAL(18, 3)"].map(|name| format!("{operand}::{name}"));
+        assert_eq!(parse(&bare), parse(&explicit));
+    }
+    let saved = parse_saved_query("SELECT 1 / AVG(age)::NUMERIC AS n FROM records", &schema, 2);
+    assert_eq!(saved, Ok(parse("1 / AVG(age)::DECIMAL(18, 3)")));
 }

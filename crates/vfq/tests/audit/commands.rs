@@ -12,7 +12,7 @@ use vfq_core::state::OwnerStatus;
 use vfq_files::write_secret_key;
 use vfq_replica::testing::derive_key;
 
-use crate::network::{Network, OWNER, wait_for};
+use crate::network::{Network, ON_DEMAND_SQL, OWNER, wait_for};
 use crate::owners::{AlteredResults, Forger};
 
 pub const QUERY: &str =
@@ -146,4 +146,13 @@ async fn audit_exits_with_4_if_an_error_follows_a_violation() {
     command.stdout(std::fs::File::options().write(true).open("/dev/full").unwrap());
     command.current_dir(network.directory.path()).stderr(Stdio::null()).kill_on_drop(true);
     assert_eq!(wait_for(command.status()).await.unwrap().code(), Some(4));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_passes_an_owner_whose_disclosure_limits_decline_a_scan() {
+    let mut network = Network::start(1).await;
+    network.restart_owner(|config, _| config.disclosure.allow_single_age = false).await;
+    network.get_claim(ON_DEMAND_SQL).await;
+    let output = run_command(&network, "audit --config analyst.toml --once", 0).await;
+    assert!(output.contains("owner 0: consistent"), "{output}");
 }
