@@ -11,7 +11,7 @@
   `cast_without_a_scale_keeps_every_digit_only_in_a_divisor` covers old files and the regressions below.
 - **Regressions:** the first fix dropped every such cast. A model tester found that `ROUND(AVG(x)::numeric, 2)` then rounded the double
   1.00499... down, and that `SUM(x) * $1::numeric` changed its type after its description. So only divisors differ from DuckDB.
-- **Cost:** one more difference from DuckDB, so the differential test now writes `NUMERIC(18, 3)`. A `/ $1::INTEGER` that was meant
+- **Cost:** one more difference from DuckDB. A `/ $1::INTEGER` that was meant
   to keep the fraction needs another cast.
 - **What remains:** `//` between two aggregates, or with a driver that inlines parameters, arrives as `COUNT(a) / COUNT(*)`. That
   text is also the documented way to write a rate, so truncating or refusing it would break statements that are right today

@@ -110,6 +110,7 @@ async fn a_lane_is_cancelled_once_no_coordinator_waits_for_it() {
     for sql in [SQL, &build_slow_statement()] {
         query_until_timely(&other_session, sql, 1.0).await.unwrap();
     }
+    query_until_timely(&session, SQL, 1.0).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

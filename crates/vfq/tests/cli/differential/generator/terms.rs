@@ -161,7 +161,7 @@ impl<'a> Generator<'a> {
         let factor = self.choose(&["100", "100.0", "0.001", "1e3", "-3"]);
         let (operator, digits) =
             (self.choose(&["+", "-", "*", "/"]), self.choose(&["", ", 1", ", 2", ", 5", ", -1"]));
-        let target = self.choose(&["DOUBLE", "BIGINT", "NUMERIC(18, 3)", "DECIMAL(30, 1)"]);
+        let target = self.choose(&["DOUBLE", "BIGINT", "NUMERIC", "DECIMAL(30, 1)"]);
         match self.rng.random_range(0..9) {
             0 | 1 => format!("({left} {operator} {right})"),
             2 => format!("({factor} {operator} -{left})"),
