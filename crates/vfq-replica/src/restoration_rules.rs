@@ -3,7 +3,6 @@
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::entry::OwnerRestoration;
 use vfq_core::ids::AttributeId;
-use vfq_core::merkle::{Blake3Hasher, TreeHasher};
 use vfq_core::schema::{Attribute, find_attribute};
 use vfq_core::state::{AnnouncedAttribute, Challenges, RootState, Suspension};
 
@@ -42,11 +41,9 @@ impl Replica {
                 record.attributes.push(announced);
             }
         }
-        // An empty root after a reset shows that the owner has taken back all rows.
-        let lacks_empty_root = record.root_state == RootState::Reset
-            && lost.row_log_root == Blake3Hasher::hash_empty();
         if record.reset_count == lost.reset_count
-            && (lacks_empty_root || record.get_confirmed_row_count() < lost.row_count)
+            && (lost.restores_empty_root(&record)
+                || record.get_confirmed_row_count() < lost.row_count)
         {
             check_limit("row_count", lost.row_count, record.enrollment.body.max_rows)?;
             let is_reset = record.root_state.is_reset();

@@ -164,7 +164,8 @@ impl<'a> RecoveryPlan<'a> {
         }
         let is_reset = logged.reset_count < restoration.reset_count;
         let lacks_rows = logged.reset_count <= restoration.reset_count
-            && restoration.row_count > if is_reset { 0 } else { logged.row_count };
+            && (restoration.row_count > if is_reset { 0 } else { logged.row_count }
+                || restoration.restores_empty_root(&kept));
         let lacks_suspension = (restoration.suspended_reset_counts.iter())
             .any(|reset_count| !logged.suspended_reset_counts.contains(reset_count));
         let lacks_attribute = (restoration.attributes.iter())
@@ -387,5 +388,22 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn restores_an_empty_root_after_a_reset_that_the_log_has_kept() {
+        let (mut registry, owner) = (TestRegistry::new(1), OwnerId(0));
+        let slots = [vfq_core::hash::Hash::ZERO; _];
+        registry.publish_root(owner, 100, slots).unwrap();
+        registry.submit(&registry.sign_action("steward", Action::ResetOwner(owner))).unwrap();
+        let (kept, key) = (registry.state().clone(), derive_key("steward", 0));
+        registry.publish_root(owner, 0, slots).unwrap();
+
+        let mut plan = RecoveryPlan::new(kept.clone(), &key);
+        let write_counts = [&kept, registry.state(), registry.state()].map(|abandoned| {
+            plan.restore_owner(abandoned, abandoned.get_owner(owner).unwrap());
+            plan.take_writes().len()
+        });
+        assert_eq!(write_counts, [0, 1, 0]);
     }
 }

@@ -118,8 +118,8 @@ pub struct Backend {
     pub before_next_proof: Option<fn(&mut Backend)>,
     /// Runs once, when the next request for row proofs arrives.
     pub before_next_row_proof: Option<BackendHook>,
-    /// The roots of the request that last ran that hook. A hedge of that request does not run it again.
-    hooked_targets: Vec<(OwnerId, u64)>,
+    /// The coordinator and the roots of the one hedge that does not run that hook again.
+    expected_hedge: Option<(u32, Vec<(OwnerId, u64)>)>,
     /// Runs once, when the next request for a state update arrives.
     pub before_next_sync: Option<Box<dyn FnOnce() + Send>>,
     /// Runs once, when the next state update has been built.
@@ -168,7 +168,7 @@ impl MockNetwork {
             clock: Arc::default(),
             before_next_proof: None,
             before_next_row_proof: None,
-            hooked_targets: Vec::new(),
+            expected_hedge: None,
             before_next_sync: None,
             after_next_sync: None,
             sync_count: 0,
@@ -422,10 +422,11 @@ fn handle_request(
         }
         (Behavior::DropsProofs, Request::ProveRows(_)) => Some(Ok(Response::Done)),
         (behavior, Request::ProveRows(request)) => {
-            if backend.hooked_targets != request.targets
+            let received = (coordinator_index, request.targets.clone());
+            if backend.expected_hedge.take_if(|hedge| *hedge == received).is_none()
                 && let Some(hook) = backend.before_next_row_proof.take()
             {
-                backend.hooked_targets.clone_from(&request.targets);
+                backend.expected_hedge = Some((1 - coordinator_index, request.targets.clone()));
                 hook(backend);
             }
             let mut is_finished = true;

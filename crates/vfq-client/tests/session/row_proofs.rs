@@ -419,7 +419,7 @@ async fn fails_without_an_exclusion_if_valid_proofs_are_always_outdated() {
     let options = QueryOptions { min_coverage: 0.5, ..require_share(SHARE) };
     let result = network.connect().await.query(COUNT_DIABETES, &options).await;
     assert_eq!(result.err().map(|error| error.kind()), Some(ErrorKind::Unavailable));
-    // The owner had three versions, and has added one for each request.
+    // The owner had three versions, and has added one for each request that was no hedge.
     assert_eq!(network.lock().owners[7].segments.len(), 6);
 }
 

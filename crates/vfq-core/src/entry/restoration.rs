@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::hash::Hash;
 use crate::ids::{AttributeId, OwnerId};
-use crate::state::OwnerRecord;
+use crate::merkle::{Blake3Hasher, TreeHasher};
+use crate::state::{OwnerRecord, RootState};
 
 /// The part of an owner's record in an abandoned history that its next root cannot restore.
 ///
@@ -23,6 +24,13 @@ pub struct OwnerRestoration {
     pub row_count: u64,
     /// The root of those rows, with which the owner compares the stored ones.
     pub row_log_root: Hash,
+}
+
+impl OwnerRestoration {
+    /// Returns whether `record` lacks an empty root, which shows that its reset took back all rows.
+    pub fn restores_empty_root(&self, record: &OwnerRecord) -> bool {
+        record.root_state == RootState::Reset && self.row_log_root == Blake3Hasher::hash_empty()
+    }
 }
 
 impl From<&OwnerRecord> for OwnerRestoration {

@@ -79,7 +79,7 @@ impl OwnerHost {
                 workers: Some(workers.clone()),
                 control_socket: false,
                 // A reply that waited would block a thread that hundreds of owners share.
-                query_log_timeout: std::time::Duration::ZERO,
+                query_log_timeout: Duration::ZERO,
                 ..defaults.clone()
             };
             let mut false_rows = directory.settings().false_rows.iter();

@@ -163,6 +163,9 @@ impl GroupScope<'_> {
             } if *precision == ExactNumberInfo::None && !self.names.is_legacy => {
                 self.resolve_cast(syntax, expr, data_type, true)
             }
+            Expr::Nested(inner) if matches!(**inner, Expr::Nested(_) | Expr::Cast { .. }) => {
+                self.resolve_divisor(inner)
+            }
             _ => self.resolve_number(syntax),
         }
     }
@@ -187,6 +190,7 @@ impl GroupScope<'_> {
             _ if is_placeholder => build_constant(1.into()),
             Some(Literal::Number(number)) if self.names.is_legacy => build_constant(number),
             Some(literal @ Literal::Number(_)) => self.resolve_literal(operand, &literal)?,
+            _ if keeps_digits => self.resolve_divisor(operand)?,
             _ => self.resolve_number(operand)?,
         };
         let operand_scale = self.get_cell_type(operand).exact_scale();

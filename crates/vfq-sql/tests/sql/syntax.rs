@@ -107,7 +107,11 @@ fn cast_without_a_scale_keeps_every_digit_only_in_a_divisor() {
     let schema = build_base_schema();
     let parse =
         |output: &str| parse_query(&format!("SELECT {output} AS n FROM records"), &schema).unwrap();
-    assert_eq!(parse("1 / AVG(age)::NUMERIC"), parse("1 / AVG(age)"));
+    for divisor in
+        ["AVG(age)::NUMERIC", "(AVG(age)::NUMERIC)", "CAST(AVG(age)::NUMERIC AS NUMERIC)"]
+    {
+        assert_eq!(parse(&format!("1 / {divisor}")), parse("1 / AVG(age)"));
+    }
     assert_eq!(parse("1 / CAST(0.0125 * COUNT(*) AS DECIMAL)"), parse("1 / (0.0125 * COUNT(*))"));
     for operand in ["1 / COUNT(*)", "AVG(age)", "COUNT(*) * 1.5000"] {
         let [bare, explicit] =
@@ -116,4 +120,18 @@ fn cast_without_a_scale_keeps_every_digit_only_in_a_divisor() {
     }
     let saved = parse_saved_query("SELECT 1 / AVG(age)::NUMERIC AS n FROM records", &schema, 2);
     assert_eq!(saved, Ok(parse("1 / AVG(age)::DECIMAL(18, 3)")));
+}
+
+/// SQLAlchemy's dialect for asyncpg adds this cast to each decimal parameter.
+#[test]
+#[should_panic(expected = "known issue: a cast to NUMERIC rounds a factor")]
+fn known_issue_factor_that_is_cast_to_numeric_keeps_every_digit() {
+    let parse = |factor| {
+        parse_query(&format!("SELECT COUNT(*) * {factor} AS n FROM records"), &build_base_schema())
+    };
+    assert_ne!(
+        parse("0.0125::NUMERIC"),
+        Ok(parse("0.0125::DECIMAL(18, 3)").unwrap()),
+        "known issue: a cast to NUMERIC rounds a factor"
+    );
 }
