@@ -395,8 +395,9 @@ mod tests {
         let (mut registry, owner) = (TestRegistry::new(1), OwnerId(0));
         let slots = [vfq_core::hash::Hash::ZERO; _];
         registry.publish_root(owner, 100, slots).unwrap();
-        registry.submit(&registry.sign_action("steward", Action::ResetOwner(owner))).unwrap();
-        let (kept, key) = (registry.state().clone(), derive_key("steward", 0));
+        let (reset, key) = (Action::ResetOwner(owner), derive_key("steward", 0));
+        registry.submit(&Write::sign_request(reset, registry.state().catalog(), &key)).unwrap();
+        let kept = registry.state().clone();
         registry.publish_root(owner, 0, slots).unwrap();
 
         let mut plan = RecoveryPlan::new(kept.clone(), &key);
