@@ -1,6 +1,6 @@
 # A small difference of scaled counts was not masked
 
-- **Found by:** a model developer, in an earlier session.
+- **Found by:** a model developer.
 - **Symptom:** `1.0 * COUNT(*) - COUNT(*) FILTER (WHERE ...)` showed a count below the mask. So did `total + 1000 - part`,
   `1 - part / total`, and `SUM(x) - SUM(x) FILTER (WHERE ...)`, which can be one record's value.
 - **Cause:** a list of operators decided whether an operand was still a count, and any other operator ended the check.

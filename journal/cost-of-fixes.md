@@ -30,3 +30,14 @@ The same comparison after further fixes, which include writing each owner's quer
 | Processor time of a run, with its start | 1,006 to 1,075 s | 1,022 to 1,102 s |
 
 The median is about 1 ms higher. The host was busier during two runs of `cdeb3f5`.
+
+A later comparison added a second run at `--rate 100` on each cluster:
+
+| | `d04b6dd` | `b68ef0e` |
+| --- | --- | --- |
+| p50 at 30 a second | 132 to 134 ms | 168 to 181 ms |
+| p99 at 30 a second | 380 to 411 ms | 475 to 518 ms |
+| Answered at 100 a second, of 3,519 | All | 1,930 to 2,296 |
+
+That showed [a regression of simulated owners](bug-simulated-owners-wait-for-query-log.md). After its fix, one run of 25 s at 100 a
+second, on another and busier machine, answered all 2,539 queries at a median of 160 ms.
