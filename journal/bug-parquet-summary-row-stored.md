@@ -8,3 +8,4 @@
 - **Cost:** A last record that alone lacks the mapped dates and codes, and has no identifier but a timestamp, always needs
   `--totals-rows`. Earlier releases decided by the timestamp's bytes.
 - **Limit:** In CSV, a timestamp still counts as an identifier, so such a footer must be declared. So must `TRAILER` after fewer than 8 records.
+- **Later:** This [skipped records](bug-parquet-timestamp-record-skipped.md), so a labelled row with a timestamp is now refused, even `Total`.

@@ -87,6 +87,12 @@ pub enum IngestError {
     )]
     AmbiguousTotalsRow { position: Position, column: String, label: String },
     #[error(
+        "{position}, column {column:?}: {label:?} may label a totals row, but the row has an \
+         unmapped timestamp or time, as a record does; pass --totals-rows keep, and remove any \
+         totals rows or omit the last rows with --footer-lines COUNT"
+    )]
+    TimestampedTotalsRow { position: Position, column: String, label: String },
+    #[error(
         "{position}, column {column:?}: the last row may be a totals row or a footer, since \
          {value:?} is {reason}; remove the row, or pass --totals-rows keep if it is data"
     )]

@@ -56,6 +56,9 @@ pub(crate) enum LabelKind {
     PossibleSum,
     /// Its only field is an unmapped phrase, which matters only in the last row.
     PossibleFooter,
+    /// It would be skipped for its label, but has an unmapped Parquet timestamp or time, which can be
+    /// that of a record or of the export.
+    Timestamped,
 }
 
 /// A row that may not be a record.
@@ -183,6 +186,10 @@ impl TotalsChecker {
             let is_last = Some(row.position) >= last_position;
             self.subtotals.pending_rows.push_back(row.clone());
             match row.kind {
+                LabelKind::Timestamped => {
+                    let LabeledRow { position, column, label, .. } = row;
+                    return Err(IngestError::TimestampedTotalsRow { position, column, label });
+                }
                 LabelKind::Totals | LabelKind::PossibleSum | LabelKind::PossibleFooter
                     if is_last =>
                 {

@@ -190,9 +190,45 @@ fn unmapped_parquet_timestamp_makes_no_summary_row_a_record() {
         write_column::<Int32Type>(&mut group, [Some(7); 11].into_iter());
         write_column::<Int64Type>(&mut group, [Some(timestamp); 11].into_iter());
         group.close().unwrap();
-        match load_values(writer.into_inner().unwrap(), "") {
-            Ok(rows) => assert_eq!((label, rows.len()), ("Total", 10)),
-            Err(error) => assert!(label != "Total" && error.contains("row 11"), "{error}"),
+        let input = writer.into_inner().unwrap();
+        assert_error(&input, &["row 11"]);
+        assert_eq!(load_values(&input, "--footer-lines 1").unwrap().len(), 10, "{label}");
+    }
+}
+
+#[test]
+fn labeled_row_with_an_unmapped_parquet_time_is_never_skipped() {
+    for annotation in ["TIMESTAMP_MICROS", "TIME_MICROS"] {
+        let encode_file = |labels: [&str; 3], last_time: Option<i64>| {
+            let mut writer = create_writer(&format!(
+                "optional int64 seen_at ({annotation}); optional binary extent (STRING); \
+                 optional int32 age;"
+            ));
+            let mut group = writer.next_row_group().unwrap();
+            write_column::<Int64Type>(&mut group, [Some(1), Some(2), last_time].into_iter());
+            let labels = labels.map(|label| Some(label.into()));
+            write_column::<ByteArrayType>(&mut group, labels.into_iter());
+            write_column::<Int32Type>(&mut group, [50, 51, 52].map(Some).into_iter());
+            group.close().unwrap();
+            writer.into_inner().unwrap()
+        };
+        for (labels, position) in
+            [(["Partial", "Partial", "Total"], "row 3"), (["AML", "ALL", "CLL"], "row 2")]
+        {
+            let input = encode_file(labels, Some(3));
+            for flags in ["", "--totals-rows skip"] {
+                let error = load_values(&input, flags).unwrap_err();
+                let expected_parts = [position, "unmapped timestamp", "--totals-rows keep"];
+                assert!(expected_parts.iter().all(|part| error.contains(part)), "{error}");
+            }
+            assert_eq!(load_values(&input, "--totals-rows keep").unwrap(), ["50", "51", "52"]);
         }
+        for last_time in [Some(3), None] {
+            let input = encode_file(["AML", "ALL", "Total"], last_time);
+            let rows = load_values(input, "--totals-rows keep --footer-lines 1");
+            assert_eq!(rows.unwrap(), ["50", "51"]);
+        }
+        let input = encode_file(["AML", "CLL", "Total"], None);
+        assert_eq!(load_values(input, "").unwrap(), ["50", "51"]);
     }
 }

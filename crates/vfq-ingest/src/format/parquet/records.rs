@@ -8,7 +8,7 @@ use crate::footer::RowShape;
 use crate::format::FieldChunk;
 use crate::notice::Notice;
 use crate::selection::remove_items;
-use crate::totals::{FieldRole, LabeledRow, find_label};
+use crate::totals::{FieldRole, LabelKind, LabeledRow, find_label};
 use crate::{IngestOptions, TotalsRows};
 
 /// The columns of a chunk: the mapped ones, then the unmapped ones.
@@ -44,7 +44,8 @@ impl RecordFilter {
     }
 
     /// Adds an unmapped timestamp or time. An export can put its own time in a summary row too, so
-    /// the value is neither a text nor an identifier.
+    /// the value is neither a text nor an identifier. It can also be a record's time, so a row that has
+    /// one is never skipped: see [`LabelKind::Timestamped`].
     pub fn add_time_column(&mut self, name: &str) {
         self.time_indexes.push(self.names.len());
         self.add_column(name, FieldRole::Unmapped, &ColumnType::Date);
@@ -92,6 +93,10 @@ impl RecordFilter {
             let notice = label.map_or(Notice::BlankRow, |_| Notice::TotalsRow);
             chunk.notices.add_rows(notice, is_removed[row_index].into());
             chunk.labeled_rows.extend(label.map(|(index, kind)| {
+                let has_time =
+                    self.time_indexes.iter().any(|&index| !get_text(index, row_index).is_empty());
+                let kind =
+                    if has_time && !kind.is_record() { LabelKind::Timestamped } else { kind };
                 LabeledRow {
                     position: chunk.positions[row_index],
                     column: self.names[index].clone(),
