@@ -2,15 +2,26 @@
 //!
 //! Runs check deadlines, so they have their own test binary and run one at a time.
 
-use std::fs::File;
+#[expect(dead_code, reason = "the `cli` tests use the rest")]
+#[path = "cli/harness.rs"]
+mod harness;
+
+use std::fs::{self, File};
 use std::path::Path;
 use std::process::Command;
 
-#[track_caller]
-fn run_chaos(seed: u64, faults: &[&str]) {
-    // A file lock also works with test runners that start one process for each test.
+use harness::{TestCluster, run_vfq};
+
+/// A file lock also works with test runners that start one process for each test.
+fn acquire_run_lock() -> File {
     let lock = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("chaos.lock")).unwrap();
     lock.lock().unwrap();
+    lock
+}
+
+#[track_caller]
+fn run_chaos(seed: u64, faults: &[&str]) {
+    let _lock = acquire_run_lock();
     let output = Command::new(env!("CARGO_BIN_EXE_vfq"))
         .args("chaos --owners 12 --update-rate 20 --rate 10 --concurrency 3".split(' '))
         .args(["--seed", &seed.to_string(), "--faults", &faults.join(",")])
@@ -46,4 +57,45 @@ fn keeps_answers_fresh_through_a_partition_and_a_suspend() {
 #[test]
 fn counts_no_false_rows_while_leaders_fail_within_rounds() {
     run_chaos(4, &["owner-false-rows", "registry-kill-in-round"]);
+}
+
+#[test]
+fn records_and_checks_a_cluster_on_separate_hosts() {
+    let _lock = acquire_run_lock();
+    // Each host has its own loopback address and its own copy of the directory.
+    let [_, _, high_byte, low_byte] = std::process::id().to_be_bytes();
+    let [server_host, owner_host] =
+        [2, 3].map(|index| format!("127.{high_byte}.{low_byte}.{index}"));
+    let [analyst, servers, owners] = [(); 3].map(|()| TestCluster::new());
+    let create = format!(
+        "create --registry-hosts {server_host} --coordinator-hosts {server_host} --owner-hosts \
+         {owner_host} --public-log --record-history --owners 6 --rows 1000..2000 --analysts 4 \
+         --update-rate 20"
+    );
+    analyst.run_cluster_command(&create).assert_success();
+    analyst.run_cluster_command("up").assert_failure(2, "--host");
+    for (copy, host) in [(&servers, &server_host), (&owners, &owner_host)] {
+        assert!(
+            Command::new("cp")
+                .args(["-R", &analyst.get_path("."), &copy.get_path("")])
+                .status()
+                .unwrap()
+                .success()
+        );
+        copy.run_cluster_command(&format!("up --host {host}")).assert_success();
+    }
+
+    let directory = analyst.get_path("");
+    run_vfq(["chaos", "record", "--dir", &directory, "--seconds", "3"]).assert_success();
+    let histories = [analyst.get_path("history"), owners.get_path("history")];
+    let check = || run_vfq(["chaos", "check", "--dir", &directory, &histories[0], &histories[1]]);
+    check().assert_success();
+
+    let events_file = analyst.get_path("history/analysts.jsonl");
+    fs::write(
+        &events_file,
+        fs::read_to_string(&events_file).unwrap().replace("\"version\":", "\"version\":1"),
+    )
+    .unwrap();
+    check().assert_failure(4, "P3");
 }

@@ -9,7 +9,6 @@ mod epochs;
 mod examples;
 mod fixture;
 mod harness;
-mod history;
 mod lost_writes;
 mod owner;
 mod owner_files;
