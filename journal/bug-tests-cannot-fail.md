@@ -51,4 +51,3 @@ were seen to fail only on built histories.
 | The checker cannot tell whether a slow query really proved an earlier root | Answers do not list such proofs |
 | Only the reference rejects a root of over 900 million rows | The registry admits no such enrollment, so it takes the steward and a registry quorum |
 | The reference's group limit is untested, and its dates and cells are not independent | Not reached. The latter needs an author who has seen neither verifier |
-| `records_and_checks_a_cluster_on_separate_hosts` failed 7 of 11 runs on four cores of a busy machine | The six failures that were read violated only liveness: its row proofs [exceed the processor](bug-chaos-exceeds-processor.md). Its workload is unchanged |

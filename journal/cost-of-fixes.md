@@ -39,5 +39,11 @@ A later comparison added a second run at `--rate 100` on each cluster:
 | p99 at 30 a second | 380 to 411 ms | 475 to 518 ms |
 | Answered at 100 a second, of 3,519 | All | 1,930 to 2,296 |
 
-That showed [a regression of simulated owners](bug-simulated-owners-wait-for-query-log.md). After its fix, one run of 25 s at 100 a
-second, on another and busier machine, answered all 2,539 queries at a median of 160 ms.
+That showed [a regression of simulated owners](bug-simulated-owners-wait-for-query-log.md). After its fix, at `--rate 100`:
+
+| | `d04b6dd` | `e7ed4f0` |
+| --- | --- | --- |
+| Answered, of 3,519 in each run | All | All |
+| p50 | 139 ms | 147 to 159 ms |
+| p99 | 383 to 401 ms | 411 to 480 ms |
+| Processor time | | 14% more |
