@@ -17,7 +17,7 @@ mod native {
 
     /// Prints the client's warnings. Its threads must not call the interpreter, so `logging` cannot.
     #[pymodule_init]
-    fn initialize_logging(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+    fn initialize_module(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
         let subscriber = tracing_subscriber::fmt()
             .with_max_level(tracing_subscriber::filter::LevelFilter::WARN)
             .with_writer(std::io::stderr)
@@ -25,6 +25,8 @@ mod native {
             .log_internal_errors(false);
         // A second import finds the subscriber already set.
         subscriber.try_init().ok();
+        // A child that is forked during a lazy derivation waits for it forever. The GIL excludes that.
+        vfq_row_proof::prepare_generators();
         Ok(())
     }
 }

@@ -34,7 +34,7 @@ pub use self::options::{DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryOptions};
 use self::planning::{
     PlannedQuery, RefinedPlans, parse_statement, plan_statements, replace_view_plans,
 };
-use self::process_window::PROCESS_WINDOW;
+use self::process_window::get_process_window;
 use self::round_request::{estimate_result_bytes, has_requested_all, has_same_routes, list_scans};
 use self::size_limits::{
     check_evaluation_time, check_group_limit, check_round_request_size, check_view_scan_sizes,
@@ -76,8 +76,8 @@ impl Session {
         self.require_analyst()?;
         validate_request(options.get_policy(), statements.len())
             .map_err(QueryError::InvalidRequest)?;
-        let _tokens =
-            [self.unfinished_queries(), &PROCESS_WINDOW.unfinished_queries].map(TaskTracker::token);
+        let _tokens = [self.unfinished_queries(), &get_process_window().unfinished_queries]
+            .map(TaskTracker::token);
         // The other queries of a batch must start before this one spends time on its plan.
         tokio::task::yield_now().await;
         let last_progress = Mutex::default();
@@ -198,7 +198,7 @@ impl Session {
                 let join_start = Instant::now();
                 drop(fetch_permit.take());
                 reservation = Some(self.reserve_results(result_bytes).await?);
-                fetch_permit = Some(PROCESS_WINDOW.acquire_permit().await?);
+                fetch_permit = Some(get_process_window().acquire_permit().await?);
                 let round = round_context.insert(self.join_round(scans.clone()).await?);
                 stats.round_count += 1;
                 stats.join_time += join_start.elapsed();
@@ -224,7 +224,7 @@ impl Session {
                 continue;
             } else if fetch_permit.is_none() {
                 let wait_start = Instant::now();
-                fetch_permit = Some(PROCESS_WINDOW.acquire_permit().await?);
+                fetch_permit = Some(get_process_window().acquire_permit().await?);
                 if wait_start.elapsed() > MAX_WINDOW_DELAY {
                     continue;
                 }
