@@ -98,10 +98,13 @@ pub(crate) struct KeyEncoding {
     pub shift_index: usize,
 }
 
-/// The attributes to which the columns of a key are mapped, and the first
-/// [`MAX_SHIFTED_DATE_COUNT`] dates among them.
+/// The attributes to which the columns of a key are mapped.
 #[derive(Clone)]
-pub(crate) struct KeyAttributes(pub BTreeSet<AttributeId>, pub Vec<AttributeId>);
+pub(crate) struct KeyAttributes {
+    pub mapped: BTreeSet<AttributeId>,
+    /// The first [`MAX_SHIFTED_DATE_COUNT`] dates among `mapped`.
+    pub dates: Vec<AttributeId>,
+}
 
 /// A timestamp of a key that names a zone, so that its date depends on `--time-zone`.
 #[derive(Clone, Copy)]
@@ -236,15 +239,15 @@ impl SourceBatch {
 impl KeyAttributes {
     /// Returns the index of `id` among the newest attributes, which earlier loads may have lacked.
     pub fn find_late_index(&self, id: AttributeId) -> Option<usize> {
-        self.0.iter().rev().take(MAX_LATE_ATTRIBUTE_COUNT).position(|&other| other == id)
+        self.mapped.iter().rev().take(MAX_LATE_ATTRIBUTE_COUNT).position(|&other| other == id)
     }
 
     /// Lists the attributes without those whose late index is a bit of the subset's index.
     pub fn list_subsets(&self) -> impl Iterator<Item = BTreeSet<AttributeId>> {
-        (0..1 << self.0.len().min(MAX_LATE_ATTRIBUTE_COUNT)).map(|bits| {
+        (0..1 << self.mapped.len().min(MAX_LATE_ATTRIBUTE_COUNT)).map(|bits| {
             let is_included =
                 |&id: &AttributeId| self.find_late_index(id).is_none_or(|bit| bits >> bit & 1 == 0);
-            self.0.iter().copied().filter(is_included).collect()
+            self.mapped.iter().copied().filter(is_included).collect()
         })
     }
 }
@@ -299,7 +302,7 @@ impl FingerprintKey {
                 let (by_value, by_spelling) = hashes.unzip();
                 batch.earlier_key_hashes.push([by_value, by_spelling]);
             }
-            let value_hashes = hash_rows(&batch.rows, &attributes.0);
+            let value_hashes = hash_rows(&batch.rows, &attributes.mapped);
             for index in 0..SPELLING_COUNT {
                 if sums.iter().any(|sums| sums.spelling_terms[index] != 0) {
                     let hashes = sums.par_iter().zip(&value_hashes).map(|(sums, &hash)| {
@@ -309,7 +312,7 @@ impl FingerprintKey {
                     batch.respelled_key_hashes.insert(index, hashes.collect());
                 }
             }
-            for index in 1..DATE_SHIFTS.len().pow(attributes.1.len() as u32) {
+            for index in 1..DATE_SHIFTS.len().pow(attributes.dates.len() as u32) {
                 if let Some(hashes) = self.hash_shifted_keys(&batch.rows, sums, attributes, index) {
                     batch.shifted_key_hashes.insert(index, hashes);
                 }
@@ -335,7 +338,7 @@ impl FingerprintKey {
         attributes: &KeyAttributes,
         shift_index: usize,
     ) -> Option<[Vec<u64>; 2]> {
-        let digits = attributes.1.iter().enumerate().map(|(index, id)| {
+        let digits = attributes.dates.iter().enumerate().map(|(index, id)| {
             (index, id, shift_index / DATE_SHIFTS.len().pow(index as u32) % DATE_SHIFTS.len())
         });
         let digits = Vec::from_iter(digits.filter(|&(.., digit)| digit > 0));
@@ -359,7 +362,7 @@ impl FingerprintKey {
                     }
                 }
             }
-            let keys = hash_rows(&rows, &attributes.0).into_par_iter().zip(key_sums);
+            let keys = hash_rows(&rows, &attributes.mapped).into_par_iter().zip(key_sums);
             keys.map(|(value_hash, key_sum)| self.hash_words([value_hash, key_sum])).collect()
         };
         digits.iter().all(|&(index, ..)| is_zoned(index)).then(|| [false, true].map(hash_keys))

@@ -162,10 +162,10 @@ impl Mapping {
             })
         });
         let dates = columns.clone().filter(|column| column.attribute.value_type == ValueType::Date);
-        KeyAttributes(
-            columns.map(|column| column.attribute_id).collect(),
-            dates.map(|column| column.attribute_id).take(MAX_SHIFTED_DATE_COUNT).collect(),
-        )
+        KeyAttributes {
+            mapped: columns.map(|column| column.attribute_id).collect(),
+            dates: dates.map(|column| column.attribute_id).take(MAX_SHIFTED_DATE_COUNT).collect(),
+        }
     }
 
     /// Whether the column called `name` can belong to the declared key.
@@ -206,7 +206,7 @@ impl Mapping {
                 date_notation: self.date_notation,
                 late_index: find_attribute(index).and_then(|id| key_attributes.find_late_index(id)),
                 date_index: key_attributes
-                    .1
+                    .dates
                     .iter()
                     .position(|&id| Some(id) == find_attribute(index)),
             });

@@ -69,14 +69,12 @@ pub(crate) fn adopt_attribute(
     let is_v1 = catalog.format_version() == FormatVersion::V1;
     let max_count = if is_v1 { V1_MAX_ATTRIBUTES } else { MAX_ATTRIBUTES };
     check_limit("attribute_count", catalog.attributes().len() as u64 + 1, max_count)?;
-    if !is_v1 && count_attribute_views(catalog) >= MAX_ATTRIBUTE_VIEWS {
+    if !has_room_for_attribute_views(catalog) {
         return Ok(catalog.push_attribute(attribute.clone()));
     }
     let mut extended = catalog.clone();
     let id = extended.push_attribute(attribute.clone());
-    for view in build_attribute_views(id, &attribute.value_type) {
-        declare_standing_view(&mut extended, &view)?;
-    }
+    declare_attribute_views(&mut extended, id)?;
     *catalog = extended;
     Ok(id)
 }
@@ -97,13 +95,22 @@ pub(crate) fn redefine_attribute(
         retire_attributes(&mut changed, &[other_id])?;
     }
     changed.replace_attribute(id, attribute.clone());
-    if count_attribute_views(&changed) < MAX_ATTRIBUTE_VIEWS {
-        for view in build_attribute_views(id, &attribute.value_type) {
-            declare_standing_view(&mut changed, &view)?;
-        }
+    if has_room_for_attribute_views(&changed) {
+        declare_attribute_views(&mut changed, id)?;
     }
     *catalog = changed;
     Ok(())
+}
+
+/// An error can leave `catalog` with some of the views.
+fn declare_attribute_views(catalog: &mut Catalog, id: AttributeId) -> Result<(), Rejection> {
+    let views = build_attribute_views(id, &catalog.attributes()[id.index()].value_type);
+    views.iter().try_for_each(|view| declare_standing_view(catalog, view))
+}
+
+fn has_room_for_attribute_views(catalog: &Catalog) -> bool {
+    catalog.format_version() == FormatVersion::V1
+        || count_attribute_views(catalog) < MAX_ATTRIBUTE_VIEWS
 }
 
 fn count_attribute_views(catalog: &Catalog) -> usize {
