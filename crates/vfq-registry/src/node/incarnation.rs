@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use vfq_core::format_version::FormatVersion;
 use vfq_core::sync::Nonce;
 
 use super::block_transfer::{BlockTransfer, read_requested_blocks};
@@ -161,6 +162,7 @@ impl Incarnation {
             }
             (PeerMessage::RecoveryReport { nonce, round, report }, Phase::Recovering(recovery)) => {
                 recovery.add_report(peer.index, nonce, round, report);
+                self.store.may_precede_upgrade = recovery.precedes_upgrade();
             }
             (PeerMessage::LogRequest { target, position }, _) => {
                 let log = self.get_log();
@@ -238,8 +240,9 @@ impl Incarnation {
         environment: &mut dyn Environment,
     ) -> Result<(), IncarnationError> {
         let RecoveryRequest { nonce, round, exemption } = request;
+        let is_upgraded = self.store.machine.state.catalog().format_version() >= FormatVersion::V3;
         let report = match &mut self.phase {
-            Phase::Recovering(recovery) => recovery.get_report(),
+            Phase::Recovering(recovery) => RecoveryReport { is_upgraded, ..recovery.get_report() },
             Phase::Active(replica) => {
                 // A replacement's nonce must follow the entry that installs its key. Then the
                 // majority that commits the nonce has also stopped listening to the old key.
@@ -256,6 +259,7 @@ impl Incarnation {
                     phase: ReportedPhase::Active {
                         has_applied_nonce: replica.has_applied_nonce(peer.index, nonce),
                     },
+                    is_upgraded,
                 }
             }
         };
@@ -303,7 +307,9 @@ impl Incarnation {
         let extends_own_log = image.snapshot.last_id == machine.applied_id;
         let state = match extends_own_log {
             true => Ok(machine.state.clone()),
-            false => verify_snapshot(&machine.state, &image.snapshot),
+            false => {
+                verify_snapshot(&machine.state, self.store.may_precede_upgrade, &image.snapshot)
+            }
         };
         if let Err(error) = state.and_then(|state| verify_entries(state, &[], &image.entries)) {
             tracing::error!("the log of node {source} is refused, and may be forged: {error}");

@@ -54,6 +54,8 @@ pub(crate) struct RecoveryReport {
     pub term: u64,
     pub last_id: LogId,
     pub phase: ReportedPhase,
+    /// Whether the node has applied the upgrade after which every snapshot is signed.
+    pub is_upgraded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,6 +151,7 @@ impl Recovery {
                 term: log.hard_state.term.max(min_term),
                 last_id: log.get_last_id(),
                 phase: ReportedPhase::Recovering { lost_id },
+                is_upgraded: false,
             },
             log,
             request: RecoveryRequest { nonce, round: 0, exemption },
@@ -184,6 +187,13 @@ impl Recovery {
     /// Returns a target and a node whose log satisfies it, if the reports determine one.
     pub fn find_target(&mut self) -> Option<(usize, RecoveryTarget)> {
         self.find_committed_nonce().or_else(|| self.complete_round())
+    }
+
+    /// Returns whether a majority reports, or all peers do, and none of them is upgraded. One
+    /// dishonest peer therefore cannot hide the upgrade from a node that has lost it.
+    pub fn precedes_upgrade(&self) -> bool {
+        self.reports.len() >= self.quorum_size.min(self.list_required_peers().count())
+            && self.reports.values().all(|received| !received.report.is_upgraded)
     }
 
     pub fn find_problem(&self) -> Option<RecoveryProblem> {
@@ -325,6 +335,7 @@ mod tests {
             term,
             last_id: LogId { term: last_term, index },
             phase,
+            is_upgraded: false,
         }
     }
 

@@ -314,7 +314,9 @@ impl Replica {
             message.msg_type = MessageType::MsgAppend;
             (message.index, message.log_term) = (last_id.index, last_id.term);
             message.commit = last_id.index;
-        } else if let Err(error) = verify_snapshot(&store.machine.state, &snapshot) {
+        } else if let Err(error) =
+            verify_snapshot(&store.machine.state, store.may_precede_upgrade, &snapshot)
+        {
             return self.refuse_peer(peer, &error);
         } else {
             message.msg_type = MessageType::MsgSnapshot;

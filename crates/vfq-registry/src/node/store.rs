@@ -48,6 +48,8 @@ pub(super) struct Store {
     /// The state at the latest signed checkpoint that this incarnation knows. A peer accepts no
     /// other snapshot, so the log keeps every later entry.
     pub signed_content: SnapshotContent,
+    /// False if the last recovery has not shown that the network still lacks format version 3.
+    pub may_precede_upgrade: bool,
     /// The applied index of the snapshot at the start of the write-ahead log.
     snapshot_index: u64,
     /// Whether that snapshot is still the one that was loaded, which may lack a checkpoint.
@@ -100,6 +102,7 @@ impl Store {
             machine,
             snapshot_index: signed_content.last_id.index,
             has_loaded_snapshot: true,
+            may_precede_upgrade: true,
             signed_content,
             wal: WalWriter::default(),
             ticks_until_scrub: SCRUB_INTERVAL_TICKS,

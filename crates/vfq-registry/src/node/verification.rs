@@ -30,7 +30,7 @@ pub(super) enum VerificationError {
     InvalidCheckpoint(#[from] SyncError),
     #[error("the snapshot's log does not match its checkpoint")]
     LogMismatch,
-    #[error("the snapshot's recent requests or open rounds do not match its seal")]
+    #[error("the snapshot's recent requests, open rounds or replaced keys do not match its seal")]
     AdmissionStateMismatch,
     #[error("the snapshot's checkpoint has the replaced key set {0}")]
     ReplacedKeySet(u32),
@@ -83,12 +83,13 @@ pub(super) fn verify_entries(
 /// Verifies that a quorum has signed the state and the log of `snapshot`, and returns that state.
 pub(super) fn verify_snapshot(
     own_state: &Replica,
+    may_precede_upgrade: bool,
     snapshot: &Snapshot,
 ) -> Result<Replica, VerificationError> {
     let (catalog, content) = (own_state.catalog(), SnapshotContent::decode(snapshot)?);
     let Some(checkpoint) = content.checkpoint else {
         // Earlier releases stored no checkpoint, and their nodes must be able to form a majority.
-        let is_upgraded = catalog.format_version() >= FormatVersion::V3;
+        let is_upgraded = !may_precede_upgrade || catalog.format_version() >= FormatVersion::V3;
         return if is_upgraded {
             Err(VerificationError::UnsignedSnapshot)
         } else {
@@ -146,9 +147,9 @@ mod tests {
         let mut registry = TestRegistry::new(1);
         append_seal(&mut registry);
         let mut content = build_content(&registry, registry.state().clone());
-        assert!(verify_snapshot(registry.state(), &content.build_snapshot()).is_ok());
+        assert!(verify_snapshot(registry.state(), true, &content.build_snapshot()).is_ok());
         content.head = ArchiveHead::default();
-        let result = verify_snapshot(registry.state(), &content.build_snapshot());
+        let result = verify_snapshot(registry.state(), true, &content.build_snapshot());
         assert!(matches!(result, Err(VerificationError::LogMismatch)));
     }
 
@@ -181,29 +182,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: an empty node of an upgraded network trusts a peer")]
-    fn known_issue_empty_node_of_an_upgraded_network_rejects_an_unsigned_snapshot() {
-        let mut registry = TestRegistry::with_format_version(1, FormatVersion::V2);
-        let initial = registry.state().clone();
-        let upgrade = Action::Upgrade(FormatVersion::V3);
-        registry.submit_action(upgrade, &derive_key("steward", 0)).unwrap();
-        let mut content = build_content(&registry, registry.state().clone());
-        content.checkpoint = None;
-        assert!(
-            verify_snapshot(&initial, &content.build_snapshot()).is_err(),
-            "known issue: an empty node of an upgraded network trusts a peer"
-        );
-    }
-
-    #[test]
     fn snapshot_lets_no_request_repeat() {
         let (mut registry, key) = (TestRegistry::new(1), derive_key("steward", 0));
         let initial = registry.state().clone();
         let reset = Write::sign_request(Action::ResetOwner(OwnerId(0)), initial.catalog(), &key);
         registry.submit(&reset).unwrap();
         append_seal(&mut registry);
-        let verify_state =
-            |state| verify_snapshot(&initial, &build_content(&registry, state).build_snapshot());
+        let verify_state = |state| {
+            verify_snapshot(&initial, true, &build_content(&registry, state).build_snapshot())
+        };
         let mut state = verify_state(registry.state().clone()).unwrap();
         assert!(state.apply_write(&reset).unwrap().leaves.is_empty());
         let result = verify_state(Replica::from((**registry.state()).clone()));

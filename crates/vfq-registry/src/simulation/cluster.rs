@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_core::entry::Genesis;
+use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signed;
 use vfq_core::sync::Nonce;
 use vfq_replica::testing::{build_genesis, derive_key};
@@ -56,8 +57,17 @@ pub(super) struct Cluster {
 impl Cluster {
     /// Starts a new cluster, and runs it until every node serves.
     pub fn start(seed: u64, node_count: usize) -> Result<Self, Violation> {
+        Self::start_with_format_version(seed, node_count, FormatVersion::CURRENT)
+    }
+
+    pub fn start_with_format_version(
+        seed: u64,
+        node_count: usize,
+        format_version: FormatVersion,
+    ) -> Result<Self, Violation> {
         let steward_key = derive_key("steward", 0);
         let mut genesis = build_genesis(OWNER_COUNT);
+        genesis.format_version = format_version;
         genesis.views.clear();
         genesis.key_set.body.keys.truncate(node_count);
         genesis.key_set =

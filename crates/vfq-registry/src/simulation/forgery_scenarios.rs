@@ -4,6 +4,7 @@ use raft::eraftpb::{Message, MessageType};
 use tokio::sync::oneshot;
 use vfq_core::encoding::encode;
 use vfq_core::entry::{Action, MAX_NONCE_ROOTS, Write};
+use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
@@ -15,7 +16,7 @@ use super::cluster::Cluster;
 use super::host::Effects;
 use crate::NodeRole;
 use crate::node::message::{PeerMessage, RaftMessage};
-use crate::node::recovery::{RecoveryReport, ReportedPhase};
+use crate::node::recovery::{RecoveryReport, RecoveryTarget, ReportedPhase};
 use crate::node::sequencer::AuthenticatedWrite;
 use crate::state_machine::{Batch, SealedLog};
 use crate::storage::raft_log::{HardState, LogId, LogImage, RaftEntry, Snapshot};
@@ -225,6 +226,44 @@ fn follower_stores_no_invalid_batch_without_writes() {
     assert_eq!(is_signed, [true, false, false]);
 }
 
+/// Starts node `link.1`, which hears from `honest_peers`, and then from `link.0` that its log ends
+/// at `last_id` and lacks the upgrade. Returns the target with which it asks for that log.
+fn start_recovery_from(
+    cluster: &mut Cluster,
+    link: (usize, usize),
+    last_id: LogId,
+    honest_peers: &[usize],
+) -> RecoveryTarget {
+    cluster.start_node(link.1);
+    let mut effects = Effects::default();
+    cluster.hosts[link.1].node.as_mut().unwrap().tick(&mut effects);
+    let Some((_, PeerMessage::RecoveryRequest(request))) = effects.messages.pop() else {
+        panic!("the node does not poll its peers")
+    };
+    for &peer in honest_peers {
+        let request = PeerMessage::RecoveryRequest(request.clone());
+        let responses = deliver_message(cluster, (link.1, peer), request);
+        let report = responses
+            .into_iter()
+            .find(|message| matches!(message, PeerMessage::RecoveryReport { .. }));
+        deliver_message(cluster, (peer, link.1), report.unwrap());
+    }
+    let phase = ReportedPhase::Active { has_applied_nonce: true };
+    let report = RecoveryReport {
+        incarnation: request.nonce,
+        term: last_id.term,
+        last_id,
+        phase,
+        is_upgraded: false,
+    };
+    let report = PeerMessage::RecoveryReport { nonce: request.nonce, round: request.round, report };
+    let Some(PeerMessage::LogRequest { target, .. }) = deliver_message(cluster, link, report).pop()
+    else {
+        panic!("the node does not ask for the log")
+    };
+    target
+}
+
 #[test]
 fn recovering_node_adopts_no_forged_log() -> Result<(), Violation> {
     let (mut cluster, source) = start_idle_cluster(3)?;
@@ -246,20 +285,7 @@ fn recovering_node_adopts_no_forged_log() -> Result<(), Violation> {
     ];
 
     cluster.cut_power(link.1);
-    cluster.start_node(link.1);
-    let mut effects = Effects::default();
-    cluster.hosts[link.1].node.as_mut().unwrap().tick(&mut effects);
-    let Some((_, PeerMessage::RecoveryRequest(request))) = effects.messages.pop() else {
-        panic!("the node does not poll its peers")
-    };
-    let phase = ReportedPhase::Active { has_applied_nonce: true };
-    let report = RecoveryReport { incarnation: request.nonce, term: 9, last_id, phase };
-    let report = PeerMessage::RecoveryReport { nonce: request.nonce, round: request.round, report };
-    let Some(PeerMessage::LogRequest { target, .. }) =
-        deliver_message(&mut cluster, link, report).pop()
-    else {
-        panic!("the node does not ask for the log")
-    };
+    let target = start_recovery_from(&mut cluster, link, last_id, &[]);
     for (snapshot, entries, expected) in cases {
         let hard_state = HardState { term: 9, vote: 0, commit_index: last_id.index };
         let image = Some(LogImage { hard_state, snapshot, entries });
@@ -267,4 +293,48 @@ fn recovering_node_adopts_no_forged_log() -> Result<(), Violation> {
         assert_eq!(cluster.hosts[link.1].get_role(), Some(expected));
     }
     Ok(())
+}
+
+/// Returns whether an empty node of a network that began in format version 2 adopts a forged state.
+fn offer_unsigned_snapshot(is_upgraded: bool, honest_peers: &[usize]) -> Result<bool, Violation> {
+    let mut cluster = Cluster::start_with_format_version(20, 3, FormatVersion::V2)?;
+    cluster.workload = None;
+    let leader = cluster.find_leader().unwrap();
+    if is_upgraded {
+        let catalog = get_log(&cluster, leader).sealed.state.catalog();
+        let write = Write::sign_request(
+            Action::Upgrade(FormatVersion::V3),
+            catalog,
+            &derive_key("steward", 0),
+        );
+        let write = AuthenticatedWrite {
+            encoded_write: encode(&write).into(),
+            reply: oneshot::channel().0,
+        };
+        cluster.step_node(leader, |node, _| node.submit_write(write))?;
+    }
+    cluster.run_for(1_000)?;
+    let (link, last_id) = ((0, 1), LogId { term: 9, index: 1_000 });
+    let [snapshot, _] = forge_snapshots(get_log(&cluster, link.0), last_id);
+    cluster.cut_power(link.1);
+    cluster.hosts[link.1].disk = Default::default();
+    let target = start_recovery_from(&mut cluster, link, last_id, honest_peers);
+    let hard_state = HardState { term: 9, vote: 0, commit_index: last_id.index };
+    let image = Some(LogImage { hard_state, snapshot, entries: Vec::new() });
+    deliver_message(&mut cluster, link, PeerMessage::LogResponse { target, image });
+    Ok(cluster.hosts[link.1].get_role() != Some(NodeRole::Recovering))
+}
+
+#[test]
+fn empty_node_of_an_upgraded_network_rejects_an_unsigned_snapshot() {
+    for honest_peers in [&[][..], &[2]] {
+        assert_eq!(offer_unsigned_snapshot(true, honest_peers), Ok(false));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a node trusts a peer before the upgrade")]
+fn known_issue_node_rejects_an_unsigned_snapshot_before_the_upgrade() {
+    let is_adopted = offer_unsigned_snapshot(false, &[2]).unwrap();
+    assert!(!is_adopted, "known issue: a node trusts a peer before the upgrade");
 }
