@@ -8,5 +8,4 @@
 - **Test:** `lost_writes.rs` loses twelve kinds of write alone, in seeded pairs and all at once.
 - **Cost:** The steward can now log a suspension without a proof. Before format version 3, suspensions and attributes are still
   only listed.
-- **Open:** If all coordinators have restarted, nothing but enrollments is known
-  (`known_issue_restores_a_reset_that_no_coordinator_remembers`).
+- **Later:** Without a coordinator, the command uses [the state that the steward has saved](bug-epoch-without-coordinators.md).

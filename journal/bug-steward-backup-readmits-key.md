@@ -4,6 +4,12 @@
 - **Symptom:** The steward restores its directory with the old `network.vfq`, and repeats a `rotate`. The key in that roster has since
   been revoked and replaced, and gets answers again.
 - **Cause:** Only `network.vfq` lists replaced keys. The registry's state holds each party's current key.
-- **Open:** No fix has been tried. The steward would have to read earlier enrollments from the log, or the state would have to keep
-  them. With the latest `network.vfq`, which the runbook asks for, the key is refused.
-- **Test:** `known_issue_old_backup_does_not_admit_a_replaced_key_again`
+- **Fix:** From format version 3 on, the nodes list the replaced keys of members, owners and nodes outside the state root, under the
+  digest in each seal. The steward checks that digest, and adds the keys to its file. An admission rule was rejected, because a
+  recovery logs a key again when it undoes an unconfirmed rotation.
+- **Test:** `old_backup_does_not_admit_a_replaced_key_again`
+- **Cost:** A snapshot grows by about 35 bytes for each rotation. The snapshot and the seal's digest changed within the unreleased
+  format version 3.
+- **Open:** The list lacks keys that were replaced before the upgrade
+  (`known_issue_old_backup_admits_no_key_that_was_replaced_before_the_upgrade`), because the released snapshots have no such field.
+  It also lacks those of lost writes, and `--offline` cannot read it. The latest `network.vfq` has them all.

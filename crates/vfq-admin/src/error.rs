@@ -92,6 +92,11 @@ pub enum AdminError {
          `vfq steward recover`"
     )]
     LostEnrollment(String),
+    #[error(
+        "the log lacks checkpoint {0}, which the steward has seen; if a disaster has cost it \
+         entries, run `vfq steward recover`"
+    )]
+    LostCheckpoint(u64),
     #[error("the registry serves nobody else until the steward runs `vfq steward recover`")]
     EpochClosed,
     #[error(transparent)]

@@ -12,9 +12,11 @@ use vfq_core::entry::{Entry, Write};
 use vfq_core::hash::Hash;
 use vfq_core::keys::SecretKey;
 use vfq_core::merkle::{LogHasher, TreeHasher};
+use vfq_core::state::RegistryState;
 use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::{Link, LinkError, RegistryClient};
+use vfq_registry::compute_sealed_digest;
 use vfq_replica::{Replica, SealedReplica};
 use vfq_verify::{Trust, VerifiedCheckpoint, verify_receipt, verify_sealed_state};
 
@@ -53,19 +55,26 @@ impl RegistrySession {
         self.known_size = 0;
     }
 
-    /// Returns whether the registry reports that the log of `tree_size` leaves has `checkpoint`.
+    /// Returns whether the registry reports that the log of `logged` has the checkpoint of `known`,
+    /// whose root is `log_root`.
     pub async fn has_checkpoint(
         &self,
-        checkpoint: &VerifiedCheckpoint,
-        tree_size: u64,
+        log_root: Hash,
+        known: &RegistryState,
+        logged: &RegistryState,
     ) -> Result<bool, AdminError> {
-        Ok(checkpoint.size() <= tree_size
-            && self.client.prove_consistency(checkpoint.size(), tree_size).await?.root
-                == checkpoint.root())
+        let (known_size, size) = (known.tree_size(), logged.tree_size());
+        Ok(known_size <= size
+            && self.client.prove_consistency(known_size, size).await?.root == log_root)
     }
 
     /// Returns a verified state that was sealed after this call began.
     pub async fn fetch_state(&self) -> Result<Replica, AdminError> {
+        Ok(self.fetch_root_and_state().await?.1)
+    }
+
+    /// Like [`Self::fetch_state`], with the root of the log at that state.
+    pub async fn fetch_root_and_state(&self) -> Result<(Hash, Replica), AdminError> {
         let deadline = Instant::now() + STATE_TIMEOUT;
         let mut has_node_keys = false;
         loop {
@@ -151,13 +160,13 @@ impl RegistrySession {
         Ok(verified.checkpoint().size())
     }
 
-    async fn request_state(&self) -> Result<Replica, AdminError> {
+    async fn request_state(&self) -> Result<(Hash, Replica), AdminError> {
         // Only the leader accepts this, and the client then asks the same node first.
         self.client.call(Request::SealNonces(Hash::ZERO)).await?;
         let leader_key = self.client.get_leader_key();
         let link = self.client.links().iter().find(|link| link.endpoint().public_key == leader_key);
         let link = link.expect("the leader's key is that of a link");
-        let state = tokio::select! {
+        let (log_root, state) = tokio::select! {
             biased;
             state = self.download_current_state(link) => state?,
             () = wait_for_state_timeout(link, ATTEMPT_TIMEOUT) => {
@@ -170,12 +179,12 @@ impl RegistrySession {
         if size < self.known_size && key_set.epoch.number <= self.trust.epoch {
             return Err(AdminError::RolledBack { size, known_size: self.known_size });
         }
-        Ok(state)
+        Ok((log_root, state))
     }
 
     /// Downloads one node's snapshot, which can be old even on a leader, and replays the log from
     /// there up to a checkpoint that includes a fresh nonce.
-    async fn download_current_state(&self, link: &Link) -> Result<Replica, AdminError> {
+    async fn download_current_state(&self, link: &Link) -> Result<(Hash, Replica), AdminError> {
         let mut feed = link.send_request(Request::Follow);
         let Response::Snapshot { checkpoint, state, mut frontier } =
             feed.receive_response().await.map_err(build_unavailable_error)?
@@ -184,6 +193,10 @@ impl RegistrySession {
         };
         let sealed = SealedReplica { checkpoint: *checkpoint, state: *state };
         verify_sealed_state(&self.trust, &sealed).map_err(build_unavailable_error)?;
+        let last_root = sealed.checkpoint.seal.nonce_roots.last();
+        if compute_sealed_digest(&sealed.state).is_some_and(|digest| Some(&digest) != last_root) {
+            return Err(build_unavailable_error("the snapshot does not match its seal"));
+        }
         let (mut state, nonce, mut has_nonce) = (sealed.state, Hash(rand::random()), false);
         self.client.call(Request::SealNonces(nonce)).await?;
         loop {
@@ -208,7 +221,7 @@ impl RegistrySession {
                 if verified.map_err(build_unavailable_error)?.root() != frontier.root() {
                     return Err(build_unavailable_error("the log does not match its checkpoint"));
                 }
-                return Ok(state);
+                return Ok((frontier.root(), state));
             }
         }
     }

@@ -37,6 +37,7 @@ pub use key_set::{KeySetError, sign_next_key_set};
 pub use node::recovery::RecoveryRefusal;
 pub use server::operator::force_recovery;
 pub use server::{Registry, RegistryListeners, RegistryOptions};
+pub use state_machine::compute_sealed_digest;
 pub use status::{NodeRole, NodeStatus};
 #[cfg(feature = "simulation")]
 pub use storage::fault::{FaultHook, WriteFault};

@@ -125,7 +125,7 @@ impl From<&SealedLog> for SnapshotContent {
 
 /// Returns the last nonce root of the seal of `state`, from format version 3 on. By it, a checkpoint
 /// covers the parts of a snapshot that are outside the state root.
-pub(crate) fn compute_sealed_digest(state: &Replica) -> Option<Hash> {
+pub fn compute_sealed_digest(state: &Replica) -> Option<Hash> {
     (state.catalog().format_version() >= FormatVersion::V3)
         .then(|| state.compute_admission_digest())
 }

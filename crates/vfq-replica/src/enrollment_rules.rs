@@ -4,7 +4,7 @@ use vfq_core::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet};
 use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role};
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::schema::MAX_ROW_COUNT;
-use vfq_core::state::{Challenges, KeyHolder, MAX_ENROLLMENTS, OwnerRecord};
+use vfq_core::state::{Challenges, KeyHolder, MAX_ENROLLMENTS, OwnerRecord, Principal};
 use vfq_core::value::MAX_TEXT_BYTES;
 
 use crate::error::{check_limit, check_sequence};
@@ -41,6 +41,11 @@ impl Replica {
             Some(mut record) => {
                 let replaced = std::mem::replace(&mut record.enrollment, enrollment.clone());
                 record.enrollment_index = self.tree_size();
+                // A recovery can give the identifier to another party, which invalidates no key.
+                if replaced.body.name == body.name || replaced.body.is_revoked {
+                    let holder = Principal::Owner(body.owner);
+                    self.record_key_change(holder, replaced.body.public_key, body.public_key);
+                }
                 // Their tasks are encrypted to the replaced key.
                 if replaced.body.public_key != body.public_key
                     && record.challenges.as_v1().is_none()
@@ -88,6 +93,13 @@ impl Replica {
         if let Some(address) = body.address() {
             check_text("address", address, MAX_ADDRESS_BYTES)?;
         }
+        if let Some(replaced) = previous.filter(|old| old.name == body.name || old.is_revoked) {
+            let holder = match body.address() {
+                Some(_) => Principal::Coordinator(body.member),
+                None => Principal::Analyst(body.member),
+            };
+            self.record_key_change(holder, replaced.public_key, body.public_key);
+        }
         self.state.set_member(enrollment.clone());
         Ok(Admission::New)
     }
@@ -114,6 +126,9 @@ impl Replica {
             {
                 return Err(Rejection::KeyInUse(key.public_key));
             }
+        }
+        for ((index, old), new) in (0..).zip(current.keys.clone()).zip(&next.keys) {
+            self.record_key_change(Principal::RegistryNode(index), old.public_key, new.public_key);
         }
         self.state.catalog_mut().set_key_set(key_set.clone());
         Ok(Admission::New)

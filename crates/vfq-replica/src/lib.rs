@@ -15,6 +15,7 @@ mod challenge_rules_v1;
 mod enrollment_rules;
 mod error;
 mod owner_rules;
+mod replaced_keys;
 mod request_rules;
 mod restoration_rules;
 mod round_rules;
@@ -39,6 +40,7 @@ use vfq_core::sync::SealedState;
 
 use self::catalog_rules::{declare_standing_view, expire_views};
 use self::error::check_limit;
+use self::replaced_keys::ReplacedKeys;
 use self::request_rules::RecentRequests;
 use self::round_rules::OpenRounds;
 
@@ -66,6 +68,7 @@ pub struct Replica {
     state: RegistryState,
     recent_requests: RecentRequests,
     open_rounds: OpenRounds,
+    replaced_keys: ReplacedKeys,
     decoder: EntryDecoder,
 }
 
@@ -238,6 +241,7 @@ impl From<RegistryState> for Replica {
             state,
             recent_requests: RecentRequests::default(),
             open_rounds: OpenRounds::default(),
+            replaced_keys: ReplacedKeys::default(),
             decoder: EntryDecoder::default(),
         }
     }

@@ -41,10 +41,7 @@ impl Replica {
                 record.attributes.push(announced);
             }
         }
-        if record.reset_count == lost.reset_count
-            && (lost.restores_empty_root(&record)
-                || record.get_confirmed_row_count() < lost.row_count)
-        {
+        if lost.needs_row_comparison(&record) {
             check_limit("row_count", lost.row_count, record.enrollment.body.max_rows)?;
             let is_reset = record.root_state.is_reset();
             let OwnerRestoration { row_count, row_log_root, .. } = *lost;
@@ -54,7 +51,7 @@ impl Replica {
             for uncommitted in &mut record.attributes[committed_count as usize..] {
                 let stated = lost.attributes.iter().find(|(id, _)| *id == uncommitted.attribute);
                 let first_row = stated.map_or(row_count, |&(_, first_row)| first_row);
-                uncommitted.first_row_index = first_row.clamp(committed_row_count, row_count);
+                uncommitted.first_row_index = first_row.min(row_count).max(committed_row_count);
             }
         }
         self.state.set_owner(record);
@@ -64,14 +61,15 @@ impl Replica {
     /// Defines `attribute` like an announcement, but only if it gets the identifier `id`.
     ///
     /// A surviving node can hold an unconfirmed announcement with that identifier. No root commits
-    /// to such an attribute, so it is replaced, and its announcements are removed.
+    /// to such an attribute, so it is replaced, and its announcements are removed. So is one that
+    /// an earlier restoration has retired for its name.
     pub(crate) fn restore_attribute(
         &mut self,
         id: AttributeId,
         attribute: &Attribute,
     ) -> Result<(), Rejection> {
         let schema = self.catalog().attributes();
-        if schema.get(id.index()).is_none_or(|logged| logged.to_announced() == *attribute) {
+        if schema.get(id.index()).is_none_or(|logged| logged == attribute) {
             let existing_id = find_attribute(schema, &attribute.name);
             let next_index = existing_id.map_or(schema.len(), AttributeId::index);
             check_sequence("attribute id", id.0.into(), next_index as u64)?;

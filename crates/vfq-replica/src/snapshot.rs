@@ -11,19 +11,23 @@ use vfq_core::state::RegistryState;
 use crate::{Replica, require_rounds};
 
 impl Replica {
-    /// Returns the digest of what a snapshot holds outside the state root: the recent requests and
-    /// the open rounds.
+    /// Returns the digest of what a snapshot holds outside the state root: the recent requests, the
+    /// open rounds and the replaced keys.
     pub fn compute_admission_digest(&self) -> Hash {
-        hash_value("vfq/admission-state/v1", &(&self.recent_requests, &self.open_rounds))
+        let parts = (&self.recent_requests, &self.open_rounds, self.replaced_keys.digest);
+        hash_value("vfq/admission-state/v1", &parts)
     }
 }
 
 /// A snapshot for a registry node: the whole state, with the recent requests and, from format
-/// version 2 on, the open rounds.
+/// version 2 on, the open rounds. Version 3 adds the replaced keys.
 impl Serialize for Replica {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let common = (self.delta_since(0), &self.recent_requests);
         match require_rounds(self) {
+            Ok(()) if self.has_replaced_key_list() => {
+                (common, &self.open_rounds, &self.replaced_keys).serialize(serializer)
+            }
             Ok(()) => (common, &self.open_rounds).serialize(serializer),
             Err(_) => (common,).serialize(serializer),
         }
@@ -32,7 +36,7 @@ impl Serialize for Replica {
 
 impl<'de> Deserialize<'de> for Replica {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, SnapshotVisitor)
+        deserializer.deserialize_tuple(3, SnapshotVisitor)
     }
 }
 
@@ -52,6 +56,9 @@ impl<'de> Visitor<'de> for SnapshotVisitor {
         replica.recent_requests = recent_requests;
         if require_rounds(&replica).is_ok() {
             replica.open_rounds = read_field(&mut fields)?;
+        }
+        if replica.has_replaced_key_list() {
+            replica.replaced_keys = read_field(&mut fields)?;
         }
         Ok(replica)
     }

@@ -100,6 +100,7 @@ fn classify_admin_error(error: &AdminError) -> FailureKind {
         AdminError::Registry(_) => FailureKind::Other,
         AdminError::WrongNetwork(_)
         | AdminError::RolledBack { .. }
+        | AdminError::LostCheckpoint(_)
         | AdminError::LostEnrollment(_) => FailureKind::Verification,
         AdminError::Unavailable(_) | AdminError::TooFewReadyNodes { .. } => {
             FailureKind::Unavailable

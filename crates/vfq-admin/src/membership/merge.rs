@@ -9,9 +9,10 @@ use std::collections::BTreeSet;
 use vfq_core::hash::hash_value;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
-use vfq_core::state::RegistryState;
+use vfq_core::state::{Principal, RegistryState};
+use vfq_replica::Replica;
 
-use super::{Enrollment, Membership};
+use super::{Enrollment, Membership, Table};
 use crate::{Party, PartyRole};
 
 impl Membership {
@@ -53,6 +54,23 @@ impl Membership {
                 }
                 None => logged,
             });
+        }
+    }
+
+    /// Adds the replaced keys of `state`, whose enrollments `self` has adopted.
+    pub(crate) fn adopt_replaced_keys(&mut self, state: &Replica) {
+        let current_keys = BTreeSet::from_iter(self.iter().map(|known| known.party.public_key));
+        for &(key, holder) in state.get_replaced_keys() {
+            let id = match holder {
+                Principal::Steward => continue,
+                Principal::RegistryNode(index) => (Table::RegistryNodes, index.into()),
+                Principal::Analyst(id) | Principal::Coordinator(id) => (Table::Members, id.0),
+                Principal::Owner(id) => (Table::Owners, id.0),
+            };
+            if let Some(known) = self.enrollments.get(&id).filter(|_| !current_keys.contains(&key))
+            {
+                self.retired_keys.entry(key).or_insert_with(|| known.party.name.clone());
+            }
         }
     }
 

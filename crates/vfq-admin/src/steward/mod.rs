@@ -3,6 +3,7 @@
 mod recovery;
 mod recovery_plan;
 mod registry_nodes;
+mod saved_state;
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
@@ -58,18 +59,13 @@ impl Steward {
         })
     }
 
-    /// Updates `config_file` and its trust file if they are the steward's, and the network file
-    /// beside them is newer than the one from which they were derived.
-    pub fn refresh_configuration(config_file: &Path) -> Result<(), AdminError> {
-        let [network_revision, joined_revision] = [NETWORK_FILE, JOINED_FILE].map(|name| {
-            Some(Network::read(&resolve_path(config_file, name.as_ref())).ok()?.revision)
-        });
-        if network_revision > joined_revision
-            && let Ok(steward) = Self::open(config_file)
-        {
-            steward.write_configuration()?;
+    /// Updates the configuration and its trust file, if the network file is newer than the one from
+    /// which they were derived.
+    pub fn refresh_configuration(&self) -> Result<(), FileError> {
+        match Network::read(&resolve_path(&self.config_file, JOINED_FILE.as_ref())) {
+            Ok(joined) if joined.revision >= self.network.revision => Ok(()),
+            _ => self.write_configuration(),
         }
-        Ok(())
     }
 
     /// Connects to the registry, and brings [`Self::network`] up to date with the log.
@@ -89,6 +85,7 @@ impl Steward {
         if let Some(enrollment) = unlogged.chain(displaced).next() {
             return Err(AdminError::LostEnrollment(enrollment.party.name.clone()));
         }
+        self.network.membership.adopt_replaced_keys(&state);
         self.registry = Some((session, state));
         Ok(())
     }
@@ -133,9 +130,7 @@ impl Steward {
         let version = state.catalog().format_version();
         if version < FormatVersion::CURRENT {
             let action = Action::Upgrade(FormatVersion::CURRENT);
-            session
-                .submit_writes(&[Write::sign_request(action, state.catalog(), &self.key)])
-                .await?;
+            self.submit_action(&mut session, &state, action).await?;
         }
         Ok(version)
     }
@@ -149,11 +144,31 @@ impl Steward {
         let ids = Vec::from_iter(select_attributes(state.catalog().attributes(), names)?);
         let count = ids.len();
         if count > 0 {
-            let write =
-                Write::sign_request(Action::RetireAttributes(ids), state.catalog(), &self.key);
-            session.submit_writes(&[write]).await?;
+            self.submit_action(&mut session, &state, Action::RetireAttributes(ids)).await?;
         }
         Ok(count)
+    }
+
+    /// Like [`Self::save_state`], with the current state of the registry.
+    pub async fn save_current_state(&self) -> Result<(), AdminError> {
+        let session = RegistrySession::new(&self.network, &self.key);
+        let (log_root, state) = session.fetch_root_and_state().await?;
+        Ok(self.save_state(log_root, &state)?)
+    }
+
+    /// Logs `action`, unless the log has lost the saved state, which the caller would then replace.
+    async fn submit_action(
+        &self,
+        session: &mut RegistrySession,
+        state: &Replica,
+        action: Action,
+    ) -> Result<(), AdminError> {
+        if let Ok(Some((log_root, saved))) = self.read_saved_state(state)
+            && !session.has_checkpoint(log_root, &saved, state).await?
+        {
+            return Err(AdminError::LostCheckpoint(saved.tree_size()));
+        }
+        session.submit_writes(&[Write::sign_request(action, state.catalog(), &self.key)]).await
     }
 
     /// Signs the changes of members and owners, and checks them against the registry's rules.

@@ -43,16 +43,26 @@ impl Steward {
                 .into_iter()
                 .partition(|mirrored| self.network.admit_diverged_state(mirrored));
         let state = self.fetch_surviving_state(&session).await?;
-        let mut abandoned = None;
+        let saved_state = self.read_saved_state(&state);
+        let saved = saved_state.as_ref().ok().and_then(Option::as_ref);
+        let saved = saved.filter(|(_, saved)| self.network.admit_diverged_state(saved));
+        let mut known_states = Vec::from_iter(saved.map(|(root, saved)| (*root, saved, false)));
         for mirrored in &mirrored_states {
-            let key_set = &mirrored.catalog().key_set().body;
+            known_states.push((mirrored.checkpoint().root(), mirrored.state(), true));
+        }
+        known_states.sort_by_key(|(_, known, _)| {
+            (known.catalog().key_set().body.epoch.number, known.tree_size())
+        });
+        let (mut abandoned, mut is_abandoned_mirrored) = (None, false);
+        for &(log_root, known, is_mirrored) in &known_states {
+            let key_set = &known.catalog().key_set().body;
             if key_set.epoch.number >= state.catalog().key_set().body.epoch.number
-                && !session.has_checkpoint(mirrored.checkpoint(), state.tree_size()).await?
+                && !session.has_checkpoint(log_root, known, &state).await?
             {
                 // The steward's directory may come from a backup.
-                self.network.membership.adopt_enrollments(mirrored, epoch_number);
+                self.network.membership.adopt_enrollments(known, epoch_number);
                 epoch_number = epoch_number.max(key_set.epoch.number);
-                abandoned = Some(mirrored.state());
+                (abandoned, is_abandoned_mirrored) = (Some(known), is_mirrored);
             }
         }
         // The log comes last, because only it can hold statements that were never confirmed.
@@ -61,8 +71,8 @@ impl Steward {
         self.network.membership.adopt_enrollments(&state, epoch_number);
         self.network.adopt_key_set(&state);
         // That can have stored an end index of the shortened log.
-        for mirrored in &mirrored_states {
-            self.network.admit_diverged_state(mirrored);
+        for (_, known, _) in &known_states {
+            self.network.admit_diverged_state(known);
         }
         self.check_node_addresses(&[])?;
 
@@ -71,15 +81,26 @@ impl Steward {
         let mut plan = RecoveryPlan::new(state.clone(), &key);
         plan.add_line(match abandoned {
             Some(abandoned) => format!(
-                "The log has lost checkpoint {}, which a coordinator holds.",
-                abandoned.tree_size()
+                "The log has lost checkpoint {}, which {} holds.",
+                abandoned.tree_size(),
+                if is_abandoned_mirrored { "a coordinator" } else { "only the steward" }
             ),
             None => format!(
-                "{} coordinators answered, and none holds a checkpoint that the log lacks. If all \
-                 have restarted, lost upgrades, resets, suspensions and views are not listed.",
+                "{} coordinators answered, and none holds a checkpoint that the log lacks.",
                 mirrored_states.len()
             ),
         });
+        if !is_abandoned_mirrored {
+            plan.add_line(
+                "Unknown: later lost writes, if all coordinators have restarted. Check the recent \
+                 suspensions, and any upgrade, reset, view or retirement that is newer than this \
+                 directory's state.vfq. An owner that was restored from a backup cannot notice the \
+                 rows that it lacks, so it must load its newer files again.",
+            );
+        }
+        if let Err(error) = &saved_state {
+            plan.add_line(format_args!("Ignored: the steward's saved state ({error})."));
+        }
         for ignored in ignored_states {
             plan.add_line(format_args!(
                 "Ignored: a coordinator's checkpoint {}, because a majority of its keys was \
@@ -146,8 +167,8 @@ impl Steward {
         Ok(state)
     }
 
-    /// Returns the state of each coordinator of `membership` that answers, by ascending epoch and
-    /// size. The states are verified without end indexes.
+    /// Returns the state of each coordinator of `membership` that answers. The states are
+    /// verified without end indexes.
     async fn fetch_mirrored_states(&self, membership: &Membership) -> Vec<VerifiedState> {
         let trust = &Trust { key_set_end_indexes: Vec::new(), ..self.network.build_trust() };
         let fetch_state = async |endpoint| {
@@ -157,9 +178,7 @@ impl Steward {
             VerifiedState::advance(trust, None, &update).ok()
         };
         let results = join_all(membership.list_coordinators().into_iter().map(fetch_state));
-        let mut states = Vec::from_iter(results.await.into_iter().flatten());
-        states.sort_by_key(|state| (state.checkpoint().signed().epoch_number(), state.tree_size()));
-        states
+        results.await.into_iter().flatten().collect()
     }
 
     /// Returns the number of the epoch. `logged` is the key set of the surviving log.

@@ -7,6 +7,7 @@ use vfq_core::entry::{Action, OwnerRestoration, Role, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::AttributeId;
 use vfq_core::keys::{SecretKey, Signed};
+use vfq_core::schema::Attribute;
 use vfq_core::state::{Catalog, OwnerRecord, RegistryState, StandingView, ViewKind, ViewRecord};
 use vfq_replica::Replica;
 
@@ -42,9 +43,18 @@ impl<'a> RecoveryPlan<'a> {
         for (id, lost) in (0..).map(AttributeId).zip(abandoned.attributes()) {
             let announced = lost.to_announced();
             let name = announced.name.clone();
-            if !self.has_attribute(abandoned, id) {
+            let [was_retired, is_retired] = [&logged_schema[..], self.state.catalog().attributes()]
+                .map(|schema| schema.get(id.index()).is_some_and(Attribute::is_retired));
+            // The restoration of an earlier attribute with this name can have retired this one.
+            if !self.has_attribute(abandoned, id)
+                || (is_retired && !was_retired && !lost.is_retired())
+            {
                 let action = Action::RestoreAttribute(id, announced);
                 self.restore_action(action, format_args!("the definition of attribute {name}"));
+            } else if was_retired && !lost.is_retired() {
+                self.add_line(format_args!(
+                    "Kept: the retirement of attribute {name}, which the lost checkpoint lacks."
+                ));
             }
             if !lost.is_retired() {
                 continue;
@@ -163,9 +173,8 @@ impl<'a> RecoveryPlan<'a> {
             restoration.row_count = 0;
         }
         let is_reset = logged.reset_count < restoration.reset_count;
-        let lacks_rows = logged.reset_count <= restoration.reset_count
-            && (restoration.row_count > if is_reset { 0 } else { logged.row_count }
-                || restoration.restores_empty_root(&kept));
+        let lacks_rows =
+            (is_reset && restoration.row_count > 0) || restoration.needs_row_comparison(&kept);
         let lacks_suspension = (restoration.suspended_reset_counts.iter())
             .any(|reset_count| !logged.suspended_reset_counts.contains(reset_count));
         let lacks_attribute = (restoration.attributes.iter())
@@ -251,7 +260,7 @@ fn list_missing_views<'a>(
 #[cfg(test)]
 mod tests {
     use vfq_core::ids::OwnerId;
-    use vfq_core::schema::{Attribute, ValueType};
+    use vfq_core::schema::ValueType;
     use vfq_replica::testing::{TestRegistry, derive_key};
 
     use super::*;
@@ -347,6 +356,22 @@ mod tests {
             assert!(held.iter().all(|held| held.attribute.index() >= catalog.attributes().len()));
             assert!(plan.report.contains("Lost: an unconfirmed announcement"), "{}", plan.report);
         }
+    }
+
+    #[test]
+    fn restoration_of_a_retired_attribute_keeps_its_successor_in_use() {
+        let (key, mut abandoned) =
+            (derive_key("steward", 0), announce_integers(OwnerId(0), "weight", 1, false));
+        let id = abandoned.state().get_owner(OwnerId(0)).unwrap().attributes[0].attribute;
+        abandoned.submit_action(Action::RetireAttributes(vec![id]), &key).unwrap();
+        let successor = Attribute::new("weight", ValueType::Integer { min: 0, max: 9 });
+        abandoned.announce_attribute(OwnerId(0), successor).unwrap();
+        let (catalog, survivor) =
+            (abandoned.state().catalog(), announce_integers(OwnerId(1), "height weight", 9, false));
+        let mut plan = RecoveryPlan::new(survivor.state().clone(), &key);
+        plan.restore_catalog(catalog);
+        assert!(plan.state.catalog().attributes() == catalog.attributes(), "{}", plan.report);
+        assert_eq!(list_missing_views(catalog, plan.state.catalog()).count(), 0);
     }
 
     #[test]

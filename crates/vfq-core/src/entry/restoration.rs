@@ -27,9 +27,20 @@ pub struct OwnerRestoration {
 }
 
 impl OwnerRestoration {
-    /// Returns whether `record` lacks an empty root, which shows that its reset took back all rows.
-    pub fn restores_empty_root(&self, record: &OwnerRecord) -> bool {
-        record.root_state == RootState::Reset && self.row_log_root == Blake3Hasher::hash_empty()
+    /// Returns whether the owner of `record` must compare its rows with the stated ones.
+    pub fn needs_row_comparison(&self, record: &OwnerRecord) -> bool {
+        record.reset_count == self.reset_count
+            && match record.root_state {
+                RootState::Incomplete { .. } => record.get_confirmed_row_count() < self.row_count,
+                // An empty root shows that the reset took back all rows.
+                RootState::Reset if self.row_log_root == Blake3Hasher::hash_empty() => true,
+                // A restored owner can have published as many other rows since the loss.
+                _ => {
+                    self.row_count > record.row_count()
+                        || (self.row_count > 0
+                            && self.row_log_root != record.get_confirmed_row_log_root())
+                }
+            }
     }
 }
 

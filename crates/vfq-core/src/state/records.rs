@@ -72,7 +72,7 @@ pub enum RootState {
     Reset,
     /// The root lacks the row commitment that the network's format version requires.
     LacksRowCommitment,
-    /// A disaster has cost the log a root with more rows, which the owner has yet to publish again.
+    /// A disaster has cost the log a root, and the owner has yet to publish one with its rows.
     Incomplete {
         /// Whether the steward has also reset the owner since the root.
         is_reset: bool,
@@ -222,7 +222,7 @@ impl OwnerRecord {
     /// Returns the `row_count` of a lost root that has more rows, or else [`Self::row_count`].
     pub fn get_confirmed_row_count(&self) -> u64 {
         match self.root_state {
-            RootState::Incomplete { row_count, .. } => row_count,
+            RootState::Incomplete { row_count, .. } => row_count.max(self.row_count()),
             _ => self.row_count(),
         }
     }
@@ -231,7 +231,11 @@ impl OwnerRecord {
     /// [`Hash::ZERO`] if the owner has had no root since its enrollment or reset.
     pub fn get_confirmed_row_log_root(&self) -> Hash {
         match (self.root_state, self.current_root()) {
-            (RootState::Incomplete { row_log_root, .. }, _) => row_log_root,
+            (RootState::Incomplete { row_count, row_log_root, .. }, _)
+                if row_count >= self.row_count() =>
+            {
+                row_log_root
+            }
             (_, root) => root.map_or(Hash::ZERO, |root| root.row_log_root),
         }
     }

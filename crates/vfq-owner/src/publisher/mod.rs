@@ -130,7 +130,7 @@ impl Publisher {
         if is_state_current {
             self.next_root = next_root;
         }
-        let Some(row_count) = self.reconcile_rows(record).await? else {
+        let Some(row_count) = self.reconcile_rows(state).await? else {
             self.discard_head();
             return Ok(None);
         };
@@ -172,8 +172,15 @@ impl Publisher {
             let root = head.version.root();
             let lacks_commitment = root.row_commitment.is_none()
                 && state.catalog().format_version() > FormatVersion::V1;
+            // Only a new root ends this state, even if the logged one has the rows of the lost one.
+            let is_excluded = matches!(record.root_state, RootState::Incomplete { .. })
+                && record.current_root() == Some(root)
+                && root.row_count == record.get_confirmed_row_count();
             head.publication.is_some()
-                && (root.row_count < row_count || head.backfill.is_some() || lacks_commitment)
+                && (root.row_count < row_count
+                    || is_excluded
+                    || head.backfill.is_some()
+                    || lacks_commitment)
         });
         if !needs_version {
             let is_idle =
@@ -221,7 +228,11 @@ impl Publisher {
     }
 
     /// Returns the number of rows to publish, or `None` if committed rows are lost.
-    async fn reconcile_rows(&mut self, record: &OwnerRecord) -> Result<Option<u64>, OwnerError> {
+    async fn reconcile_rows(
+        &mut self,
+        state: &VerifiedOwnerState,
+    ) -> Result<Option<u64>, OwnerError> {
+        let (record, epoch_number) = (state.record(), state.catalog().key_set().body.epoch.number);
         let NextRoot { base_row_count, base_row_log_root, .. } = self.next_root;
         let (logged_row_count, logged_root, has_root) = match record.root_state {
             RootState::Incomplete { row_count, row_log_root, .. }
@@ -231,12 +242,16 @@ impl Publisher {
             }
             _ => (base_row_count, base_row_log_root, record.current_root().is_some()),
         };
-        let reset_count = record.reset_count;
+        let (reset_count, root_state) = (record.reset_count, record.root_state);
         let reconcile = move |store: &mut RowStore| {
-            if !store.reconcile_resets(reset_count, has_root.then_some(logged_row_count))? {
+            let published_row_count = has_root.then_some(logged_row_count);
+            if !store.reconcile_resets(reset_count, epoch_number, published_row_count)? {
                 return Ok(None);
             }
             store.reconcile(logged_row_count, logged_root)?;
+            if let RootState::Incomplete { row_count, row_log_root, .. } = root_state {
+                store.compare_lost_root(row_count, row_log_root)?;
+            }
             Ok(store.loss().is_none().then(|| (store.row_count(), store.count_confirmed_rows())))
         };
         let job = self.context.run_job(Queue::Disk, move |context| context.access_rows(reconcile));

@@ -47,6 +47,8 @@ pub struct RowStore {
     min_schema_version: SchemaVersion,
     /// The size and root of the logged row log, once known.
     logged: Option<(u64, Hash)>,
+    /// The last argument of [`Self::reconcile_resets`] that the rows have passed.
+    logged_reset_count: Option<u32>,
     /// The longest prefix of the rows that has matched a logged root.
     verified_prefix: RowLogRange,
     loss: Option<RowLoss>,
@@ -115,6 +117,7 @@ impl RowStore {
             staged_omits_attributes: false,
             min_schema_version: SchemaVersion::default(),
             logged: None,
+            logged_reset_count: None,
             verified_prefix: RowLogRange::empty(0),
             loss: None,
         };
@@ -400,9 +403,12 @@ impl RowStore {
     /// Adopts the log's `reset_count`, and returns `true`. Returns `false` and sets [`Self::loss`]
     /// if the file predates a reset and holds more than the `logged_row_count` rows that were
     /// published since, because the reset may have taken the others back.
+    ///
+    /// The stored count falls only in a later epoch. Until then, the steward can restore the reset.
     pub fn reconcile_resets(
         &mut self,
         reset_count: u32,
+        epoch_number: u32,
         logged_row_count: Option<u64>,
     ) -> Result<bool, FileError> {
         let stored_count = self.index.reset_count;
@@ -417,11 +423,17 @@ impl RowStore {
             (self.logged, self.loss) = (None, Some(RowLoss::Diverged { logged_row_count }));
             return Ok(false);
         }
-        if stored_count.unwrap_or(0) != reset_count {
+        if self.logged_reset_count.or(stored_count).unwrap_or(0) != reset_count {
             self.require_schema_version(SchemaVersion { reset_count, attribute_count: 0 });
-            self.write_durably(&RowRecord::ResetCount(reset_count))?;
         }
-        self.index.reset_count = Some(reset_count);
+        let stored_count = stored_count.unwrap_or(0);
+        let is_later_epoch = self.index.reset_epoch_number < epoch_number;
+        if stored_count < reset_count || (stored_count > 0 && is_later_epoch) {
+            self.abort_load();
+            self.write_durably(&RowRecord::ResetCount { reset_count, epoch_number })?;
+        }
+        self.index.reset_count.get_or_insert(reset_count);
+        self.logged_reset_count = Some(reset_count);
         Ok(true)
     }
 
@@ -457,6 +469,17 @@ impl RowStore {
             }
             self.discard_unconfirmed_loads(u64::MAX)?;
         };
+        Ok(())
+    }
+
+    /// Sets [`Self::loss`] unless the rows that [`Self::reconcile`] has accepted start with those of
+    /// a root that the log has lost.
+    pub fn compare_lost_root(&mut self, row_count: u64, root: Hash) -> Result<(), FileError> {
+        if self.loss.is_none() && self.read_row_log(0..row_count)?.root() != root {
+            self.abort_load();
+            (self.logged, self.loss) =
+                (None, Some(RowLoss::Diverged { logged_row_count: row_count }));
+        }
         Ok(())
     }
 

@@ -41,8 +41,9 @@ pub(super) enum RowRecord<'a> {
     CheckedLoad { load: LoadRecord, column_digest: u64, reset_count: Option<u32> },
     /// Sets or removes the records of attributes.
     Attributes(Vec<(AttributeId, Option<HeldAttribute>)>),
-    /// The owner publishes the earlier loads after this number of resets.
-    ResetCount(u32),
+    /// The owner publishes the earlier loads after this number of resets, which the log had in
+    /// this epoch.
+    ResetCount { reset_count: u32, epoch_number: u32 },
     /// A load that added no row.
     EmptyLoad(EmptyLoad),
     /// A load that added no row, because earlier loads had all rows of its file.
@@ -121,6 +122,8 @@ pub(super) struct LoadIndex {
     pub confirmed_row_count: u64,
     /// The number of resets after which the loads are published. Earlier programs stored none.
     pub reset_count: Option<u32>,
+    /// The latest epoch in which the log had a `reset_count` above 0.
+    pub reset_epoch_number: u32,
     pub attributes: BTreeMap<AttributeId, HeldAttribute>,
     /// For each announced attribute that has values, the keys of the `loads` with those.
     pub loads_by_attribute: BTreeMap<AttributeId, BTreeSet<u64>>,
@@ -188,7 +191,9 @@ impl LoadIndex {
                     self.attributes.extend(held.clone().map(|held| (*id, held)));
                 }
             }
-            RowRecord::ResetCount(reset_count) => self.reset_count = Some(*reset_count),
+            &RowRecord::ResetCount { reset_count, epoch_number } => {
+                (self.reset_count, self.reset_epoch_number) = (Some(reset_count), epoch_number);
+            }
             RowRecord::EmptyLoad(load) => self.empty_loads.push(load.clone()),
             RowRecord::RepeatedLoad(repeated @ RepeatedLoad { load, .. }) => {
                 if !self.has_empty_load(load) {

@@ -10,6 +10,7 @@ use vfq_core::state::OwnerStatus;
 use vfq_net::proofs::MissingReason;
 use vfq_owner::{OwnerError, OwnerHandle, RowLoss};
 use vfq_replica::testing::{TestRegistry, derive_key};
+use vfq_rows::RowBatch;
 
 use crate::coordinator::WriteHandling;
 use crate::harness::*;
@@ -161,8 +162,7 @@ async fn backup_from_before_a_lost_reset_does_not_publish_removed_rows() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a load before the restoration stops the owner")]
-async fn known_issue_load_before_a_restored_reset_does_not_stop_the_owner() {
+async fn load_before_a_restored_reset_does_not_stop_the_owner() {
     let (network, batches) = (Network::start(), generate_batches::<3>());
     let owner = network.start_loaded_owner(&batches[..1]).await;
     let earlier = network.coordinators.read_registry(Clone::clone);
@@ -177,11 +177,85 @@ async fn known_issue_load_before_a_restored_reset_does_not_stop_the_owner() {
 
     network.submit_action(Action::RestoreOwner((&lost_record).into()));
     let owner = network.start_owner().await;
-    let is_stopped = load_batch(&owner, &batches[2]).await.is_err();
-    if is_stopped {
+    load_batch(&owner, &batches[2]).await.unwrap();
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn reset_that_an_epoch_has_abandoned_lets_no_backup_pass_the_next_one() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    network.start_loaded_owner(&batches).await.shutdown().await;
+    let earlier = network.coordinators.read_registry(Clone::clone);
+    network.submit_action(Action::ResetOwner(OWNER));
+    lose_writes(&network, network.start_loaded_owner(&[]).await, earlier).await;
+    let catalog = network.get_catalog();
+    let mut key_set = catalog.key_set().body.clone();
+    (key_set.sequence, key_set.epoch.number) = (1, 1);
+    let write =
+        Write::InstallKeySet(Signed::sign(key_set, catalog.network(), &derive_key("steward", 0)));
+    network.coordinators.update_registry(|registry| drop(registry.submit(&write).unwrap()));
+    network.start_loaded_owner(&[]).await.shutdown().await;
+    let backup = fs::read(network.get_path("rows")).unwrap();
+
+    restore_rows(&network, &[]);
+    network.submit_action(Action::ResetOwner(OWNER));
+    network.start_loaded_owner(&batches[..1]).await.shutdown().await;
+    restore_rows(&network, &backup);
+    let error = load_batch(&network.start_owner().await, &generate_batch(1)).await.err();
+    assert_eq!(error, Some(OwnerError::RowsLost(RowLoss::Diverged { logged_row_count: 100 })));
+}
+
+/// Loses the root of the second of `batches`, and loads the others before its restoration.
+async fn load_before_restoration(
+    network: &Network,
+    batches: &[RowBatch],
+    is_restored: bool,
+) -> OwnerHandle {
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    let backup = fs::read(network.get_path("rows")).unwrap();
+    let earlier = network.coordinators.read_registry(Clone::clone);
+    load_batch(&owner, &batches[1]).await.unwrap();
+    let lost_record = network.get_record();
+    lose_writes(network, owner, earlier).await;
+    if is_restored {
+        restore_rows(network, &backup);
+    }
+    let owner = network.start_loaded_owner(&[]).await;
+    for batch in &batches[2..] {
+        load_batch(&owner, batch).await.unwrap();
+    }
+    owner.shutdown().await;
+    network.submit_action(Action::RestoreOwner((&lost_record).into()));
+    network.start_owner().await
+}
+
+#[tokio::test]
+async fn loads_before_the_restoration_do_not_hide_the_rows_of_a_lost_root() {
+    let batches = [100, 200, 150, 50, 70].map(generate_batch);
+    for batch_count in [4, 5] {
+        let network = Network::start();
+        let owner = load_before_restoration(&network, &batches[..batch_count], true).await;
+        let expected =
+            OwnerError::RowsLost(RowLoss::Diverged { logged_row_count: count_rows(&batches[..2]) });
+        assert_eq!(load_batch(&owner, &generate_batch(1)).await.err(), Some(expected));
+        assert_eq!(network.get_record().get_status(), OwnerStatus::NoRoot);
         network.submit_action(Action::ResetOwner(OWNER));
         wait_until(|| owner.get_status().is_ready).await;
-        network.assert_committed_rows(&batches[..2]).await;
+        network.assert_committed_rows(&[&batches[..1], &batches[2..batch_count]].concat()).await;
     }
-    assert!(!is_stopped, "known issue: a load before the restoration stops the owner");
+    let network = Network::start();
+    let _owner = load_before_restoration(&network, &batches, false).await;
+    wait_until(|| network.get_record().get_status() == OwnerStatus::Active).await;
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a load before the restoration stops a restored owner")]
+async fn known_issue_load_before_the_restoration_does_not_stop_a_restored_owner() {
+    let (network, batches) = (Network::start(), generate_batches::<3>());
+    let owner = load_before_restoration(&network, &batches, true).await;
+    assert!(
+        load_batch(&owner, &batches[1]).await.is_ok(),
+        "known issue: a load before the restoration stops a restored owner"
+    );
 }

@@ -1,12 +1,16 @@
 //! How commands find an analyst's configuration and open a session with it.
 
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use vfq_client::{ClientConfig, Session, SessionOptions};
-use vfq_verify::VerifiedState;
+use vfq_admin::Steward;
+use vfq_client::{ClientConfig, QueryError, Session, SessionOptions};
+use vfq_core::entry::Action;
+use vfq_verify::{VerifiedReceipt, VerifiedState};
 
 use crate::exit::{CommandResult, Failure};
+use crate::output::print_diagnostic;
 use crate::process::block_on;
 
 #[derive(clap::Args)]
@@ -28,4 +32,47 @@ pub async fn open_session(config_file: &Path, timeout: Option<Duration>) -> Comm
 /// Returns the registry state at a fresh checkpoint.
 pub fn fetch_state(config_file: &Path) -> CommandResult<VerifiedState> {
     block_on(async { Ok(open_session(config_file, None).await?.state()) })
+}
+
+/// A session for a change that only the steward may make.
+pub struct StewardSession {
+    pub session: Session,
+    /// No [`Steward`] stays open, because its lock would let a coordinator delay a revocation.
+    config_file: PathBuf,
+}
+
+impl StewardSession {
+    /// Updates `config_file` from the network file, if its directory is writable, and connects.
+    pub async fn open(config_file: &Path) -> CommandResult<Self> {
+        if let Ok(steward) = Steward::open(config_file)
+            && let Err(error) = steward.refresh_configuration()
+        {
+            print_diagnostic(format!("note: the configuration may be outdated: {error}"));
+        }
+        Ok(Self {
+            session: open_session(config_file, None).await?,
+            config_file: config_file.to_owned(),
+        })
+    }
+
+    /// Logs `action`, and saves the resulting state for `vfq steward recover`.
+    pub async fn submit_action(&self, action: Action) -> Result<VerifiedReceipt, QueryError> {
+        let receipt = self.session.submit_action(action).await?;
+        if Steward::open(&self.config_file).is_ok() {
+            let save_state = async {
+                let state = self.session.sync().await?;
+                let steward = Steward::open(&self.config_file)?;
+                anyhow::Ok(steward.save_state(state.checkpoint().root(), &state)?)
+            };
+            save_state.await.unwrap_or_else(report_unsaved_state);
+        }
+        Ok(receipt)
+    }
+}
+
+/// Reports an `error` that must not fail the command, because its change is logged.
+pub fn report_unsaved_state(error: impl Display) {
+    print_diagnostic(format!(
+        "note: the change is logged, but only a coordinator can restore it after a disaster: {error}"
+    ));
 }

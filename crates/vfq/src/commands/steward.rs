@@ -14,6 +14,7 @@ use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::NetworkId;
 use vfq_files::read_toml;
 
+use super::session::report_unsaved_state;
 use crate::exit::{CommandResult, Failure};
 use crate::output::{Format, escape_for_terminal, print_diagnostic, print_listing};
 use crate::process::block_on;
@@ -153,7 +154,11 @@ impl StewardCommand {
                 change.apply_plan(false, |membership| membership.plan_revocations(&names))
             }
             Self::Retire { config, names } => block_on(async {
-                let count = Steward::open(&config)?.retire_attributes(&names).await?;
+                let steward = Steward::open(&config)?;
+                let count = steward.retire_attributes(&names).await?;
+                if count > 0 {
+                    steward.save_current_state().await.unwrap_or_else(report_unsaved_state);
+                }
                 Ok(writeln!(
                     stdout(),
                     "Retired {count} attribute{}.",
@@ -242,15 +247,19 @@ impl RosterArguments {
 }
 
 async fn recover_network(steward: &mut Steward) -> CommandResult {
-    Ok(write!(stdout(), "{}", steward.recover_network().await?)?)
+    let report = steward.recover_network().await?;
+    steward.save_current_state().await.unwrap_or_else(report_unsaved_state);
+    Ok(write!(stdout(), "{report}")?)
 }
 
 async fn upgrade_network(config_file: &Path) -> CommandResult {
     let current = FormatVersion::CURRENT;
-    let previous = Steward::open(config_file)?.upgrade_network().await?;
+    let steward = Steward::open(config_file)?;
+    let previous = steward.upgrade_network().await?;
     if previous == current {
         return Ok(writeln!(stdout(), "The network already has format version {current}.")?);
     }
+    steward.save_current_state().await.unwrap_or_else(report_unsaved_state);
     let effect =
         if previous == FormatVersion::V1 { " Owners now commit to their rows." } else { "" };
     Ok(writeln!(

@@ -5,10 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
 use serde_json::json;
-use vfq_admin::Steward;
 use vfq_catalog::default_views::SHARED_SLOT;
 use vfq_catalog::disclosure::{check_scan, to_row_scan};
-use vfq_client::{QueryError, Session};
+use vfq_client::QueryError;
 use vfq_core::entry::Action;
 use vfq_core::ids::ViewId;
 use vfq_core::state::StandingView;
@@ -16,7 +15,7 @@ use vfq_replica::{ATTRIBUTE_VIEW_SLOT, Rejection};
 use vfq_sql::{describe_view, estimate_view_cells, parse_view};
 
 use super::listing::ListingCommand;
-use super::session::open_session;
+use super::session::StewardSession;
 use crate::exit::{CommandResult, Failure};
 use crate::output::{locate_sql_error, print_listing};
 use crate::process::block_on;
@@ -81,9 +80,8 @@ fn list_views(listing: &ListingCommand) -> CommandResult {
 }
 
 async fn create_view(CreateArguments { config, slot, sql }: CreateArguments) -> CommandResult {
-    Steward::refresh_configuration(&config)?;
-    let session = open_session(&config, None).await?;
-    let state = session.state();
+    let steward = StewardSession::open(&config).await?;
+    let state = steward.session.state();
     let schema = state.catalog().attributes();
     let definition = parse_view(&sql, schema)
         .map_err(|error| locate_sql_error(QueryError::Sql { sql, error }))?;
@@ -91,8 +89,8 @@ async fn create_view(CreateArguments { config, slot, sql }: CreateArguments) -> 
         .map_err(Failure::usage)?;
     let estimated_cell_count = estimate_view_cells(&definition, schema);
     let view = StandingView { definition: definition.clone(), slot, estimated_cell_count };
-    submit_change(&session, Action::DeclareStandingView(view)).await?;
-    let state = session.sync().await?;
+    submit_change(&steward, Action::DeclareStandingView(view)).await?;
+    let state = steward.session.sync().await?;
     let record = state.catalog().find_view(&definition).context("the view was removed again")?;
     writeln!(
         io::stdout(),
@@ -103,15 +101,14 @@ async fn create_view(CreateArguments { config, slot, sql }: CreateArguments) -> 
 }
 
 async fn retire_view(RetireArguments { config, view_id }: RetireArguments) -> CommandResult {
-    Steward::refresh_configuration(&config)?;
-    let session = open_session(&config, None).await?;
-    submit_change(&session, Action::RetireView(ViewId(view_id))).await?;
+    let steward = StewardSession::open(&config).await?;
+    submit_change(&steward, Action::RetireView(ViewId(view_id))).await?;
     writeln!(io::stdout(), "Retired view {view_id}.")?;
     Ok(())
 }
 
-async fn submit_change(session: &Session, action: Action) -> CommandResult {
-    session.submit_action(action).await.map(drop).map_err(|error| match error {
+async fn submit_change(steward: &StewardSession, action: Action) -> CommandResult {
+    steward.submit_action(action).await.map(drop).map_err(|error| match error {
         QueryError::Rejected(Rejection::Unauthorized(_)) => {
             anyhow!("only the steward can declare or retire a view").into()
         }

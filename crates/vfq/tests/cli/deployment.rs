@@ -81,6 +81,14 @@ impl Deployment {
         last_output.unwrap()
     }
 
+    /// Returns the first output of a command whose exit code is not 5.
+    #[track_caller]
+    pub fn run_until_available(&self, arguments: &str) -> Output {
+        let mut output = None;
+        wait_until(arguments, || output.insert(self.run_command(arguments)).exit_code != Some(5));
+        output.unwrap()
+    }
+
     /// Returns the standard output of [`Self::repeat_with`].
     #[track_caller]
     pub fn repeat_command(&self, arguments: &str) -> String {

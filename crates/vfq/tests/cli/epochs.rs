@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Instant;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use vfq_coordinator::limits::WARM_UP_TIME;
 use vfq_core::format_version::FormatVersion;
 
@@ -76,6 +76,13 @@ fn replace_missing_node(deployment: &mut Deployment) {
     fs::remove_dir_all(deployment.get_path("r2")).unwrap();
     deployment.initialize_party("registry", "r2");
     deployment.repeat_command(&format!("steward rotate {STEWARD} r2.csv"));
+}
+
+/// Returns the `member` of each item that the listing `command` prints.
+fn list_values(deployment: &Deployment, command: &str, member: &str) -> Vec<Value> {
+    let command = format!("{command} --config alice/analyst.toml --format json");
+    let listing = deployment.repeat_with(&command, &[]).parse_json();
+    listing.as_array().unwrap().iter().map(|item| item.get(member).unwrap().clone()).collect()
 }
 
 fn restart_coordinators(deployment: &mut Deployment) {
@@ -309,23 +316,76 @@ fn known_issue_accepts_lost_checkpoints_after_an_early_node_replacement() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a reset is lost if every coordinator restarts")]
-fn known_issue_restores_a_reset_that_no_coordinator_remembers() {
+fn restores_a_reset_that_no_coordinator_remembers() {
     let mut deployment = start_with_lagging_node();
     deployment.kill_server("clinic");
     deployment.repeat_command(&format!("owner reset {STEWARD} 0"));
+    let expected = list_values(&deployment, "owners", "reset_count");
+    deployment.replace_lost_majority();
+    restart_coordinators(&mut deployment);
+    let report = deployment.recover_network();
+    assert!(report.contains("Unknown: later lost writes"), "{report}");
+    assert_eq!(list_values(&deployment, "owners", "reset_count"), expected);
+}
+
+#[test]
+fn restores_upgrades_and_retirements_that_no_coordinator_remembers() {
+    let mut deployment = Deployment::start(FormatVersion::V2);
+    deployment.repeat_command("owner announce --config clinic/owner.toml flag --type boolean");
+    for (command, argument, expected) in [
+        ("steward upgrade", "", "Restored: the upgrade to format version 3."),
+        ("view retire", "0", "Restored: the retirement of standing view 0."),
+        ("steward retire", "flag", "Restored: the retirement of attribute flag."),
+    ] {
+        deployment.wait_until_all_nodes_are_current();
+        deployment.kill_server("r0");
+        deployment.repeat_command(&format!("{command} {STEWARD} {argument}"));
+        deployment.replace_lost_majority();
+        COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+        let report = deployment.recover_network();
+        assert!(report.contains(expected), "{report}");
+        deployment.join_and_start(&COORDINATORS);
+    }
+}
+
+#[test]
+fn second_disaster_keeps_the_exclusion_of_an_epoch_that_no_coordinator_has_seen() {
+    let mut deployment = start_with_lagging_node();
+    deployment.kill_server("clinic");
+    deployment.replace_lost_majority();
+    // The coordinators know the key of no other node.
+    deployment.kill_server("r0");
+    deployment.recover_network();
+    deployment.replace_lost_majority();
+    deployment.recover_network();
+    assert_eq!(list_values(&deployment, "owners", "status"), [json!("no_root")]);
+}
+
+#[test]
+fn retirement_on_a_shortened_log_keeps_the_saved_reset() {
+    let mut deployment = start_with_restored_nodes(|deployment| {
+        deployment.kill_server("clinic");
+        deployment.repeat_command(&format!("owner reset {STEWARD} 0"));
+    });
+    restart_coordinators(&mut deployment);
+    deployment.start_server("clinic");
+    deployment.repeat_command("owner announce --config clinic/owner.toml flag --type boolean");
+    let output = deployment.run_until_available(&format!("steward retire {STEWARD} flag"));
+    output.assert_failure(4, "the log lacks checkpoint");
+    deployment.recover_network();
+    assert_ne!(list_values(&deployment, "owners", "reset_count"), [json!(0)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a root is lost if every coordinator restarts")]
+fn known_issue_excludes_an_owner_whose_lost_root_no_coordinator_remembers() {
+    let mut deployment = start_with_lagging_node();
+    deployment.kill_server("clinic");
     deployment.replace_lost_majority();
     restart_coordinators(&mut deployment);
     deployment.recover_network();
-    let mut reset_count = None;
-    wait_until("the owners are listed", || {
-        let output = deployment.run_command("owners --config alice/analyst.toml --format json");
-        reset_count =
-            (output.exit_code == Some(0)).then(|| output.parse_json()[0]["reset_count"].take());
-        reset_count.is_some()
-    });
     assert!(
-        reset_count == Some(json!(1)),
-        "known issue: a reset is lost if every coordinator restarts"
+        list_values(&deployment, "owners", "status") == [json!("no_root")],
+        "known issue: a root is lost if every coordinator restarts"
     );
 }

@@ -7,7 +7,7 @@ use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::format_version::FormatVersion;
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
-use crate::harness::wait_until;
+use crate::harness::{Output, wait_until};
 
 const SQL: &str = "SELECT COUNT(*) FROM records";
 
@@ -18,6 +18,34 @@ fn back_up_steward(deployment: &Deployment) -> impl Fn() + use<> {
         (fs::read(&path).unwrap(), path)
     });
     move || files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap())
+}
+
+fn replace_all_coordinators(deployment: &mut Deployment) {
+    deployment.enroll_party("coordinator", "c2");
+    deployment.join_and_start(&["c2"]);
+    for name in COORDINATORS {
+        deployment.repeat_command(&format!("steward revoke {STEWARD} {name}"));
+        deployment.kill_server(name);
+    }
+}
+
+/// Rotates the key of each of `names` twice, and repeats its first rotation from an earlier backup.
+fn repeat_old_rotations(deployment: &mut Deployment, names: &[&str]) -> Vec<Output> {
+    let restore_backup = back_up_steward(deployment);
+    for name in names {
+        for roster in [format!("{name}-replaced"), format!("{name}-current")] {
+            deployment.write_roster(&roster, &format!("party rotate-key --dir {name}"));
+            deployment.repeat_command(&format!("steward rotate {STEWARD} {roster}.csv"));
+            deployment.join_network(name).assert_success();
+            if NODES.contains(name) {
+                deployment.kill_server(name);
+                deployment.join_and_start(&[name]);
+            }
+        }
+    }
+    restore_backup();
+    let commands = names.iter().map(|name| format!("steward rotate {STEWARD} {name}-replaced.csv"));
+    commands.map(|command| deployment.run_until_available(&command)).collect()
 }
 
 /// Returns a network in epoch 1, whose steward has restored a backup from the abandoned history.
@@ -104,12 +132,7 @@ fn does_not_revert_the_address_of_a_node() {
 fn recovers_with_a_backup_that_lacks_every_coordinator() {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
     let restore_backup = back_up_steward(&deployment);
-    deployment.enroll_party("coordinator", "c2");
-    deployment.join_and_start(&["c2"]);
-    for name in COORDINATORS {
-        deployment.repeat_command(&format!("steward revoke {STEWARD} {name}"));
-        deployment.kill_server(name);
-    }
+    replace_all_coordinators(&mut deployment);
     deployment.enroll_party("analyst", "bob");
     deployment.wait_until_all_nodes_are_current();
     deployment.kill_server("r0");
@@ -126,12 +149,7 @@ fn recovers_with_a_backup_that_lacks_every_coordinator() {
 fn latest_network_file_updates_the_coordinators_and_the_epoch_of_a_backup() {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
     let restore_backup = back_up_steward(&deployment);
-    deployment.enroll_party("coordinator", "c2");
-    deployment.join_and_start(&["c2"]);
-    for name in COORDINATORS {
-        deployment.repeat_command(&format!("steward revoke {STEWARD} {name}"));
-        deployment.kill_server(name);
-    }
+    replace_all_coordinators(&mut deployment);
     deployment.repeat_command(&format!("steward recover {STEWARD}"));
     let network_file = deployment.get_path("steward/network.vfq");
     let published = fs::read(&network_file).unwrap();
@@ -216,23 +234,32 @@ fn known_issue_does_not_revert_an_offline_move_of_a_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an old backup admits a replaced key")]
-fn known_issue_old_backup_does_not_admit_a_replaced_key_again() {
-    let deployment = Deployment::start(FormatVersion::CURRENT);
-    let restore_backup = back_up_steward(&deployment);
-    for name in ["replaced", "current"] {
-        deployment.write_roster(name, "party rotate-key --dir alice");
-        deployment.repeat_command(&format!("steward rotate {STEWARD} {name}.csv"));
-        deployment.join_network("alice").assert_success();
+fn old_backup_does_not_admit_a_replaced_key_again() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    for output in repeat_old_rotations(&mut deployment, &["alice", "clinic", "c1", "r2"]) {
+        output.assert_failure(2, "the public key belongs or belonged to");
     }
-    restore_backup();
-    let mut exit_code = None;
-    wait_until("the steward succeeds or refuses", || {
-        exit_code =
-            deployment.run_command(&format!("steward rotate {STEWARD} replaced.csv")).exit_code;
-        exit_code != Some(5)
-    });
-    assert_ne!(exit_code, Some(0), "known issue: an old backup admits a replaced key");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an old backup admits a replaced key")]
+fn known_issue_old_backup_admits_no_key_that_was_replaced_before_the_upgrade() {
+    let outputs = repeat_old_rotations(&mut Deployment::start(FormatVersion::V2), &["alice"]);
+    assert_ne!(outputs[0].exit_code, Some(0), "known issue: an old backup admits a replaced key");
+}
+
+#[test]
+fn resets_and_changes_views_although_its_files_cannot_be_written() {
+    let deployment = Deployment::start(FormatVersion::CURRENT);
+    // Permissions do not bind root, but no file can replace a directory.
+    fs::remove_file(deployment.get_path("steward/joined.vfq")).unwrap();
+    for name in ["joined.vfq", "state.vfq"] {
+        fs::create_dir(deployment.get_path("steward").join(name)).unwrap();
+    }
+    for command in ["owner reset", "view retire"] {
+        let output = deployment.run_until_available(&format!("{command} {STEWARD} 0"));
+        assert!(output.assert_success().stderr.contains("only a coordinator can restore it"));
+    }
 }
 
 #[test]

@@ -4,11 +4,10 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::anyhow;
-use vfq_admin::Steward;
-use vfq_client::{ClientConfig, Session};
 use vfq_core::entry::Action;
 use vfq_core::ids::OwnerId;
 
+use crate::commands::session::StewardSession;
 use crate::exit::{CommandResult, Failure};
 
 #[derive(clap::Args)]
@@ -22,13 +21,14 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self) -> CommandResult {
-        Steward::refresh_configuration(&self.config)?;
-        let config = ClientConfig::read(&self.config).map_err(Failure::usage)?;
-        let (session, owner) = (Session::connect(&config).await?, OwnerId(self.owner_id));
-        let row_count =
-            (session.state().get_owner(owner).map(|record| record.get_confirmed_row_count()))
-                .ok_or_else(|| Failure::usage(anyhow!("owner {owner} is not enrolled")))?;
-        let receipt = session.submit_action(Action::ResetOwner(owner)).await?;
+        let (steward, owner) = (StewardSession::open(&self.config).await?, OwnerId(self.owner_id));
+        let row_count = (steward
+            .session
+            .state()
+            .get_owner(owner)
+            .map(|record| record.get_confirmed_row_count()))
+        .ok_or_else(|| Failure::usage(anyhow!("owner {owner} is not enrolled")))?;
+        let receipt = steward.submit_action(Action::ResetOwner(owner)).await?;
         writeln!(
             io::stdout(),
             "reset owner {owner} at log index {}; its commitment to {row_count} rows is void, and \

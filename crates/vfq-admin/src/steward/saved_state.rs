@@ -1,0 +1,48 @@
+//! The steward's copy of the registry state after its last reset, view change, retirement, upgrade
+//! or recovery. The network file holds none of those, and a restarted coordinator remembers nothing.
+
+use std::path::PathBuf;
+
+use vfq_core::hash::Hash;
+use vfq_core::state::{RegistryState, StateDelta};
+use vfq_files::{FileError, FileFormat, resolve_path};
+
+use super::Steward;
+
+const STATE_FILE: &str = "state.vfq";
+const STATE_FORMAT: FileFormat = FileFormat { magic: b"vfq-steward-state\n", version: 1 };
+
+impl Steward {
+    /// Stores the verified `state`, whose checkpoint has `log_root`, for [`Self::recover_network`].
+    pub fn save_state(&self, log_root: Hash, state: &RegistryState) -> Result<(), FileError> {
+        // A concurrent command can have saved a later one.
+        if let Ok(Some((_, saved))) = self.read_saved_state(state)
+            && saved.tree_size() > state.tree_size()
+        {
+            return Ok(());
+        }
+        STATE_FORMAT.write(&self.get_state_file(), &(log_root, state.delta_since(0)))
+    }
+
+    /// Returns the arguments of the last [`Self::save_state`], unless the epoch of `logged` is later.
+    pub(super) fn read_saved_state(
+        &self,
+        logged: &RegistryState,
+    ) -> Result<Option<(Hash, RegistryState)>, FileError> {
+        let path = self.get_state_file();
+        let (log_root, delta): (Hash, StateDelta) = match STATE_FORMAT.read(&path) {
+            Err(error) if error.is_not_found() => return Ok(None),
+            result => result?,
+        };
+        let saved = RegistryState::apply_delta(None, &delta)
+            .map_err(|error| FileError::invalid(&path, error))?;
+        let [saved_epoch, logged_epoch] =
+            [&saved, logged].map(|state| state.catalog().key_set().body.epoch.number);
+        let is_relevant = saved.network() == logged.network() && saved_epoch >= logged_epoch;
+        Ok(is_relevant.then_some((log_root, saved)))
+    }
+
+    fn get_state_file(&self) -> PathBuf {
+        resolve_path(&self.config_file, STATE_FILE.as_ref())
+    }
+}
