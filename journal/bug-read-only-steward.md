@@ -5,4 +5,5 @@
 - **Cause:** [An earlier fix](bug-steward-backup-keeps-old-coordinators.md) made them update the configuration first.
 - **Fix:** A failure of that update is a note.
 - **Test:** `resets_and_changes_views_although_its_files_cannot_be_written`
-- **Cost:** None.
+- **Cost:** Unlike `d04b6dd`, they need a `session_file` in a writable directory, because [an unwritable one hid a
+  rollback](bug-session-file-faults.md).
