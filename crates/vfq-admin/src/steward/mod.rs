@@ -125,12 +125,13 @@ impl Steward {
 
     /// Raises the network to [`FormatVersion::CURRENT`], and returns the version that it had.
     pub async fn upgrade_network(&self) -> Result<FormatVersion, AdminError> {
-        let mut session = RegistrySession::new(&self.network, &self.key);
-        let state = session.fetch_state().await?;
+        let (mut session, state) = self.open_checked_session().await?;
         let version = state.catalog().format_version();
         if version < FormatVersion::CURRENT {
             let action = Action::Upgrade(FormatVersion::CURRENT);
-            self.submit_action(&mut session, &state, action).await?;
+            session
+                .submit_writes(&[Write::sign_request(action, state.catalog(), &self.key)])
+                .await?;
         }
         Ok(version)
     }
@@ -139,12 +140,13 @@ impl Steward {
     ///
     /// An attribute that has taken the name of a retired one must be given as `NAME:ID`.
     pub async fn retire_attributes(&self, names: &[String]) -> Result<usize, AdminError> {
-        let mut session = RegistrySession::new(&self.network, &self.key);
-        let state = session.fetch_state().await?;
+        let (mut session, state) = self.open_checked_session().await?;
         let ids = Vec::from_iter(select_attributes(state.catalog().attributes(), names)?);
         let count = ids.len();
         if count > 0 {
-            self.submit_action(&mut session, &state, Action::RetireAttributes(ids)).await?;
+            let write =
+                Write::sign_request(Action::RetireAttributes(ids), state.catalog(), &self.key);
+            session.submit_writes(&[write]).await?;
         }
         Ok(count)
     }
@@ -156,19 +158,16 @@ impl Steward {
         Ok(self.save_state(log_root, &state)?)
     }
 
-    /// Logs `action`, unless the log has lost the saved state, which the caller would then replace.
-    async fn submit_action(
-        &self,
-        session: &mut RegistrySession,
-        state: &Replica,
-        action: Action,
-    ) -> Result<(), AdminError> {
-        if let Ok(Some((log_root, saved))) = self.read_saved_state(state)
-            && !session.has_checkpoint(log_root, &saved, state).await?
+    /// Fails if the log has lost the saved state, which the caller would then replace.
+    async fn open_checked_session(&self) -> Result<(RegistrySession, Replica), AdminError> {
+        let session = RegistrySession::new(&self.network, &self.key);
+        let state = session.fetch_state().await?;
+        if let Ok(Some((log_root, saved))) = self.read_saved_state(&state)
+            && !session.has_checkpoint(log_root, &saved, &state).await?
         {
             return Err(AdminError::LostCheckpoint(saved.tree_size()));
         }
-        session.submit_writes(&[Write::sign_request(action, state.catalog(), &self.key)]).await
+        Ok((session, state))
     }
 
     /// Signs the changes of members and owners, and checks them against the registry's rules.

@@ -156,9 +156,7 @@ impl StewardCommand {
             Self::Retire { config, names } => block_on(async {
                 let steward = Steward::open(&config)?;
                 let count = steward.retire_attributes(&names).await?;
-                if count > 0 {
-                    steward.save_current_state().await.unwrap_or_else(report_unsaved_state);
-                }
+                steward.save_current_state().await.unwrap_or_else(report_unsaved_state);
                 Ok(writeln!(
                     stdout(),
                     "Retired {count} attribute{}.",
@@ -256,10 +254,10 @@ async fn upgrade_network(config_file: &Path) -> CommandResult {
     let current = FormatVersion::CURRENT;
     let steward = Steward::open(config_file)?;
     let previous = steward.upgrade_network().await?;
+    steward.save_current_state().await.unwrap_or_else(report_unsaved_state);
     if previous == current {
         return Ok(writeln!(stdout(), "The network already has format version {current}.")?);
     }
-    steward.save_current_state().await.unwrap_or_else(report_unsaved_state);
     let effect =
         if previous == FormatVersion::V1 { " Owners now commit to their rows." } else { "" };
     Ok(writeln!(
