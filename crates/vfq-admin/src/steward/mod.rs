@@ -3,6 +3,7 @@
 mod recovery;
 mod recovery_plan;
 mod registry_nodes;
+mod saved_state;
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
@@ -58,18 +59,13 @@ impl Steward {
         })
     }
 
-    /// Updates `config_file` and its trust file if they are the steward's, and the network file
-    /// beside them is newer than the one from which they were derived.
-    pub fn refresh_configuration(config_file: &Path) -> Result<(), AdminError> {
-        let [network_revision, joined_revision] = [NETWORK_FILE, JOINED_FILE].map(|name| {
-            Some(Network::read(&resolve_path(config_file, name.as_ref())).ok()?.revision)
-        });
-        if network_revision > joined_revision
-            && let Ok(steward) = Self::open(config_file)
-        {
-            steward.write_configuration()?;
+    /// Updates the configuration and its trust file, if the network file is newer than the one from
+    /// which they were derived.
+    pub fn refresh_configuration(&self) -> Result<(), FileError> {
+        match Network::read(&resolve_path(&self.config_file, JOINED_FILE.as_ref())) {
+            Ok(joined) if joined.revision >= self.network.revision => Ok(()),
+            _ => self.write_configuration(),
         }
-        Ok(())
     }
 
     /// Connects to the registry, and brings [`Self::network`] up to date with the log.
@@ -89,6 +85,7 @@ impl Steward {
         if let Some(enrollment) = unlogged.chain(displaced).next() {
             return Err(AdminError::LostEnrollment(enrollment.party.name.clone()));
         }
+        self.network.membership.adopt_replaced_keys(&state);
         self.registry = Some((session, state));
         Ok(())
     }
@@ -128,8 +125,7 @@ impl Steward {
 
     /// Raises the network to [`FormatVersion::CURRENT`], and returns the version that it had.
     pub async fn upgrade_network(&self) -> Result<FormatVersion, AdminError> {
-        let mut session = RegistrySession::new(&self.network, &self.key);
-        let state = session.fetch_state().await?;
+        let (mut session, state) = self.open_checked_session().await?;
         let version = state.catalog().format_version();
         if version < FormatVersion::CURRENT {
             let action = Action::Upgrade(FormatVersion::CURRENT);
@@ -144,8 +140,7 @@ impl Steward {
     ///
     /// An attribute that has taken the name of a retired one must be given as `NAME:ID`.
     pub async fn retire_attributes(&self, names: &[String]) -> Result<usize, AdminError> {
-        let mut session = RegistrySession::new(&self.network, &self.key);
-        let state = session.fetch_state().await?;
+        let (mut session, state) = self.open_checked_session().await?;
         let ids = Vec::from_iter(select_attributes(state.catalog().attributes(), names)?);
         let count = ids.len();
         if count > 0 {
@@ -154,6 +149,25 @@ impl Steward {
             session.submit_writes(&[write]).await?;
         }
         Ok(count)
+    }
+
+    /// Like [`Self::save_state`], with the current state of the registry.
+    pub async fn save_current_state(&self) -> Result<(), AdminError> {
+        let session = RegistrySession::new(&self.network, &self.key);
+        let (log_root, state) = session.fetch_root_and_state().await?;
+        Ok(self.save_state(log_root, &state)?)
+    }
+
+    /// Fails if the log has lost the saved state, which the caller would then replace.
+    async fn open_checked_session(&self) -> Result<(RegistrySession, Replica), AdminError> {
+        let session = RegistrySession::new(&self.network, &self.key);
+        let state = session.fetch_state().await?;
+        if let Ok(Some((log_root, saved))) = self.read_saved_state(&state)
+            && !session.has_checkpoint(log_root, &saved, &state).await?
+        {
+            return Err(AdminError::LostCheckpoint(saved.tree_size()));
+        }
+        Ok((session, state))
     }
 
     /// Signs the changes of members and owners, and checks them against the registry's rules.
