@@ -54,6 +54,8 @@ pub enum Pass {
 
 /// The file whose rows are matched.
 pub struct NewFile {
+    /// The source with whose loads the file is compared.
+    pub source: String,
     pub columns: FileColumns,
     pub key: FingerprintKey,
     /// See [`super::Declarations::is_action_saved`].
@@ -70,8 +72,6 @@ pub struct NewFile {
     pub last_batches: VecDeque<(usize, SourceBatch)>,
     /// The first row of each load that is compared, or `None` for all loads.
     pub compared_loads: Option<FxHashSet<u64>>,
-    /// Whether the layouts of [`Self::list_uncertain_layouts`] are compared, instead of the others.
-    pub compares_uncertain_layouts: bool,
 }
 
 pub struct Comparison<'a> {
@@ -103,32 +103,16 @@ enum Method {
 }
 
 impl NewFile {
-    /// Returns the layouts whose rows the file can repeat. Release 0.1.0 did not record sources, so
-    /// its rows count for each named source, unless each has a column that the other lacks.
-    pub fn list_layouts<'a>(
-        &self,
-        index: &'a HistoryIndex,
-        source: &str,
-    ) -> impl Iterator<Item = &'a Layout> {
-        let layouts = index.list_layouts(source).into_iter();
-        layouts.filter(move |layout| {
-            self.is_own_layout(layout, source) != self.compares_uncertain_layouts
-        })
+    /// Returns the layouts whose rows the file can repeat: its own, and the uncertain ones.
+    pub fn list_layouts<'a>(&self, index: &'a HistoryIndex) -> (Vec<&'a Layout>, Vec<&'a Layout>) {
+        index.list_layouts(&self.source).into_iter().partition(|layout| self.is_own_layout(layout))
     }
 
-    /// Returns the other layouts of release 0.1.0. Their profiles omit empty columns, so they may
-    /// have those rows of the file that are NULL in every column which they lack.
-    pub fn list_uncertain_layouts<'a>(
-        &self,
-        index: &'a HistoryIndex,
-        source: &str,
-    ) -> impl Iterator<Item = &'a Layout> {
-        let layouts = index.list_layouts(source).into_iter();
-        layouts.filter(move |layout| !self.is_own_layout(layout, source))
-    }
-
-    fn is_own_layout(&self, layout: &Layout, source: &str) -> bool {
-        layout.source == source
+    /// Release 0.1.0 did not record sources, so its rows count for each named source, unless each has
+    /// a column that the other lacks. Such a layout is uncertain: its profiles omit empty columns, so
+    /// it may have those rows of the file that are NULL in every column which it lacks.
+    fn is_own_layout(&self, layout: &Layout) -> bool {
+        layout.source == self.source
             || layout.attributes.is_subset(&self.columns.mapped_attributes)
             || layout.attributes.is_superset(&self.columns.mapped_attributes)
     }
@@ -138,12 +122,11 @@ impl<'a> Comparison<'a> {
     /// Returns the comparisons that have stored rows, those by key first.
     pub async fn prepare_all<L: FileLoad>(
         load: &mut L,
-        index: &'a HistoryIndex,
-        source: &str,
+        index: &HistoryIndex,
+        layouts: &[&'a Layout],
         file: &'a NewFile,
     ) -> Result<Vec<Self>, LoadError<L::Error>> {
-        let layouts = file.list_layouts(index, source);
-        let mut comparisons = Vec::from_iter(layouts.map(|layout| Self::new(file, layout)));
+        let mut comparisons = Vec::from_iter(layouts.iter().map(|layout| Self::new(file, layout)));
         let respellings = Vec::from_iter(comparisons.iter().flat_map(Self::list_respellings));
         comparisons.extend(respellings);
         comparisons
@@ -179,13 +162,13 @@ impl<'a> Comparison<'a> {
     /// Returns the comparisons that find what the rows for which `is_unmatched` holds may correct.
     pub async fn prepare_corrections<L: FileLoad>(
         load: &mut L,
-        index: &'a HistoryIndex,
-        source: &str,
+        index: &HistoryIndex,
+        layouts: &[&'a Layout],
         file: &'a NewFile,
         is_unmatched: impl Fn(usize) -> bool,
     ) -> Result<Vec<Self>, LoadError<L::Error>> {
         let mut comparisons = Vec::new();
-        for layout in file.list_layouts(index, source) {
+        for layout in layouts {
             let mut comparison = Self { method: Method::Fields, ..Self::new(file, layout) };
             // Without dates, every row number or name that recurs would match.
             if layout.get_field_names_hash().is_some() && comparison.compares_dates() {
@@ -227,7 +210,7 @@ impl<'a> Comparison<'a> {
         mut indexes: Vec<usize>,
     ) -> Vec<(usize, MatchKind, u32)> {
         let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
-        if self.file.compares_uncertain_layouts {
+        if !self.file.is_own_layout(self.layout) {
             let shared_hashes = hash_rows(&batch.rows, &self.layout.attributes);
             indexes.retain(|&index| shared_hashes[index] == value_hashes[index]);
         }

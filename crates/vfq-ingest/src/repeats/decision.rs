@@ -18,7 +18,7 @@ use super::comparison::{Comparison, MatchKind, NewFile, Pass};
 use super::index::HistoryIndex;
 use super::overlap::check_overlap;
 use super::prefix::{Prefix, PrefixFinder};
-use super::profile::RowDigests;
+use super::profile::{Layout, RowDigests};
 use super::versions::find_versions;
 use super::{Declarations, Evidence, FileLoad, History, LoadError, Refusal};
 use crate::error::Position;
@@ -66,11 +66,12 @@ pub async fn select_rows<L: FileLoad>(
     declarations: &Declarations<'_>,
 ) -> Result<Selection, LoadError<L::Error>> {
     let source = declarations.options.get_source();
-    let (mut file, prefix) = read_new_file(load, index, declarations, source).await?;
+    let (file, prefix) = read_new_file(load, index, declarations, source).await?;
+    let (layouts, uncertain_layouts) = file.list_layouts(index);
     let mut matches = Matches::new(load, &file, prefix.as_ref()).await?;
     let unchecked_keys = match declarations.keeps_equal_rows() {
-        true => check_overlap(load, index, source, &file).await.map(|()| None)?,
-        false => matches.compare_rows(load, index, source).await?,
+        true => check_overlap(load, index, &file).await.map(|()| None)?,
+        false => matches.compare_rows(load, index, &layouts).await?,
     };
     let has_changed_rows = matches.match_summaries.contains_key(&MatchKind::ChangedRecord);
     let mut selection = matches.apply_declarations(load, declarations).await?;
@@ -81,9 +82,8 @@ pub async fn select_rows<L: FileLoad>(
         return Err(LoadError::Refused(Refusal::UncheckedKeys(evidence).into()));
     }
     if !declarations.keeps_equal_rows() && !declarations.is_independent() {
-        file.compares_uncertain_layouts = true;
-        check_uncertain_layouts(load, index, declarations, &file, &selection).await?;
-        file.compares_uncertain_layouts = false;
+        check_uncertain_layouts(load, index, declarations, &file, &uncertain_layouts, &selection)
+            .await?;
     }
     if let Some(prefix) = prefix.as_ref().filter(|prefix| prefix.load.may_lack_rows)
         && !has_changed_rows
@@ -100,14 +100,14 @@ async fn check_uncertain_layouts<L: FileLoad>(
     index: &HistoryIndex,
     declarations: &Declarations<'_>,
     file: &NewFile,
+    layouts: &[&Layout],
     selection: &Selection,
 ) -> Result<(), LoadError<L::Error>> {
-    let source = declarations.options.get_source();
-    if file.list_uncertain_layouts(index, source).next().is_none() {
+    if layouts.is_empty() {
         return Ok(());
     }
     let mut matches = Matches::new(load, file, None).await?;
-    matches.compare_rows(load, index, source).await?;
+    matches.compare_rows(load, index, layouts).await?;
     remove_items(&mut matches.kinds, &selection.is_omitted);
     let kinds = (matches.match_summaries.keys().copied())
         .filter(|&kind| !matches!(decide_omission(kind, declarations, true), Ok(false)));
@@ -130,13 +130,13 @@ async fn select_lost_rows<L: FileLoad>(
     prefix: &Prefix,
     selection: &mut Selection,
 ) -> Result<(), LoadError<L::Error>> {
-    let (source, prefix_row_count) = (declarations.options.get_source(), file.prefix_row_count);
+    let ((layouts, _), prefix_row_count) = (file.list_layouts(index), file.prefix_row_count);
     let versions = find_versions(load, declarations, prefix).await?;
     let mut file = NewFile { prefix_row_count: 0, ..file };
     let mut match_prefix = async |compared_loads| -> Result<Vec<bool>, LoadError<L::Error>> {
         file.compared_loads = compared_loads;
         let mut matches = Matches::new(load, &file, None).await?;
-        matches.compare_rows(load, index, source).await?;
+        matches.compare_rows(load, index, &layouts).await?;
         let kinds = matches.kinds.into_iter().take(prefix_row_count);
         Ok(kinds.map(|kind| kind.is_some_and(|kind| kind != MatchKind::SameFields)).collect())
     };
@@ -175,7 +175,7 @@ pub async fn check_new_source<L: FileLoad>(
     let (file, prefix) = read_new_file(load, index, declarations, "").await?;
     let mut matches = Matches::new(load, &file, prefix.as_ref()).await?;
     let prefix_kind = matches.match_summaries.keys().next().copied();
-    matches.compare_rows(load, index, "").await?;
+    matches.compare_rows(load, index, &file.list_layouts(index).0).await?;
     matches.kinds[..file.prefix_row_count].fill(prefix_kind);
     remove_items(&mut matches.kinds, &selection.is_omitted);
     let get_summary = |kind| matches.summarize_kind(kind);
@@ -218,6 +218,7 @@ async fn read_new_file<L: FileLoad>(
     let dates = end_by_date.into_keys().collect();
     let Declarations { key, is_action_saved, .. } = *declarations;
     let file = NewFile {
+        source: source.into(),
         columns,
         key,
         is_action_saved,
@@ -231,7 +232,6 @@ async fn read_new_file<L: FileLoad>(
         dates,
         last_batches,
         compared_loads: None,
-        compares_uncertain_layouts: false,
     };
     Ok((file, prefix))
 }
@@ -255,18 +255,18 @@ impl<'a> Matches<'a> {
         Ok(matches)
     }
 
-    /// Matches the other rows with those of `source`, and returns [`Self::find_unchecked_keys`].
+    /// Matches the other rows with those of `layouts`, and returns [`Self::find_unchecked_keys`].
     async fn compare_rows<L: FileLoad>(
         &mut self,
         load: &mut L,
         index: &HistoryIndex,
-        source: &str,
+        layouts: &[&Layout],
     ) -> Result<Option<MatchSummary>, LoadError<L::Error>> {
         let file @ &NewFile { row_count, prefix_row_count, .. } = self.file;
         if prefix_row_count == row_count {
             return Ok(None);
         }
-        let mut comparisons = Comparison::prepare_all(load, index, source, file).await?;
+        let mut comparisons = Comparison::prepare_all(load, index, layouts, file).await?;
         self.run_passes(load, &mut comparisons).await?;
         let unchecked_keys = self.find_unchecked_keys(comparisons);
         let is_unmatched = |index: usize| index >= prefix_row_count && self.kinds[index].is_none();
@@ -275,7 +275,7 @@ impl<'a> Matches<'a> {
             && (0..row_count).any(is_unmatched)
         {
             let comparisons =
-                Comparison::prepare_corrections(load, index, source, file, is_unmatched);
+                Comparison::prepare_corrections(load, index, layouts, file, is_unmatched);
             let mut comparisons = comparisons.await?;
             self.run_passes(load, &mut comparisons).await?;
         }

@@ -20,16 +20,16 @@ const MIN_CONCLUSIVE_ROW_COUNT: usize = 8;
 pub async fn check_overlap<L: FileLoad>(
     load: &mut L,
     index: &HistoryIndex,
-    source: &str,
     file: &NewFile,
 ) -> Result<(), LoadError<L::Error>> {
     let Some((first_row, first_position)) = read_first_new_row(load, file).await? else {
         return Ok(());
     };
     let first_row_hash = hash_rows(&first_row, &file.columns.filled_attributes);
-    let uncertain_layouts = (file.list_uncertain_layouts(index, source))
+    let (own_layouts, uncertain_layouts) = file.list_layouts(index);
+    let uncertain_layouts = (uncertain_layouts.into_iter())
         .filter(|layout| hash_rows(&first_row, &layout.attributes) == first_row_hash);
-    for layout in file.list_layouts(index, source).chain(uncertain_layouts) {
+    for layout in own_layouts.into_iter().chain(uncertain_layouts) {
         if layout.attributes.is_empty() || matches!(layout.stored_hash, StoredHash::Key { .. }) {
             continue;
         }
