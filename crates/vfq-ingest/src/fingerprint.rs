@@ -20,16 +20,20 @@ use crate::error::Position;
 use crate::field::Field;
 use crate::key_text::{
     SPELLING_COUNT, canonicalize_content, canonicalize_text, canonicalize_time, count_shift_days,
-    has_zone, visit_spellings,
+    has_zone, simplify_literal, visit_spellings,
 };
 use crate::mapping::normalize_name;
 use crate::notation::Notation;
 use crate::number::is_scientific_integer;
 use crate::row_hash::hash_rows;
+use crate::time_spelling::SpellingRecorder;
 use crate::value::is_null_marker;
 
 /// In a fingerprint of release 0.1.0, the bits that depend only on the identifiers and the values.
 pub(crate) const IDENTIFIER_MASK: u64 = (1 << 48) - 1;
+
+/// The bits in which the field hashes of two rows differ if [`simplify_literal`] makes them equal.
+pub(crate) const SPELLING_MASK: u64 = (1 << 16) - 1;
 
 /// The number of a key's attributes that can be mapped later without losing the stored keys.
 const MAX_LATE_ATTRIBUTE_COUNT: usize = 2;
@@ -127,6 +131,8 @@ pub(crate) struct FieldSums {
     pub unmapped: u64,
     /// The same in [`FingerprintVersion::V1`].
     unmapped_v1: u64,
+    /// What `unmapped` would gain with [`simplify_literal`].
+    literal_terms: u64,
     /// The sum for [`SourceBatch::respelled_hashes_v1`].
     respelled_v1: u64,
     key_by_value: KeySum,
@@ -162,6 +168,8 @@ pub(crate) struct FieldHasher {
     pub zone: Option<TimeZone>,
     /// Present if the column belongs to the key.
     pub key_column: Option<KeyColumn>,
+    /// Present if the column takes part in identifying a record.
+    pub spelling_recorder: Option<SpellingRecorder>,
 }
 
 /// How a column of the key is mapped.
@@ -273,7 +281,16 @@ impl FingerprintKey {
         sums: &[FieldSums],
         key_attributes: Option<&KeyAttributes>,
     ) -> SourceBatch {
-        let [fingerprints, field_hashes] = self.hash_fields(&rows, sums, |sums| sums.unmapped);
+        let [fingerprints, mut field_hashes] = self.hash_fields(&rows, sums, |sums| sums.unmapped);
+        if sums.iter().any(|sums| sums.literal_terms != 0) {
+            let rows = (&mut field_hashes, sums, hash_rows(&rows, &[SERVICE_DATE].into()));
+            let rows = rows.into_par_iter().filter(|(_, sums, _)| sums.literal_terms != 0);
+            rows.for_each(|(hash, sums, date_hash)| {
+                let simplified_sum = sums.unmapped.wrapping_add(sums.literal_terms);
+                *hash =
+                    self.hash_words([date_hash, simplified_sum]) ^ (*hash & SPELLING_MASK).max(1);
+            });
+        }
         let hashes_v1 = (sums.iter().any(|sums| sums.unmapped_v1 != sums.unmapped))
             .then(|| self.hash_fields(&rows, sums, |sums| sums.unmapped_v1));
         let respelled_hashes_v1 = (sums.iter().any(|sums| sums.respelled_v1 != sums.unmapped_v1))
@@ -404,6 +421,7 @@ impl FieldHasher {
             has_binary_values: false,
             zone: None,
             key_column: None,
+            spelling_recorder: None,
         }
     }
 
@@ -440,6 +458,13 @@ impl FieldHasher {
             _ if respelled_field.is_empty() => 0,
             _ => self.hash_field(respelled_field),
         });
+        if term != 0
+            && !self.has_binary_values
+            && let Some(literal) = simplify_literal(content)
+        {
+            let change = self.hash_field(&literal).wrapping_sub(term);
+            sums.literal_terms = sums.literal_terms.wrapping_add(change);
+        }
         sums.unmapped = sums.unmapped.wrapping_add(match term {
             0 => 0,
             _ if self.has_binary_values => self.hash_value(decode_field().as_ref(), None),
@@ -463,7 +488,13 @@ impl FieldHasher {
                     count_shift_days(&String::from_utf8_lossy(text), None, None, zone) == Some(0)
                 })
         };
-        match canonicalize_content(text) {
+        let canonical = canonicalize_content(text);
+        if let Some(recorder) = &self.spelling_recorder
+            && self.key_column.is_none()
+        {
+            recorder.add_text(text, matches!(canonical, Cow::Owned(_)));
+        }
+        match canonical {
             Cow::Borrowed(_) => text_hash.unwrap_or_else(|| self.hash_field(text)),
             Cow::Owned(value) if self.is_date && is_midnight(&value) => 0,
             Cow::Owned(value) => self.hash_field(&value),
@@ -512,7 +543,8 @@ impl FieldHasher {
         written_term: u64,
     ) {
         let Some(key) = trim_key(field) else { return };
-        let text_hash = self.hash_field(&canonicalize_text(key));
+        let canonical = canonicalize_text(key);
+        let text_hash = self.hash_field(&canonical);
         let term = match column.column_use {
             ColumnUse::Unmapped => text_hash,
             ColumnUse::Mapped => 0,
@@ -541,6 +573,13 @@ impl FieldHasher {
             }
         };
         sums.key_by_value.add_term(term, text_hash, column.late_index);
+        match (&self.spelling_recorder, column.column_use) {
+            (Some(recorder), ColumnUse::Date) => recorder.add_key_date(key, term == 0),
+            (Some(recorder), ColumnUse::Unmapped) => {
+                recorder.add_text(key, matches!(canonical, Cow::Owned(_)));
+            }
+            _ => {}
+        }
         if column.column_use != ColumnUse::Mapped {
             let is_date = column.column_use == ColumnUse::Date;
             visit_spellings(
@@ -570,7 +609,7 @@ pub(crate) fn hash_names(names: impl IntoIterator<Item = impl AsRef<str>>) -> u6
     names.map(|name| SipHasher13::new().hash(name.as_bytes())).fold(0, u64::wrapping_add)
 }
 
-fn has_nonzero_digit(text: &[u8]) -> bool {
+pub(crate) fn has_nonzero_digit(text: &[u8]) -> bool {
     text.iter().any(|byte| matches!(byte, b'1'..=b'9'))
 }
 

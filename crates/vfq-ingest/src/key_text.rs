@@ -40,6 +40,35 @@ pub(crate) fn canonicalize_content(field: &[u8]) -> Cow<'_, [u8]> {
     if may_be_time_range(field) { field.into() } else { canonicalize_text(field) }
 }
 
+/// Returns the shortest spelling of the number or boolean that `field` may be, unless it has that
+/// spelling. As codes, `250.1` and `250.10` differ, so equal results do not prove equal fields.
+#[inline]
+pub(crate) fn simplify_literal(field: &[u8]) -> Option<Cow<'_, [u8]>> {
+    let is_word = |word: &[u8]| field.len() == 1 || field.eq_ignore_ascii_case(word);
+    match field.first()? {
+        b't' | b'T' if is_word(b"true") => return Some(b"1".into()),
+        b'f' | b'F' if is_word(b"false") => return Some(b"0".into()),
+        b'-' | b'0'..=b'9' => {}
+        _ => return None,
+    }
+    let integer_size = 1 + field[1..].iter().position(|byte| !byte.is_ascii_digit())?;
+    let (integer, [separator @ (b'.' | b','), fraction @ ..]) = field.split_at(integer_size) else {
+        return None;
+    };
+    if !fraction.iter().all(u8::is_ascii_digit) {
+        return None;
+    }
+    match fraction.iter().rposition(|&digit| digit != b'0') {
+        None => Some(integer.into()),
+        Some(index) if *separator == b',' => {
+            Some([integer, b".", &fraction[..=index]].concat().into())
+        }
+        Some(index) => {
+            (index + 1 < fraction.len()).then(|| field[..integer_size + index + 2].into())
+        }
+    }
+}
+
 /// Returns the time of day of the date `text`, which has any strftime `format`: in UTC if it has an
 /// offset, and with the number of days since its stored date. The written date is `shift_days` after
 /// that one. A written midnight of the stored date gives an empty text, since it is how many programs

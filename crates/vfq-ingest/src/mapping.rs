@@ -9,9 +9,10 @@ use vfq_core::schema::{Attribute, ValueType};
 use crate::date::has_time_of_day;
 use crate::error::{ColumnError, IngestError};
 use crate::fingerprint::{
-    ColumnUse, FieldHasher, KeyAttributes, KeyColumn, MAX_SHIFTED_DATE_COUNT,
+    ColumnUse, FieldHasher, KeyAttributes, KeyColumn, MAX_SHIFTED_DATE_COUNT, hash_names,
 };
 use crate::notation::Notation;
+use crate::time_spelling::SpellingCollector;
 use crate::{IngestOptions, Setting};
 
 /// An attribute and the name of the column that supplies it.
@@ -35,6 +36,8 @@ pub(crate) struct Mapping {
     date_format: Option<String>,
     date_notation: Option<Notation>,
     zone: Option<TimeZone>,
+    /// Covers the columns of the key or, without one, all hashed columns.
+    pub time_spellings: SpellingCollector,
 }
 
 impl Mapping {
@@ -83,6 +86,7 @@ impl Mapping {
             date_format: options.date_format.clone(),
             date_notation: options.date_order.map(Notation::from),
             zone: options.find_time_zone()?,
+            time_spellings: SpellingCollector::default(),
         })
     }
 
@@ -210,6 +214,8 @@ impl Mapping {
                     .iter()
                     .position(|&id| Some(id) == find_attribute(index)),
             });
+            hasher.spelling_recorder = (self.id_columns.is_empty() || hasher.key_column.is_some())
+                .then(|| self.time_spellings.create_recorder(hash_names([name])));
             Some((index, hasher))
         };
         names.iter().enumerate().filter_map(create_hasher).collect()

@@ -125,10 +125,12 @@ pub struct Replacement {
 #[serde(try_from = "String", into = "String")]
 pub struct Delimiter(pub u8);
 
-/// Defines enums whose variants have the same names in flags and in saved mappings.
+/// Defines enums whose variants have the same names in flags and in saved mappings. Profiles store
+/// the indexes of variants, so their order must never change.
 macro_rules! define_choices {
     ($($item:item)*) => {$(
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        #[derive(Serialize, Deserialize, clap::ValueEnum)]
         #[serde(rename_all = "kebab-case")]
         $item
     )*};

@@ -20,6 +20,7 @@ use crate::format::{FieldChunk, FieldSource, open_file, open_stream};
 use crate::mapping::{MappedColumn, Mapping, is_similar_name};
 use crate::notation::Notation;
 use crate::notice::{Notice, Notices};
+use crate::reading::{Reading, ValueOptions};
 use crate::row_hash::mix_bits;
 use crate::totals::{FieldRole, LabelKind, LabeledRow, TotalsChecker};
 use crate::value::ValueParser;
@@ -36,6 +37,7 @@ pub struct RowReader<'a> {
     /// Read while the previous chunks were interned, since neither step keeps all threads busy.
     next_chunks: Option<Result<Vec<FieldChunk>, IngestError>>,
     mapping: Mapping,
+    value_options: ValueOptions,
     /// With `--map`, only unmapped columns that are named like these attributes are reported.
     reported_names: Option<Vec<String>>,
     columns: Vec<MappedColumn>,
@@ -71,6 +73,7 @@ pub struct FileColumns {
     /// Whether there are unmapped columns that are not known to be equal in all rows.
     pub(crate) has_varying_fields: bool,
     pub(crate) key: Option<KeyColumns>,
+    pub(crate) reading: Reading,
 }
 
 /// Hashes of the columns of a declared key.
@@ -159,6 +162,13 @@ impl<'a> RowReader<'a> {
             has_varying_fields: !unmapped_names.is_empty() && (min_sum < max_sum || row_count == 1),
             unmapped_names_hash: hash_names(unmapped_names),
             key,
+            reading: Reading {
+                options: self
+                    .value_options
+                    .with_defaults(&ValueOptions::new(&self.infer_options())),
+                time_spellings: self.mapping.time_spellings.list_spellings(),
+                has_unterminated_line: self.source.has_unterminated_line(),
+            },
         }
     }
 
@@ -242,6 +252,7 @@ impl<'a> RowReader<'a> {
             source,
             next_chunks: None,
             mapping,
+            value_options: ValueOptions::new(options),
             columns,
             column_readers,
             notices,

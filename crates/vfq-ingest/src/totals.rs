@@ -54,7 +54,8 @@ pub(crate) enum LabelKind {
     Phrase { lacks_dimensions: bool },
     /// Any other row with such a phrase, which matters only if it holds a sum.
     PossibleSum,
-    /// Its only field is an unmapped phrase, which matters only in the last row.
+    /// Its only field is an unmapped phrase, or it has `TRAILER` and none of its mapped dates, codes
+    /// and categories. This matters only in the last row.
     PossibleFooter,
     /// It would be skipped for its label, but has an unmapped Parquet timestamp or time, which can be
     /// that of a record or of the export.
@@ -157,7 +158,9 @@ pub(crate) fn find_label<'a>(
     } else if contains_any(&TOTALS_LABELS) || !is_mapped && contains_any(&SUMMARY_WORDS) {
         Some((index, LabelKind::Phrase { lacks_dimensions: lacks_dimensions() }))
     } else {
-        (!is_mapped && is_only_phrase()).then_some((index, LabelKind::PossibleFooter))
+        let is_trailer = || text.eq_ignore_ascii_case(b"trailer") && lacks_dimensions();
+        (!is_mapped && (is_only_phrase() || is_trailer()))
+            .then_some((index, LabelKind::PossibleFooter))
     }
 }
 
@@ -235,7 +238,7 @@ impl TotalsChecker {
             position, column, label, kind: LabelKind::PossibleFooter, ..
         }) = self.undecided_row.take()
         {
-            let reason = "its only value";
+            let reason = "its only text";
             return Err(IngestError::AmbiguousLastRow { position, column, value: label, reason });
         }
         let mut sums = columns.iter().zip(&self.sums);

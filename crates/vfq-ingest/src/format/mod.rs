@@ -53,6 +53,11 @@ pub(crate) trait FieldSource: Send {
     /// Makes [`Self::read_chunks`] continue with the declared footer, after the end of the records.
     fn release_footer(&mut self);
 
+    /// Whether the last row lacks a line break, and could be valid although it is incomplete.
+    fn has_unterminated_line(&self) -> bool {
+        false
+    }
+
     /// Returns the delimiter of a CSV file, which is evidence about its decimal separator.
     fn get_delimiter(&self) -> Option<u8> {
         None

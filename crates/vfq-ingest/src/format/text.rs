@@ -43,6 +43,8 @@ pub struct TextReader<'a> {
     is_footer_released: bool,
     /// Whether `input` was decoded from UTF-16, which halves a run of zero bytes.
     is_utf16: bool,
+    /// Whether the text so far ends without a line break.
+    pub has_unterminated_line: bool,
 }
 
 /// Reads `input` without its last `line_count` non-blank lines and any [`END_OF_FILE_MARK`].
@@ -88,6 +90,7 @@ impl<'a> TextReader<'a> {
             is_at_end: false,
             is_footer_released: false,
             is_utf16,
+            has_unterminated_line: false,
         }
     }
 
@@ -134,6 +137,9 @@ impl<'a> TextReader<'a> {
                 let max_size_bytes = MAX_ROW_SIZE_BYTES;
                 return Err(IngestError::RowTooLarge { line: first_line, max_size_bytes });
             }
+        }
+        if let Some(byte) = bytes.last() {
+            self.has_unterminated_line = !b"\r\n".contains(byte);
         }
         self.next_line += count_line_breaks(&bytes, bytes.len());
         self.check_zero_bytes(&bytes, first_line)?;

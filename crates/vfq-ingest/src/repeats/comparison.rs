@@ -33,6 +33,8 @@ pub enum MatchKind {
     Identical,
     /// They have equal values, and differ in an unmapped column.
     DifferentFields,
+    /// They differ only in unmapped fields that may be spellings of one number or boolean.
+    RespelledFields,
     /// They have equal values, and their unmapped columns cannot be compared.
     UnknownFields,
     /// The row has the stored values, and others that the stored row lacks.
@@ -106,6 +108,14 @@ impl NewFile {
     /// Returns the layouts whose rows the file can repeat: its own, and the uncertain ones.
     pub fn list_layouts<'a>(&self, index: &'a HistoryIndex) -> (Vec<&'a Layout>, Vec<&'a Layout>) {
         index.list_layouts(&self.source).into_iter().partition(|layout| self.is_own_layout(layout))
+    }
+
+    /// Whether the rows of `layout` have the attributes of the file, and a key that the file lacks.
+    pub fn differs_only_in_key(&self, layout: &Layout) -> bool {
+        let StoredHash::Key { names_hash } = layout.stored_hash else { return false };
+        self.columns.key.as_ref().is_none_or(|key| key.find_encoding(names_hash).is_none())
+            && layout.attributes.is_superset(&self.columns.filled_attributes)
+            && layout.attributes.is_subset(&self.columns.mapped_attributes)
     }
 
     /// Release 0.1.0 did not record sources, so its rows count for each named source, unless each has
@@ -252,7 +262,16 @@ impl<'a> Comparison<'a> {
             let mut take_row =
                 |detail| self.stored_rows.take_row(start_indexes[index], lookup_hash, detail);
             let row = take_row(required_detail)
-                .or_else(|| take_row(Some(canonical_details.as_ref()?[index])))?;
+                .or_else(|| take_row(Some(canonical_details.as_ref()?[index])));
+            if row.is_none() && requires_detail && version == FingerprintVersion::V2 {
+                let row = self.stored_rows.take_respelled_row(
+                    start_indexes[index],
+                    lookup_hash,
+                    detail_hash,
+                )?;
+                return Some((index, MatchKind::RespelledFields, row.row_index));
+            }
+            let row = row?;
             self.has_same_columns |= requires_detail;
             let kind = match self.method {
                 Method::Keys(_) | Method::LegacyKeys => compare_record(&row, detail_hash),

@@ -19,6 +19,7 @@ use super::index::HistoryIndex;
 use super::overlap::check_overlap;
 use super::prefix::{Prefix, PrefixFinder};
 use super::profile::{Layout, RowDigests};
+use super::readings::{check_earlier_options, check_time_spellings};
 use super::versions::find_versions;
 use super::{Declarations, Evidence, FileLoad, History, LoadError, Refusal};
 use crate::error::Position;
@@ -53,10 +54,10 @@ struct Matches<'a> {
 
 /// A summary of rows of the file, each of which is related to a stored row.
 #[derive(Clone, Copy)]
-struct MatchSummary {
-    row_count: usize,
-    first_position: Position,
-    latest_stored_row: u64,
+pub struct MatchSummary {
+    pub row_count: usize,
+    pub first_position: Position,
+    pub latest_stored_row: u64,
 }
 
 /// Decides which rows of the file of `load` repeat earlier files.
@@ -66,7 +67,7 @@ pub async fn select_rows<L: FileLoad>(
     declarations: &Declarations<'_>,
 ) -> Result<Selection, LoadError<L::Error>> {
     let source = declarations.options.get_source();
-    let (file, prefix) = read_new_file(load, index, declarations, source).await?;
+    let (file, prefix) = read_new_file(load, index, declarations, source, |_| true).await?;
     let (layouts, uncertain_layouts) = file.list_layouts(index);
     let mut matches = Matches::new(load, &file, prefix.as_ref()).await?;
     let unchecked_keys = match declarations.keeps_equal_rows() {
@@ -85,6 +86,9 @@ pub async fn select_rows<L: FileLoad>(
         check_uncertain_layouts(load, index, declarations, &file, &uncertain_layouts, &selection)
             .await?;
     }
+    check_earlier_options(load, index, declarations, &file.columns, &mut selection).await?;
+    check_time_spellings(load, index, declarations, &file.columns, prefix.as_ref(), &mut selection)
+        .await?;
     if let Some(prefix) = prefix.as_ref().filter(|prefix| prefix.load.may_lack_rows)
         && !has_changed_rows
     {
@@ -172,7 +176,7 @@ pub async fn check_new_source<L: FileLoad>(
     if declarations.is_independent() || source.is_empty() || !has_unnamed_loads {
         return Ok(());
     }
-    let (file, prefix) = read_new_file(load, index, declarations, "").await?;
+    let (file, prefix) = read_new_file(load, index, declarations, "", |_| true).await?;
     let mut matches = Matches::new(load, &file, prefix.as_ref()).await?;
     let prefix_kind = matches.match_summaries.keys().next().copied();
     matches.compare_rows(load, index, &file.list_layouts(index).0).await?;
@@ -181,21 +185,46 @@ pub async fn check_new_source<L: FileLoad>(
     let get_summary = |kind| matches.summarize_kind(kind);
     // The keys of two systems can coincide, but then mostly with other values.
     let changed_count = get_summary(MatchKind::ChangedRecord).map_or(0, |rows| rows.row_count);
-    match get_summary(MatchKind::SameRecord).or(get_summary(MatchKind::Identical)) {
-        Some(repeats) if repeats.row_count > changed_count => {
-            let (evidence, _) = repeats.describe(load, &file.columns).await?;
-            Err(LoadError::Refused(Refusal::RepeatsWithoutSource(evidence).into()))
-        }
-        _ => Ok(()),
-    }
+    let repeats = match get_summary(MatchKind::SameRecord)
+        .or(get_summary(MatchKind::Identical))
+        .or(get_summary(MatchKind::RespelledFields))
+    {
+        Some(repeats) if repeats.row_count > changed_count => Some(repeats),
+        _ => find_repeats_with_other_key(load, index, &file, selection).await?,
+    };
+    let Some(repeats) = repeats else { return Ok(()) };
+    let (evidence, _) = repeats.describe(load, &file.columns).await?;
+    Err(LoadError::Refused(Refusal::RepeatsWithoutSource(evidence).into()))
 }
 
-/// Reads the file of `load`, and finds the earlier file of `source` that it extends.
-async fn read_new_file<L: FileLoad>(
+/// Returns the rows that `selection` adds although rows with another key have their values. Two
+/// systems have some equal rows too, so these must outnumber the rows that differ from the remaining
+/// stored rows of their dates.
+async fn find_repeats_with_other_key<L: FileLoad>(
+    load: &mut L,
+    index: &HistoryIndex,
+    file: &NewFile,
+    selection: &Selection,
+) -> Result<Option<MatchSummary>, LoadError<L::Error>> {
+    let (mut layouts, _) = file.list_layouts(index);
+    layouts.retain(|layout| file.differs_only_in_key(layout));
+    let mut matches = Matches::new(load, file, None).await?;
+    let different_rows = matches.compare_rows(load, index, &layouts).await?;
+    matches.kinds[..file.prefix_row_count].fill(None);
+    remove_items(&mut matches.kinds, &selection.is_omitted);
+    let summaries = matches.match_summaries.keys().filter_map(|&kind| matches.summarize_kind(kind));
+    let different_count = different_rows.map_or(0, |rows| rows.row_count);
+    Ok(summaries.reduce(MatchSummary::merge).filter(|repeats| repeats.row_count > different_count))
+}
+
+/// Reads the file of `load`, and finds the earlier file of `source` that it extends, if that
+/// satisfies `is_usable`.
+pub async fn read_new_file<L: FileLoad>(
     load: &mut L,
     index: &HistoryIndex,
     declarations: &Declarations<'_>,
     source: &str,
+    is_usable: impl Fn(&Prefix) -> bool,
 ) -> Result<(NewFile, Option<Prefix>), LoadError<L::Error>> {
     let mut finder = PrefixFinder::new(index, declarations, source);
     let (mut row_count, mut first_position, mut end_by_date) = (0, None, FxHashMap::default());
@@ -211,7 +240,7 @@ async fn read_new_file<L: FileLoad>(
         row_count += batch.rows.row_count;
     });
     let columns = scanning.await?;
-    let prefix = finder.finish(load).await?;
+    let prefix = finder.finish(load).await?.filter(is_usable);
     let prefix_row_count = prefix.as_ref().map_or(0, |prefix| prefix.row_count() as usize);
     let may_lack_rows = prefix.as_ref().is_some_and(|prefix| prefix.load.may_lack_rows);
     end_by_date.retain(|_, end| may_lack_rows || *end > prefix_row_count);
@@ -457,7 +486,7 @@ impl<'a> Matches<'a> {
 }
 
 impl MatchSummary {
-    fn merge(self, other: Self) -> Self {
+    pub fn merge(self, other: Self) -> Self {
         Self {
             row_count: self.row_count + other.row_count,
             first_position: self.first_position.min(other.first_position),
@@ -466,7 +495,7 @@ impl MatchSummary {
     }
 
     /// Also returns the names of the attributes of `columns` that the latest stored row lacks.
-    async fn describe<H: History>(
+    pub async fn describe<H: History>(
         self,
         history: &mut H,
         columns: &FileColumns,
@@ -507,6 +536,7 @@ fn decide_omission(
         // The user says that this file has repeats, and no other rows can be meant.
         (_, Some(Skip)) if !has_identical_rows && !declarations.is_action_saved => true,
         (DifferentFields, _) => return Err(|evidence, _| Refusal::DifferentFields(evidence)),
+        (RespelledFields, _) => return Err(|evidence, _| Refusal::RespelledFields(evidence)),
         _ => return Err(|evidence, _| Refusal::UnknownFields(evidence)),
     };
     let drops_values = is_omitted && matches!(kind, ChangedRecord | AdditionalValues);
@@ -528,6 +558,7 @@ fn describe_decision(kind: MatchKind, is_omitted: bool) -> Option<&'static str> 
             Some("changed rows skipped, whose stored values remain")
         }
         MatchKind::DifferentFields
+        | MatchKind::RespelledFields
         | MatchKind::UnknownFields
         | MatchKind::UnknownKey
         | MatchKind::MissingValues => Some("rows skipped for their values alone"),

@@ -4,7 +4,8 @@
 //! other row that equals a stored one is a [`Refusal`]. `docs/ingest.md` states the rules.
 //!
 //! `prefix` finds the earlier file that a file extends, `comparison` matches its other rows with the
-//! stored rows that `index` selects, and `decision` turns the matches into an outcome.
+//! stored rows that `index` selects, and `decision` turns the matches into an outcome. `readings`
+//! corrects that outcome for loads that had other options or another kind of timestamp.
 
 mod comparison;
 mod decision;
@@ -12,6 +13,7 @@ mod index;
 mod overlap;
 mod prefix;
 mod profile;
+mod readings;
 mod refusal;
 mod stored_rows;
 mod versions;
@@ -93,6 +95,13 @@ pub trait FileLoad: History {
         &mut self,
         visit: impl FnMut(&SourceBatch),
     ) -> Result<FileColumns, Self::Error>;
+
+    /// Like [`Self::scan_file`], but returns `false` instead of an error if the file is invalid.
+    async fn try_scan_file(&mut self, visit: impl FnMut(&SourceBatch))
+    -> Result<bool, Self::Error>;
+
+    /// Sets the `options` with which the file is read from now on. A large pipe keeps its first ones.
+    fn set_options(&mut self, options: IngestOptions);
 
     /// Appends the rows and the hashes that `select` returns for each batch of the file.
     async fn append_file(

@@ -9,6 +9,7 @@ use super::comparison::NewFile;
 use super::index::{HistoryIndex, Scope};
 use super::profile::{Layout, StoredHash};
 use super::{EarlierLoad, Evidence, FileLoad, LoadError, Refusal};
+use crate::fingerprint::SPELLING_MASK;
 use crate::row_hash::hash_rows;
 use crate::{Position, SourceBatch};
 
@@ -84,9 +85,10 @@ async fn find_equal_load<L: FileLoad>(
         return Ok(None);
     }
     let has_same_columns = layout.get_field_names_hash() == Some(file.columns.unmapped_names_hash);
+    let field_mask = if has_same_columns { !SPELLING_MASK } else { 0 };
     let hash_with_fields = |rows: &RowBatch, field_hashes: &[u64]| {
         let hashes = hash_rows(rows, &layout.attributes).into_iter().zip(field_hashes);
-        Vec::from_iter(hashes.map(|(hash, fields)| hash ^ (fields * u64::from(has_same_columns))))
+        Vec::from_iter(hashes.map(|(hash, fields)| hash ^ (fields & field_mask)))
     };
     let (mut file_hashes, version) = (Vec::new(), layout.get_fingerprint_version());
     let scanning = load.scan_file(|batch| {
@@ -112,9 +114,14 @@ async fn find_equal_load<L: FileLoad>(
             profile.get_row_count() as usize >= file.prefix_row_count + stored_row_count
         });
         // The shorter file may have been read while its last line was incomplete.
+        let is_unterminated = new_hashes.len() == row_count
+            && file.columns.reading.has_unterminated_line
+            || stored_row_count == row_count
+                && (earlier.profile.as_ref().and_then(|profile| profile.reading.as_ref()))
+                    .is_some_and(|reading| reading.has_unterminated_line);
         let min_equal_count = row_count.saturating_sub(1).max(match may_be_version {
-            // Files that already differ in their second rows share too little for that.
-            true if file.prefix_row_count == 0 && row_count > 1 => 2,
+            // Files that already differ in their second rows share too little to assume that.
+            true if file.prefix_row_count == 0 && row_count > 1 && !is_unterminated => 2,
             true => 1,
             false => MIN_CONCLUSIVE_ROW_COUNT,
         });

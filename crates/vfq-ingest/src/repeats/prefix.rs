@@ -187,7 +187,7 @@ impl Prefix {
 
 /// Whether `date_format` has a time of day that [`FingerprintVersion::V1`] omits, because it has
 /// no colon.
-fn has_unhashed_time(date_format: &str) -> bool {
+pub fn has_unhashed_time(date_format: &str) -> bool {
     let has_colon = |item| matches!(item, Item::Literal(text) if text.contains(':'));
     has_time_of_day(date_format) && !StrftimeItems::new(date_format).any(has_colon)
 }

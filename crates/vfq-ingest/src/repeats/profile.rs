@@ -11,11 +11,12 @@ use vfq_files::FileFormat;
 use vfq_rows::{Column, RowBatch};
 
 use crate::fingerprint::{FingerprintVersion, KeyEncoding};
+use crate::reading::Reading;
 use crate::row_hash::{hash_rows, mix_bits};
 use crate::{FileColumns, SourceBatch};
 
 const FORMAT: FileFormat = FileFormat { magic: b"vfq-source", version: 6 };
-/// The same fields, but its loads hashed keys by spelling, and have [`FingerprintVersion::V1`].
+/// Lacks the [`Reading`]. Its loads hashed keys by spelling, and have [`FingerprintVersion::V1`].
 const SPELLED_KEY_FORMAT: FileFormat = FileFormat { version: 5, ..FORMAT };
 const LEGACY_FORMAT: FileFormat = FileFormat { version: 4, ..FORMAT };
 
@@ -30,6 +31,9 @@ pub struct FileProfile {
     /// That of `digests`. It follows from the version of the profile's format.
     #[serde(skip)]
     pub(super) fingerprint_version: FingerprintVersion,
+    /// Encoded after the other fields. Profiles up to version 5 have none.
+    #[serde(skip)]
+    pub(super) reading: Option<Reading>,
 }
 
 /// What decides how the rows of a load are compared. An owner has few distinct layouts.
@@ -101,7 +105,13 @@ impl FileProfile {
         };
         let attributes = columns.filled_attributes.clone();
         let layout = Layout { source: source.into(), attributes, stored_hash };
-        Self { layout, digests, extended_digests, fingerprint_version: FingerprintVersion::V2 }
+        Self {
+            layout,
+            digests,
+            extended_digests,
+            fingerprint_version: FingerprintVersion::V2,
+            reading: Some(columns.reading.clone()),
+        }
     }
 
     /// Returns the source of the load, unless its rows belong to `source`.
@@ -121,12 +131,13 @@ impl FileProfile {
 
     /// Returns the summary with which to commit the load.
     pub fn encode(&self) -> Vec<u8> {
-        FORMAT.encode(self)
+        FORMAT.encode(&(self, &self.reading))
     }
 
     /// Decodes the `summary` of a load of any release, or returns what is wrong with it.
     pub fn decode(summary: &[u8]) -> Result<Self, String> {
-        (FORMAT.decode(summary)).or_else(|reason| {
+        let profile = FORMAT.decode(summary).map(|(profile, reading)| Self { reading, ..profile });
+        profile.or_else(|reason| {
             let decode_legacy = |_| LEGACY_FORMAT.decode::<LegacyProfile>(summary).map(Self::from);
             let profile = SPELLED_KEY_FORMAT.decode(summary).or_else(decode_legacy).or(Err(reason));
             profile.map(|profile| Self { fingerprint_version: FingerprintVersion::V1, ..profile })
@@ -146,6 +157,7 @@ impl From<LegacyProfile> for FileProfile {
             digests: RowDigests { row_count, values, fingerprints },
             extended_digests: None,
             fingerprint_version: FingerprintVersion::V1,
+            reading: None,
         }
     }
 }

@@ -125,6 +125,26 @@ pub enum Refusal {
          rows before them, and pass an unused --load-id"
     )]
     PossibleVersion(Evidence),
+    #[error(
+        "{0} are records that were stored with other values, because an option such as \
+         --time-zone, --date-order, --round or --value has changed. {RESET_HINT}. To keep the \
+         stored values and add only the new records, pass --changed-rows skip. If they are \
+         different records, pass --source NAME"
+    )]
+    ChangedOptions(Evidence),
+    #[error(
+        "{0} have the values of stored rows, but their timestamps cannot be compared, because only \
+         one file has UTC offsets or their spelling has changed. If they are repeats, pass \
+         --repeated-rows skip-equal. If every row is a new record, pass --repeated-rows keep and, \
+         if that is refused too, an unused --source NAME"
+    )]
+    RespelledTimestamps(Evidence),
+    #[error(
+        "{0} differ from stored rows only in the spelling of an unmapped number or boolean, as \
+         12.50 does from 12.5. Pass --repeated-rows skip-equal if they are repeats, or \
+         --repeated-rows keep if every row is a new record"
+    )]
+    RespelledFields(Evidence),
 }
 
 impl fmt::Display for Evidence {

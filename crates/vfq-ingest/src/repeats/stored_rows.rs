@@ -3,6 +3,8 @@
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
+use crate::fingerprint::SPELLING_MASK;
+
 /// Replaces the `row_index` of a row that has been matched.
 const MATCHED: u32 = u32::MAX;
 /// Each step reduces the error of an estimated index to about its square root.
@@ -60,6 +62,28 @@ impl StoredRows {
             false => 0,
         };
         rows.get_mut(index).filter(|row| compare(row).is_eq()).map(mark_matched)
+    }
+
+    /// Like [`Self::take_row`], but ignores the bits of `detail_hash` under [`SPELLING_MASK`].
+    pub fn take_respelled_row(
+        &mut self,
+        start_index: usize,
+        lookup_hash: u64,
+        detail_hash: u64,
+    ) -> Option<StoredRow> {
+        self.0.get(start_index).filter(|row| row.lookup_hash == lookup_hash)?;
+        let get_hashes = |row: &StoredRow| (row.lookup_hash, row.detail_hash);
+        let mut min_detail = detail_hash & !SPELLING_MASK;
+        loop {
+            let rows = &self.0[start_index..];
+            let index = rows.partition_point(|row| get_hashes(row) < (lookup_hash, min_detail));
+            let (_, detail) = (rows.get(index).map(get_hashes))
+                .filter(|&hashes| hashes <= (lookup_hash, detail_hash | SPELLING_MASK))?;
+            if let Some(row) = self.take_row(start_index + index, lookup_hash, Some(detail)) {
+                return Some(row);
+            }
+            min_detail = detail.checked_add(1)?;
+        }
     }
 
     /// Removes the rows that share their lookup hash with another one.

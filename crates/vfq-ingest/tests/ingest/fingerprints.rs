@@ -232,7 +232,7 @@ fn parquet_map_of_lists_has_an_order_only_within_its_lists() {
 }
 
 /// Returns a Parquet file with one row: the age 7, and `value` in the optional `field`.
-fn write_field<T: DataType>(field: &str, value: T::T) -> Vec<u8> {
+pub fn write_field<T: DataType>(field: &str, value: T::T) -> Vec<u8> {
     let mut writer = create_writer(&format!("optional int32 age; optional {field};"));
     let mut group = writer.next_row_group().unwrap();
     write_column::<Int32Type>(&mut group, [Some(7)].into_iter());
@@ -307,14 +307,6 @@ fn uuid_is_identical_in_csv_and_parquet() {
         let file = write_field::<FixedLenByteArrayType>(field, vec![byte; 16].into());
         assert_eq!(owner.load_file(file, SKIP), Ok(expected));
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: an unmapped number is compared as text")]
-fn known_issue_unmapped_number_is_identical_in_csv_and_parquet() {
-    let file = write_field::<Int32Type>("int32 fee (DECIMAL(9,2))", 1_250);
-    let result = MemoryOwner::with_file("age,fee\n7,12.50\n", "").load_file(file, SKIP);
-    assert_ne!(result, Ok(1), "known issue: an unmapped number is compared as text");
 }
 
 const RELEASED_RECORDS: [&str; 3] = [
@@ -433,32 +425,4 @@ fn released_timestamp_matches_in_another_unit_beside_a_time_and_a_long_text() {
 fn count_added_rows(column: &str, values: [&str; 2], flags: &str) -> Result<u64, String> {
     let [first, second] = values.map(|value| format!("age,{column}\n7,{value}\n"));
     MemoryOwner::with_file(first, flags).load_file(second, flags)
-}
-
-#[test]
-#[should_panic(expected = "known issue: an ambiguous offset is compared as text")]
-fn known_issue_timestamp_with_an_ambiguous_offset_is_compared_by_value() {
-    let results = ["16:30:00-08", "16:30:00-0800", "16:30-08:00"].map(|time| {
-        count_added_rows("created", [&format!("2025-01-31 {time}"), "2025-02-01T00:30:00Z"], SKIP)
-    });
-    assert!(!results.contains(&Ok(1)), "known issue: an ambiguous offset is compared as text");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a written midnight loses its offset")]
-fn known_issue_mapped_midnight_matches_its_instant_in_another_offset() {
-    let flags = "--id-column service_date --time-zone America/Los_Angeles";
-    let earlier = "age,service_date\n6,2025-02-27\n7,2025-03-01T00:00:00-08:00\n";
-    let input = "age,service_date\n7,2025-03-01T08:00:00Z\n";
-    let result = MemoryOwner::with_file(earlier, flags).load_file(input, flags);
-    assert_ne!(result, Ok(1), "known issue: a written midnight loses its offset");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a time without an offset is compared as UTC")]
-fn known_issue_local_time_differs_from_that_time_in_utc() {
-    let values = ["2025-03-01 18:00:00", "2025-03-01T18:00:00Z"];
-    let flags = format!("{SKIP} --time-zone America/Los_Angeles");
-    let result = count_added_rows("service_date", values, &flags);
-    assert_ne!(result, Ok(0), "known issue: a time without an offset is compared as UTC");
 }

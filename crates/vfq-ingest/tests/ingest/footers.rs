@@ -232,3 +232,22 @@ fn labeled_row_with_an_unmapped_parquet_time_is_never_skipped() {
         assert_eq!(load_values(input, "").unwrap(), ["50", "51"]);
     }
 }
+
+#[test]
+fn refuses_a_trailer_after_few_records() {
+    let mut writer = create_writer(
+        "optional binary patient (STRING); optional int32 service_date (DATE); optional int32 age;",
+    );
+    let mut group = writer.next_row_group().unwrap();
+    let names = ["Ada", "Bob", "TRAILER"].map(|name| Some(name.into()));
+    write_column::<ByteArrayType>(&mut group, names.into_iter());
+    write_column::<Int32Type>(&mut group, [Some(20_151), Some(20_151), None].into_iter());
+    write_column::<Int32Type>(&mut group, [7, 8, 2].map(Some).into_iter());
+    group.close().unwrap();
+    let csv = "patient,service_date,age\nAda,2025-03-04,7\nBob,2025-03-04,8\nTRAILER,,2\n";
+    for input in [writer.into_inner().unwrap(), csv.into()] {
+        assert_error(&input, &["TRAILER"]);
+        assert_eq!(load_values(&input, "--footer-lines 1").unwrap().len(), 2);
+    }
+    assert_rows("housing,age\nHouse,7\nTrailer,8\n", &["7", "8"]);
+}

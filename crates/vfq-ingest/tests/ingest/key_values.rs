@@ -101,17 +101,6 @@ fn timestamp_key_matches_after_a_change_of_the_time_zone() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: another reading of a key column gives a new key")]
-fn known_issue_key_matches_after_a_change_of_the_date_order() {
-    let flags =
-        ["day-first", "month-first"].map(|order| format!("{DATE_KEY} --date-order {order}"));
-    let mut owner =
-        MemoryOwner::with_file("service_date,age\n03/04/2025,6\n03/04/2025,7\n", &flags[0]);
-    let result = owner.load_file("service_date,age\n03/04/2025,7\n", &flags[1]);
-    assert_ne!(result, Ok(1), "known issue: another reading of a key column gives a new key");
-}
-
-#[test]
 fn times_without_a_colon_distinguish_files() {
     for (format, times) in
         [("%Y%m%d%H%M", [202503040800_u64, 202503042000]), ("%s", [1741075200, 1741118400])]
@@ -302,4 +291,12 @@ fn known_issue_key_that_was_hashed_in_an_uncommon_spelling_matches() {
     let input = SPELLED_RECORDS[0].replace(" 00:00:00", "").replace('\\', "");
     let result = create_owner_with_spelled_keys().load_file(input, SPELLED_KEY);
     assert_ne!(result, Ok(1), "known issue: a key of d04b6dd is missed in an uncommon spelling");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an earlier release recorded no options")]
+fn known_issue_released_key_matches_after_a_change_of_an_option() {
+    let flags = format!("{SPELLED_KEY} --null service_date=2025-03-04");
+    let result = create_owner_with_spelled_keys().load_file(SPELLED_RECORDS[1], &flags);
+    assert_ne!(result, Ok(1), "known issue: an earlier release recorded no options");
 }

@@ -62,17 +62,3 @@ fn known_issue_refuses_to_drop_a_column_without_a_mapping() {
     let result = load_values("service_date,diagnosis\n2026-03-01,E11.9\n", "");
     assert!(result.is_err(), "known issue: an unmapped column is only noted");
 }
-
-#[test]
-#[should_panic(expected = "known issue: a new time zone doubles the rows of a grown file")]
-fn known_issue_refuses_a_grown_file_after_a_change_of_the_time_zone() {
-    let format_file = |row_count: usize| {
-        let rows = (0..row_count)
-            .map(|index| format!("2025-02-{:02}T00:30:00Z,{}\n", 1 + index / 10, index % 90));
-        format!("service_date,age\n{}", String::from_iter(rows))
-    };
-    let mut owner = MemoryOwner::with_file(format_file(100), "");
-    owner.file_name = "export-2.csv";
-    let result = owner.load_file(format_file(150), "--time-zone America/Los_Angeles");
-    assert_ne!(result, Ok(150), "known issue: a new time zone doubles the rows of a grown file");
-}

@@ -15,6 +15,7 @@ mod misreads;
 mod ordinary_files;
 mod owner;
 mod parquet;
+mod readings;
 mod released_loads;
 mod repeats;
 mod sources;

@@ -35,7 +35,7 @@ pub struct MemoryOwner {
 struct Load<'a> {
     owner: &'a mut MemoryOwner,
     input: &'a [u8],
-    options: &'a IngestOptions,
+    options: IngestOptions,
     attributes: Vec<(AttributeId, Attribute)>,
     appended: Vec<(RowBatch, Vec<u64>)>,
 }
@@ -77,7 +77,7 @@ impl MemoryOwner {
         let mut load = Load {
             owner: self,
             input,
-            options,
+            options: options.clone(),
             attributes: list_attributes(),
             appended: Vec::new(),
         };
@@ -128,7 +128,7 @@ impl MemoryOwner {
 impl Load<'_> {
     fn read_file(&self) -> Result<(Vec<SourceBatch>, FileColumns), IngestError> {
         let mut reader =
-            RowReader::from_stream(self.input, &self.attributes, self.options, self.owner.key)?;
+            RowReader::from_stream(self.input, &self.attributes, &self.options, self.owner.key)?;
         Ok((reader.by_ref().collect::<Result<_, _>>()?, reader.describe_columns()))
     }
 
@@ -195,6 +195,17 @@ impl FileLoad for Load<'_> {
         let (batches, columns) = self.read_file()?;
         batches.iter().for_each(visit);
         Ok(columns)
+    }
+
+    async fn try_scan_file(
+        &mut self,
+        visit: impl FnMut(&SourceBatch),
+    ) -> Result<bool, IngestError> {
+        Ok(self.scan_file(visit).await.is_ok())
+    }
+
+    fn set_options(&mut self, options: IngestOptions) {
+        self.options = options;
     }
 
     async fn append_file(

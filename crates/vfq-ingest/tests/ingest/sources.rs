@@ -137,18 +137,41 @@ fn keep_adds_a_file_that_shares_only_its_first_row() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one equal row identifies no version")]
-fn known_issue_keep_adds_no_version_of_a_file_with_an_incomplete_second_row() {
-    let mut owner = MemoryOwner::with_file("age,note\n1,first\n2,sec", "");
-    let result = owner.load_file("age,note\n1,first\n2,second\n4,third\n", "--repeated-rows keep");
-    assert_ne!(result, Ok(3), "known issue: one equal row identifies no version");
+fn keep_adds_no_version_of_a_file_with_an_incomplete_second_row() {
+    let (incomplete, complete) =
+        ("age,note\n1,first\n2,sec", "age,note\n1,first\n2,second\n4,third\n");
+    for [earlier, input] in [[incomplete, complete], [complete, incomplete]] {
+        let mut owner = MemoryOwner::with_file(earlier, "");
+        owner.assert_refusal(input, "--repeated-rows keep", &["1 of its", "versions of one"]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new source hides rows with another key")]
-fn known_issue_source_with_another_key_adds_no_row_that_was_loaded_without_one() {
+fn source_with_another_key_adds_no_row_that_was_loaded_without_one() {
+    for key in ["", "--id-column claim_id --id-column service_date"] {
+        let mut owner =
+            MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), "--id-column claim_id");
+        let (input, flags) = (format_claims("K2,02,20 K3,03,5"), format!("--source billing {key}"));
+        owner.assert_refusal(&input, &flags, &["1 of its", "without --source"]);
+        assert_eq!(owner.load_file(&input, &format!("{flags} --independent-source")), Ok(2));
+    }
+}
+
+#[test]
+fn source_with_another_key_may_share_a_minority_of_its_values() {
     let mut owner =
         MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), "--id-column claim_id");
-    let result = owner.load_file(format_claims("K2,02,20 K3,03,5"), "--source billing");
-    assert_ne!(result, Ok(2), "known issue: a new source hides rows with another key");
+    assert_eq!(
+        owner.load_file(format_claims("R1,02,20 R2,02,5 R3,02,6"), "--source branch"),
+        Ok(3)
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a small overlap looks like a coincidence")]
+fn known_issue_source_with_another_key_adds_no_row_of_a_small_overlap() {
+    let mut owner =
+        MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), "--id-column claim_id");
+    let result = owner.load_file(format_claims("K2,02,20 K3,02,5 K4,02,6"), "--source billing");
+    assert_ne!(result, Ok(3), "known issue: a small overlap looks like a coincidence");
 }

@@ -254,3 +254,35 @@ fn watched_directory_uses_a_changed_mapping_only_after_the_debounce() {
     clinic.wait_for_log("loaded 1 rows");
     assert!(change_time.elapsed().as_secs() >= 3, "{:?}", change_time.elapsed());
 }
+
+/// Returns the exit code of a pipe with a new `--time-zone`, which has a stored row and then
+/// `wide_row_count` rows of 512 KiB.
+fn pipe_with_new_time_zone(clinic: &Clinic, wide_row_count: usize) -> Option<i32> {
+    let (header, row) = ("service_date,age,note\n", "2025-02-01T00:30:00Z,7,a\n");
+    clinic.assert_load("a.csv", &format!("{header}2025-01-01T00:30:00Z,6,a\n{row}"), "loaded 2");
+    let wide_rows =
+        format!("2025-03-01T00:30:00Z,8,{}\n", "a".repeat(512 << 10)).repeat(wide_row_count);
+    let mut command = clinic.spawn_command("ingest --time-zone America/Los_Angeles -");
+    command
+        .0
+        .stdin
+        .take()
+        .unwrap()
+        .write_all([header, row, &wide_rows].concat().as_bytes())
+        .unwrap();
+    command.0.wait().unwrap().code()
+}
+
+#[test]
+fn pipe_is_compared_under_the_time_zone_of_an_earlier_load() {
+    let clinic = Clinic::start();
+    assert_eq!(pipe_with_new_time_zone(&clinic, 1), Some(2));
+    clinic.wait_for_log("--changed-rows skip");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large pipe is read only once")]
+fn known_issue_large_pipe_is_compared_under_the_options_of_an_earlier_load() {
+    let exit_code = pipe_with_new_time_zone(&Clinic::start(), 128);
+    assert_ne!(exit_code, Some(0), "known issue: a large pipe is read only once");
+}

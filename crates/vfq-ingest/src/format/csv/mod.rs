@@ -132,6 +132,10 @@ impl FieldSource for CsvSource<'_> {
         self.reader.release_footer();
     }
 
+    fn has_unterminated_line(&self) -> bool {
+        self.reader.has_unterminated_line
+    }
+
     fn get_delimiter(&self) -> Option<u8> {
         Some(self.header.dialect.delimiter)
     }

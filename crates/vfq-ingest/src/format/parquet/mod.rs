@@ -117,6 +117,15 @@ impl ParquetSource {
                     key_column.date_format = None;
                 }
             }
+            let is_int96 = descriptors[index].physical_type() == Type::INT96;
+            hasher.spelling_recorder.take_if(|_| is_int96 && int96_zone.is_none());
+            if let Some(recorder) = &mut hasher.spelling_recorder {
+                recorder.has_local_type = is_int96 && int96_zone == Some(Int96Zone::Local)
+                    || matches!(
+                        ColumnType::new(&descriptors[index], None),
+                        Ok(ColumnType::Timestamp { zone: Some(_), .. })
+                    );
+            }
             let (hasher, column_type) = plan_hashing(&descriptors[index], hasher)?;
             Some((index, hasher, column_type))
         });

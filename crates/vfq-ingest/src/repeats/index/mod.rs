@@ -24,7 +24,9 @@ use self::run::{FILE_NAME_PREFIX, OFFSET_MASK, Run, RunBuilder};
 pub use self::token::{Scope, Tokenizer};
 use super::profile::{FileProfile, Layout, StoredHash};
 use super::{EarlierLoad, History, LoadError};
+use crate::reading::ValueOptions;
 use crate::row_hash::{hash_rows, list_dates};
+use crate::time_spelling::TimeSpelling;
 
 /// A load is divided into segments of this many rows, counted from its first one.
 const SEGMENT_ROW_COUNT: u64 = 1 << 16;
@@ -74,6 +76,7 @@ impl HistoryIndex {
                 let Some(profile) = &load.profile else { continue };
                 if rows.start == load.rows.start {
                     builder.add_tokens(rows.start, list_file_tokens(&load.name, profile));
+                    builder.add_reading(profile);
                 }
                 add_segment(&mut builder, history, &profile.layout, rows).await?;
             }
@@ -88,6 +91,23 @@ impl HistoryIndex {
     pub(super) fn list_layouts(&self, source: &str) -> BTreeSet<&Layout> {
         let layouts = self.runs.iter().flat_map(|run| &run.footer.layouts);
         layouts.filter(|layout| layout.belongs_to(source)).collect()
+    }
+
+    /// Returns the options of the loads of `source`, and `None` if any did not record them.
+    pub(super) fn list_value_options(&self, source: &str) -> BTreeSet<Option<&ValueOptions>> {
+        let has_legacy_loads = self.list_layouts(source).iter().any(|layout| layout.is_legacy());
+        let entries = self.runs.iter().flat_map(|run| &run.footer.value_options);
+        let options = entries.filter(|entry| entry.0 == source).map(|entry| entry.1.as_ref());
+        options.chain(has_legacy_loads.then_some(None)).collect()
+    }
+
+    /// Returns the spellings of the loads of `source`, each with whether its load declared a local zone.
+    pub(super) fn list_time_spellings(
+        &self,
+        source: &str,
+    ) -> impl Iterator<Item = (TimeSpelling, bool)> {
+        let entries = self.runs.iter().flat_map(|run| &run.footer.time_spellings);
+        entries.filter(move |entry| entry.0 == source).map(|entry| (entry.1, entry.2))
     }
 
     /// Calls `visit` with an index into the sorted `tokens` and the first row of each segment that

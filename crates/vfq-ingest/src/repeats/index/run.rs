@@ -14,13 +14,15 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use vfq_files::FileFormat;
 
-use crate::repeats::profile::Layout;
+use crate::reading::ValueOptions;
+use crate::repeats::profile::{FileProfile, Layout};
+use crate::time_spelling::TimeSpelling;
 
 pub const FILE_NAME_PREFIX: &str = "history-index-";
 /// An entry's low bits are the offset of a segment in the run's rows. The others are a token's.
 pub const OFFSET_MASK: u64 = (1 << 22) - 1;
 
-const FORMAT: FileFormat = FileFormat { magic: b"vfq-history-index", version: 1 };
+const FORMAT: FileFormat = FileFormat { magic: b"vfq-history-index", version: 2 };
 const PAGE_ENTRY_COUNT: usize = 512;
 const ENTRY_SIZE_BYTES: usize = size_of::<u64>();
 
@@ -35,6 +37,10 @@ pub struct Footer {
     /// The history digest of the load that holds the last of `rows`.
     pub history_digest: u64,
     pub layouts: BTreeSet<Layout>,
+    /// The source and the options of each load. Earlier releases recorded no options.
+    pub value_options: BTreeSet<(String, Option<ValueOptions>)>,
+    /// The source of each load, each of its spellings, and whether it declared a local zone.
+    pub time_spellings: BTreeSet<(String, TimeSpelling, bool)>,
     pub entry_count: usize,
     /// The last entry and the CRC-32 of each page.
     pages: Vec<(u64, u32)>,
@@ -69,6 +75,16 @@ impl RunBuilder {
         self.entries.extend(tokens.into_iter().map(|token| token & !OFFSET_MASK | offset));
     }
 
+    /// Adds how the file of `profile` was read.
+    pub fn add_reading(&mut self, FileProfile { layout, reading, .. }: &FileProfile) {
+        let options = reading.as_ref().map(|reading| reading.options.clone());
+        let has_local_zone = options.as_ref().is_some_and(ValueOptions::has_local_zone);
+        self.footer.value_options.insert((layout.source.clone(), options));
+        for &spelling in reading.iter().flat_map(|reading| &reading.time_spellings) {
+            self.footer.time_spellings.insert((layout.source.clone(), spelling, has_local_zone));
+        }
+    }
+
     /// Adds the entries of the `previous` run. The rows of both must fit [`OFFSET_MASK`].
     pub fn prepend_run(&mut self, mut previous: Run) -> io::Result<()> {
         let offset = self.footer.rows.start - previous.footer.rows.start;
@@ -78,6 +94,8 @@ impl RunBuilder {
         }
         self.footer.rows.start = previous.footer.rows.start;
         self.footer.layouts.append(&mut previous.footer.layouts);
+        self.footer.value_options.append(&mut previous.footer.value_options);
+        self.footer.time_spellings.append(&mut previous.footer.time_spellings);
         Ok(())
     }
 

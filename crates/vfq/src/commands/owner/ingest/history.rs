@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow};
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_ingest::repeats::{EarlierLoad, FileLoad, FileProfile, History, LoadError};
-use vfq_ingest::{FileColumns, SourceBatch};
+use vfq_ingest::{FileColumns, IngestError, IngestOptions, SourceBatch};
 use vfq_owner::{ControlClient, LoadDescription, OwnerConfig};
 use vfq_rows::RowBatch;
 
@@ -109,6 +109,18 @@ impl FileLoad for InputLoad<'_> {
     async fn scan_file(&mut self, visit: impl FnMut(&SourceBatch)) -> CommandResult<FileColumns> {
         let result = self.read_input(visit).await?;
         self.finish_reading(result)
+    }
+
+    async fn try_scan_file(&mut self, visit: impl FnMut(&SourceBatch)) -> CommandResult<bool> {
+        let Err(error) = self.read_input(visit).await? else { return Ok(true) };
+        match error.downcast_ref() {
+            None | Some(IngestError::Io(_)) => Err(self.input.report_error(error)),
+            Some(_) => Ok(false),
+        }
+    }
+
+    fn set_options(&mut self, options: IngestOptions) {
+        self.schema.options = options;
     }
 
     async fn append_file(

@@ -22,6 +22,8 @@ use crate::output::replace_terminal_line;
 
 /// The number of parsed batches that may wait for the owner.
 const MAX_QUEUED_BATCHES: usize = 2;
+/// A pipe up to this size stays in memory, so that it can be read with the options of earlier loads.
+const MAX_RETAINED_SIZE_BYTES: usize = 64 << 20;
 /// The last bytes of a complete file: a line break in UTF-8 or UTF-16, an object, a footer or Ctrl-Z.
 const COMPLETE_ENDINGS: [&[u8]; 6] = [b"\n", b"\r", b"\n\0", b"}", b"PAR1", b"\x1a"];
 
@@ -75,6 +77,10 @@ enum Source {
         file: File,
         batch_sizes: Vec<usize>,
         report: Box<ReadReport>,
+        /// The options with which the batches were converted.
+        options: Box<IngestOptions>,
+        /// See [`Pipe::content`].
+        content: Option<Vec<u8>>,
         /// The invalid row that follows the batches. It does not matter if the bytes are loaded already.
         error: Option<Arc<IngestError>>,
     },
@@ -84,6 +90,8 @@ enum Source {
 struct Pipe {
     file: File,
     last_bytes: [u8; 4],
+    /// All bytes so far, unless they exceed [`MAX_RETAINED_SIZE_BYTES`].
+    content: Option<Vec<u8>>,
 }
 
 impl Read for Pipe {
@@ -92,6 +100,10 @@ impl Read for Pipe {
         for &byte in &buffer[size.saturating_sub(self.last_bytes.len())..size] {
             self.last_bytes[0] = byte;
             self.last_bytes.rotate_left(1);
+        }
+        self.content.take_if(|content| content.len() + size > MAX_RETAINED_SIZE_BYTES);
+        if let Some(content) = &mut self.content {
+            content.extend_from_slice(&buffer[..size]);
         }
         Ok(size)
     }
@@ -167,7 +179,7 @@ impl Input {
         schema: &Schema,
     ) -> CommandResult<Self> {
         let report_error = |error| report_failure(&name, FailureKind::Usage, error);
-        let mut pipe = Pipe { file: pipe, last_bytes: [0; _] };
+        let mut pipe = Pipe { file: pipe, last_bytes: [0; _], content: Some(Vec::new()) };
         let mut hasher = ContentHasher::new(&mut pipe);
         let mut reader =
             RowReader::from_stream(&mut hasher, &schema.attributes, &schema.options, schema.key)
@@ -197,7 +209,8 @@ impl Input {
             );
             return Err(report_failure(&name, FailureKind::Usage, error));
         }
-        let source = Source::Spool { file, batch_sizes, report, error };
+        let (options, content) = (Box::new(schema.options.clone()), pipe.content);
+        let source = Source::Spool { file, batch_sizes, report, options, content, error };
         Ok(Self { absolute_name: name.clone(), name, content_id, source: source.into() })
     }
 
@@ -274,7 +287,15 @@ impl Source {
                 *report = ReadReport::new(reader);
                 result
             }
-            Self::Spool { file, batch_sizes, report: spooled_report, error } => {
+            Self::Spool { options: spooled_options, content: Some(content), .. }
+                if **spooled_options != *options =>
+            {
+                let mut reader = RowReader::from_stream(&content[..], attributes, options, *key)?;
+                let result = reader.try_for_each(|batch| send_batch(batch?));
+                *report = ReadReport::new(reader);
+                result
+            }
+            Self::Spool { file, batch_sizes, report: spooled_report, error, .. } => {
                 report.clone_from(spooled_report);
                 let mut file = file;
                 file.rewind()?;

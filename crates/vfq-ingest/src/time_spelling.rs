@@ -1,0 +1,129 @@
+//! The kinds of timestamp in a file's columns. Hashes show whether two timestamps are equal only if
+//! their kinds are comparable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{Arc, Mutex};
+
+use serde::{Deserialize, Serialize};
+
+use crate::fingerprint::has_nonzero_digit;
+
+// Profiles store these bits.
+const LOCAL: u8 = 1;
+const UTC: u8 = 1 << 1;
+const OFFSET: u8 = 1 << 2;
+/// An offset that may be a sequence number or the end of a range, and so is hashed as text.
+const AMBIGUOUS_OFFSET: u8 = 1 << 3;
+/// A midnight with an offset in a mapped key, which is hashed as its bare date.
+const OFFSET_MIDNIGHT: u8 = 1 << 4;
+
+/// The kinds of timestamp in one column of one file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TimeSpelling {
+    name_hash: u64,
+    kinds: u8,
+}
+
+/// How the hashes of two files' timestamps can mislead.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SpellingConflict {
+    /// One instant can have two hashes.
+    MissedMatch,
+    /// Two instants can also have one hash.
+    FalseMatch,
+}
+
+/// Collects the [`TimeSpelling`] of each column of one file. Clones share their state.
+#[derive(Clone, Default)]
+pub(crate) struct SpellingCollector(Arc<Mutex<BTreeMap<u64, Arc<AtomicU8>>>>);
+
+/// Adds the fields of one column to a [`SpellingCollector`].
+#[derive(Clone)]
+pub(crate) struct SpellingRecorder {
+    kinds: Arc<AtomicU8>,
+    /// Whether the column's type has local times, although their text ends with `Z`.
+    pub has_local_type: bool,
+}
+
+impl TimeSpelling {
+    /// Compares columns of two files. `has_local_zone` is true if either declares a zone other than UTC.
+    pub fn find_conflict(self, other: Self, has_local_zone: bool) -> Option<SpellingConflict> {
+        if self.name_hash != other.name_hash || self.kinds & other.kinds != 0 {
+            return None;
+        }
+        let kinds = self.kinds | other.kinds;
+        if has_local_zone && kinds & LOCAL != 0 {
+            return Some(SpellingConflict::FalseMatch);
+        }
+        let loses_offset = kinds & OFFSET_MIDNIGHT != 0 && kinds & UTC != 0;
+        (loses_offset || kinds & AMBIGUOUS_OFFSET != 0).then_some(SpellingConflict::MissedMatch)
+    }
+}
+
+impl SpellingCollector {
+    pub fn create_recorder(&self, name_hash: u64) -> SpellingRecorder {
+        let mut columns = self.0.lock().expect("no thread panics with the lock");
+        SpellingRecorder {
+            kinds: columns.entry(name_hash).or_default().clone(),
+            has_local_type: false,
+        }
+    }
+
+    /// Returns the columns that have a timestamp so far.
+    pub fn list_spellings(&self) -> BTreeSet<TimeSpelling> {
+        let columns = self.0.lock().expect("no thread panics with the lock");
+        let spellings = columns.iter().map(|(&name_hash, kinds)| TimeSpelling {
+            name_hash,
+            kinds: kinds.load(Ordering::Relaxed),
+        });
+        spellings.filter(|spelling| spelling.kinds != 0).collect()
+    }
+}
+
+impl SpellingRecorder {
+    /// Adds `field` if it is an ISO timestamp. `is_by_value` is false if it is hashed as text.
+    #[inline]
+    pub fn add_text(&self, field: &[u8], is_by_value: bool) {
+        if let [_, _, _, _, b'-', _, _, b'-', _, _, b' ' | b'T', ..] = field
+            && let Some((kind, is_midnight)) = self.classify_time(field)
+        {
+            self.add_kinds(match (is_by_value, kind) {
+                (true, LOCAL | UTC) if is_midnight => 0,
+                (true, _) => kind,
+                (false, LOCAL) => 0,
+                (false, _) => AMBIGUOUS_OFFSET,
+            });
+        }
+    }
+
+    /// Adds the `field` of a mapped date in the key. `is_bare_date` is true if it is hashed as one.
+    pub fn add_key_date(&self, field: &[u8], is_bare_date: bool) {
+        self.add_kinds(match self.classify_time(field) {
+            Some((OFFSET, _)) if is_bare_date => OFFSET | OFFSET_MIDNIGHT,
+            Some((kind, _)) if !is_bare_date => kind,
+            _ => 0,
+        });
+    }
+
+    /// Returns the kind of the time of day in `field`, and whether it is written as midnight.
+    fn classify_time(&self, field: &[u8]) -> Option<(u8, bool)> {
+        let text = &field[memchr::memchr(b':', field)?.checked_sub(2)?..];
+        let (time, offset) = text.split_at(memchr::memchr2(b'+', b'-', text).unwrap_or(text.len()));
+        let kind = match text {
+            _ if self.has_local_type => LOCAL,
+            _ if has_nonzero_digit(offset) => OFFSET,
+            [.., b'Z'] | [.., b'U', b'T', b'C'] | [.., b'G', b'M', b'T'] => UTC,
+            _ if offset.is_empty() => LOCAL,
+            _ => UTC,
+        };
+        Some((kind, !has_nonzero_digit(time)))
+    }
+
+    fn add_kinds(&self, kinds: u8) {
+        // A write for every field would move the cache line between threads.
+        if kinds & !self.kinds.load(Ordering::Relaxed) != 0 {
+            self.kinds.fetch_or(kinds, Ordering::Relaxed);
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! A change of options or of spelling between two loads neither doubles nor loses a record.
+
+use std::ops::Range;
+
+use parquet::data_type::{Int32Type, Int64Type};
+
+use crate::fingerprints::write_field;
+use crate::owner::MemoryOwner;
+
+const SKIP: &str = "--repeated-rows skip-identical";
+const ZONE: &str = "--time-zone America/Los_Angeles";
+const DATE_KEY: &str = "--id-column age --id-column service_date";
+const CHANGED_OPTIONS: &[&str] = &["has changed", "--changed-rows skip"];
+const RESPELLED_TIMESTAMPS: &[&str] = &["timestamps cannot be compared"];
+
+/// Returns a file whose dates are all one day earlier in [`ZONE`].
+fn format_instants(indexes: Range<usize>) -> String {
+    let rows =
+        indexes.map(|index| format!("2025-02-{:02}T00:30:00Z,{}\n", 1 + index / 10, index % 90));
+    format!("service_date,age\n{}", String::from_iter(rows))
+}
+
+fn format_row(column: &str, value: &str) -> String {
+    format!("age;{column}\n7;{value}\n")
+}
+
+#[test]
+fn refuses_a_grown_file_after_a_change_of_the_time_zone() {
+    for (first_row, action) in [(0, ""), (0, "--repeated-rows keep"), (50, SKIP)] {
+        for [earlier_zone, zone] in [["", ZONE], [ZONE, ""]] {
+            let mut owner = MemoryOwner::with_file(format_instants(0..100), earlier_zone);
+            owner.file_name = "export-2.csv";
+            let (input, flags) = (format_instants(first_row..150), format!("{zone} {action}"));
+            owner.assert_refusal(&input, &flags, CHANGED_OPTIONS);
+            assert_eq!(owner.load_file(&input, &format!("{flags} --changed-rows skip")), Ok(50));
+            assert_eq!(owner.load_file(format_instants(first_row..160), &flags), Ok(10));
+            assert_eq!(owner.load_file(format_instants(160..170), &flags), Ok(10));
+            // The new rows were stored with the new zone.
+            assert_eq!(
+                owner.load_file(format_instants(100..170), &format!("{zone} {SKIP}")),
+                Ok(0)
+            );
+        }
+    }
+}
+
+#[test]
+fn key_matches_after_a_change_of_an_option() {
+    for (column, value, earlier_option, option) in [
+        ("service_date", "03/04/2025", "--date-order day-first", "--date-order month-first"),
+        ("service_date", "03/04/2025", "--date-format %d/%m/%Y", "--date-order month-first"),
+        ("sex", "1", "--value sex=1=F", "--value sex=1=M"),
+        ("ward", "X", "", "--null ward=X"),
+        (
+            "dispense_amount",
+            "0.125",
+            "--round dispense_amount=down",
+            "--round dispense_amount=half-up",
+        ),
+    ] {
+        let key = format!("--id-column age --id-column {column}");
+        let mut owner =
+            MemoryOwner::with_file(format_row(column, value), &format!("{key} {earlier_option}"));
+        let (input, flags) =
+            (format!("age;{column}\n8;{value}\n7;{value}\n"), format!("{key} {option}"));
+        owner.assert_refusal(&input, &flags, CHANGED_OPTIONS);
+        assert_eq!(owner.load_file(&input, &format!("{flags} --changed-rows skip")), Ok(1));
+    }
+}
+
+#[test]
+fn earlier_zone_applies_although_the_file_needs_a_new_option() {
+    let mut owner = MemoryOwner::with_file("service_date,age\n2025-02-01T00:30:00Z,7\n", "");
+    let input = "service_date,age\n2025-02-02T00:30:00Z,?\n2025-02-01T00:30:00Z,7\n";
+    owner.assert_refusal(input, &format!("{ZONE} --null age=?"), CHANGED_OPTIONS);
+    let field = "int64 service_date (TIMESTAMP(MILLIS,true))";
+    owner.assert_refusal(write_field::<Int64Type>(field, 1_738_369_800_000), ZONE, CHANGED_OPTIONS);
+}
+
+#[test]
+fn earlier_options_apply_only_to_the_loads_that_had_them() {
+    let flags =
+        ["day-first", "month-first"].map(|order| format!("{DATE_KEY} --date-order {order}"));
+    let mut owner = MemoryOwner::with_file(format_row("service_date", "01/02/2025"), &flags[0]);
+    for date in ["03/04/2025", "04/03/2025", "04/13/2025"] {
+        assert_eq!(owner.load_file(format_row("service_date", date), &flags[1]), Ok(1));
+    }
+}
+
+#[test]
+fn local_time_is_not_compared_with_a_time_in_utc() {
+    for column in ["service_date", "created"] {
+        for mode in [SKIP, &format!("--id-column {column}")] {
+            let flags = format!("{mode} {ZONE}");
+            let [utc, same_instant, same_digits] = ["18:00:00Z", "10:00:00", "18:00:00"]
+                .map(|time| format_row(column, &format!("2025-03-01T{time}")));
+            for [earlier, input] in
+                [[&same_digits, &utc], [&utc, &same_digits], [&same_instant, &utc]]
+            {
+                let mut owner = MemoryOwner::with_file(earlier, &flags);
+                owner.assert_refusal(input, &flags, RESPELLED_TIMESTAMPS);
+                assert_eq!(owner.load_file(input.replace("7;2025", "8;2026"), &flags), Ok(1));
+                let flags = flags.replace(SKIP, "");
+                assert_eq!(
+                    owner.load_file(input, &format!("{flags} --repeated-rows skip-equal")),
+                    Ok(0)
+                );
+                assert_eq!(
+                    owner.load_file(input, &format!("{flags} --repeated-rows keep --source new")),
+                    Ok(1)
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn local_parquet_timestamp_matches_its_text_in_a_time_zone() {
+    let flags = format!("{SKIP} {ZONE}");
+    for column in ["service_date", "created"] {
+        let mut owner = MemoryOwner::with_file(format_row(column, "2025-02-01 00:30:00"), &flags);
+        let field = format!("int64 {column} (TIMESTAMP(MILLIS,false))");
+        assert_eq!(
+            owner.load_file(write_field::<Int64Type>(&field, 1_738_369_800_000), &flags),
+            Ok(0)
+        );
+    }
+}
+
+#[test]
+fn timestamp_outside_the_key_may_change_its_spelling() {
+    let flags = format!("--id-column age {ZONE}");
+    let mut owner = MemoryOwner::with_file(format_row("service_date", "2025-03-01 10:00"), &flags);
+    assert_eq!(owner.load_file(format_row("service_date", "2025-03-01T18:00Z"), &flags), Ok(0));
+}
+
+#[test]
+fn refuses_to_compare_an_ambiguous_offset_with_another_spelling() {
+    for time in ["16:30:00-08", "16:30:00-0800", "16:30-08:00"] {
+        for flags in [SKIP, "--id-column created"] {
+            let files = [&format!("2025-01-31 {time}"), "2025-02-01T00:30:00Z"]
+                .map(|value| format_row("created", value));
+            for [earlier, input] in [[&files[0], &files[1]], [&files[1], &files[0]]] {
+                MemoryOwner::with_file(earlier, flags).assert_refusal(
+                    input,
+                    flags,
+                    RESPELLED_TIMESTAMPS,
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn only_a_flag_equates_a_mapped_midnight_with_its_instant_in_utc() {
+    let flags = format!("--id-column service_date {ZONE}");
+    let mut owner = MemoryOwner::with_file(
+        "age,service_date\n6,2025-02-27\n7,2025-03-01T00:00:00-08:00\n",
+        &flags,
+    );
+    let input = format_row("service_date", "2025-03-01T08:00:00Z");
+    owner.assert_refusal(&input, &flags, RESPELLED_TIMESTAMPS);
+    let flags = format!("{flags} --repeated-rows skip-equal");
+    assert_eq!(owner.load_file(&input, &flags), Ok(0));
+    owner.is_action_saved = true;
+    owner.assert_refusal(&input, &flags, RESPELLED_TIMESTAMPS);
+}
+
+#[test]
+fn refuses_a_row_that_differs_only_in_the_spelling_of_a_number_or_boolean() {
+    let format_fee = |value| format_row("fee", value).into_bytes();
+    let parquet = write_field::<Int32Type>("int32 fee (DECIMAL(9,2))", 1_250);
+    let texts = [["12,5", "12.50"], ["3.0", "3"], ["0.00", "0"], ["True", "true"], ["f", "FALSE"]];
+    for files in
+        texts.map(|pair| pair.map(format_fee)).into_iter().chain([[format_fee("12.50"), parquet]])
+    {
+        for [earlier, input] in [[&files[0], &files[1]], [&files[1], &files[0]]] {
+            let mut owner = MemoryOwner::with_file(earlier, "");
+            owner.assert_refusal(input, SKIP, &["only in the spelling"]);
+            assert_eq!(owner.load_file(format_fee("125.0"), SKIP), Ok(1));
+            assert_eq!(owner.load_file(input, "--repeated-rows skip-equal"), Ok(0));
+        }
+    }
+}
+
+#[test]
+fn codes_that_are_equal_as_numbers_stay_distinct() {
+    let mut owner = MemoryOwner::with_file("age,code\n6,1\n7,250.1\n", "");
+    assert_eq!(owner.load_file("age,code\n7,250.1\n7,250.10\n", SKIP), Ok(1));
+    assert_eq!(owner.load_file("age,code\n7,250.10\n7,250.1\n", SKIP), Ok(0));
+}
+
+#[test]
+#[should_panic(expected = "known issue: in a mixed column, a local time is compared as UTC")]
+fn known_issue_local_time_differs_from_that_time_in_utc() {
+    let flags = format!("{SKIP} {ZONE}");
+    let earlier = "age,service_date\n6,2025-03-01T17:00:00Z\n7,2025-03-01 18:00:00\n";
+    let result = MemoryOwner::with_file(earlier, &flags)
+        .load_file(format_row("service_date", "2025-03-01T18:00:00Z"), &flags);
+    assert_ne!(result, Ok(0), "known issue: in a mixed column, a local time is compared as UTC");
+}
