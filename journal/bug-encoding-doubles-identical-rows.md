@@ -25,5 +25,12 @@ A model tester of the operator's tools found the two cases of timestamps, each a
   separates, because a file with stored digests is skipped before keys are compared. An existing test of keys showed this.
 - **Cost:** The hashes of profile version 6 changed again. Each text timestamp is parsed, and its row hashed in both versions. A third
   sum keeps the matches with released rows of canonical JSON. Long texts are copied once more. The time was not measured.
-- **Open:** `12.50` in CSV differs from that number in Parquet (`known_issue_unmapped_number_is_identical_in_csv_and_parquet`), as
-  `True` does from a boolean. Reading such text as a number would merge the codes `250.1` and `250.10`, and so lose rows. Nothing else was tried.
+
+## Numbers and booleans
+
+- **Symptom:** `12.50` in CSV differed from that number in Parquet, as `True` did from a boolean, so the row was added again.
+- **Rejected:** Reading such text as a number would merge the codes `250.1` and `250.10`, and so lose rows.
+- **Fix:** 48 bits of a field hash cover the shortest spellings, and 16 the written ones. A row that matches only in the 48 is refused.
+- **Tests:** `refuses_a_row_that_differs_only_in_the_spelling_of_a_number_or_boolean`, `codes_that_are_equal_as_numbers_stay_distinct`.
+- **Cost:** Two rows that differ only in two longer spellings, such as `1.50` and `1.500`, count as identical once in 65,536 cases.
+  Rows of earlier releases still match only as written.

@@ -7,5 +7,8 @@
 - **Test:** `unmapped_parquet_timestamp_makes_no_summary_row_a_record`.
 - **Cost:** A last record that alone lacks the mapped dates and codes, and has no identifier but a timestamp, always needs
   `--totals-rows`. Earlier releases decided by the timestamp's bytes.
-- **Limit:** In CSV, a timestamp still counts as an identifier, so such a footer must be declared. So must `TRAILER` after fewer than 8 records.
+- **Limit:** In CSV, a timestamp still counts as an identifier, so such a footer must be declared.
 - **Later:** This [skipped records](bug-parquet-timestamp-record-skipped.md), so a labelled row with a timestamp is now refused, even `Total`.
+- **A short file:** `TRAILER` after fewer than 8 records was still stored, since so few records establish no shape. A last row is now refused
+  if that is its only text and it lacks the mapped dates and codes (`refuses_a_trailer_after_few_records`). It is no totals label, because
+  `--totals-rows skip` would then drop records whose housing is a trailer.

@@ -1,7 +1,9 @@
-# A new source with another key doubles rows (open)
+# A new source with another key doubles rows
 
 - **Found by:** A model tester of the fixes to ingest.
 - **Symptom:** 200 rows instead of 150 when a job gained `--source`, and dropped or changed its key at once.
 - **Cause:** A row with a key stores no hash of its other fields, so only its mapped values can be compared.
-- **Not fixed:** Equal values are common between different systems, so refusing them would stop jobs that work. No code was tried.
-- **Test:** `known_issue_source_with_another_key_adds_no_row_that_was_loaded_without_one`.
+- **Fix:** If rows without a source have the file's attributes and another key, a row with their values is refused.
+- **A wrong first try:** Refusing only if equal rows outnumbered the different rows of their dates. The tester's case has 50 of each.
+- **Test:** `source_with_another_key_adds_no_row_that_was_loaded_without_one`.
+- **Cost:** A second system with the same attributes and another key needs `--independent-source` once one row coincides.

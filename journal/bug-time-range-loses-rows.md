@@ -6,5 +6,5 @@
 - **Fix:** A negative offset needs seconds before it. In a key, mapped or not, a `T` suffices too, since Java writes instants that way.
 - **Test:** `time_ranges_with_one_midpoint_differ`.
 - **Cost:** A real offset in that form is compared as text, so another spelling of it is added again.
-- **Open:** The tester also found that for `-08` and `-0800`. Reading those as offsets would merge `16:30:00-01` and `15:30:00-02` if
-  they are sequence numbers, and lose a row (`known_issue_timestamp_with_an_ambiguous_offset_is_compared_by_value`).
+- **Later:** The tester also found that for `-08` and `-0800`. Reading those as offsets would merge `16:30:00-01` and `15:30:00-02` if
+  they are sequence numbers, and lose a row. So a change of spelling is now [refused](bug-local-time-equals-utc.md).

@@ -10,6 +10,4 @@
 - **Test:** `timestamp_key_matches_after_a_change_of_the_time_zone`. Keys of `d04b6dd` were checked on the real programs only.
 - **Cost:** Two more comparisons for one such column, and eight for two. West of UTC, a key at exactly `00:00Z` matches a stored key of
   that bare date or its local midnight.
-- **Open:** Keys of 0.1.0, keys whose columns were mapped later, and keys of `d04b6dd` in another spelling are not shifted.
-  `--date-order`, `--value`, `--null` and `--round` can change a key's value to one that a different record may have
-  (`known_issue_key_matches_after_a_change_of_the_date_order`). A fix needs each load's options, which no profile holds. It was not tried.
+- **Later:** Other keys and other options are found by [reading the file with the earlier options](bug-time-zone-doubles-grown-file.md).

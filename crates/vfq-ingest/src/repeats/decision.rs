@@ -197,9 +197,8 @@ pub async fn check_new_source<L: FileLoad>(
     Err(LoadError::Refused(Refusal::RepeatsWithoutSource(evidence).into()))
 }
 
-/// Returns the rows that `selection` adds although rows with another key have their values. Two
-/// systems have some equal rows too, so these must outnumber the rows that differ from the remaining
-/// stored rows of their dates.
+/// Returns the rows that `selection` adds although rows with another key have their values. Those
+/// store no hash of their other fields, so nothing tells a repeat from a coincidence.
 async fn find_repeats_with_other_key<L: FileLoad>(
     load: &mut L,
     index: &HistoryIndex,
@@ -209,12 +208,11 @@ async fn find_repeats_with_other_key<L: FileLoad>(
     let (mut layouts, _) = file.list_layouts(index);
     layouts.retain(|layout| file.differs_only_in_key(layout));
     let mut matches = Matches::new(load, file, None).await?;
-    let different_rows = matches.compare_rows(load, index, &layouts).await?;
+    matches.compare_rows(load, index, &layouts).await?;
     matches.kinds[..file.prefix_row_count].fill(None);
     remove_items(&mut matches.kinds, &selection.is_omitted);
     let summaries = matches.match_summaries.keys().filter_map(|&kind| matches.summarize_kind(kind));
-    let different_count = different_rows.map_or(0, |rows| rows.row_count);
-    Ok(summaries.reduce(MatchSummary::merge).filter(|repeats| repeats.row_count > different_count))
+    Ok(summaries.reduce(MatchSummary::merge))
 }
 
 /// Reads the file of `load`, and finds the earlier file of `source` that it extends, if that

@@ -300,3 +300,10 @@ fn known_issue_released_key_matches_after_a_change_of_an_option() {
     let result = create_owner_with_spelled_keys().load_file(SPELLED_RECORDS[1], &flags);
     assert_ne!(result, Ok(1), "known issue: an earlier release recorded no options");
 }
+
+#[test]
+fn respelled_key_of_a_release_matches_after_the_job_gains_a_time_zone() {
+    let input = SPELLED_RECORDS[2].replace("T08:00", "T08:00:00Z");
+    let flags = format!("{SPELLED_KEY} --time-zone Pacific/Honolulu");
+    create_owner_with_spelled_keys().assert_refusal(input, &flags, &["has changed"]);
+}

@@ -199,3 +199,12 @@ fn known_issue_local_time_differs_from_that_time_in_utc() {
         .load_file(format_row("service_date", "2025-03-01T18:00:00Z"), &flags);
     assert_ne!(result, Ok(0), "known issue: in a mixed column, a local time is compared as UTC");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a midnight in UTC equals only its bare date")]
+fn known_issue_mapped_utc_midnight_matches_its_instant_in_another_offset() {
+    let [earlier, input] = ["00:00:00Z", "09:00:00+09:00"]
+        .map(|time| format_row("service_date", &format!("2025-03-01T{time}")));
+    let result = MemoryOwner::with_file(earlier, SKIP).load_file(input, SKIP);
+    assert_ne!(result, Ok(1), "known issue: a midnight in UTC equals only its bare date");
+}

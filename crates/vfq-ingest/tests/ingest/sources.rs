@@ -158,20 +158,9 @@ fn source_with_another_key_adds_no_row_that_was_loaded_without_one() {
 }
 
 #[test]
-fn source_with_another_key_may_share_a_minority_of_its_values() {
+fn source_with_another_key_adds_rows_with_other_values_or_attributes() {
     let mut owner =
         MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), "--id-column claim_id");
-    assert_eq!(
-        owner.load_file(format_claims("R1,02,20 R2,02,5 R3,02,6"), "--source branch"),
-        Ok(3)
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a small overlap looks like a coincidence")]
-fn known_issue_source_with_another_key_adds_no_row_of_a_small_overlap() {
-    let mut owner =
-        MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), "--id-column claim_id");
-    let result = owner.load_file(format_claims("K2,02,20 K3,02,5 K4,02,6"), "--source billing");
-    assert_ne!(result, Ok(3), "known issue: a small overlap looks like a coincidence");
+    assert_eq!(owner.load_file(format_claims("R1,02,5 R2,03,20"), "--source branch"), Ok(2));
+    assert_eq!(owner.load_file("visit,service_date\nV1,2026-03-02\n", "--source visits"), Ok(1));
 }
