@@ -88,8 +88,8 @@ pub enum IngestError {
     AmbiguousTotalsRow { position: Position, column: String, label: String },
     #[error(
         "{position}, column {column:?}: {label:?} may label a totals row, but the row has an \
-         unmapped timestamp or time, as a record does; pass --totals-rows keep, and remove any \
-         totals rows or omit the last rows with --footer-lines COUNT"
+         unmapped timestamp or time, as a record does; pass --totals-rows keep if it is data, \
+         and otherwise remove it or omit the last rows with --footer-lines COUNT"
     )]
     TimestampedTotalsRow { position: Position, column: String, label: String },
     #[error(
@@ -242,6 +242,11 @@ pub enum ValueError {
          such as UTC or America/Chicago"
     )]
     AmbiguousInstant,
+    #[error(
+        "its end may be a UTC offset or the end of a range of times, which give different dates; \
+         omit --time-zone for ranges, or pass a --date-format such as '%F %R%:z' for offsets"
+    )]
+    AmbiguousOffset,
     #[error(
         "its zone {0:?} is unknown or ambiguous; export timestamps in UTC or with an offset, or omit \
          --time-zone to store their written dates"

@@ -195,7 +195,7 @@ fn is_uuid(field: &[u8]) -> bool {
 
 /// Whether `field` ends like `08:00-10:00`. If the end were read as an offset, all ranges with one
 /// midpoint would be equal.
-fn may_be_time_range(field: &[u8]) -> bool {
+pub(crate) fn may_be_time_range(field: &[u8]) -> bool {
     matches!(field, [start @ .., b'-', _, _, b':', _, _] if memchr::memchr_iter(b':', start).count() == 1)
 }
 

@@ -332,9 +332,10 @@ impl<'a> RowReader<'a> {
             return Ok(());
         }
         // The saved permission ends this check for all later files, so it needs a valid record.
+        // With `--totals-rows keep`, no shape shows whether the footer is one.
         self.has_record_as_footer = !values.contains(&None)
             && chunk.labeled_rows.iter().all(|row| row.position > position)
-            && shape.is_none_or(|row| !self.shapes.is_single_field(row));
+            && shape.is_some_and(|row| !self.shapes.is_single_field(row));
         if is_allowed { Ok(()) } else { Err(IngestError::RecordAsFooter { position }) }
     }
 

@@ -15,7 +15,7 @@ use crate::date::{
 };
 use crate::error::ValueError;
 use crate::field::Field;
-use crate::key_text::canonicalize_time;
+use crate::key_text::{canonicalize_time, may_be_time_range};
 use crate::mapping::MappedColumn;
 use crate::notation::Notation;
 use crate::notice::Conversion;
@@ -260,7 +260,17 @@ impl ValueParser {
             ValueType::Date if is_sentinel_text(text) => {
                 self.convert_sentinel().unwrap_or(Err(ValueError::InvalidDate))
             }
-            ValueType::Date => self.convert_date(self.parse_date_text(text, notation)?),
+            ValueType::Date => {
+                let parsed = self.parse_date_text(text, notation)?;
+                if self.date_format.is_none()
+                    && may_be_time_range(text.as_bytes())
+                    && !text.contains('T')
+                    && parse_date(text, notation).is_ok_and(|written| written.date != parsed.date)
+                {
+                    return Err(ValueError::AmbiguousOffset);
+                }
+                self.convert_date(parsed)
+            }
             ValueType::Integer { .. } | ValueType::Decimal { .. } => {
                 let scale = self.value_type.numeric_scale().unwrap_or_default().into();
                 let (number, conversion) = parse_number(text, scale, notation, self.rounding)?;

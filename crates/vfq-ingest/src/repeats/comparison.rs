@@ -384,7 +384,10 @@ impl<'a> Comparison<'a> {
             }
             None => date_tokens.is_none() || file.dates.contains(&row.date),
         };
-        let attributes = &layout.attributes | &file.columns.mapped_attributes;
+        let mut attributes = &layout.attributes | &file.columns.mapped_attributes;
+        if self.is_by_key() {
+            attributes.extend(&file.columns.stated_attributes);
+        }
         let (schema, mut rows) = (
             load.attributes().to_vec(),
             Vec::with_capacity(if keeps_all { stored_row_count } else { 0 }),
@@ -519,7 +522,7 @@ impl<'a> Comparison<'a> {
     fn compute_detail_hashes(&self, rows: &RowBatch, row_hashes: &[u64]) -> Vec<u64> {
         match self.method {
             Method::Keys(_) | Method::LegacyKeys => {
-                hash_rows(rows, &self.file.columns.mapped_attributes)
+                hash_rows(rows, &self.file.columns.stated_attributes)
             }
             Method::Fields => hash_rows(rows, &self.shared_attributes),
             Method::Values => {

@@ -125,7 +125,18 @@ impl<'a> PrefixFinder<'a> {
             |file: &Prefix, digests: RowDigests| file.profile.digests.values == digests.values;
         let legacy_file =
             find_longest(load, source, candidates.by_legacy_values, has_values).await?;
-        for file in [replaced_file, legacy_file].into_iter().flatten().filter(is_usable) {
+        let mut files = vec![replaced_file, legacy_file];
+        // `keep` compares no rows, so only its bytes identify a renamed file with other attributes.
+        for layout in
+            index.list_layouts(source).into_iter().filter(|_| declarations.keeps_equal_rows())
+        {
+            if let Some(&first_row) =
+                index.find_segments(&[Scope::Layout(layout).to_token()])?.last()
+            {
+                files.push(describe_file(load, source, first_row).await?);
+            }
+        }
+        for file in files.into_iter().flatten().filter(is_usable) {
             let row_count = file.row_count();
             if row_count > prefix.as_ref().map_or(0, Prefix::row_count)
                 && row_count <= digests.row_count

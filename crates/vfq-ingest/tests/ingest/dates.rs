@@ -88,3 +88,19 @@ fn refuses_sentinel_dates_until_their_meaning_is_declared() {
     let flags = "--sentinel-dates keep --null service_date=1900-01-01";
     assert_eq!(load_values(input, flags).unwrap(), ["", "1970-01-01"]);
 }
+
+#[test]
+fn refuses_a_possible_time_range_whose_offset_would_change_the_date() {
+    let load_time = |time: &str, date_format: Option<&str>| {
+        let mut options = parse_options("--time-zone Europe/Berlin");
+        options.date_format = date_format.map(Into::into);
+        let input = format!("service_date\n2025-03-03{time}\n");
+        load(input.as_bytes(), &options)
+            .map(|(rows, _)| rows.concat())
+            .map_err(|error| error.to_string())
+    };
+    assert!(load_time(" 17:00-18:00", None).unwrap_err().contains("range"));
+    assert_eq!(load_time(" 08:00-09:00", None).unwrap(), "2025-03-03");
+    assert_eq!(load_time("T17:00-08:00", None).unwrap(), "2025-03-04");
+    assert_eq!(load_time(" 17:00-08:00", Some("%F %R%:z")).unwrap(), "2025-03-04");
+}

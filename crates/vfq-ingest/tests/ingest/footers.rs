@@ -251,3 +251,12 @@ fn refuses_a_trailer_after_few_records() {
     }
     assert_rows("housing,age\nHouse,7\nTrailer,8\n", &["7", "8"]);
 }
+
+#[test]
+fn kept_totals_rows_save_no_permission_to_omit_a_record() {
+    let input = b"patient,service_date,age\nAda,2025-03-04,7\nTotal,,7\n";
+    let mut reader =
+        open_reader(input, &parse_options("--totals-rows keep --footer-lines 1")).unwrap();
+    assert!(reader.all(|batch| batch.is_ok()));
+    assert!(!reader.infer_options().allow_record_as_footer);
+}

@@ -183,3 +183,10 @@ fn stored_profiles_and_hashes_match_the_test_vector() {
         ]
     );
 }
+
+#[test]
+fn refuses_a_json_correction_that_omits_a_member() {
+    let flags = "--id-column id";
+    let mut owner = MemoryOwner::with_file(r#"{"id":"C1","age":7,"sex":"F"}"#, flags);
+    owner.assert_refusal(r#"{"id":"C1","age":7}"#, flags, &["other values"]);
+}

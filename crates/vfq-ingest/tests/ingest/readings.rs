@@ -10,7 +10,7 @@ use crate::owner::MemoryOwner;
 const SKIP: &str = "--repeated-rows skip-identical";
 const ZONE: &str = "--time-zone America/Los_Angeles";
 const DATE_KEY: &str = "--id-column age --id-column service_date";
-const CHANGED_OPTIONS: &[&str] = &["has changed", "--changed-rows skip"];
+const CHANGED_OPTIONS: &[&str] = &["other values", "--changed-rows skip"];
 const RESPELLED_TIMESTAMPS: &[&str] = &["timestamps cannot be compared"];
 
 /// Returns a file whose dates are all one day earlier in [`ZONE`].

@@ -164,3 +164,12 @@ fn source_with_another_key_adds_rows_with_other_values_or_attributes() {
     assert_eq!(owner.load_file(format_claims("R1,02,5 R2,03,20"), "--source branch"), Ok(2));
     assert_eq!(owner.load_file("visit,service_date\nV1,2026-03-02\n", "--source visits"), Ok(1));
 }
+
+#[test]
+fn keep_finds_a_renamed_grown_file_whose_column_has_another_attribute() {
+    let mut owner = MemoryOwner::with_file("weight\n1\n2\n", "--map age=weight");
+    owner.file_name = "export-2.csv";
+    let (input, flags) = ("weight\n1\n2\n3\n", "--map days_supply=weight --repeated-rows keep");
+    owner.assert_refusal(input, flags, &["2 of its", "--changed-rows skip"]);
+    assert_eq!(owner.load_file(input, &format!("{flags} --changed-rows skip")), Ok(1));
+}

@@ -286,3 +286,16 @@ fn known_issue_large_pipe_is_compared_under_the_options_of_an_earlier_load() {
     let exit_code = pipe_with_new_time_zone(&Clinic::start(), 128);
     assert_ne!(exit_code, Some(0), "known issue: a large pipe is read only once");
 }
+
+#[test]
+fn load_id_does_not_override_a_saved_action() {
+    let clinic = Clinic::start();
+    clinic.assert_load("a.csv", &format_csv(0..10), "loaded 10 rows");
+    let mapping = clinic.write_file("mapping.toml", "repeated_rows = \"skip-identical\"");
+    let (flags, content) = (format!("--load-id second --mapping {mapping}"), format_csv(5..15));
+    clinic.ingest_text(&flags, &content).assert_failure(2, "pass --repeated-rows");
+    clinic
+        .ingest_text(&format!("{flags} --repeated-rows skip-identical"), &content)
+        .assert_success();
+    clinic.assert_visits(15);
+}

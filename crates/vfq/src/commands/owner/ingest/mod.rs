@@ -46,7 +46,7 @@ pub struct Arguments {
     /// Save the columns and options, given or inferred, once the data file is stored
     #[arg(long, value_name = "FILE")]
     save_mapping: Option<PathBuf>,
-    /// Identify the load by this text instead of its bytes. Implies --repeated-rows keep
+    /// Identify the load by this text instead of its bytes. --repeated-rows then defaults to keep
     #[arg(long, value_name = "TEXT")]
     load_id: Option<String>,
     /// For `vfq owner watch`: fail unless the file is still as it was found complete
@@ -76,11 +76,17 @@ impl Arguments {
             )
             .into());
         }
-        let mut flags = self.options.clone();
-        flags.repeated_rows =
-            flags.repeated_rows.or(self.load_id.as_ref().and(Some(RepeatedRows::Keep)));
         let saved_options: IngestOptions = saved_options.unwrap_or_default();
-        let options = flags.with_defaults(saved_options.clone());
+        let mut options = self.options.clone().with_defaults(saved_options.clone());
+        if self.load_id.is_some() && self.options.repeated_rows.is_none() {
+            let action = *options.repeated_rows.get_or_insert(RepeatedRows::Keep);
+            if action != RepeatedRows::Keep && options.id_columns.is_empty() {
+                return Err(Failure::usage(anyhow!(
+                    "nothing was loaded, because --load-id adds every row by default, but the \
+                     mapping's repeated_rows skips repeats; pass --repeated-rows to choose"
+                )));
+            }
+        }
         let config = self.publish.config.read()?;
         let key = read_fingerprint_key(&config).map(FingerprintKey)?;
         let create_schema = |attributes| Schema { attributes, options: options.clone(), key };
