@@ -19,3 +19,11 @@
   (`known_issue_released_key_matches_after_a_change_of_an_option`). Over 64 KiB of `--null` and `--value` are not recorded either. A larger
   pipe cannot be read again, since its unmapped columns must not reach a disk
   (`known_issue_large_pipe_is_compared_under_the_options_of_an_earlier_load`). An encrypted spool would fix that, and was not tried.
+
+One run each of a load of 500,000 rows, half of them stored, with `skip-identical` on 4 cores:
+
+| Changed option | `e7ed4f0` | With the fix |
+| --- | --- | --- |
+| None | 1.5 s | 1.6 s |
+| A `--null` that changes no row | 1.8 s | 2.3 s |
+| `--time-zone` | 3.0 s, and doubled rows | 5.8 s |
