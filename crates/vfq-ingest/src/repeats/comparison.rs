@@ -33,6 +33,8 @@ pub enum MatchKind {
     Identical,
     /// They have equal values, and differ in an unmapped column.
     DifferentFields,
+    /// They differ only in unmapped fields that may be spellings of one number or boolean.
+    RespelledFields,
     /// They have equal values, and their unmapped columns cannot be compared.
     UnknownFields,
     /// The row has the stored values, and others that the stored row lacks.
@@ -54,6 +56,8 @@ pub enum Pass {
 
 /// The file whose rows are matched.
 pub struct NewFile {
+    /// The source with whose loads the file is compared.
+    pub source: String,
     pub columns: FileColumns,
     pub key: FingerprintKey,
     /// See [`super::Declarations::is_action_saved`].
@@ -70,8 +74,6 @@ pub struct NewFile {
     pub last_batches: VecDeque<(usize, SourceBatch)>,
     /// The first row of each load that is compared, or `None` for all loads.
     pub compared_loads: Option<FxHashSet<u64>>,
-    /// Whether the layouts of [`Self::list_uncertain_layouts`] are compared, instead of the others.
-    pub compares_uncertain_layouts: bool,
 }
 
 pub struct Comparison<'a> {
@@ -103,32 +105,24 @@ enum Method {
 }
 
 impl NewFile {
-    /// Returns the layouts whose rows the file can repeat. Release 0.1.0 did not record sources, so
-    /// its rows count for each named source, unless each has a column that the other lacks.
-    pub fn list_layouts<'a>(
-        &self,
-        index: &'a HistoryIndex,
-        source: &str,
-    ) -> impl Iterator<Item = &'a Layout> {
-        let layouts = index.list_layouts(source).into_iter();
-        layouts.filter(move |layout| {
-            self.is_own_layout(layout, source) != self.compares_uncertain_layouts
-        })
+    /// Returns the layouts whose rows the file can repeat: its own, and the uncertain ones.
+    pub fn list_layouts<'a>(&self, index: &'a HistoryIndex) -> (Vec<&'a Layout>, Vec<&'a Layout>) {
+        index.list_layouts(&self.source).into_iter().partition(|layout| self.is_own_layout(layout))
     }
 
-    /// Returns the other layouts of release 0.1.0. Their profiles omit empty columns, so they may
-    /// have those rows of the file that are NULL in every column which they lack.
-    pub fn list_uncertain_layouts<'a>(
-        &self,
-        index: &'a HistoryIndex,
-        source: &str,
-    ) -> impl Iterator<Item = &'a Layout> {
-        let layouts = index.list_layouts(source).into_iter();
-        layouts.filter(move |layout| !self.is_own_layout(layout, source))
+    /// Whether the rows of `layout` have the attributes of the file, and a key that the file lacks.
+    pub fn differs_only_in_key(&self, layout: &Layout) -> bool {
+        let StoredHash::Key { names_hash } = layout.stored_hash else { return false };
+        self.columns.key.as_ref().is_none_or(|key| key.find_encoding(names_hash).is_none())
+            && layout.attributes.is_superset(&self.columns.filled_attributes)
+            && layout.attributes.is_subset(&self.columns.mapped_attributes)
     }
 
-    fn is_own_layout(&self, layout: &Layout, source: &str) -> bool {
-        layout.source == source
+    /// Release 0.1.0 did not record sources, so its rows count for each named source, unless each has
+    /// a column that the other lacks. Such a layout is uncertain: its profiles omit empty columns, so
+    /// it may have those rows of the file that are NULL in every column which it lacks.
+    fn is_own_layout(&self, layout: &Layout) -> bool {
+        layout.source == self.source
             || layout.attributes.is_subset(&self.columns.mapped_attributes)
             || layout.attributes.is_superset(&self.columns.mapped_attributes)
     }
@@ -138,12 +132,11 @@ impl<'a> Comparison<'a> {
     /// Returns the comparisons that have stored rows, those by key first.
     pub async fn prepare_all<L: FileLoad>(
         load: &mut L,
-        index: &'a HistoryIndex,
-        source: &str,
+        index: &HistoryIndex,
+        layouts: &[&'a Layout],
         file: &'a NewFile,
     ) -> Result<Vec<Self>, LoadError<L::Error>> {
-        let layouts = file.list_layouts(index, source);
-        let mut comparisons = Vec::from_iter(layouts.map(|layout| Self::new(file, layout)));
+        let mut comparisons = Vec::from_iter(layouts.iter().map(|layout| Self::new(file, layout)));
         let respellings = Vec::from_iter(comparisons.iter().flat_map(Self::list_respellings));
         comparisons.extend(respellings);
         comparisons
@@ -179,13 +172,13 @@ impl<'a> Comparison<'a> {
     /// Returns the comparisons that find what the rows for which `is_unmatched` holds may correct.
     pub async fn prepare_corrections<L: FileLoad>(
         load: &mut L,
-        index: &'a HistoryIndex,
-        source: &str,
+        index: &HistoryIndex,
+        layouts: &[&'a Layout],
         file: &'a NewFile,
         is_unmatched: impl Fn(usize) -> bool,
     ) -> Result<Vec<Self>, LoadError<L::Error>> {
         let mut comparisons = Vec::new();
-        for layout in file.list_layouts(index, source) {
+        for layout in layouts {
             let mut comparison = Self { method: Method::Fields, ..Self::new(file, layout) };
             // Without dates, every row number or name that recurs would match.
             if layout.get_field_names_hash().is_some() && comparison.compares_dates() {
@@ -227,7 +220,7 @@ impl<'a> Comparison<'a> {
         mut indexes: Vec<usize>,
     ) -> Vec<(usize, MatchKind, u32)> {
         let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
-        if self.file.compares_uncertain_layouts {
+        if !self.file.is_own_layout(self.layout) {
             let shared_hashes = hash_rows(&batch.rows, &self.layout.attributes);
             indexes.retain(|&index| shared_hashes[index] == value_hashes[index]);
         }
@@ -269,7 +262,16 @@ impl<'a> Comparison<'a> {
             let mut take_row =
                 |detail| self.stored_rows.take_row(start_indexes[index], lookup_hash, detail);
             let row = take_row(required_detail)
-                .or_else(|| take_row(Some(canonical_details.as_ref()?[index])))?;
+                .or_else(|| take_row(Some(canonical_details.as_ref()?[index])));
+            if row.is_none() && requires_detail && version == FingerprintVersion::V2 {
+                let row = self.stored_rows.take_respelled_row(
+                    start_indexes[index],
+                    lookup_hash,
+                    detail_hash,
+                )?;
+                return Some((index, MatchKind::RespelledFields, row.row_index));
+            }
+            let row = row?;
             self.has_same_columns |= requires_detail;
             let kind = match self.method {
                 Method::Keys(_) | Method::LegacyKeys => compare_record(&row, detail_hash),
@@ -382,7 +384,10 @@ impl<'a> Comparison<'a> {
             }
             None => date_tokens.is_none() || file.dates.contains(&row.date),
         };
-        let attributes = &layout.attributes | &file.columns.mapped_attributes;
+        let mut attributes = &layout.attributes | &file.columns.mapped_attributes;
+        if self.is_by_key() {
+            attributes.extend(&file.columns.stated_attributes);
+        }
         let (schema, mut rows) = (
             load.attributes().to_vec(),
             Vec::with_capacity(if keeps_all { stored_row_count } else { 0 }),
@@ -517,7 +522,7 @@ impl<'a> Comparison<'a> {
     fn compute_detail_hashes(&self, rows: &RowBatch, row_hashes: &[u64]) -> Vec<u64> {
         match self.method {
             Method::Keys(_) | Method::LegacyKeys => {
-                hash_rows(rows, &self.file.columns.mapped_attributes)
+                hash_rows(rows, &self.file.columns.stated_attributes)
             }
             Method::Fields => hash_rows(rows, &self.shared_attributes),
             Method::Values => {

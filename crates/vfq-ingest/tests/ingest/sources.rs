@@ -137,18 +137,39 @@ fn keep_adds_a_file_that_shares_only_its_first_row() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one equal row identifies no version")]
-fn known_issue_keep_adds_no_version_of_a_file_with_an_incomplete_second_row() {
-    let mut owner = MemoryOwner::with_file("age,note\n1,first\n2,sec", "");
-    let result = owner.load_file("age,note\n1,first\n2,second\n4,third\n", "--repeated-rows keep");
-    assert_ne!(result, Ok(3), "known issue: one equal row identifies no version");
+fn keep_adds_no_version_of_a_file_with_an_incomplete_second_row() {
+    let (incomplete, complete) =
+        ("age,note\n1,first\n2,sec", "age,note\n1,first\n2,second\n4,third\n");
+    for [earlier, input] in [[incomplete, complete], [complete, incomplete]] {
+        let mut owner = MemoryOwner::with_file(earlier, "");
+        owner.assert_refusal(input, "--repeated-rows keep", &["1 of its", "versions of one"]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new source hides rows with another key")]
-fn known_issue_source_with_another_key_adds_no_row_that_was_loaded_without_one() {
+fn source_with_another_key_adds_no_row_that_was_loaded_without_one() {
+    for key in ["", "--id-column claim_id --id-column service_date"] {
+        let mut owner =
+            MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), "--id-column claim_id");
+        let (input, flags) = (format_claims("K2,02,20 K3,03,5"), format!("--source billing {key}"));
+        owner.assert_refusal(&input, &flags, &["1 of its", "without --source"]);
+        assert_eq!(owner.load_file(&input, &format!("{flags} --independent-source")), Ok(2));
+    }
+}
+
+#[test]
+fn source_with_another_key_adds_rows_with_other_values_or_attributes() {
     let mut owner =
         MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), "--id-column claim_id");
-    let result = owner.load_file(format_claims("K2,02,20 K3,03,5"), "--source billing");
-    assert_ne!(result, Ok(2), "known issue: a new source hides rows with another key");
+    assert_eq!(owner.load_file(format_claims("R1,02,5 R2,03,20"), "--source branch"), Ok(2));
+    assert_eq!(owner.load_file("visit,service_date\nV1,2026-03-02\n", "--source visits"), Ok(1));
+}
+
+#[test]
+fn keep_finds_a_renamed_grown_file_whose_column_has_another_attribute() {
+    let mut owner = MemoryOwner::with_file("weight\n1\n2\n", "--map age=weight");
+    owner.file_name = "export-2.csv";
+    let (input, flags) = ("weight\n1\n2\n3\n", "--map days_supply=weight --repeated-rows keep");
+    owner.assert_refusal(input, flags, &["2 of its", "--changed-rows skip"]);
+    assert_eq!(owner.load_file(input, &format!("{flags} --changed-rows skip")), Ok(1));
 }
