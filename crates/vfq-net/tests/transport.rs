@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
@@ -281,7 +281,7 @@ impl Prover for BlockingProver {
 }
 
 /// Returns a link with `prover`, and the coordinator's end of its connection.
-async fn connect_prover(prover: Arc<BlockingProver>) -> (Link, FrameReader, FrameWriter) {
+async fn connect_prover(prover: Arc<dyn Prover>) -> (Link, FrameReader, FrameWriter) {
     let (mut listener, endpoint) = start_listener();
     let options = LinkOptions { prover: Some(prover), ..Default::default() };
     let link = Link::new(endpoint, build_key(CLIENT), options);
@@ -326,6 +326,40 @@ async fn slow_evaluation_in_the_fast_lane_blocks_no_other_request() {
     prover.is_released.store(true, Ordering::Relaxed);
     let message = read_owner_message(&mut reader).await;
     assert!(matches!(message, OwnerMessage::LaneOutcomes(Lane::Fast, _)));
+}
+
+/// Reports each wait before a reply, and ends it once the report is dropped.
+struct WaitingProver(mpsc::UnboundedSender<oneshot::Sender<()>>);
+
+impl Prover for WaitingProver {
+    fn prove(&self, _: ProofRequest<'_>, _: &mut Vec<u8>) -> Result<(), MissingReason> {
+        Ok(())
+    }
+
+    fn wait_before_reply(&self) -> BoxFuture<'_, ()> {
+        let (sender, receiver) = oneshot::channel();
+        self.0.send(sender).unwrap();
+        Box::pin(async { _ = receiver.await })
+    }
+}
+
+#[tokio::test]
+async fn reply_to_a_lane_waits_once_for_its_prover_while_other_replies_pass() {
+    for lane in Lane::ALL {
+        let (sender, mut waits) = mpsc::unbounded_channel();
+        let (_link, mut reader, mut writer) = connect_prover(Arc::new(WaitingProver(sender))).await;
+        writer.write_message(&build_lane_request(lane, 0)).await.unwrap();
+        let lane_wait = tokio::select! {
+            wait = waits.recv() => wait,
+            message = read_owner_message(&mut reader) => panic!("{message:?} did not wait"),
+        };
+        writer.write_message(&build_proof_request()).await.unwrap();
+        drop(waits.recv().await);
+        assert!(matches!(read_owner_message(&mut reader).await, OwnerMessage::Outcomes(_)));
+        assert!(waits.is_empty());
+        drop(lane_wait);
+        assert!(matches!(read_owner_message(&mut reader).await, OwnerMessage::LaneOutcomes(..)));
+    }
 }
 
 #[tokio::test]

@@ -69,7 +69,9 @@ pub async fn answer_challenges_v1(context: Arc<Context>) {
     loop {
         let is_challenged = |state: &OwnerState| state.record().challenges.get_open_v1().is_some();
         let state = context.coordinators.wait_for_state(|state| is_challenged(state)).await;
-        if let Some(answer) = build_answer_v1(&context, &state)
+        let answer = build_answer_v1(&context, &state);
+        context.handler.wait_for_query_log().await;
+        if let Some(answer) = answer
             && let Err(error) = context.coordinators.submit_write(&answer).await
         {
             context.report_error(format_args!("cannot answer a challenge: {error}"));
@@ -100,6 +102,7 @@ async fn answer_challenge(context: &Arc<Context>, state: &OwnerState, challenge:
         }
         sleep(PROOF_RETRY_DELAY).await;
     };
+    context.handler.wait_for_query_log().await;
     let (owner, key) = (context.identity.owner_id, &context.identity.key);
     let answer =
         ChallengeAnswer { owner, public_key: key.public_key(), challenge_index, claim_digest };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -50,6 +51,10 @@ impl Prover for LinkProver {
         reply: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
         crate::rounds::answer_lane(self, request, deadline, reply)
+    }
+
+    fn wait_before_reply(&self) -> BoxFuture<'_, ()> {
+        Box::pin(self.handler.wait_for_query_log())
     }
 
     fn get_slow_lane_runtime(&self) -> Handle {

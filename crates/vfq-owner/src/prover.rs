@@ -1,5 +1,5 @@
 //! Answers proof requests from the retained versions. It runs on the connections' tasks, so it
-//! never waits for the disk or for a worker, apart from a wait with a timeout for the query log.
+//! never waits for the disk or for a worker.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -133,6 +133,13 @@ impl RequestHandler {
             query_buffer.record_request(request, result.err());
         }
         result
+    }
+
+    /// Must precede each reply to a logged request. See [`QueryBuffer::wait_for_write`].
+    pub async fn wait_for_query_log(&self) {
+        if let Some(query_buffer) = &self.query_buffer {
+            query_buffer.wait_for_write().await;
+        }
     }
 }
 

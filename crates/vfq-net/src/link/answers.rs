@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use serde::Deserialize;
+use futures::future::{BoxFuture, FutureExt, Shared};
 use tokio::task::JoinHandle;
 use tokio::time::{timeout, timeout_at};
 use vfq_core::round::Lane;
@@ -50,6 +50,8 @@ pub struct LaneQueue {
     evaluation: Option<(JoinHandle<Result<LaneAnswer, FrameError>>, Instant)>,
     /// The remainder of a reply whose first parts have been sent.
     unsent_outcome: Bytes,
+    /// The [`Prover::wait_before_reply`] that precedes the first part. `Shared` makes it `Sync`.
+    reply_wait: Option<Shared<BoxFuture<'static, ()>>>,
 }
 
 /// The answer to the first request of a batch.
@@ -61,7 +63,13 @@ struct LaneAnswer {
 
 impl LaneQueue {
     pub fn new(lane: Lane) -> Self {
-        Self { lane, batches: VecDeque::new(), evaluation: None, unsent_outcome: Bytes::new() }
+        Self {
+            lane,
+            batches: VecDeque::new(),
+            evaluation: None,
+            unsent_outcome: Bytes::new(),
+            reply_wait: None,
+        }
     }
 
     pub fn push_batch(&mut self, batch: Bytes) -> Result<(), FrameError> {
@@ -90,11 +98,18 @@ impl LaneQueue {
         prover: Option<&Arc<dyn Prover>>,
     ) -> Result<ClientMessage, FrameError> {
         if self.unsent_outcome.is_empty() {
-            let Some(answer) = self.evaluate_next(require_prover(prover)?).await? else {
+            let prover = require_prover(prover)?.clone();
+            let Some(answer) = self.evaluate_next(&prover).await? else {
                 return Ok(ClientMessage::Owner(OwnerMessage::LaneProgress(self.lane)));
             };
             (self.batches[0].0, self.unsent_outcome) = (answer.remaining_requests, answer.outcome);
             self.batches.pop_front_if(|(batch, _)| batch.is_empty());
+            self.reply_wait =
+                Some(async move { prover.wait_before_reply().await }.boxed().shared());
+        }
+        if let Some(reply_wait) = &mut self.reply_wait {
+            reply_wait.await;
+            self.reply_wait = None;
         }
         Ok(ClientMessage::Owner(if self.unsent_outcome.len() > REPLY_PART_BYTES {
             OwnerMessage::LaneOutcomesPart(
@@ -154,32 +169,33 @@ pub fn require_prover(prover: Option<&Arc<dyn Prover>>) -> Result<&Arc<dyn Prove
     prover.ok_or(FrameError::ProtocolViolation("the link has no prover"))
 }
 
-/// Answers each item of `batch` on this task.
-pub async fn answer_batch<'a, T: Deserialize<'a>>(
-    batch: &'a [u8],
+/// Answers each proof request of `batch` on this task. `writer` sends nothing before a flush.
+pub async fn answer_batch(
+    batch: &[u8],
     writer: &mut FrameWriter,
-    build_message: impl Fn(Bytes) -> OwnerMessage,
-    answer_item: impl Fn(T, &mut Vec<u8>) -> Result<(), MissingReason>,
+    prover: &dyn Prover,
 ) -> Result<(), FrameError> {
     let queue_outcomes = |writer: &mut FrameWriter, outcomes: Vec<u8>| {
         if !outcomes.is_empty() {
-            writer.queue_message(&ClientMessage::Owner(build_message(outcomes.into())));
+            writer.queue_message(&ClientMessage::Owner(OwnerMessage::Outcomes(outcomes.into())));
         }
     };
     let [mut proof, mut outcomes] = [(); 2].map(|()| Vec::with_capacity(OUTCOME_FRAME_BYTES));
     for request in decode_items(batch) {
         if writer.queued_bytes() > MAX_UNSENT_OUTCOME_BYTES {
+            prover.wait_before_reply().await;
             let flush = timeout(SERVER_IDLE_TIMEOUT, writer.flush());
             flush.await.map_err(|_| FrameError::Unresponsive)??;
         }
         proof.clear();
-        let result = answer_item(request?, &mut proof);
+        let result = prover.prove(request?, &mut proof);
         if outcomes.len() + proof.len() > OUTCOME_FRAME_BYTES {
             queue_outcomes(writer, std::mem::take(&mut outcomes));
         }
         append_item(&mut outcomes, &build_outcome(result, &proof));
     }
     queue_outcomes(writer, outcomes);
+    prover.wait_before_reply().await;
     Ok(())
 }
 

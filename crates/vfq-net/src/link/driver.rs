@@ -249,8 +249,7 @@ impl Driver {
             }
             ServerMessage::ProofRequests(batch) => {
                 let prover = require_prover(self.options.prover.as_ref())?;
-                let prove = |request, proof: &mut _| prover.prove(request, proof);
-                answer_batch(&batch, writer, OwnerMessage::Outcomes, prove).await?;
+                answer_batch(&batch, writer, &**prover).await?;
             }
             ServerMessage::LaneRequests(Lane::Fast, batch) => self.fast_lane.push_batch(batch)?,
             ServerMessage::LaneRequests(Lane::Slow, batch) => self.slow_lane.push_batch(batch)?,

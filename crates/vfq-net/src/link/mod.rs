@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -45,6 +46,11 @@ pub trait Prover: Send + Sync {
         _: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
         Err(MissingReason::Declined)
+    }
+
+    /// Returns once the link may send the replies that the prover has written so far.
+    fn wait_before_reply(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
     }
 
     /// Returns the runtime whose blocking threads evaluate the slow lane.

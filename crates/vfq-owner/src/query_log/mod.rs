@@ -13,8 +13,10 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 use vfq_core::base_schema::{BASE_ATTRIBUTE_COUNT, build_base_schema};
 use vfq_core::encoding::{count_encoded_bytes, decode, encode};
 use vfq_core::ids::{AttributeId, MemberId, ViewId};
@@ -155,13 +157,12 @@ impl LogEntry<'_> {
     }
 }
 
-/// Passes requests to a disk thread. The `record_*` methods block until the operating system has
-/// them, for at most `query_log_timeout`, and not at all while the disk is slow.
+/// Passes requests to a disk thread. The `record_*` methods do not wait for it.
 #[derive(Default)]
 pub(crate) struct QueryBuffer {
     state: Mutex<BufferState>,
     /// Signals that `written_count` has grown.
-    has_written: Condvar,
+    has_written: Notify,
     /// Locked before `state`.
     writer: Mutex<LogWriter>,
 }
@@ -201,6 +202,31 @@ impl QueryBuffer {
         if let Some(context) = context.upgrade() {
             let workers = context.workers.clone();
             workers.run_job(Queue::Disk, move || flush_buffer(&context)).await;
+        }
+    }
+
+    /// Waits until the operating system has the requests so far, for at most `query_log_timeout`,
+    /// and not at all while the disk is slow.
+    pub async fn wait_for_write(&self) {
+        let (pushed_count, write_timeout) = {
+            let state = self.state.lock();
+            let Some(context) = state.context.upgrade().filter(|_| !state.is_disk_slow) else {
+                return;
+            };
+            (state.pushed_count, context.options.query_log_timeout)
+        };
+        let write = async {
+            loop {
+                let notification = self.has_written.notified();
+                if self.state.lock().written_count >= pushed_count {
+                    return;
+                }
+                notification.await;
+            }
+        };
+        if timeout(write_timeout, write).await.is_err() {
+            let mut state = self.state.lock();
+            state.is_disk_slow |= state.written_count < pushed_count;
         }
     }
 
@@ -260,12 +286,6 @@ impl QueryBuffer {
             let job_context = context.clone();
             context.workers.spawn_disk_job(move || flush_buffer(&job_context));
         }
-        if !state.is_disk_slow {
-            let (pushed_count, timeout) = (state.pushed_count, context.options.query_log_timeout);
-            let is_unwritten = |state: &mut BufferState| state.written_count < pushed_count;
-            self.has_written.wait_while_for(&mut state, is_unwritten, timeout);
-            state.is_disk_slow |= is_unwritten(&mut state);
-        }
     }
 }
 
@@ -283,7 +303,7 @@ fn flush_buffer(context: &Context) {
         state = buffer.state.lock();
         state.is_disk_slow = write_time > context.options.query_log_timeout / SLOW_WRITE_DIVISOR;
         state.written_count = pushed_count;
-        buffer.has_written.notify_all();
+        buffer.has_written.notify_waiters();
     }
     state.is_flush_scheduled = false;
 }

@@ -85,6 +85,7 @@ impl RowProofService {
                 };
                 query_buffer.record_row_scan(request, Some(scan), result.as_ref().err().copied());
             }
+            query_buffer.wait_for_write().await;
         }
         result
     }

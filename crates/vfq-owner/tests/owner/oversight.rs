@@ -1,9 +1,11 @@
 //! Challenges, the on-site audit and the query log.
 
+use std::pin::pin;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tokio::time::timeout;
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX};
 use vfq_core::encoding::encode;
 use vfq_core::entry::Action;
@@ -11,12 +13,15 @@ use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::ViewId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
+use vfq_core::row_scan::RowScan;
 use vfq_core::scan::{Grouping, Scan};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{View, ViewDefinition};
 use vfq_net::proofs::MissingReason;
-use vfq_owner::{Finding, Interceptor, LoggedQuery, OwnerOptions, audit_owner, read_query_log};
+use vfq_owner::{
+    Finding, Interceptor, LoggedQuery, OwnerHandle, OwnerOptions, audit_owner, read_query_log,
+};
 use vfq_rows::{Column, RowBatch};
 
 use crate::coordinator::ANALYST;
@@ -182,24 +187,64 @@ async fn measure_reply_time(network: &Network) -> Duration {
     start_time.elapsed()
 }
 
-/// With the default options, a reply may precede its entry only after it has waited for 40 ms, or
-/// after a write of over 2 ms.
+/// Starts an owner for which no write of a test is slow, however loaded the machine is.
+async fn start_owner_without_log_timeout(network: &Network) -> OwnerHandle {
+    let options =
+        OwnerOptions { query_log_timeout: Duration::from_secs(86_400), ..build_options() };
+    let owner = network.start_owner_with(options).await;
+    await_with_timeout(owner.wait_until_ready()).await.unwrap();
+    load_batch(&owner, &generate_batch(100)).await.unwrap();
+    owner
+}
+
+/// Each entry's write blocks until a thread opens the FIFO that replaces the query log. The runtime
+/// has one thread, whose timers must run meanwhile.
 #[tokio::test]
-async fn query_is_logged_before_it_is_answered() {
-    let network = Network::start();
-    let mut owner = network.start_loaded_owner(&generate_batches::<1>()).await;
-    for request_count in 1..=20 {
-        let reply_time = measure_reply_time(&network).await;
-        if reply_time < Duration::from_millis(40) {
-            assert_eq!(list_queries(&network).len(), request_count, "reply after {reply_time:?}");
-        }
-        // The write may have been slow, and a restart discards that state.
-        if reply_time >= Duration::from_millis(2) {
-            owner.shutdown().await;
+async fn query_is_logged_before_it_is_answered_and_the_wait_blocks_no_runtime_thread() {
+    for is_row_proof in [false, true] {
+        let network = Network::start();
+        let _owner = start_owner_without_log_timeout(&network).await;
+        let (view, version) = (network.get_view(SEX_VIEW), network.get_root().version);
+        let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+        let send_request = async || match is_row_proof {
+            true => drop(network.request_row_proof(ANALYST, version, &scans).await.unwrap()),
+            false => drop(network.request_cells(&view, version).await.unwrap()),
+        };
+        for request_count in 1..=20 {
+            send_request().await;
             assert_eq!(list_queries(&network).len(), request_count);
-            owner = network.start_loaded_owner(&[]).await;
         }
+
+        let log_path = network.get_path("queries");
+        std::fs::remove_file(&log_path).unwrap();
+        assert!(Command::new("mkfifo").arg(&log_path).status().unwrap().success());
+        let (timer_sender, timer_receiver) = std::sync::mpsc::channel();
+        let reader = std::thread::spawn(move || {
+            let has_timer_run = timer_receiver.recv_timeout(Duration::from_secs(60)).is_ok();
+            std::fs::read(log_path).unwrap();
+            has_timer_run
+        });
+        let mut request = pin!(send_request());
+        let mut is_answered = false;
+        // Each timer also lets the runtime pass the request on, so load does not shorten this wait.
+        for _ in 0..200 {
+            is_answered =
+                is_answered || timeout(Duration::from_millis(1), &mut request).await.is_ok();
+        }
+        timer_sender.send(()).ok();
+        if !is_answered {
+            await_with_timeout(request).await;
+        }
+        assert!(reader.join().unwrap(), "the wait for the query log blocked the runtime");
+        assert!(!is_answered, "the reply preceded its entry");
     }
+}
+
+#[tokio::test]
+async fn reply_waits_40_ms_for_the_query_log_by_default() {
+    let network = Network::start();
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    assert!(measure_blocked_reply_time(&network).await >= Duration::from_millis(40));
 }
 
 /// Like [`measure_reply_time`], while a FIFO in place of the query log blocks the entry's write.

@@ -40,7 +40,7 @@ fn select_ages_from(min_age: i64) -> Predicate<AttributeId> {
 }
 
 impl Network {
-    async fn request_row_proof(
+    pub async fn request_row_proof(
         &self,
         analyst: MemberId,
         version: u64,
