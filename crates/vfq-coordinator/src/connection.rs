@@ -17,6 +17,9 @@ pub trait RequestHandler: Send + Sync {
     fn is_enrolled(&self) -> bool;
 
     fn start_request(&self, request: Request, responder: Responder) -> RequestFuture;
+
+    /// Records that bytes of an owner have arrived, even if they are only a ping.
+    fn record_activity(&self);
 }
 
 /// Runs `service` on `connection` while the peer of `handler` stays enrolled.

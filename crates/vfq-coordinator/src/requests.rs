@@ -24,6 +24,7 @@ use crate::fault::Interception;
 use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, RESULTS_TIMEOUT, SYNC_TIMEOUT};
 use crate::request_metrics::RequestTimer;
 use crate::rounds::{OpenRound, Rounds, join_round, send_results};
+use crate::row_proofs::ConnectionActivity;
 
 /// How long a receipt waits for the mirror to reach it, so that the writer's next sync sees the
 /// write.
@@ -67,6 +68,7 @@ pub struct PeerHandler {
     peer: Arc<Peer>,
     /// The registry verifies evidence in order of arrival, so each peer may queue only one.
     evidence_lock: Arc<tokio::sync::Mutex<()>>,
+    activity: Arc<ConnectionActivity>,
 }
 
 impl RequestHandler for PeerHandler {
@@ -81,15 +83,25 @@ impl RequestHandler for PeerHandler {
         let result = self.clone().execute_request(request, responder);
         Box::pin(result.inspect(|result| timer.finish(result)))
     }
+
+    fn record_activity(&self) {
+        self.activity.record_bytes();
+    }
 }
 
 impl PeerHandler {
     pub fn new(backend: Arc<Backend>, rounds: Arc<Rounds>, peer: Peer) -> Self {
-        Self { backend, rounds, peer: Arc::new(peer), evidence_lock: Arc::default() }
+        Self {
+            backend,
+            rounds,
+            peer: Arc::new(peer),
+            evidence_lock: Arc::default(),
+            activity: Arc::default(),
+        }
     }
 
     async fn execute_request(self, mut request: Request, responder: Responder) -> RequestResult {
-        let Self { backend, rounds, peer, evidence_lock } = &self;
+        let Self { backend, rounds, peer, evidence_lock, activity } = &self;
         if !self.is_enrolled() {
             return Err(RequestError::Forbidden);
         }
@@ -97,7 +109,7 @@ impl PeerHandler {
         let subscriptions = &backend.row_proofs.subscriptions;
         match (request, peer.principal) {
             (Request::SubscribeRowProofs, Principal::Owner(owner)) => {
-                match subscriptions.subscribe_owner(owner, responder).await {}
+                match subscriptions.subscribe_owner(owner, responder, activity.clone()).await {}
             }
             (Request::ReportRowProofs(reports), Principal::Owner(owner)) => {
                 subscriptions.deliver_reports(owner, reports);

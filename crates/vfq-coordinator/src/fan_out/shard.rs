@@ -238,6 +238,7 @@ impl Service for OwnerService {
 
     fn record_activity(&mut self) {
         self.shard.borrow_mut().has_activity = true;
+        self.handler.record_activity();
     }
 
     fn handle_owner_message(&mut self, message: OwnerMessage) -> Result<(), FrameError> {

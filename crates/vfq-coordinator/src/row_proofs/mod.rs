@@ -33,6 +33,7 @@ use vfq_net::row_proofs::{
 use vfq_row_proof::bound_proving_cost_us;
 
 use self::deadlines::OwnerAccount;
+pub use self::subscription::ConnectionActivity;
 use self::subscription::Subscriptions;
 use self::task_timer::{RequestProgress, TaskTimer, compute_proving_time};
 use crate::fan_out::RedialCheck;

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use vfq_core::ids::OwnerId;
 use vfq_net::Responder;
+use vfq_net::limits::PING_TIMEOUT;
 use vfq_net::proofs::MissingReason;
 use vfq_net::protocol::Response;
 use vfq_net::row_proofs::{RowProofTask, TaskCommand, TaskId, TaskReport};
@@ -26,8 +27,17 @@ pub struct Subscriptions {
     next_task_id: AtomicU64,
 }
 
+/// Tells a failed link from a withheld proof, long before the connection's idle timeout. Clients
+/// challenge only the latter. An owner gains nothing by silence, since it could close the socket.
+#[derive(Default)]
+pub struct ConnectionActivity {
+    /// When bytes last arrived, or `None` if a task has since found the connection silent.
+    receive_time: Mutex<Option<Instant>>,
+}
+
 struct Subscription {
     responder: Responder,
+    activity: Arc<ConnectionActivity>,
     /// Holds each task's latest report. An owner sends a part only after the previous one was read.
     tasks: Mutex<FxHashMap<TaskId, watch::Sender<TaskReport>>>,
 }
@@ -46,10 +56,31 @@ struct Registration<'a> {
     subscription: Arc<Subscription>,
 }
 
+impl ConnectionActivity {
+    pub fn record_bytes(&self) {
+        *self.receive_time.lock() = Some(Instant::now());
+    }
+
+    fn is_silent(&self) -> bool {
+        self.receive_time.lock().is_none()
+    }
+
+    /// Returns the reason that a task has had no report for `ROW_PROOF_REPORT_TIMEOUT`.
+    fn record_timeout(&self) -> MissingReason {
+        self.receive_time.lock().take_if(|time| time.elapsed() >= PING_TIMEOUT);
+        if self.is_silent() { MissingReason::Offline } else { MissingReason::Stalled }
+    }
+}
+
 impl Subscriptions {
     /// Sends the tasks of `owner` to `responder` until the future is dropped.
-    pub async fn subscribe_owner(&self, owner: OwnerId, responder: Responder) -> Infallible {
-        let subscription = Arc::new(Subscription { responder, tasks: Mutex::default() });
+    pub async fn subscribe_owner(
+        &self,
+        owner: OwnerId,
+        responder: Responder,
+        activity: Arc<ConnectionActivity>,
+    ) -> Infallible {
+        let subscription = Arc::new(Subscription { responder, activity, tasks: Mutex::default() });
         self.by_owner.write().entry(owner).or_default().push(subscription.clone());
         self.subscribe_times.lock().insert(owner, Instant::now());
         let _registration = Registration { subscriptions: self, owner, subscription };
@@ -82,6 +113,7 @@ impl Subscriptions {
     ) -> Result<OpenTask, MissingReason> {
         let by_owner = self.by_owner.read();
         let subscription = by_owner.get(&owner).and_then(|subscriptions| subscriptions.last());
+        let subscription = subscription.filter(|subscription| !subscription.activity.is_silent());
         let subscription = subscription.ok_or(MissingReason::Offline)?.clone();
         let id = TaskId(self.next_task_id.fetch_add(1, Ordering::Relaxed));
         let (sender, reports) = watch::channel(TaskReport::Accepted);
@@ -94,7 +126,8 @@ impl Subscriptions {
 impl OpenTask {
     pub async fn receive_report(&mut self) -> Result<TaskReport, MissingReason> {
         let change = timeout(ROW_PROOF_REPORT_TIMEOUT, self.reports.changed()).await;
-        change.or(Err(MissingReason::Stalled))?.or(Err(MissingReason::Offline))?;
+        let change = change.map_err(|_| self.subscription.activity.record_timeout())?;
+        change.or(Err(MissingReason::Offline))?;
         Ok(self.reports.borrow_and_update().clone())
     }
 
@@ -105,7 +138,7 @@ impl OpenTask {
 
 impl Drop for OpenTask {
     fn drop(&mut self) {
-        let Subscription { responder, tasks } = &*self.subscription;
+        let Subscription { responder, tasks, .. } = &*self.subscription;
         tasks.lock().remove(&self.id);
         if let TaskReport::Accepted | TaskReport::Part { remaining_bytes: 1.., .. } =
             *self.reports.borrow()

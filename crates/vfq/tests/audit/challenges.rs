@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use vfq_client::{ExclusionReason, FraudReport, PROVE_ALL, QueryError, QueryOptions};
+use vfq_client::{
+    AnswerStats, ExclusionReason, Finding, FraudReport, PROVE_ALL, QueryError, QueryOptions,
+};
 use vfq_core::encoding::encode;
 use vfq_core::entry::{Action, ChallengeAnswer, ChallengeRequest, MAX_WRITE_BYTES, Write};
 use vfq_core::format_version::FormatVersion;
@@ -19,7 +21,7 @@ use vfq_verify::fraud::{
 use vfq_verify::row_proof::RowProof;
 
 use crate::commands::{parse_report, run_command};
-use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL, OWNER, ROW_COUNT};
+use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL, OWNER, ROW_COUNT, query_unproved};
 use crate::owners::{Forger, ProofWithholdingOwner, SlowFirstChallenge};
 
 fn is_overdue(record: &OwnerRecord) -> bool {
@@ -292,4 +294,21 @@ async fn audit_reports_no_violation_of_a_challenged_owner_that_is_offline() {
     let audit = run_command(&network, "audit --config analyst.toml --once", 5);
     let (output, ()) = tokio::join!(audit, disconnect_owner);
     assert!(output.contains("owner 0: unreachable"), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owner_whose_link_fails_silently_before_its_row_proof_is_not_challenged() {
+    let network = Network::start(2).await;
+    let answer = query_unproved(&network.session, CODE_SQL).await;
+    let (state, claims) = (&answer.summary().state, answer.statements()[0].list_claims(OWNER));
+    network.owners[0].set_availability(Availability::Stalled);
+    // A loaded coordinator may read the last bytes late.
+    tokio::time::sleep(vfq_net::limits::PING_TIMEOUT).await;
+    let (options, mut stats) = (QueryOptions::default(), AnswerStats::default());
+    let (result, finding) = tokio::join!(
+        network.session.certify_answer(&answer, &options),
+        network.session.check_claims(state, &claims, &mut stats)
+    );
+    assert_eq!(network.get_record().await.challenges.as_slice().len(), 0);
+    assert!(result.is_err() && matches!(finding, Finding::Unreachable), "{finding:?}");
 }
