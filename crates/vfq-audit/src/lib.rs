@@ -4,8 +4,10 @@
 //! the registry verifies, and challenges, which an honest owner can always answer.
 //! `docs/audit.md` describes what audits detect.
 
+mod disclosure;
 mod owner_audit;
 mod round_audit;
+mod sample_schedule;
 mod scans;
 mod throttle;
 
@@ -15,12 +17,15 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until};
 use vfq_client::{AnswerStats, Finding, QueryError, Session};
 use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
+use vfq_core::round::RoundId;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::{ChallengeStatus, OwnerRecord, OwnerStatus};
 use vfq_row_proof::estimate_proving_cost_us;
@@ -28,14 +33,17 @@ use vfq_verify::VerifiedState;
 use vfq_verify::fraud::Claim;
 use vfq_verify::round::VerifiedRound;
 
+use self::sample_schedule::schedule_samples;
 use self::throttle::Throttle;
 
 /// The most audits in progress. Half of them can be waiting for the answer to a challenge.
 const MAX_CONCURRENT_AUDITS: usize = 16;
 /// The least time between the starts of two sweeps over all owners.
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(45);
-/// The least time between the starts of two samples of other analysts' rounds.
+/// The mean time between the starts of two samples of other analysts' rounds.
 const ROUND_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+/// The time for which the auditor remembers a request of its own.
+const OWN_REQUEST_RETENTION: Duration = Duration::from_secs(30);
 const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The settings of an [`Auditor`].
@@ -70,8 +78,15 @@ impl AuditOptions {
 pub struct Auditor {
     session: Session,
     throttle: Throttle,
-    /// The digest and the request time of the auditor's recent scans. A round names no analyst.
-    own_scans: Mutex<HashMap<Hash, Instant>>,
+    /// The auditor's recent requests, by a random key. A round names no analyst.
+    own_requests: Mutex<HashMap<u64, OwnRequest>>,
+}
+
+struct OwnRequest {
+    scan_digests: Vec<Hash>,
+    /// The round that has the scans, once it is known.
+    round: Option<RoundId>,
+    start_time: Instant,
 }
 
 /// The result of auditing one owner.
@@ -93,6 +108,9 @@ pub enum AuditOutcome {
     Checked(Finding),
     /// The owner gave no row proof, but answered the challenge at this log index.
     ChallengeAnswered(u64),
+    /// The owner proved its claims. It made none for this number of scans, which disclosure limits
+    /// can explain.
+    PartlyAnswered(usize),
     /// The owner proved its claims, but no valid result arrived for this number of scans.
     MissingResults(usize),
     /// The owner made no claim, or went offline before its row proof.
@@ -104,7 +122,7 @@ pub enum AuditOutcome {
 impl Auditor {
     /// Creates an auditor.
     pub fn new(session: Session, options: AuditOptions) -> Self {
-        Self { session, throttle: Throttle::new(options), own_scans: Mutex::default() }
+        Self { session, throttle: Throttle::new(options), own_requests: Mutex::default() }
     }
 
     /// Audits each of `owners` once.
@@ -124,33 +142,44 @@ impl Auditor {
             owners.shuffle(&mut rand::rng());
             Some((stream::iter(owners), Instant::now() + MIN_SWEEP_INTERVAL))
         });
-        let ticks = stream::unfold(Instant::now(), |last_time| async move {
-            sleep_until(last_time + ROUND_SAMPLE_INTERVAL).await;
-            Some(((), Instant::now()))
-        });
-        let rounds = ticks.filter_map(move |()| async move {
-            self.session.is_auditor().then(|| self.audit_next_round())?.await.transpose()
-        });
+        let rounds = schedule_samples(
+            StdRng::from_os_rng(),
+            move || self.select_sampled_round(),
+            move |audited| async move { self.audit_round(audited?).await },
+        );
+        let rounds = rounds.filter_map(|report| std::future::ready(report.transpose()));
         stream::select(self.audit_owners(sweeps.flatten()), rounds)
     }
 
-    /// Starts a round whose `scans` are no samples for the next `ROUND_SAMPLE_INTERVAL`.
+    /// Starts a round whose `scans` are no samples. The same scans of a later round are.
     async fn start_own_round(
         &self,
         scans: &[RowScan],
         owners: &[OwnerId],
     ) -> Result<VerifiedRound, QueryError> {
+        let key = rand::random();
         {
-            let mut own_scans = self.own_scans.lock();
-            own_scans.retain(|_, time| time.elapsed() < ROUND_SAMPLE_INTERVAL);
-            own_scans.extend(scans.iter().map(|scan| (scan.compute_digest(), Instant::now())));
+            let mut requests = self.own_requests.lock();
+            requests.retain(|_, request| request.start_time.elapsed() < OWN_REQUEST_RETENTION);
+            let scan_digests = scans.iter().map(RowScan::compute_digest).collect();
+            requests
+                .insert(key, OwnRequest { scan_digests, round: None, start_time: Instant::now() });
         }
-        self.session.start_round(scans, owners).await
+        let round = self.session.start_round(scans, owners).await?;
+        if let Some(request) = self.own_requests.lock().get_mut(&key) {
+            request.round = Some(round.id());
+        }
+        Ok(round)
     }
 
-    fn is_own_scan(&self, scan: &RowScan) -> bool {
-        let time = self.own_scans.lock().get(&scan.compute_digest()).copied();
-        time.is_some_and(|time| time.elapsed() < ROUND_SAMPLE_INTERVAL)
+    /// A repeated request can also be in an earlier round than the one that it returned.
+    fn is_own_scan(&self, round: RoundId, scan: &RowScan) -> bool {
+        let digest = scan.compute_digest();
+        self.own_requests.lock().values().any(|request| {
+            request.start_time.elapsed() < OWN_REQUEST_RETENTION
+                && request.round.is_none_or(|own_round| round <= own_round)
+                && request.scan_digests.contains(&digest)
+        })
     }
 
     /// Checks `claims`, which one owner has made at its root in `state`. `reserved_cost` is the
@@ -171,11 +200,8 @@ impl Auditor {
         let claim_sizes = claims.iter().map(|claim| count_encoded_bytes(&claim.opening));
         let downloaded_bytes = stats.answer_bytes + claim_sizes.sum::<usize>() as u64;
         self.throttle.charge_cost(cost + stats.verify_cpu_time, downloaded_bytes);
-        // No row proof contradicts a claim whose cells are malformed or exceed the owner's rows.
-        let is_invalid =
-            |claim: &&Claim| claim.verify(self.session.trust(), state.catalog()).is_err();
-        let missing_count = missing_count + claims.iter().filter(is_invalid).count();
         let outcome = match finding {
+            Finding::InvalidClaims(count) => AuditOutcome::MissingResults(missing_count + count),
             Finding::Proved if missing_count > 0 => AuditOutcome::MissingResults(missing_count),
             Finding::Withheld(Ok(index)) => match self.wait_for_challenge(owner, index).await? {
                 // Coordinators notice a silent failure of the link only after the challenge has begun.

@@ -2,7 +2,8 @@
 
 use futures::future::{join_all, try_join_all};
 use rand::seq::IteratorRandom;
-use vfq_client::QueryError;
+use vfq_catalog::disclosure::to_row_scan;
+use vfq_client::{Finding, QueryError};
 use vfq_core::ids::OwnerId;
 use vfq_core::round::Refusal;
 use vfq_core::row_scan::RowScan;
@@ -12,6 +13,7 @@ use vfq_replica::Rejection;
 use vfq_verify::VerifiedState;
 use vfq_verify::fraud::Claim;
 
+use crate::disclosure::is_scan_allowed;
 use crate::scans::{AuditScans, refine_group};
 use crate::{AuditOutcome, AuditReport, Auditor};
 
@@ -39,16 +41,37 @@ impl Auditor {
             .iter()
             .map(|(view, scan)| self.sample_view(round.state(), owner, view, scan));
         let (results, views) = tokio::join!(try_join_all(results), join_all(views));
-        let (mut claims, mut missing_count) = (Vec::from_iter(views.into_iter().flatten()), 0);
+        let answered_views =
+            scans.view_scans.iter().zip(&views).filter(|(_, claims)| !claims.is_empty());
+        let mut answered =
+            Vec::from_iter(answered_views.map(|((view, _), _)| to_row_scan(&view.definition)));
+        let mut claims = Vec::from_iter(views.into_iter().flatten());
+        let (mut declined, mut missing_count) = (Vec::new(), 0);
         for (scan, results) in scans.round_scans.iter().zip(results?) {
-            let cells = results.first().map(|result| result.get_cells(&scan.compute_digest()));
-            missing_count += usize::from(!matches!(cells, Some(Ok(_) | Err(Refusal::Declined))));
+            match results.first().map(|result| result.get_cells(&scan.compute_digest())) {
+                Some(Ok(_)) => answered.push(scan.clone()),
+                Some(Err(Refusal::Declined)) => declined.push(scan),
+                _ => missing_count += 1,
+            }
             claims.extend(results.iter().filter_map(|result| Claim::from_result(result, scan)));
         }
         if claims.is_empty() {
-            return build_report(AuditOutcome::Unreachable);
+            return build_report(match declined.len() {
+                0 => AuditOutcome::Unreachable,
+                declined_count => AuditOutcome::MissingResults(missing_count + declined_count),
+            });
         }
-        self.audit_claims(round.state(), &claims, missing_count, scans.estimate_cost()).await
+        let schema = round.state().catalog().attributes();
+        missing_count +=
+            declined.iter().filter(|scan| is_scan_allowed(scan, &answered, schema)).count();
+        let mut report =
+            self.audit_claims(round.state(), &claims, missing_count, scans.estimate_cost()).await?;
+        let unanswered_count = scans.view_scans.len() + scans.round_scans.len() - answered.len();
+        if unanswered_count > 0 && matches!(report.outcome, AuditOutcome::Checked(Finding::Proved))
+        {
+            report.outcome = AuditOutcome::PartlyAnswered(unanswered_count);
+        }
+        Ok(report)
     }
 
     /// Returns the claim about `scan`, and if that is coarser than `view`, one about the cells of a

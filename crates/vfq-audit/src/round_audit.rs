@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use vfq_client::{AuditedRound, QueryError};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::RoundId;
@@ -27,9 +27,30 @@ impl Auditor {
     /// analysts different results. Then one of them proves its first result, if `cpu_percent` allows.
     pub async fn audit_next_round(&self) -> Result<Option<AuditReport>, QueryError> {
         self.throttle.wait_for_sample().await;
-        let Some(AuditedRound { round, scans }) = self.wait_for_foreign_round().await? else {
-            return Ok(None);
-        };
+        let Some(audited) = self.wait_for_foreign_round().await? else { return Ok(None) };
+        self.audit_round(audited).await
+    }
+
+    /// Returns the first round of another analyst after this call, however long that takes.
+    pub(crate) async fn select_sampled_round(&self) -> Result<AuditedRound, QueryError> {
+        self.throttle.wait_for_sample().await;
+        loop {
+            if !self.session.is_auditor() {
+                sleep(ROUND_SAMPLE_INTERVAL).await;
+                continue;
+            }
+            // An older state would select the first round after a periodic sync or an own round.
+            self.session.sync().await?;
+            if let Some(audited) = self.wait_for_foreign_round().await? {
+                return Ok(audited);
+            }
+        }
+    }
+
+    pub(crate) async fn audit_round(
+        &self,
+        AuditedRound { round, scans }: AuditedRound,
+    ) -> Result<Option<AuditReport>, QueryError> {
         let roots = round.state().owners().filter_map(OwnerRecord::active_root);
         let active_owners = Vec::from_iter(roots.map(|root| root.owner));
         let list_active = |asked: &OwnerSet| {
@@ -87,7 +108,7 @@ impl Auditor {
                 Err(QueryError::Unavailable(_)) => break,
                 result => result?,
             };
-            audited.scans.retain(|(scan, _)| !self.is_own_scan(scan));
+            audited.scans.retain(|(scan, _)| !self.is_own_scan(audited.round.id(), scan));
             if !audited.scans.is_empty() {
                 return Ok(Some(audited));
             }

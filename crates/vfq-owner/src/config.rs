@@ -111,6 +111,11 @@ pub trait Interceptor: Send + Sync {
         honest_prover.prove(request, proof)
     }
 
+    /// Returns whether to decline a scan of a round that the disclosure limits allow.
+    fn declines_scan(&self, _: &RowScan) -> bool {
+        false
+    }
+
     /// Changes the encoded cells that a result for a scan at a root commits to.
     fn alter_cells(&self, _: &RowScan, _schema: &[Attribute], _: &OwnerRoot, _cells: &mut Vec<u8>) {
     }

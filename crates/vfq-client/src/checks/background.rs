@@ -136,7 +136,7 @@ fn draw_delay_after(claim: &Claim, interval: Duration) -> Duration {
 
 pub(super) fn log_finding(owner: OwnerId, finding: Finding) {
     match finding {
-        Finding::Proved | Finding::Unreachable => {}
+        Finding::Proved | Finding::InvalidClaims(_) | Finding::Unreachable => {}
         Finding::Fraud { report: Ok(Suspension(log_index) | Challenge(log_index)), .. } => {
             tracing::info!(%owner, log_index, "reported a contribution that a row proof contradicts");
         }

@@ -7,7 +7,7 @@ mod unreported_fraud;
 
 use std::sync::Arc;
 
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 use vfq_core::encoding::{count_encoded_bytes, encode};
 use vfq_core::entry::{Action, MAX_WRITE_BYTES, Write};
 use vfq_core::format_version::FormatVersion;
@@ -16,7 +16,7 @@ use vfq_net::row_proofs::Priority;
 use vfq_replica::Rejection;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::MissingProofs;
-use vfq_verify::fraud::{ChallengeEvidence, Claim, Contradiction, FraudProof};
+use vfq_verify::fraud::{ChallengeEvidence, Claim, Contradiction, FraudProof, VerifiedClaim};
 use vfq_verify::row_proof::VerifiedRowProof;
 
 pub(crate) use self::background::BackgroundChecks;
@@ -34,6 +34,9 @@ const MAX_FRAUD_PROOF_BYTES: usize = MAX_WRITE_BYTES - 1_024;
 pub enum Finding {
     /// The owner has proved every claim.
     Proved,
+    /// This number of claims is invalid, as cells are that exceed the owner's rows. No row proof
+    /// contradicts those. The owner has proved all others.
+    InvalidClaims(usize),
     /// The owner has contradicted a claim.
     Fraud {
         /// The evidence.
@@ -108,22 +111,37 @@ impl Session {
         for proof in self.background_checks().unreported_fraud.take_proofs() {
             log_finding(proof.claim.owner(), self.record_fraud(state, proof).await);
         }
-        let mut fetched = self.fetch_claim_proofs(state, claims.chunks(claims.len()), stats).await;
+        let claim_count = claims.len();
+        let claims = &measure_cpu_time(&mut stats.verify_cpu_time, || {
+            self.select_valid_claims(state, claims)
+        });
+        let invalid_count = claim_count - claims.len();
+        if claims.is_empty() {
+            return Finding::InvalidClaims(invalid_count);
+        }
+        let requested = Vec::from_iter(claims.iter().map(|&(claim, _)| claim));
+        let mut fetched =
+            self.fetch_claim_proofs(state, requested.chunks(claims.len()), stats).await;
         if fetched.proofs.is_empty() && claims.len() > 1 {
             // A challenge names one claim, so it must be one that the owner does not prove.
-            fetched = self.fetch_claim_proofs(state, claims.chunks(1), stats).await;
+            fetched = self.fetch_claim_proofs(state, requested.chunks(1), stats).await;
         }
         let proofs = &fetched.proofs;
-        let find_fraud = |proof| self.find_fraud(state, claims, proof);
+        let find_fraud = |proof| find_fraud(state, claims, proof);
         let fraud =
             measure_cpu_time(&mut stats.verify_cpu_time, || proofs.iter().find_map(find_fraud));
         if let Some(proof) = fraud {
             return self.record_fraud(state, proof).await;
         }
         let proved_scans = Vec::from_iter(proofs.iter().flat_map(|proof| &*proof.input().scans));
-        let unproved =
-            Vec::from_iter(claims.iter().filter(|claim| !proved_scans.contains(&claim.scan())));
-        let Some(&claim) = unproved.choose(&mut rand::rng()) else { return Finding::Proved };
+        let unproved = requested.into_iter().filter(|claim| !proved_scans.contains(&claim.scan()));
+        let Some(claim) = unproved.choose(&mut rand::rng()) else {
+            return if invalid_count > 0 {
+                Finding::InvalidClaims(invalid_count)
+            } else {
+                Finding::Proved
+            };
+        };
         if fetched.is_disconnected() && self.background_checks().excuse_disconnection(claim.owner())
         {
             return Finding::Unreachable;
@@ -133,7 +151,7 @@ impl Session {
 
     /// Returns whether a request for the row proof of `claim` finds its owner disconnected.
     pub async fn is_owner_disconnected(&self, state: &VerifiedState, claim: &Claim) -> bool {
-        let groups = std::slice::from_ref(claim).chunks(1);
+        let groups = std::slice::from_ref(&claim).chunks(1);
         self.fetch_claim_proofs(state, groups, &mut AnswerStats::default()).await.is_disconnected()
     }
 
@@ -153,7 +171,7 @@ impl Session {
     async fn fetch_claim_proofs(
         &self,
         state: &VerifiedState,
-        groups: std::slice::Chunks<'_, Claim>,
+        groups: std::slice::Chunks<'_, &Claim>,
         stats: &mut AnswerStats,
     ) -> FetchedProofs {
         let missing = groups.map(|claims| {
@@ -164,22 +182,29 @@ impl Session {
         fetch.run(stats, drop, |_| ()).await
     }
 
-    /// Returns the fraud proof for the first of `claims` that `proof`, of the same root, contradicts.
-    fn find_fraud(
+    fn select_valid_claims<'a>(
         &self,
         state: &VerifiedState,
-        claims: &[Claim],
-        proof: &VerifiedRowProof,
-    ) -> Option<FraudProof> {
-        let (input, catalog) = (proof.input(), state.catalog());
-        let proved = Vec::from_iter(input.scans.iter().zip(proof.read_cells(catalog.attributes())));
-        let claim = claims.iter().find(|claim| {
-            let cells = proved.iter().find(|(scan, _)| *scan == claim.scan());
-            cells.is_some_and(|(_, cells)| {
-                claim.verify(self.trust(), catalog).is_ok_and(|claim| claim.cells() != cells)
-            })
-        })?;
-        let contradiction = Contradiction::RowProof(input.scans.to_vec(), input.proof.clone());
-        Some(FraudProof { claim: claim.clone(), contradiction })
+        claims: &'a [Claim],
+    ) -> Vec<(&'a Claim, VerifiedClaim)> {
+        let verify_claim =
+            |claim: &'a Claim| Some((claim, claim.verify(self.trust(), state.catalog()).ok()?));
+        claims.iter().filter_map(verify_claim).collect()
     }
+}
+
+/// Returns the fraud proof for the first of `claims` that `proof`, of the same root, contradicts.
+fn find_fraud(
+    state: &VerifiedState,
+    claims: &[(&Claim, VerifiedClaim)],
+    proof: &VerifiedRowProof,
+) -> Option<FraudProof> {
+    let (input, schema) = (proof.input(), state.catalog().attributes());
+    let proved = Vec::from_iter(input.scans.iter().zip(proof.read_cells(schema)));
+    let &(claim, _) = claims.iter().find(|(claim, verified)| {
+        let cells = proved.iter().find(|(scan, _)| *scan == claim.scan());
+        cells.is_some_and(|(_, cells)| verified.cells() != cells)
+    })?;
+    let contradiction = Contradiction::RowProof(input.scans.to_vec(), input.proof.clone());
+    Some(FraudProof { claim: claim.clone(), contradiction })
 }

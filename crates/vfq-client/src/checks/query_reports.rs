@@ -18,8 +18,8 @@ use vfq_verify::answer::{CommittedAnswer, MissingProofs};
 use vfq_verify::fraud::{Claim, FraudProof};
 use vfq_verify::row_proof::VerifiedRowProof;
 
-use super::Finding;
 use super::background::{MAX_CHECKED_OWNERS, log_finding};
+use super::{Finding, find_fraud};
 use crate::{ExclusionReason, Session};
 
 /// The longest time for which a query waits for its challenges to be logged.
@@ -63,12 +63,12 @@ impl<'a> QueryReports<'a> {
         };
         let is_reported = is_contradicted(answer);
         answer.add_row_proof(proof);
-        if !is_reported
-            && is_contradicted(answer)
-            && let Some(fraud) =
-                self.session.find_fraud(answer.state(), &list_claims(answer, owner), proof)
-        {
-            self.start_fraud_report(fraud);
+        if !is_reported && is_contradicted(answer) {
+            let claims = list_claims(answer, owner);
+            let claims = self.session.select_valid_claims(answer.state(), &claims);
+            if let Some(fraud) = find_fraud(answer.state(), &claims, proof) {
+                self.start_fraud_report(fraud);
+            }
         }
     }
 

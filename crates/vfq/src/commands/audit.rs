@@ -72,7 +72,9 @@ impl AuditCommand {
             let mut summary = Summary::default();
             let result = tokio::select! {
                 result = self.run_audits(&session, &auditor, &mut summary) => result,
-                result = wait_for_shutdown_signal() => result.map_err(Failure::from),
+                result = wait_for_shutdown_signal() => {
+                    result.map_err(Failure::from).and_then(|()| self.check_interruption())
+                }
             };
             let result = result.and_then(|()| summary.report(self.is_finite()));
             if !self.is_finite() || summary.violation_count == 0 {
@@ -90,6 +92,15 @@ impl AuditCommand {
 
     fn is_finite(&self) -> bool {
         self.once || !self.owners.is_empty()
+    }
+
+    /// A signal is the regular end only of a continuous audit.
+    fn check_interruption(&self) -> CommandResult {
+        if self.is_finite() {
+            let error = anyhow!("a signal interrupted the audit before it finished");
+            return Err(Failure::new(FailureKind::Unavailable, error));
+        }
+        Ok(())
     }
 
     /// A continuous audit stops only for a fork, a new epoch or an invalid file. Any other error, a
@@ -158,7 +169,7 @@ impl AuditCommand {
         report: &AuditReport,
         summary: &mut Summary,
     ) -> CommandResult {
-        use AuditOutcome::{Checked, Excluded, MissingResults, Unreachable};
+        use AuditOutcome::{Checked, Excluded, MissingResults, PartlyAnswered, Unreachable};
         let outcome = &report.outcome;
         summary.audit_count += 1;
         summary.downloaded_bytes += report.downloaded_bytes;
@@ -169,7 +180,8 @@ impl AuditCommand {
             Unreachable | MissingResults(_) | Checked(Finding::Withheld(Err(_)))
         ));
         let line = describe_outcome(session, outcome, &self.evidence_directory)?;
-        let is_routine = matches!(outcome, Checked(Finding::Proved) | Excluded(_));
+        let is_routine =
+            matches!(outcome, Checked(Finding::Proved) | PartlyAnswered(_) | Excluded(_));
         if self.is_finite() || !is_routine {
             writeln!(stdout(), "owner {}: {line}", report.owner)?;
         }
@@ -199,7 +211,9 @@ fn describe_outcome(
     outcome: &AuditOutcome,
     evidence_directory: &Path,
 ) -> CommandResult<String> {
-    use AuditOutcome::{ChallengeAnswered, Checked, Excluded, MissingResults, Unreachable};
+    use AuditOutcome::{
+        ChallengeAnswered, Checked, Excluded, MissingResults, PartlyAnswered, Unreachable,
+    };
     Ok(match outcome {
         Checked(Finding::Proved) => "consistent".into(),
         Checked(Finding::Fraud { proof, state, report }) => {
@@ -221,7 +235,10 @@ fn describe_outcome(
         ChallengeAnswered(index) => {
             format!("gave no row proof, but answered the challenge at log index {index}")
         }
-        MissingResults(scan_count) => {
+        PartlyAnswered(scan_count) => {
+            format!("consistent, with {scan_count} of its scans unanswered")
+        }
+        MissingResults(scan_count) | Checked(Finding::InvalidClaims(scan_count)) => {
             format!("no valid result arrived for {scan_count} of its scans")
         }
         Unreachable | Checked(Finding::Unreachable) => "unreachable".into(),

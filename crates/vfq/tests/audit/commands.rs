@@ -1,19 +1,24 @@
 //! `vfq audit`, `vfq monitor` and `vfq evidence`, run as processes.
 
 use std::process::Stdio;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use vfq_core::entry::{MemberEnrollment, Role, Write};
 use vfq_core::ids::MemberId;
 use vfq_core::keys::Signed;
+use vfq_core::predicate::Predicate;
 use vfq_core::state::OwnerStatus;
 use vfq_files::write_secret_key;
+use vfq_owner::DisclosurePolicy;
 use vfq_replica::testing::derive_key;
 
-use crate::network::{Network, ON_DEMAND_SQL, OWNER, wait_for};
-use crate::owners::{AlteredResults, Forger};
+use crate::network::{CODE_SQL, Network, OWNER, wait_for};
+use crate::owners::{AlteredResults, DeclinedScans, Forger, TaskCounter};
 
 pub const QUERY: &str =
     "query --config analyst.toml --format json --save answer -- SELECT COUNT(*) FROM records";
@@ -150,9 +155,49 @@ async fn audit_exits_with_4_if_an_error_follows_a_violation() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn audit_passes_an_owner_whose_disclosure_limits_decline_a_scan() {
+    let (mut network, default) = (Network::start(1).await, DisclosurePolicy::default());
+    for policy in [
+        DisclosurePolicy { allow_single_age: false, ..default },
+        DisclosurePolicy { allow_single_day: false, max_dimensions: 1, ..default },
+        DisclosurePolicy { max_attributes: Some(1), ..default },
+    ] {
+        network.restart_owner(|config, _| config.disclosure = policy).await;
+        network.get_claim("SELECT payer, COUNT(*) FROM records GROUP BY payer").await;
+        let output = run_command(&network, "audit --config analyst.toml --once", 0).await;
+        assert!(output.contains("owner 0: consistent"), "{output}");
+        assert!(policy.max_attributes.is_none() || output.contains("unanswered"), "{output}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_does_not_pass_an_owner_that_declines_scans_within_its_disclosure_limits() {
     let mut network = Network::start(1).await;
-    network.restart_owner(|config, _| config.disclosure.allow_single_age = false).await;
-    network.get_claim(ON_DEMAND_SQL).await;
-    let output = run_command(&network, "audit --config analyst.toml --once", 0).await;
-    assert!(output.contains("owner 0: consistent"), "{output}");
+    for owner in [DeclinedScans(|_| true), DeclinedScans(|scan| scan.filter == Predicate::TRUE)] {
+        network.corrupt_owner(owner).await;
+        network.get_claim(CODE_SQL).await;
+        let output = run_command(&network, "audit --config analyst.toml --once", 5).await;
+        assert!(output.contains("owner 0: no valid result arrived for"), "{output}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_audit_exits_with_5_unless_it_is_continuous() {
+    for (flags, expected_code) in [(&["--once"][..], 5), (&[], 0)] {
+        let (mut network, counter) = (Network::start(1).await, TaskCounter::default());
+        network.corrupt_owner(counter.clone()).await;
+        network.get_claim(CODE_SQL).await;
+        let mut command = Command::new(env!("CARGO_BIN_EXE_vfq"));
+        command.args(["audit", "--config", "analyst.toml"]).args(flags);
+        command.current_dir(network.directory.path()).stdout(Stdio::null()).stderr(Stdio::null());
+        let mut auditor = command.kill_on_drop(true).spawn().unwrap();
+        wait_for(async {
+            while counter.0.load(Ordering::SeqCst) == 0 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        })
+        .await;
+        let process_id = Pid::from_raw(auditor.id().unwrap() as i32).unwrap();
+        kill_process(process_id, Signal::TERM).unwrap();
+        assert_eq!(wait_for(auditor.wait()).await.unwrap().code(), Some(expected_code));
+    }
 }

@@ -22,7 +22,9 @@ pub async fn audit_until_suspended(network: &Network) {
     let audit = async {
         loop {
             match auditor.audit_owner(OWNER).await.unwrap().outcome {
-                AuditOutcome::Checked(Finding::Proved) | AuditOutcome::Unreachable => {}
+                AuditOutcome::Checked(Finding::Proved)
+                | AuditOutcome::PartlyAnswered(_)
+                | AuditOutcome::Unreachable => {}
                 outcome => return outcome,
             }
         }
@@ -126,6 +128,29 @@ async fn auditor_samples_a_round_between_its_own() {
         () = take_samples => {}
         () = alternate_rounds => {}
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn auditor_samples_a_scan_again_right_after_it_has_repeated_it() {
+    let network = Network::start(1).await;
+    let options = SessionOptions { sync_interval: None, ..Network::build_options() };
+    let session = network.connect_analyst(0, options).await;
+    let auditor = vfq_audit::Auditor::new(session, vfq_audit::AuditOptions::for_foreground());
+    let analyst = network.connect_analyst(1, Network::build_options()).await;
+    let is_sampled = async |days: u32| {
+        let sql = format!("SELECT SUM(age) FROM records WHERE days_supply < {days}");
+        query_unproved(&analyst, &sql).await;
+        auditor.audit_next_round().await.unwrap().is_some()
+    };
+    // On a loaded machine, a round can close before its sample.
+    let sample_twice = async {
+        for days in 7_000.. {
+            if is_sampled(days).await && is_sampled(days).await {
+                return;
+            }
+        }
+    };
+    wait_for(sample_twice).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,8 +1,14 @@
 //! Expected failures: what a dishonest party can still do, and what the log still discloses.
 
-use vfq_client::QueryOptions;
+use std::time::Duration;
+
+use vfq_audit::AuditOutcome;
+use vfq_client::{Finding, QueryOptions};
 use vfq_core::base_schema::SEX;
-use vfq_owner::Availability;
+use vfq_core::ids::MemberId;
+use vfq_net::Prover;
+use vfq_net::proofs::{MissingReason, ProofRequest};
+use vfq_owner::{Availability, Interceptor};
 use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{ChallengeTask, Contradiction, FraudProof};
 
@@ -54,5 +60,57 @@ async fn known_issue_owner_key_alone_decrypts_no_answered_challenge() {
     assert!(
         ChallengeTask::decrypt(&logged, &derive_key("owner", OWNER.0)).is_none(),
         "known issue: challenges have no forward secrecy"
+    );
+}
+
+/// Declines its views only to the auditor, as `max_dimensions = 1` would for most of them.
+struct HiddenViews;
+
+impl Interceptor for HiddenViews {
+    fn prove(
+        &self,
+        honest_prover: &dyn Prover,
+        request: ProofRequest<'_>,
+        proof: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
+        match request.analyst {
+            MemberId(0) => Err(MissingReason::Declined),
+            _ => honest_prover.prove(request, proof),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an auditor cannot check disclosure limits")]
+async fn known_issue_audit_passes_no_owner_with_stricter_limits_for_the_auditor() {
+    let mut network = Network::start(1).await;
+    network.corrupt_owner(HiddenViews).await;
+    query_unproved(&network.connect_analyst(1, Network::build_options()).await, CODE_SQL).await;
+    let auditor = network.create_auditor();
+    for _ in 0..10 {
+        let outcome = auditor.audit_owner(OWNER).await.unwrap().outcome;
+        assert!(
+            !matches!(
+                outcome,
+                AuditOutcome::Checked(Finding::Proved) | AuditOutcome::PartlyAnswered(_)
+            ),
+            "known issue: an auditor cannot check disclosure limits"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a failed link is challenged before it is noticed")]
+async fn known_issue_short_timeout_challenges_no_owner_whose_link_has_failed() {
+    let network = Network::start(2).await;
+    let answer = query_unproved(&network.session, CODE_SQL).await;
+    network.prove_claim(&answer.statements()[0].list_claims(OWNER)[0]).await;
+    network.owners[OWNER.index()].set_availability(Availability::Stalled);
+    let options = QueryOptions { timeout: Duration::from_secs(4), ..Default::default() };
+    network.session.certify_answer(&answer, &options).await.unwrap_err();
+    let challenge = network.wait_for_record(|record| !record.challenges.as_slice().is_empty());
+    assert!(
+        tokio::time::timeout(Duration::from_secs(60), challenge).await.is_err(),
+        "known issue: a failed link is challenged before it is noticed"
     );
 }

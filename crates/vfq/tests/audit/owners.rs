@@ -48,6 +48,9 @@ pub struct EmptyResults(pub Arc<AtomicBool>);
 /// Changes the encoded cells of its results. Its views and row proofs are true.
 pub struct AlteredResults(pub fn(&RowScan, &mut Vec<u8>));
 
+/// Declines the selected scans of rounds, whatever its disclosure limits allow.
+pub struct DeclinedScans(pub fn(&RowScan) -> bool);
+
 impl Forger {
     pub fn new(row_count: u64, attribute: AttributeId, alter_value: fn(Value) -> Value) -> Self {
         Self { view: None, row_count, attribute, alter_value, withholds_proofs: false }
@@ -131,5 +134,11 @@ impl Interceptor for EmptyResults {
 impl Interceptor for AlteredResults {
     fn alter_cells(&self, scan: &RowScan, _: &[Attribute], _: &OwnerRoot, cells: &mut Vec<u8>) {
         self.0(scan, cells);
+    }
+}
+
+impl Interceptor for DeclinedScans {
+    fn declines_scan(&self, scan: &RowScan) -> bool {
+        self.0(scan)
     }
 }

@@ -1,0 +1,53 @@
+//! Starts samples at times that an owner cannot predict from the samples that it has seen.
+
+use futures::{Stream, StreamExt, stream};
+use rand::Rng;
+use tokio::time::sleep;
+
+use crate::{MAX_CONCURRENT_AUDITS, ROUND_SAMPLE_INTERVAL};
+
+/// Calls `select_round` after each delay, and passes its result to `audit_round`.
+///
+/// The delays are exponential, so a sample is equally likely at any moment. Audits run concurrently,
+/// or an owner could suspend sampling by delaying its row proof.
+pub(super) fn schedule_samples<S: Future, A: Future>(
+    mut rng: impl Rng,
+    select_round: impl Fn() -> S + Copy,
+    audit_round: impl Fn(S::Output) -> A,
+) -> impl Stream<Item = A::Output> {
+    let draw_delay = move || ROUND_SAMPLE_INTERVAL.mul_f64((1.0 - rng.random::<f64>()).ln().abs());
+    let rounds = stream::repeat_with(draw_delay).then(move |delay| async move {
+        sleep(delay).await;
+        select_round().await
+    });
+    rounds.map(audit_round).buffer_unordered(MAX_CONCURRENT_AUDITS)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn sample_is_equally_likely_at_any_time_after_the_previous_one() {
+        let audit_round = |start_time| async move {
+            sleep(Duration::from_secs(20)).await;
+            start_time
+        };
+        let samples =
+            schedule_samples(StdRng::seed_from_u64(1), || async { Instant::now() }, audit_round);
+        let times: Vec<Instant> = samples.take(10_000).collect().await;
+        let intervals = Vec::from_iter(times.windows(2).map(|pair| (pair[1] - pair[0]).as_secs()));
+        for elapsed_s in 0..15 {
+            let count_from =
+                |min_s| intervals.iter().filter(|&&interval| interval >= min_s).count();
+            let probability = 1.0 - count_from(elapsed_s + 1) as f64 / count_from(elapsed_s) as f64;
+            assert!((0.07..0.12).contains(&probability), "{probability} after {elapsed_s} s");
+        }
+    }
+}
