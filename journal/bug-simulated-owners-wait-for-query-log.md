@@ -5,6 +5,7 @@
   answers all at a median of 139 ms.
 - **Cause:** Since [the fix for slow disks](bug-slow-disk-excludes-owner.md), a reply blocks its thread until another has written the
   query log. An owner in its own process waits alone. A simulated host runs about 30 owners on each thread, so their waits added up.
-- **Fix:** Simulated owners still write their logs, but their replies do not wait. Other owners are unchanged.
-- **Test:** Only that benchmark shows it. No test in CI has such a load.
-- **Cost:** Benchmarks omit this wait, and a simulated owner that is killed can lose its last entries.
+- **Fix:** At first, the replies of simulated owners did not wait. [The wait is now asynchronous](bug-query-log-blocks-runtime.md),
+  and they wait like any other owner.
+- **Test:** Only that benchmark shows the loss of throughput. That entry has the test of its cause.
+- **Cost:** See that entry.

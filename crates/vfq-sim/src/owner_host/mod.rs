@@ -78,8 +78,6 @@ impl OwnerHost {
                 link_shape: Some(link_shape.clone()),
                 workers: Some(workers.clone()),
                 control_socket: false,
-                // A reply that waited would block a thread that hundreds of owners share.
-                query_log_timeout: Duration::ZERO,
                 ..defaults.clone()
             };
             let mut false_rows = directory.settings().false_rows.iter();
