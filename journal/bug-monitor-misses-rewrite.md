@@ -6,4 +6,4 @@
 - **Fix:** A signed seal that is newer than every replayed one cannot be part of the replayed log. Nodes serve their key set at
   `/key-set`, which the monitor verifies against the steward's key.
 - **Test:** `reports_a_rewrite_although_no_source_serves_the_replayed_log`
-- **Cost:** The progress file has version 2. A registry that backdates its seals is reported only once its log has grown.
+- **Cost:** The progress file has version 2. Backdated seals needed [another fix](bug-monitor-trusts-clock.md).

@@ -18,7 +18,7 @@ use vfq_core::sync::PrefixProof;
 use vfq_replica::{ReplayError, Replica};
 use vfq_verify::{CheckpointError, ForkEvidence, Trust, VerifiedCheckpoint};
 
-use crate::replay::Replay;
+use crate::replay::{Replay, RetainedSeal};
 
 pub use crate::source::{HttpSource, LogSource, SourceError, Tiles};
 
@@ -37,6 +37,7 @@ pub struct Progress {
     checkpoint: SignedCheckpoint,
     replay: Replay,
     max_timestamp_ms: u64,
+    retained_seals: Vec<RetainedSeal>,
 }
 
 /// The [`Progress`] of earlier programs.
@@ -47,7 +48,7 @@ impl From<ProgressV1> for Progress {
     fn from(ProgressV1(checkpoint, replay): ProgressV1) -> Self {
         let catalog = replay.state.as_ref().map(|state| state.catalog().clone());
         let max_timestamp_ms = catalog.map_or(0, |mut catalog| catalog.counters_mut().timestamp_ms);
-        Self { checkpoint, replay, max_timestamp_ms }
+        Self { checkpoint, replay, max_timestamp_ms, retained_seals: Vec::new() }
     }
 }
 
@@ -58,8 +59,8 @@ pub enum Violation {
     #[error("the registry has forked: {0}")]
     Fork(Box<ForkEvidence>),
     #[error(
-        "the registry has rewritten its log: the checkpoint of size {size} ends in a seal that is \
-         newer than every seal of the {replayed_size} replayed leaves"
+        "the registry has rewritten its log: the checkpoint of size {size} is no prefix of the \
+         {replayed_size} replayed leaves"
     )]
     Rewrite { size: u64, replayed_size: u64 },
     #[error("the registry signed an invalid leaf at log index {index}: {error}")]
@@ -94,6 +95,7 @@ impl Monitor {
         let checkpoint = Some(VerifiedCheckpoint::verify(&trust, &progress.checkpoint)?);
         let mut replay = progress.replay;
         replay.max_timestamp_ms = progress.max_timestamp_ms;
+        replay.retained_seals = progress.retained_seals;
         Ok(Self { trust, checkpoint, replay })
     }
 
@@ -103,6 +105,7 @@ impl Monitor {
             checkpoint: self.checkpoint()?.signed().clone(),
             replay: self.replay.clone(),
             max_timestamp_ms: self.replay.max_timestamp_ms,
+            retained_seals: self.replay.retained_seals.clone(),
         })
     }
 
@@ -222,13 +225,22 @@ impl Monitor {
         if size >= replayed_size {
             return compare_checkpoints(replayed, &checkpoint, tiles.source);
         }
-        // A verified checkpoint has at least one leaf.
-        let leaf = tiles.read_leaves(size - 1)?.remove(0);
-        let (leaf_hash, proof) =
-            (LogHasher::hash_leaf(&leaf), prove_inclusion(tiles, size - 1, size)?);
-        verify_inclusion::<LogHasher>(&leaf_hash, size - 1, size, &proof, &checkpoint.root())
-            .map_err(build_source_error)?;
-        match EntryDecoder::default().push_leaf(&leaf) {
+        let read_signed_leaf = |index| {
+            let leaf = tiles.read_leaves(index)?.remove(0);
+            let (leaf_hash, proof) =
+                (LogHasher::hash_leaf(&leaf), prove_inclusion(tiles, index, size)?);
+            verify_inclusion::<LogHasher>(&leaf_hash, index, size, &proof, &checkpoint.root())
+                .map_err(build_source_error)?;
+            Ok::<_, SourceError>(leaf)
+        };
+        if let Some(seal) = self.replay.retained_seals.iter().rfind(|seal| seal.log_index < size)
+            && read_signed_leaf(seal.log_index)
+                .is_ok_and(|leaf| LogHasher::hash_leaf(&leaf) != seal.leaf_hash)
+        {
+            return Err(Violation::Rewrite { size, replayed_size }.into());
+        }
+        // The log may have diverged after that seal. A verified checkpoint has at least one leaf.
+        match EntryDecoder::default().push_leaf(&read_signed_leaf(size - 1)?) {
             Ok(Some(Entry::Seal(seal))) if seal.timestamp_ms > self.replay.max_timestamp_ms => {
                 Err(Violation::Rewrite { size, replayed_size }.into())
             }

@@ -3,12 +3,25 @@
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::entry::{Entry, EntryDecoder};
+use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{Frontier, LogHasher, TreeHasher};
 use vfq_replica::{Rejection, ReplayError, Replica, authenticate_write};
 use vfq_verify::Trust;
 
-/// The result of replaying a prefix of the log. Its size does not grow with the log.
+/// This many of the latest seals are all retained. Each doubling of the age halves the density.
+const DENSE_SEAL_COUNT: u64 = 1_024;
+
+/// A replayed seal, which any log that reaches its index must hold.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct RetainedSeal {
+    /// The number of seals up to this one.
+    seal_number: u64,
+    pub log_index: u64,
+    pub leaf_hash: Hash,
+}
+
+/// The result of replaying a prefix of the log. Its size is logarithmic in that of the log.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Replay {
     pub frontier: Frontier<LogHasher>,
@@ -19,6 +32,9 @@ pub(crate) struct Replay {
     /// No replayed seal has a later timestamp. [`Progress`](crate::Progress) stores it.
     #[serde(skip)]
     pub max_timestamp_ms: u64,
+    /// In log order. [`Progress`](crate::Progress) stores them.
+    #[serde(skip)]
+    pub retained_seals: Vec<RetainedSeal>,
     /// The first invalid leaf. Later leaves are only hashed, to learn whether it was signed.
     #[serde(skip)]
     pub violation: Option<(u64, ReplayError)>,
@@ -72,7 +88,19 @@ impl Replay {
             self.max_timestamp_ms = self.max_timestamp_ms.max(seal.timestamp_ms);
             self.seal_count += 1;
             self.sealed_size = index + 1;
+            self.retain_seal(index, LogHasher::hash_leaf(leaf));
         }
         Ok(())
+    }
+
+    fn retain_seal(&mut self, log_index: u64, leaf_hash: Hash) {
+        let seal_number = self.seal_count;
+        self.retained_seals.push(RetainedSeal { seal_number, log_index, leaf_hash });
+        if seal_number.is_multiple_of(DENSE_SEAL_COUNT) {
+            self.retained_seals.retain(|seal| {
+                ((seal_number - seal.seal_number) >> seal.seal_number.trailing_zeros())
+                    < DENSE_SEAL_COUNT
+            });
+        }
     }
 }

@@ -156,6 +156,29 @@ fn reports_a_rewrite_although_no_source_serves_the_replayed_log() {
 }
 
 #[test]
+fn reports_a_rewrite_whose_seals_are_older_than_a_replayed_one() {
+    for (lost_count, new_count) in [(600, 1), (5_000, 10)] {
+        let (registry, mut monitor) = start_monitor();
+        let mut replayed = extend_log(&registry, 1, 200);
+        let lagging = MemorySource::new(&replayed);
+        let mut rewritten = replayed.clone();
+        replayed.advance_clock(lost_count * 2_000);
+        (0..new_count).for_each(|_| rewritten.advance_clock(1));
+        check_single_source(&mut monitor, &MemorySource::new(&replayed)).unwrap();
+        assert!(monitor.replay.retained_seals.len() < 4_000);
+        let progress = decode(&encode(&monitor.get_progress().unwrap())).unwrap();
+        let mut monitor = Monitor::resume(monitor.trust, progress).unwrap();
+        let result = check_single_source(&mut monitor, &lagging);
+        assert!(matches!(result, Err(MonitorError::Source(_))), "{result:?}");
+        let result = check_single_source(&mut monitor, &MemorySource::new(&rewritten));
+        assert!(
+            matches!(result, Err(MonitorError::Violation(Violation::Rewrite { .. }))),
+            "{result:?}"
+        );
+    }
+}
+
+#[test]
 fn reports_invalid_leaves_that_quorum_signed() {
     let (registry, mut monitor) = start_monitor();
     let (root, proof) = registry.build_root(OwnerId(0), 1, Default::default());
