@@ -19,9 +19,7 @@ use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{View, ViewDefinition};
 use vfq_net::proofs::MissingReason;
-use vfq_owner::{
-    Finding, Interceptor, LoggedQuery, OwnerHandle, OwnerOptions, audit_owner, read_query_log,
-};
+use vfq_owner::{Finding, Interceptor, LoggedQuery, OwnerOptions, audit_owner, read_query_log};
 use vfq_rows::{Column, RowBatch};
 
 use crate::coordinator::ANALYST;
@@ -119,6 +117,22 @@ async fn audit_finds_one_false_value_with_or_without_a_snapshot() {
         };
         let owner = network.start_owner_with(options).await;
         load_batch(&owner, &generate_batch(100)).await.unwrap();
+        // A version gets no snapshot while an earlier one is being written.
+        let first_version = network.get_root().version;
+        let has_snapshot = |version| network.get_path(&format!("snapshot-{version}")).exists();
+        await_with_timeout(async {
+            let is_written = || {
+                max_replay_cost > 1
+                    || (first_version..=network.get_root().version).any(has_snapshot)
+            };
+            for row_count in 101.. {
+                if timeout(Duration::from_secs(1), wait_until(is_written)).await.is_ok() {
+                    break;
+                }
+                load_batch(&owner, &generate_batch(row_count)).await.unwrap();
+            }
+        })
+        .await;
         owner.shutdown().await;
         assert_eq!(list_findings(&network).await, [expected]);
     }
@@ -165,7 +179,8 @@ async fn query_log_keeps_the_newest_requests_within_its_limit() {
     let mut network = Network::start();
     network.config.limits.query_log_bytes = 4_000;
     for first_version in (0..400).step_by(50) {
-        let owner = network.start_owner().await;
+        // After a slow write, requests would share records, which moves the files' boundaries.
+        let owner = network.start_owner_with(build_options_without_log_timeout()).await;
         for version in first_version..first_version + 50 {
             network.request_cells(&network.get_view(SEX_VIEW), version).await.ok();
         }
@@ -187,14 +202,9 @@ async fn measure_reply_time(network: &Network) -> Duration {
     start_time.elapsed()
 }
 
-/// Starts an owner for which no write of a test is slow, however loaded the machine is.
-async fn start_owner_without_log_timeout(network: &Network) -> OwnerHandle {
-    let options =
-        OwnerOptions { query_log_timeout: Duration::from_secs(86_400), ..build_options() };
-    let owner = network.start_owner_with(options).await;
-    await_with_timeout(owner.wait_until_ready()).await.unwrap();
-    load_batch(&owner, &generate_batch(100)).await.unwrap();
-    owner
+/// Returns options for which no write of a test is slow, however loaded the machine is.
+fn build_options_without_log_timeout() -> OwnerOptions {
+    OwnerOptions { query_log_timeout: Duration::from_secs(86_400), ..build_options() }
 }
 
 /// Each entry's write blocks until a thread opens the FIFO that replaces the query log. The runtime
@@ -203,7 +213,9 @@ async fn start_owner_without_log_timeout(network: &Network) -> OwnerHandle {
 async fn query_is_logged_before_it_is_answered_and_the_wait_blocks_no_runtime_thread() {
     for is_row_proof in [false, true] {
         let network = Network::start();
-        let _owner = start_owner_without_log_timeout(&network).await;
+        let owner = network.start_owner_with(build_options_without_log_timeout()).await;
+        await_with_timeout(owner.wait_until_ready()).await.unwrap();
+        load_batch(&owner, &generate_batch(100)).await.unwrap();
         let (view, version) = (network.get_view(SEX_VIEW), network.get_root().version);
         let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
         let send_request = async || match is_row_proof {
