@@ -95,6 +95,7 @@ impl Context {
             disclosure: config.disclosure,
             upload_limit: UploadLimit::new(config.limits.upload_bytes_per_second),
             analyst_limit: AnalystLimit::new(config.limits.analyst_scans_per_minute),
+            lease: Default::default(),
             leader_keys: Default::default(),
             recent_lanes: Default::default(),
             workers: workers.clone(),
@@ -112,7 +113,7 @@ impl Context {
                 #[cfg(feature = "simulation")]
                 options.availability,
             )
-            .with_state(state),
+            .with_state(state, prover.lease.clone()),
             journal: Mutex::new(Journal::open(disk.clone(), directory.clone())?),
             link_prover: prover,
             small_segments: Mutex::default(),

@@ -11,7 +11,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::error::Elapsed;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use vfq_core::assignment::select_coordinators;
 use vfq_core::entry::Write;
@@ -26,6 +26,7 @@ use vfq_verify::{ReceiptError, SyncError, VerifiedOwnerState, verify_receipt};
 #[cfg(feature = "simulation")]
 use crate::config::Availability;
 use crate::identity::Identity;
+use crate::lease::Lease;
 use crate::status::CoordinatorStatus;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -85,6 +86,7 @@ pub struct Coordinators {
     /// The index of the link that returned the last receipt.
     preferred_link: AtomicUsize,
     state: watch::Sender<Option<VerifiedOwnerState>>,
+    lease: Lease,
     /// Held from the comparison of a fetched state with `state` until its installation.
     install_lock: Mutex<()>,
     /// Cancelled when a new epoch has abandoned the history of `state`.
@@ -127,14 +129,19 @@ impl Coordinators {
             links: watch::Sender::default(),
             preferred_link: AtomicUsize::new(0),
             state: watch::Sender::default(),
+            lease: Lease::default(),
             install_lock: Mutex::default(),
             abandonment: CancellationToken::new(),
         }
     }
 
-    /// Publishes the verified states to `state`, which may have receivers already.
-    pub fn with_state(self, state: watch::Sender<Option<VerifiedOwnerState>>) -> Self {
-        Self { state, ..self }
+    /// Publishes the verified states to `state`, which may have receivers already, and renews `lease`.
+    pub fn with_state(
+        self,
+        state: watch::Sender<Option<VerifiedOwnerState>>,
+        lease: Lease,
+    ) -> Self {
+        Self { state, lease, ..self }
     }
 
     /// Opens, closes or stalls the connections.
@@ -193,7 +200,10 @@ impl Coordinators {
             sleep(SECONDARY_SYNC_DELAY * rank).await;
             while let Err(error) = self.sync_through(&link, true).await {
                 tracing::debug!(address = link.endpoint().address, %error, "sync failed");
-                sleep_before_retry().await;
+                match link.is_disconnected() {
+                    true => link.wait_until_connected().await,
+                    false => sleep_before_retry().await,
+                }
             }
         };
         self.run_on_current_links(|links| async move {
@@ -228,7 +238,14 @@ impl Coordinators {
             join_all((0..).zip(&links).map(|(rank, link)| self.follow_link(link, rank))).await;
             pending::<()>().await;
         });
-        tokio::join!(widen_bootstrap, follow_links);
+        let renew_lease = async {
+            self.wait_for_state(|_| true).await;
+            loop {
+                self.lease.wait_until_renewal_is_due().await;
+                self.sync_fresh_state().await;
+            }
+        };
+        tokio::join!(widen_bootstrap, follow_links, renew_lease);
     }
 
     /// Returns the links to the assigned coordinators.
@@ -253,14 +270,17 @@ impl Coordinators {
 
     /// Fetches a fresh state through `link`, and adopts it if it lists other coordinators.
     pub async fn refresh_list(&self, link: &Link) -> Result<(), CallError> {
-        let previous = self.state.borrow().clone();
+        let (previous, start_time) = (self.state.borrow().clone(), Instant::now());
         let state = self.fetch_state(link, &previous, true).await?;
         let is_changed = previous.as_ref().map(list_endpoints) != Some(list_endpoints(&state));
         let _guard = self.install_lock.lock();
-        if is_changed && get_checkpoint_size(&self.state.borrow()) == get_checkpoint_size(&previous)
-        {
+        if is_changed {
+            if get_checkpoint_size(&self.state.borrow()) != get_checkpoint_size(&previous) {
+                return Ok(());
+            }
             self.install_state(state);
         }
+        self.lease.record_renewal(start_time);
         Ok(())
     }
 
@@ -361,19 +381,23 @@ impl Coordinators {
     /// The first state must seal a nonce. An old one could hide that this directory has lost rows.
     async fn sync_through(&self, link: &Link, must_be_fresh: bool) -> Result<(), CallError> {
         loop {
-            let previous = self.state.borrow().clone();
-            let state =
-                self.fetch_state(link, &previous, must_be_fresh || previous.is_none()).await?;
+            let (previous, start_time) = (self.state.borrow().clone(), Instant::now());
+            let is_fresh = must_be_fresh || previous.is_none();
+            let state = self.fetch_state(link, &previous, is_fresh).await?;
             let _guard = self.install_lock.lock();
             // The other link may have advanced the state meanwhile.
             let current_size = get_checkpoint_size(&self.state.borrow());
-            if state.checkpoint().size() <= current_size {
-                return Ok(());
+            let is_newer = state.checkpoint().size() > current_size;
+            if is_newer && current_size != get_checkpoint_size(&previous) {
+                continue;
             }
-            if current_size == get_checkpoint_size(&previous) {
+            if is_fresh {
+                self.lease.record_renewal(start_time);
+            }
+            if is_newer {
                 self.install_state(state);
-                return Ok(());
             }
+            return Ok(());
         }
     }
 

@@ -28,6 +28,7 @@ mod error;
 pub mod fuzzing;
 mod handle;
 mod identity;
+mod lease;
 mod limits;
 mod link_prover;
 mod link_tasks;

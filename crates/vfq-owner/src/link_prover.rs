@@ -16,6 +16,7 @@ use vfq_verify::VerifiedOwnerState;
 
 use crate::disclosure::DisclosurePolicy;
 use crate::identity::Identity;
+use crate::lease::Lease;
 use crate::limits::{AnalystLimit, UploadLimit};
 use crate::prover::RequestHandler;
 use crate::rounds::RecentLanes;
@@ -26,6 +27,7 @@ pub struct LinkProver {
     pub handler: Arc<RequestHandler>,
     pub identity: Arc<Identity>,
     pub state: watch::Receiver<Option<VerifiedOwnerState>>,
+    pub lease: Lease,
     pub disclosure: DisclosurePolicy,
     pub upload_limit: UploadLimit,
     pub analyst_limit: AnalystLimit,
@@ -39,6 +41,7 @@ impl Prover for LinkProver {
     fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
         self.upload_limit.charge_reply(0);
         self.handler.answer_request(request, proof, |size_bytes| {
+            self.lease.require_validity()?;
             self.analyst_limit.charge_tree_proof(request.analyst)?;
             self.upload_limit.take_bytes(size_bytes)
         })
@@ -51,6 +54,10 @@ impl Prover for LinkProver {
         reply: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
         crate::rounds::answer_lane(self, request, deadline, reply)
+    }
+
+    fn wait_before_serving(&self) -> BoxFuture<'_, ()> {
+        Box::pin(self.lease.wait_until_renewed())
     }
 
     fn wait_before_reply(&self) -> BoxFuture<'_, ()> {

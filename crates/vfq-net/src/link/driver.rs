@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -152,9 +153,15 @@ impl Driver {
 
     async fn run_connection(&mut self, connection: Connection) -> Result<Infallible, FrameError> {
         let (mut reader, mut writer) = connection.into_split();
-        if let Some(is_serving) = self.is_serving.take() {
-            self.handle_command(Command::SetServing(is_serving), &mut writer);
-        }
+        let prover = self.options.prover.clone();
+        let mut readiness = pin!(
+            async move {
+                if let Some(prover) = prover {
+                    prover.wait_before_serving().await;
+                }
+            }
+            .fuse()
+        );
         self.status.send_replace(LinkStatus::Connected);
         self.state_changes.send_replace(u64::MAX);
         let mut heartbeat = Heartbeat::default();
@@ -167,6 +174,9 @@ impl Driver {
                 [&self.fast_lane, &self.slow_lane].map(|lane| lane.is_ready(&writer));
             tokio::select! {
                 biased;
+                () = &mut readiness => if let Some(is_serving) = self.is_serving.take() {
+                    self.handle_command(Command::SetServing(is_serving), &mut writer);
+                },
                 Some(command) = self.commands.recv(), if accepts_commands => {
                     self.handle_command(command, &mut writer);
                 }

@@ -48,6 +48,12 @@ pub trait Prover: Send + Sync {
         Err(MissingReason::Declined)
     }
 
+    /// Returns once a new connection may repeat the last [`Link::set_serving`]. Until then, a
+    /// coordinator that has just started does not report the owner as offline.
+    fn wait_before_serving(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
     /// Returns once the link may send the replies that the prover has written so far.
     fn wait_before_reply(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {})

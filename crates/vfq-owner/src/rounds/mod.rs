@@ -37,6 +37,7 @@ pub(crate) fn answer_lane(
     }
     let query_buffer = prover.handler.query_buffer.as_ref();
     let state = prover.state.borrow().clone().ok_or(MissingReason::UnknownVersion);
+    let state = prover.lease.require_validity().and(state);
     let version = prover.handler.served.read().require_version(request.version).cloned();
     let (version, state) =
         version.and_then(|version| Ok((version, state?))).inspect_err(|&reason| {

@@ -98,6 +98,7 @@ impl RowProofService {
     ) -> Result<Option<Bytes>, MissingReason> {
         let (context, limits) = (&self.context, &self.context.link_prover);
         let state = context.coordinators.wait_for_state(|_| true).await;
+        limits.lease.require_validity()?;
         if context.handler.served.read().has_lost_rows {
             return Err(MissingReason::DataLost);
         }

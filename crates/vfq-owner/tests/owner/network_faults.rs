@@ -5,6 +5,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use vfq_core::assignment::select_coordinators;
+use vfq_core::encoding::encode;
+use vfq_core::predicate::Predicate;
+use vfq_core::row_scan::RowScan;
+use vfq_core::scan::Scan;
+use vfq_net::proofs::MissingReason;
 use vfq_net::{Endpoint, Listener};
 use vfq_owner::{Availability, ControlClient, LoadId, OwnerError, OwnerOptions};
 use vfq_replica::testing::derive_key;
@@ -137,14 +142,22 @@ async fn starts_although_its_first_two_coordinators_are_revoked_and_running() {
 
 /// A revoked coordinator cannot get a checkpoint that seals the owner's nonce.
 #[tokio::test]
-#[should_panic(expected = "known issue: an owner answers a coordinator that may be revoked")]
-async fn known_issue_answers_nothing_after_ten_seconds_without_a_fresh_checkpoint() {
+async fn answers_nothing_after_ten_seconds_without_a_fresh_checkpoint() {
     let network = Network::start();
     let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
-    let (view, version) =
-        (network.get_catalog().views()[0].view.clone(), network.get_root().version);
-    network.coordinators.update_registry(|registry| registry.node_keys.clear());
-    tokio::time::sleep(Duration::from_secs(11)).await;
-    let is_refused = network.request_cells(&view, version).await.is_err();
-    assert!(is_refused, "known issue: an owner answers a coordinator that may be revoked");
+    let version = network.get_root().version;
+    network.request_cells(&network.get_view(SEX_VIEW), version).await.unwrap();
+    let node_keys =
+        network.coordinators.update_registry(|registry| std::mem::take(&mut registry.node_keys));
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let scan = encode(&Scan { view: SEX_VIEW, filter: Predicate::TRUE, groups: Vec::new() });
+    assert_eq!(
+        network.coordinators.request_proof(version, &scan).await.err(),
+        Some(MissingReason::Offline)
+    );
+    let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+    assert!(network.request_row_proof(crate::coordinator::ANALYST, version, &scans).await.is_err());
+
+    network.coordinators.update_registry(|registry| registry.node_keys = node_keys);
+    network.request_proof(version, &scan).await.unwrap();
 }
