@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -45,6 +46,17 @@ pub trait Prover: Send + Sync {
         _: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
         Err(MissingReason::Declined)
+    }
+
+    /// Returns once a new connection may repeat the last [`Link::set_serving`]. Until then, a
+    /// coordinator that has just started does not report the owner as offline.
+    fn wait_before_serving(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    /// Returns once the link may send the replies that the prover has written so far.
+    fn wait_before_reply(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
     }
 
     /// Returns the runtime whose blocking threads evaluate the slow lane.
