@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use vfq_net::protocol::{Request, Response};
 use vfq_net::row_proofs::{
     HEARTBEAT_INTERVAL, PART_BYTES, RowProofTask, TaskCommand, TaskId, TaskReport,
@@ -21,6 +22,8 @@ use crate::coordinators::sleep_before_retry;
 /// The most unacknowledged parts on one connection. Rounds and tree proofs share it, and therefore
 /// wait behind few bytes. Analysts share these slots as they share proving time.
 const UPLOAD_SLOT_COUNT: usize = 2;
+/// A report that is never acknowledged must not block the later ones for as long as the link lasts.
+const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What the tasks of one subscription share.
 struct Subscription<'a> {
@@ -65,7 +68,7 @@ async fn serve_subscription(
         loop {
             let mut reports = Vec::new();
             status_receiver.recv_many(&mut reports, usize::MAX).await;
-            link.call(Request::ReportRowProofs(reports)).await?;
+            send_reports(link, reports).await?;
         }
     });
     let mut controls = HashMap::<TaskId, (AbortHandle, watch::Sender<()>)>::new();
@@ -96,6 +99,12 @@ async fn serve_subscription(
             },
         }
     }
+}
+
+/// Waits for the acknowledgment, but at most for [`ACKNOWLEDGMENT_TIMEOUT`].
+async fn send_reports(link: &Link, reports: Vec<(TaskId, TaskReport)>) -> Result<(), LinkError> {
+    let call = link.call(Request::ReportRowProofs(reports));
+    timeout(ACKNOWLEDGMENT_TIMEOUT, call).await.ok().transpose().map(drop)
 }
 
 impl Subscription<'_> {
@@ -132,7 +141,7 @@ impl Subscription<'_> {
             let slot = self.uploads.request_slot(task.analyst).ok_or(TaskReport::Busy)?.await;
             let bytes = reply.split_to(part_bytes.min(reply.len()));
             let part = TaskReport::Part { bytes, remaining_bytes: reply.len() as u32 };
-            let result = self.link.call(Request::ReportRowProofs(vec![(id, part)])).await;
+            let result = send_reports(self.link, vec![(id, part)]).await;
             drop(slot);
             if result.is_err() || reply.is_empty() || part_requests.changed().await.is_err() {
                 return Ok(());

@@ -49,6 +49,8 @@ pub struct Coordinators {
     pub submission_count: AtomicUsize,
     /// Stands for the time in which a write is uploaded.
     pub receipt_delay: Mutex<Duration>,
+    /// The number of further requests with row-proof reports that get no response.
+    pub ignored_report_count: AtomicUsize,
     registry: Mutex<TestRegistry>,
     notices: watch::Sender<u64>,
     connections: Mutex<Vec<Arc<OwnerConnection>>>,
@@ -68,6 +70,7 @@ impl Coordinators {
             write_handling: Mutex::new([WriteHandling::Forward; 2]),
             submission_count: AtomicUsize::new(0),
             receipt_delay: Mutex::default(),
+            ignored_report_count: AtomicUsize::new(0),
             registry: Mutex::new(registry),
             notices: watch::Sender::new(0),
             connections: Mutex::default(),
@@ -234,7 +237,12 @@ impl Coordinators {
                 for (id, report) in reports {
                     self.report_senders.lock()[id.0 as usize].send(report).ok();
                 }
-                Some(Ok(Response::Done))
+                self.ignored_report_count
+                    .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| {
+                        count.checked_sub(1)
+                    })
+                    .is_err()
+                    .then_some(Ok(Response::Done))
             }
             _ => Some(Err(RequestError::Forbidden)),
         }

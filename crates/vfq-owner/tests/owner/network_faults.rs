@@ -10,12 +10,13 @@ use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
 use vfq_core::scan::Scan;
 use vfq_net::proofs::MissingReason;
+use vfq_net::row_proofs::TaskReport;
 use vfq_net::{Endpoint, Listener};
 use vfq_owner::{Availability, ControlClient, LoadId, OwnerError, OwnerOptions};
 use vfq_replica::testing::derive_key;
 
 use crate::coordinator::WriteHandling::{self, *};
-use crate::coordinator::serve_without_registry;
+use crate::coordinator::{ANALYST, serve_without_registry};
 use crate::harness::*;
 
 fn count_submissions(network: &Network) -> usize {
@@ -156,8 +157,29 @@ async fn answers_nothing_after_ten_seconds_without_a_fresh_checkpoint() {
         Some(MissingReason::Offline)
     );
     let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
-    assert!(network.request_row_proof(crate::coordinator::ANALYST, version, &scans).await.is_err());
+    assert!(network.request_row_proof(ANALYST, version, &scans).await.is_err());
 
     network.coordinators.update_registry(|registry| registry.node_keys = node_keys);
     network.request_proof(version, &scan).await.unwrap();
+}
+
+#[tokio::test]
+async fn gives_row_proofs_again_after_reports_that_get_no_acknowledgment() {
+    let network = Network::start();
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let version = network.get_root().version;
+    let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+    let request_proof = |version| network.request_row_proof(ANALYST, version, &scans);
+
+    // One batch of statuses, and a part in each upload slot.
+    let ignored_count = &network.coordinators.ignored_report_count;
+    ignored_count.store(3, Ordering::Relaxed);
+    tokio::select! {
+        _ = futures::future::join(request_proof(version), request_proof(version)) => {}
+        () = wait_until(|| ignored_count.load(Ordering::Relaxed) == 0) => {}
+    }
+
+    let (proof, refusal) = tokio::join!(request_proof(version), request_proof(version + 9));
+    proof.unwrap();
+    assert!(matches!(refusal, Err(TaskReport::Missing(MissingReason::UnknownVersion))));
 }
