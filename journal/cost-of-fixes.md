@@ -47,3 +47,12 @@ That showed [a regression of simulated owners](bug-simulated-owners-wait-for-que
 | p50 | 139 ms | 147 to 159 ms |
 | p99 | 383 to 401 ms | 411 to 480 ms |
 | Processor time | | 14% more |
+
+In `e7ed4f0`, simulated owners did not wait for their query logs. In `c44f1c1` they do, without blocking a thread:
+
+| | `d04b6dd` | `c44f1c1` |
+| --- | --- | --- |
+| Answered, of 3,519 in each run | All | All |
+| p50 | 138 to 145 ms | 156 to 170 ms |
+| p99 | 392 and 404 ms; 1,015 ms on a busy host | 471 to 494 ms |
+| Processor time of a run, with its start | 1,334 to 1,494 s | 1,482 to 1,557 s |
