@@ -8,11 +8,11 @@
   refuses an integer divided by a parameter that is cast to an integer.
 - **Tests:** `test_division_as_sqlalchemy_writes_it_keeps_every_digit` and
   `test_floor_division_by_a_parameter_as_sqlalchemy_writes_it_is_refused` failed before.
-  `cast_without_a_scale_keeps_every_digit_only_in_a_divisor` covers old files and the regressions below.
+  The tests `cast_without_a_scale_*` cover old files and the regressions below.
 - **Regressions:** the first fix dropped every such cast. A model tester found that `ROUND(AVG(x)::numeric, 2)` then rounded the double
   1.00499... down, and that `SUM(x) * $1::numeric` changed its type after its description. So only divisors differ from DuckDB.
-  The next tester found that a divisor in parentheses or with two casts still rounded, which is fixed. A factor still does
-  (`known_issue_factor_that_is_cast_to_numeric_keeps_every_digit`), because its scale would change the described column.
+  The next tester found that a divisor in parentheses or with two casts still rounded, which is fixed. Factors and negative divisors
+  were [fixed later](bug-numeric-cast-rounds-decimal.md).
 - **Cost:** one more difference from DuckDB. A `/ $1::INTEGER` that was meant
   to keep the fraction needs another cast.
 - **What remains:** `//` between two aggregates, or with a driver that inlines parameters, arrives as `COUNT(a) / COUNT(*)`. That

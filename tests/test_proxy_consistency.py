@@ -318,6 +318,21 @@ def test_division_as_sqlalchemy_writes_it_keeps_every_digit(connection):
         assert connection.execute(sql, [value]).fetchone() == (400,)
 
 
+def test_parameter_that_is_cast_to_numeric_keeps_every_digit(proxy):
+    async def check_results():
+        connection = await asyncpg.connect(proxy.uri)
+        statement = await connection.prepare(
+            "SELECT COUNT(*) * $1::NUMERIC, CAST($1 * COUNT(*) AS NUMERIC), "
+            f"COUNT(*) / $1::NUMERIC {AT_CLINIC}"
+        )
+        for value in map(Decimal, ["2", "0.0125", "-0.0012", "0.000000000000125"]):
+            expected = (5 * value, 5 * value, pytest.approx(5 / float(value)))
+            assert tuple(await statement.fetchrow(value)) == expected
+        await connection.close()
+
+    asyncio.run(check_results())
+
+
 def test_floor_division_by_a_parameter_as_sqlalchemy_writes_it_is_refused(connection):
     with pytest.raises(psycopg.errors.SyntaxError, match="integer division"):
         connection.execute(f"SELECT COUNT(*) / %s::INTEGER {AT_CLINIC}", [2])

@@ -114,7 +114,11 @@ impl Connection<'_> {
                 let state = self.server.backend.session.state();
                 let schema = state.catalog().attributes();
                 let description = describe_query(sql, schema).map_err(locate_error)?;
-                (convert_columns(&description.columns, schema)?, description.parameter_types)
+                let mut columns = convert_columns(&description.columns, schema)?;
+                for column in &mut columns {
+                    column.has_variable_scale = description.has_variable_scale;
+                }
+                (columns, description.parameter_types)
             }
             Command::Show(target @ ShowTarget::Catalog(CatalogQuery::ArrayTypes)) => {
                 declared_oids = vec![WireType { scalar: ScalarType::Oid, is_array: true }.to_oid()];
@@ -209,8 +213,9 @@ impl Connection<'_> {
                 }
                 let result = self.take_result(&bound.sql)?;
                 // The names can differ, because a default name includes the bound values.
-                let get_type = |column: &Column| column.cell_type;
-                if !result.columns.iter().map(get_type).eq(columns.iter().map(get_type))
+                let mut pairs = columns.iter().zip(&result.columns);
+                if columns.len() != result.columns.len()
+                    || !pairs.all(|(described, actual)| described.accepts_type(actual.cell_type))
                     || self.has_stale_parameter_types(statement)?
                 {
                     return Err(report_changed_columns());

@@ -26,6 +26,8 @@ pub(super) struct Column {
     name: String,
     pub cell_type: CellType,
     pub format: WireFormat,
+    /// Whether a `numeric` is described without a scale, because parameters can change it.
+    pub has_variable_scale: bool,
 }
 
 #[derive(Clone)]
@@ -36,7 +38,20 @@ pub(super) struct ResultSet {
 
 impl Column {
     pub fn new(name: &str, cell_type: CellType) -> Self {
-        Self { name: name.to_owned(), cell_type, format: WireFormat::Text }
+        Self {
+            name: name.to_owned(),
+            cell_type,
+            format: WireFormat::Text,
+            has_variable_scale: false,
+        }
+    }
+
+    /// Returns whether values of `cell_type` conform to the column's description.
+    pub fn accepts_type(&self, cell_type: CellType) -> bool {
+        match (self.cell_type, cell_type) {
+            (CellType::Decimal { .. }, CellType::Decimal { .. }) if self.has_variable_scale => true,
+            (described, actual) => described == actual,
+        }
     }
 
     fn encode_cell(&self, cell: &Cell, output: &mut BytesMut) -> Result<(), PostgresError> {
@@ -103,9 +118,10 @@ pub(super) fn describe_columns(columns: &[Column], is_jdbc: bool) -> Reply {
     if columns.is_empty() {
         return Reply::NoData(NoData::new());
     }
-    let fields = columns.iter().map(|Column { name, cell_type, format }| {
+    let fields = columns.iter().map(|Column { name, cell_type, format, has_variable_scale }| {
         let (size, modifier) = match *cell_type {
             CellType::Integer | CellType::Float => (8, -1),
+            CellType::Decimal { .. } if *has_variable_scale => (-1, -1),
             CellType::Decimal { scale } => (-1, (NUMERIC_PRECISION << 16 | i32::from(scale)) + 4),
             CellType::Text => (-1, -1),
             CellType::Date => (4, -1),

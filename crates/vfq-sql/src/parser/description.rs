@@ -3,7 +3,7 @@
 //! A description only tells a driver how to encode and decode values. The bound statement is
 //! parsed again, so nothing here affects what a statement means.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use sqlparser::ast::{self, BinaryOperator, Expr};
@@ -22,6 +22,9 @@ pub struct StatementTypes {
     pub columns: Vec<ResultColumn>,
     /// The type of each placeholder whose context determines it, by its name without `$`.
     pub parameter_types: BTreeMap<String, ParameterType>,
+    /// Whether the bound values can change the scale of a decimal column, through a cast to
+    /// `NUMERIC` without a precision.
+    pub has_variable_scale: bool,
 }
 
 /// What a placeholder stands for.
@@ -38,11 +41,17 @@ pub(super) struct ParameterTypes {
     types: RefCell<BTreeMap<String, ParameterType>>,
     /// The assumed number of fractional digits of a placeholder that is an operand of a formula.
     operand_scale: u8,
+    /// Whether the statement has a cast to `NUMERIC` without a precision.
+    pub has_unconstrained_numeric: Cell<bool>,
 }
 
 impl ParameterTypes {
     pub fn new(operand_scale: u8) -> Self {
-        Self { types: RefCell::default(), operand_scale }
+        Self {
+            types: RefCell::default(),
+            operand_scale,
+            has_unconstrained_numeric: Cell::default(),
+        }
     }
 
     /// Returns a number that stands for `syntax`, if that is a placeholder without a cast.

@@ -92,15 +92,14 @@ impl GroupScope<'_> {
                 self.add_arithmetic(syntax, operator, operands[0], operands[1])
             }
             Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
-                let factor = Term::Constant { unscaled: -1, scale: 0 };
-                self.add_arithmetic(syntax, Operator::Multiply, factor, self.resolve_number(expr)?)
+                self.add_negation(syntax, self.resolve_number(expr)?)
             }
             Expr::Cast {
                 kind: CastKind::Cast | CastKind::DoubleColon,
                 expr,
                 data_type,
                 format: None,
-            } => self.resolve_cast(syntax, expr, data_type, false),
+            } => self.resolve_cast(syntax, expr, data_type),
             Expr::Function(function) => self.resolve_call(syntax, function),
             _ => Err(Diagnostic::unsupported(syntax, TERM_FORMS)),
         }
@@ -152,22 +151,41 @@ impl GroupScope<'_> {
         self.add_formula(Operation::Round(operand, digits), cell_type)
     }
 
-    /// SQLAlchemy casts each divisor to `NUMERIC` by itself, which in DuckDB would round to 3 digits.
+    /// SQLAlchemy casts each divisor to `NUMERIC` by itself, which would round a double to 3 digits.
     fn resolve_divisor(&self, syntax: &Expr) -> Translation<Term> {
-        match syntax {
-            Expr::Cast {
-                kind: CastKind::Cast | CastKind::DoubleColon,
-                expr,
-                data_type: data_type @ (DataType::Decimal(precision) | DataType::Numeric(precision)),
-                format: None,
-            } if *precision == ExactNumberInfo::None && !self.names.is_legacy => {
-                self.resolve_cast(syntax, expr, data_type, true)
-            }
-            Expr::Nested(inner) if matches!(**inner, Expr::Nested(_) | Expr::Cast { .. }) => {
-                self.resolve_divisor(inner)
-            }
-            _ => self.resolve_number(syntax),
+        let (mut inner, mut is_negated, mut cast_operand) = (syntax, false, None);
+        loop {
+            inner = match inner {
+                Expr::Nested(expr) => expr,
+                Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
+                    is_negated = !is_negated;
+                    expr
+                }
+                Expr::Cast {
+                    kind: CastKind::Cast | CastKind::DoubleColon,
+                    expr,
+                    data_type,
+                    format: None,
+                } if self.is_unconstrained_numeric(data_type) => {
+                    cast_operand = Some((expr, is_negated));
+                    expr
+                }
+                _ => break,
+            };
         }
+        let Some((operand, is_negated)) = cast_operand else { return self.resolve_number(syntax) };
+        match self.resolve_number(operand)? {
+            term if self.get_cell_type(term) != CellType::Float => self.resolve_number(syntax),
+            term if is_negated => self.add_negation(syntax, term),
+            term => Ok(term),
+        }
+    }
+
+    /// Returns whether a cast to `data_type` keeps every digit of a decimal, as in PostgreSQL.
+    fn is_unconstrained_numeric(&self, data_type: &DataType) -> bool {
+        use DataType::{Decimal, Numeric};
+        matches!(data_type, Decimal(ExactNumberInfo::None) | Numeric(ExactNumberInfo::None))
+            && !self.names.is_legacy
     }
 
     fn resolve_cast(
@@ -175,7 +193,6 @@ impl GroupScope<'_> {
         syntax: &Expr,
         operand: &Expr,
         data_type: &DataType,
-        keeps_digits: bool,
     ) -> Translation<Term> {
         let (cell_type, max) = parse_number_type(data_type).ok_or_else(|| {
             Diagnostic::unsupported(
@@ -190,15 +207,23 @@ impl GroupScope<'_> {
             _ if is_placeholder => build_constant(1.into()),
             Some(Literal::Number(number)) if self.names.is_legacy => build_constant(number),
             Some(literal @ Literal::Number(_)) => self.resolve_literal(operand, &literal)?,
-            _ if keeps_digits => self.resolve_divisor(operand)?,
             _ => self.resolve_number(operand)?,
         };
-        let operand_scale = self.get_cell_type(operand).exact_scale();
-        if keeps_digits && operand_scale.is_none_or(|scale| Some(scale) > cell_type.exact_scale()) {
-            return Ok(operand);
+        if self.is_unconstrained_numeric(data_type) {
+            if let Some(types) = self.names.parameter_types {
+                types.has_unconstrained_numeric.set(true);
+            }
+            if self.get_cell_type(operand).exact_scale() > cell_type.exact_scale() {
+                return Ok(operand);
+            }
         }
         let min = -max - i128::from(cell_type == CellType::Integer);
         self.add_formula(Operation::Cast(operand, min..=max), cell_type)
+    }
+
+    fn add_negation(&self, syntax: &Expr, operand: Term) -> Translation<Term> {
+        let factor = Term::Constant { unscaled: -1, scale: 0 };
+        self.add_arithmetic(syntax, Operator::Multiply, factor, operand)
     }
 
     fn add_arithmetic(

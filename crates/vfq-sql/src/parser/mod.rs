@@ -29,6 +29,7 @@ use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 use vfq_core::query::Query;
 use vfq_core::schema::Attribute;
+use vfq_core::table::CellType;
 
 use self::description::ParameterTypes;
 pub use self::description::{ParameterType, StatementTypes};
@@ -79,14 +80,25 @@ pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes,
         let types = ParameterTypes::new(operand_scale);
         let names = Scope { parameter_types: Some(&types), ..Scope::new(schema) };
         let columns = translate_sql(sql, names)?.list_columns(schema);
-        Ok(StatementTypes { columns, parameter_types: types.into_map() })
+        let has_cast = types.has_unconstrained_numeric.get();
+        let parameter_types = types.into_map();
+        let has_variable_scale = has_cast && !parameter_types.is_empty();
+        Ok(StatementTypes { columns, parameter_types, has_variable_scale })
     };
     let description = describe(0)?;
     if description.parameter_types.is_empty() {
         return Ok(description);
     }
     let mut pairs = description.columns.iter().zip(describe(FRACTIONAL_OPERAND_SCALE)?.columns);
-    if let Some((column, _)) = pairs.find(|(left, right)| left.cell_type != right.cell_type) {
+    let is_same_type = |left, right| match (left, right) {
+        (CellType::Decimal { .. }, CellType::Decimal { .. }) if description.has_variable_scale => {
+            true
+        }
+        _ => left == right,
+    };
+    if let Some((column, _)) =
+        pairs.find(|(left, right)| !is_same_type(left.cell_type, right.cell_type))
+    {
         let message = format!(
             "the type of the output {:.80} depends on a parameter's value: cast the parameter, as \
              in $1::DOUBLE PRECISION",

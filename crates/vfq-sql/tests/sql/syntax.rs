@@ -1,6 +1,7 @@
 //! Comments, aliases and `GROUP BY ALL` mean what they do in DuckDB, or are errors.
 
 use vfq_core::base_schema::build_base_schema;
+use vfq_core::query::Query;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_sql::{parse_query, parse_saved_query, split_statements};
 
@@ -103,35 +104,39 @@ fn a_cast_that_keeps_the_value_of_a_literal_has_no_effect() {
 }
 
 #[test]
-fn cast_without_a_scale_keeps_every_digit_only_in_a_divisor() {
-    let schema = build_base_schema();
-    let parse =
-        |output: &str| parse_query(&format!("SELECT {output} AS n FROM records"), &schema).unwrap();
+fn cast_without_a_scale_rounds_a_double_unless_it_is_a_divisor() {
     for divisor in
         ["AVG(age)::NUMERIC", "(AVG(age)::NUMERIC)", "CAST(AVG(age)::NUMERIC AS NUMERIC)"]
     {
-        assert_eq!(parse(&format!("1 / {divisor}")), parse("1 / AVG(age)"));
+        assert_eq!(parse_output(&format!("1 / {divisor}")), parse_output("1 / AVG(age)"));
     }
-    assert_eq!(parse("1 / CAST(0.0125 * COUNT(*) AS DECIMAL)"), parse("1 / (0.0125 * COUNT(*))"));
-    for operand in ["1 / COUNT(*)", "AVG(age)", "COUNT(*) * 1.5000"] {
+    assert_eq!(parse_output("1 / -AVG(age)::NUMERIC"), parse_output("1 / -AVG(age)"));
+    for operand in ["1 / COUNT(*)", "AVG(age)", "COUNT(*) * 1.5"] {
         let [bare, explicit] =
             ["NUMERIC", "DECIMAL(18, 3)"].map(|name| format!("{operand}::{name}"));
-        assert_eq!(parse(&bare), parse(&explicit));
+        assert_eq!(parse_output(&bare), parse_output(&explicit));
     }
-    let saved = parse_saved_query("SELECT 1 / AVG(age)::NUMERIC AS n FROM records", &schema, 2);
-    assert_eq!(saved, Ok(parse("1 / AVG(age)::DECIMAL(18, 3)")));
 }
 
 /// SQLAlchemy's dialect for asyncpg adds this cast to each decimal parameter.
 #[test]
-#[should_panic(expected = "known issue: a cast to NUMERIC rounds a factor")]
-fn known_issue_factor_that_is_cast_to_numeric_keeps_every_digit() {
-    let parse = |factor| {
-        parse_query(&format!("SELECT COUNT(*) * {factor} AS n FROM records"), &build_base_schema())
-    };
-    assert_ne!(
-        parse("0.0125::NUMERIC"),
-        Ok(parse("0.0125::DECIMAL(18, 3)").unwrap()),
-        "known issue: a cast to NUMERIC rounds a factor"
-    );
+fn decimal_that_is_cast_to_numeric_keeps_every_digit() {
+    for operand in ["COUNT(*) * 0.0125", "COUNT(*) + 0.0125", "1 / (0.0125 * COUNT(*))"] {
+        assert_eq!(parse_output(&format!("{operand}::NUMERIC")), parse_output(operand));
+    }
+    assert_eq!(parse_output("3 / -0.0012 ::NUMERIC"), parse_output("3 / (-1 * 0.0012)"));
+}
+
+#[test]
+fn cast_without_a_scale_rounds_in_a_saved_answer_of_version_2() {
+    for operand in ["1 / AVG(age)", "COUNT(*) * 0.0125", "COUNT(*) / -0.0012"] {
+        let sql = format!("SELECT COUNT(*), {operand}::NUMERIC AS n FROM records");
+        let expected = parse_output(&format!("{operand}::DECIMAL(18, 3)"));
+        assert_eq!(parse_saved_query(&sql, &build_base_schema(), 2), Ok(expected));
+    }
+}
+
+fn parse_output(output: &str) -> Query {
+    let sql = format!("SELECT COUNT(*), {output} AS n FROM records");
+    parse_query(&sql, &build_base_schema()).unwrap()
 }
