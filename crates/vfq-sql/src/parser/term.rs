@@ -157,8 +157,9 @@ impl<'a> GroupScope<'a> {
         }
     }
 
-    /// If `term` is a `CASE` key that returns one scalar of a code or else constants, returns those.
-    fn find_code_results(&self, term: Term) -> Option<(Scalar, ValueSet)> {
+    /// If `term` is a `CASE` key that returns one scalar of a code or else constants, returns the
+    /// scalar and the constants that are not among its possible results.
+    fn find_code_results(&self, syntax: &Expr, term: Term) -> Option<(Scalar, ValueSet)> {
         let (Term::Key(index), false) = (term, self.names.is_legacy) else { return None };
         let query = self.query.borrow();
         let key = Some(&query.groups[index]).filter(|key| key.as_scalar().is_none())?;
@@ -176,8 +177,11 @@ impl<'a> GroupScope<'a> {
             }
         }
         let scalar: Scalar = scalar?;
-        matches!(scalar.column.get_type(self.names.schema), ValueType::Code { .. })
-            .then(|| (scalar, constants.into_iter().collect()))
+        let subject = Subject::new(syntax, scalar, self.names.schema);
+        let texts = subject.describe_texts(self.names);
+        let is_code = |text: &str| texts.normalize_value(text).is_ok_and(|code| code == text);
+        let labels = constants.into_iter().filter(|value| !value.as_text().is_some_and(is_code));
+        matches!(subject.argument_type, ValueType::Code { .. }).then(|| (scalar, labels.collect()))
     }
 
     /// Returns a column type that has the values of `term`, unless they are numbers.
@@ -264,7 +268,7 @@ impl ConditionScope for GroupScope<'_> {
             (None, None) => return self.compare_terms(syntax, test, truth),
         };
         let mut results = subject.select_results(test, truth, self.names)?;
-        if let Some((scalar, constants)) = self.find_code_results(term) {
+        if let Some((scalar, constants)) = self.find_code_results(syntax, term) {
             // A literal stands for a code unless it matches one of the key's constants.
             let equality = match test {
                 Test::Compare(_, other) => Test::Compare(&[Ordering::Equal], other),

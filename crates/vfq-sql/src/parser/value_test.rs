@@ -220,7 +220,7 @@ impl<'a> Subject<'a> {
         }
     }
 
-    fn describe_texts(self, names: &Scope) -> TextSubject<'a> {
+    pub fn describe_texts(self, names: &Scope) -> TextSubject<'a> {
         TextSubject {
             value_type: self.argument_type,
             function: self.function,

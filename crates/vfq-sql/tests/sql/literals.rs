@@ -219,3 +219,24 @@ fn normalizes_a_code_that_is_compared_with_a_coalesce_key() {
     let saved = parse_saved_query(&format_sql("IN ('E119', 'I10')"), &build_schema(), 2);
     assert_eq!(list_matches(saved.unwrap()), "I10");
 }
+
+#[test]
+fn normalizes_a_code_that_is_also_a_constant_of_its_case_key() {
+    for (test, expected) in [
+        ("IN ('E119', 'i10')", "E11.9 I10"),
+        ("= 'E11.9'", "E11.9"),
+        ("<> 'e119'", "I10 none"),
+        ("LIKE 'e11%'", "E11.9"),
+        ("BETWEEN 'e11' AND 'e12'", "E11.9"),
+        ("= 'none'", "none"),
+    ] {
+        let sql = format!(
+            "SELECT CASE WHEN diagnosis_code = 'E11' THEN 'E11.9' ELSE COALESCE(diagnosis_code, \
+             'none') END AS code, COUNT(*) FROM records GROUP BY code HAVING code {test}"
+        );
+        let having = parse_query(&sql, &build_schema()).unwrap().having;
+        let is_match = |code: &&str| having.evaluate(&|_, set| set.contains(&(*code).into()));
+        let matches = Vec::from_iter(["E11.9", "I10", "none"].into_iter().filter(is_match));
+        assert_eq!(matches.join(" "), expected, "{test}");
+    }
+}
