@@ -107,6 +107,11 @@ pub(super) trait ConditionScope {
             self.translate_test(left, Test::Compare(orderings, right), truth)
         };
         match syntax {
+            _ if is_chained_comparison(syntax) && !self.names().is_legacy => Err(Diagnostic::at(
+                syntax,
+                "a comparison needs parentheses before IN, BETWEEN or another comparison; for a \
+                 range, use BETWEEN or AND",
+            )),
             Expr::Nested(inner) => self.translate_condition(inner, truth),
             Expr::UnaryOp { op: UnaryOperator::Not, expr } => {
                 self.translate_condition(expr, !truth)
@@ -273,6 +278,26 @@ pub(super) fn is_condition(syntax: &Expr) -> bool {
         | Expr::Like { .. }
         | Expr::IsNull(_)
         | Expr::IsNotNull(_) => true,
+        _ => false,
+    }
+}
+
+/// Returns whether `sqlparser` has read a comparison without parentheses as the subject of `syntax`.
+/// DuckDB and PostgreSQL read `a = b IN (c)` as `a = (b IN (c))`, and reject `1 < a < 5`.
+fn is_chained_comparison(syntax: &Expr) -> bool {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let is_comparison = |syntax: &Expr| {
+        matches!(syntax, Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq, .. })
+    };
+    match syntax {
+        // `a > 1 = TRUE` has only one meaning.
+        Expr::BinaryOp { left, right, .. } if is_comparison(syntax) && is_comparison(left) => {
+            !matches!(Literal::parse(right), Ok(Some(Literal::Boolean(_))))
+        }
+        Expr::In { expr: subject, .. }
+        | Expr::Between { expr: subject, .. }
+        | Expr::AnyOp { left: subject, .. }
+        | Expr::AllOp { left: subject, .. } => is_comparison(subject),
         _ => false,
     }
 }

@@ -231,6 +231,31 @@ pub(super) fn parse_number(text: &str) -> Result<Decimal, String> {
     number.map_err(|_| format!("{text:?} is not a number of at most 28 digits"))
 }
 
+/// Rejects the date literal `syntax` if its year has under 4 digits, as in `'01-02-24'`.
+pub(super) fn check_year_digits(mut syntax: &Expr) -> Translation<()> {
+    let text = loop {
+        syntax = match syntax {
+            Expr::Nested(inner)
+            | Expr::Cast { expr: inner, .. }
+            | Expr::BinaryOp { left: inner, .. } => inner,
+            Expr::Value(value) | Expr::TypedString(TypedString { value, .. }) => {
+                break value.clone().into_string().unwrap_or_default();
+            }
+            _ => return Ok(()),
+        };
+    };
+    match text
+        .split(|character: char| !character.is_ascii_digit())
+        .find(|digits| !digits.is_empty())
+    {
+        Some(year) if year.len() < 4 => Err(Diagnostic::at(
+            syntax,
+            format!("the date {text:?} needs a year of 4 digits, in the form YYYY-MM-DD"),
+        )),
+        _ => Ok(()),
+    }
+}
+
 fn parse_date(text: &str) -> Result<NaiveDate, String> {
     text.parse().map_err(|_| format!("{text:?} is not a valid date in the form YYYY-MM-DD"))
 }

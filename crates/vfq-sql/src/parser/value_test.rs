@@ -10,7 +10,7 @@ use vfq_core::value_set::ValueSet;
 
 use super::condition::Test;
 use super::error::{Diagnostic, Translation};
-use super::literal::{Literal, Position};
+use super::literal::{Literal, Position, check_year_digits};
 use super::pattern::select_matches;
 use super::scalar::Scope;
 use super::spelling::{LiteralRules, TextSubject};
@@ -165,6 +165,9 @@ impl<'a> Subject<'a> {
             _ => self.argument_type,
         };
         let position = literal.locate(result_type).map_err(locate_error)?;
+        if *result_type == ValueType::Date && !names.is_legacy {
+            check_year_digits(syntax)?;
+        }
         if let Some(Position { start, end }) = &position
             && is_equality
             && names.literal_rules == LiteralRules::Normalized

@@ -1,6 +1,7 @@
 //! Tests of parsing, planning and binding. `vfq`'s differential test compares results with DuckDB.
 
 mod binding;
+mod dates;
 mod evaluation;
 mod literals;
 mod network;

@@ -231,3 +231,21 @@ fn accepts_the_table_with_its_schema() {
         assert_eq!(query.unwrap(), parse_condition("age = 1").unwrap());
     }
 }
+
+#[test]
+fn rejects_a_test_of_a_comparison_without_parentheses() {
+    let schema = build_base_schema();
+    let format_sql = |condition: &str| format!("SELECT COUNT(*) FROM records HAVING {condition}");
+    for (comparison, test) in [
+        ("(COUNT(*) > 1) = (SUM(age) > 1)", "IN (TRUE, FALSE)"),
+        ("(COUNT(*) > 1) <> (SUM(age) > 1)", "NOT BETWEEN FALSE AND TRUE"),
+        ("1 < COUNT(*)", "< 5"),
+        ("1 < COUNT(*)", "< ALL([5])"),
+    ] {
+        let sql = format_sql(&format!("{comparison} {test}"));
+        assert!(parse_query(&sql, &schema).expect_err(&sql).message.contains("parentheses"));
+        let expected = parse_query(&format_sql(&format!("({comparison}) {test}")), &schema);
+        assert_eq!(vfq_sql::parse_saved_query(&sql, &schema, 2), Ok(expected.unwrap()));
+    }
+    parse_query(&format_sql("COUNT(*) > 1 = TRUE AND COUNT(*) + 1 IN (2)"), &schema).unwrap();
+}
