@@ -15,6 +15,4 @@
   were [fixed later](bug-numeric-cast-rounds-decimal.md).
 - **Cost:** one more difference from DuckDB. A `/ $1::INTEGER` that was meant
   to keep the fraction needs another cast.
-- **What remains:** `//` between two aggregates, or with a driver that inlines parameters, arrives as `COUNT(a) / COUNT(*)`. That
-  text is also the documented way to write a rate, so truncating or refusing it would break statements that are right today
-  (`test_known_issue_floor_division_as_sqlalchemy_writes_it_has_no_fraction`).
+- **Later:** [the other forms of `//`](bug-sqlalchemy-floor-division.md) are refused too.

@@ -3,7 +3,7 @@
 import asyncio
 import io
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from datetime import date
 from decimal import Decimal
 
@@ -330,7 +330,9 @@ def test_parameter_that_is_cast_to_numeric_keeps_every_digit(proxy):
             assert tuple(await statement.fetchrow(value)) == expected
         await connection.close()
 
-    asyncio.run(check_results())
+    # Playwright runs an event loop in this thread.
+    with ThreadPoolExecutor() as executor:
+        executor.submit(asyncio.run, check_results()).result()
 
 
 def test_floor_division_by_a_parameter_as_sqlalchemy_writes_it_is_refused(connection):
@@ -338,10 +340,18 @@ def test_floor_division_by_a_parameter_as_sqlalchemy_writes_it_is_refused(connec
         connection.execute(f"SELECT COUNT(*) / %s::INTEGER {AT_CLINIC}", [2])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLAlchemy sends a // b as a / b")
-def test_known_issue_floor_division_as_sqlalchemy_writes_it_has_no_fraction(connection):
-    with suppress(psycopg.errors.SyntaxError):
-        assert connection.execute(f"SELECT COUNT(*) / COUNT(cost) {AT_CLINIC}").fetchone() == (1,)
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_floor_division_as_sqlalchemy_writes_it_is_refused(connection, is_prepared):
+    def fetch_row(output):
+        sql = f"SELECT {output} AS anon_1 \nFROM records \nWHERE records.owner_id = {CLINIC_ID}"
+        return connection.execute(sql, prepare=is_prepared).fetchone()
+
+    for divisor in ["count(records.cost)", "2"]:
+        with pytest.raises(psycopg.errors.SyntaxError, match="integer division"):
+            fetch_row(f"count(*) / {divisor}")
+    for output in ["count(*) / CAST(2 AS NUMERIC)", "COUNT(*) / 2"]:
+        assert fetch_row(output) == (2.5,)
+    assert connection.execute(f"SELECT count(*) / 2 {AT_CLINIC}").fetchone() == (2.5,)
 
 
 def test_asyncpg_binds_lists_and_floats(proxy):

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use vfq_client::{Answer, Assurance, QueryError};
 use vfq_report::{Report, build_refusal_reports, build_reports};
-use vfq_sql::SqlError;
+use vfq_sql::{SqlError, check_floor_division};
 
 use super::connection::Connection;
 use super::error::{PostgresError, SqlState, build_notice};
@@ -37,6 +37,10 @@ impl Connection<'_> {
             }
         };
         let schema = answer.summary().state.catalog().attributes();
+        // Only the answer has a schema in which every statement is known to be valid.
+        for (index, sql) in sqls.iter().enumerate() {
+            check_floor_division(sql, schema).map_err(|error| locate_error(index, error))?;
+        }
         let mut reports = build_reports(&answer, self.settings.query.min_cell_count);
         if self.settings.sends_notices() {
             for report in &reports {

@@ -79,8 +79,9 @@ impl GroupScope<'_> {
                 let operands = [self.resolve_number(left)?, resolve_right(self, right)?];
                 // This is SQLAlchemy's `a // 10`, which relies on PostgreSQL's truncation.
                 if operator == Operator::Divide
-                    && matches!(**right, Expr::Cast { .. })
-                    && find_placeholder(right).is_some()
+                    && (self.names.is_from_sqlalchemy
+                        || matches!(**right, Expr::Cast { .. })
+                            && find_placeholder(right).is_some())
                     && operands.map(|operand| self.get_cell_type(operand)) == [CellType::Integer; 2]
                 {
                     return Err(Diagnostic::at(

@@ -74,6 +74,20 @@ pub(crate) fn parse_view_query(sql: &str, schema: &[Attribute]) -> Result<Query,
     translate_sql(sql, Scope { is_view: true, ..Scope::new(schema) })
 }
 
+/// Rejects a valid statement in which SQLAlchemy has written `a // b` as `a / b`.
+///
+/// Only the layout distinguishes that from a rate: SQLAlchemy writes the outputs on one line that
+/// ends with a space, aggregates in lowercase, and no line break before `GROUP BY` or `ORDER BY`.
+pub fn check_floor_division(sql: &str, schema: &[Attribute]) -> Result<(), SqlError> {
+    let is_from_sqlalchemy = (sql.split_once(" \nFROM "))
+        .is_some_and(|(outputs, _)| outputs.starts_with("SELECT ") && !outputs.contains('\n'))
+        && !["COUNT(", "SUM(", "\nGROUP BY", "\nORDER BY"].iter().any(|text| sql.contains(text));
+    if is_from_sqlalchemy && sql.contains(" / ") {
+        translate_sql(sql, Scope { is_from_sqlalchemy, ..Scope::new(schema) })?;
+    }
+    Ok(())
+}
+
 /// Returns the types of the outputs and placeholders of `sql`. It may still be invalid once bound.
 pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes, SqlError> {
     let describe = |operand_scale| {

@@ -57,6 +57,8 @@ pub(super) struct Scope<'a> {
     /// Whether the statement comes from a saved answer before version 3, whose meaning must not
     /// change. docs/saved-answers.md lists the differences.
     pub is_legacy: bool,
+    /// Whether SQLAlchemy wrote the statement, so that `/` on integers is meant to truncate.
+    pub is_from_sqlalchemy: bool,
     /// The literals that were compared with owner columns so far.
     pub owner_literals: RefCell<BTreeSet<OwnerLiteral>>,
     /// Present only while a statement with placeholders is described.
@@ -75,6 +77,7 @@ impl<'a> Scope<'a> {
             announced_attributes: RefCell::default(),
             literal_rules: LiteralRules::Normalized,
             is_legacy: false,
+            is_from_sqlalchemy: false,
             owner_literals: RefCell::default(),
             parameter_types: None,
         }
