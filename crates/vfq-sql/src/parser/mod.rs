@@ -29,6 +29,7 @@ use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 use vfq_core::query::Query;
 use vfq_core::schema::Attribute;
+use vfq_core::table::CellType;
 
 use self::description::ParameterTypes;
 pub use self::description::{ParameterType, StatementTypes};
@@ -73,20 +74,45 @@ pub(crate) fn parse_view_query(sql: &str, schema: &[Attribute]) -> Result<Query,
     translate_sql(sql, Scope { is_view: true, ..Scope::new(schema) })
 }
 
+/// Rejects a valid statement in which SQLAlchemy has written `a // b` as `a / b`.
+///
+/// Only the layout distinguishes that from a rate: SQLAlchemy writes the outputs on one line that
+/// ends with a space, aggregates in lowercase, and no line break before `GROUP BY` or `ORDER BY`.
+pub fn check_floor_division(sql: &str, schema: &[Attribute]) -> Result<(), SqlError> {
+    let is_from_sqlalchemy = (sql.split_once(" \nFROM "))
+        .is_some_and(|(outputs, _)| outputs.starts_with("SELECT ") && !outputs.contains('\n'))
+        && !["COUNT(", "SUM(", "\nGROUP BY", "\nORDER BY"].iter().any(|text| sql.contains(text));
+    if is_from_sqlalchemy && sql.contains(" / ") {
+        translate_sql(sql, Scope { is_from_sqlalchemy, ..Scope::new(schema) })?;
+    }
+    Ok(())
+}
+
 /// Returns the types of the outputs and placeholders of `sql`. It may still be invalid once bound.
 pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes, SqlError> {
     let describe = |operand_scale| {
         let types = ParameterTypes::new(operand_scale);
         let names = Scope { parameter_types: Some(&types), ..Scope::new(schema) };
         let columns = translate_sql(sql, names)?.list_columns(schema);
-        Ok(StatementTypes { columns, parameter_types: types.into_map() })
+        let has_cast = types.has_unconstrained_numeric.get();
+        let parameter_types = types.into_map();
+        let has_variable_scale = has_cast && !parameter_types.is_empty();
+        Ok(StatementTypes { columns, parameter_types, has_variable_scale })
     };
     let description = describe(0)?;
     if description.parameter_types.is_empty() {
         return Ok(description);
     }
     let mut pairs = description.columns.iter().zip(describe(FRACTIONAL_OPERAND_SCALE)?.columns);
-    if let Some((column, _)) = pairs.find(|(left, right)| left.cell_type != right.cell_type) {
+    let is_same_type = |left, right| match (left, right) {
+        (CellType::Decimal { .. }, CellType::Decimal { .. }) if description.has_variable_scale => {
+            true
+        }
+        _ => left == right,
+    };
+    if let Some((column, _)) =
+        pairs.find(|(left, right)| !is_same_type(left.cell_type, right.cell_type))
+    {
         let message = format!(
             "the type of the output {:.80} depends on a parameter's value: cast the parameter, as \
              in $1::DOUBLE PRECISION",
