@@ -12,4 +12,4 @@
   stay unmasked. `test_masks_a_small_difference_of_converted_counts` has two of the forms, through the proxy.
 - **Cost:** like `a - b` before, a scaled difference is masked even if neither filter contains the other: `a / b - 1` for close
   counts, or the difference of two sums over nearly as many records. Addends that are no multiple of one aggregate are ignored,
-  so `a * a - b * b` is shown.
+  so `a * a - b * b` was shown until [a later fix](bug-nonlinear-difference-unmasked.md).

@@ -4,6 +4,9 @@
 //! spelled. So each sum is reduced to a common factor times a linear combination of aggregates:
 //! `100 - 100 * part / total` is `100 / total * (total - part)`. The same combination of the
 //! aggregates' record counts is the record count of the sum.
+//!
+//! A difference without that form can still be a multiple of one, as `a * a - b * b` is of `a - b`.
+//! If it repeats an aggregate, it is taken to reveal the difference of any two of its counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +23,20 @@ enum Factor {
     Aggregate(Aggregate),
     /// The sum with this index into [`Differences::sums`].
     Sum(usize),
+}
+
+/// The result of an addition or a subtraction, without the addends' common factor.
+#[derive(Default)]
+struct Sum {
+    coefficients: Coefficients,
+    /// The number of records that remain of each kind of aggregate.
+    record_counts: BTreeMap<Term, u64>,
+    /// How often each factor occurs in the addends and in the sums within them.
+    occurrence_counts: BTreeMap<Factor, u32>,
+    /// Whether this sum or one within it has an addend that is not linear.
+    is_nonlinear: bool,
+    /// Whether such a sum has addends of opposite signs.
+    has_nonlinear_difference: bool,
 }
 
 /// A value as a constant times powers of factors, apart from rounding.
@@ -89,7 +106,7 @@ pub(super) struct Differences<'a> {
     group: &'a ResultGroup<'a>,
     /// Indexed like the formulas.
     products: Vec<Product>,
-    sums: Vec<Coefficients>,
+    sums: Vec<Sum>,
 }
 
 impl<'a> Differences<'a> {
@@ -104,7 +121,8 @@ impl<'a> Differences<'a> {
         let product = (product.filter(|product| !product.exponents.is_empty()))
             .unwrap_or_else(|| self.evaluate_constant(Term::Formula(self.products.len())));
         self.products.push(product);
-        self.sums.get(sum_index).map(|sum| self.count_remaining_records(sum)).unwrap_or_default()
+        let Some(sum) = self.sums.get(sum_index) else { return Vec::new() };
+        sum.record_counts.values().copied().chain(self.list_count_differences(sum)).collect()
     }
 
     /// Returns `None` if the value is not computed from counts or sums.
@@ -119,23 +137,28 @@ impl<'a> Differences<'a> {
                 self.get_product(self.group.select_branch(branches).ok()??)
             }
             Operation::Arithmetic(operator, left, right) => {
+                let [left_value, right_value] =
+                    [left, right].map(|term| self.evaluate_constant(term).constant);
+                let sign = if operator == Operator::Subtract { -1.0 } else { 1.0 };
+                let is_difference = sign * left_value * right_value < 0.0;
                 let (left, right) = (self.get_product(left), self.get_product(right));
                 match operator {
                     Operator::Multiply => left.multiply_by(&right),
                     Operator::Divide => left.divide_by(&right),
-                    Operator::Add => self.add_products([left, right]),
-                    Operator::Subtract => {
-                        self.add_products([left, Product { constant: -right.constant, ..right }])
-                    }
-                    Operator::Midpoint => {
-                        self.add_products([left, right]).divide_by(&Product::from_constant(2.0))
-                    }
+                    Operator::Add => self.add_products([left, right], is_difference),
+                    Operator::Subtract => self.add_products(
+                        [left, Product { constant: -right.constant, ..right }],
+                        is_difference,
+                    ),
+                    Operator::Midpoint => self
+                        .add_products([left, right], is_difference)
+                        .divide_by(&Product::from_constant(2.0)),
                 }
             }
         })
     }
 
-    fn add_products(&mut self, addends: [Product; 2]) -> Product {
+    fn add_products(&mut self, addends: [Product; 2], is_difference: bool) -> Product {
         let [left, right] = &addends;
         let common = left.find_common_factor(right);
         if left.exponents == right.exponents {
@@ -147,24 +170,60 @@ impl<'a> Differences<'a> {
         } else {
             (Product::from_constant(1.0), addends)
         };
-        let mut sum = Coefficients::new();
+        let mut sum =
+            Sum { is_nonlinear: !addends.iter().all(Product::is_linear), ..Sum::default() };
+        for (&factor, exponent) in addends.iter().flat_map(|addend| &addend.exponents) {
+            let mut add_occurrences = |(&factor, count): (&Factor, &u32)| {
+                let total = sum.occurrence_counts.entry(factor).or_default();
+                *total = total.saturating_add(count.saturating_mul(exponent.unsigned_abs()));
+            };
+            add_occurrences((&factor, &1));
+            if let Factor::Sum(index) = factor {
+                let inner = &self.sums[index];
+                inner.occurrence_counts.iter().for_each(add_occurrences);
+                sum.is_nonlinear |= inner.is_nonlinear;
+                sum.has_nonlinear_difference |= inner.has_nonlinear_difference;
+            }
+        }
+        sum.has_nonlinear_difference |= sum.is_nonlinear && is_difference;
         for addend in addends.into_iter().filter(Product::is_linear) {
             let mut add_aggregate = |(&aggregate, coefficient): (&Aggregate, &f64)| {
-                *sum.entry(aggregate).or_default() += addend.constant * coefficient;
+                *sum.coefficients.entry(aggregate).or_default() += addend.constant * coefficient;
             };
             match addend.exponents.keys().next() {
                 Some(Factor::Aggregate(aggregate)) => add_aggregate((aggregate, &1.0)),
-                Some(&Factor::Sum(index)) => self.sums[index].iter().for_each(add_aggregate),
+                Some(&Factor::Sum(index)) => {
+                    self.sums[index].coefficients.iter().for_each(add_aggregate)
+                }
                 None => {}
             }
         }
+        sum.record_counts = self.count_remaining_records(&sum.coefficients);
         self.sums.push(sum);
         common.multiply_by(&Product::from_factor(Factor::Sum(self.sums.len() - 1)))
     }
 
+    /// Returns the differences between consecutive record counts of one kind within `sum`, if it is
+    /// a nonlinear difference that repeats an aggregate. A plain `a / n - b / m` repeats none.
+    fn list_count_differences(&self, sum: &Sum) -> Vec<u64> {
+        if !sum.has_nonlinear_difference || sum.occurrence_counts.values().all(|&count| count == 1)
+        {
+            return Vec::new();
+        }
+        let counts = sum.occurrence_counts.keys().flat_map(|&factor| match factor {
+            Factor::Aggregate(aggregate) => {
+                self.count_remaining_records(&[(aggregate, 1.0)].into())
+            }
+            Factor::Sum(index) => self.sums[index].record_counts.clone(),
+        });
+        let counts = BTreeSet::from_iter(counts);
+        let pairs = counts.iter().zip(counts.iter().skip(1));
+        pairs.filter(|(low, high)| low.0 == high.0).map(|(low, high)| high.1 - low.1).collect()
+    }
+
     /// Counts cancel each other, and so do the sums of one attribute. Returns a number for each of
     /// these kinds, in units of its greatest coefficient.
-    fn count_remaining_records(&self, sum: &Coefficients) -> Vec<u64> {
+    fn count_remaining_records(&self, sum: &Coefficients) -> BTreeMap<Term, u64> {
         let mut kinds = BTreeMap::<Term, (f64, f64)>::new();
         for (&(term, filter_index), coefficient) in sum {
             let record_count = self.group.get_total(term, filter_index).non_null_count;
@@ -175,7 +234,8 @@ impl<'a> Differences<'a> {
                 *max_coefficient = max_coefficient.max(coefficient.abs());
             }
         }
-        kinds.into_values().map(|(total, unit)| (total / unit).abs().round() as u64).collect()
+        let count_records = |(total, unit): (f64, f64)| (total / unit).abs().round() as u64;
+        kinds.into_iter().map(|(kind, totals)| (kind, count_records(totals))).collect()
     }
 
     fn get_product(&self, term: Term) -> Product {

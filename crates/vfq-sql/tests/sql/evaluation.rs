@@ -184,7 +184,16 @@ fn record_count_of_a_difference_does_not_depend_on_its_spelling() {
         ("CASE WHEN {all} < 0 THEN {old} ELSE 3 * {all} END - 3 * {most}", 2),
         ("SUM(dispense_amount) - SUM(dispense_amount) FILTER (WHERE age > 1)", 2),
         ("AVG(age) * COUNT(age) - SUM(age) FILTER (WHERE age > 1)", 2),
+        ("{all} * {all} - {most} * {most}", 2),
+        ("({all} * {all} + 1000) - ({most} * {most} + 1)", 2),
+        ("1000000 - {most} * {most} + {all} * {all}", 2),
+        ("{all} * {all} + (0 - {most}) * {most}", 2),
+        ("{all} / {most} - {most} / {all}", 2),
+        ("1 / {most} + 1000 - 1 / {all}", 2),
+        ("{all} / ({old} + {all}) - {most} / ({all} + {old})", 2),
+        ("{all} * {all} - ({child} + {adult}) * ({adult} + {child})", 3),
         // These have close counts, but no small difference.
+        ("{young} / {all} * {old} / {all} + {old} / {most}", 49),
         ("{young} / {old}", 49),
         ("100.0 * {most} / {all}", 98),
         ("{young} + {old}", 49),
@@ -193,7 +202,14 @@ fn record_count_of_a_difference_does_not_depend_on_its_spelling() {
         ("SUM(age) - {most}", 98),
         ("0.1 * {all} + 0.2 * {all} - 0.3 * COUNT(age)", 100),
     ];
-    let filters = [("{most}", "> 1"), ("{young}", "< 50"), ("{old}", "> 50"), ("{none}", "> 105")];
+    let filters = [
+        ("{most}", "> 1"),
+        ("{young}", "< 50"),
+        ("{old}", "> 50"),
+        ("{none}", "> 105"),
+        ("{child}", "< 15"),
+        ("{adult}", "> 17"),
+    ];
     let mismatches = cases.into_iter().filter_map(|(template, expected)| {
         let mut output = template.replace("{all}", "COUNT(*)");
         for (name, condition) in filters {
@@ -204,6 +220,18 @@ fn record_count_of_a_difference_does_not_depend_on_its_spelling() {
         (actual != expected).then_some((template, actual))
     });
     assert_eq!(Vec::from_iter(mismatches), []);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the record count ignores a - b - c")]
+fn known_issue_masks_an_expanded_difference_of_three_counts() {
+    let owner = Owner::new((0..100).map(|age| (age, 100)));
+    let evaluation = owner.evaluate(
+        "SELECT COUNT(*) AS a, COUNT(*) FILTER (WHERE age < 15) AS b, \
+         COUNT(*) FILTER (WHERE age > 17) AS c, a * a - b * b - 2 * b * c - c * c FROM records",
+    );
+    let actual = evaluation.table.unwrap().rows[0].record_counts[3];
+    assert_eq!(actual, 3, "known issue: the record count ignores a - b - c");
 }
 
 #[test]
