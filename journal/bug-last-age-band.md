@@ -12,3 +12,6 @@
 - **What remains:** `allow_single_age = false` still allows the band (`known_issue_last_age_band_counts_as_a_single_age`). No fix
   keeps ordinary histograms: the last row of an exact histogram by decade *is* the count of age 110, so an owner can only decline,
   answer wrongly or disclose it. Declining only if it has such a record discloses that record too.
+- **Second attempt, on paper:** counting 110 in the band below gives a wrong number under the label 100. Storing 110 as 109 changes
+  committed rows. Declining is one line (`ignores_last_band`), but removes such an owner from every default view with age bands
+  and from every histogram without `age < 110`. Widening the domain only makes the check pass, since no stored age exceeds 110.

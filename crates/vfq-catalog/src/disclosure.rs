@@ -25,13 +25,14 @@ pub enum DisclosureError {
     TooManyDimensions { dimension_count: usize, max_dimensions: usize },
     #[error(
         "the disclosure limit forbids narrowing to both a single day and a single year of age; \
-         an age band that starts at 110 is a single year, so exclude it or use CASE"
+         an age band that starts at 110 is a single year, so exclude it or use CASE; \
+         a sum or average of age needs at least 3 ages in each group"
     )]
     SingleDayAndAge,
 }
 
 /// The log's admission rule for views. Unlike [`check_scan`], it judges each condition alone, and
-/// it cannot change, because logs replay under it. Owners build only views that pass both.
+/// it cannot change, because logs replay under it. Owners also apply [`check_view_cells`].
 pub fn check_view(
     limit: DisclosureLimit,
     definition: &ViewDefinition,
@@ -45,6 +46,16 @@ pub fn check_view(
     let is_too_narrow = alternatives
         .any(|(flags, exists)| exists && flags | exact_flags == SINGLE_DAY | SINGLE_AGE);
     apply_limit(limit, &scan, is_too_narrow)
+}
+
+/// Applies [`check_scan`] to a logged view without its measures, which earlier releases did not
+/// limit. Otherwise their views would stop serving.
+pub fn check_view_cells(
+    limit: DisclosureLimit,
+    definition: &ViewDefinition,
+    schema: &[Attribute],
+) -> Result<(), DisclosureError> {
+    check_scan(limit, &RowScan { measures: Vec::new(), ..to_row_scan(definition) }, schema)
 }
 
 /// Checks the dimension count of a valid `scan`, and that no alternative of its filter, together

@@ -1,7 +1,8 @@
 //! Finds whether a scan has a cell that can hold only one day or only one year of age.
 //!
 //! An *alternative* is a term in the disjunctive normal form of the filter. A scan narrows to a
-//! single value if some alternative and some group have exactly one value in common.
+//! single value if some alternative and some group have exactly one value in common. If it sums the
+//! attribute, two values suffice, because a count and a sum determine how many rows have each.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -154,7 +155,8 @@ fn intersect_alternatives(mut left: Alternative, right: &Alternative) -> Option<
     (!left.values().any(ValueSet::is_empty)).then_some(left)
 }
 
-/// Returns whether `attribute` has a flag, and one of its groups has exactly one value of `set`.
+/// Returns whether `attribute` has a flag, and one of its groups has so few values of `set`
+/// that its totals give the count of each.
 fn is_narrow(
     attribute: AttributeId,
     set: &ValueSet,
@@ -167,23 +169,25 @@ fn is_narrow(
     }
     let domain = schema[attribute.index()].value_type.domain();
     let ranges = list_ranges(set, &domain);
+    let max_value_count = 1 + i64::from(scan.measures.contains(&attribute));
     match find_partition(attribute, scan) {
-        None => matches!(&ranges[..], [range] if range.end - range.start == 1),
+        None => (1..=max_value_count)
+            .contains(&ranges.iter().map(|range| range.end - range.start).sum()),
         Some(Partition::Level(Level::Exact)) => !ranges.is_empty(),
-        Some(Partition::Classes(classes)) => has_class_of_one_value(classes, ranges),
+        Some(Partition::Classes(classes)) => has_narrow_class(classes, ranges, max_value_count),
         Some(partition) => {
-            has_interval_of_one_value(partition, &ranges, &domain, ignores_last_band)
+            has_narrow_interval(partition, &ranges, &domain, ignores_last_band, max_value_count)
         }
     }
 }
 
-/// The keys of `partition` ascend with the values, so a value is alone in its group exactly if its
-/// neighbours in `ranges` have other keys.
-fn has_interval_of_one_value(
+/// The keys of `partition` ascend with the values, so each group is consecutive in `ranges`.
+fn has_narrow_interval(
     partition: &Partition,
     ranges: &[Range<i64>],
     domain: &Domain,
     ignores_last_band: bool,
+    max_value_count: i64,
 ) -> bool {
     // Every period has several days, so only the ends of a range of days can be alone in one.
     let is_period =
@@ -200,12 +204,16 @@ fn has_interval_of_one_value(
         })
     });
     let keys = Vec::from_iter(values);
-    keys.chunk_by(|left, right| left.0 == right.0).any(|group| matches!(group, [(_, true)]))
+    keys.chunk_by(|left, right| left.0 == right.0).any(|group| match group {
+        [(_, is_single_value)] => *is_single_value,
+        _ => group.len() as i64 <= max_value_count,
+    })
 }
 
-fn has_class_of_one_value(
+fn has_narrow_class(
     Classes { boundaries, classes }: &Classes,
     ranges: Vec<Range<i64>>,
+    max_value_count: i64,
 ) -> bool {
     let mut value_counts = BTreeMap::<_, i64>::new();
     for mut range in ranges {
@@ -217,5 +225,5 @@ fn has_class_of_one_value(
             range.start = end;
         }
     }
-    value_counts.values().any(|&count| count == 1)
+    value_counts.values().any(|&count| count <= max_value_count)
 }

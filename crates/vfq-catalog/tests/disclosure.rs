@@ -6,14 +6,18 @@ use std::ops::Range;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vfq_catalog::disclosure::{SINGLE_AGE, SINGLE_DAY, narrows_to};
+use vfq_catalog::disclosure::{
+    SINGLE_AGE, SINGLE_DAY, check_scan, check_view_cells, narrows_to, to_row_scan,
+};
 use vfq_core::base_schema::{AGE, SERVICE_DATE, SEX, build_base_schema};
+use vfq_core::entry::DisclosureLimit;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Classes, Partition, RowGrouping, RowScan};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
+use vfq_core::view::{Dimension, ViewDefinition};
 
 type Filter = Predicate<AttributeId>;
 
@@ -99,8 +103,10 @@ fn list_cell_flags(scan: &RowScan, filter: &Filter, max_age: i64) -> BTreeSet<u8
             ages.insert(age);
         }
     }
+    let max_age_count = if scan.measures.contains(&AGE) { 2 } else { 1 };
     let get_flags = |[days, ages]: [BTreeSet<i64>; 2]| {
-        (SINGLE_DAY * u8::from(days.len() == 1)) | (SINGLE_AGE * u8::from(ages.len() == 1))
+        (SINGLE_DAY * u8::from(days.len() == 1))
+            | (SINGLE_AGE * u8::from(ages.len() <= max_age_count))
     };
     cells.into_values().map(get_flags).collect()
 }
@@ -108,11 +114,14 @@ fn list_cell_flags(scan: &RowScan, filter: &Filter, max_age: i64) -> BTreeSet<u8
 #[test]
 fn rule_agrees_with_an_enumeration_of_each_cell() {
     let (schema, mut outcome_counts) = (build_base_schema(), [[0; 2]; 3]);
-    for seed in 0..3_000 {
-        let scan = generate_scan(&mut ChaCha8Rng::seed_from_u64(seed));
+    for seed in 0..4_500 {
+        let measures = Vec::from_iter((seed >= 3_000).then_some(AGE));
+        let scan = RowScan { measures, ..generate_scan(&mut ChaCha8Rng::seed_from_u64(seed)) };
         for (flags, counts) in FLAGS.into_iter().zip(&mut outcome_counts) {
-            // The limit on single ages alone ignores the last band.
-            let max_age = if flags == SINGLE_AGE { 109 } else { 110 };
+            // The limit on single ages alone ignores a last band that starts at 110.
+            let has_last_band = (scan.groups.iter())
+                .any(|group| group.partition == Partition::Level(Level::Bucket(5)));
+            let max_age = if flags == SINGLE_AGE && has_last_band { 109 } else { 110 };
             let terms = Vec::from_iter(
                 list_terms(&scan.filter).iter().map(|term| list_cell_flags(&scan, term, max_age)),
             );
@@ -195,4 +204,21 @@ fn known_issue_last_age_band_counts_as_a_single_age() {
     let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
     let is_narrow = narrows_to(&scan, &build_base_schema(), SINGLE_AGE);
     assert!(is_narrow, "known issue: the band of ages from 110 is a single age");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a logged view sums two ages by day")]
+fn known_issue_logged_view_sums_no_two_ages_by_day() {
+    let definition = ViewDefinition {
+        dimensions: vec![
+            Dimension::new(SERVICE_DATE, Level::Exact),
+            Dimension::new(AGE, Level::Bucket(2)),
+        ],
+        measures: vec![AGE],
+        filter: Predicate::In(AGE, ValueSet::range(0.into(), Some(110.into()))),
+    };
+    let (limit, schema) = (DisclosureLimit::default(), build_base_schema());
+    assert!(check_scan(limit, &to_row_scan(&definition), &schema).is_err());
+    let result = check_view_cells(limit, &definition, &schema);
+    assert!(result.is_err(), "known issue: a logged view sums two ages by day");
 }

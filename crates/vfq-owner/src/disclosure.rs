@@ -1,7 +1,9 @@
 //! An owner's own limits on how finely answers describe its rows. They add to the network's limit.
 
 use serde::{Deserialize, Serialize};
-use vfq_catalog::disclosure::{SINGLE_AGE, SINGLE_DAY, check_scan, narrows_to, to_row_scan};
+use vfq_catalog::disclosure::{
+    SINGLE_AGE, SINGLE_DAY, check_scan, check_view_cells, narrows_to, to_row_scan,
+};
 use vfq_core::entry::DisclosureLimit;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
@@ -24,7 +26,8 @@ pub struct DisclosurePolicy {
 impl DisclosurePolicy {
     pub(crate) fn allows_view(&self, definition: &ViewDefinition, schema: &[Attribute]) -> bool {
         let limit = DisclosureLimit { max_dimensions: self.max_dimensions };
-        self.allows_scan(&to_row_scan(definition), schema, &limit)
+        check_view_cells(limit, definition, schema).is_ok()
+            && self.allows_attributes(&to_row_scan(definition), schema)
     }
 
     /// Returns whether both the policy and `network_limit` allow `scan`.
@@ -34,14 +37,19 @@ impl DisclosurePolicy {
         schema: &[Attribute],
         network_limit: &DisclosureLimit,
     ) -> bool {
+        let max_dimensions = self.max_dimensions.min(network_limit.max_dimensions);
+        check_scan(DisclosureLimit { max_dimensions }, scan, schema).is_ok()
+            && self.allows_attributes(scan, schema)
+    }
+
+    /// Applies the settings other than `max_dimensions`.
+    fn allows_attributes(&self, scan: &RowScan, schema: &[Attribute]) -> bool {
         let count_attributes = || {
             let mut attributes = scan.filter.columns();
             attributes.extend(scan.groups.iter().map(|group| group.attribute));
             attributes.len()
         };
-        let max_dimensions = self.max_dimensions.min(network_limit.max_dimensions);
-        check_scan(DisclosureLimit { max_dimensions }, scan, schema).is_ok()
-            && self.max_attributes.is_none_or(|max_attributes| count_attributes() <= max_attributes)
+        self.max_attributes.is_none_or(|max_attributes| count_attributes() <= max_attributes)
             && (self.allow_single_day || !narrows_to(scan, schema, SINGLE_DAY))
             && (self.allow_single_age || !narrows_to(scan, schema, SINGLE_AGE))
     }
@@ -95,6 +103,19 @@ mod tests {
             let actual =
                 policies.map(|policy| policy.allows_view(&definition, &build_base_schema()));
             assert_eq!(actual, expected, "{definition:?}");
+        }
+    }
+
+    #[test]
+    fn only_the_age_setting_declines_a_view_that_sums_two_ages() {
+        let definition = ViewDefinition {
+            dimensions: vec![Dimension::new(SERVICE_DATE, Level::Exact)],
+            measures: vec![AGE],
+            filter: Predicate::In(AGE, ValueSet::range(40.into(), Some(42.into()))),
+        };
+        for allow_single_age in [false, true] {
+            let policy = DisclosurePolicy { allow_single_age, ..DisclosurePolicy::default() };
+            assert_eq!(policy.allows_view(&definition, &build_base_schema()), allow_single_age);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use vfq_catalog::disclosure::{check_scan, to_row_scan};
+use vfq_catalog::disclosure::check_view_cells;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::plan::{Decomposition, Subquery};
@@ -51,7 +51,7 @@ pub(super) fn choose_views<'a>(
                 (state.catalog().limits().disclosure, state.catalog().attributes());
             (record.kind == ViewKind::Standing
                 && (options.standing_only || is_built(record, targets, &attributes, state))
-                && check_scan(limit, &to_row_scan(&view.definition), schema).is_ok())
+                && check_view_cells(limit, &view.definition, schema).is_ok())
             .then(|| Choice { view, proof_bytes: costs.estimate_proof_bytes(view, &scan) })
         };
         // A view with more of the measures saves other scans.
