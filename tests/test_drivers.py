@@ -1,7 +1,7 @@
 """The proxy, through psqlODBC, ADBC and JDBC."""
 
 import os
-from contextlib import closing
+from contextlib import closing, suppress
 from datetime import date
 from decimal import Decimal
 
@@ -79,6 +79,12 @@ def test_odbc_gets_typed_rows(odbc_cursor):
 @pytest.mark.parametrize(("condition", "value", "expected"), CONDITIONS)
 def test_odbc_binds_parameters(odbc_cursor, condition, value, expected):
     assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + condition, [value]) == [(expected,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="psqlODBC sends untyped numbers")
+def test_known_issue_odbc_compares_two_parameters_as_numbers(odbc_cursor):
+    with suppress(pyodbc.ProgrammingError):
+        assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + "? < ?", [9, 10]) == [(5,)]
 
 
 def test_adbc_gets_typed_rows(adbc_cursor):
@@ -212,3 +218,43 @@ def test_jdbc_string_in_simple_mode_is_refused_instead_of_divided(proxy, tmp_pat
 def test_jdbc_query_in_simple_mode_is_refused_before_another_arrives(proxy, tmp_path):
     result = run_jdbc_group(proxy, tmp_path, COUNT_URGENT_SINCE, "?preferQueryMode=simple")
     assert (result.stdout, "preferQueryMode" in result.stderr) == ("", True), result.stderr
+
+
+@pytest.mark.parametrize(("threshold", "success_count"), [(-1, 0), (0, 8), (1, 1), (5, 5)])
+def test_jdbc_never_decodes_a_result_with_other_columns(proxy, tmp_path, threshold, success_count):
+    source = tmp_path / "Described.java"
+    source.write_text("""
+        import java.sql.*;
+
+        class Described {
+            public static void main(String[] arguments) throws SQLException {
+                var connection = DriverManager.getConnection(arguments[0], "analyst", arguments[1]);
+                for (var sql : java.util.Arrays.copyOfRange(arguments, 2, arguments.length)) {
+                    var statement = connection.prepareStatement(sql);
+                    statement.setBoolean(1, true);
+                    for (int index = 0; index < 8; index++) {
+                        // With a negative threshold, the driver describes the string by itself.
+                        if (!arguments[0].endsWith("-1")) statement.getParameterMetaData();
+                        try {
+                            if (!statement.execute()) statement.getMoreResults();
+                            var rows = statement.getResultSet();
+                            rows.next();
+                            System.out.println(rows.getObject(1));
+                        } catch (SQLException error) {
+                            System.out.println(error.getSQLState());
+                        }
+                    }
+                }
+            }
+        }
+    """)
+    total = f"SELECT SUM(dispense_amount) FROM records WHERE owner_id = {CLINIC_ID} AND urgent"
+    sqls = [
+        f"{total} = ?; SELECT COUNT(*) FROM records",
+        f"{total} = ?; {total}",
+        f"SET application_name = 'a'; {total} = ?; SET application_name = 'b'",
+    ]
+    url = f"jdbc:postgresql://127.0.0.1:{proxy.postgres_port}/vfq?prepareThreshold={threshold}"
+    result = run_program("java", "--class-path", JDBC_DRIVER, source, url, proxy.token, *sqls)
+    expected = ["0.30"] * success_count + ["0A000"] * (8 - success_count) + ["0.30"] * 16
+    assert result.stdout.splitlines() == expected

@@ -4,7 +4,7 @@ import asyncio
 import io
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
-from datetime import date
+from datetime import date, datetime
 from decimal import Decimal
 
 import asyncpg
@@ -202,6 +202,8 @@ def test_masks_a_small_difference_of_converted_counts(connection):
         f"-{right} + ROUND({left}, 0)",
         f"1.0 * {left} - {right}",
         f"100 - 100.0 * {right} / {left}",
+        f"{left} * {left} - {right} * {right}",
+        f"{left} / (COUNT(*) + {left}) - {right} / ({left} + COUNT(*))",
     ]:
         assert connection.execute(f"SELECT {difference} {AT_CLINIC}").fetchone() == (None,)
 
@@ -347,6 +349,46 @@ def test_asyncpg_binds_lists_and_floats(proxy):
     # The browser's event loop can be running in this thread.
     with ThreadPoolExecutor() as executor:
         executor.submit(lambda: asyncio.run(check_counts())).result()
+
+
+def fetch_asyncpg_value(proxy, sql, value):
+    async def fetch_value():
+        connection = await asyncpg.connect(proxy.uri)
+        try:
+            return await connection.fetchval(sql, value)
+        finally:
+            await connection.close()
+
+    with ThreadPoolExecutor() as executor:
+        return executor.submit(lambda: asyncio.run(fetch_value())).result()
+
+
+def test_asyncpg_truncates_no_integer_parameter(proxy):
+    product_sql = f"SELECT COUNT(*) * $1::INTEGER {AT_CLINIC}"
+    limit_sql = f"SELECT COUNT(*) {AT_CLINIC} LIMIT $1"
+    for sql, value, expected in [
+        (product_sql, 10_000, 50_000),
+        (limit_sql, 1, 5),
+        (limit_sql, 10_000, 5),
+        (product_sql, 2.7, 15),
+    ]:
+        assert fetch_asyncpg_value(proxy, sql, value) == expected
+    with pytest.raises(asyncpg.PostgresError):
+        fetch_asyncpg_value(proxy, limit_sql, 0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asyncpg sends only the date")
+def test_known_issue_asyncpg_datetime_keeps_its_time(proxy):
+    sql = f"SELECT COUNT(*) {AT_CLINIC} AND service_date = $1"
+    with suppress(asyncpg.PostgresError):
+        assert fetch_asyncpg_value(proxy, sql, datetime.fromisoformat("1999-12-31T12:00")) == 0
+
+
+def test_sum_of_two_ages_by_day_is_refused(connection):
+    sql = f"SELECT service_date, AVG(age) {AT_CLINIC} AND age BETWEEN 40 AND %s GROUP BY 1"
+    connection.execute(sql, [42])
+    with pytest.raises(psycopg.Error, match="at least 3 ages"):
+        connection.execute(sql, [41])
 
 
 def test_pandas_reductions_skip_nan(cluster):

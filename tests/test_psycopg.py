@@ -84,7 +84,7 @@ def test_describes_a_statement_before_it_is_bound(connection, rows_by_sex):
     )
     connection.pgconn.prepare(b"counts", sql)
     description = connection.pgconn.describe_prepared(b"counts")
-    assert [description.param_type(index) for index in range(3)] == [20, 1009, 20]
+    assert [description.param_type(index) for index in range(3)] == [1700, 1009, 1700]
     assert [description.ftype(index) for index in range(2)] == [25, 20]
     result = connection.pgconn.exec_prepared(b"counts", [b"1", b"{M,U}", b"1"])
     assert (result.ntuples, int(result.get_value(0, 1))) == (1, dict(rows_by_sex)["M"])

@@ -1,7 +1,7 @@
 //! The state of an authenticated connection, its message loop and the simple query protocol.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
@@ -36,6 +36,8 @@ pub(super) struct Connection<'a> {
     pub pending_results: VecDeque<PendingResult>,
     /// Whether the running pipeline has queries that its last group did not include.
     pub has_deferred_queries: bool,
+    /// JDBC's queue of the statements that it has described since its last `Execute` or `Sync`.
+    pub described_statements: VecDeque<Weak<PreparedStatement>>,
     /// A transaction has no effect and so cannot fail, but drivers track it.
     transaction_status: TransactionStatus,
 }
@@ -53,6 +55,7 @@ impl<'a> Connection<'a> {
             last_results: Vec::new(),
             pending_results: VecDeque::new(),
             has_deferred_queries: false,
+            described_statements: VecDeque::new(),
             transaction_status: TransactionStatus::Idle,
         }
     }
@@ -229,6 +232,7 @@ impl<'a> Connection<'a> {
     fn finish_exchange(&mut self) {
         self.pending_results.clear();
         self.has_deferred_queries = false;
+        self.described_statements.clear();
         if self.transaction_status == TransactionStatus::Idle {
             self.portals.clear();
         }

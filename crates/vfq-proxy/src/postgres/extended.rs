@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::vec;
 
 use pgwire::error::PgWireError;
@@ -47,6 +48,8 @@ pub(super) struct PreparedStatement {
     /// The parameter types as the client sent them.
     declared_oids: Vec<u32>,
     columns: Vec<Column>,
+    /// Whether the client would decode the rows with another statement's columns.
+    is_misdescribed: AtomicBool,
 }
 
 pub(super) struct Portal {
@@ -143,6 +146,7 @@ impl Connection<'_> {
             parameter_types,
             declared_oids,
             columns,
+            is_misdescribed: AtomicBool::new(false),
         }))
     }
 
@@ -162,6 +166,9 @@ impl Connection<'_> {
         let description = match describe.target_type {
             TARGET_TYPE_BYTE_STATEMENT => {
                 let statement = self.get_statement(describe.name.as_deref())?;
+                if self.login.is_jdbc {
+                    self.track_jdbc_description(&statement);
+                }
                 let oids = statement.parameter_types.iter().map(|wire_type| wire_type.to_oid());
                 let parameters = ParameterDescription::new(oids.collect());
                 self.transport.queue_message(Reply::ParameterDescription(parameters));
@@ -169,10 +176,9 @@ impl Connection<'_> {
             }
             TARGET_TYPE_BYTE_PORTAL => {
                 let name = describe.name.unwrap_or_default();
-                describe_columns(
-                    &self.portals.get(&name).ok_or_else(|| report_unknown_portal(&name))?.columns,
-                    self.login.is_jdbc,
-                )
+                let portal = self.portals.get(&name).ok_or_else(|| report_unknown_portal(&name))?;
+                portal.statement.is_misdescribed.store(false, Ordering::Relaxed);
+                describe_columns(&portal.columns, self.login.is_jdbc)
             }
             other => return Err(PgWireError::InvalidTargetType(other).into()),
         };
@@ -180,11 +186,31 @@ impl Connection<'_> {
         Ok(())
     }
 
+    /// When JDBC describes a string without running it, it also assigns each row description to the
+    /// head of its queue, which advances only at a statement without columns.
+    fn track_jdbc_description(&mut self, statement: &Arc<PreparedStatement>) {
+        statement.is_misdescribed.store(false, Ordering::Relaxed);
+        self.described_statements.push_back(Arc::downgrade(statement));
+        if statement.columns.is_empty() {
+            self.described_statements.pop_front();
+        } else if let Some(head) = self.described_statements[0].upgrade() {
+            let is_misdescribed = !head.columns.is_empty() && head.columns != statement.columns;
+            head.is_misdescribed.store(is_misdescribed, Ordering::Relaxed);
+        }
+    }
+
     /// Runs the portal's statement at the first call, and sends up to `max_rows` more of its rows.
     pub async fn execute_portal(&mut self, execute: Execute) -> Result<(), PostgresError> {
+        self.described_statements.clear();
         let name = execute.name.unwrap_or_default();
         let mut portal = self.portals.remove(&name).ok_or_else(|| report_unknown_portal(&name))?;
         let Portal { statement, bound, columns, rows } = &mut portal;
+        if statement.is_misdescribed.load(Ordering::Relaxed) {
+            let message = "JDBC would decode this result with the columns of another statement of the \
+                string: do not use prepareThreshold=-1 or request the string's metadata, \
+                or set prepareThreshold=0";
+            return Err(PostgresError::new(SqlState::NotSupported, message));
+        }
         let mut rows = match (rows.take(), &statement.command) {
             (Some(rows), _) => rows,
             (None, Command::Session(command)) => return self.apply_command(command),
@@ -369,8 +395,13 @@ fn choose_parameter_type(
     inferred: Option<&ParameterType>,
 ) -> Result<WireType, PostgresError> {
     if UNSPECIFIED_OIDS.contains(&oid) {
+        let scalar = match inferred.map_or(CellType::Text, |inferred| inferred.cell_type) {
+            // asyncpg truncates a fraction for an integer type.
+            CellType::Integer => ScalarType::Numeric,
+            cell_type => cell_type.into(),
+        };
         return Ok(WireType {
-            scalar: inferred.map_or(CellType::Text, |inferred| inferred.cell_type).into(),
+            scalar,
             is_array: inferred.is_some_and(|inferred| inferred.is_list),
         });
     }
