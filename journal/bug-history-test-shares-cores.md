@@ -17,6 +17,6 @@ The system did not get worse at this load. Release builds, one run each:
 | 2 | 101 violations; the last query ended after 51 s | 72 violations; after 31 s |
 
 **Fix:** The test is in `tests/chaos.rs` and takes its lock, so it runs alone like every other check of liveness. Its workload, seed,
-limits and assertions are unchanged. That this load [needs several cores](bug-chaos-exceeds-processor.md) is still open.
+limits and assertions are unchanged, which a model tester confirmed. That this load [needs several cores](bug-chaos-exceeds-processor.md) is still open.
 
 **Cost:** The chaos tests take longer by this test's time.

@@ -10,6 +10,7 @@ heartbeats, and two could hold both upload slots. Pings still worked, so the lin
 
 **Fix:** The owner goes on after 20 s.
 
-**Test:** `gives_row_proofs_again_after_reports_that_get_no_acknowledgment` times out without the fix.
+**Test:** `gives_row_proofs_again_after_reports_that_get_no_acknowledgment` times out without the fix. The tester's script then
+passed in 3 of 3 runs.
 
 **Cost:** None without such a fault. The test takes 40 s.

@@ -163,6 +163,23 @@ async fn answers_nothing_after_ten_seconds_without_a_fresh_checkpoint() {
     network.request_proof(version, &scan).await.unwrap();
 }
 
+/// After a pause of the owner, the renewal would come some milliseconds after the waiting requests.
+#[tokio::test]
+#[should_panic(expected = "known issue: an expired lease refuses at once")]
+async fn known_issue_request_waits_for_the_renewal_of_an_expired_lease() {
+    let network = Network::start();
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let version = network.get_root().version;
+    network.coordinators.update_registry(|registry| registry.node_keys.clear());
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let scan = encode(&Scan { view: SEX_VIEW, filter: Predicate::TRUE, groups: Vec::new() });
+    for _ in 0..10 {
+        let reply = network.coordinators.request_proof(version, &scan);
+        let is_waiting = tokio::time::timeout(Duration::from_millis(500), reply).await.is_err();
+        assert!(is_waiting, "known issue: an expired lease refuses at once");
+    }
+}
+
 #[tokio::test]
 async fn gives_row_proofs_again_after_reports_that_get_no_acknowledgment() {
     let network = Network::start();
