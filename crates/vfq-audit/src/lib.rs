@@ -40,7 +40,7 @@ use self::throttle::Throttle;
 const MAX_CONCURRENT_AUDITS: usize = 16;
 /// The least time between the starts of two sweeps over all owners.
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(45);
-/// The mean time between the starts of two samples of other analysts' rounds.
+/// The scale of the random delay between two samples of other analysts' rounds.
 const ROUND_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 /// The time for which the auditor remembers a request of its own.
 const OWN_REQUEST_RETENTION: Duration = Duration::from_secs(30);

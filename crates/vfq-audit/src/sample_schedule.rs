@@ -6,6 +6,9 @@ use tokio::time::sleep;
 
 use crate::{MAX_CONCURRENT_AUDITS, ROUND_SAMPLE_INTERVAL};
 
+/// Bounds the time without a sample. A sample is certain at the bound, and no less likely before it.
+const MAX_DELAY_FACTOR: f64 = 2.0;
+
 /// Calls `select_round` after each delay, and passes its result to `audit_round`.
 ///
 /// The delays are exponential, so a sample is equally likely at any moment. Audits run concurrently,
@@ -15,7 +18,9 @@ pub(super) fn schedule_samples<S: Future, A: Future>(
     select_round: impl Fn() -> S + Copy,
     audit_round: impl Fn(S::Output) -> A,
 ) -> impl Stream<Item = A::Output> {
-    let draw_delay = move || ROUND_SAMPLE_INTERVAL.mul_f64((1.0 - rng.random::<f64>()).ln().abs());
+    let draw_delay = move || {
+        ROUND_SAMPLE_INTERVAL.mul_f64((1.0 - rng.random::<f64>()).ln().abs().min(MAX_DELAY_FACTOR))
+    };
     let rounds = stream::repeat_with(draw_delay).then(move |delay| async move {
         sleep(delay).await;
         select_round().await
@@ -43,6 +48,7 @@ mod tests {
             schedule_samples(StdRng::seed_from_u64(1), || async { Instant::now() }, audit_round);
         let times: Vec<Instant> = samples.take(10_000).collect().await;
         let intervals = Vec::from_iter(times.windows(2).map(|pair| (pair[1] - pair[0]).as_secs()));
+        assert_eq!(intervals.iter().max(), Some(&20));
         for elapsed_s in 0..15 {
             let count_from =
                 |min_s| intervals.iter().filter(|&&interval| interval >= min_s).count();
