@@ -20,7 +20,7 @@ use crate::error::Position;
 use crate::field::Field;
 use crate::key_text::{
     SPELLING_COUNT, canonicalize_content, canonicalize_text, canonicalize_time, count_shift_days,
-    has_zone, simplify_literal, visit_spellings,
+    has_zone, is_unformatted_range, simplify_literal, visit_spellings,
 };
 use crate::mapping::normalize_name;
 use crate::notation::Notation;
@@ -42,7 +42,9 @@ const MAX_LATE_ATTRIBUTE_COUNT: usize = 2;
 pub(crate) const MAX_SHIFTED_DATE_COUNT: usize = 2;
 
 /// The numbers of days by which another time zone can shift the date of a timestamp.
-const DATE_SHIFTS: [i64; 3] = [0, -1, 1];
+const DATE_SHIFTS: [i64; 4] = [0, -1, 1, 0];
+/// The index in [`DATE_SHIFTS`] for the hash that a possible time range has without `--date-format`.
+const UNFORMATTED_INDEX: usize = 3;
 
 /// An owner's secret for fingerprints.
 #[derive(Clone, Copy)]
@@ -359,7 +361,10 @@ impl FingerprintKey {
             (index, id, shift_index / DATE_SHIFTS.len().pow(index as u32) % DATE_SHIFTS.len())
         });
         let digits = Vec::from_iter(digits.filter(|&(.., digit)| digit > 0));
-        let is_zoned = |index: usize| sums.iter().any(|sums| sums.zoned_dates[index].is_some());
+        let is_zoned = |index: usize, digit: usize| {
+            let mut dates = sums.iter().filter_map(|sums| sums.zoned_dates[index]);
+            dates.any(|date| digit != UNFORMATTED_INDEX || date.value_terms[digit] != 0)
+        };
         let hash_keys = |is_by_spelling: bool| {
             let mut rows = rows.clone();
             let mut key_sums = Vec::from_iter(sums.iter().map(|sums| match is_by_spelling {
@@ -382,7 +387,10 @@ impl FingerprintKey {
             let keys = hash_rows(&rows, &attributes.mapped).into_par_iter().zip(key_sums);
             keys.map(|(value_hash, key_sum)| self.hash_words([value_hash, key_sum])).collect()
         };
-        digits.iter().all(|&(index, ..)| is_zoned(index)).then(|| [false, true].map(hash_keys))
+        digits
+            .iter()
+            .all(|&(index, _, digit)| is_zoned(index, digit))
+            .then(|| [false, true].map(hash_keys))
     }
 
     /// Returns the fingerprints and the field hashes of `rows`, with the sums that `get_sum` selects.
@@ -564,7 +572,13 @@ impl FieldHasher {
                 };
                 match column.date_index.filter(|_| has_zone(&text, format)) {
                     Some(index) => {
-                        let terms = DATE_SHIFTS.map(hash_time);
+                        let [term, earlier, later] =
+                            [0, 1, 2].map(|index| hash_time(DATE_SHIFTS[index]));
+                        let mut terms = [term, earlier, later, term];
+                        if is_unformatted_range(key) {
+                            let time = canonicalize_time(&text, None, shift_days.unwrap_or(0));
+                            terms[UNFORMATTED_INDEX] = self.hash_field(time.as_bytes());
+                        }
                         sums.zoned_dates[index] = Some(ZonedDate {
                             value_terms: terms.map(|term| term.wrapping_sub(terms[0])),
                             has_written_term: written_term != 0,
@@ -577,6 +591,11 @@ impl FieldHasher {
         };
         sums.key_by_value.add_term(term, text_hash, column.late_index);
         match (&self.spelling_recorder, column.column_use) {
+            (Some(recorder), ColumnUse::Date)
+                if column.date_format.is_none() && is_unformatted_range(key) =>
+            {
+                recorder.add_ambiguous_offset()
+            }
             (Some(recorder), ColumnUse::Date) => recorder.add_key_date(key, term == 0),
             (Some(recorder), ColumnUse::Unmapped) => {
                 recorder.add_text(key, matches!(canonical, Cow::Owned(_)));

@@ -80,7 +80,7 @@ pub(crate) fn canonicalize_time(text: &str, format: Option<&str>, shift_days: i6
         return canonicalize_time(&instant.time().to_string(), None, shift_days);
     }
     let time = fields.to_naive_time().unwrap_or(time);
-    let is_range = format.is_none() && !text.contains('T') && may_be_time_range(text.as_bytes());
+    let is_range = format.is_none() && is_unformatted_range(text.as_bytes());
     if time == NaiveTime::MIN && shift_days == 0 && !is_range {
         return String::new();
     }
@@ -197,6 +197,11 @@ fn is_uuid(field: &[u8]) -> bool {
 /// midpoint would be equal.
 pub(crate) fn may_be_time_range(field: &[u8]) -> bool {
     matches!(field, [start @ .., b'-', _, _, b':', _, _] if memchr::memchr_iter(b':', start).count() == 1)
+}
+
+/// Whether the mapped date `field` may be a range of times, unless `--date-format` decides.
+pub(crate) fn is_unformatted_range(field: &[u8]) -> bool {
+    may_be_time_range(field) && !field.contains(&b'T')
 }
 
 /// Parses the `YYYY-MM-DD` with which `text` starts, if nothing or a time follows.

@@ -106,6 +106,11 @@ impl SpellingRecorder {
         });
     }
 
+    /// Adds a mapped date in the key whose offset is hashed as text.
+    pub fn add_ambiguous_offset(&self) {
+        self.add_kinds(AMBIGUOUS_OFFSET);
+    }
+
     /// Returns the kind of the time of day in `field`, and whether it is written as midnight.
     fn classify_time(&self, field: &[u8]) -> Option<(u8, bool)> {
         let text = &field[memchr::memchr(b':', field)?.checked_sub(2)?..];

@@ -15,7 +15,7 @@ use crate::date::{
 };
 use crate::error::ValueError;
 use crate::field::Field;
-use crate::key_text::{canonicalize_time, may_be_time_range};
+use crate::key_text::{canonicalize_time, is_unformatted_range};
 use crate::mapping::MappedColumn;
 use crate::notation::Notation;
 use crate::notice::Conversion;
@@ -263,8 +263,7 @@ impl ValueParser {
             ValueType::Date => {
                 let parsed = self.parse_date_text(text, notation)?;
                 if self.date_format.is_none()
-                    && may_be_time_range(text.as_bytes())
-                    && !text.contains('T')
+                    && is_unformatted_range(text.as_bytes())
                     && parse_date(text, notation).is_ok_and(|written| written.date != parsed.date)
                 {
                     return Err(ValueError::AmbiguousOffset);

@@ -307,3 +307,14 @@ fn respelled_key_of_a_release_matches_after_the_job_gains_a_time_zone() {
     let flags = format!("{SPELLED_KEY} --time-zone Pacific/Honolulu");
     create_owner_with_spelled_keys().assert_refusal(input, &flags, &["has changed"]);
 }
+
+#[test]
+fn key_with_a_possible_time_range_matches_after_a_date_format_is_declared() {
+    let flags = format!("{DATE_KEY} --time-zone America/New_York");
+    let mut owner = MemoryOwner::with_file("age,service_date\n7,2025-01-03 08:30-06:00\n", &flags);
+    let input_with_seconds =
+        "age,service_date\n8,2025-01-03 08:30:00-06:00\n7,2025-01-03 08:30:00-06:00\n";
+    owner.assert_refusal(input_with_seconds, &flags, &["timestamps cannot be compared"]);
+    let input = "age,service_date\n7,2025-01-02 23:30-06:00\n7,2025-01-03 08:30-06:00\n";
+    assert_eq!(owner.load_file(input, &format!("{flags} --date-format %F%t%R%:z")), Ok(1));
+}
