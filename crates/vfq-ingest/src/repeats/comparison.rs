@@ -47,9 +47,11 @@ pub enum MatchKind {
     SameFields,
 }
 
-/// The two passes over a file. All exact matches are made before any other.
+/// The passes over a file. All exact matches are made before any other.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pass {
+    /// Like `Exact`, without [`MatchKind::RespelledFields`].
+    Verbatim,
     Exact,
     Remaining,
 }
@@ -77,6 +79,8 @@ pub struct NewFile {
 }
 
 pub struct Comparison<'a> {
+    /// Whether [`Pass::Verbatim`] has left a row that [`Pass::Exact`] may match.
+    pub has_respelled_rows: bool,
     file: &'a NewFile,
     /// With [`Method::Keys`], any of the layouts that have the file's key.
     layout: &'a Layout,
@@ -219,6 +223,8 @@ impl<'a> Comparison<'a> {
         batch: &SourceBatch,
         mut indexes: Vec<usize>,
     ) -> Vec<(usize, MatchKind, u32)> {
+        let is_verbatim = pass == Pass::Verbatim;
+        let pass = if is_verbatim { Pass::Exact } else { pass };
         let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
         if !self.file.is_own_layout(self.layout) {
             let shared_hashes = hash_rows(&batch.rows, &self.layout.attributes);
@@ -264,6 +270,14 @@ impl<'a> Comparison<'a> {
             let row = take_row(required_detail)
                 .or_else(|| take_row(Some(canonical_details.as_ref()?[index])));
             if row.is_none() && requires_detail && version == FingerprintVersion::V2 {
+                if is_verbatim {
+                    self.has_respelled_rows |= self.stored_rows.has_respelled_row(
+                        start_indexes[index],
+                        lookup_hash,
+                        detail_hash,
+                    );
+                    return None;
+                }
                 let row = self.stored_rows.take_respelled_row(
                     start_indexes[index],
                     lookup_hash,
@@ -315,6 +329,7 @@ impl<'a> Comparison<'a> {
             shared_attributes: attributes & &layout.attributes,
             has_same_columns: layout.attributes.is_subset(&file.columns.mapped_attributes)
                 && layout.get_field_names_hash() == Some(*unmapped_names_hash),
+            has_respelled_rows: false,
             written_encoding: None,
             legacy_pair_count: 0,
             stored_rows: StoredRows::new(Vec::new()),

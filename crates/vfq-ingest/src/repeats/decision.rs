@@ -352,13 +352,16 @@ impl<'a> Matches<'a> {
         Ok(())
     }
 
-    /// Runs both passes, and leaves the `comparisons` that took part in the second.
+    /// Runs all passes, and leaves the `comparisons` that took part in the last.
     async fn run_passes<L: FileLoad>(
         &mut self,
         load: &mut L,
         comparisons: &mut Vec<Comparison<'_>>,
     ) -> Result<(), L::Error> {
-        self.run_pass(load, Pass::Exact, comparisons).await?;
+        self.run_pass(load, Pass::Verbatim, comparisons).await?;
+        if comparisons.iter().any(|comparison| comparison.has_respelled_rows) {
+            self.run_pass(load, Pass::Exact, comparisons).await?;
+        }
         comparisons.retain_mut(Comparison::prepare_remaining_pass);
         self.run_pass(load, Pass::Remaining, comparisons).await
     }
@@ -530,6 +533,7 @@ fn decide_omission(
             return Err(|evidence, _| Refusal::PossibleRepeats(evidence));
         }
         (_, Some(Keep)) | (DifferentFields, Some(SkipIdentical)) => false,
+        (RespelledFields, _) if declarations.accepts_spellings() => false,
         (Identical, _) | (_, Some(SkipEqual)) => true,
         // The user says that this file has repeats, and no other rows can be meant.
         (_, Some(Skip)) if !has_identical_rows && !declarations.is_action_saved => true,

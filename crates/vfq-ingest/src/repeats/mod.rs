@@ -146,6 +146,14 @@ impl Declarations<'_> {
             || self.options.repeated_rows == Some(RepeatedRows::Keep) && !self.is_action_saved
     }
 
+    /// Whether the hashes are declared right for this file, although a spelling makes them doubtful.
+    /// `skip-identical` alone does not declare that, since a job passes it for every file.
+    fn accepts_spellings(&self) -> bool {
+        self.has_load_id
+            && self.options.repeated_rows == Some(RepeatedRows::SkipIdentical)
+            && !self.is_action_saved
+    }
+
     /// Whether a row is a new record even if it equals a stored one in every column.
     fn keeps_equal_rows(&self) -> bool {
         self.options.repeated_rows == Some(RepeatedRows::Keep) && self.options.id_columns.is_empty()

@@ -141,8 +141,9 @@ pub enum Refusal {
     RespelledTimestamps(Evidence),
     #[error(
         "{0} differ from stored rows only in the spelling of an unmapped number or boolean, as \
-         12.50 does from 12.5. Pass --repeated-rows skip-equal if they are repeats, or \
-         --repeated-rows keep if every row is a new record"
+         12.50 does from 12.5. Pass --repeated-rows skip-equal if they are repeats. If they \
+         are new records, such as with another code, pass --repeated-rows skip-identical and an \
+         unused --load-id"
     )]
     RespelledFields(Evidence),
 }

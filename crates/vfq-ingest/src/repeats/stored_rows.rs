@@ -64,6 +64,20 @@ impl StoredRows {
         rows.get_mut(index).filter(|row| compare(row).is_eq()).map(mark_matched)
     }
 
+    /// Whether any row, even a matched one, has the hashes that [`Self::take_respelled_row`] needs.
+    pub fn has_respelled_row(
+        &self,
+        start_index: usize,
+        lookup_hash: u64,
+        detail_hash: u64,
+    ) -> bool {
+        let rows = &self.0[start_index..];
+        let get_hashes = |row: &StoredRow| (row.lookup_hash, row.detail_hash | SPELLING_MASK);
+        let hashes = (lookup_hash, detail_hash | SPELLING_MASK);
+        rows.first().is_some_and(|row| row.lookup_hash == lookup_hash)
+            && rows.binary_search_by_key(&hashes, get_hashes).is_ok()
+    }
+
     /// Like [`Self::take_row`], but ignores the bits of `detail_hash` under [`SPELLING_MASK`].
     pub fn take_respelled_row(
         &mut self,

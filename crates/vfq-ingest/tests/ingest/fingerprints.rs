@@ -426,3 +426,28 @@ fn count_added_rows(column: &str, values: [&str; 2], flags: &str) -> Result<u64,
     let [first, second] = values.map(|value| format!("age,{column}\n7,{value}\n"));
     MemoryOwner::with_file(first, flags).load_file(second, flags)
 }
+
+#[test]
+fn load_id_with_skip_identical_adds_a_code_that_is_equal_as_a_number() {
+    let mut owner = MemoryOwner::with_file("age,code\n7,250.1\n6,1\n", "");
+    let input = "age,code\n6,1\n7,250.10\n";
+    owner.assert_refusal(input, SKIP, &["only in the spelling"]);
+    owner.has_load_id = true;
+    assert_eq!(owner.load_file(input, SKIP), Ok(1));
+}
+
+#[test]
+fn identical_row_is_matched_before_an_earlier_respelled_row() {
+    let mut owner = MemoryOwner::with_file("age,code\n6,1\n7,250.1\n", "");
+    assert_eq!(owner.load_file("age,code\n7,250.10\n7,250.1\n", SKIP), Ok(1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a job's --load-id accepts every spelling")]
+fn known_issue_job_with_load_ids_refuses_a_respelled_number() {
+    let mut owner = MemoryOwner::with_file("age,fee\n6,1\n", "");
+    owner.has_load_id = true;
+    assert_eq!(owner.load_file("age,fee\n7,12.50\n", SKIP), Ok(1));
+    let result = owner.load_file("age,fee\n7,12.5\n", SKIP);
+    assert_ne!(result, Ok(1), "known issue: a job's --load-id accepts every spelling");
+}

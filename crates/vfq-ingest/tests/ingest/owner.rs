@@ -28,6 +28,7 @@ pub struct MemoryOwner {
     /// The path of the next file.
     pub file_name: &'static str,
     pub is_action_saved: bool,
+    pub has_load_id: bool,
     /// The number of stored loads and batches that have been read.
     pub read_count: usize,
 }
@@ -50,6 +51,7 @@ impl MemoryOwner {
             has_space: true,
             file_name: "export.csv",
             is_action_saved: false,
+            has_load_id: false,
             read_count: 0,
         }
     }
@@ -71,7 +73,7 @@ impl MemoryOwner {
             options,
             is_action_saved,
             key,
-            has_load_id: false,
+            has_load_id: self.has_load_id,
             max_added_row_count: usize::MAX,
         };
         let mut load = Load {
