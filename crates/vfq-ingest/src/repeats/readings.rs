@@ -55,6 +55,9 @@ pub async fn check_time_spellings<L: FileLoad>(
     prefix: Option<&Prefix>,
     selection: &mut Selection,
 ) -> Result<(), LoadError<L::Error>> {
+    if declarations.accepts_spellings() {
+        return Ok(());
+    }
     let (source, own) = (declarations.options.get_source(), &columns.reading);
     let find_conflict = |(stored, has_local_zone): (TimeSpelling, bool)| {
         let has_local_zone = has_local_zone || own.options.has_local_zone();

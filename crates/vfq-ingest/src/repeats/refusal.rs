@@ -134,7 +134,9 @@ pub enum Refusal {
     ChangedOptions(Evidence),
     #[error(
         "{0} have the values of stored rows, but their timestamps cannot be compared, because only \
-         one file has UTC offsets or their spelling has changed. If they are repeats, pass \
+         one file has UTC offsets or their spelling has changed. If only --date-format was added, \
+         or the only change is the Z of times in UTC, pass --repeated-rows skip-identical and an \
+         unused --load-id. Otherwise, if they are repeats, pass \
          --repeated-rows skip-equal. If every row is a new record, pass --repeated-rows keep and, \
          if that is refused too, an unused --source NAME"
     )]
