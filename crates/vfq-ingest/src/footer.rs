@@ -123,6 +123,15 @@ impl ShapeChecker {
         Ok(())
     }
 
+    /// Adds a `row` that the user has declared to be a record, whatever its shape.
+    pub fn add_record(&mut self, position: Position, row: RowShape) {
+        match self.first_row {
+            Some(_) => self.later_pattern = Some(row.intersect(self.later_pattern)),
+            None => self.first_row = Some((position, RowShape { labels: 0, ..row })),
+        }
+        self.count_record(row);
+    }
+
     /// Rejects the latest row, which a repeated header follows, if it may be that header's title.
     pub fn check_row_before_header(&self) -> Result<(), IngestError> {
         let Some(((position, row), (_, first_row))) = self.last_row.zip(self.first_row) else {

@@ -20,6 +20,7 @@ use crate::format::{FieldChunk, FieldSource, open_file, open_stream};
 use crate::mapping::{MappedColumn, Mapping, is_similar_name};
 use crate::notation::Notation;
 use crate::notice::{Notice, Notices};
+use crate::options::TotalsRows;
 use crate::reading::{Reading, ValueOptions};
 use crate::row_hash::mix_bits;
 use crate::totals::{FieldRole, LabelKind, LabeledRow, TotalsChecker};
@@ -38,6 +39,7 @@ pub struct RowReader<'a> {
     next_chunks: Option<Result<Vec<FieldChunk>, IngestError>>,
     mapping: Mapping,
     value_options: ValueOptions,
+    keeps_totals_rows: bool,
     /// With `--map`, only unmapped columns that are named like these attributes are reported.
     reported_names: Option<Vec<String>>,
     columns: Vec<MappedColumn>,
@@ -253,6 +255,7 @@ impl<'a> RowReader<'a> {
             next_chunks: None,
             mapping,
             value_options: ValueOptions::new(options),
+            keeps_totals_rows: options.totals_rows == Some(TotalsRows::Keep),
             columns,
             column_readers,
             notices,
@@ -332,8 +335,9 @@ impl<'a> RowReader<'a> {
             return Ok(());
         }
         // The saved permission ends this check for all later files, so it needs a valid record.
-        // With `--totals-rows keep`, no shape shows whether the footer is one.
-        self.has_record_as_footer = !values.contains(&None)
+        // With `--totals-rows keep`, no label shows whether the footer is one.
+        self.has_record_as_footer = !self.keeps_totals_rows
+            && !values.contains(&None)
             && chunk.labeled_rows.iter().all(|row| row.position > position)
             && shape.is_some_and(|row| !self.shapes.is_single_field(row));
         if is_allowed { Ok(()) } else { Err(IngestError::RecordAsFooter { position }) }
@@ -402,7 +406,10 @@ impl<'a> RowReader<'a> {
                         self.shapes.check_row_before_header()?;
                     }
                     if let Some(&shape) = chunk.shapes.get(index) {
-                        self.shapes.add_row(chunk.positions[index], shape)?;
+                        match self.keeps_totals_rows {
+                            true => self.shapes.add_record(chunk.positions[index], shape),
+                            false => self.shapes.add_row(chunk.positions[index], shape)?,
+                        }
                     }
                 }
                 positions.extend(chunk.positions);

@@ -59,8 +59,10 @@ struct FooterFilter<R> {
 /// The fields of a row, and the columns that they supply.
 pub struct RowLayout {
     pub names: Vec<String>,
-    /// One entry for each name, or none if rows are not searched for totals labels.
+    /// One entry for each name.
     roles: Vec<FieldRole>,
+    /// Whether rows are not searched for totals labels.
+    keeps_totals_rows: bool,
     /// The bit in a [`RowShape`] for each entry of `roles`.
     column_bits: Vec<u64>,
     has_unmapped_columns: bool,
@@ -199,9 +201,6 @@ impl RowLayout {
                 roles[index] = FieldRole::of_column(column);
             }
         }
-        if totals_rows == Some(TotalsRows::Keep) {
-            roles.clear();
-        }
         let mut unmapped_indexes = 0..;
         let column_bits = roles.iter().enumerate().map(|(field_index, &role)| {
             let index = field_indexes.iter().position(|&index| index == Some(field_index));
@@ -216,6 +215,7 @@ impl RowLayout {
             hashers,
             names,
             roles,
+            keeps_totals_rows: totals_rows == Some(TotalsRows::Keep),
             field_indexes,
         }
     }
@@ -269,7 +269,9 @@ impl ChunkBuilder {
         }
         let position = Position::Line(line);
         let roles = &layout.roles[..layout.roles.len().min(spans.len())];
-        if let Some((index, kind)) = find_label(roles, |index| get_text(&spans[index])) {
+        if !layout.keeps_totals_rows
+            && let Some((index, kind)) = find_label(roles, |index| get_text(&spans[index]))
+        {
             let label = String::from_utf8_lossy(get_text(&spans[index])).into_owned();
             let column = layout.names[index].clone();
             let measures = roles.iter().zip(spans).filter(|&(&role, _)| role == FieldRole::Measure);

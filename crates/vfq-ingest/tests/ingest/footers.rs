@@ -260,3 +260,17 @@ fn kept_totals_rows_save_no_permission_to_omit_a_record() {
     assert!(reader.all(|batch| batch.is_ok()));
     assert!(!reader.infer_options().allow_record_as_footer);
 }
+
+#[test]
+fn saved_footer_is_recognized_although_totals_rows_are_kept() {
+    let mut options = parse_options("--totals-rows keep --footer-lines 1");
+    options.is_footer_saved = true;
+    let count_rows = |last_row: &str| {
+        let input = format!("patient,service_date,age\nP1,2025-03-04,7\n{last_row}\n");
+        load(input.as_bytes(), &options).ok().map(|(rows, _)| rows.len())
+    };
+    assert_eq!(count_rows("Total,,7"), Some(1));
+    for record in ["P2,2025-03-04,8", "P2,,8", "Total,2025-03-04,8", "Total,,8\nTotal,,9"] {
+        assert_eq!(count_rows(record), None, "{record}");
+    }
+}

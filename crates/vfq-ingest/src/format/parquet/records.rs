@@ -79,14 +79,12 @@ impl RecordFilter {
             let label = find_label(roles, |index| get_text(index, row_index));
             (is_blank || label.is_some()).then_some((row_index, label))
         });
-        if !self.keeps_totals_rows {
-            let time_bits = self.time_indexes.iter().map(|&index| self.column_bits[index]).sum();
-            let build_shape = |row_index| {
-                RowShape::new(&self.column_bits, |index| get_text(index, row_index))
-                    .ignore_digits(time_bits)
-            };
-            chunk.shapes = (0..record_count).into_par_iter().map(build_shape).collect();
-        }
+        let time_bits = self.time_indexes.iter().map(|&index| self.column_bits[index]).sum();
+        let build_shape = |row_index| {
+            RowShape::new(&self.column_bits, |index| get_text(index, row_index))
+                .ignore_digits(time_bits)
+        };
+        chunk.shapes = (0..record_count).into_par_iter().map(build_shape).collect();
         let mut is_removed = vec![false; record_count];
         for (row_index, label) in special_rows.collect::<Vec<_>>() {
             is_removed[row_index] = label.is_none_or(|(_, kind)| !kind.is_record());
