@@ -123,7 +123,12 @@ impl Steward {
         // A failover must not move a reset among these writes behind the restoration of its owner.
         session.submit_writes(&plan.take_writes()).await?;
         if let Some(abandoned) = abandoned {
-            abandoned.owners().for_each(|lost| plan.restore_owner(abandoned, lost));
+            for lost in abandoned.owners() {
+                match is_abandoned_mirrored {
+                    true => plan.restore_owner(abandoned, lost),
+                    false => plan.restore_saved_owner(abandoned, lost),
+                }
+            }
         }
         session.submit_writes(&plan.take_writes()).await?;
 

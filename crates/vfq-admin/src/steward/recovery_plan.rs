@@ -8,7 +8,9 @@ use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::AttributeId;
 use vfq_core::keys::{SecretKey, Signed};
 use vfq_core::schema::Attribute;
-use vfq_core::state::{Catalog, OwnerRecord, RegistryState, StandingView, ViewKind, ViewRecord};
+use vfq_core::state::{
+    Catalog, OwnerRecord, RegistryState, RootState, StandingView, ViewKind, ViewRecord,
+};
 use vfq_replica::Replica;
 
 use crate::{Enrollment, Membership};
@@ -190,6 +192,28 @@ impl<'a> RecoveryPlan<'a> {
             let description = format!("{} of owner {name:?}", parts.join(" and "));
             self.restore_action(Action::RestoreOwner(restoration), description);
         }
+    }
+
+    /// Like [`Self::restore_owner`] for the steward's `saved` state, which lacks the root that
+    /// followed its last reset. So that reset must not void confirmed rows.
+    pub fn restore_saved_owner(&mut self, saved: &RegistryState, lost: &OwnerRecord) {
+        let name = &lost.enrollment.body.name;
+        let kept = self.state.get_owner(lost.id()).filter(|kept| {
+            kept.enrollment.body.name == name
+                && lost.root_state == RootState::Reset
+                && kept.reset_count < lost.reset_count
+                && kept.get_confirmed_row_count() > 0
+                // A later suspension needs its reset, and shows that another root followed it.
+                && lost.suspensions.iter().all(|entry| entry.reset_count <= kept.reset_count)
+        });
+        let Some(reset_count) = kept.map(|kept| kept.reset_count) else {
+            return self.restore_owner(saved, lost);
+        };
+        self.add_line(format_args!(
+            "Lost: the reset of owner {name:?}, whose next root is unknown. Repeat it once the \
+             owner has loaded all rows that it should have."
+        ));
+        self.restore_owner(saved, &OwnerRecord { reset_count, ..lost.clone() });
     }
 
     fn push_enrollment(&mut self, statement: &Enrollment) {

@@ -316,8 +316,27 @@ fn known_issue_accepts_lost_checkpoints_after_an_early_node_replacement() {
 }
 
 #[test]
-fn restores_a_reset_that_no_coordinator_remembers() {
+fn saved_reset_does_not_void_a_surviving_root() {
     let mut deployment = start_with_lagging_node();
+    deployment.kill_server("clinic");
+    deployment.repeat_command(&format!("owner reset {STEWARD} 0"));
+    deployment.start_server("clinic");
+    assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
+    deployment.kill_server("clinic");
+    deployment.replace_lost_majority();
+    restart_coordinators(&mut deployment);
+    let report = deployment.recover_network();
+    assert_eq!(list_values(&deployment, "owners", "row_count"), [json!(1)]);
+    assert!(report.contains("Lost: the reset of owner \"clinic\""), "{report}");
+    deployment.start_server("clinic");
+    assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
+}
+
+#[test]
+fn restores_a_reset_that_no_coordinator_remembers() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.wait_until_all_nodes_are_current();
+    deployment.kill_server("r0");
     deployment.kill_server("clinic");
     deployment.repeat_command(&format!("owner reset {STEWARD} 0"));
     let expected = list_values(&deployment, "owners", "reset_count");
