@@ -163,7 +163,7 @@ impl Steward {
         let session = RegistrySession::new(&self.network, &self.key);
         let state = session.fetch_state().await?;
         if let Ok(Some((log_root, saved))) = self.read_saved_state(&state)
-            && !session.has_checkpoint(log_root, &saved, &state).await?
+            && self.has_saved_checkpoint(&session, log_root, &saved, &state).await? == Some(false)
         {
             return Err(AdminError::LostCheckpoint(saved.tree_size()));
         }

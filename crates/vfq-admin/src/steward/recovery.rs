@@ -7,6 +7,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 use vfq_core::checkpoint::{Epoch, RegistryKeySet};
 use vfq_core::entry::Write;
+use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signed;
 use vfq_core::state::RegistryState;
 use vfq_core::sync::SyncScope;
@@ -54,11 +55,19 @@ impl Steward {
             (known.catalog().key_set().body.epoch.number, known.tree_size())
         });
         let (mut abandoned, mut is_abandoned_mirrored) = (None, false);
+        let mut unproved = None;
         for &(log_root, known, is_mirrored) in &known_states {
             let key_set = &known.catalog().key_set().body;
-            if key_set.epoch.number >= state.catalog().key_set().body.epoch.number
-                && !session.has_checkpoint(log_root, known, &state).await?
-            {
+            if key_set.epoch.number < state.catalog().key_set().body.epoch.number {
+                continue;
+            }
+            let is_logged = match is_mirrored {
+                true => Some(session.has_checkpoint(log_root, known, &state).await?),
+                false => self.has_saved_checkpoint(&session, log_root, known, &state).await?,
+            };
+            if is_logged.is_none() {
+                unproved = Some(known);
+            } else if is_logged == Some(false) {
                 // The steward's directory may come from a backup.
                 self.network.membership.adopt_enrollments(known, epoch_number);
                 epoch_number = epoch_number.max(key_set.epoch.number);
@@ -122,7 +131,9 @@ impl Steward {
         );
         // A failover must not move a reset among these writes behind the restoration of its owner.
         session.submit_writes(&plan.take_writes()).await?;
-        if let Some(abandoned) = abandoned {
+        // `RestoreOwner` only adds to a record, so it is also right for a state that is logged.
+        let unproved = unproved.filter(|_| state.catalog().format_version() >= FormatVersion::V3);
+        if let Some(abandoned) = abandoned.or(unproved) {
             for lost in abandoned.owners() {
                 match is_abandoned_mirrored {
                     true => plan.restore_owner(abandoned, lost),

@@ -33,6 +33,16 @@ impl<'a> RecoveryPlan<'a> {
         writeln!(self.report, "{line}").expect("a string accepts any text");
     }
 
+    /// Returns whether the state has the catalog and the resets of `saved`.
+    pub fn has_steward_changes(mut self, saved: &RegistryState) -> bool {
+        self.restore_catalog(saved.catalog());
+        self.report.is_empty()
+            && saved.owners().all(|record| {
+                record.reset_count
+                    <= self.state.get_owner(record.id()).map_or(0, |kept| kept.reset_count)
+            })
+    }
+
     /// Returns the writes that were planned since the last call.
     pub fn take_writes(&mut self) -> Vec<Write> {
         std::mem::take(&mut self.writes)

@@ -6,8 +6,12 @@ use std::path::PathBuf;
 use vfq_core::hash::Hash;
 use vfq_core::state::{RegistryState, StateDelta};
 use vfq_files::{FileError, FileFormat, resolve_path};
+use vfq_replica::Replica;
 
 use super::Steward;
+use super::recovery_plan::RecoveryPlan;
+use crate::AdminError;
+use crate::registry_session::RegistrySession;
 
 const STATE_FILE: &str = "state.vfq";
 const STATE_FORMAT: FileFormat = FileFormat { magic: b"vfq-steward-state\n", version: 1 };
@@ -40,6 +44,31 @@ impl Steward {
             [&saved, logged].map(|state| state.catalog().key_set().body.epoch.number);
         let is_relevant = saved.network() == logged.network() && saved_epoch >= logged_epoch;
         Ok(is_relevant.then_some((log_root, saved)))
+    }
+
+    /// Returns whether the log has the checkpoint of `saved`. Its proof can need an old block that
+    /// is damaged. The result is then `None` if `logged` has the steward's saved changes.
+    pub(super) async fn has_saved_checkpoint(
+        &self,
+        session: &RegistrySession,
+        log_root: Hash,
+        saved: &RegistryState,
+        logged: &Replica,
+    ) -> Result<Option<bool>, AdminError> {
+        match session.has_checkpoint(log_root, saved, logged).await {
+            Err(AdminError::Unavailable(reason)) => {
+                if RecoveryPlan::new(logged.clone(), &self.key).has_steward_changes(saved) {
+                    return Ok(None);
+                }
+                Err(AdminError::Unavailable(format!(
+                    "{} has changes that the log lacks, and its checkpoint {} has no proof \
+                     ({reason}); if this persists, move that file and repeat your recent changes",
+                    self.get_state_file().display(),
+                    saved.tree_size()
+                )))
+            }
+            result => result.map(Some),
+        }
     }
 
     fn get_state_file(&self) -> PathBuf {

@@ -381,6 +381,33 @@ fn second_disaster_keeps_the_exclusion_of_an_epoch_that_no_coordinator_has_seen(
 }
 
 #[test]
+fn recovers_although_the_block_of_the_saved_checkpoint_is_damaged() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.ingest_text("clinic", "age\n1\n");
+    deployment.repeat_command(&format!("steward upgrade {STEWARD}"));
+    deployment.ingest_text("clinic", "age\n2\n");
+    extend_log(&deployment);
+    deployment.wait_until_all_nodes_are_current();
+    // A restart compacts raft.wal, from which the blocks would be rebuilt.
+    deployment.kill_server("r0");
+    deployment.start_server("r0");
+    deployment.wait_until_ready("r0");
+    NODES[1..].iter().for_each(|name| deployment.pause_server(name));
+    deployment.kill_server("r0");
+    for entry in fs::read_dir(deployment.get_path("r0/data")).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "blocks") {
+            let mut bytes = fs::read(&path).unwrap();
+            bytes.iter_mut().take(512).for_each(|byte| *byte = 0);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    deployment.replace_lost_majority();
+    deployment.recover_network();
+    assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
+}
+
+#[test]
 fn retirement_on_a_shortened_log_keeps_the_saved_reset() {
     let mut deployment = start_with_restored_nodes(|deployment| {
         deployment.kill_server("clinic");
