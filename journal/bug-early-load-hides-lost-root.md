@@ -8,4 +8,5 @@
   root if they match, and otherwise stays excluded until a reset.
 - **Test:** `loads_before_the_restoration_do_not_hide_the_rows_of_a_lost_root`
 - **Cost:** An intact owner that has published on the shortened log is excluded until it has published once more. Only the owner
-  compares, so a root that is in flight during the restoration still ends the exclusion.
+  compares, so a root that is in flight during the restoration ended the exclusion, until
+  [a later fix](bug-pending-root-hides-lost-rows.md).

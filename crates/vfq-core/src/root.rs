@@ -26,7 +26,8 @@ pub struct OwnerRoot {
     pub owner: OwnerId,
     /// The version, counted from 1.
     pub version: u64,
-    /// The digest of the previous version, or [`Hash::ZERO`] in version 1.
+    /// The digest of the previous version, or [`Hash::ZERO`] in version 1. After a disaster, it can
+    /// be the result of [`crate::state::OwnerRecord::compute_comparison_digest`].
     pub previous_root: Hash,
     /// The number of rows that the row log and every view cover.
     pub row_count: u64,

@@ -29,7 +29,11 @@ impl Replica {
         }
         authorize_owner(record, &update.public_key)?;
         let next = record.build_next_root(self.get_root_digest(root.owner));
-        if (root.version, root.previous_root) != (next.version, next.previous_root) {
+        let is_compared =
+            record.compute_comparison_digest(next.previous_root) == Some(root.previous_root);
+        if root.version != next.version
+            || !(is_compared || root.previous_root == next.previous_root)
+        {
             return Err(build_root_conflict(&next));
         }
         check_limit("row_count", root.row_count, record.enrollment.body.max_rows)?;
@@ -55,12 +59,11 @@ impl Replica {
 
         let mut root_state = self.check_row_commitment(update, &next)?;
         let is_incomplete = row_count < record.get_confirmed_row_count();
-        if is_incomplete {
-            root_state = RootState::Incomplete {
-                is_reset: false,
-                row_count: record.get_confirmed_row_count(),
-                row_log_root: record.get_confirmed_row_log_root(),
-            };
+        if let RootState::Incomplete { row_count: row_count @ 1.., row_log_root, .. } =
+            record.root_state
+            && (is_incomplete || !(is_compared || root.row_log_root == row_log_root))
+        {
+            root_state = RootState::Incomplete { is_reset: false, row_count, row_log_root };
         }
         let mut record = OwnerRecord {
             root: Some(update.root.clone()),

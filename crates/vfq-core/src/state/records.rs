@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Challenges;
 use crate::base_schema::BASE_ATTRIBUTE_COUNT;
 use crate::entry::{MemberEnrollment, OwnerEnrollment};
-use crate::hash::Hash;
+use crate::hash::{Hash, hash_value};
 use crate::ids::{AttributeId, MemberId, NetworkId, OwnerId, ViewId};
 use crate::keys::{Signable, Signed};
 use crate::merkle::{Blake3Hasher, TreeHasher};
@@ -307,6 +307,17 @@ impl OwnerRecord {
                 .map_or_else(Blake3Hasher::hash_empty, |root| root.row_log_root),
             base_row_commitment: self.current_root().and_then(|root| root.row_commitment.clone()),
         }
+    }
+
+    /// Returns the `previous_root` with which the successor of the root with `root_digest` states
+    /// that the owner has compared its rows with a lost root. An earlier signature cannot have it.
+    pub fn compute_comparison_digest(&self, root_digest: Hash) -> Option<Hash> {
+        let RootState::Incomplete { row_count: row_count @ 1.., row_log_root, .. } =
+            self.root_state
+        else {
+            return None;
+        };
+        Some(hash_value("vfq lost root comparison", &(root_digest, row_count, row_log_root)))
     }
 
     /// Returns whether the enrollment and the root both belong to `owner`.

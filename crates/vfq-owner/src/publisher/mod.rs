@@ -270,7 +270,9 @@ impl Publisher {
         let (identity, root) = (&self.context.identity, &update.root.body);
         let is_logged =
             root.compute_digest(identity.trust.network()) == self.next_root.previous_root;
-        let is_successor = root.previous_root == self.next_root.previous_root
+        let digest = self.next_root.previous_root;
+        let is_successor = (root.previous_root == digest
+            || Some(root.previous_root) == record.compute_comparison_digest(digest))
             && update.public_key == identity.key.public_key();
         (is_logged || is_successor) && reset_count == record.reset_count
     }

@@ -64,10 +64,16 @@ pub fn create_version(
         .then(|| commit_rows(store, &next_root, merge, row_count))
         .transpose()?
         .unzip();
+    // The publisher has compared the rows with any lost root in `state`. If a receipt is ahead of
+    // `state`, its root may have ended the exclusion.
+    let comparison_digest =
+        state.record().compute_comparison_digest(next_root.previous_root).filter(|_| {
+            state.record().get_next_root(state.catalog().network()).version == next_root.version
+        });
     let root = OwnerRoot {
         owner: context.identity.owner_id,
         version: next_root.version,
-        previous_root: next_root.previous_root,
+        previous_root: comparison_digest.unwrap_or(next_root.previous_root),
         row_count,
         row_log_root: row_log.root(),
         view_count,

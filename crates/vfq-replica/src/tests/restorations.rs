@@ -13,8 +13,9 @@ fn owner_is_excluded_until_a_root_has_the_lost_rows_or_it_is_reset() {
     for (reset_count, is_reset_again) in [(0, false), (2, false), (0, true)] {
         let mut registry = TestRegistry::new(1);
         registry.publish_root(OWNER, 5, SLOTS).unwrap();
+        let row_log_root = registry.build_root(OWNER, 9, SLOTS).0.row_log_root;
         let write = sign_restoration(&registry, |lost| {
-            (lost.reset_count, lost.row_count) = (reset_count, 9)
+            (lost.reset_count, lost.row_count, lost.row_log_root) = (reset_count, 9, row_log_root)
         });
         registry.submit_with_retry(write);
         assert_eq!(registry.get_record().reset_count, reset_count);
@@ -29,6 +30,22 @@ fn owner_is_excluded_until_a_root_has_the_lost_rows_or_it_is_reset() {
         }
         registry.publish_root(OWNER, if is_reset_again { 1 } else { 9 }, SLOTS).unwrap();
         assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
+    }
+}
+
+#[test]
+fn root_that_was_signed_before_the_restoration_does_not_end_the_exclusion() {
+    for (logged_row_count, row_count) in [(5, 9), (5, 12), (10, 10), (10, 12)] {
+        let mut registry = TestRegistry::new(1);
+        registry.publish_root(OWNER, logged_row_count, SLOTS).unwrap();
+        let (root, proof) = registry.build_root(OWNER, row_count, SLOTS);
+        let pending = registry.sign_usable_root(root, proof, &derive_key("owner", 0));
+        let restoration = sign_restoration(&registry, |lost| {
+            (lost.row_count, lost.row_log_root) = (9, Hash([1; 32]))
+        });
+        registry.submit(&restoration).unwrap();
+        registry.submit(&pending).unwrap();
+        assert_eq!(registry.get_record().get_status(), OwnerStatus::NoRoot);
     }
 }
 
