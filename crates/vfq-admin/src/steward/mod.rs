@@ -158,6 +158,14 @@ impl Steward {
         Ok(self.save_state(log_root, &state)?)
     }
 
+    /// Fails unless the log has the changes in the saved state, if there is one.
+    pub async fn check_saved_state(&self) -> Result<(), AdminError> {
+        if self.get_state_file().exists() {
+            self.open_checked_session().await?;
+        }
+        Ok(())
+    }
+
     /// Fails if the log has lost the saved state, which the caller would then replace.
     async fn open_checked_session(&self) -> Result<(RegistrySession, Replica), AdminError> {
         let session = RegistrySession::new(&self.network, &self.key);

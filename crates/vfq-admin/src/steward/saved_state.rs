@@ -71,7 +71,7 @@ impl Steward {
         }
     }
 
-    fn get_state_file(&self) -> PathBuf {
+    pub(super) fn get_state_file(&self) -> PathBuf {
         resolve_path(&self.config_file, STATE_FILE.as_ref())
     }
 }

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use vfq_admin::Steward;
+use vfq_admin::{AdminError, Steward};
 use vfq_client::{ClientConfig, QueryError, Session, SessionOptions};
 use vfq_core::entry::Action;
 use vfq_verify::{VerifiedReceipt, VerifiedState};
@@ -39,26 +39,39 @@ pub struct StewardSession {
     pub session: Session,
     /// No [`Steward`] stays open, because its lock would let a coordinator delay a revocation.
     config_file: PathBuf,
+    /// Why the saved state could not be compared with the log. It is then not replaced.
+    check_error: Option<String>,
 }
 
 impl StewardSession {
     /// Updates `config_file` from the network file, if its directory is writable, and connects.
+    /// Fails if the log has lost the steward's saved state.
     pub async fn open(config_file: &Path) -> CommandResult<Self> {
         if let Ok(steward) = Steward::open(config_file)
             && let Err(error) = steward.refresh_configuration()
         {
             print_diagnostic(format!("note: the configuration may be outdated: {error}"));
         }
-        Ok(Self {
-            session: open_session(config_file, None).await?,
-            config_file: config_file.to_owned(),
-        })
+        let session = open_session(config_file, None).await?;
+        let check_error = match Steward::open(config_file) {
+            Ok(steward) => steward.check_saved_state().await.err(),
+            Err(_) => None,
+        };
+        let check_error = match check_error {
+            // The change itself needs only a coordinator.
+            Some(AdminError::Unavailable(reason)) => Some(reason),
+            Some(error) => return Err(error.into()),
+            None => None,
+        };
+        Ok(Self { session, config_file: config_file.to_owned(), check_error })
     }
 
     /// Logs `action`, and saves the resulting state for `vfq steward recover`.
     pub async fn submit_action(&self, action: Action) -> Result<VerifiedReceipt, QueryError> {
         let receipt = self.session.submit_action(action).await?;
-        if Steward::open(&self.config_file).is_ok() {
+        if let Some(error) = &self.check_error {
+            report_unsaved_state(error);
+        } else if Steward::open(&self.config_file).is_ok() {
             let save_state = async {
                 let state = self.session.sync().await?;
                 let steward = Steward::open(&self.config_file)?;

@@ -408,6 +408,23 @@ fn recovers_although_the_block_of_the_saved_checkpoint_is_damaged() {
 }
 
 #[test]
+fn views_and_resets_on_a_shortened_log_keep_the_saved_retirement() {
+    let mut deployment = start_with_restored_nodes(|deployment| {
+        deployment.repeat_command("owner announce --config clinic/owner.toml flag --type boolean");
+        deployment.kill_server("clinic");
+        deployment.repeat_command(&format!("steward retire {STEWARD} flag"));
+    });
+    restart_coordinators(&mut deployment);
+    extend_log(&deployment);
+    for command in ["view retire", "owner reset"] {
+        let output = deployment.run_until_available(&format!("{command} {STEWARD} 0"));
+        output.assert_failure(4, "the log lacks checkpoint");
+    }
+    let report = deployment.recover_network();
+    assert!(report.contains("Restored: the retirement of attribute flag."), "{report}");
+}
+
+#[test]
 fn retirement_on_a_shortened_log_keeps_the_saved_reset() {
     let mut deployment = start_with_restored_nodes(|deployment| {
         deployment.kill_server("clinic");
