@@ -317,7 +317,7 @@ impl OwnerRecord {
         else {
             return None;
         };
-        Some(hash_value("vfq lost root comparison", &(root_digest, row_count, row_log_root)))
+        Some(hash_value("vfq/lost-root-comparison/v1", &(root_digest, row_count, row_log_root)))
     }
 
     /// Returns whether the enrollment and the root both belong to `owner`.
