@@ -6,4 +6,5 @@
 - **Fix:** Without that proof, they continue if the log has the saved catalog and resets. A recovery still restores the saved owner
   records, which is right whether or not the log has the checkpoint. Otherwise the error names the file and says to move it.
 - **Test:** `recovers_although_the_block_of_the_saved_checkpoint_is_damaged`
-- **Cost:** In that case, each owner that has loaded rows since the saved state publishes one more root.
+- **Cost:** In that case, each owner that has loaded rows since the saved state publishes one more root. It no longer awaits the
+  receipt of its logged root first, which the test showed can need the damaged block too.

@@ -176,11 +176,10 @@ impl Publisher {
             let is_excluded = matches!(record.root_state, RootState::Incomplete { .. })
                 && record.current_root() == Some(root)
                 && root.row_count == record.get_confirmed_row_count();
-            head.publication.is_some()
-                && (root.row_count < row_count
-                    || is_excluded
-                    || head.backfill.is_some()
-                    || lacks_commitment)
+            // That root is logged, and its receipt can need a block that the disaster has damaged.
+            is_excluded
+                || head.publication.is_some()
+                    && (root.row_count < row_count || head.backfill.is_some() || lacks_commitment)
         });
         if !needs_version {
             let is_idle =
