@@ -316,8 +316,27 @@ fn known_issue_accepts_lost_checkpoints_after_an_early_node_replacement() {
 }
 
 #[test]
-fn restores_a_reset_that_no_coordinator_remembers() {
+fn saved_reset_does_not_void_a_surviving_root() {
     let mut deployment = start_with_lagging_node();
+    deployment.kill_server("clinic");
+    deployment.repeat_command(&format!("owner reset {STEWARD} 0"));
+    deployment.start_server("clinic");
+    assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
+    deployment.kill_server("clinic");
+    deployment.replace_lost_majority();
+    restart_coordinators(&mut deployment);
+    let report = deployment.recover_network();
+    assert_eq!(list_values(&deployment, "owners", "row_count"), [json!(1)]);
+    assert!(report.contains("Lost: the reset of owner \"clinic\""), "{report}");
+    deployment.start_server("clinic");
+    assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
+}
+
+#[test]
+fn restores_a_reset_that_no_coordinator_remembers() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.wait_until_all_nodes_are_current();
+    deployment.kill_server("r0");
     deployment.kill_server("clinic");
     deployment.repeat_command(&format!("owner reset {STEWARD} 0"));
     let expected = list_values(&deployment, "owners", "reset_count");
@@ -359,6 +378,50 @@ fn second_disaster_keeps_the_exclusion_of_an_epoch_that_no_coordinator_has_seen(
     deployment.replace_lost_majority();
     deployment.recover_network();
     assert_eq!(list_values(&deployment, "owners", "status"), [json!("no_root")]);
+}
+
+#[test]
+fn recovers_although_the_block_of_the_saved_checkpoint_is_damaged() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.ingest_text("clinic", "age\n1\n");
+    deployment.repeat_command(&format!("steward upgrade {STEWARD}"));
+    deployment.ingest_text("clinic", "age\n2\n");
+    extend_log(&deployment);
+    deployment.wait_until_all_nodes_are_current();
+    // A restart compacts raft.wal, from which the blocks would be rebuilt.
+    deployment.kill_server("r0");
+    deployment.start_server("r0");
+    deployment.wait_until_ready("r0");
+    NODES[1..].iter().for_each(|name| deployment.pause_server(name));
+    deployment.kill_server("r0");
+    for entry in fs::read_dir(deployment.get_path("r0/data")).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "blocks") {
+            let mut bytes = fs::read(&path).unwrap();
+            bytes.iter_mut().take(512).for_each(|byte| *byte = 0);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    deployment.replace_lost_majority();
+    deployment.recover_network();
+    assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
+}
+
+#[test]
+fn views_and_resets_on_a_shortened_log_keep_the_saved_retirement() {
+    let mut deployment = start_with_restored_nodes(|deployment| {
+        deployment.repeat_command("owner announce --config clinic/owner.toml flag --type boolean");
+        deployment.kill_server("clinic");
+        deployment.repeat_command(&format!("steward retire {STEWARD} flag"));
+    });
+    restart_coordinators(&mut deployment);
+    extend_log(&deployment);
+    for command in ["view retire", "owner reset"] {
+        let output = deployment.run_until_available(&format!("{command} {STEWARD} 0"));
+        output.assert_failure(4, "the log lacks checkpoint");
+    }
+    let report = deployment.recover_network();
+    assert!(report.contains("Restored: the retirement of attribute flag."), "{report}");
 }
 
 #[test]
