@@ -100,6 +100,10 @@ pub struct IngestOptions {
     #[arg(skip)]
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub required_attributes: BTreeSet<String>,
+    /// While a file is read with an earlier load's options, those for a field that is then invalid.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub fallback_options: Option<Box<Self>>,
 }
 
 /// An option for one attribute. Parses from `ATTRIBUTE=VALUE`.
@@ -266,6 +270,7 @@ impl IngestOptions {
             allow_unterminated_line: self.allow_unterminated_line
                 || defaults.allow_unterminated_line,
             required_attributes: &defaults.required_attributes | &self.required_attributes,
+            fallback_options: self.fallback_options,
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use chrono::format::{Item, Numeric, StrftimeItems};
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::encode;
 
@@ -103,6 +104,28 @@ impl ValueOptions {
         ];
         fallbacks.dedup();
         fallbacks
+    }
+
+    /// Like [`Self::override_options`], but a field that is invalid with these has its `current`
+    /// value. If only `current` has a zone, a later entry of [`Self::list_fallbacks`] applies instead.
+    pub fn override_with_fallback(self, options: &IngestOptions, current: &Self) -> IngestOptions {
+        let fallback_options = (self.time_zone.is_some() || current.time_zone.is_none())
+            .then(|| current.clone().override_options(options.clone()).into());
+        IngestOptions { fallback_options, ..self.override_options(options.clone()) }
+    }
+
+    /// Whether both have an order of day and month, and those differ.
+    pub fn has_other_date_order(&self, other: &Self) -> bool {
+        self.find_date_order().zip(other.find_date_order()).is_some_and(|(own, other)| own != other)
+    }
+
+    fn find_date_order(&self) -> Option<DateOrder> {
+        let Some(format) = &self.date_format else { return self.date_order };
+        StrftimeItems::new(format).find_map(|item| match item {
+            Item::Numeric(Numeric::Day, _) => Some(DateOrder::DayFirst),
+            Item::Numeric(Numeric::Month, _) => Some(DateOrder::MonthFirst),
+            _ => None,
+        })
     }
 
     /// Returns `options` with these in place of its own.

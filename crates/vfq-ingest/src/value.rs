@@ -48,11 +48,13 @@ pub(crate) struct ValueParser {
     notation: Option<Notation>,
     /// Whether a saved decimal separator is unusual for the delimiter, and no value has confirmed it.
     is_notation_doubtful: bool,
+    /// The parser for [`IngestOptions::fallback_options`].
+    fallback: Option<Box<Self>>,
 }
 
 impl ValueParser {
     pub fn new(
-        MappedColumn { attribute, attribute_id, .. }: &MappedColumn,
+        column @ MappedColumn { attribute, attribute_id, .. }: &MappedColumn,
         options: &IngestOptions,
         zone: Option<TimeZone>,
         delimiter: Option<u8>,
@@ -72,6 +74,8 @@ impl ValueParser {
             typed_replacements: HashMap::new(),
             rounding: select_settings(&options.rounding, &attribute.name).last().copied(),
             date_format: options.date_format.clone(),
+            fallback: (options.fallback_options.as_ref())
+                .map(|options| Self::new(column, options, zone.clone(), delimiter).into()),
             zone,
             sentinel_dates: options.sentinel_dates,
             is_service_date: *attribute_id == SERVICE_DATE,
@@ -140,6 +144,11 @@ impl ValueParser {
 
     /// Converts `field`. The column's notation and date format apply only to untyped text.
     pub fn parse_field(&self, field: &Field<'_>) -> Result<ParsedValue, ValueError> {
+        self.parse_without_fallback(field)
+            .or_else(|error| self.fallback.as_ref().ok_or(error)?.parse_field(field))
+    }
+
+    fn parse_without_fallback(&self, field: &Field<'_>) -> Result<ParsedValue, ValueError> {
         if !self.replacements.is_empty()
             && let Some(text) = (self.replacements.get(field.to_string().trim()).map(Some))
                 .or_else(|| self.find_typed_replacement(field).map(Option::as_ref))

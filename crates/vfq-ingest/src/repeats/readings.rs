@@ -21,6 +21,13 @@ struct MatchedRows {
     summary: MatchSummary,
 }
 
+/// Rows of the file that match stored rows under the options of their loads.
+struct EarlierMatches {
+    rows: MatchedRows,
+    /// Whether they may be new records of an exporter that has changed its order of day and month.
+    is_ambiguous: bool,
+}
+
 /// Treats a row that `selection` adds as a changed record if a load has stored it under other options.
 pub async fn check_earlier_options<L: FileLoad>(
     load: &mut L,
@@ -34,7 +41,19 @@ pub async fn check_earlier_options<L: FileLoad>(
             match_with_options(load, index, declarations, columns, recorded, &selection.is_omitted)
                 .await;
         load.set_options(declarations.options.clone());
-        let Some(rows) = result? else { continue };
+        let Some(EarlierMatches { rows, is_ambiguous }) = result? else { continue };
+        if is_ambiguous {
+            let flag = declarations.options.repeated_rows.filter(|_| !declarations.is_action_saved);
+            if flag == Some(RepeatedRows::Keep) {
+                let notice = "rows added although they match stored rows in another date order";
+                selection.notices.push(format!("{notice}: {}", rows.summary.row_count));
+                continue;
+            }
+            if flag.is_none() || declarations.options.changed_rows.is_none() {
+                let (evidence, _) = rows.summary.describe(load, columns).await?;
+                return Err(LoadError::Refused(Refusal::ChangedDateOrder(evidence).into()));
+            }
+        }
         if declarations.options.changed_rows.is_none() {
             let (evidence, _) = rows.summary.describe(load, columns).await?;
             return Err(LoadError::Refused(Refusal::ChangedOptions(evidence).into()));
@@ -119,7 +138,7 @@ async fn match_with_options<L: FileLoad>(
     columns: &FileColumns,
     recorded: Option<&ValueOptions>,
     is_omitted: &[bool],
-) -> Result<Option<MatchedRows>, LoadError<L::Error>> {
+) -> Result<Option<EarlierMatches>, LoadError<L::Error>> {
     let (source, current) = (declarations.options.get_source(), &columns.reading.options);
     let fallbacks = match recorded {
         Some(options) => options.list_fallbacks(current),
@@ -152,7 +171,7 @@ async fn match_with_options<L: FileLoad>(
         },
     );
     if declarations.keeps_equal_rows() {
-        return Ok(prefix_rows);
+        return Ok(prefix_rows.map(|rows| EarlierMatches { rows, is_ambiguous: false }));
     }
     let (layouts, _) = file.list_layouts(index);
     let mut comparisons = Comparison::prepare_all(load, index, &layouts, &file).await?;
@@ -161,10 +180,13 @@ async fn match_with_options<L: FileLoad>(
     match_selected_rows(load, &mut comparisons, Pass::Exact, &is_stored).await?;
     let is_selected = |row: usize| is_changed[row] && !is_stored(row);
     let rows = match_selected_rows(load, &mut comparisons, Pass::Exact, &is_selected).await?;
-    Ok(prefix_rows.into_iter().chain(rows).reduce(|first, second| MatchedRows {
+    let rows = prefix_rows.into_iter().chain(rows).reduce(|first, second| MatchedRows {
         row_indexes: [first.row_indexes, second.row_indexes].concat(),
         summary: first.summary.merge(second.summary),
-    }))
+    });
+    let is_ambiguous =
+        file.prefix_row_count == 0 && file.columns.reading.options.has_other_date_order(current);
+    Ok(rows.map(|rows| EarlierMatches { rows, is_ambiguous }))
 }
 
 /// Sets the first of `fallbacks` with which the file is valid, and returns whether that changes the
@@ -177,8 +199,10 @@ async fn find_changed_rows<L: FileLoad>(
 ) -> Result<Vec<bool>, L::Error> {
     let attributes = &columns.stated_attributes;
     for options in fallbacks.into_iter().take_while(|options| *options != columns.reading.options) {
-        let (options, mut hashes) =
-            (options.override_options(declarations.options.clone()), Vec::new());
+        let (options, mut hashes) = (
+            options.override_with_fallback(declarations.options, &columns.reading.options),
+            Vec::new(),
+        );
         load.set_options(options.clone());
         if !load.try_scan_file(|batch| hashes.extend(hash_rows(&batch.rows, attributes))).await? {
             continue;

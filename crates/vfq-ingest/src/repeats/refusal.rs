@@ -133,6 +133,13 @@ pub enum Refusal {
     )]
     ChangedOptions(Evidence),
     #[error(
+        "{0} match stored rows if they are read with the earlier order of day and month. If the \
+         export has changed its order, they are new records: pass --repeated-rows keep. If the \
+         earlier order was wrong, they were stored with wrong dates. {RESET_HINT}. To keep the \
+         wrong dates and add only the other rows, pass --repeated-rows skip --changed-rows skip"
+    )]
+    ChangedDateOrder(Evidence),
+    #[error(
         "{0} have the values of stored rows, but their timestamps cannot be compared, because only \
          one file has UTC offsets or their spelling has changed. If they are repeats, pass \
          --repeated-rows skip-equal. If every row is a new record, pass --repeated-rows keep and, \

@@ -1,5 +1,6 @@
 //! Tests of the readers and of the comparison of files.
 
+mod changed_options;
 mod csv;
 mod dates;
 mod fingerprints;

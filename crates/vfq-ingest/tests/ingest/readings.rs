@@ -62,8 +62,8 @@ fn key_matches_after_a_change_of_an_option() {
         let mut owner =
             MemoryOwner::with_file(format_row(column, value), &format!("{key} {earlier_option}"));
         let (input, flags) =
-            (format!("age;{column}\n8;{value}\n7;{value}\n"), format!("{key} {option}"));
-        owner.assert_refusal(&input, &flags, CHANGED_OPTIONS);
+            (format!("age;{column}\n8;{value}\n7;{value}\n"), format!("{key} {option} {SKIP}"));
+        owner.assert_refusal(&input, &flags, &["were stored with", "--changed-rows skip"]);
         assert_eq!(owner.load_file(&input, &format!("{flags} --changed-rows skip")), Ok(1));
     }
 }

@@ -1,0 +1,68 @@
+//! A file is compared with the loads that had other options, whatever else the job declares.
+
+use std::ops::Range;
+
+use crate::owner::MemoryOwner;
+
+const DATE_KEY: &str = "--id-column patient --id-column service_date";
+const SKIP_CHANGED: &str = "--changed-rows skip";
+const CHANGED_ORDER: &[&str] = &["order of day and month"];
+const ORDER_OPTIONS: [[&str; 2]; 2] = [
+    ["--date-order month-first", "--date-order day-first"],
+    ["--date-format %m/%d/%Y", "--date-format %d/%m/%Y"],
+];
+
+/// Returns an owner that has loaded `input` under a name that the next file does not have.
+fn create_owner(input: &str, flags: &str) -> MemoryOwner {
+    MemoryOwner { file_name: "export-2.csv", ..MemoryOwner::with_file(input, flags) }
+}
+
+/// Returns one patient's visits, with each of `days` in place of the `D` in `pattern`.
+fn format_visits(pattern: &str, days: Range<usize>) -> String {
+    let rows = days.map(|day| format!("P1,{},7\n", pattern.replace('D', &format!("{day:02}"))));
+    format!("patient,service_date,age\n{}", String::from_iter(rows))
+}
+
+#[test]
+fn changed_rows_does_not_skip_new_records_in_another_date_order() {
+    for [earlier_order, order] in ORDER_OPTIONS {
+        for key in [DATE_KEY, ""] {
+            let earlier = format_visits("03/D/2025", 1..32);
+            let mut owner = create_owner(&earlier, &format!("{key} {earlier_order}"));
+            let input = format_visits("D/04/2025", 3..4);
+            let flags = format!("{key} {order} {SKIP_CHANGED}");
+            owner.assert_refusal(&input, &flags, CHANGED_ORDER);
+            owner.is_action_saved = true;
+            owner.assert_refusal(&input, &format!("{flags} --repeated-rows skip"), CHANGED_ORDER);
+            owner.is_action_saved = false;
+            assert_eq!(owner.load_file(&input, &format!("{flags} --repeated-rows keep")), Ok(1));
+        }
+    }
+}
+
+#[test]
+fn earlier_date_order_applies_although_a_day_exceeds_12() {
+    for [earlier_order, order] in ORDER_OPTIONS {
+        for key in [DATE_KEY, ""] {
+            let earlier = format_visits("D/03/2025", 1..11);
+            let mut owner = create_owner(&earlier, &format!("{key} {earlier_order}"));
+            let input = format_visits("D/03/2025", 6..16);
+            let flags = format!("{key} {order} --repeated-rows skip");
+            owner.assert_refusal(&input, &flags, CHANGED_ORDER);
+            assert_eq!(owner.load_file(&input, &format!("{flags} {SKIP_CHANGED}")), Ok(5));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a script's flags skip new records in another date order")]
+fn known_issue_constant_flags_keep_new_records_in_another_date_order() {
+    let flags = format!("--repeated-rows skip-identical {SKIP_CHANGED}");
+    let result = create_owner(&format_visits("03/D/2025", 1..32), &flags)
+        .load_file(format_visits("D/04/2025", 3..4), &format!("{flags} --date-order day-first"));
+    assert_ne!(
+        result,
+        Ok(0),
+        "known issue: a script's flags skip new records in another date order"
+    );
+}
