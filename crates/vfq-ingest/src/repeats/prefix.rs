@@ -12,7 +12,7 @@ use super::profile::{FileProfile, RowDigests};
 use super::{Declarations, EarlierLoad, FileLoad, History, LoadError};
 use crate::date::has_time_of_day;
 use crate::fingerprint::FingerprintVersion;
-use crate::{RepeatedRows, SourceBatch};
+use crate::{Position, RepeatedRows, SourceBatch};
 
 /// The number of prefixes that are looked up together.
 const LOOKUP_BATCH_SIZE: usize = 1 << 21;
@@ -25,6 +25,8 @@ pub struct Prefix {
     pub profile: FileProfile,
     /// False if only its bytes recur, and today's reading of them has other digests.
     pub has_same_digests: bool,
+    /// The number of its rows that today's reading of its bytes lacks, such as skipped totals.
+    pub missing_row_count: u64,
 }
 
 /// Looks up every prefix of a file's rows.
@@ -142,7 +144,10 @@ impl<'a> PrefixFinder<'a> {
                 && row_count <= digests.row_count
                 && file.is_byte_prefix(load).await?
             {
-                prefix = Some(Prefix { has_same_digests: false, ..file });
+                let missing_row_count = file.count_missing_rows(load).await?;
+                if row_count - missing_row_count > prefix.as_ref().map_or(0, Prefix::row_count) {
+                    prefix = Some(Prefix { has_same_digests: false, missing_row_count, ..file });
+                }
             }
         }
 
@@ -186,13 +191,37 @@ impl<'a> PrefixFinder<'a> {
 
 impl Prefix {
     pub fn row_count(&self) -> u64 {
-        self.profile.digests.row_count
+        self.profile.digests.row_count - self.missing_row_count
     }
 
     /// Whether the file of `load` starts with the bytes of this one.
     pub async fn is_byte_prefix<L: FileLoad>(&self, load: &mut L) -> Result<bool, L::Error> {
-        let line_counts = self.row_count()..2 * self.row_count() + MAX_EXTRA_LINE_COUNT;
-        load.starts_with_file(&self.load, line_counts).await
+        load.starts_with_file(&self.load, self.row_count()..self.compute_line_limit()).await
+    }
+
+    fn compute_line_limit(&self) -> u64 {
+        2 * self.profile.digests.row_count + MAX_EXTRA_LINE_COUNT
+    }
+
+    /// Counts those of the first [`Self::row_count`] rows of `load` that follow this byte prefix.
+    async fn count_missing_rows<L: FileLoad>(&self, load: &mut L) -> Result<u64, L::Error> {
+        let mut lines = Vec::new();
+        let scanning = load.scan_file(|batch| {
+            let positions = batch.positions.iter().take(self.row_count() as usize - lines.len());
+            lines.extend(positions.map(|&(Position::Line(line) | Position::Row(line))| line));
+        });
+        scanning.await?;
+        // The binary search starts at the last row, which is usually inside the prefix.
+        let (mut start, mut end) = (0, lines.len());
+        while start < end {
+            let index = if end == lines.len() { end - 1 } else { start.midpoint(end) };
+            let line_counts = lines[index]..self.compute_line_limit();
+            match load.starts_with_file(&self.load, line_counts).await? {
+                true => start = index + 1,
+                false => end = index,
+            }
+        }
+        Ok((lines.len() - end) as u64)
     }
 }
 
@@ -241,6 +270,6 @@ async fn describe_file<H: History>(
     let load = history.describe_loads(&[row_index]).await?.pop().flatten();
     Ok(load.and_then(|load| {
         let profile = load.profile.clone().filter(|profile| profile.layout.belongs_to(source))?;
-        Some(Prefix { load, profile, has_same_digests: true })
+        Some(Prefix { load, profile, has_same_digests: true, missing_row_count: 0 })
     }))
 }

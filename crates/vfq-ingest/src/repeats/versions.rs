@@ -26,7 +26,12 @@ pub async fn find_versions<L: FileLoad>(
         let profile = load.profile.clone()?;
         let is_candidate = profile.layout.belongs_to(declarations.options.get_source())
             && profile.digests.row_count <= longest.row_count();
-        is_candidate.then_some(Prefix { load, profile, has_same_digests: false })
+        is_candidate.then_some(Prefix {
+            load,
+            profile,
+            has_same_digests: false,
+            missing_row_count: 0,
+        })
     });
     let candidates = Vec::from_iter(candidates);
     let row_counts = FxHashSet::from_iter(candidates.iter().map(Prefix::row_count));

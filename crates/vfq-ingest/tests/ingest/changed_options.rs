@@ -66,3 +66,30 @@ fn known_issue_constant_flags_keep_new_records_in_another_date_order() {
         "known issue: a script's flags skip new records in another date order"
     );
 }
+
+#[test]
+fn byte_prefix_with_fewer_rows_omits_no_new_record() {
+    let format_file = |month_count: usize| {
+        let months = (1..=month_count).map(|month| {
+            let rows = (1..=10).map(|day| format!("C{month}-{day},2025-{month:02}-{day:02},30\n"));
+            format!("{}Total for month {month},,300\n", String::from_iter(rows))
+        });
+        format!("claim,service_date,dispense_amount\n{}", String::from_iter(months))
+    };
+    for mode in ["--id-column claim", "--repeated-rows keep", ""] {
+        let mut owner =
+            MemoryOwner::with_file(format_file(3), &format!("{mode} --totals-rows keep"));
+        let flags = format!("{mode} --totals-rows skip");
+        owner.assert_refusal(format_file(4), &flags, &[SKIP_CHANGED]);
+        assert_eq!(owner.load_file(format_file(4), &format!("{flags} {SKIP_CHANGED}")), Ok(10));
+        assert_eq!(owner.load_file(format_file(5), &flags), Ok(10));
+    }
+}
+
+#[test]
+fn bare_carriage_return_does_not_shorten_a_byte_prefix() {
+    let earlier = "age,note\n1,\"a\rb\"\n99,c\n3,d\n";
+    let flags = format!("--repeated-rows keep --null age=99 {SKIP_CHANGED}");
+    let mut owner = MemoryOwner::with_file(earlier, "--map days_supply=age");
+    assert_eq!(owner.load_file(format!("{earlier}4,e\n"), &flags), Ok(1));
+}
