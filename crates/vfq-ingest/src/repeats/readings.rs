@@ -160,7 +160,7 @@ async fn match_with_options<L: FileLoad>(
         |prefix: &Prefix| loads.contains(&prefix.load.rows.start) && !prefix.load.may_lack_rows;
     let (file, prefix) = read_new_file(load, index, declarations, source, is_usable).await?;
     let file = NewFile { compared_loads: Some(loads), ..file };
-    let row_indexes = Vec::from_iter((0..file.prefix_row_count).filter(|&row| is_candidate(row)));
+    let row_indexes = Vec::from_iter((0..file.prefix_row_count).filter(|&row| !is_omitted[row]));
     let prefix_rows = prefix.zip(file.first_position).filter(|_| !row_indexes.is_empty()).map(
         |(prefix, first_position)| {
             let (row_count, latest_stored_row) = (row_indexes.len(), prefix.load.rows.start);

@@ -93,3 +93,13 @@ fn bare_carriage_return_does_not_shorten_a_byte_prefix() {
     let mut owner = MemoryOwner::with_file(earlier, "--map days_supply=age");
     assert_eq!(owner.load_file(format!("{earlier}4,e\n"), &flags), Ok(1));
 }
+
+#[test]
+fn keep_omits_the_unchanged_rows_of_a_prefix_with_other_options() {
+    let mut owner = create_owner("age,days_supply\n1,5\n2,99\n3,5\n", "");
+    // The delimiter differs, so that the bytes do not identify the prefix.
+    let input = "age;days_supply\n1;5\n2;99\n3;5\n4;5\n";
+    let flags = "--repeated-rows keep --null days_supply=99";
+    owner.assert_refusal(input, flags, &[SKIP_CHANGED]);
+    assert_eq!(owner.load_file(input, &format!("{flags} {SKIP_CHANGED}")), Ok(1));
+}
