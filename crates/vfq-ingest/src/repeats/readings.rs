@@ -177,9 +177,24 @@ async fn match_with_options<L: FileLoad>(
     let mut comparisons = Comparison::prepare_all(load, index, &layouts, &file).await?;
     // These rows are matched first, so that no other row takes their stored rows.
     let is_stored = |row: usize| row < file.prefix_row_count || is_omitted[row];
-    match_selected_rows(load, &mut comparisons, Pass::Exact, &is_stored).await?;
     let is_selected = |row: usize| is_changed[row] && !is_stored(row);
-    let rows = match_selected_rows(load, &mut comparisons, Pass::Exact, &is_selected).await?;
+    let skips_equal_rows = declarations.options.repeated_rows == Some(RepeatedRows::SkipEqual)
+        && (!declarations.is_action_saved || columns.key.is_none());
+    let (mut rows, mut is_matched) = (Vec::new(), vec![false; file.row_count]);
+    for pass in [Pass::Exact].into_iter().chain(skips_equal_rows.then_some(Pass::Remaining)) {
+        if pass == Pass::Remaining {
+            comparisons.retain_mut(Comparison::prepare_remaining_pass);
+        }
+        let mut match_rows = async |predicate: &dyn Fn(usize) -> bool| {
+            let is_pending = |row: usize| !is_matched[row] && predicate(row);
+            match_selected_rows(load, &mut comparisons, pass, &is_pending).await
+        };
+        let (stored, selected) = (match_rows(&is_stored).await?, match_rows(&is_selected).await?);
+        for &row in stored.iter().chain(&selected).flat_map(|rows| &rows.row_indexes) {
+            is_matched[row] = true;
+        }
+        rows.extend(selected);
+    }
     let rows = prefix_rows.into_iter().chain(rows).reduce(|first, second| MatchedRows {
         row_indexes: [first.row_indexes, second.row_indexes].concat(),
         summary: first.summary.merge(second.summary),

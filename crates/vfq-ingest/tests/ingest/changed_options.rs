@@ -103,3 +103,12 @@ fn keep_omits_the_unchanged_rows_of_a_prefix_with_other_options() {
     owner.assert_refusal(input, flags, &[SKIP_CHANGED]);
     assert_eq!(owner.load_file(input, &format!("{flags} {SKIP_CHANGED}")), Ok(1));
 }
+
+#[test]
+fn skip_equal_ignores_unmapped_fields_under_earlier_options() {
+    let mut owner = create_owner("batch,age,days_supply\nB1,1,5\nB1,2,99\nB1,3,5\n", "");
+    let input = "batch,age,days_supply\nB2,2,99\nB2,3,5\nB2,2,99\nB2,4,99\n";
+    let flags = "--repeated-rows skip-equal --null days_supply=99";
+    owner.assert_refusal(input, flags, &[SKIP_CHANGED]);
+    assert_eq!(owner.load_file(input, &format!("{flags} {SKIP_CHANGED}")), Ok(2));
+}
