@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use vfq_core::base_schema::SERVICE_DATE;
 
 use super::comparison::{Comparison, MatchKind, NewFile, Pass};
@@ -19,7 +19,7 @@ use super::index::HistoryIndex;
 use super::overlap::check_overlap;
 use super::prefix::{Prefix, PrefixFinder};
 use super::profile::{Layout, RowDigests};
-use super::readings::{check_earlier_options, check_time_spellings};
+use super::readings::{check_earlier_options, check_time_spellings, find_changed_rows, find_loads};
 use super::versions::find_versions;
 use super::{Declarations, Evidence, FileLoad, History, LoadError, Refusal};
 use crate::error::Position;
@@ -176,7 +176,41 @@ pub async fn check_new_source<L: FileLoad>(
     if declarations.is_independent() || source.is_empty() || !has_unnamed_loads {
         return Ok(());
     }
-    let (file, prefix) = read_new_file(load, index, declarations, "", |_| true).await?;
+    let columns = check_unnamed_loads(load, index, declarations, selection, None).await?;
+    for recorded in index.list_value_options("") {
+        let checking = async {
+            let mut is_changed = find_changed_rows(load, declarations, &columns, recorded).await?;
+            remove_items(&mut is_changed, &selection.is_omitted);
+            if is_changed.contains(&true) {
+                let loads = find_loads(load, "", |reading| {
+                    reading.map(|reading| &reading.options) == recorded
+                });
+                let loads = Some(loads.await?);
+                check_unnamed_loads(load, index, declarations, selection, loads).await?;
+            }
+            Ok::<_, LoadError<L::Error>>(())
+        };
+        let result = checking.await;
+        load.set_options(declarations.options.clone());
+        result?;
+    }
+    Ok(())
+}
+
+/// Runs [`check_new_source`] with the options that are set in `load`, for `compared_loads` or all
+/// loads without a source. Returns the columns of the file.
+async fn check_unnamed_loads<L: FileLoad>(
+    load: &mut L,
+    index: &HistoryIndex,
+    declarations: &Declarations<'_>,
+    selection: &Selection,
+    compared_loads: Option<FxHashSet<u64>>,
+) -> Result<FileColumns, LoadError<L::Error>> {
+    let is_usable = |prefix: &Prefix| {
+        compared_loads.as_ref().is_none_or(|loads| loads.contains(&prefix.load.rows.start))
+    };
+    let (file, prefix) = read_new_file(load, index, declarations, "", is_usable).await?;
+    let file = NewFile { compared_loads, ..file };
     let mut matches = Matches::new(load, &file, prefix.as_ref()).await?;
     let prefix_kind = matches.match_summaries.keys().next().copied();
     matches.compare_rows(load, index, &file.list_layouts(index).0).await?;
@@ -192,7 +226,7 @@ pub async fn check_new_source<L: FileLoad>(
         Some(repeats) if repeats.row_count > changed_count => Some(repeats),
         _ => find_repeats_with_other_key(load, index, &file, selection).await?,
     };
-    let Some(repeats) = repeats else { return Ok(()) };
+    let Some(repeats) = repeats else { return Ok(file.columns) };
     let (evidence, _) = repeats.describe(load, &file.columns).await?;
     Err(LoadError::Refused(Refusal::RepeatsWithoutSource(evidence).into()))
 }

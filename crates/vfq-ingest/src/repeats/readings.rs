@@ -140,15 +140,7 @@ async fn match_with_options<L: FileLoad>(
     is_omitted: &[bool],
 ) -> Result<Option<EarlierMatches>, LoadError<L::Error>> {
     let (source, current) = (declarations.options.get_source(), &columns.reading.options);
-    let fallbacks = match recorded {
-        Some(options) => options.list_fallbacks(current),
-        // The zone of an earlier release is a guess, which only a hash of the time can confirm.
-        None if declarations.options.date_format.as_deref().is_some_and(has_unhashed_time) => {
-            Vec::new()
-        }
-        None => current.without_time_zone().list_fallbacks(current),
-    };
-    let is_changed = find_changed_rows(load, declarations, columns, fallbacks).await?;
+    let is_changed = find_changed_rows(load, declarations, columns, recorded).await?;
     let is_candidate = |row: usize| is_changed[row] && !is_omitted[row];
     if !(0..is_changed.len()).any(is_candidate) {
         return Ok(None);
@@ -204,15 +196,23 @@ async fn match_with_options<L: FileLoad>(
     Ok(rows.map(|rows| EarlierMatches { rows, is_ambiguous }))
 }
 
-/// Sets the first of `fallbacks` with which the file is valid, and returns whether that changes the
+/// Sets the first valid fallback of the `recorded` options, and returns whether that changes the
 /// values of each row. The result is empty if there is none, or it equals the file's own options.
-async fn find_changed_rows<L: FileLoad>(
+pub async fn find_changed_rows<L: FileLoad>(
     load: &mut L,
     declarations: &Declarations<'_>,
     columns: &FileColumns,
-    fallbacks: Vec<ValueOptions>,
+    recorded: Option<&ValueOptions>,
 ) -> Result<Vec<bool>, L::Error> {
-    let attributes = &columns.stated_attributes;
+    let (attributes, current) = (&columns.stated_attributes, &columns.reading.options);
+    let fallbacks = match recorded {
+        Some(options) => options.list_fallbacks(current),
+        // The zone of an earlier release is a guess, which only a hash of the time can confirm.
+        None if declarations.options.date_format.as_deref().is_some_and(has_unhashed_time) => {
+            Vec::new()
+        }
+        None => current.without_time_zone().list_fallbacks(current),
+    };
     for options in fallbacks.into_iter().take_while(|options| *options != columns.reading.options) {
         let (options, mut hashes) = (
             options.override_with_fallback(declarations.options, &columns.reading.options),
@@ -236,7 +236,7 @@ async fn find_changed_rows<L: FileLoad>(
 }
 
 /// Returns the first row of each load of `source` whose reading satisfies `predicate`.
-async fn find_loads<H: History>(
+pub async fn find_loads<H: History>(
     history: &mut H,
     source: &str,
     predicate: impl Fn(Option<&Reading>) -> bool,

@@ -112,3 +112,19 @@ fn skip_equal_ignores_unmapped_fields_under_earlier_options() {
     owner.assert_refusal(input, flags, &[SKIP_CHANGED]);
     assert_eq!(owner.load_file(input, &format!("{flags} {SKIP_CHANGED}")), Ok(2));
 }
+
+#[test]
+fn new_source_is_compared_under_the_options_of_loads_without_a_source() {
+    let format_file = |days: Range<usize>, age: usize| {
+        let rows = days.map(|day| format!("P{day},2025-05-{day:02}T22:00:00Z,{age}\n"));
+        format!("patient,service_date,age\n{}", String::from_iter(rows))
+    };
+    for mode in [DATE_KEY, "--id-column patient", "--repeated-rows skip-identical"] {
+        let mut owner = create_owner(&format_file(1..11, 7), mode);
+        let flags = format!("{mode} --source ehr --time-zone Australia/Sydney");
+        owner.assert_refusal(format_file(6..16, 7), &flags, &["loaded without --source"]);
+        // Another system has the same keys with other values.
+        assert_eq!(owner.load_file(format_file(6..16, 8), &flags), Ok(10));
+        assert_eq!(owner.load_file(format_file(7..17, 8), &flags), Ok(1));
+    }
+}
