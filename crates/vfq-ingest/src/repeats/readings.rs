@@ -21,6 +21,13 @@ struct MatchedRows {
     summary: MatchSummary,
 }
 
+/// Rows of the file that match stored rows under the options of their loads.
+struct EarlierMatches {
+    rows: MatchedRows,
+    /// Whether they may be new records of an exporter that has changed its order of day and month.
+    is_ambiguous: bool,
+}
+
 /// Treats a row that `selection` adds as a changed record if a load has stored it under other options.
 pub async fn check_earlier_options<L: FileLoad>(
     load: &mut L,
@@ -34,7 +41,19 @@ pub async fn check_earlier_options<L: FileLoad>(
             match_with_options(load, index, declarations, columns, recorded, &selection.is_omitted)
                 .await;
         load.set_options(declarations.options.clone());
-        let Some(rows) = result? else { continue };
+        let Some(EarlierMatches { rows, is_ambiguous }) = result? else { continue };
+        if is_ambiguous {
+            let flag = declarations.options.repeated_rows.filter(|_| !declarations.is_action_saved);
+            if flag == Some(RepeatedRows::Keep) {
+                let notice = "rows added although they match stored rows in another date order";
+                selection.notices.push(format!("{notice}: {}", rows.summary.row_count));
+                continue;
+            }
+            if flag.is_none() || declarations.options.changed_rows.is_none() {
+                let (evidence, _) = rows.summary.describe(load, columns).await?;
+                return Err(LoadError::Refused(Refusal::ChangedDateOrder(evidence).into()));
+            }
+        }
         if declarations.options.changed_rows.is_none() {
             let (evidence, _) = rows.summary.describe(load, columns).await?;
             return Err(LoadError::Refused(Refusal::ChangedOptions(evidence).into()));
@@ -122,17 +141,9 @@ async fn match_with_options<L: FileLoad>(
     columns: &FileColumns,
     recorded: Option<&ValueOptions>,
     is_omitted: &[bool],
-) -> Result<Option<MatchedRows>, LoadError<L::Error>> {
+) -> Result<Option<EarlierMatches>, LoadError<L::Error>> {
     let (source, current) = (declarations.options.get_source(), &columns.reading.options);
-    let fallbacks = match recorded {
-        Some(options) => options.list_fallbacks(current),
-        // The zone of an earlier release is a guess, which only a hash of the time can confirm.
-        None if declarations.options.date_format.as_deref().is_some_and(has_unhashed_time) => {
-            Vec::new()
-        }
-        None => current.without_time_zone().list_fallbacks(current),
-    };
-    let is_changed = find_changed_rows(load, declarations, columns, fallbacks).await?;
+    let is_changed = find_changed_rows(load, declarations, columns, recorded).await?;
     let is_candidate = |row: usize| is_changed[row] && !is_omitted[row];
     if !(0..is_changed.len()).any(is_candidate) {
         return Ok(None);
@@ -144,7 +155,7 @@ async fn match_with_options<L: FileLoad>(
         |prefix: &Prefix| loads.contains(&prefix.load.rows.start) && !prefix.load.may_lack_rows;
     let (file, prefix) = read_new_file(load, index, declarations, source, is_usable).await?;
     let file = NewFile { compared_loads: Some(loads), ..file };
-    let row_indexes = Vec::from_iter((0..file.prefix_row_count).filter(|&row| is_candidate(row)));
+    let row_indexes = Vec::from_iter((0..file.prefix_row_count).filter(|&row| !is_omitted[row]));
     let prefix_rows = prefix.zip(file.first_position).filter(|_| !row_indexes.is_empty()).map(
         |(prefix, first_position)| {
             let (row_count, latest_stored_row) = (row_indexes.len(), prefix.load.rows.start);
@@ -155,33 +166,61 @@ async fn match_with_options<L: FileLoad>(
         },
     );
     if declarations.keeps_equal_rows() {
-        return Ok(prefix_rows);
+        return Ok(prefix_rows.map(|rows| EarlierMatches { rows, is_ambiguous: false }));
     }
     let (layouts, _) = file.list_layouts(index);
     let mut comparisons = Comparison::prepare_all(load, index, &layouts, &file).await?;
     // These rows are matched first, so that no other row takes their stored rows.
     let is_stored = |row: usize| row < file.prefix_row_count || is_omitted[row];
-    match_selected_rows(load, &mut comparisons, Pass::Exact, &is_stored).await?;
     let is_selected = |row: usize| is_changed[row] && !is_stored(row);
-    let rows = match_selected_rows(load, &mut comparisons, Pass::Exact, &is_selected).await?;
-    Ok(prefix_rows.into_iter().chain(rows).reduce(|first, second| MatchedRows {
+    let skips_equal_rows = declarations.options.repeated_rows == Some(RepeatedRows::SkipEqual)
+        && (!declarations.is_action_saved || columns.key.is_none());
+    let (mut rows, mut is_matched) = (Vec::new(), vec![false; file.row_count]);
+    for pass in [Pass::Exact].into_iter().chain(skips_equal_rows.then_some(Pass::Remaining)) {
+        if pass == Pass::Remaining {
+            comparisons.retain_mut(Comparison::prepare_remaining_pass);
+        }
+        let mut match_rows = async |predicate: &dyn Fn(usize) -> bool| {
+            let is_pending = |row: usize| !is_matched[row] && predicate(row);
+            match_selected_rows(load, &mut comparisons, pass, &is_pending).await
+        };
+        let (stored, selected) = (match_rows(&is_stored).await?, match_rows(&is_selected).await?);
+        for &row in stored.iter().chain(&selected).flat_map(|rows| &rows.row_indexes) {
+            is_matched[row] = true;
+        }
+        rows.extend(selected);
+    }
+    let rows = prefix_rows.into_iter().chain(rows).reduce(|first, second| MatchedRows {
         row_indexes: [first.row_indexes, second.row_indexes].concat(),
         summary: first.summary.merge(second.summary),
-    }))
+    });
+    let is_ambiguous =
+        file.prefix_row_count == 0 && file.columns.reading.options.has_other_date_order(current);
+    Ok(rows.map(|rows| EarlierMatches { rows, is_ambiguous }))
 }
 
-/// Sets the first of `fallbacks` with which the file is valid, and returns whether that changes the
+/// Sets the first valid fallback of the `recorded` options, and returns whether that changes the
 /// values of each row. The result is empty if there is none, or it equals the file's own options.
-async fn find_changed_rows<L: FileLoad>(
+pub async fn find_changed_rows<L: FileLoad>(
     load: &mut L,
     declarations: &Declarations<'_>,
     columns: &FileColumns,
-    fallbacks: Vec<ValueOptions>,
+    recorded: Option<&ValueOptions>,
 ) -> Result<Vec<bool>, L::Error> {
-    let attributes = &columns.stated_attributes;
+    let (attributes, current) = (&columns.stated_attributes, &columns.reading.options);
+    let fallbacks = match recorded {
+        Some(options) => options.list_fallbacks(current),
+        // The zone of an earlier release is a guess, which only a hash of the time can confirm.
+        None if declarations.options.date_format.as_deref().is_some_and(has_unhashed_time) => {
+            Vec::new()
+        }
+        None => current.without_time_zone().list_fallbacks(current),
+    };
     for options in fallbacks.into_iter().take_while(|options| *options != columns.reading.options) {
-        let (options, mut hashes) =
-            (options.override_options(declarations.options.clone()), Vec::new());
+        let (options, mut hashes) = (
+            options.override_with_fallback(declarations.options, &columns.reading.options),
+            Vec::new(),
+        );
         load.set_options(options.clone());
         if !load.try_scan_file(|batch| hashes.extend(hash_rows(&batch.rows, attributes))).await? {
             continue;
@@ -200,7 +239,7 @@ async fn find_changed_rows<L: FileLoad>(
 }
 
 /// Returns the first row of each load of `source` whose reading satisfies `predicate`.
-async fn find_loads<H: History>(
+pub async fn find_loads<H: History>(
     history: &mut H,
     source: &str,
     predicate: impl Fn(Option<&Reading>) -> bool,
