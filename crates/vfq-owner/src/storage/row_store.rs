@@ -299,7 +299,7 @@ impl RowStore {
         let (first_row, rows) = (load.row_log.rows().start, block.row_log.rows());
         if let Some((&gap_end, _)) = self.index.loads.range(first_row..rows.end).next() {
             // An earlier replacement may be the wrong one, so the recovery must start again.
-            self.discard_unconfirmed_loads(first_row)?;
+            self.discard_loads(self.list_discardable_loads(first_row))?;
             self.reconcile_again()?;
             return Err(OwnerError::ReloadTooLong { missing_rows: first_row..gap_end });
         }
@@ -391,8 +391,12 @@ impl RowStore {
             return Ok(());
         }
         let reset_count = self.index.reset_count;
+        let is_replacement = self.loss.is_some() && load.moved_from.is_none();
         self.write_durably(&match omits_attributes {
             true => RowRecord::ReplacementLoad { load, column_digest, reset_count },
+            false if is_replacement => {
+                RowRecord::CompleteReplacementLoad { load, column_digest, reset_count }
+            }
             false => RowRecord::CheckedLoad { load, column_digest, reset_count },
         })
     }
@@ -467,7 +471,11 @@ impl RowStore {
             if self.index.unconfirmed.range(..logged_row_count).next().is_none() {
                 break Some(RowLoss::Diverged { logged_row_count });
             }
-            self.discard_unconfirmed_loads(u64::MAX)?;
+            // A load that may be confirmed is discarded only if no other explains the mismatch.
+            self.discard_loads(match self.list_discardable_loads(logged_row_count).is_empty() {
+                true => self.index.unconfirmed.iter().copied().collect(),
+                false => self.list_discardable_loads(u64::MAX),
+            })?;
         };
         Ok(())
     }
@@ -497,9 +505,11 @@ impl RowStore {
         }
     }
 
-    /// Discards the unconfirmed loads that start before the row `end_row`.
-    fn discard_unconfirmed_loads(&mut self, end_row: u64) -> Result<(), FileError> {
-        self.discard_loads(self.index.unconfirmed.range(..end_row).copied().collect())
+    /// Returns the first rows before `end_row` of the unconfirmed loads that are replacements, or
+    /// were written since the file was read.
+    fn list_discardable_loads(&self, end_row: u64) -> Vec<u64> {
+        let first_rows = self.index.unconfirmed.range(..end_row).copied();
+        first_rows.filter(|row| !self.index.possibly_confirmed.contains(row)).collect()
     }
 
     fn discard_loads(&mut self, first_rows: Vec<u64>) -> Result<(), FileError> {

@@ -51,6 +51,8 @@ pub(super) enum RowRecord<'a> {
     /// Like `CheckedLoad`, for a replacement of missing rows that was read without the attributes of
     /// later rows. If it is the wrong file, it may have omitted their columns.
     ReplacementLoad { load: LoadRecord, column_digest: u64, reset_count: Option<u32> },
+    /// Like `CheckedLoad`, for a replacement of missing rows that was read with every attribute.
+    CompleteReplacementLoad { load: LoadRecord, column_digest: u64, reset_count: Option<u32> },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -109,6 +111,9 @@ pub(super) struct LoadIndex {
     pub loads: BTreeMap<u64, LoadEntry>,
     /// The keys of the `loads` that no checkpoint is known to include.
     pub unconfirmed: BTreeSet<u64>,
+    /// The keys of the `unconfirmed` loads that [`Self::read`] found and that are no replacements.
+    /// The file may have lost their confirmation, or be a copy from before it.
+    pub possibly_confirmed: BTreeSet<u64>,
     /// The keys of the `unconfirmed` loads that fill a gap, and may have other rows than it had.
     /// Their files were not compared with the later loads, so they can repeat those, or they were
     /// read without later attributes.
@@ -145,10 +150,14 @@ impl LoadIndex {
         scan_records(path, |extent, payload| {
             let record = decode(payload).map_err(|error| FileError::invalid(path, error))?;
             index.apply_record(&record, extent);
+            if let RowRecord::Load(load) | RowRecord::CheckedLoad { load, .. } = &record {
+                index.possibly_confirmed.insert(load.row_log.rows().start);
+            }
             let (load, expected_digest) = match record {
                 RowRecord::Load(load) => (load, None),
                 RowRecord::CheckedLoad { load, column_digest, .. }
-                | RowRecord::ReplacementLoad { load, column_digest, .. } => {
+                | RowRecord::ReplacementLoad { load, column_digest, .. }
+                | RowRecord::CompleteReplacementLoad { load, column_digest, .. } => {
                     (load, Some(column_digest))
                 }
                 RowRecord::Column(_) => {
@@ -181,7 +190,8 @@ impl LoadIndex {
             }
             RowRecord::Load(load) => self.apply_load(load, extent, false),
             RowRecord::CheckedLoad { load, reset_count, .. }
-            | RowRecord::ReplacementLoad { load, reset_count, .. } => {
+            | RowRecord::ReplacementLoad { load, reset_count, .. }
+            | RowRecord::CompleteReplacementLoad { load, reset_count, .. } => {
                 self.apply_load(load, extent, matches!(record, RowRecord::ReplacementLoad { .. }));
                 self.reset_count = *reset_count;
             }
@@ -204,6 +214,7 @@ impl LoadIndex {
             RowRecord::Confirm { row_count } => {
                 self.unconfirmed.retain(|first_row| self.loads[first_row].rows.end > *row_count);
                 self.unverified_replacements.retain(|row| self.unconfirmed.contains(row));
+                self.possibly_confirmed.retain(|row| self.unconfirmed.contains(row));
                 self.confirmed_row_count = *row_count;
             }
             RowRecord::Discard { first_rows } => {
@@ -300,6 +311,7 @@ impl LoadIndex {
             }
         }
         self.unconfirmed.remove(&first_row);
+        self.possibly_confirmed.remove(&first_row);
         self.unverified_replacements.remove(&first_row);
     }
 }
@@ -310,7 +322,8 @@ impl LoadRecord {
             Ok(
                 RowRecord::Load(load)
                 | RowRecord::CheckedLoad { load, .. }
-                | RowRecord::ReplacementLoad { load, .. },
+                | RowRecord::ReplacementLoad { load, .. }
+                | RowRecord::CompleteReplacementLoad { load, .. },
             ) if load.has_valid_blocks() => Some(load),
             _ => None,
         })

@@ -171,6 +171,55 @@ async fn short_load_in_a_gap_is_discarded_once_the_right_one_does_not_fit() {
     network.assert_committed_rows(&batches).await;
 }
 
+/// Commits `batches`, and returns a copy of `rows` from before the confirmation of the second.
+async fn back_up_unconfirmed_load(network: &Network, batches: &[RowBatch]) -> Vec<u8> {
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    owner.set_availability(Availability::Offline);
+    let copy_rows = async {
+        let row_count = (batches[0].row_count + batches[1].row_count) as u64;
+        wait_until(|| owner.get_status().stored_row_count == row_count).await;
+        let backup = fs::read(network.get_path("rows")).unwrap();
+        owner.set_availability(Availability::Online);
+        backup
+    };
+    let (result, backup) = tokio::join!(load_batch(&owner, &batches[1]), copy_rows);
+    result.unwrap();
+    owner.shutdown().await;
+    network.start_loaded_owner(batches).await.shutdown().await;
+    backup
+}
+
+#[tokio::test]
+async fn reload_in_the_wrong_order_keeps_the_unconfirmed_load_of_a_backup() {
+    let (network, batches) = (Network::start(), generate_batches::<4>());
+    restore_rows(&network, &back_up_unconfirmed_load(&network, &batches).await);
+    let owner = network.start_owner().await;
+    assert!(matches!(load_batch(&owner, &batches[3]).await, Err(OwnerError::RowsLost(_))));
+    // After the restart, only the file distinguishes the replacement from the load of the backup.
+    owner.shutdown().await;
+    let owner = network.start_owner().await;
+    assert_eq!(load_batch(&owner, &batches[2]).await, Err(OwnerError::LoadDiscarded));
+
+    let expected = RowLoss::Missing { missing_rows: 600..1000, logged_row_count: 1000 };
+    assert_eq!(load_batch(&owner, &batches[2]).await, Err(OwnerError::RowsLost(expected)));
+    load_batch(&owner, &batches[3]).await.unwrap();
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn wrong_replacement_of_a_damaged_load_keeps_a_later_unconfirmed_load() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    restore_rows(&network, &back_up_unconfirmed_load(&network, &batches).await);
+    flip_bit(&network.get_path("rows"), 20);
+    let owner = network.start_owner().await;
+    assert_eq!(
+        load_batch(&owner, &batches[1].slice(50..150)).await,
+        Err(OwnerError::LoadDiscarded)
+    );
+    load_batch(&owner, &batches[0]).await.unwrap();
+    network.assert_committed_rows(&batches).await;
+}
+
 #[tokio::test]
 async fn reset_keeps_a_replacement_only_if_it_has_the_rows_of_the_damaged_load() {
     let batches = generate_batches::<4>();
