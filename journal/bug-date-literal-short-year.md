@@ -7,3 +7,6 @@
   before version 3 keep their meaning.
 - **Test:** `rejects_a_comparison_with_a_date_whose_year_is_abbreviated` failed before.
 - **Cost:** one more difference from DuckDB. As a result of `CASE` or `COALESCE`, the literal is still shown as 0001-02-24.
+
+A model tester of this fix found that a date parameter in text form passed, since the proxy parsed it first. The proxy now applies
+the same rule (`rejects_a_date_with_an_abbreviated_year`).

@@ -14,3 +14,5 @@ Two related leads reproduce and remain open.
 - psqlODBC sends numbers without a type, so `? < ?` compares 9 and 10 as text
   (`test_known_issue_odbc_compares_two_parameters_as_numbers`). A refusal needs the parser to report which placeholders are
   compared with each other, because `? = 'all'` and `? IS NULL` have no inferred type either, and work.
+
+A model tester of this fix found another cost: asyncpg no longer binds a NumPy integer or `Decimal("2.0")` to `LIMIT`. `int` converts them.

@@ -13,3 +13,6 @@
 - **Tests:** `decimal_that_is_cast_to_numeric_keeps_every_digit`, `cast_without_a_scale_rounds_a_double_unless_it_is_a_divisor` and
   `test_parameter_that_is_cast_to_numeric_keeps_every_digit` failed before.
 - **Cost:** a wider difference from DuckDB. A product of such parameters with over 38 digits is an error instead of being rounded.
+
+A model tester of this fix found that psycopg2 writes a small factor as `1.25e-05`, which was a double and was rounded to 0. Any
+literal now keeps its digits in such a cast.

@@ -14,3 +14,8 @@
 - **Cost:** this is a heuristic. A rate that an analyst writes in exactly that layout, with the trailing space, is refused until its
   divisor has a cast. A statement that is reformatted between SQLAlchemy and the proxy is not recognized. The refusal comes after the
   query has run.
+
+A model tester of this fix found two faults. An uppercase aggregate in `text(...)` disabled the check, which it now does only without
+a lowercase one (`rejects_floor_division_beside_an_uppercase_aggregate`). And the parameter 100.0 is bound as an integer, so a rate in
+`text(...)` with that factor is refused (`known_issue_rate_with_a_whole_float_is_no_floor_division`). That regression stays, since the
+wrong number was worse.

@@ -342,6 +342,12 @@ def test_floor_division_by_a_parameter_as_sqlalchemy_writes_it_is_refused(connec
         connection.execute(f"SELECT COUNT(*) / %s::INTEGER {AT_CLINIC}", [2])
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.SyntaxError)
+def test_known_issue_rate_with_a_whole_float_is_no_floor_division(connection):
+    sql = f"SELECT %s * count(*) / count(*) AS n \nFROM records \nWHERE owner_id = {CLINIC_ID}"
+    assert connection.execute(sql, [100.0]).fetchone() == (100,)
+
+
 @pytest.mark.parametrize("is_prepared", [False, True])
 def test_floor_division_as_sqlalchemy_writes_it_is_refused(connection, is_prepared):
     def fetch_row(output):

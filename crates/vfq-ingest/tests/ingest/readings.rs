@@ -45,6 +45,17 @@ fn refuses_a_grown_file_after_a_change_of_the_time_zone() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: `keep` misses a grown file with local times")]
+fn known_issue_keep_adds_no_grown_file_whose_times_became_local() {
+    let flags = format!("{ZONE} --repeated-rows keep");
+    let format_rows = |row_count, time| format_instants(0..row_count).replace("T00:30:00Z", time);
+    let mut owner = MemoryOwner::with_file(format_rows(100, "T20:30:00Z"), &flags);
+    owner.file_name = "export-2.csv";
+    let result = owner.load_file(format_rows(150, "T12:30:00"), &flags);
+    assert_ne!(result, Ok(150), "known issue: `keep` misses a grown file with local times");
+}
+
+#[test]
 fn key_matches_after_a_change_of_an_option() {
     for (column, value, earlier_option, option) in [
         ("service_date", "03/04/2025", "--date-order day-first", "--date-order month-first"),

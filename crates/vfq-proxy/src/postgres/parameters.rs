@@ -2,7 +2,7 @@
 
 use bytes::Buf;
 use vfq_core::value::decode_date;
-use vfq_sql::Parameter;
+use vfq_sql::{Parameter, has_abbreviated_year};
 
 use super::settings::parse_flag;
 use super::types::{EPOCH_DAYS, NUMERIC_NEGATIVE, ScalarType, WireFormat, WireType};
@@ -26,6 +26,7 @@ fn parse_scalar(text: &str, scalar: ScalarType) -> Option<Parameter> {
     match scalar {
         ScalarType::Text | ScalarType::Varchar => Some(Parameter::Text(text.to_owned())),
         ScalarType::Bool => parse_flag(text).map(Parameter::Boolean),
+        ScalarType::Date if has_abbreviated_year(text) => None,
         ScalarType::Date => remove_time_zone(text).parse().ok().map(Parameter::Date),
         ScalarType::Float4 => {
             Parameter::parse_number(&text.trim().parse::<f32>().ok()?.to_string()).ok()
@@ -186,6 +187,14 @@ mod tests {
         for text in ["2024-01-01 12:00:00", "2024-01-01 12:00:00+00", "2024-01-01 BC +00"] {
             assert_eq!(parse_scalar(text, ScalarType::Date), None, "{text}");
         }
+    }
+
+    #[test]
+    fn rejects_a_date_with_an_abbreviated_year() {
+        for text in ["24-06-01", "01-02-24", " 124-06-01"] {
+            assert_eq!(parse_scalar(text, ScalarType::Date), None, "{text}");
+        }
+        assert!(parse_scalar("0001-01-01", ScalarType::Date).is_some());
     }
 
     #[test]

@@ -206,7 +206,11 @@ impl GroupScope<'_> {
             self.names.parameter_types.is_some_and(|types| types.record_type(operand, cell_type));
         let operand = match Literal::parse(operand)? {
             _ if is_placeholder => build_constant(1.into()),
-            Some(Literal::Number(number)) if self.names.is_legacy => build_constant(number),
+            Some(Literal::Number(number))
+                if self.names.is_legacy || self.is_unconstrained_numeric(data_type) =>
+            {
+                build_constant(number)
+            }
             Some(literal @ Literal::Number(_)) => self.resolve_literal(operand, &literal)?,
             _ => self.resolve_number(operand)?,
         };

@@ -244,16 +244,17 @@ pub(super) fn check_year_digits(mut syntax: &Expr) -> Translation<()> {
             _ => return Ok(()),
         };
     };
-    match text
-        .split(|character: char| !character.is_ascii_digit())
-        .find(|digits| !digits.is_empty())
-    {
-        Some(year) if year.len() < 4 => Err(Diagnostic::at(
-            syntax,
-            format!("the date {text:?} needs a year of 4 digits, in the form YYYY-MM-DD"),
-        )),
-        _ => Ok(()),
+    if has_abbreviated_year(&text) {
+        let message = format!("the date {text:?} needs a year of 4 digits, in the form YYYY-MM-DD");
+        return Err(Diagnostic::at(syntax, message));
     }
+    Ok(())
+}
+
+/// Returns whether the first number of the date `text` has under 4 digits.
+pub fn has_abbreviated_year(text: &str) -> bool {
+    let mut numbers = text.split(|character: char| !character.is_ascii_digit());
+    numbers.find(|digits| !digits.is_empty()).is_some_and(|year| year.len() < 4)
 }
 
 fn parse_date(text: &str) -> Result<NaiveDate, String> {

@@ -35,6 +35,7 @@ use self::description::ParameterTypes;
 pub use self::description::{ParameterType, StatementTypes};
 pub use self::error::SqlError;
 use self::error::{Diagnostic, Translation};
+pub use self::literal::has_abbreviated_year;
 pub use self::parameters::{BoundSql, Parameter, Template};
 use self::scalar::Scope;
 pub use self::script::split_statements;
@@ -79,9 +80,11 @@ pub(crate) fn parse_view_query(sql: &str, schema: &[Attribute]) -> Result<Query,
 /// Only the layout distinguishes that from a rate: SQLAlchemy writes the outputs on one line that
 /// ends with a space, aggregates in lowercase, and no line break before `GROUP BY` or `ORDER BY`.
 pub fn check_floor_division(sql: &str, schema: &[Attribute]) -> Result<(), SqlError> {
+    let contains_any = |texts: [&str; 2]| texts.iter().any(|text| sql.contains(text));
     let is_from_sqlalchemy = (sql.split_once(" \nFROM "))
         .is_some_and(|(outputs, _)| outputs.starts_with("SELECT ") && !outputs.contains('\n'))
-        && !["COUNT(", "SUM(", "\nGROUP BY", "\nORDER BY"].iter().any(|text| sql.contains(text));
+        && (contains_any(["count(", "sum("]) || !contains_any(["COUNT(", "SUM("]))
+        && !contains_any(["\nGROUP BY", "\nORDER BY"]);
     if is_from_sqlalchemy && sql.contains(" / ") {
         translate_sql(sql, Scope { is_from_sqlalchemy, ..Scope::new(schema) })?;
     }

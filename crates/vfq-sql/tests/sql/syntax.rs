@@ -125,6 +125,14 @@ fn decimal_that_is_cast_to_numeric_keeps_every_digit() {
         assert_eq!(parse_output(&format!("{operand}::NUMERIC")), parse_output(operand));
     }
     assert_eq!(parse_output("3 / -0.0012 ::NUMERIC"), parse_output("3 / (-1 * 0.0012)"));
+    assert_eq!(parse_output("COUNT(*) * 1.25e-05::NUMERIC"), parse_output("COUNT(*) * 0.0000125"));
+}
+
+#[test]
+fn rejects_floor_division_beside_an_uppercase_aggregate() {
+    let sql = "SELECT count(*) / count(age) AS n \nFROM records \nHAVING COUNT(*) > 1";
+    let error = vfq_sql::check_floor_division(sql, &build_base_schema()).unwrap_err();
+    assert!(error.message.contains("integer division"), "{}", error.message);
 }
 
 #[test]
