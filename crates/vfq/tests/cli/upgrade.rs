@@ -146,14 +146,28 @@ fn released_network_opens_whole_and_keeps_one_history_through_the_upgrade() {
 
 #[test]
 fn network_of_format_2_opens_whole_and_keeps_one_history() {
+    assert_network_opens_whole("network-v2", 14_001, 55_526, "owner-3-version-2.fraud");
+}
+
+#[test]
+fn network_of_format_3_opens_whole_and_keeps_one_history() {
+    assert_network_opens_whole("network-v3", 14_701, 56_107, "owner-3-version-2.fraud");
+}
+
+fn assert_network_opens_whole(
+    fixture: &str,
+    first_port: u16,
+    min_row_count: u64,
+    fraud_file: &str,
+) {
     let mut ports = PortAllocator::default();
-    let cluster = start_released_network("network-v2", 14_001, &mut ports);
+    let cluster = start_released_network(fixture, first_port, &mut ports);
     let output = cluster.run_query(
         &["--min-coverage", "0.7", "--save", &cluster.get_path("new.vfq")],
         "SELECT COUNT(*) FROM records",
     );
     let answer = output.assert_success().parse_json();
-    assert!(answer["rows"][0][0].as_u64() >= Some(55_526), "{answer}");
+    assert!(answer["rows"][0][0].as_u64() >= Some(min_row_count), "{answer}");
     assert_eq!(answer["included"].as_array().unwrap().len(), 4, "{answer}");
     assert_eq!(answer["excluded"][0]["reason"], "suspended");
 
@@ -176,17 +190,26 @@ fn network_of_format_2_opens_whole_and_keeps_one_history() {
         json!([["E11.9", 1, null], ["I10", 2, null], [null, 3, "133.5"]])
     );
     cluster
-        .run_command("evidence --trust DIR/trust.toml DIR/data/auditor/owner-3-version-2.fraud")
+        .run_command(&format!("evidence --trust DIR/trust.toml DIR/data/auditor/{fraud_file}"))
         .assert_success();
     assert_one_history(&cluster, &["answers/round", "answers/last", "new"]);
 }
 
 #[test]
 fn answers_of_format_2_keep_their_values() {
-    let directory = get_fixture_path("network-v2/cluster");
+    assert_answers_keep_their_values("network-v2", 11);
+}
+
+#[test]
+fn answers_of_format_3_keep_their_values() {
+    assert_answers_keep_their_values("network-v3", 8);
+}
+
+fn assert_answers_keep_their_values(fixture: &str, answer_count: usize) {
+    let directory = get_fixture_path(fixture).join("cluster");
     let paths = fs::read_dir(directory.join("answers")).unwrap().map(|entry| entry.unwrap().path());
     let paths = Vec::from_iter(paths.filter(|path| path.extension().unwrap() == "vfq"));
-    assert_eq!(paths.len(), 11);
+    assert_eq!(paths.len(), answer_count);
     let select_members = |reports: Value| {
         let reports = reports.as_array().cloned().unwrap_or_else(|| vec![reports]);
         let members = ["columns", "rows", "assurance", "coverage", "included", "excluded"];
