@@ -157,3 +157,15 @@ fn source_with_fewer_columns_repeats_rows() {
     let input = "claim_id,service_date,diagnosis_code\nK2,2026-03-02,E119\n";
     assert_eq!(open_owner().load_file(input, &format!("{KEY} --source billing")), Ok(0));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a released file is no prefix of one with another column")]
+fn known_issue_released_file_is_a_prefix_of_one_with_another_column() {
+    let text = read_file("ages.csv").replace('\n', ",\n").replacen(",\n", ",sex\n", 1);
+    let result = open_owner().load_file(text + "2026-06-02,9,F\n", "");
+    assert_eq!(
+        result,
+        Ok(1),
+        "known issue: a released file is no prefix of one with another column"
+    );
+}

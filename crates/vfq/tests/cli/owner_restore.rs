@@ -41,6 +41,26 @@ fn cumulative_export_restores_the_rows_that_a_reset_gave_up() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a cumulative file is refused after a reset")]
+fn known_issue_cumulative_files_without_a_key_load_again_after_a_reset() {
+    let clinic = Clinic::start();
+    let ingest_ages = |row_count| {
+        let rows = String::from_iter((0..row_count).map(|age| format!("{age}\n")));
+        clinic.ingest_text("", &format!("age\n{rows}"))
+    };
+    ingest_ages(20).assert_success();
+    ingest_ages(35).assert_success();
+    damage_first_load(&clinic);
+    reset_owner(&clinic);
+    ingest_ages(20).assert_success();
+    let output = ingest_ages(35);
+    assert!(
+        output.stdout.ends_with("with 35 rows\n"),
+        "known issue: a cumulative file is refused after a reset: {output:?}"
+    );
+}
+
+#[test]
 fn loads_lists_a_file_that_added_no_row_once() {
     let clinic = Clinic::start();
     for claim_ids in [0..10, 3..8, 3..8, 10..12] {
