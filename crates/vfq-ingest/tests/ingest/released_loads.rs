@@ -161,8 +161,9 @@ fn source_with_fewer_columns_repeats_rows() {
 #[test]
 #[should_panic(expected = "known issue: a released file is no prefix of one with another column")]
 fn known_issue_released_file_is_a_prefix_of_one_with_another_column() {
-    let text = read_file("ages.csv").replace('\n', ",\n").replacen(",\n", ",sex\n", 1);
-    let result = open_owner().load_file(text + "2026-06-02,9,F\n", "");
+    assert_eq!(open_owner().load_file(read_file("claims.csv") + "N9,2026-06-02,,\n", ""), Ok(1));
+    let text = read_file("claims.csv").replace('\n', ",\n").replacen(",\n", ",ward\n", 1);
+    let result = open_owner().load_file(text + "N9,2026-06-02,,,A\n", "");
     assert_eq!(
         result,
         Ok(1),
