@@ -159,14 +159,13 @@ fn source_with_fewer_columns_repeats_rows() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a released file is no prefix of one with another column")]
+#[should_panic(expected = "known issue: another column hides a released prefix")]
 fn known_issue_released_file_is_a_prefix_of_one_with_another_column() {
-    assert_eq!(open_owner().load_file(read_file("claims.csv") + "N9,2026-06-02,,\n", ""), Ok(1));
-    let text = read_file("claims.csv").replace('\n', ",\n").replacen(",\n", ",ward\n", 1);
-    let result = open_owner().load_file(text + "N9,2026-06-02,,,A\n", "");
-    assert_eq!(
-        result,
-        Ok(1),
-        "known issue: a released file is no prefix of one with another column"
-    );
+    let load_text = |text: &str| {
+        MemoryOwner { file_name: "/tmp/exports/claims.csv", ..open_owner() }.load_file(text, "")
+    };
+    let text = read_file("claims.csv") + "K4,2026-06-02,I10,40\n";
+    assert_eq!(load_text(&text), Ok(1));
+    let result = load_text(&text.replace('\n', ",\n").replacen(",\n", ",ward\n", 1));
+    assert_eq!(result, Ok(1), "known issue: another column hides a released prefix");
 }
