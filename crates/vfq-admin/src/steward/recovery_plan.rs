@@ -220,8 +220,9 @@ impl<'a> RecoveryPlan<'a> {
             return self.restore_owner(saved, lost);
         };
         self.add_line(format_args!(
-            "Lost: the reset of owner {name:?}, whose next root is unknown. Repeat it once the \
-             owner has loaded all rows that it should have."
+            "Lost: the reset of owner {name:?}, whose next root is unknown. If it removed or \
+             changed rows, stop the owner, repeat the reset, and then load its later files. \
+             Otherwise, repeat it once the owner has loaded all rows that it should have."
         ));
         self.restore_owner(saved, &OwnerRecord { reset_count, ..lost.clone() });
     }

@@ -332,6 +332,32 @@ fn saved_reset_does_not_void_a_surviving_root() {
     assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
 }
 
+/// Starts the clinic, and returns the exit code of a load of one row.
+fn load_row_after_start(deployment: &mut Deployment) -> Option<i32> {
+    deployment.start_server("clinic");
+    fs::write(deployment.get_path("late.csv"), "age\n9\n").unwrap();
+    deployment
+        .run_command("owner ingest --config clinic/owner.toml --timeout 15 late.csv")
+        .exit_code
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lost reset stops its owner")]
+fn known_issue_owner_loads_rows_after_the_loss_of_a_reset_that_removed_some() {
+    let mut deployment = start_with_lagging_node();
+    deployment.kill_server("clinic");
+    fs::remove_dir_all(deployment.get_path("clinic/data")).unwrap();
+    deployment.repeat_command(&format!("owner reset {STEWARD} 0"));
+    deployment.start_server("clinic");
+    deployment.ingest_text("clinic", "age\n3\n");
+    deployment.kill_server("clinic");
+    deployment.replace_lost_majority();
+    restart_coordinators(&mut deployment);
+    deployment.recover_network();
+    let exit_code = load_row_after_start(&mut deployment);
+    assert_eq!(exit_code, Some(0), "known issue: a lost reset stops its owner");
+}
+
 #[test]
 fn restores_a_reset_that_no_coordinator_remembers() {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
@@ -380,8 +406,8 @@ fn second_disaster_keeps_the_exclusion_of_an_epoch_that_no_coordinator_has_seen(
     assert_eq!(list_values(&deployment, "owners", "status"), [json!("no_root")]);
 }
 
-#[test]
-fn recovers_although_the_block_of_the_saved_checkpoint_is_damaged() {
+/// Returns a network whose saved checkpoint and last root are in a block that no node has intact.
+fn recover_with_damaged_block() -> Deployment {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
     deployment.ingest_text("clinic", "age\n1\n");
     deployment.repeat_command(&format!("steward upgrade {STEWARD}"));
@@ -404,7 +430,21 @@ fn recovers_although_the_block_of_the_saved_checkpoint_is_damaged() {
     }
     deployment.replace_lost_majority();
     deployment.recover_network();
-    assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
+    deployment
+}
+
+#[test]
+fn recovers_although_the_block_of_the_saved_checkpoint_is_damaged() {
+    assert_eq!(recover_with_damaged_block().query_rows("", SQL), json!([[2]]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a load waits for a receipt in a damaged block")]
+fn known_issue_owner_loads_rows_although_the_block_of_its_root_is_damaged() {
+    let mut deployment = recover_with_damaged_block();
+    deployment.kill_server("clinic");
+    let exit_code = load_row_after_start(&mut deployment);
+    assert_eq!(exit_code, Some(0), "known issue: a load waits for a receipt in a damaged block");
 }
 
 #[test]
