@@ -406,12 +406,11 @@ fn second_disaster_keeps_the_exclusion_of_an_epoch_that_no_coordinator_has_seen(
     assert_eq!(list_values(&deployment, "owners", "status"), [json!("no_root")]);
 }
 
-/// Returns a network whose saved checkpoint and last root are in a block that no node has intact.
-fn recover_with_damaged_block() -> Deployment {
+/// Returns a network in which no node has an intact block with its first root and the writes of `prepare`.
+fn recover_with_damaged_block(prepare: impl FnOnce(&mut Deployment)) -> Deployment {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
     deployment.ingest_text("clinic", "age\n1\n");
-    deployment.repeat_command(&format!("steward upgrade {STEWARD}"));
-    deployment.ingest_text("clinic", "age\n2\n");
+    prepare(&mut deployment);
     extend_log(&deployment);
     deployment.wait_until_all_nodes_are_current();
     // A restart compacts raft.wal, from which the blocks would be rebuilt.
@@ -435,14 +434,17 @@ fn recover_with_damaged_block() -> Deployment {
 
 #[test]
 fn recovers_although_the_block_of_the_saved_checkpoint_is_damaged() {
-    assert_eq!(recover_with_damaged_block().query_rows("", SQL), json!([[2]]));
+    let deployment = recover_with_damaged_block(|deployment| {
+        deployment.repeat_command(&format!("steward upgrade {STEWARD}"));
+        deployment.ingest_text("clinic", "age\n2\n");
+    });
+    assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
 }
 
 #[test]
 #[should_panic(expected = "known issue: a load waits for a receipt in a damaged block")]
 fn known_issue_owner_loads_rows_although_the_block_of_its_root_is_damaged() {
-    let mut deployment = recover_with_damaged_block();
-    deployment.kill_server("clinic");
+    let mut deployment = recover_with_damaged_block(|deployment| deployment.kill_server("clinic"));
     let exit_code = load_row_after_start(&mut deployment);
     assert_eq!(exit_code, Some(0), "known issue: a load waits for a receipt in a damaged block");
 }
