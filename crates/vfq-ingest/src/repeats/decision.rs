@@ -179,7 +179,8 @@ pub async fn check_new_source<L: FileLoad>(
     let columns = check_unnamed_loads(load, index, declarations, selection, None).await?;
     for recorded in index.list_value_options("") {
         let checking = async {
-            let mut is_changed = find_changed_rows(load, declarations, &columns, recorded).await?;
+            let mut is_changed =
+                find_changed_rows(load, declarations, &columns, "", recorded).await?;
             remove_items(&mut is_changed, &selection.is_omitted);
             if is_changed.contains(&true) {
                 let loads = find_loads(load, "", |reading| {

@@ -3,7 +3,12 @@
 //! If a load had other options, the file is read again with those. If it had another kind of
 //! timestamp, only values can be compared, and the user decides about the rows that share them.
 
+use std::collections::BTreeSet;
+
+use chrono::{DateTime, Datelike};
 use rustc_hash::FxHashSet;
+use vfq_core::schema::ValueType;
+use vfq_rows::Column;
 
 use super::comparison::{Comparison, NewFile, Pass};
 use super::decision::{MatchSummary, Selection, read_new_file};
@@ -44,12 +49,14 @@ pub async fn check_earlier_options<L: FileLoad>(
         let Some(EarlierMatches { rows, is_ambiguous }) = result? else { continue };
         if is_ambiguous {
             let flag = declarations.options.repeated_rows.filter(|_| !declarations.is_action_saved);
-            if flag == Some(RepeatedRows::Keep) {
+            if declarations.accepts_spellings() {
                 let notice = "rows added although they match stored rows in another date order";
                 selection.notices.push(format!("{notice}: {}", rows.summary.row_count));
                 continue;
             }
-            if flag.is_none() || declarations.options.changed_rows.is_none() {
+            if matches!(flag, None | Some(RepeatedRows::Keep))
+                || declarations.options.changed_rows.is_none()
+            {
                 let (evidence, _) = rows.summary.describe(load, columns).await?;
                 return Err(LoadError::Refused(Refusal::ChangedDateOrder(evidence).into()));
             }
@@ -143,7 +150,7 @@ async fn match_with_options<L: FileLoad>(
     is_omitted: &[bool],
 ) -> Result<Option<EarlierMatches>, LoadError<L::Error>> {
     let (source, current) = (declarations.options.get_source(), &columns.reading.options);
-    let is_changed = find_changed_rows(load, declarations, columns, recorded).await?;
+    let is_changed = find_changed_rows(load, declarations, columns, source, recorded).await?;
     let is_candidate = |row: usize| is_changed[row] && !is_omitted[row];
     if !(0..is_changed.len()).any(is_candidate) {
         return Ok(None);
@@ -205,6 +212,7 @@ pub async fn find_changed_rows<L: FileLoad>(
     load: &mut L,
     declarations: &Declarations<'_>,
     columns: &FileColumns,
+    source: &str,
     recorded: Option<&ValueOptions>,
 ) -> Result<Vec<bool>, L::Error> {
     let (attributes, current) = (&columns.stated_attributes, &columns.reading.options);
@@ -216,11 +224,15 @@ pub async fn find_changed_rows<L: FileLoad>(
         }
         None => current.without_time_zone().list_fallbacks(current),
     };
+    // If the stored rows and the file each have a day above 12, the export has changed its order.
+    let is_order_confirmed = recorded.is_some_and(|options| options.has_other_date_order(current))
+        && has_unambiguous_date(load, source, recorded).await?;
     for options in fallbacks.into_iter().take_while(|options| *options != columns.reading.options) {
-        let (options, mut hashes) = (
-            options.override_with_fallback(declarations.options, &columns.reading.options),
-            Vec::new(),
-        );
+        let options = match is_order_confirmed && options.has_other_date_order(current) {
+            true => options.override_options(declarations.options.clone()),
+            false => options.override_with_fallback(declarations.options, current),
+        };
+        let mut hashes = Vec::new();
         load.set_options(options.clone());
         if !load.try_scan_file(|batch| hashes.extend(hash_rows(&batch.rows, attributes))).await? {
             continue;
@@ -236,6 +248,36 @@ pub async fn find_changed_rows<L: FileLoad>(
         return Ok(is_changed);
     }
     Ok(Vec::new())
+}
+
+/// Returns whether a load of `source` with the `recorded` options has stored a day above 12.
+async fn has_unambiguous_date<H: History>(
+    history: &mut H,
+    source: &str,
+    recorded: Option<&ValueOptions>,
+) -> Result<bool, H::Error> {
+    let attributes: BTreeSet<_> = (history.attributes().iter())
+        .filter(|(_, attribute)| attribute.value_type == ValueType::Date)
+        .map(|(id, _)| *id)
+        .collect();
+    let is_unambiguous = |days: &i64| {
+        DateTime::from_timestamp(days.saturating_mul(86_400), 0).is_some_and(|date| date.day() > 12)
+    };
+    let first_rows =
+        find_loads(history, source, |reading| reading.map(|reading| &reading.options) == recorded)
+            .await?;
+    let mut is_found = false;
+    for load in history.list_loads(0).await? {
+        if !is_found && first_rows.contains(&load.rows.start) {
+            let scanning = history.scan_rows(load.rows, &attributes, |batch, _| {
+                is_found |= attributes.iter().filter_map(|id| batch.columns.get(id)).any(|column| {
+                    matches!(column, Column::Integers(days) if days.iter().any(is_unambiguous))
+                });
+            });
+            scanning.await?;
+        }
+    }
+    Ok(is_found)
 }
 
 /// Returns the first row of each load of `source` whose reading satisfies `predicate`.

@@ -134,9 +134,10 @@ pub enum Refusal {
     ChangedOptions(Evidence),
     #[error(
         "{0} match stored rows if they are read with the earlier order of day and month. If the \
-         export has changed its order, they are new records: pass --repeated-rows keep. If the \
-         earlier order was wrong, they were stored with wrong dates. {RESET_HINT}. To keep the \
-         wrong dates and add only the other rows, pass --repeated-rows skip --changed-rows skip"
+         export has changed its order, they are new records: pass --repeated-rows skip-identical \
+         and an unused --load-id. If the earlier order was wrong, they were stored with wrong \
+         dates. {RESET_HINT}. To keep the wrong dates and add only the other rows, pass \
+         --repeated-rows skip --changed-rows skip"
     )]
     ChangedDateOrder(Evidence),
     #[error(

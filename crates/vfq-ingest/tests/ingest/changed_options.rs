@@ -6,6 +6,7 @@ use crate::owner::MemoryOwner;
 
 const DATE_KEY: &str = "--id-column patient --id-column service_date";
 const SKIP_CHANGED: &str = "--changed-rows skip";
+const SKIP_IDENTICAL: &str = "--repeated-rows skip-identical";
 const CHANGED_ORDER: &[&str] = &["order of day and month"];
 const ORDER_OPTIONS: [[&str; 2]; 2] = [
     ["--date-order month-first", "--date-order day-first"],
@@ -35,9 +36,48 @@ fn changed_rows_does_not_skip_new_records_in_another_date_order() {
             owner.is_action_saved = true;
             owner.assert_refusal(&input, &format!("{flags} --repeated-rows skip"), CHANGED_ORDER);
             owner.is_action_saved = false;
-            assert_eq!(owner.load_file(&input, &format!("{flags} --repeated-rows keep")), Ok(1));
+            owner.has_load_id = true;
+            assert_eq!(owner.load_file(&input, &format!("{flags} {SKIP_IDENTICAL}")), Ok(1));
         }
     }
+}
+
+#[test]
+fn export_with_days_above_12_may_change_its_date_order() {
+    for [earlier_order, order] in ORDER_OPTIONS.into_iter().chain([["", ""]]) {
+        for mode in [DATE_KEY, SKIP_IDENTICAL, &format!("{SKIP_IDENTICAL} {SKIP_CHANGED}")] {
+            let earlier = format_visits("03/D/2025", 1..32);
+            let mut owner = create_owner(&earlier, &format!("{mode} {earlier_order}"));
+            let input = format_visits("D/03/2025", 25..32) + "P1,03/04/2025,7\n";
+            assert_eq!(owner.load_file(input, &format!("{mode} {order}")), Ok(1));
+        }
+    }
+}
+
+#[test]
+fn keep_with_a_key_does_not_add_the_overlap_of_a_corrected_date_order() {
+    let flags = format!("{DATE_KEY} --repeated-rows keep --date-order");
+    let mut owner =
+        create_owner(&format_visits("D/03/2025", 1..9), &format!("{flags} month-first"));
+    for action in ["", SKIP_CHANGED] {
+        let flags = format!("{flags} day-first {action}");
+        owner.assert_refusal(format_visits("D/03/2025", 5..13), &flags, CHANGED_ORDER);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stored day above 12 hides a load with swapped dates")]
+fn known_issue_corrected_date_order_matches_after_a_load_with_a_day_above_12() {
+    let [earlier_flags, flags] = ORDER_OPTIONS[0].map(|order| format!("{DATE_KEY} {order}"));
+    let mut owner = create_owner(&format_visits("02/D/2025", 20..25), &earlier_flags);
+    assert_eq!(owner.load_file(format_visits("D/03/2025", 1..11), &earlier_flags), Ok(10));
+    owner.file_name = "export-3.csv";
+    let result = owner.load_file(format_visits("D/03/2025", 6..16), &flags);
+    assert_ne!(
+        result,
+        Ok(10),
+        "known issue: a stored day above 12 hides a load with swapped dates"
+    );
 }
 
 #[test]
