@@ -143,10 +143,11 @@ pub enum Refusal {
     #[error(
         "{0} have the values of stored rows, but their timestamps cannot be compared, because only \
          one file has UTC offsets or their spelling has changed. If only --date-format was added, \
-         or the only change is the Z of times in UTC, pass --repeated-rows skip-identical and an \
-         unused --load-id. Otherwise, if they are repeats, pass \
-         --repeated-rows skip-equal. If every row is a new record, pass --repeated-rows keep and, \
-         if that is refused too, an unused --source NAME"
+         or the only change is the Z of UTC times in an unmapped column, pass --repeated-rows \
+         skip-identical and an unused --load-id. If a mapped date gained or lost its Z, remove the \
+         repeated rows from the file first, since their dates can differ. Otherwise, if they are \
+         repeats, pass --repeated-rows skip-equal. If every row is a new record, pass \
+         --repeated-rows keep and, if that is refused too, an unused --source NAME"
     )]
     RespelledTimestamps(Evidence),
     #[error(

@@ -219,3 +219,13 @@ fn known_issue_mapped_utc_midnight_matches_its_instant_in_another_offset() {
     let result = MemoryOwner::with_file(earlier, SKIP).load_file(input, SKIP);
     assert_ne!(result, Ok(1), "known issue: a midnight in UTC equals only its bare date");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a mapped time that gains its Z has another date")]
+fn known_issue_mapped_utc_time_matches_after_it_gains_its_z() {
+    let flags = format!("{SKIP} {ZONE}");
+    let mut owner = MemoryOwner::with_file(format_instants(0..10).replace('Z', ""), &flags);
+    (owner.file_name, owner.has_load_id) = ("export-2.csv", true);
+    let result = owner.load_file(format_instants(5..15), &flags);
+    assert_ne!(result, Ok(10), "known issue: a mapped time that gains its Z has another date");
+}
