@@ -168,3 +168,14 @@ fn new_source_is_compared_under_the_options_of_loads_without_a_source() {
         assert_eq!(owner.load_file(format_file(7..17, 8), &flags), Ok(1));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: `keep` misses a grown file that has fewer rows")]
+fn known_issue_keep_adds_no_grown_file_that_has_fewer_rows() {
+    let earlier = "claim,service_date,dispense_amount\nC1,2025-01-01,30\nC2,2025-01-02,30\nSubtotal,,60\n\
+        C3,2025-02-01,30\nC4,2025-02-02,30\nSubtotal,,60\n";
+    let flags = format!("--repeated-rows keep {SKIP_CHANGED} --totals-rows");
+    let result = create_owner(earlier, &format!("{flags} keep"))
+        .load_file(format!("{earlier}C5,2025-03-01,30\n"), &format!("{flags} skip"));
+    assert_ne!(result, Ok(5), "known issue: `keep` misses a grown file that has fewer rows");
+}

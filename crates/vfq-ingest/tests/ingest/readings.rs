@@ -229,3 +229,16 @@ fn known_issue_mapped_utc_time_matches_after_it_gains_its_z() {
     let result = owner.load_file(format_instants(5..15), &flags);
     assert_ne!(result, Ok(10), "known issue: a mapped time that gains its Z has another date");
 }
+
+#[test]
+#[should_panic(expected = "known issue: without a key, a mapped non-ISO time is compared as text")]
+fn known_issue_mapped_time_matches_in_a_non_iso_spelling_without_a_key() {
+    let [earlier, input] =
+        ["2025-03-21 12:30:00", "03/21/2025 12:30"].map(|time| format_row("service_date", time));
+    let result = MemoryOwner::with_file(earlier, SKIP).load_file(input, SKIP);
+    assert_ne!(
+        result,
+        Ok(1),
+        "known issue: without a key, a mapped non-ISO time is compared as text"
+    );
+}
