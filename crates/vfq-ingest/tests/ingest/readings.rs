@@ -73,9 +73,16 @@ fn key_matches_after_a_change_of_an_option() {
         let mut owner =
             MemoryOwner::with_file(format_row(column, value), &format!("{key} {earlier_option}"));
         let (input, flags) =
-            (format!("age;{column}\n8;{value}\n7;{value}\n"), format!("{key} {option} {SKIP}"));
-        owner.assert_refusal(&input, &flags, &["were stored with", "--changed-rows skip"]);
-        assert_eq!(owner.load_file(&input, &format!("{flags} --changed-rows skip")), Ok(1));
+            (format!("age;{column}\n8;{value}\n7;{value}\n"), format!("{key} {option}"));
+        let (expected_texts, action) = match column {
+            "service_date" => (&["order of day and month", "--changed-rows skip"][..], SKIP),
+            _ => (CHANGED_OPTIONS, ""),
+        };
+        owner.assert_refusal(&input, &flags, expected_texts);
+        assert_eq!(
+            owner.load_file(&input, &format!("{flags} {action} --changed-rows skip")),
+            Ok(1)
+        );
     }
 }
 
