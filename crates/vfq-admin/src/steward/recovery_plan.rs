@@ -180,6 +180,26 @@ impl<'a> RecoveryPlan<'a> {
         let (mut restoration, logged) =
             (OwnerRestoration::from(lost), OwnerRestoration::from(&kept));
         restoration.attributes.retain(|&(id, _)| self.has_attribute(abandoned.catalog(), id));
+        // The owner has yet to compare its rows with the root that an earlier disaster lost. If its
+        // larger root is lost too, a restoration cannot state both, so it states one that no rows
+        // match: the larger `row_count` with the earlier `row_log_root`.
+        if let RootState::Incomplete { row_count: row_count @ 1.., row_log_root, .. } =
+            lost.root_state
+            && row_count < restoration.row_count
+        {
+            let has_larger_root = logged.reset_count == restoration.reset_count
+                && logged.row_log_root == restoration.row_log_root;
+            restoration.row_log_root = row_log_root;
+            if has_larger_root {
+                restoration.row_count = row_count;
+            } else if kept.reset_count < lost.reset_count || restoration.needs_row_comparison(&kept)
+            {
+                self.add_line(format_args!(
+                    "Excluded: owner {name:?}, until it is reset, because two disasters have lost \
+                     its roots. After the reset, it must load every file that it lacks."
+                ));
+            }
+        }
         // Only a later reset can have preceded such a limit.
         if restoration.row_count > kept.enrollment.body.max_rows {
             restoration.row_count = 0;
@@ -446,6 +466,27 @@ mod tests {
                     assert_eq!(report.contains(&expected), !lost.is_empty(), "{report}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn restores_the_exclusion_of_an_owner_whose_root_exceeds_a_lost_one() {
+        let (mut registry, owner) = (TestRegistry::new(1), OwnerId(0));
+        let survivors = [100, 350].map(|row_count| {
+            registry.publish_root(owner, row_count, [vfq_core::hash::Hash::ZERO; _]).unwrap();
+            registry.state().clone()
+        });
+        let (key, row_log_root) = (derive_key("steward", 0), vfq_core::hash::Hash([1; 32]));
+        let build_exclusion =
+            |row_count| RootState::Incomplete { is_reset: false, row_count, row_log_root };
+        let mut lost = registry.state().get_owner(owner).unwrap().clone();
+        lost.root_state = build_exclusion(300);
+        for (survivor, expected_row_count) in survivors.into_iter().zip([350, 300]) {
+            let mut plan = RecoveryPlan::new(survivor, &key);
+            plan.restore_owner(registry.state(), &lost);
+            let root_state = plan.state.get_owner(owner).unwrap().root_state;
+            assert_eq!(root_state, build_exclusion(expected_row_count));
+            assert_eq!(plan.report.contains("until it is reset"), expected_row_count == 350);
         }
     }
 
