@@ -54,7 +54,12 @@ impl StewardSession {
         }
         let session = open_session(config_file, None).await?;
         let check_error = match Steward::open(config_file) {
-            Ok(steward) => steward.check_saved_state().await.err(),
+            Ok(steward) => match steward.check_saved_state().await {
+                Err(AdminError::Unavailable(_)) if steward.has_saved_changes(&session.state()) => {
+                    None
+                }
+                result => result.err(),
+            },
             Err(_) => None,
         };
         let check_error = match check_error {

@@ -263,6 +263,28 @@ fn resets_and_changes_views_although_its_files_cannot_be_written() {
 }
 
 #[test]
+fn saves_its_changes_although_it_reaches_only_coordinators() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.repeat_command(&format!("view retire {STEWARD} 0"));
+    deployment.ingest_text("clinic", "age\n1\n");
+    // The nodes do not restart, so they do not listen on the addresses in the steward's file.
+    for name in NODES {
+        deployment.forget_ports(name);
+        deployment.initialize_party("registry", name);
+        let command = format!("steward rotate {STEWARD} --offline {name}.csv");
+        deployment.run_command(&command).assert_success();
+    }
+    let read_state_file = || fs::read(deployment.get_path("steward/state.vfq")).unwrap();
+    let previous_state = read_state_file();
+    // The synchronization that follows a reset can time out.
+    let is_saved = (0..3).any(|_| {
+        deployment.repeat_command(&format!("owner reset {STEWARD} 0"));
+        read_state_file() != previous_state
+    });
+    assert!(is_saved, "no reset was saved in state.vfq");
+}
+
+#[test]
 fn repeated_retirement_keeps_an_attribute_that_was_announced_again() {
     let deployment = Deployment::start(FormatVersion::CURRENT);
     let wait_for_attribute = |kind: &str| {
