@@ -43,9 +43,10 @@ pub enum OwnerError {
     )]
     ReloadTooLong { missing_rows: Range<u64> },
     #[error(
-        "the stored rows differ from the committed ones, so this load and every other uncommitted \
-         load were discarded; load the committed files again, in their original order and with \
-         their original options. {GROWN_FILE_HINT}"
+        "the stored rows differ from the committed ones, so this load and other uncommitted \
+         replacements were discarded; load the committed files again, in their original order and \
+         with their original options. An uncommitted load from a backup or an earlier release is \
+         kept, so if the right files fail too, restore a backup without it first. {GROWN_FILE_HINT}"
     )]
     LoadDiscarded,
     #[error("the load was interrupted and stored nothing; repeat it")]

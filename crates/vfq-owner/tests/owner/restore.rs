@@ -207,6 +207,23 @@ async fn reload_in_the_wrong_order_keeps_the_unconfirmed_load_of_a_backup() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a wrong unconfirmed load blocks every reload")]
+async fn known_issue_reload_replaces_a_wrong_load_that_is_not_marked_as_a_replacement() {
+    let (network, batches) = (Network::start(), generate_batches::<4>());
+    network.start_loaded_owner(&batches).await.shutdown().await;
+    // An earlier release stores a replacement like any other unconfirmed load.
+    let reordered = [batches[0].clone(), batches[2].clone()];
+    restore_rows(&network, &back_up_unconfirmed_load(&Network::start(), &reordered).await);
+    let owner = network.start_owner().await;
+    let mut is_restored = false;
+    for batch in batches[1..].iter().cycle().take(9) {
+        is_restored = load_batch(&owner, batch).await.is_ok();
+    }
+    assert!(is_restored, "known issue: a wrong unconfirmed load blocks every reload");
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
 async fn wrong_replacement_of_a_damaged_load_keeps_a_later_unconfirmed_load() {
     let (network, batches) = (Network::start(), generate_batches::<2>());
     restore_rows(&network, &back_up_unconfirmed_load(&network, &batches).await);
