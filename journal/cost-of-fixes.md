@@ -56,3 +56,12 @@ In `e7ed4f0`, simulated owners did not wait for their query logs. In `c44f1c1` t
 | p50 | 138 to 145 ms | 156 to 170 ms |
 | p99 | 392 and 404 ms; 1,015 ms on a busy host | 471 to 494 ms |
 | Processor time of a run, with its start | 1,334 to 1,494 s | 1,482 to 1,557 s |
+
+The same command, at a later commit:
+
+| | `d04b6dd` | `b899c76` |
+| --- | --- | --- |
+| Answered, of 3,519 in each run | All | All |
+| p50 | 138 to 140 ms | 153 to 154 ms |
+| p99 | 382 to 401 ms | 416 to 450 ms |
+| Processor time of a run, with its start | 1,266 to 1,395 s | 1,453 to 1,472 s |

@@ -176,6 +176,11 @@ pub enum ColumnError {
          the columns are {names:?}. Restore the column, or edit the mapping"
     )]
     MissingRequired { attribute: String, names: Vec<String> },
+    #[error(
+        "column {column:?} may hold {attribute}, which has no column of its name. Pass --map \
+         ATTRIBUTE=COLUMN for every column to store, including {mapped_names:?}"
+    )]
+    PossibleAttribute { column: String, attribute: String, mapped_names: Vec<String> },
     #[error("more than one column is named {column:?}")]
     Duplicate { column: String },
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use heck::ToSnakeCase;
 use jiff::tz::TimeZone;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
@@ -128,9 +129,33 @@ impl Mapping {
                 Some(name) => {
                     Err(ColumnError::Missing { column: name.clone(), names: names.into() })
                 }
-                None => Ok(()),
+                None => self.check_unmapped_names(names),
             },
         }
+    }
+
+    /// Without a mapping, rejects an unmapped column whose name is related to exactly one
+    /// attribute, if that has no column. Stored rows cannot gain its values later.
+    fn check_unmapped_names(&self, names: &[String]) -> Result<(), ColumnError> {
+        if self.is_explicit || !self.required_attributes.is_empty() {
+            return Ok(());
+        }
+        let unmapped_names = self.list_unmapped_names(names);
+        for &name in unmapped_names.iter().filter(|name| !self.is_key_column(name)) {
+            let related = self.columns.iter().filter(|column| is_related_name(name, &column.name));
+            if let [column] = Vec::from_iter(related)[..]
+                && find_matches(names, &column.name).is_empty()
+            {
+                let is_mapped =
+                    |name: &&String| !name.is_empty() && !unmapped_names.contains(&name.as_str());
+                return Err(ColumnError::PossibleAttribute {
+                    column: name.into(),
+                    attribute: column.name.clone(),
+                    mapped_names: names.iter().filter(is_mapped).cloned().collect(),
+                });
+            }
+        }
+        Ok(())
     }
 
     /// Returns the columns that match none of `names`.
@@ -238,6 +263,12 @@ impl MappedColumn {
 pub(crate) fn is_similar_name(left: &str, right: &str) -> bool {
     left.starts_with('_') == right.starts_with('_')
         && normalize_name(left).eq(normalize_name(right))
+}
+
+/// Whether one name is the other with further words before or after it, as `patient_age` is.
+fn is_related_name(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(|name| format!("_{}_", name.to_snake_case()));
+    left.contains(&right) || right.contains(&left)
 }
 
 /// Returns the indexes of the `names` that equal `name`, or else of those that are similar to it.

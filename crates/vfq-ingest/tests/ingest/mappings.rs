@@ -55,3 +55,34 @@ fn inferences_of_one_file_settle_and_check_the_next() {
     let message = load_text("service_date;paid\n02/03/2026;1\n".into()).unwrap_err();
     assert!(message.contains("no column \"dispense_amount\""), "{message}");
 }
+
+#[test]
+fn refuses_to_drop_a_column_whose_name_resembles_an_attribute() {
+    for (name, attribute) in [
+        ("diagnosis", "diagnosis_code"),
+        ("Primary Diagnosis Code", "diagnosis_code"),
+        ("patientAge", "age"),
+        ("AMOUNT", "dispense_amount"),
+    ] {
+        let cause = format!("column {name:?} may hold {attribute}");
+        for input in [
+            format!("service_date,{name}\n2026-03-01,40\n"),
+            format!("{{\"service_date\":\"2026-03-01\",\"{name}\":40}}\n"),
+        ] {
+            assert_error(&input, &[&cause, "including [\"service_date\"]"]);
+            let rows = load_values(&input, "--map service_date=service_date");
+            assert_eq!(rows.unwrap(), ["2026-03-01"]);
+            let mut saved_options = IngestOptions::default();
+            saved_options.required_attributes.insert("service_date".into());
+            assert_eq!(load(input.as_bytes(), &saved_options).unwrap().0.len(), 1);
+        }
+    }
+}
+
+#[test]
+fn drops_a_column_that_resembles_no_attribute_without_a_column() {
+    for name in ["dosage", "zip_code", "code", "diagnosis_text", "date", "service_date_2", "#"] {
+        let rows = load_values(format!("service_date,{name}\n2026-03-01,40\n"), "");
+        assert_eq!(rows.unwrap(), ["2026-03-01"], "{name}");
+    }
+}

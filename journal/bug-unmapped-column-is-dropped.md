@@ -1,0 +1,15 @@
+# A column was dropped with only a note (K42)
+
+- **Found by:** A model's reading of the closing notes.
+- **Symptom:** `service_date,diagnosis` loaded with exit code 0 and without its diagnoses. Stored rows cannot gain them.
+- **Cause:** Without a mapping, only a column that is named like an attribute is stored.
+- **Tried and undone:** Refusing every file without a mapping that has an unmapped column outside its key while an attribute has no
+  column. That is the only rule that misses nothing, but nearly every export has such a column. It refused 13 of the 68 ingest cases
+  that must load, and failed 119 of the crate's 224 tests.
+- **Fix:** A column is refused if its name is that of exactly one attribute with words added or omitted, and that attribute has no
+  column. The error lists the other columns that `--map` must then name. All 68 cases pass.
+- **Tests:** `refuses_to_drop_a_column_whose_name_resembles_an_attribute` and
+  `drops_a_column_that_resembles_no_attribute_without_a_column`.
+- **Cost:** A job without a mapping whose `date` or `amount` is meant to be dropped needs `--map`.
+- **Open:** `ICD` or `Gender` is still only noted (`known_issue_refuses_to_drop_a_column_without_a_mapping`). Values do not decide
+  either: the claim identifier `K701` is a valid diagnosis code, and any small count is a valid age.
