@@ -235,10 +235,20 @@ impl Synchronizer {
         if shorter.body() == longer.body() {
             return Ok(());
         }
+        let epochs = checkpoints.map(|checkpoint| checkpoint.signed().epoch_number());
+        let new_epoch = Some(epochs[0].max(epochs[1]))
+            .filter(|&number| epochs[0] != epochs[1] && number > self.trust.epoch);
+        if let Some(number) = new_epoch.filter(|_| epochs[0] > epochs[1]) {
+            return Err(self.stop_at_epoch(number));
+        }
+        let report_conflict = |evidence| match new_epoch {
+            Some(number) => self.stop_at_epoch(number),
+            None => self.stop_session(Box::new(evidence)),
+        };
         // Two roots for one size need no proof.
         let identity = PrefixProof { size: longer.size(), root: longer.root(), proof: Vec::new() };
         if let Ok(Some(evidence)) = ForkEvidence::detect(shorter, longer, &identity) {
-            return Err(self.stop_session(Box::new(evidence)));
+            return Err(report_conflict(evidence));
         }
         let attempt = |link: Link| async move {
             let request =
@@ -248,7 +258,7 @@ impl Synchronizer {
             };
             match ForkEvidence::detect(shorter, longer, &proof) {
                 Ok(None) => Ok(()),
-                Ok(Some(evidence)) => Err(self.stop_session(Box::new(evidence))),
+                Ok(Some(evidence)) => Err(report_conflict(evidence)),
                 Err(error) => Err(QueryError::Unavailable(error.to_string())),
             }
         };
@@ -383,9 +393,7 @@ impl Synchronizer {
                 "the checkpoint precedes epoch {}",
                 self.trust.epoch
             ))),
-            Err(SyncError::NewEpoch(number)) => {
-                Err(QueryError::NewEpoch(*self.new_epoch.get_or_init(|| number)))
-            }
+            Err(SyncError::NewEpoch(number)) => Err(self.stop_at_epoch(number)),
             Err(SyncError::Fork(evidence)) => Err(self.stop_session(evidence)),
             Err(SyncError::Checkpoint(
                 error @ (CheckpointError::WrongOrigin { .. } | CheckpointError::InvalidSignature),
@@ -393,6 +401,11 @@ impl Synchronizer {
             // Only the coordinator is at fault for certain, so another one is asked.
             Err(error) => Err(QueryError::Unavailable(format!("invalid update: {error}"))),
         }
+    }
+
+    /// Ends a session that has seen a checkpoint which the epoch with `number` has lost.
+    fn stop_at_epoch(&self, number: u32) -> QueryError {
+        QueryError::NewEpoch(*self.new_epoch.get_or_init(|| number))
     }
 
     pub fn stop_session(&self, evidence: Box<ForkEvidence>) -> QueryError {

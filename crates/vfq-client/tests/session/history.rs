@@ -212,10 +212,7 @@ async fn later_syncs_store_their_checkpoint_without_rewriting_the_state() {
     assert!(matches!(restarted, Err(QueryError::Fork { .. })));
 }
 
-#[tokio::test]
-async fn answers_nothing_from_a_state_that_a_new_epoch_has_lost() {
-    let network = MockNetwork::start();
-    let session = fork_around(&network, network.connect()).await;
+fn start_epoch(network: &MockNetwork) {
     let state = network.lock().registry.state().clone();
     let key_set = RegistryKeySet {
         sequence: 1,
@@ -225,7 +222,35 @@ async fn answers_nothing_from_a_state_that_a_new_epoch_has_lost() {
     };
     let signed = Signed::sign(key_set, state.network(), &derive_key("steward", 0));
     network.lock().registry.submit(&Write::InstallKeySet(signed)).unwrap();
+}
+
+#[tokio::test]
+async fn answers_nothing_from_a_state_that_a_new_epoch_has_lost() {
+    let network = MockNetwork::start();
+    let session = fork_around(&network, network.connect()).await;
+    start_epoch(&network);
     assert!(matches!(session.sync().await, Err(QueryError::NewEpoch(1))));
     let result = session.query(COUNT_ALL, &require_coverage(1.0)).await;
     assert!(matches!(result, Err(QueryError::NewEpoch(1))), "{:?}", result.map(drop));
+}
+
+#[tokio::test]
+async fn reports_an_epoch_that_has_lost_the_stored_checkpoint_but_not_the_stored_state() {
+    for later_seal_count in [0, 20] {
+        let network = MockNetwork::start().with_session_file();
+        let session = network.connect().await;
+        let surviving = network.lock().registry.clone();
+        for row_count in [1_000, 2_000, 3_000] {
+            network.lock().set_rows(0, row_count);
+            session.sync().await.unwrap();
+        }
+        drop(session);
+        network.lock().registry = surviving;
+        start_epoch(&network);
+        for _ in 0..later_seal_count {
+            network.lock().registry.seal(Vec::new());
+        }
+        let result = network.connect_within(Duration::from_secs(60)).await.map(drop);
+        assert!(matches!(result, Err(QueryError::NewEpoch(1))), "{result:?}");
+    }
 }
