@@ -51,6 +51,11 @@ pub enum IngestError {
     )]
     FieldCount { line: u64, expected: usize, actual: usize },
     #[error(
+        "line {line}, column {column_number}: the column has no name, so an unquoted delimiter may \
+         have shifted a value into it; correct the row, or name the column in the header"
+    )]
+    UnnamedValue { line: u64, column_number: usize },
+    #[error(
         "line {line}, column {column_number}: the quoted field has no closing quote; if the file \
          does not quote its fields, pass --quotes literal"
     )]
@@ -145,6 +150,12 @@ pub enum IngestError {
          {reason}; remove the totals rows and pass --totals-rows keep"
     )]
     AmbiguousSubtotal { position: Position, column: String, label: String, reason: &'static str },
+    #[error(
+        "{position}, column {column:?}: the row may be a subtotal, since it holds the sum of the \
+         rows above and lacks a value that they have; remove the totals rows, or pass \
+         --totals-rows keep if they are records"
+    )]
+    UnlabeledSubtotal { position: Position, column: String },
     #[error(
         "line {line}: the path {path:?} does not fit the JSON type of {parent:?}; write {parent:?} \
          with one type on all lines"

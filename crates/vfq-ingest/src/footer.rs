@@ -18,6 +18,8 @@ pub(crate) struct RowShape {
     filled: u64,
     with_digit: u64,
     labels: u64,
+    /// Those of `with_digit` that are like `Page 2`.
+    phrases: u64,
 }
 
 /// Checks the shapes of one file's rows.
@@ -35,6 +37,12 @@ pub(crate) struct ShapeChecker {
     later_pattern: Option<RowShape>,
     /// The first of the latest rows that may be a footer, and what they have in common.
     footer: Option<(Position, RowShape)>,
+    /// The first row that has a phrase and no mapped field.
+    heading: Option<(Position, RowShape)>,
+    /// The columns in which any row with a mapped field has a phrase.
+    phrase_columns: u64,
+    /// The number of rows without any of `dimensions`.
+    sparse_row_count: u64,
 }
 
 impl RowShape {
@@ -52,6 +60,9 @@ impl RowShape {
             let field = get_field(index);
             if field.iter().any(u8::is_ascii_digit) {
                 shape.with_digit |= bit;
+                if !field[0].is_ascii_digit() && field.contains(&b' ') {
+                    shape.phrases |= bit;
+                }
             } else if !field.is_empty() && !is_null_marker(field) {
                 shape.labels |= bit;
             }
@@ -64,6 +75,10 @@ impl RowShape {
         Self { with_digit: self.with_digit & !column_bits, ..self }
     }
 
+    fn has_mapped_field(self) -> bool {
+        self.filled & (FIRST_UNMAPPED_BIT - 1) != 0
+    }
+
     /// Whether this row has one field, and `record` has several.
     fn has_one_field(self, record: Self) -> bool {
         self.filled.count_ones() == 1 && record.filled.count_ones() > 1
@@ -72,7 +87,7 @@ impl RowShape {
     fn intersect(self, other: Option<Self>) -> Self {
         let other = other.unwrap_or(self);
         let with_digit = self.with_digit & other.with_digit;
-        Self { filled: self.filled & other.filled, with_digit, labels: 0 }
+        Self { filled: self.filled & other.filled, with_digit, ..Self::default() }
     }
 }
 
@@ -91,11 +106,20 @@ impl ShapeChecker {
             last_row: None,
             later_pattern: None,
             footer: None,
+            heading: None,
+            phrase_columns: 0,
+            sparse_row_count: 0,
         }
     }
 
     pub fn add_row(&mut self, position: Position, row: RowShape) -> Result<(), IngestError> {
         self.last_row = Some((position, row));
+        self.sparse_row_count += u64::from(row.filled & self.dimensions == 0);
+        if row.has_mapped_field() {
+            self.phrase_columns |= row.phrases;
+        } else if row.phrases != 0 {
+            self.heading.get_or_insert((position, row));
+        }
         let Some((_, first_row)) = self.first_row else {
             self.first_row = Some((position, row));
             self.count_record(row);
@@ -137,7 +161,7 @@ impl ShapeChecker {
         let Some(((position, row), (_, first_row))) = self.last_row.zip(self.first_row) else {
             return Ok(());
         };
-        let is_unmapped = row.filled != 0 && row.filled & (FIRST_UNMAPPED_BIT - 1) == 0;
+        let is_unmapped = row.filled != 0 && !row.has_mapped_field();
         if row.has_one_field(first_row) || is_unmapped {
             Err(IngestError::UnlikeRecords { position })
         } else {
@@ -153,7 +177,7 @@ impl ShapeChecker {
             }
             None => self.dimensions != 0 && self.lacks_dimensions(row),
         };
-        row.filled & (FIRST_UNMAPPED_BIT - 1) != 0 && !may_be_footer
+        row.has_mapped_field() && !may_be_footer
     }
 
     /// Whether `row` has a single field unlike the first record, as a line of text has.
@@ -177,12 +201,23 @@ impl ShapeChecker {
         if let Some(position) = self.get_footer_position() {
             return Err(IngestError::PossibleFooter { position });
         }
-        match self.first_row.zip(self.later_pattern) {
-            Some(((position, row), pattern)) if self.has_label(row, pattern) => {
-                Err(IngestError::UnlikeRecords { position })
-            }
-            _ => Ok(()),
-        }
+        let header = self.first_row.filter(|&(_, row)| self.may_be_header(row));
+        let heading = self.heading.filter(|(_, row)| row.phrases & !self.phrase_columns != 0);
+        header
+            .or(heading)
+            .map_or(Ok(()), |(position, _)| Err(IngestError::UnlikeRecords { position }))
+    }
+
+    /// Whether `first_row` has a label, or is the only one of many rows without a date or a code
+    /// and lacks another of their columns.
+    fn may_be_header(&self, first_row: RowShape) -> bool {
+        self.later_pattern.is_some_and(|pattern| {
+            self.has_label(first_row, pattern)
+                || first_row.filled & self.dimensions == 0
+                    && self.sparse_row_count == 1
+                    && self.record_count > MIN_CONCLUSIVE_ROW_COUNT
+                    && pattern.filled & !first_row.filled & !self.dimensions != 0
+        })
     }
 
     fn count_record(&mut self, row: RowShape) {

@@ -27,6 +27,7 @@ mod subtotals;
 mod time_spelling;
 mod time_zone;
 mod totals;
+mod unlabeled_subtotals;
 mod value;
 
 pub use error::{ColumnError, FieldError, IngestError, Position, ValueError};

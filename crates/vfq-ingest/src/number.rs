@@ -81,7 +81,7 @@ pub(crate) fn is_scientific_integer(field: &[u8]) -> bool {
 fn split_sign(text: &str) -> (bool, &str) {
     let negated = text
         .strip_prefix(['-', '\u{2212}'])
-        .or_else(|| text.strip_suffix('-'))
+        .or_else(|| text.strip_suffix('-').filter(|number| !number.ends_with(['.', ',', '-'])))
         .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
     (negated.is_some(), negated.or_else(|| text.strip_prefix('+')).unwrap_or(text))
 }
@@ -97,6 +97,8 @@ fn parse_magnitude(text: &str, decimal_separator: char, group_separator: char) -
         text.split_once(['e', 'E']).map_or((text, None), |(left, right)| (left, Some(right)));
     let (integer, fraction) =
         significand.split_once(decimal_separator).unwrap_or((significand, ""));
+    // `40,-` and `40.--` are whole units.
+    let fraction = if matches!(fraction, "-" | "--" | "\u{2013}") { "" } else { fraction };
     let mut digits = remove_group_separators(integer, group_separator)?;
     digits.push_str(fraction);
     if !digits.bytes().all(|byte| byte.is_ascii_digit()) {

@@ -1,6 +1,6 @@
 //! Gives a timestamp that names its own zone the date of the site's zone.
 
-use chrono::format::{Parsed, StrftimeItems};
+use chrono::format::{Fixed, Item, Parsed, StrftimeItems};
 use chrono::{NaiveDate, NaiveTime, Timelike};
 use jiff::Timestamp;
 use jiff::tz::{Offset, TimeZone};
@@ -33,7 +33,10 @@ pub(crate) fn convert_timestamp(
     let convert_from =
         |zone: &TimeZone| zone.to_timestamp(Offset::UTC.to_datetime(clock_time)).ok();
 
-    let zone_text = zone_text.or_else(|| text.rsplit(char::is_numeric).next()).unwrap_or_default();
+    let zone_text = (format.and_then(|format| find_zone_field(text, format)))
+        .or(zone_text.filter(|suffix| !suffix.starts_with(char::is_numeric)))
+        .or_else(|| text.rsplit(char::is_numeric).next())
+        .unwrap_or_default();
     let zone_text = zone_text.trim_start_matches([' ', ',', '(', '[']);
     let name_size = zone_text
         .find(|character: char| !character.is_alphabetic() && !matches!(character, '/' | '_'));
@@ -74,6 +77,13 @@ pub(crate) fn parse_format_fields(text: &str, format: Option<&str>) -> Parsed {
         fields.set_minute(0).ok();
     }
     fields
+}
+
+/// Returns `text` from the field for `%Z` on, if the strftime `format` has one.
+fn find_zone_field<'a>(text: &'a str, format: &str) -> Option<&'a str> {
+    let items = StrftimeItems::new(format);
+    let index = items.clone().position(|item| item == Item::Fixed(Fixed::TimezoneName))?;
+    chrono::format::parse_and_remainder(&mut Parsed::new(), text, items.take(index)).ok()
 }
 
 /// Finds the first time of day such as `3:04:05 PM` in `text`, and returns it with what follows it.

@@ -9,6 +9,7 @@ use crate::error::{IngestError, Position};
 use crate::mapping::MappedColumn;
 use crate::options::TotalsRows;
 use crate::subtotals::SubtotalChecker;
+use crate::unlabeled_subtotals::UnlabeledSubtotalChecker;
 use crate::value::is_null_marker;
 
 /// A field that is one of these, apart from case, spaces and punctuation, is a label in any row.
@@ -30,7 +31,7 @@ const TOTALS_LABELS: [&str; 12] = [
 const SUMMARY_WORDS: [&str; 8] =
     ["sum", "all", "overall", "average", "mean", "count", "rows", "records"];
 /// A value that is the sum of this many others is not accepted as a coincidence.
-const MIN_CONCLUSIVE_TERM_COUNT: u64 = 8;
+pub(crate) const MIN_CONCLUSIVE_TERM_COUNT: u64 = 8;
 
 /// How a field of a row is used.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +83,7 @@ pub(crate) struct TotalsChecker {
     /// One entry for each mapped column.
     sums: Vec<ColumnSum>,
     subtotals: SubtotalChecker,
+    unlabeled_subtotals: UnlabeledSubtotalChecker,
 }
 
 /// The values of one column: the last one, and a summary of those before it.
@@ -173,6 +175,7 @@ impl TotalsChecker {
             last_record_position: None,
             sums,
             subtotals: SubtotalChecker::new(columns),
+            unlabeled_subtotals: UnlabeledSubtotalChecker::new(columns),
         }
     }
 
@@ -226,6 +229,9 @@ impl TotalsChecker {
                 values.iter().for_each(|&value| sum.add_value(value));
             }
         }
+        if self.action != Some(TotalsRows::Keep) {
+            self.unlabeled_subtotals.add_batch(batch, positions);
+        }
         self.subtotals.add_batch(batch, positions)
     }
 
@@ -260,7 +266,7 @@ impl TotalsChecker {
                     reason: "the sum of the rows above",
                 })
             }
-            _ => Ok(()),
+            _ => self.unlabeled_subtotals.check_file(),
         }
     }
 }

@@ -104,3 +104,20 @@ fn refuses_a_possible_time_range_whose_offset_would_change_the_date() {
     assert_eq!(load_time("T17:00-08:00", None).unwrap(), "2025-03-04");
     assert_eq!(load_time(" 17:00-08:00", Some("%F %R%:z")).unwrap(), "2025-03-04");
 }
+
+#[test]
+fn zone_applies_wherever_the_date_format_has_it() {
+    for (text, format, expected) in [
+        ("Mar 03 02:30:00 2025 UTC", "%b %d %H:%M:%S %Y %Z", "2025-03-02"),
+        ("Mar 03 02:30:00 2025 UTC", "%b %d %H:%M:%S %Y UTC", "2025-03-02"),
+        ("Mar 03 09:30:00 2025 +05", "%b %d %H:%M:%S %Y %Z", "2025-03-02"),
+        ("UTC 2025-03-03 02:30", "%Z %Y-%m-%d %H:%M", "2025-03-02"),
+        ("Mar 03 02:30:00 2025 EST", "%b %d %H:%M:%S %Y %Z", "2025-03-03"),
+        ("02:30 03 Mar 2025", "%H:%M %d %b %Y", "2025-03-03"),
+    ] {
+        let mut options = parse_options("--time-zone America/New_York");
+        options.date_format = Some(format.into());
+        let rows = load(format!("service_date\n{text}\n").as_bytes(), &options).unwrap().0;
+        assert_eq!(rows, [expected], "{text}");
+    }
+}

@@ -19,6 +19,7 @@ mod parquet;
 mod readings;
 mod released_loads;
 mod repeats;
+mod reports;
 mod sources;
 mod support;
 mod totals;

@@ -152,3 +152,16 @@ fn reads_the_codecs_and_encodings_of_other_writers() {
         assert_eq!(load_values(bytes, "").unwrap(), expected, "{name}");
     }
 }
+
+#[test]
+fn refuses_concatenated_files() {
+    let parts = [10, 20].map(|age| {
+        let mut writer = create_writer("optional int32 age;");
+        let mut group = writer.next_row_group().unwrap();
+        write_column::<Int32Type>(&mut group, [Some(age)].into_iter());
+        group.close().unwrap();
+        writer.into_inner().unwrap()
+    });
+    assert_rows(&parts[1], &["20"]);
+    assert_error(parts.concat(), &["several Parquet files"]);
+}

@@ -48,7 +48,8 @@ fn rejects_a_last_row_that_holds_the_sum_or_only_a_phrase() {
         let input = format!("{RECORDS}{row}\n");
         assert_error(&input, &["line 4", "the last row"]);
         assert_eq!(load_values(&input, "--totals-rows keep").unwrap().len(), 3);
-        assert_eq!(load_values(input + "Cy,U,1\n", "").unwrap().len(), 4);
+        let row_count = load_values(input + "Cy,U,1\n", "").ok().map(|rows| rows.len());
+        assert_eq!(row_count, row.ends_with("30.50").then_some(4), "{row}");
     }
     assert_error(format!("age\n{}24\n", "3\n".repeat(8)), &["line 10", "sum of the rows above"]);
 }

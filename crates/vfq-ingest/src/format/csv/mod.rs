@@ -225,7 +225,20 @@ impl Header {
         if actual != expected {
             return Err(IngestError::FieldCount { line, expected, actual });
         }
-        Ok(())
+        self.check_unnamed_field(record)
+    }
+
+    /// Rejects a value directly after the named columns, since a spreadsheet pads the header to the
+    /// width of a shifted row. Text without a digit after a mapped column is a remark.
+    fn check_unnamed_field(&self, record: Record<'_>) -> Result<(), IngestError> {
+        let index = self.named_field_count;
+        let Some(span) = record.spans.get(index) else { return Ok(()) };
+        let field = get_span(record.buffer, span);
+        let follows_mapped = || self.layout.list_mapped_indexes().any(|mapped| mapped + 1 == index);
+        if field.is_empty() || is_label(field) && follows_mapped() {
+            return Ok(());
+        }
+        Err(IngestError::UnnamedValue { line: record.line, column_number: index + 1 })
     }
 }
 

@@ -1,0 +1,60 @@
+//! The headings and subtotals of a report are never stored as records, whatever their labels.
+
+use crate::support::*;
+
+const HEADER: &str = "claim,service_date,diagnosis_code,dispense_amount\n";
+
+/// Returns `count` records whose amounts are 10, 11 and so on.
+fn format_group(count: usize) -> String {
+    (0..count).map(|index| format!("K{index},2025-03-01,E11.9,{}\n", 10 + index)).collect()
+}
+
+fn assert_refused_until_kept(rows: String, line: u64) {
+    let input = format!("{HEADER}{rows}");
+    assert_error(&input, &[&format!("line {line}"), "--totals-rows keep"]);
+    assert_eq!(load_values(input, "--totals-rows keep").unwrap().len(), rows.lines().count());
+}
+
+#[test]
+fn refuses_subtotals_without_a_known_label() {
+    let (group, single) = (format_group(3), format_group(1));
+    for start in [",,", "Zwischensumme,,", ",2025-03-01,", "K9,,E11.9"] {
+        let rows = format!("{group}{start},33\n{group}{start},33\n{group}");
+        assert_refused_until_kept(rows, 5);
+    }
+    assert_refused_until_kept(format!("{single},,,10\n{group},,,33\n{single}"), 3);
+    assert_refused_until_kept(format!("{},,,108\n{}", format_group(8), format_group(40)), 10);
+    let input = format!("{HEADER}{group},,,33\n{group},,,33\n");
+    assert!(load_values(input, "--footer-lines 1").unwrap_err().contains("line 5"));
+}
+
+#[test]
+fn refuses_a_first_row_that_alone_lacks_dates_and_codes() {
+    assert_refused_until_kept(format!(",,,108\n{}", format_group(8)), 2);
+    let objects = "{\"id\":1,\"service_date\":\"2025-03-01\",\"age\":5}\n".repeat(8);
+    assert_error(format!("{{\"record_count\":8}}\n{objects}"), &["line 1", "may be a header"]);
+}
+
+#[test]
+fn refuses_headings_and_page_numbers() {
+    for group in [format_group(2), "Ada Lovelace,2025-03-01,I10,5\n".repeat(2)] {
+        assert_refused_until_kept(format!("Ward 1,,,\n{group}Ward 2,,,\n{group}"), 2);
+        assert_refused_until_kept(format!("{group}Page 1 of 2,,,\n{group}"), 4);
+    }
+}
+
+#[test]
+fn loads_sparse_records_and_coincidental_sums() {
+    let group = format_group(12);
+    for rows in [
+        format!("{}K7,,,21\n{group}", format_group(2)),
+        format!("K7,,,5\n{group}K8,,,\n{group}"),
+        format!("K7,,,5\n{}", format_group(3)),
+        "K1,2025-03-01,I10,10\nK2,2025-03-01,I10,20\nK3,2025-03-01,I10,30\n".repeat(9),
+        "K1,2025-03-01,I10,30\nK2,2025-03-01,,30\n".repeat(9),
+        "Bed 1,2025-03-01,I10,5\nBed 2,,,\nBed 3,2025-03-01,I10,7\n".into(),
+    ] {
+        let loaded = load_values(format!("{HEADER}{rows}"), "");
+        assert_eq!(loaded.map(|loaded| loaded.len()), Ok(rows.lines().count()), "{rows}");
+    }
+}
