@@ -125,6 +125,7 @@ impl SubtotalChecker {
             LabelKind::Phrase { lacks_dimensions: false } => {
                 has_number && self.group_row_count != 1 && numbers.all(is_sum)
             }
+            LabelKind::Filled => numbers.any(is_sum),
             _ => true,
         };
         self.start_group();

@@ -50,6 +50,8 @@ pub(crate) enum LabelKind {
     Totals,
     /// It has a totals label beside other text, or its only text is a word such as `Average`.
     PossibleTotals,
+    /// It has an unmapped totals label and a mapped date, code or category, and no field is empty.
+    Filled,
     /// It has a totals word in its only text, or a phrase such as `Total for March` and none of its
     /// mapped dates, codes and categories. `lacks_dimensions` is false if none is mapped.
     Phrase { lacks_dimensions: bool },
@@ -128,7 +130,12 @@ pub(crate) fn find_label<'a>(
     };
     if text_indexes.next().is_some() {
         if let Some(index) = (index..roles.len()).find(|&index| is_totals_label(get_field(index))) {
-            return Some((index, LabelKind::PossibleTotals));
+            let is_filled = roles[index] == FieldRole::Unmapped
+                && roles.contains(&FieldRole::Dimension)
+                && !lacks_dimensions()
+                && (0..roles.len()).all(|index| !get_field(index).is_empty());
+            let kind = if is_filled { LabelKind::Filled } else { LabelKind::PossibleTotals };
+            return Some((index, kind));
         }
         let index =
             list_indexes(FieldRole::Unmapped).find(|&index| is_totals_phrase(get_field(index)))?;
@@ -201,7 +208,10 @@ impl TotalsChecker {
                 {
                     self.undecided_row = Some(row);
                 }
-                LabelKind::Totals | LabelKind::PossibleTotals | LabelKind::Phrase { .. }
+                LabelKind::Totals
+                | LabelKind::PossibleTotals
+                | LabelKind::Filled
+                | LabelKind::Phrase { .. }
                     if self.action.is_none() =>
                 {
                     let LabeledRow { position, column, label, .. } = row;

@@ -58,3 +58,14 @@ fn loads_sparse_records_and_coincidental_sums() {
         assert_eq!(loaded.map(|loaded| loaded.len()), Ok(rows.lines().count()), "{rows}");
     }
 }
+
+#[test]
+fn skips_a_row_that_fills_every_column_only_if_it_holds_a_sum() {
+    let load_rows = |amount| {
+        let rows =
+            format!("partial,2025-03-01,10\nleft,2025-03-01,20\nTotal,2025-03-01,{amount}\n");
+        load_values(format!("extent,service_date,dispense_amount\n{rows}"), "--totals-rows skip")
+    };
+    assert_eq!(load_rows(30).unwrap().len(), 2);
+    assert!(load_rows(25).unwrap_err().contains("line 4"));
+}
