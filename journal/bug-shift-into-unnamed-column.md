@@ -4,6 +4,6 @@
 - **Symptom:** An unquoted `1,250.00` was stored as 1.00 if the header ended with delimiters, as after a spreadsheet has saved the
   file.
 - **Cause:** Only fields beyond the header had to be empty.
-- **Fix:** The field after the last named one must be empty, unless it is text without a digit after a mapped column.
+- **Fix:** The field after the last named one must be NULL, unless it has no digit and follows a mapped field that has one.
 - **Test:** `refuses_a_field_that_may_have_shifted_into_an_unnamed_column`.
 - **Cost:** Other unnamed columns in that position need a name.

@@ -4,10 +4,11 @@
 - **Symptom:** A report with `,,,145` under each group gave 22 rows and twice its sum. `Ward 1,,,` and `Page 1 of 2,,,` counted as
   records, as did a total in the first row.
 - **Cause:** Sums were compared only in labelled rows and in the last one.
-- **Fix:** A file is refused if rows hold the sums of their groups and are NULL where the groups are not. Arithmetic alone would
-  refuse records such as 10, 20, 30. A row without a mapped field is refused if it has a phrase with a digit in a column where no
-  record has one. So is a first row that alone lacks dates and codes, and another common column.
+- **Fix:** Rows are summed by their empty columns, and a file is refused if a sparse kind holds the sum of the others. The first
+  fix followed the groups from the start. A second tester showed that one NULL, or subtotals above their groups, defeated that,
+  and that it refused 5 of 3,608 small valid files. A row without a mapped field is refused if none of its fields is like a
+  record's. So is a first row that alone lacks dates and codes, and another common column.
 - **Test:** `tests/ingest/reports.rs`. An older test expected `Printed on 1 May,,` between records to be stored, and now expects
   the refusal.
-- **Cost:** Such records need `--totals-rows keep`. A heading such as `Cardiology,,,` in a column of names still cannot be told
-  from a record.
+- **Cost:** Such records need `--totals-rows keep`. A heading that resembles the values of its column still cannot be told from a
+  record.

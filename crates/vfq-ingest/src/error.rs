@@ -115,7 +115,7 @@ pub enum IngestError {
     RecordAsFooter { position: Position },
     #[error(
         "{position}: the row may be a header, a trailer or a subtotal, since it is unlike the \
-         other rows; remove the row, or pass --totals-rows keep if it is a record"
+         other rows; remove all such rows, and then pass --totals-rows keep if this one is a record"
     )]
     UnlikeRecords { position: Position },
     #[error(
@@ -151,9 +151,9 @@ pub enum IngestError {
     )]
     AmbiguousSubtotal { position: Position, column: String, label: String, reason: &'static str },
     #[error(
-        "{position}, column {column:?}: the row may be a subtotal, since it holds the sum of the \
-         rows above and lacks a value that they have; remove the totals rows, or pass \
-         --totals-rows keep if they are records"
+        "{position}, column {column:?}: the row may be a subtotal, since the rows with its empty \
+         columns hold the sum of the others; remove all totals rows, and then pass --totals-rows \
+         keep if this one is a record"
     )]
     UnlabeledSubtotal { position: Position, column: String },
     #[error(
@@ -299,6 +299,10 @@ pub enum ValueError {
     InvalidNumber,
     #[error("the number is ambiguous; pass --decimal-separator point or comma")]
     AmbiguousNumber,
+    #[error(
+        "its dash can mean whole units or a negative sign; write 40 or -40 instead of 40,- or 40.-"
+    )]
+    AmbiguousDash,
     #[error("it has more than {scale} decimal places")]
     TooManyDecimalPlaces { scale: u32 },
     #[error(

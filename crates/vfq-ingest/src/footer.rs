@@ -15,7 +15,7 @@ const MIN_CONCLUSIVE_ROW_COUNT: u64 = 8;
 /// One bit for each column of a row.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct RowShape {
-    filled: u64,
+    pub filled: u64,
     with_digit: u64,
     labels: u64,
     /// Those of `with_digit` that are like `Page 2`.
@@ -37,10 +37,10 @@ pub(crate) struct ShapeChecker {
     later_pattern: Option<RowShape>,
     /// The first of the latest rows that may be a footer, and what they have in common.
     footer: Option<(Position, RowShape)>,
-    /// The first row that has a phrase and no mapped field.
+    /// The first row without a mapped field that shares none of `field_kinds`.
     heading: Option<(Position, RowShape)>,
-    /// The columns in which any row with a mapped field has a phrase.
-    phrase_columns: u64,
+    /// The union of [`RowShape::list_field_kinds`] over the rows with a mapped field.
+    field_kinds: Option<[u64; 3]>,
     /// The number of rows without any of `dimensions`.
     sparse_row_count: u64,
 }
@@ -60,7 +60,7 @@ impl RowShape {
             let field = get_field(index);
             if field.iter().any(u8::is_ascii_digit) {
                 shape.with_digit |= bit;
-                if !field[0].is_ascii_digit() && field.contains(&b' ') {
+                if field.contains(&b' ') {
                     shape.phrases |= bit;
                 }
             } else if !field.is_empty() && !is_null_marker(field) {
@@ -73,6 +73,11 @@ impl RowShape {
     /// Returns the shape in which the columns with `column_bits` are filled as before, without a digit.
     pub fn ignore_digits(self, column_bits: u64) -> Self {
         Self { with_digit: self.with_digit & !column_bits, ..self }
+    }
+
+    /// Returns the columns with labels, with phrases, and with other text that has a digit.
+    fn list_field_kinds(self) -> [u64; 3] {
+        [self.labels, self.phrases, self.with_digit & !self.phrases]
     }
 
     fn has_mapped_field(self) -> bool {
@@ -107,7 +112,7 @@ impl ShapeChecker {
             later_pattern: None,
             footer: None,
             heading: None,
-            phrase_columns: 0,
+            field_kinds: None,
             sparse_row_count: 0,
         }
     }
@@ -116,10 +121,15 @@ impl ShapeChecker {
         self.last_row = Some((position, row));
         self.sparse_row_count += u64::from(row.filled & self.dimensions == 0);
         if row.has_mapped_field() {
-            self.phrase_columns |= row.phrases;
-        } else if row.phrases != 0 {
+            let kinds = self.field_kinds.get_or_insert_default().iter_mut();
+            kinds.zip(row.list_field_kinds()).for_each(|(columns, own)| *columns |= own);
+        } else if row.filled != 0 {
             self.heading.get_or_insert((position, row));
         }
+        self.heading.take_if(|(_, heading)| {
+            let mut kinds = self.field_kinds.into_iter().flatten().zip(heading.list_field_kinds());
+            kinds.any(|(columns, own)| columns & own != 0)
+        });
         let Some((_, first_row)) = self.first_row else {
             self.first_row = Some((position, row));
             self.count_record(row);
@@ -202,7 +212,7 @@ impl ShapeChecker {
             return Err(IngestError::PossibleFooter { position });
         }
         let header = self.first_row.filter(|&(_, row)| self.may_be_header(row));
-        let heading = self.heading.filter(|(_, row)| row.phrases & !self.phrase_columns != 0);
+        let heading = self.heading.filter(|_| self.field_kinds.is_some());
         header
             .or(heading)
             .map_or(Ok(()), |(position, _)| Err(IngestError::UnlikeRecords { position }))

@@ -267,7 +267,8 @@ pub(crate) fn is_similar_name(left: &str, right: &str) -> bool {
 
 /// Whether one name is the other with further words before or after it, as `patient_age` is.
 fn is_related_name(left: &str, right: &str) -> bool {
-    let [left, right] = [left, right].map(|name| format!("_{}_", name.to_snake_case()));
+    let [left, right] = [left, right]
+        .map(|name| format!("_{}_", name.trim_end_matches(char::is_numeric).to_snake_case()));
     left.contains(&right) || right.contains(&left)
 }
 

@@ -24,6 +24,10 @@ pub(crate) fn parse_number(
     notation: Option<Notation>,
     rounding: Option<Rounding>,
 ) -> Result<(i64, Option<Conversion>), ValueError> {
+    if remove_currency_symbol(text).strip_suffix('-').is_some_and(|text| text.ends_with(['.', ',']))
+    {
+        return Err(ValueError::AmbiguousDash);
+    }
     let written = interpret_number(text)
         .resolve(notation, ValueError::AmbiguousNumber)?
         .ok_or(ValueError::InvalidNumber)?;
@@ -81,7 +85,7 @@ pub(crate) fn is_scientific_integer(field: &[u8]) -> bool {
 fn split_sign(text: &str) -> (bool, &str) {
     let negated = text
         .strip_prefix(['-', '\u{2212}'])
-        .or_else(|| text.strip_suffix('-').filter(|number| !number.ends_with(['.', ',', '-'])))
+        .or_else(|| text.strip_suffix('-').filter(|number| !number.ends_with('-')))
         .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
     (negated.is_some(), negated.or_else(|| text.strip_prefix('+')).unwrap_or(text))
 }
@@ -97,8 +101,8 @@ fn parse_magnitude(text: &str, decimal_separator: char, group_separator: char) -
         text.split_once(['e', 'E']).map_or((text, None), |(left, right)| (left, Some(right)));
     let (integer, fraction) =
         significand.split_once(decimal_separator).unwrap_or((significand, ""));
-    // `40,-` and `40.--` are whole units.
-    let fraction = if matches!(fraction, "-" | "--" | "\u{2013}") { "" } else { fraction };
+    // `40,--` and `40.–` are whole units.
+    let fraction = if matches!(fraction, "--" | "\u{2013}") { "" } else { fraction };
     let mut digits = remove_group_separators(integer, group_separator)?;
     digits.push_str(fraction);
     if !digits.bytes().all(|byte| byte.is_ascii_digit()) {

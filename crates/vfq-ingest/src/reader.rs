@@ -15,7 +15,7 @@ use crate::error::{IngestError, Position};
 use crate::fingerprint::{
     FieldSums, FingerprintKey, KeyAttributes, KeyEncoding, SourceBatch, hash_names,
 };
-use crate::footer::ShapeChecker;
+use crate::footer::{RowShape, ShapeChecker};
 use crate::format::{FieldChunk, FieldSource, open_file, open_stream};
 use crate::mapping::{MappedColumn, Mapping, is_similar_name};
 use crate::notation::Notation;
@@ -268,7 +268,8 @@ impl<'a> RowReader<'a> {
     }
 
     fn read_batch(&mut self) -> Result<Option<SourceBatch>, IngestError> {
-        let outcome = self.read_rows();
+        let mut shapes = Vec::new();
+        let outcome = self.read_rows(&mut shapes);
         let results: Vec<_> =
             self.column_readers.par_iter_mut().map(ColumnReader::take_column).collect();
         let (mut batch, mut errors) = (RowBatch::default(), Vec::new());
@@ -297,7 +298,7 @@ impl<'a> RowReader<'a> {
             self.check_declared_footer()?;
             return Ok(None);
         }
-        self.totals.add_batch(&self.columns, &batch, &positions)?;
+        self.totals.add_batch(&self.columns, &batch, &positions, &shapes)?;
         self.unmapped_sums = sums.iter().fold(self.unmapped_sums, |(min, max, row_count), sums| {
             (min.min(sums.unmapped), max.max(sums.unmapped), row_count + 1)
         });
@@ -372,7 +373,11 @@ impl<'a> RowReader<'a> {
     }
 
     /// Passes the fields of one batch to the columns, and returns the sums and the position of each row.
-    fn read_rows(&mut self) -> Result<(Vec<FieldSums>, Vec<Position>), IngestError> {
+    /// Adds their shapes to `shapes`.
+    fn read_rows(
+        &mut self,
+        shapes: &mut Vec<RowShape>,
+    ) -> Result<(Vec<FieldSums>, Vec<Position>), IngestError> {
         let (mut sums, mut positions, mut step_row_count) = (Vec::new(), Vec::new(), 0);
         while sums.len() + step_row_count <= TARGET_BATCH_ROW_COUNT {
             let mut chunks =
@@ -413,6 +418,8 @@ impl<'a> RowReader<'a> {
                     }
                 }
                 positions.extend(chunk.positions);
+                shapes.extend(chunk.shapes);
+                shapes.resize(positions.len(), RowShape::default());
                 chunk.error.map_or(Ok(()), Err)?;
             }
         }

@@ -33,10 +33,12 @@ pub(crate) fn convert_timestamp(
     let convert_from =
         |zone: &TimeZone| zone.to_timestamp(Offset::UTC.to_datetime(clock_time)).ok();
 
+    let last_text = text.rsplit(char::is_numeric).next().unwrap_or_default();
     let zone_text = (format.and_then(|format| find_zone_field(text, format)))
-        .or(zone_text.filter(|suffix| !suffix.starts_with(char::is_numeric)))
-        .or_else(|| text.rsplit(char::is_numeric).next())
-        .unwrap_or_default();
+        .or(zone_text.filter(|suffix| {
+            !(suffix.starts_with(char::is_numeric) && UTC_NAMES.contains(&last_text.trim()))
+        }))
+        .unwrap_or(last_text);
     let zone_text = zone_text.trim_start_matches([' ', ',', '(', '[']);
     let name_size = zone_text
         .find(|character: char| !character.is_alphabetic() && !matches!(character, '/' | '_'));
@@ -83,7 +85,8 @@ pub(crate) fn parse_format_fields(text: &str, format: Option<&str>) -> Parsed {
 fn find_zone_field<'a>(text: &'a str, format: &str) -> Option<&'a str> {
     let items = StrftimeItems::new(format);
     let index = items.clone().position(|item| item == Item::Fixed(Fixed::TimezoneName))?;
-    chrono::format::parse_and_remainder(&mut Parsed::new(), text, items.take(index)).ok()
+    let field = chrono::format::parse_and_remainder(&mut Parsed::new(), text, items.take(index));
+    field.ok().filter(|field| !field.is_empty())
 }
 
 /// Finds the first time of day such as `3:04:05 PM` in `text`, and returns it with what follows it.

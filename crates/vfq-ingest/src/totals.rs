@@ -6,6 +6,7 @@
 use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 use crate::error::{IngestError, Position};
+use crate::footer::RowShape;
 use crate::mapping::MappedColumn;
 use crate::options::TotalsRows;
 use crate::subtotals::SubtotalChecker;
@@ -229,6 +230,7 @@ impl TotalsChecker {
         columns: &[MappedColumn],
         batch: &RowBatch,
         positions: &[Position],
+        shapes: &[RowShape],
     ) -> Result<(), IngestError> {
         for (column, sum) in columns.iter().zip(&mut self.sums) {
             let values = &batch.columns[&column.attribute_id];
@@ -240,7 +242,7 @@ impl TotalsChecker {
             }
         }
         if self.action != Some(TotalsRows::Keep) {
-            self.unlabeled_subtotals.add_batch(batch, positions);
+            self.unlabeled_subtotals.add_batch(batch, positions, shapes);
         }
         self.subtotals.add_batch(batch, positions)
     }

@@ -104,16 +104,6 @@ impl Column {
         }
     }
 
-    /// Whether the row with `row_index` is NULL.
-    pub fn is_null(&self, row_index: usize) -> bool {
-        match self {
-            Self::Integers(integers) => integers[row_index] == NULL_INTEGER,
-            Self::Texts { dictionary, indexes } => {
-                dictionary[indexes[row_index] as usize].is_null()
-            }
-        }
-    }
-
     fn slice(&self, rows: Range<usize>) -> Self {
         match self {
             Self::Integers(integers) => Self::Integers(integers[rows].to_vec()),

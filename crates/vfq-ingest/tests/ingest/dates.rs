@@ -113,6 +113,8 @@ fn zone_applies_wherever_the_date_format_has_it() {
         ("Mar 03 09:30:00 2025 +05", "%b %d %H:%M:%S %Y %Z", "2025-03-02"),
         ("UTC 2025-03-03 02:30", "%Z %Y-%m-%d %H:%M", "2025-03-02"),
         ("Mar 03 02:30:00 2025 EST", "%b %d %H:%M:%S %Y %Z", "2025-03-03"),
+        ("2025-03-03 02:30 GMT", "%Y-%m-%d %H:%M GMT%Z", "2025-03-02"),
+        ("02:30 03.03.2025 r.", "%H:%M %d.%m.%Y r.", "2025-03-03"),
         ("02:30 03 Mar 2025", "%H:%M %d %b %Y", "2025-03-03"),
     ] {
         let mut options = parse_options("--time-zone America/New_York");

@@ -232,12 +232,12 @@ fn rejects_a_zeroed_sector_in_a_footer_at_the_end_or_in_utf16() {
 }
 
 #[test]
-fn dash_after_the_decimal_separator_means_whole_units() {
-    assert_rows(
-        "dispense_amount;\n€ 40,-;\n1.200,--;\n-3,- €;\n5,00-;\n6-;\n",
-        &["40.00", "1200.00", "-3.00", "-5.00", "-6.00"],
-    );
-    assert_rows("dispense_amount\n40.-\n1'200.–\n", &["40.00", "1200.00"]);
+fn refuses_a_hyphen_after_the_decimal_separator() {
+    for amount in ["€ 40,-", "1.200,- €", "40.-"] {
+        assert_error(format!("dispense_amount;\n{amount};\n"), &["line 2", "whole units"]);
+    }
+    let input = "dispense_amount;\n1.200,--;\n-3,– €;\n5,00-;\n6-;\n";
+    assert_rows(input, &["1200.00", "-3.00", "-5.00", "-6.00"]);
 }
 
 #[test]
@@ -245,7 +245,8 @@ fn refuses_a_field_that_may_have_shifted_into_an_unnamed_column() {
     let start = "service_date,dispense_amount,,\n2025-03-01,12.00,,\n";
     assert_error(format!("{start}2025-03-02,1,250.00,\n"), &["line 3, column 3", "has no name"]);
     assert_error("dispense_amount,name,\n1,250.00,Ada\n", &["line 2, column 3", "has no name"]);
-    for remark in ["checked,", ",17"] {
+    assert_error("name,sex,\nDoe,M,F\n", &["line 2, column 3", "has no name"]);
+    for remark in ["checked,", "NA,", ",17"] {
         let rows = load_values(format!("{start}2025-03-02,5.00,{remark}\n"), "");
         assert_eq!(rows.unwrap().len(), 2, "{remark}");
     }

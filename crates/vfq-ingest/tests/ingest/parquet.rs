@@ -156,9 +156,11 @@ fn reads_the_codecs_and_encodings_of_other_writers() {
 #[test]
 fn refuses_concatenated_files() {
     let parts = [10, 20].map(|age| {
-        let mut writer = create_writer("optional int32 age;");
+        let mut writer = create_writer("optional int32 age; optional binary site (STRING);");
         let mut group = writer.next_row_group().unwrap();
         write_column::<Int32Type>(&mut group, [Some(age)].into_iter());
+        let site = "PAR1".repeat(age as usize * 100);
+        write_column::<ByteArrayType>(&mut group, [Some(site.as_str().into())].into_iter());
         group.close().unwrap();
         writer.into_inner().unwrap()
     });

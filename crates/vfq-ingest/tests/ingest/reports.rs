@@ -29,6 +29,16 @@ fn refuses_subtotals_without_a_known_label() {
 }
 
 #[test]
+fn refuses_subtotals_above_their_groups_beside_nulls_and_on_two_levels() {
+    let group = format_group(4);
+    assert_refused_until_kept(format!("Ward 1,,,46\n{group}").repeat(2), 2);
+    assert_refused_until_kept(format!("K5,2025-03-01,,4\n{group},2025-03-01,,50\n").repeat(2), 7);
+    assert_refused_until_kept(format!("{group},2025-03-01,E11.9,46\n").repeat(2), 6);
+    let inner_groups = format!(",2025-03-01,E11.9,46\n{group}").repeat(2);
+    assert_refused_until_kept(format!(",2025-03-01,,92\n{inner_groups}").repeat(2), 2);
+}
+
+#[test]
 fn refuses_a_first_row_that_alone_lacks_dates_and_codes() {
     assert_refused_until_kept(format!(",,,108\n{}", format_group(8)), 2);
     let objects = "{\"id\":1,\"service_date\":\"2025-03-01\",\"age\":5}\n".repeat(8);
@@ -41,6 +51,9 @@ fn refuses_headings_and_page_numbers() {
         assert_refused_until_kept(format!("Ward 1,,,\n{group}Ward 2,,,\n{group}"), 2);
         assert_refused_until_kept(format!("{group}Page 1 of 2,,,\n{group}"), 4);
     }
+    for heading in ["Cardiology", "1 March 2025"] {
+        assert_refused_until_kept(format!("{heading},,,\n{}", format_group(2)).repeat(2), 2);
+    }
 }
 
 #[test]
@@ -52,11 +65,14 @@ fn loads_sparse_records_and_coincidental_sums() {
         format!("K7,,,5\n{}", format_group(3)),
         "K1,2025-03-01,I10,10\nK2,2025-03-01,I10,20\nK3,2025-03-01,I10,30\n".repeat(9),
         "K1,2025-03-01,I10,30\nK2,2025-03-01,,30\n".repeat(9),
+        "K1,2025-03-01,I10,30\n".repeat(3) + "K2,2025-03-01,,90\nK3,2025-03-01,I10,30\n",
         "Bed 1,2025-03-01,I10,5\nBed 2,,,\nBed 3,2025-03-01,I10,7\n".into(),
     ] {
         let loaded = load_values(format!("{HEADER}{rows}"), "");
         assert_eq!(loaded.map(|loaded| loaded.len()), Ok(rows.lines().count()), "{rows}");
     }
+    let input = "claim,note,age\nK1,,5\nK2,recheck in 2 weeks,\nK3,,7\n";
+    assert_eq!(load_values(input, "").unwrap().len(), 3);
 }
 
 #[test]

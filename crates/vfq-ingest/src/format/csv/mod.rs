@@ -229,13 +229,17 @@ impl Header {
     }
 
     /// Rejects a value directly after the named columns, since a spreadsheet pads the header to the
-    /// width of a shifted row. Text without a digit after a mapped column is a remark.
+    /// width of a shifted row. Text without a digit after a mapped field with one is a remark.
     fn check_unnamed_field(&self, record: Record<'_>) -> Result<(), IngestError> {
         let index = self.named_field_count;
         let Some(span) = record.spans.get(index) else { return Ok(()) };
         let field = get_span(record.buffer, span);
-        let follows_mapped = || self.layout.list_mapped_indexes().any(|mapped| mapped + 1 == index);
-        if field.is_empty() || is_label(field) && follows_mapped() {
+        let has_digit = |field: &[u8]| field.iter().any(u8::is_ascii_digit);
+        let follows_mapped_digits = || {
+            (self.layout.list_mapped_indexes().filter(|mapped| mapped + 1 == index))
+                .any(|mapped| has_digit(get_span(record.buffer, &record.spans[mapped])))
+        };
+        if !has_digit(field) && (!is_label(field) || follows_mapped_digits()) {
             return Ok(());
         }
         Err(IngestError::UnnamedValue { line: record.line, column_number: index + 1 })

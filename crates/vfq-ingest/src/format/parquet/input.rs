@@ -9,15 +9,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use memchr::memmem;
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 
 use crate::error::IngestError;
 
 /// The largest Parquet file that is read from a pipe, and therefore held in memory.
 const MAX_STREAM_SIZE_BYTES: u64 = 1 << 30;
-/// The end of one file and the start of another.
-const FILE_BOUNDARY: &[u8] = b"PAR1PAR1";
+/// The end of one file's footer size, both files' magic numbers, and the first Thrift field header.
+const FILE_BOUNDARY: &[u8] = b"\0PAR1PAR1\x15";
 const SEARCH_STEP_BYTES: usize = 1 << 20;
 
 #[derive(Clone)]
@@ -49,12 +48,9 @@ impl ParquetInput {
         Ok(Self::Memory(bytes.into()))
     }
 
-    /// Rejects concatenated files. The offsets in `metadata`, which is that of the last file, can be
-    /// valid in the first one, whose end then follows the column chunks.
-    pub fn check_single_file(&self, metadata: &ParquetMetaData) -> Result<()> {
-        let chunks = metadata.row_groups().iter().flat_map(|group| group.columns());
-        let ends = chunks.map(|chunk| chunk.byte_range()).map(|(start, size)| start + size);
-        for offset in (ends.max().unwrap_or(0)..self.len()).step_by(SEARCH_STEP_BYTES) {
+    /// Rejects concatenated files, since the offsets in the last one can be valid in the first.
+    pub fn check_single_file(&self) -> Result<()> {
+        for offset in (0..self.len()).step_by(SEARCH_STEP_BYTES) {
             let size = (self.len() - offset).min((SEARCH_STEP_BYTES + FILE_BOUNDARY.len()) as u64);
             if memmem::find(&self.get_bytes(offset, size as usize)?, FILE_BOUNDARY).is_some() {
                 let reason = "it consists of several Parquet files; load each one separately";

@@ -64,8 +64,10 @@ impl ParquetSource {
         options: &IngestOptions,
     ) -> Result<Self, IngestError> {
         let zone = options.find_time_zone()?;
-        let file = catch_decoder_panic(|| SerializedFileReader::new(input.clone()))?;
-        catch_decoder_panic(|| input.check_single_file(file.metadata()))?;
+        let file = catch_decoder_panic(|| {
+            input.check_single_file()?;
+            SerializedFileReader::new(input)
+        })?;
         let descriptors = file.metadata().file_metadata().schema_descr().columns();
         // A list is named without the path to its elements, so that mapping it is an error.
         let names = Vec::from_iter(descriptors.iter().map(|column| match column.path().parts() {
