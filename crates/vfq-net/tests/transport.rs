@@ -362,6 +362,48 @@ async fn reply_to_a_lane_waits_once_for_its_prover_while_other_replies_pass() {
     }
 }
 
+/// Refuses requests while its value is false, and makes them wait until it is true.
+#[derive(Default)]
+struct LeasedProver(tokio::sync::watch::Sender<bool>);
+
+impl Prover for LeasedProver {
+    fn prove(&self, _: ProofRequest<'_>, _: &mut Vec<u8>) -> Result<(), MissingReason> {
+        self.0.borrow().then_some(()).ok_or(MissingReason::Offline)
+    }
+
+    fn evaluate_lane(
+        &self,
+        _: &LaneRequest<'_>,
+        _: std::time::Instant,
+        _: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
+        self.0.borrow().then_some(()).ok_or(MissingReason::Offline)
+    }
+
+    fn wait_before_request(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async { _ = self.0.subscribe().wait_for(|&is_valid| is_valid).await })
+    }
+}
+
+#[tokio::test]
+async fn link_reads_further_messages_while_requests_wait_for_their_prover() {
+    let prover = Arc::<LeasedProver>::default();
+    let (link, mut reader, mut writer) = connect_prover(prover.clone()).await;
+    Lane::ALL.iter().for_each(|&lane| writer.queue_message(&build_lane_request(lane, 0)));
+    writer.queue_message(&build_proof_request());
+    writer.write_message(&ServerMessage::StateChanged(7)).await.unwrap();
+    link.watch_state_changes().wait_for(|&size| size == 7).await.unwrap();
+    prover.0.send_replace(true);
+    for _ in 0..3 {
+        let message = read_owner_message(&mut reader).await;
+        let (OwnerMessage::Outcomes(outcome) | OwnerMessage::LaneOutcomes(_, outcome)) = &message
+        else {
+            panic!("{message:?} has no outcome");
+        };
+        assert_eq!(*outcome, encode(&Outcome::Proof(&[])), "{message:?}");
+    }
+}
+
 #[tokio::test]
 async fn other_replies_pass_between_the_parts_of_a_large_result() {
     const REPLY_BYTES: usize = 4_000_000;

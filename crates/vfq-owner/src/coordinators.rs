@@ -11,7 +11,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::error::Elapsed;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use vfq_core::assignment::select_coordinators;
 use vfq_core::entry::Write;
@@ -26,7 +26,7 @@ use vfq_verify::{ReceiptError, SyncError, VerifiedOwnerState, verify_receipt};
 #[cfg(feature = "simulation")]
 use crate::config::Availability;
 use crate::identity::Identity;
-use crate::lease::Lease;
+use crate::lease::{Lease, read_boot_clock};
 use crate::status::CoordinatorStatus;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -270,7 +270,7 @@ impl Coordinators {
 
     /// Fetches a fresh state through `link`, and adopts it if it lists other coordinators.
     pub async fn refresh_list(&self, link: &Link) -> Result<(), CallError> {
-        let (previous, start_time) = (self.state.borrow().clone(), Instant::now());
+        let (previous, start_time) = (self.state.borrow().clone(), read_boot_clock());
         let state = self.fetch_state(link, &previous, true).await?;
         let is_changed = previous.as_ref().map(list_endpoints) != Some(list_endpoints(&state));
         let _guard = self.install_lock.lock();
@@ -381,7 +381,7 @@ impl Coordinators {
     /// The first state must seal a nonce. An old one could hide that this directory has lost rows.
     async fn sync_through(&self, link: &Link, must_be_fresh: bool) -> Result<(), CallError> {
         loop {
-            let (previous, start_time) = (self.state.borrow().clone(), Instant::now());
+            let (previous, start_time) = (self.state.borrow().clone(), read_boot_clock());
             let is_fresh = must_be_fresh || previous.is_none();
             let state = self.fetch_state(link, &previous, is_fresh).await?;
             let _guard = self.install_lock.lock();

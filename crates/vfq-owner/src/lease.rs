@@ -4,43 +4,132 @@
 
 use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout, timeout_at};
 use vfq_net::proofs::MissingReason;
 
 /// The time within which a revocation must take effect.
 const LEASE_DURATION: Duration = Duration::from_secs(10);
 /// The periodic check of the coordinator list renews a lease before this age, unless it fails.
 const RENEWAL_AGE: Duration = Duration::from_millis(5_500);
+/// The time for which the requests at an expired lease wait for its renewal, from the first of them.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The time of the latest nonce whose checkpoint has confirmed the owner's coordinators.
+/// The owner's permission to answer its coordinators.
 #[derive(Clone, Default)]
-pub struct Lease(watch::Sender<Option<Instant>>);
+pub struct Lease(watch::Sender<LeaseState>);
+
+#[derive(Default)]
+struct LeaseState {
+    /// The [`read_boot_clock`] of the latest nonce whose checkpoint has confirmed the coordinators.
+    nonce_time: Option<Duration>,
+    /// Set by the first request that finds the lease expired.
+    renewal_deadline: Option<Instant>,
+}
+
+/// Returns `CLOCK_BOOTTIME`. Unlike [`Instant`], it advances while the machine is suspended.
+pub fn read_boot_clock() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Boottime)).expect("monotonic clocks are not negative")
+}
+
+impl LeaseState {
+    fn measure_age(&self) -> Duration {
+        self.nonce_time.map_or(Duration::MAX, |time| read_boot_clock().saturating_sub(time))
+    }
+
+    fn is_valid(&self) -> bool {
+        self.measure_age() < LEASE_DURATION
+    }
+}
 
 impl Lease {
-    pub fn record_renewal(&self, nonce_time: Instant) {
-        self.0.send_modify(|time| *time = Some(nonce_time).max(*time));
+    pub fn record_renewal(&self, nonce_time: Duration) {
+        self.0.send_modify(|state| {
+            state.nonce_time = Some(nonce_time).max(state.nonce_time);
+            state.renewal_deadline = None;
+        });
     }
 
     pub fn require_validity(&self) -> Result<(), MissingReason> {
-        let time = self.0.borrow().filter(|time| time.elapsed() < LEASE_DURATION);
-        time.map(drop).ok_or(MissingReason::Offline)
+        self.0.borrow().is_valid().then_some(()).ok_or(MissingReason::Offline)
     }
 
-    fn is_renewal_due(&self) -> bool {
-        self.0.borrow().is_none_or(|time| time.elapsed() >= RENEWAL_AGE)
+    /// Returns once the lease is valid, or after [`RENEWAL_TIMEOUT`]. An owner that resumes from a
+    /// pause reads its waiting requests before it can renew the lease.
+    pub async fn wait_for_validity(&self) {
+        if self.0.borrow().is_valid() {
+            return;
+        }
+        let mut deadline = Instant::now() + RENEWAL_TIMEOUT;
+        self.0.send_if_modified(|state| {
+            let is_first_request = state.renewal_deadline.is_none() && !state.is_valid();
+            deadline = state.renewal_deadline.unwrap_or(deadline);
+            if is_first_request {
+                state.renewal_deadline = Some(deadline);
+            }
+            is_first_request
+        });
+        timeout_at(deadline, self.0.subscribe().wait_for(LeaseState::is_valid)).await.ok();
     }
 
     pub async fn wait_until_renewed(&self) {
-        let is_recent =
-            |time: &Option<Instant>| time.is_some_and(|time| time.elapsed() < RENEWAL_AGE);
+        let is_recent = |state: &LeaseState| state.measure_age() < RENEWAL_AGE;
         self.0.subscribe().wait_for(is_recent).await.expect("self holds the sender");
     }
 
+    /// Timers stop during a suspend, so the first request after one also ends this wait.
     pub async fn wait_until_renewal_is_due(&self) {
-        while !self.is_renewal_due() {
-            let time = self.0.borrow().expect("a recent lease has a time");
-            sleep_until(time + RENEWAL_AGE).await;
+        let mut states = self.0.subscribe();
+        loop {
+            let age = states.borrow_and_update().measure_age();
+            let Some(delay) = RENEWAL_AGE.checked_sub(age) else { return };
+            timeout(delay, states.changed()).await.ok();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::poll;
+
+    use super::*;
+
+    /// Ages the lease as a suspend does: no timer advances, and no task is woken.
+    fn simulate_suspend(lease: &Lease) {
+        lease.0.send_if_modified(|state| {
+            state.nonce_time = state.nonce_time.and_then(|time| time.checked_sub(LEASE_DURATION));
+            false
+        });
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_after_a_suspend_starts_the_renewal_and_waits_for_it() {
+        let lease = Lease::default();
+        lease.record_renewal(read_boot_clock());
+        let mut renewal = pin!(lease.wait_until_renewal_is_due());
+        assert!(poll!(&mut renewal).is_pending());
+        simulate_suspend(&lease);
+        let mut request = pin!(lease.wait_for_validity());
+        assert!(poll!(&mut request).is_pending());
+        assert!(poll!(renewal).is_ready());
+        lease.record_renewal(read_boot_clock());
+        assert!(poll!(request).is_ready());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_share_one_timeout_for_each_expiry() {
+        let (lease, start_time) = (Lease::default(), Instant::now());
+        for expiry_count in 1..=2 {
+            lease.record_renewal(read_boot_clock());
+            simulate_suspend(&lease);
+            for _ in 0..3 {
+                lease.wait_for_validity().await;
+                assert_eq!(lease.require_validity(), Err(MissingReason::Offline));
+                assert_eq!(start_time.elapsed(), expiry_count * RENEWAL_TIMEOUT);
+            }
         }
     }
 }

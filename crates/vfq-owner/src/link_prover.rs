@@ -60,6 +60,10 @@ impl Prover for LinkProver {
         Box::pin(self.lease.wait_until_renewed())
     }
 
+    fn wait_before_request(&self) -> BoxFuture<'_, ()> {
+        Box::pin(self.lease.wait_for_validity())
+    }
+
     fn wait_before_reply(&self) -> BoxFuture<'_, ()> {
         Box::pin(self.handler.wait_for_query_log())
     }

@@ -23,7 +23,7 @@ const OUTCOME_FRAME_BYTES: usize = 16 << 10;
 const MAX_UNSENT_OUTCOME_BYTES: usize = 512 << 10;
 
 /// A coordinator stops sending to an owner long before this much waits for evaluation.
-const MAX_LANE_QUEUE_BYTES: usize = 64 << 20;
+const MAX_QUEUE_BYTES: usize = 64 << 20;
 
 /// A larger reply to a lane is sent in parts of this size.
 const REPLY_PART_BYTES: usize = 32 << 10;
@@ -73,10 +73,7 @@ impl LaneQueue {
     }
 
     pub fn push_batch(&mut self, batch: Bytes) -> Result<(), FrameError> {
-        let queued_bytes: usize = self.batches.iter().map(|(batch, _)| batch.len().max(4096)).sum();
-        if queued_bytes > MAX_LANE_QUEUE_BYTES {
-            return Err(FrameError::ProtocolViolation("too many lane requests are unanswered"));
-        }
+        check_queue_size(self.batches.iter().map(|(batch, _)| batch))?;
         self.batches.push_back((batch, Instant::now() + LANE_TIMEOUT));
         Ok(())
     }
@@ -126,6 +123,9 @@ impl LaneQueue {
         &mut self,
         prover: &Arc<dyn Prover>,
     ) -> Result<Option<LaneAnswer>, FrameError> {
+        if self.evaluation.is_none() {
+            prover.wait_before_request().await;
+        }
         let ((batch, deadline), start_time) = (self.batches[0].clone(), Instant::now());
         if self.lane == Lane::Fast && self.evaluation.is_none() {
             let inline_deadline = deadline.min(start_time + INLINE_TIMEOUT);
@@ -146,6 +146,33 @@ impl LaneQueue {
         self.evaluation = None;
         result.map_err(|error| FrameError::Io(error.into()))?.map(Some)
     }
+}
+
+/// The batches of proof requests that wait for [`Prover::wait_before_request`].
+#[derive(Default)]
+pub struct ProofQueue(VecDeque<Bytes>);
+
+impl ProofQueue {
+    pub fn push_batch(&mut self, batch: Bytes) -> Result<(), FrameError> {
+        check_queue_size(self.0.iter())?;
+        self.0.push_back(batch);
+        Ok(())
+    }
+
+    /// Waits until the oldest batch can be answered. Cancel safe.
+    pub async fn pop_batch(&mut self, prover: Option<&Arc<dyn Prover>>) -> Option<Bytes> {
+        if let Some(prover) = prover.filter(|_| !self.0.is_empty()) {
+            prover.wait_before_request().await;
+        }
+        self.0.pop_front()
+    }
+}
+
+fn check_queue_size<'a>(batches: impl Iterator<Item = &'a Bytes>) -> Result<(), FrameError> {
+    if batches.map(|batch| batch.len().max(4096)).sum::<usize>() > MAX_QUEUE_BYTES {
+        return Err(FrameError::ProtocolViolation("too many requests are unanswered"));
+    }
+    Ok(())
 }
 
 fn answer_first_request(

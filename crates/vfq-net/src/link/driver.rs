@@ -12,7 +12,7 @@ use vfq_core::encoding::decode;
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::round::Lane;
 
-use super::answers::{LaneQueue, answer_batch, require_prover};
+use super::answers::{LaneQueue, ProofQueue, answer_batch, require_prover};
 use super::stream::ResponseSink;
 use super::{LinkError, LinkOptions, LinkStatus};
 use crate::connection::{ConnectError, Connection, Endpoint, connect_to_any_key};
@@ -45,6 +45,7 @@ pub struct Driver {
     /// A request that is always open, and therefore does not make the link busy.
     subscription: Option<RequestId>,
     is_serving: Option<bool>,
+    proof_queue: ProofQueue,
     fast_lane: LaneQueue,
     slow_lane: LaneQueue,
 }
@@ -67,6 +68,7 @@ impl Driver {
             open_requests: FxHashMap::default(),
             subscription: None,
             is_serving: None,
+            proof_queue: ProofQueue::default(),
             fast_lane: LaneQueue::new(Lane::Fast),
             slow_lane: LaneQueue::new(Lane::Slow),
         }
@@ -91,6 +93,7 @@ impl Driver {
                 Ok(connection) => {
                     let start_time = Instant::now();
                     let Err(error) = self.run_connection(connection).await;
+                    self.proof_queue = ProofQueue::default();
                     [self.fast_lane, self.slow_lane] = Lane::ALL.map(LaneQueue::new);
                     self.is_receiving.send_replace(false);
                     if start_time.elapsed() > MAX_RECONNECT_DELAY {
@@ -193,6 +196,10 @@ impl Driver {
                     }
                     timer.as_mut().reset(Instant::now() + BUSY_PING_INTERVAL);
                 }
+                Some(batch) = self.proof_queue.pop_batch(self.options.prover.as_ref()) => {
+                    let prover = require_prover(self.options.prover.as_ref())?;
+                    answer_batch(&batch, &mut writer, &**prover).await?;
+                }
                 answer = self.fast_lane.answer_next(self.options.prover.as_ref()), if evaluates_fast_lane => {
                     writer.queue_message(&answer?);
                 }
@@ -202,7 +209,7 @@ impl Driver {
                 frame = reader.read_frame_part(MAX_SERVER_FRAME_BYTES) => {
                     if let Some(frame) = frame? {
                         frame_start_time = None;
-                        self.handle_frame(&frame, &mut writer).await?;
+                        self.handle_frame(&frame, &mut writer)?;
                     } else if frame_start_time.get_or_insert_with(Instant::now).elapsed() >= MIN_TRANSFER_TIME {
                         self.transfer_time.send_replace(Some(Instant::now()));
                     }
@@ -235,7 +242,7 @@ impl Driver {
     }
 
     /// Responses to unknown ids are ignored, since they can cross a cancellation.
-    async fn handle_frame(
+    fn handle_frame(
         &mut self,
         frame: &[u8],
         writer: &mut FrameWriter,
@@ -257,10 +264,7 @@ impl Driver {
                     sink.finish(result.map_err(LinkError::from), frame.len());
                 }
             }
-            ServerMessage::ProofRequests(batch) => {
-                let prover = require_prover(self.options.prover.as_ref())?;
-                answer_batch(&batch, writer, &**prover).await?;
-            }
+            ServerMessage::ProofRequests(batch) => self.proof_queue.push_batch(batch)?,
             ServerMessage::LaneRequests(Lane::Fast, batch) => self.fast_lane.push_batch(batch)?,
             ServerMessage::LaneRequests(Lane::Slow, batch) => self.slow_lane.push_batch(batch)?,
         }

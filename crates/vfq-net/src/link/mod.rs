@@ -54,6 +54,12 @@ pub trait Prover: Send + Sync {
         Box::pin(async {})
     }
 
+    /// Returns once the link may pass a request to the prover. The link keeps reading responses
+    /// meanwhile, and restarts this wait after each.
+    fn wait_before_request(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
     /// Returns once the link may send the replies that the prover has written so far.
     fn wait_before_reply(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {})

@@ -97,6 +97,7 @@ impl RowProofService {
         queue: &FairQueue,
     ) -> Result<Option<Bytes>, MissingReason> {
         let (context, limits) = (&self.context, &self.context.link_prover);
+        limits.lease.wait_for_validity().await;
         let state = context.coordinators.wait_for_state(|_| true).await;
         limits.lease.require_validity()?;
         if context.handler.served.read().has_lost_rows {

@@ -163,21 +163,26 @@ async fn answers_nothing_after_ten_seconds_without_a_fresh_checkpoint() {
     network.request_proof(version, &scan).await.unwrap();
 }
 
-/// After a pause of the owner, the renewal would come some milliseconds after the waiting requests.
+/// After a pause of the owner, the renewal comes some milliseconds after the waiting requests.
 #[tokio::test]
-#[should_panic(expected = "known issue: an expired lease refuses at once")]
-async fn known_issue_request_waits_for_the_renewal_of_an_expired_lease() {
+async fn request_waits_for_the_renewal_of_an_expired_lease() {
     let network = Network::start();
     let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
     let version = network.get_root().version;
-    network.coordinators.update_registry(|registry| registry.node_keys.clear());
+    let node_keys =
+        network.coordinators.update_registry(|registry| std::mem::take(&mut registry.node_keys));
     tokio::time::sleep(Duration::from_secs(10)).await;
     let scan = encode(&Scan { view: SEX_VIEW, filter: Predicate::TRUE, groups: Vec::new() });
-    for _ in 0..10 {
-        let reply = network.coordinators.request_proof(version, &scan);
-        let is_waiting = tokio::time::timeout(Duration::from_millis(500), reply).await.is_err();
-        assert!(is_waiting, "known issue: an expired lease refuses at once");
-    }
+    let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+    let (tree_proof, row_proof, ()) = tokio::join!(
+        network.coordinators.request_proof(version, &scan),
+        network.request_row_proof(ANALYST, version, &scans),
+        async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            network.coordinators.update_registry(|registry| registry.node_keys = node_keys);
+        }
+    );
+    assert_eq!((tree_proof.err(), row_proof.err()), (None, None));
 }
 
 #[tokio::test]
