@@ -1,7 +1,7 @@
 //! Feeds stored rows to build passes. Publishing, replay and audit share this code, which is what
 //! makes a replayed version equal to the published one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tokio_util::sync::CancellationToken;
@@ -9,7 +9,6 @@ use vfq_core::view::View;
 use vfq_rows::RowBatch;
 use vfq_tree::{BuildError, BuildPass, BuildTask, ViewMap, ViewTree};
 
-use crate::config::Interceptor;
 use crate::error::OwnerError;
 use crate::storage::stored_rows::StoredRows;
 use crate::workers::yield_if_background;
@@ -25,7 +24,8 @@ pub struct Aggregator<'a> {
     /// The source of the rows.
     pub rows: &'a StoredRows,
     /// Alters the rows in tests.
-    pub interceptor: Option<&'a dyn Interceptor>,
+    #[cfg(feature = "simulation")]
+    pub interceptor: Option<&'a dyn crate::Interceptor>,
     /// Ends a pass early, with [`OwnerError::Stopped`].
     pub cancellation: &'a CancellationToken,
 }
@@ -77,7 +77,13 @@ impl Aggregator<'_> {
         Ok(trees.into_values().collect())
     }
 
+    #[cfg(not(feature = "simulation"))]
+    fn run_pass(&self, tasks: Vec<BuildTask>) -> Result<TaskResults, OwnerError> {
+        self.scan_rows(tasks, |_, _| None)
+    }
+
     /// A view whose rows the interceptor alters is built again, in a pass of its own.
+    #[cfg(feature = "simulation")]
     fn run_pass(&self, tasks: Vec<BuildTask>) -> Result<TaskResults, OwnerError> {
         let Some(interceptor) = self.interceptor else { return self.scan_rows(tasks, |_, _| None) };
         let alter_rows = |index: usize, first_row, batch: &RowBatch| {
@@ -85,7 +91,7 @@ impl Aggregator<'_> {
             rows.contains(&first_row)
                 .then(|| interceptor.alter_view_rows(base.view(), first_row, batch))?
         };
-        let mut altered_indexes = BTreeSet::new();
+        let mut altered_indexes = std::collections::BTreeSet::new();
         let mut results = self.scan_rows(tasks.clone(), |first_row, batch| {
             let is_altered = |&index: &usize| alter_rows(index, first_row, batch).is_some();
             altered_indexes.extend((0..tasks.len()).filter(is_altered));

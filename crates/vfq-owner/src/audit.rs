@@ -116,8 +116,12 @@ impl AuditReport {
         rows: &StoredRows,
     ) -> Result<(), OwnerError> {
         let root = &self.root;
-        let aggregator =
-            Aggregator { rows, interceptor: None, cancellation: &CancellationToken::new() };
+        let aggregator = Aggregator {
+            rows,
+            #[cfg(feature = "simulation")]
+            interceptor: None,
+            cancellation: &CancellationToken::new(),
+        };
         // The journal is read first, before a running owner can move far beyond `root`.
         let (mut records, _) = read_journal(&config.data_directory)?;
         records.retain(|record| record.root().version <= root.version);

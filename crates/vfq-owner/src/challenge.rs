@@ -123,6 +123,7 @@ fn prove_claim(
     let task = ChallengeTask::decrypt(challenge, &context.identity.key)
         .ok_or_else(|| refuse("its task is not encrypted to this owner's key"))?;
     let (root, scans) = (&task.context, task.as_scans());
+    #[cfg(feature = "simulation")]
     if context.withholds_row_proof(CHALLENGER) {
         return Err(refuse("the interceptor withholds the proof"));
     }

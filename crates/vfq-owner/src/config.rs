@@ -5,17 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::root::OwnerRoot;
-use vfq_core::row_scan::RowScan;
-use vfq_core::schema::Attribute;
-use vfq_core::view::View;
+use vfq_core::ids::OwnerId;
 use vfq_files::disk::{Disk, LocalDisk};
 use vfq_files::{FileError, read_toml, resolve_path};
-use vfq_net::proofs::{MissingReason, ProofRequest};
-use vfq_net::{Endpoint, Prover};
-use vfq_rows::{RowBatch, RowSource};
-use vfq_tree::ViewMap;
+use vfq_net::Endpoint;
+use vfq_rows::RowSource;
 
 use crate::disclosure::DisclosurePolicy;
 use crate::limits::ResourceLimits;
@@ -68,7 +62,7 @@ pub struct OwnerOptions {
     pub availability: Availability,
     /// Makes the owner dishonest, for tests of the verifier and of audits.
     #[cfg(feature = "simulation")]
-    pub interceptor: Option<Arc<dyn Interceptor>>,
+    pub interceptor: Option<Arc<dyn crate::Interceptor>>,
     /// Performs the writes of rows, versions and snapshots.
     pub disk: Arc<dyn Disk>,
     /// The owner writes a snapshot once a restart would aggregate this many rows, counting each row
@@ -97,58 +91,6 @@ pub enum Availability {
     Offline,
     /// The sockets stay open, but the owner neither reads nor writes them.
     Stalled,
-}
-
-/// The points at which a test can make an owner dishonest.
-pub trait Interceptor: Send + Sync {
-    /// Answers `request` in place of `honest_prover`.
-    fn prove(
-        &self,
-        honest_prover: &dyn Prover,
-        request: ProofRequest<'_>,
-        proof: &mut Vec<u8>,
-    ) -> Result<(), MissingReason> {
-        honest_prover.prove(request, proof)
-    }
-
-    /// Returns whether to decline a scan of a round that the disclosure limits allow.
-    fn declines_scan(&self, _: &RowScan) -> bool {
-        false
-    }
-
-    /// Changes the encoded cells that a result for a scan at a root commits to.
-    fn alter_cells(&self, _: &RowScan, _schema: &[Attribute], _: &OwnerRoot, _cells: &mut Vec<u8>) {
-    }
-
-    /// Returns whether to evaluate a lane again for each request, which can give another result root.
-    fn repeats_evaluations(&self) -> bool {
-        false
-    }
-
-    /// Returns rows that a view aggregates in place of the batch that starts at the given row index.
-    fn alter_view_rows(
-        &self,
-        _view: &View,
-        _first_row: u64,
-        _batch: &RowBatch,
-    ) -> Option<RowBatch> {
-        None
-    }
-
-    /// Like [`Self::alter_view_rows`], for the row index, from which results are evaluated.
-    fn alter_index_rows(&self, _first_row: u64, _batch: &RowBatch) -> Option<RowBatch> {
-        None
-    }
-
-    /// Returns whether to give `analyst`, which can be [`CHALLENGER`](crate::CHALLENGER), no row proof.
-    fn withholds_row_proof(&self, _analyst: MemberId) -> bool {
-        false
-    }
-
-    /// Returns the trees that a new version commits to and proves in place of the honest ones.
-    fn alter_views(&self, _views: &ViewMap) -> Option<ViewMap> {
-        None
-    }
 }
 
 impl OwnerConfig {
@@ -182,16 +124,6 @@ impl OwnerConfig {
             *relative_path = resolve_path(path, relative_path);
         }
         Ok(config)
-    }
-}
-
-impl OwnerOptions {
-    /// Without the feature `simulation` this is a constant, so nothing can install a hook.
-    pub(crate) fn get_interceptor(&self) -> Option<&Arc<dyn Interceptor>> {
-        #[cfg(feature = "simulation")]
-        return self.interceptor.as_ref();
-        #[cfg(not(feature = "simulation"))]
-        None
     }
 }
 

@@ -7,10 +7,8 @@ use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::{Instrument, Span};
-use vfq_core::ids::MemberId;
 use vfq_files::create_private_directory;
 use vfq_net::LinkOptions;
-use vfq_tree::ViewMap;
 
 use crate::aggregation::Aggregator;
 use crate::config::{OwnerConfig, OwnerOptions};
@@ -85,7 +83,8 @@ impl Context {
         let handler = Arc::new(RequestHandler {
             served: RwLock::default(),
             query_buffer: (config.limits.query_log_bytes > 0).then(QueryBuffer::default),
-            interceptor: options.get_interceptor().cloned(),
+            #[cfg(feature = "simulation")]
+            interceptor: options.interceptor.clone(),
         });
         let state = watch::Sender::default();
         let prover = Arc::new(LinkProver {
@@ -247,19 +246,22 @@ impl Context {
     pub fn create_aggregator<'a>(&'a self, rows: &'a StoredRows) -> Aggregator<'a> {
         Aggregator {
             rows,
-            interceptor: self.options.get_interceptor().map(Arc::as_ref),
+            #[cfg(feature = "simulation")]
+            interceptor: self.options.interceptor.as_deref(),
             cancellation: &self.cancellation,
         }
     }
 
     /// Applies [`Interceptor::alter_views`](crate::Interceptor::alter_views).
-    pub fn alter_views(&self, views: &ViewMap) -> Option<ViewMap> {
-        self.options.get_interceptor()?.alter_views(views)
+    #[cfg(feature = "simulation")]
+    pub fn alter_views(&self, views: &vfq_tree::ViewMap) -> Option<vfq_tree::ViewMap> {
+        self.options.interceptor.as_ref()?.alter_views(views)
     }
 
     /// Applies [`Interceptor::withholds_row_proof`](crate::Interceptor::withholds_row_proof).
-    pub fn withholds_row_proof(&self, analyst: MemberId) -> bool {
-        self.options.get_interceptor().is_some_and(|hooks| hooks.withholds_row_proof(analyst))
+    #[cfg(feature = "simulation")]
+    pub fn withholds_row_proof(&self, analyst: vfq_core::ids::MemberId) -> bool {
+        self.options.interceptor.as_ref().is_some_and(|hooks| hooks.withholds_row_proof(analyst))
     }
 
     /// Stops every task, waits for running jobs and unlocks the data directory.

@@ -28,6 +28,8 @@ mod error;
 pub mod fuzzing;
 mod handle;
 mod identity;
+#[cfg(feature = "simulation")]
+mod interceptor;
 mod lease;
 mod limits;
 mod link_prover;
@@ -51,13 +53,15 @@ mod workers;
 pub use audit::{AuditReport, Finding, audit_owner};
 pub use challenge::CHALLENGER;
 #[cfg(feature = "simulation")]
-pub use config::{Availability, Interceptor};
+pub use config::Availability;
 pub use config::{OwnerConfig, OwnerOptions};
 pub use control::ControlClient;
 pub use disclosure::DisclosurePolicy;
 pub use error::{OwnerError, RowLoss};
 pub use handle::{OwnerHandle, start_owner};
 pub use identity::read_fingerprint_key;
+#[cfg(feature = "simulation")]
+pub use interceptor::Interceptor;
 pub use limits::ResourceLimits;
 pub use load::{ContentHasher, EmptyLoad, LoadDescription, LoadId, LoadStart, StoredLoad};
 pub use query_log::{LoggedQuery, LoggedView, fetch_member_names, read_query_log};

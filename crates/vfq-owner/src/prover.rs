@@ -13,7 +13,6 @@ use vfq_net::Prover;
 use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_tree::ProveError;
 
-use crate::config::Interceptor;
 use crate::query_log::QueryBuffer;
 use crate::version::{RETENTION, Version};
 
@@ -113,7 +112,8 @@ pub struct RequestHandler {
     /// Receives every request, unless the query log is disabled.
     pub query_buffer: Option<QueryBuffer>,
     /// Alters the answers in tests.
-    pub interceptor: Option<Arc<dyn Interceptor>>,
+    #[cfg(feature = "simulation")]
+    pub interceptor: Option<Arc<dyn crate::Interceptor>>,
 }
 
 impl RequestHandler {
@@ -124,15 +124,23 @@ impl RequestHandler {
         proof: &mut Vec<u8>,
         admit_proof: impl FnOnce(usize) -> Result<(), MissingReason>,
     ) -> Result<(), MissingReason> {
-        let result = match &self.interceptor {
-            Some(interceptor) => interceptor.prove(&*self.served.read(), request, proof),
-            None => self.served.read().prove(request, proof),
-        };
-        let result = result.and_then(|()| admit_proof(proof.len()));
+        let result = self.write_proof(request, proof).and_then(|()| admit_proof(proof.len()));
         if let Some(query_buffer) = &self.query_buffer {
             query_buffer.record_request(request, result.err());
         }
         result
+    }
+
+    fn write_proof(
+        &self,
+        request: ProofRequest<'_>,
+        proof: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
+        #[cfg(feature = "simulation")]
+        if let Some(interceptor) = &self.interceptor {
+            return interceptor.prove(&*self.served.read(), request, proof);
+        }
+        self.served.read().prove(request, proof)
     }
 
     /// Must precede each reply to a logged request. See [`QueryBuffer::wait_for_write`].

@@ -22,12 +22,15 @@ pub fn extend_index(
             return Err(OwnerError::Stopped);
         }
         let stored_rows = context.access_rows(|store| store.select_rows(rows.clone()));
-        let (interceptor, mut first_row) = (context.options.get_interceptor(), rows.start);
-        Ok(stored_rows.read_rows(rows, None, &mut |batch| {
-            let altered = interceptor.and_then(|hooks| hooks.alter_index_rows(first_row, batch));
-            visit(altered.as_ref().unwrap_or(batch));
-            first_row += batch.row_count as u64;
-        })?)
+        #[cfg(feature = "simulation")]
+        if let Some(interceptor) = &context.options.interceptor {
+            let mut first_row = rows.start;
+            return Ok(stored_rows.read_rows(rows, None, &mut |batch| {
+                visit(interceptor.alter_index_rows(first_row, batch).as_ref().unwrap_or(batch));
+                first_row += batch.row_count as u64;
+            })?);
+        }
+        Ok(stored_rows.read_rows(rows, None, visit)?)
     })
 }
 

@@ -430,11 +430,13 @@ impl Publisher {
     /// Serves a journaled version and starts to submit it. It is served first, because a query can
     /// name it before its receipt arrives.
     fn set_head(&mut self, version: Arc<Version>) {
-        let altered = (self.context.alter_views(&version.views))
-            .map(|views| Arc::new(Version { views, ..Version::clone(&version) }));
+        let served = version.clone();
+        #[cfg(feature = "simulation")]
+        let served = (self.context.alter_views(&version.views))
+            .map_or(served, |views| Arc::new(Version { views, ..Version::clone(&version) }));
         // An answer must list the owner as excluded, and not count a part of its confirmed rows.
         if version.root().row_count >= self.confirmed_row_count {
-            self.context.handler.served.write().insert(altered.unwrap_or_else(|| version.clone()));
+            self.context.handler.served.write().insert(served);
             self.context.coordinators.set_serving(true);
         }
         self.snapshots.write_snapshot_if_due(&self.context, &version);

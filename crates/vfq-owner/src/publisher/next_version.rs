@@ -78,6 +78,9 @@ pub fn create_version(
         row_log_root: row_log.root(),
         view_count,
         attribute_count,
+        #[cfg(not(feature = "simulation"))]
+        view_slots: views.slot_hashes(),
+        #[cfg(feature = "simulation")]
         view_slots: context.alter_views(&views).as_ref().unwrap_or(&views).slot_hashes(),
         row_commitment,
     };

@@ -48,14 +48,14 @@ pub(crate) fn answer_lane(
     let catalog = state.catalog();
     let owner_root = version.root().compute_digest(catalog.network());
     let evaluator = Evaluator { prover, version: &version, catalog, owner_root, deadline };
-    let interceptor = prover.handler.interceptor.as_ref();
-    let results = if interceptor.is_some_and(|hooks| hooks.repeats_evaluations()) {
-        evaluator.evaluate_lane(task)?.into()
-    } else {
-        prover
-            .recent_lanes
-            .get_or_evaluate(&owner_root, task, deadline, || evaluator.evaluate_lane(task))?
+    let recent_lanes = &prover.recent_lanes;
+    #[cfg(feature = "simulation")]
+    let recent_lanes = match &prover.handler.interceptor {
+        Some(hooks) if hooks.repeats_evaluations() => &RecentLanes::default(),
+        _ => recent_lanes,
     };
+    let results = recent_lanes
+        .get_or_evaluate(&owner_root, task, deadline, || evaluator.evaluate_lane(task))?;
 
     prover.upload_limit.charge_reply(Opening::SIGNATURE_BYTES + scans.len() * LEAF_OVERHEAD_BYTES);
     let charges = scans.iter().zip(&results.assignment.scans).flat_map(|(scan, &(_, digest))| {

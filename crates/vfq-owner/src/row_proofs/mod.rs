@@ -12,7 +12,6 @@ mod transport;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::pending;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use vfq_catalog::disclosure::to_row_scan;
@@ -70,8 +69,9 @@ impl RowProofService {
         let scans = decode::<Arc<[RowScan]>>(&task.scans).ok();
         let scans = scans.filter(|scans| (1..=MAX_PROVED_SCANS).contains(&scans.len()));
         let scans = scans.ok_or(MissingReason::InvalidScan)?;
+        #[cfg(feature = "simulation")]
         if self.context.withholds_row_proof(task.analyst) {
-            return pending().await;
+            return std::future::pending().await;
         }
         let result = self.prove_within_limits(task, &scans, queue).await;
         if let Some(query_buffer) =

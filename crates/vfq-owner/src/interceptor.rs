@@ -1,0 +1,63 @@
+//! The hooks by which tests and the simulator make an owner dishonest.
+
+use vfq_core::ids::MemberId;
+use vfq_core::root::OwnerRoot;
+use vfq_core::row_scan::RowScan;
+use vfq_core::schema::Attribute;
+use vfq_core::view::View;
+use vfq_net::Prover;
+use vfq_net::proofs::{MissingReason, ProofRequest};
+use vfq_rows::RowBatch;
+use vfq_tree::ViewMap;
+
+/// The points at which a test can make an owner dishonest.
+pub trait Interceptor: Send + Sync {
+    /// Answers `request` in place of `honest_prover`.
+    fn prove(
+        &self,
+        honest_prover: &dyn Prover,
+        request: ProofRequest<'_>,
+        proof: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
+        honest_prover.prove(request, proof)
+    }
+
+    /// Returns whether to decline a scan of a round that the disclosure limits allow.
+    fn declines_scan(&self, _: &RowScan) -> bool {
+        false
+    }
+
+    /// Changes the encoded cells that a result for a scan at a root commits to.
+    fn alter_cells(&self, _: &RowScan, _schema: &[Attribute], _: &OwnerRoot, _cells: &mut Vec<u8>) {
+    }
+
+    /// Returns whether to evaluate a lane again for each request, which can give another result root.
+    fn repeats_evaluations(&self) -> bool {
+        false
+    }
+
+    /// Returns rows that a view aggregates in place of the batch that starts at the given row index.
+    fn alter_view_rows(
+        &self,
+        _view: &View,
+        _first_row: u64,
+        _batch: &RowBatch,
+    ) -> Option<RowBatch> {
+        None
+    }
+
+    /// Like [`Self::alter_view_rows`], for the row index, from which results are evaluated.
+    fn alter_index_rows(&self, _first_row: u64, _batch: &RowBatch) -> Option<RowBatch> {
+        None
+    }
+
+    /// Returns whether to give `analyst`, which can be [`CHALLENGER`](crate::CHALLENGER), no row proof.
+    fn withholds_row_proof(&self, _analyst: MemberId) -> bool {
+        false
+    }
+
+    /// Returns the trees that a new version commits to and proves in place of the honest ones.
+    fn alter_views(&self, _views: &ViewMap) -> Option<ViewMap> {
+        None
+    }
+}
