@@ -17,6 +17,15 @@ use crate::disclosure::is_scan_allowed;
 use crate::scans::{AuditScans, refine_group};
 use crate::{AuditOutcome, AuditReport, Auditor};
 
+/// The result of one set of [`AuditScans`].
+enum ScanAudit {
+    Checked(AuditReport),
+    /// The owner has answered no scan, and has declined this number in the round.
+    NoClaims {
+        declined_count: usize,
+    },
+}
+
 impl Auditor {
     /// Has `owner` commit to random scans of its views and its rows, and then prove all of them.
     pub async fn audit_owner(&self, owner: OwnerId) -> Result<AuditReport, QueryError> {
@@ -28,6 +37,32 @@ impl Auditor {
             return build_report(AuditOutcome::Excluded(record.get_status()));
         }
         let scans = AuditScans::draw(known.catalog(), record, &mut rand::rng());
+        let declined_count = match self.audit_scans(owner, &scans, 0).await? {
+            ScanAudit::Checked(report) => return Ok(report),
+            ScanAudit::NoClaims { declined_count: 0 } => {
+                return build_report(AuditOutcome::Unreachable);
+            }
+            ScanAudit::NoClaims { declined_count } => declined_count,
+        };
+        if declined_count == scans.round_scans.len() {
+            let ungrouped = AuditScans::draw_ungrouped(record, &mut rand::rng());
+            let unanswered_count = declined_count + scans.view_scans.len();
+            if let ScanAudit::Checked(report) =
+                self.audit_scans(owner, &ungrouped, unanswered_count).await?
+            {
+                return Ok(report);
+            }
+        }
+        build_report(AuditOutcome::MissingResults(scans.round_scans.len()))
+    }
+
+    /// `earlier_unanswered_count` is the number of other scans of this audit that have no claim.
+    async fn audit_scans(
+        &self,
+        owner: OwnerId,
+        scans: &AuditScans<'_>,
+        earlier_unanswered_count: usize,
+    ) -> Result<ScanAudit, QueryError> {
         self.throttle.reserve_cost(scans.estimate_cost()).await;
 
         let owners = &[owner];
@@ -56,22 +91,21 @@ impl Auditor {
             claims.extend(results.iter().filter_map(|result| Claim::from_result(result, scan)));
         }
         if claims.is_empty() {
-            return build_report(match declined.len() {
-                0 => AuditOutcome::Unreachable,
-                declined_count => AuditOutcome::MissingResults(missing_count + declined_count),
-            });
+            return Ok(ScanAudit::NoClaims { declined_count: declined.len() });
         }
         let schema = round.state().catalog().attributes();
         missing_count +=
             declined.iter().filter(|scan| is_scan_allowed(scan, &answered, schema)).count();
         let mut report =
             self.audit_claims(round.state(), &claims, missing_count, scans.estimate_cost()).await?;
-        let unanswered_count = scans.view_scans.len() + scans.round_scans.len() - answered.len();
+        let unanswered_count =
+            earlier_unanswered_count + scans.view_scans.len() + scans.round_scans.len()
+                - answered.len();
         if unanswered_count > 0 && matches!(report.outcome, AuditOutcome::Checked(Finding::Proved))
         {
             report.outcome = AuditOutcome::PartlyAnswered(unanswered_count);
         }
-        Ok(report)
+        Ok(ScanAudit::Checked(report))
     }
 
     /// Returns the claim about `scan`, and if that is coarser than `view`, one about the cells of a

@@ -6,7 +6,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use vfq_catalog::cardinality::estimate_cell_count;
 use vfq_catalog::disclosure::to_row_scan;
-use vfq_core::base_schema::AGE;
+use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT};
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -78,6 +78,15 @@ impl<'a> AuditScans<'a> {
             }
         }
         scans
+    }
+
+    /// Returns scans without groups. The first has no filter either, so every disclosure limit
+    /// allows it.
+    pub fn draw_ungrouped(record: &OwnerRecord, rng: &mut impl Rng) -> Self {
+        let build_scan =
+            |filter| RowScan { filter, groups: Vec::new(), measures: vec![DISPENSE_AMOUNT] };
+        let round_scans = [Predicate::TRUE, draw_age_filter(rng)].map(build_scan).into();
+        Self { view_scans: Vec::new(), round_scans, row_count: record.row_count() }
     }
 
     /// Estimates the owner's CPU time for the row proof.

@@ -170,6 +170,20 @@ async fn audit_passes_an_owner_whose_disclosure_limits_decline_a_scan() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn audit_finishes_for_an_owner_that_allows_no_groups() {
+    let (mut network, default) = (Network::start(1).await, DisclosurePolicy::default());
+    for policy in [
+        DisclosurePolicy { max_dimensions: 0, ..default },
+        DisclosurePolicy { max_attributes: Some(0), ..default },
+    ] {
+        network.restart_owner(|config, _| config.disclosure = policy).await;
+        network.get_claim("SELECT SUM(dispense_amount) FROM records").await;
+        let output = run_command(&network, "audit --config analyst.toml --once", 0).await;
+        assert!(output.contains("owner 0: consistent, with"), "{output}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn audit_does_not_pass_an_owner_that_declines_scans_within_its_disclosure_limits() {
     let mut network = Network::start(1).await;
     for owner in [DeclinedScans(|_| true), DeclinedScans(|scan| scan.filter == Predicate::TRUE)] {
