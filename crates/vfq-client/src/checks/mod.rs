@@ -178,7 +178,7 @@ impl Session {
             let scans: Arc<[RowScan]> = claims.iter().map(|claim| claim.scan().clone()).collect();
             MissingProofs { scans, owners: vec![claims[0].owner()] }
         });
-        let fetch = ProofFetch::new(self, state, missing.collect(), Priority::Background);
+        let mut fetch = ProofFetch::new(self, state, missing.collect(), Priority::Background);
         fetch.run(stats, drop, |_| ()).await
     }
 

@@ -7,19 +7,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, OwnerRecord};
 use vfq_net::row_proofs::HEARTBEAT_INTERVAL;
 use vfq_row_proof::estimate_proving_cost_us;
-use vfq_verify::answer::{CommittedAnswer, MissingProofs};
+use vfq_verify::answer::CommittedAnswer;
 use vfq_verify::fraud::{Claim, FraudProof};
 use vfq_verify::row_proof::VerifiedRowProof;
 
 use super::background::{MAX_CHECKED_OWNERS, log_finding};
 use super::{Finding, find_fraud};
+use crate::row_proofs::ProofFetch;
 use crate::{ExclusionReason, Session};
 
 /// The longest time for which a query waits for its challenges to be logged.
@@ -33,12 +34,12 @@ pub(crate) struct QueryReports<'a> {
 }
 
 /// The row proofs that a query is waiting for. If the query ends first, as it does at a short
-/// timeout, the overdue ones are challenged, so that an owner gains nothing by a delay.
+/// timeout, those that became overdue while their owners were connected are challenged, so that an
+/// owner gains nothing by a delay.
 pub(crate) struct PendingProofs<'a> {
-    reports: &'a QueryReports<'a>,
-    answer: &'a mut CommittedAnswer,
-    missing: Vec<MissingProofs>,
-    start_time: Instant,
+    pub reports: &'a QueryReports<'a>,
+    pub answer: &'a mut CommittedAnswer,
+    pub fetch: ProofFetch<'a>,
 }
 
 impl<'a> QueryReports<'a> {
@@ -122,41 +123,15 @@ impl<'a> QueryReports<'a> {
     }
 }
 
-impl<'a> PendingProofs<'a> {
-    pub fn new(
-        reports: &'a QueryReports<'a>,
-        answer: &'a mut CommittedAnswer,
-        missing: &[MissingProofs],
-    ) -> Self {
-        Self { reports, answer, missing: missing.to_vec(), start_time: Instant::now() }
-    }
-
-    /// See [`QueryReports::add_row_proof`].
-    pub fn add_row_proof(&mut self, proof: &VerifiedRowProof) {
-        for missing in
-            self.missing.iter_mut().filter(|missing| missing.scans == proof.input().scans)
-        {
-            missing.owners.retain(|&owner| owner != proof.input().owner);
-        }
-        self.reports.add_row_proof(self.answer, proof);
-    }
-
-    /// Leaves the proofs that have not arrived to the caller.
-    pub fn finish(mut self) {
-        self.missing.clear();
-    }
-}
-
 impl Drop for PendingProofs<'_> {
     fn drop(&mut self) {
         let mut overdue = BTreeMap::new();
-        for MissingProofs { scans, owners } in &self.missing {
-            for record in owners.iter().filter_map(|&owner| self.answer.state().get_owner(owner)) {
-                let cost =
-                    Duration::from_micros(estimate_proving_cost_us(scans, record.row_count()));
-                if self.start_time.elapsed() > HEARTBEAT_INTERVAL + cost {
-                    overdue.insert(record.id(), scans.clone());
-                }
+        for (owner, scans, online_time) in self.fetch.list_unproved_tasks() {
+            let row_count = self.answer.state().get_owner(owner).map_or(0, OwnerRecord::row_count);
+            let cost = Duration::from_micros(estimate_proving_cost_us(scans, row_count));
+            // The owner counts as connected until its next heartbeat is due.
+            if online_time > cost && self.fetch.start_time.elapsed() > HEARTBEAT_INTERVAL + cost {
+                overdue.insert(owner, scans.clone());
             }
         }
         self.reports.challenge_owners(self.answer, overdue);

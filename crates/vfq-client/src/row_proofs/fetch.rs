@@ -69,7 +69,7 @@ pub(crate) struct ProofFetch<'a> {
     /// arrives restarts the timeouts.
     last_proof_time: Instant,
     last_poll_time: Instant,
-    start_time: Instant,
+    pub start_time: Instant,
     output: FetchedProofs,
 }
 
@@ -121,7 +121,7 @@ impl<'a> ProofFetch<'a> {
     /// Runs until every task has ended, or one has failed through no fault of its owner.
     /// `report_progress` receives the number that have ended, and `on_proof` each valid proof.
     pub async fn run(
-        mut self,
+        &mut self,
         stats: &mut AnswerStats,
         report_progress: impl Fn(usize),
         mut on_proof: impl FnMut(&VerifiedRowProof),
@@ -156,7 +156,21 @@ impl<'a> ProofFetch<'a> {
                 }
             }
         }
-        self.output
+        std::mem::take(&mut self.output)
+    }
+
+    /// Returns the owner and scans of each task that a cancelled [`Self::run`] has left without a
+    /// proof, and how long after the start the owner was last known to be connected. It omits owners
+    /// that never were, since coordinators take several seconds to report a failed link.
+    pub fn list_unproved_tasks(
+        &self,
+    ) -> impl Iterator<Item = (OwnerId, &Arc<[RowScan]>, Duration)> {
+        let pending =
+            self.tasks.iter().filter_map(|(key, task)| Some((key, task.last_online_time?)));
+        let failed = self.output.failures.iter().filter(|(_, failure)| !failure.is_disconnection());
+        pending
+            .chain(failed.map(|(key, _)| (key, Instant::now())))
+            .map(|(&(index, owner), time)| (owner, &self.scans[index], time - self.start_time))
     }
 
     /// Ends the tasks that cannot succeed, and sends the requests that are due.

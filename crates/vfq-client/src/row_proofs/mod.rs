@@ -201,13 +201,16 @@ impl<'a> RowProofs<'a> {
                     *last_progress.lock().insert(Progress { finished_count, proof_count });
                 options.on_progress.iter().for_each(|on_progress| on_progress(progress));
             };
-            let mut pending = PendingProofs::new(&self.reports, answer, &missing);
-            let mut cpu_time = Duration::ZERO;
-            let add_proof =
-                |proof: &_| measure_cpu_time(&mut cpu_time, || pending.add_row_proof(proof));
             let fetch = ProofFetch::new(session, &state, missing.clone(), priority);
-            let fetched = fetch.run(stats, report_progress, add_proof).await;
-            pending.finish();
+            let mut pending = PendingProofs { reports: &self.reports, answer, fetch };
+            let mut cpu_time = Duration::ZERO;
+            let add_proof = |proof: &_| {
+                measure_cpu_time(&mut cpu_time, || {
+                    self.reports.add_row_proof(pending.answer, proof)
+                })
+            };
+            let fetched = pending.fetch.run(stats, report_progress, add_proof).await;
+            drop(pending);
             *last_progress.lock() = None;
             stats.verify_cpu_time += cpu_time;
             self.verified.extend(fetched.proofs);
@@ -238,11 +241,16 @@ impl<'a> RowProofs<'a> {
             return false;
         };
         let missing = vec![MissingProofs { scans: scans.clone(), owners }];
-        let fetch = ProofFetch::new(self.session, answer.state(), missing, Priority::DefaultRule);
+        let mut fetch =
+            ProofFetch::new(self.session, answer.state(), missing, Priority::DefaultRule);
         let fetched = timeout(SAMPLE_TIMEOUT, fetch.run(stats, drop, |_| ())).await;
-        let mut fetched = fetched.unwrap_or_default();
-        let Some(proof) = fetched.proofs.pop() else {
-            if !fetched.is_disconnected() {
+        let is_owner_connected = match &fetched {
+            Ok(fetched) => !fetched.is_disconnected(),
+            Err(_) => fetch.list_unproved_tasks().next().is_some(),
+        };
+        drop(fetch);
+        let Some(proof) = fetched.unwrap_or_default().proofs.pop() else {
+            if is_owner_connected {
                 self.reports.challenge_owners(answer, [(claim.owner(), scans)].into());
                 self.reports.wait_for_receipts().await;
             }

@@ -43,6 +43,8 @@ pub(super) struct Task {
     timeout: Duration,
     /// When the owner was first reported as offline after it had accepted the task.
     drop_time: Option<Instant>,
+    /// When a reply last showed that the owner was connected.
+    pub last_online_time: Option<Instant>,
 }
 
 /// The task's state at one coordinator.
@@ -110,7 +112,7 @@ impl Task {
         let mut relays = vec![relay; 1 + usize::from(route[0] != route[1])];
         relays[0].attempt = Attempt::SendAt(now);
         let timeout = BASE_PROOF_TIMEOUT + proving_cost * COST_TOLERANCE;
-        Self { route, relays, timeout, drop_time: None }
+        Self { route, relays, timeout, drop_time: None, last_online_time: None }
     }
 
     /// Returns the rank of the coordinator from which the request with `index` awaits a reply.
@@ -136,6 +138,9 @@ impl Task {
         let is_offline = attempt.get_failure() == Some(MissingReason::Offline);
         if is_offline && matches!(relay.attempt, Attempt::Sent { is_accepted: true, .. }) {
             self.drop_time.get_or_insert(now);
+        }
+        if !is_offline && !matches!(attempt, Attempt::SendAt(_)) {
+            self.last_online_time = Some(now);
         }
         let is_reconnecting = is_offline
             && (relay.last_disconnect_time.is_some_and(|time| now < time + RECONNECT_TIMEOUT)

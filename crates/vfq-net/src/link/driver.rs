@@ -242,11 +242,7 @@ impl Driver {
     }
 
     /// Responses to unknown ids are ignored, since they can cross a cancellation.
-    fn handle_frame(
-        &mut self,
-        frame: &[u8],
-        writer: &mut FrameWriter,
-    ) -> Result<(), FrameError> {
+    fn handle_frame(&mut self, frame: &[u8], writer: &mut FrameWriter) -> Result<(), FrameError> {
         match decode(frame)? {
             ServerMessage::Pong => {}
             ServerMessage::StateChanged(size) => _ = self.state_changes.send_replace(size),

@@ -297,6 +297,19 @@ async fn audit_reports_no_violation_of_a_challenged_owner_that_is_offline() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn short_timeout_challenges_no_owner_whose_link_has_failed() {
+    let network = Network::start(2).await;
+    let answer = query_unproved(&network.session, CODE_SQL).await;
+    network.prove_claim(&answer.statements()[0].list_claims(OWNER)[0]).await;
+    network.owners[OWNER.index()].set_availability(Availability::Stalled);
+    // A loaded coordinator may read the last bytes late.
+    tokio::time::sleep(vfq_net::limits::PING_TIMEOUT).await;
+    let options = QueryOptions { timeout: Duration::from_secs(4), ..Default::default() };
+    network.session.certify_answer(&answer, &options).await.unwrap_err();
+    assert_eq!(network.get_record().await.challenges.as_slice().len(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn owner_whose_link_fails_silently_before_its_row_proof_is_not_challenged() {
     let network = Network::start(2).await;
     let answer = query_unproved(&network.session, CODE_SQL).await;

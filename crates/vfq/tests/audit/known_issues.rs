@@ -1,7 +1,5 @@
 //! Expected failures: what a dishonest party can still do, and what the log still discloses.
 
-use std::time::Duration;
-
 use vfq_audit::AuditOutcome;
 use vfq_client::{Finding, QueryOptions};
 use vfq_core::base_schema::SEX;
@@ -97,20 +95,4 @@ async fn known_issue_audit_passes_no_owner_with_stricter_limits_for_the_auditor(
             "known issue: an auditor cannot check disclosure limits"
         );
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a failed link is challenged before it is noticed")]
-async fn known_issue_short_timeout_challenges_no_owner_whose_link_has_failed() {
-    let network = Network::start(2).await;
-    let answer = query_unproved(&network.session, CODE_SQL).await;
-    network.prove_claim(&answer.statements()[0].list_claims(OWNER)[0]).await;
-    network.owners[OWNER.index()].set_availability(Availability::Stalled);
-    let options = QueryOptions { timeout: Duration::from_secs(4), ..Default::default() };
-    network.session.certify_answer(&answer, &options).await.unwrap_err();
-    let challenge = network.wait_for_record(|record| !record.challenges.as_slice().is_empty());
-    assert!(
-        tokio::time::timeout(Duration::from_secs(60), challenge).await.is_err(),
-        "known issue: a failed link is challenged before it is noticed"
-    );
 }
