@@ -3,15 +3,19 @@
 //! Both hold cells, and an answer can exceed any write. So they are *detached*: the registry's
 //! leader verifies them, and the log receives only a salted digest and an encrypted task.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{ChallengeAnswer, ChallengeRequest, EvidenceSubject};
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_core::predicate::Predicate;
 use vfq_core::root::RowCommitment;
-use vfq_core::row_scan::{CellCodec, Cells, RowScan};
+use vfq_core::row_scan::{CellCodec, Cells, Partition, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, Catalog, Challenge};
+use vfq_core::value_set::ValueSet;
 use vfq_row_proof::{RootContext, bound_proof_bytes, estimate_proving_cost_us};
 
 use super::{Claim, Contradiction, EvidenceError, FraudProof, VerifiedClaim};
@@ -76,13 +80,12 @@ impl ChallengeEvidence {
         owner_key: PublicKey,
     ) -> Result<ChallengeRequest, EvidenceError> {
         let &Self { ref claim, salt, ref contradiction } = self;
-        let VerifiedClaim { context, cells } = claim.verify(trust, catalog)?;
+        let VerifiedClaim { context, mut cells } = claim.verify(trust, catalog)?;
         let commitment = claim.root.signed.body.row_commitment.clone();
         let commitment = commitment.ok_or(RowProofError::NoCommitment)?;
-        let task = ChallengeTask { salt, context, commitment, scan: claim.scan().clone() };
-        let encrypted_task = task.encrypt(&owner_key);
+        let mut task = ChallengeTask { salt, context, commitment, scan: claim.scan().clone() };
         let proving_time_ms = match contradiction.clone() {
-            None => task.compute_proving_time_ms(&cells, catalog.attributes())?,
+            None => task.restrict_to_answer_limit(&mut cells, catalog.attributes())?,
             Some(contradiction) => {
                 FraudProof { claim: claim.clone(), contradiction }.verify(trust, catalog)?;
                 0
@@ -91,7 +94,7 @@ impl ChallengeEvidence {
         Ok(ChallengeRequest {
             subject: EvidenceSubject { views: Vec::new(), ..claim.to_subject() },
             owner_key,
-            encrypted_task: encrypted_task.ok_or(EvidenceError::InvalidOwnerKey)?.into(),
+            encrypted_task: task.encrypt(&owner_key).ok_or(EvidenceError::InvalidOwnerKey)?.into(),
             claim_digest: task.hash_cells(&cells),
             proving_time_ms,
         })
@@ -128,6 +131,26 @@ impl ChallengeTask {
         hash_value("vfq/challenged-claim/v1", &(self, cells))
     }
 
+    /// Halves the scan and its claimed `cells` until an honest answer fits [`MAX_ANSWER_BYTES`], and
+    /// returns its proving time. Otherwise an owner could evade challenges by claiming many cells.
+    fn restrict_to_answer_limit(
+        &mut self,
+        cells: &mut Cells,
+        schema: &[Attribute],
+    ) -> Result<u64, EvidenceError> {
+        for byte in self.salt {
+            match self.compute_proving_time_ms(cells, schema) {
+                Err(EvidenceError::AnswerTooLarge(_))
+                    if halve_scan(&mut self.scan, cells, byte % 2 == 1) =>
+                {
+                    self.scan.validate(schema).map_err(RowProofError::from)?;
+                }
+                result => return result,
+            }
+        }
+        self.compute_proving_time_ms(cells, schema)
+    }
+
     /// Returns the time in which an honest owner can answer, or fails if it may be unable to.
     fn compute_proving_time_ms(
         &self,
@@ -152,6 +175,25 @@ impl ChallengeTask {
         let time_us = time_us * CONCURRENT_CHALLENGE_COUNT as u64;
         Ok(ANSWER_TIME_MS + time_us.div_ceil(1_000_000) * 1_000)
     }
+}
+
+/// Splits the rows at the median key of the group with the most keys, and restricts `scan` and
+/// `cells` to one side. Levels are monotonic, so no cell has rows on both. Returns `false` if no
+/// level has two keys.
+fn halve_scan(scan: &mut RowScan, cells: &mut Cells, keeps_upper_half: bool) -> bool {
+    let splits = scan.groups.iter().enumerate().filter_map(|(index, group)| {
+        let Partition::Level(level) = group.partition else { return None };
+        let keys = BTreeSet::from_iter(cells.keys().map(|key| &key[index]));
+        let &median = keys.iter().nth((keys.len() / 2).max(1))?;
+        Some((keys.len(), index, level.find_start(median), median.clone()))
+    });
+    let Some((_, index, start, median)) = splits.max() else { return false };
+    let upper_values = ValueSet::range(start, None);
+    let values = if keeps_upper_half { upper_values } else { upper_values.complement() };
+    let condition = Predicate::in_set(scan.groups[index].attribute, values);
+    scan.filter = Predicate::and([scan.filter.clone(), condition]);
+    cells.retain(|key, _| (key[index] >= median) == keeps_upper_half);
+    true
 }
 
 /// Returns an upper bound on the size of an honest owner's `cells` of `scans` with their row proof.
@@ -196,12 +238,15 @@ impl AnswerEvidence {
 #[cfg(test)]
 mod tests {
     use vfq_core::aggregate::Aggregate;
-    use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX, build_base_schema};
+    use vfq_core::base_schema::{
+        AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE, SEX, build_base_schema,
+    };
     use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
     use vfq_core::level::Level;
-    use vfq_core::predicate::Predicate;
-    use vfq_core::row_scan::{Partition, RowGrouping};
-    use vfq_row_proof::Layout;
+    use vfq_core::row_scan::RowGrouping;
+    use vfq_core::value::Value;
+    use vfq_row_proof::{BlindingKey, CommittedRows, Layout, prove_scans, seal_segment};
+    use vfq_rows::{Column, RowBatch};
 
     use super::*;
 
@@ -280,26 +325,98 @@ mod tests {
         }
     }
 
-    fn compute_time_for_cells(cell_count: u32) -> Result<u64, EvidenceError> {
+    fn build_cells(cell_count: u32) -> Cells {
         let total = Aggregate { count: 1, ..Aggregate::zero(2) };
-        let cells = (0..cell_count)
-            .map(|index| (vec![format!("A{index:06}").as_str().into()], total.clone()));
-        build_task(50_000_000, DIAGNOSIS_CODE)
-            .compute_proving_time_ms(&cells.collect(), &build_base_schema())
+        (0..cell_count)
+            .map(|index| (vec![format!("A{index:06}").as_str().into()], total.clone()))
+            .collect()
     }
 
     #[test]
     fn refuses_a_task_whose_honest_answer_may_be_too_large() {
-        assert!(compute_time_for_cells(100).is_ok());
-        assert!(matches!(compute_time_for_cells(200_000), Err(EvidenceError::AnswerTooLarge(_))));
+        let (task, schema) = (build_task(50_000_000, DIAGNOSIS_CODE), build_base_schema());
+        let compute_time =
+            |cell_count| task.compute_proving_time_ms(&build_cells(cell_count), &schema);
+        assert!(compute_time(100).is_ok());
+        assert!(matches!(compute_time(200_000), Err(EvidenceError::AnswerTooLarge(_))));
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a large claim cannot be challenged")]
-    fn known_issue_claim_with_many_cells_cannot_be_challenged() {
-        assert!(
-            compute_time_for_cells(200_000).is_ok(),
-            "known issue: a large claim cannot be challenged"
-        );
+    fn claim_with_many_cells_is_challenged_in_a_part_that_the_salt_selects() {
+        let restrict_cells = |cell_count, byte| {
+            let mut task =
+                ChallengeTask { salt: [byte; 32], ..build_task(50_000_000, DIAGNOSIS_CODE) };
+            let mut cells = build_cells(cell_count);
+            task.restrict_to_answer_limit(&mut cells, &build_base_schema()).unwrap();
+            cells
+        };
+        assert_eq!(restrict_cells(100, 0).len(), 100);
+        let [lower, upper] = [0, 1].map(|byte| restrict_cells(200_000, byte));
+        assert_eq!((lower.len(), upper.len()), (3_125, 3_125));
+        assert!(lower.keys().last() < upper.keys().next());
+    }
+
+    #[test]
+    fn honest_owner_proves_each_half_of_its_claim() {
+        const ROW_COUNT: u64 = 120;
+        let schema = build_base_schema();
+        let build_column = |attribute: AttributeId, get_value: fn(i64) -> Value| {
+            let values = (0..ROW_COUNT as i64).map(|index| {
+                let is_null = attribute != SERVICE_DATE && index % 7 == 0;
+                if is_null { Value::Null } else { get_value(index) }
+            });
+            (attribute, Column::from_values(&schema[attribute.index()].value_type, values))
+        };
+        let columns = [
+            build_column(SERVICE_DATE, |index| (20_400 + index).into()),
+            build_column(DIAGNOSIS_CODE, |index| {
+                ["E11", "E11.9", "E11.91", "I10"][index as usize % 4].into()
+            }),
+            build_column(AGE, |index| (8 + index % 15).into()),
+            build_column(DISPENSE_AMOUNT, |index| (100 * (index % 30)).into()),
+        ];
+        let rows = RowBatch { row_count: ROW_COUNT as usize, columns: columns.into() };
+        let mut task = build_task(ROW_COUNT, SEX);
+        let key = BlindingKey::derive(&[7; 32], task.context.network, task.context.owner);
+        let segment = seal_segment(&key, &schema, &rows, 0..ROW_COUNT).unwrap();
+        let layout = &Layout { segments: vec![segment.summary.clone()] };
+        task.commitment.hash = layout.compute_commitment();
+        task.context.commitment = task.commitment.hash;
+        let prove_task = |task: &ChallengeTask| {
+            let rows = CommittedRows { layout, sources: &[&segment] };
+            prove_scans(&task.context, &schema, rows, task.as_scans()).unwrap()
+        };
+        for levels in [
+            [(DIAGNOSIS_CODE, Level::Exact), (SERVICE_DATE, Level::Year)],
+            [(DIAGNOSIS_CODE, Level::Prefix(5)), (AGE, Level::Bucket(10))],
+            [(SERVICE_DATE, Level::Month), (DISPENSE_AMOUNT, Level::Logarithmic(1_000))],
+        ] {
+            let groups = levels.map(|(attribute, level)| RowGrouping {
+                attribute,
+                partition: Partition::Level(level),
+            });
+            task.scan.groups = groups.into();
+            task.scan.groups.sort();
+            for keeps_upper_half in [false, true] {
+                let (mut task, mut cells) = (task.clone(), prove_task(&task).cells.remove(0));
+                while halve_scan(&mut task.scan, &mut cells, keeps_upper_half) {
+                    let proof = RowProof::new(task.as_scans(), &schema, prove_task(&task));
+                    let answer = AnswerEvidence { task: task.clone(), proof };
+                    answer.verify_claim(task.hash_cells(&cells), &schema).unwrap();
+                }
+                assert_eq!(cells.len(), 1, "{levels:?}");
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a very long code list cannot be challenged")]
+    fn known_issue_claim_with_a_very_long_code_list_can_be_challenged() {
+        let codes = (0..20_000)
+            .map(|index| format!("E{:02}.{:03}", index % 100, index / 100).as_str().into());
+        let mut task = build_task(50_000_000, SEX);
+        task.scan.filter = Predicate::In(DIAGNOSIS_CODE, codes.collect());
+        let result = task.restrict_to_answer_limit(&mut Cells::new(), &build_base_schema());
+        assert!(result.is_ok(), "known issue: a very long code list cannot be challenged");
     }
 }
