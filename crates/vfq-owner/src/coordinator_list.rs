@@ -2,11 +2,13 @@
 //! be dead, or revoked and hiding that.
 
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::select_ok;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{sleep, timeout};
 use vfq_files::FileFormat;
@@ -24,6 +26,8 @@ const LIST_FORMAT: FileFormat = FileFormat { magic: b"vfq-coordinators\n", versi
 /// within which a revocation must take effect.
 const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The further time for which a late response is awaited. Coordinators give up a sync after 5 s.
+const LATE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The number of unassigned coordinators that are asked after a failed check.
 const FALLBACK_COUNT: usize = 2;
 
@@ -44,27 +48,56 @@ pub async fn follow_coordinators(context: Arc<Context>) {
     let mut known = read_known_endpoints(&context.config);
     let bootstrap_endpoints = known.clone();
     let check_periodically = async {
+        // Checks overlap, so that a slow registry does not lengthen the time between two renewals.
+        let mut checks = FuturesUnordered::new();
         loop {
-            sleep(CHECK_INTERVAL.mul_f64(rand::random_range(0.75..1.25))).await;
+            let delay = sleep(CHECK_INTERVAL.mul_f64(rand::random_range(0.75..1.25)));
+            checks
+                .by_ref()
+                .chain(futures::stream::pending())
+                .take_until(delay)
+                .collect::<()>()
+                .await;
             let enrolled = list_endpoints(&coordinators.wait_for_state(|_| true).await);
             if enrolled.iter().any(|endpoint| !known.contains(endpoint)) {
                 known.clone_from(&enrolled);
                 store_list(&context, &path, enrolled.clone());
             }
-            check_list(coordinators, &enrolled).await;
+            checks.push(check_list(coordinators, enrolled));
         }
     };
     tokio::join!(coordinators.follow_state(&bootstrap_endpoints), check_periodically);
 }
 
-/// Asks an assigned coordinator for a fresh state. If that fails, asks other ones as well.
-async fn check_list(coordinators: &Coordinators, enrolled: &[Endpoint]) {
+/// Asks an assigned coordinator for a fresh state. If that fails or is late, asks other ones as well.
+/// A late response still renews the lease.
+async fn check_list(coordinators: &Coordinators, enrolled: Vec<Endpoint>) {
+    let mut links = coordinators.watch_links();
+    let first = links.borrow_and_update().choose(&mut rand::rng()).cloned();
+    let Some(first) = first.filter(|_| coordinators.is_online()) else { return };
+    let mut request = pin!(async move {
+        tokio::select! {
+            biased;
+            result = coordinators.refresh_list(&first) => result.is_ok(),
+            // `first` must not keep the connection to a revoked coordinator open.
+            _ = links.changed() => false,
+        }
+    });
+    match timeout(CHECK_TIMEOUT, &mut request).await {
+        Ok(true) => {}
+        Ok(false) => ask_fallbacks(coordinators, &enrolled).await,
+        Err(_) => {
+            _ = tokio::join!(
+                timeout(LATE_RESPONSE_TIMEOUT, request),
+                ask_fallbacks(coordinators, &enrolled)
+            )
+        }
+    }
+}
+
+async fn ask_fallbacks(coordinators: &Coordinators, enrolled: &[Endpoint]) {
     let ask = async |link: Link| timeout(CHECK_TIMEOUT, coordinators.refresh_list(&link)).await?;
     let mut links = coordinators.get_links();
-    let Some(first) = links.choose(&mut rand::rng()).cloned() else { return };
-    if !coordinators.is_online() || ask(first).await.is_ok() {
-        return;
-    }
     let is_unassigned =
         |endpoint: &&Endpoint| links.iter().all(|link| link.endpoint() != *endpoint);
     let others =

@@ -49,6 +49,8 @@ pub struct Coordinators {
     pub submission_count: AtomicUsize,
     /// Stands for the time in which a write is uploaded.
     pub receipt_delay: Mutex<Duration>,
+    /// Stands for the time in which a slow registry seals a nonce.
+    pub nonce_delay: Mutex<Duration>,
     /// The number of further requests with row-proof reports that get no response.
     pub ignored_report_count: AtomicUsize,
     registry: Mutex<TestRegistry>,
@@ -70,6 +72,7 @@ impl Coordinators {
             write_handling: Mutex::new([WriteHandling::Forward; 2]),
             submission_count: AtomicUsize::new(0),
             receipt_delay: Mutex::default(),
+            nonce_delay: Mutex::default(),
             ignored_report_count: AtomicUsize::new(0),
             registry: Mutex::new(registry),
             notices: watch::Sender::new(0),
@@ -179,6 +182,14 @@ impl Coordinators {
                     ClientMessage::Request(id, Request::SubscribeRowProofs) => {
                         subscription = Some(id);
                         self.row_proof_subscribers.send_modify(|all| all.push(command_sender.clone()));
+                        continue;
+                    }
+                    ClientMessage::Request(id, request @ Request::Sync(SyncRequest { nonce: Some(_), .. }))
+                        if !self.nonce_delay.lock().is_zero() =>
+                    {
+                        let (delay, this) = (tokio::time::sleep(*self.nonce_delay.lock()), self.clone());
+                        let result = delay.map(move |()| this.handle_request(index, request).unwrap());
+                        delayed_messages.spawn(result.map(move |result| ServerMessage::Final(id, result)));
                         continue;
                     }
                     ClientMessage::Request(id, request) => match self.handle_request(index, request) {

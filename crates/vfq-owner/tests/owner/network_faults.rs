@@ -186,6 +186,31 @@ async fn request_waits_for_the_renewal_of_an_expired_lease() {
 }
 
 #[tokio::test]
+async fn checkpoint_of_a_slow_registry_renews_the_lease() {
+    let network = Network::start();
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let version = network.get_root().version;
+    *network.coordinators.nonce_delay.lock() = Duration::from_millis(2_500);
+    let change_state = async {
+        loop {
+            network.coordinators.update_registry(|registry| _ = registry.seal(Vec::new()));
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    };
+    let scan = encode(&Scan { view: SEX_VIEW, filter: Predicate::TRUE, groups: Vec::new() });
+    let wait_for_proof = async {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        while network.coordinators.request_proof(version, &scan).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = change_state => {}
+        () = await_with_timeout(wait_for_proof) => {}
+    }
+}
+
+#[tokio::test]
 async fn gives_row_proofs_again_after_reports_that_get_no_acknowledgment() {
     let network = Network::start();
     let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
