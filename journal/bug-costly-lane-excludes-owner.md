@@ -23,3 +23,8 @@ coordinators it can do so for any round. The error names the owner.
 **Not fixed:** An owner that alone is late for a lane with a lower estimate is still excluded
 (`known_issue_owner_far_slower_than_the_estimate_is_not_excluded`). Its messages equal those of an owner that only pretends to work,
 which could otherwise fail every round.
+
+**A later attempt** believed every progress report. The known issue's test then passed, but only because the query failed with exit
+code 5, in 3 of 3 trials. The owner of that test merely sleeps, so any owner could fail every query that needs a round in this way. It
+makes no claim, so it cannot be challenged either. The attempt was undone. No rule can do better: the client has no result, so it must
+exclude or fail, and it receives the same messages in both cases. Waiting longer only moves the time at which that choice is made.

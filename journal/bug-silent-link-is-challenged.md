@@ -10,6 +10,4 @@
   withholding was beside the point: a dishonest owner could always close its socket, so silence gains it nothing.
 - **Test:** `owner_whose_link_fails_silently_before_its_row_proof_is_not_challenged` failed before.
 - **Cost:** A coordinator reads the clock for each frame of an owner.
-- **Open:** A query with a timeout below about 6 s, or the 3 s check of a short session, ends before that report and still challenges
-  (`known_issue_short_timeout_challenges_no_owner_whose_link_has_failed`). Not challenging there would let an owner evade those
-  checks. A link can also fail after a challenge, whose deadline must bind an offline owner.
+- **Later:** [A short timeout](bug-short-timeout-challenges-failed-link.md) ended before that report, and still challenged.

@@ -1,6 +1,6 @@
-# Why four gaps of the trust model stay open
+# Why some gaps of the trust model stay open
 
-A model developer checked these by reading. No fix was built for any of them.
+Model developers checked these by reading. A fix was built only where a section says so.
 
 ## Another analyst can remove owners from a saved answer
 
@@ -16,6 +16,9 @@ publish any cells. A fix needs a zero-knowledge proof of signatures, Merkle path
 system cannot express. Having followers check the evidence is possible, and would take a majority instead of the leader to forge a
 challenge. It needs up to 64 MiB replicated outside the log, and would still not convince a monitor.
 
+So no fix is possible in the current log format. A forger can encrypt any task and hash any cells, and the entry then differs from a
+justified one only in a ciphertext and a salted digest. A monitor that could tell them apart would have broken one of the two.
+
 ## Challenges have no forward secrecy
 
 An owner must be able to answer with only its key file and its rows, as after a lost disk. Whoever later has that key file and the
@@ -23,9 +26,46 @@ permanent log has the same inputs, and so can decrypt too. No fix is possible wh
 owner logs and erases, would need a new log format. Losing one would then have to end its challenges, which lets a liar end them too,
 or exclude an honest owner until the steward acts.
 
-## A claim with a very large proof cannot be challenged
+## A claim with a very long code list cannot be challenged
 
 Admitting the challenge is worse: the honest answer may exceed the transport's limit, so any analyst could exclude an honest owner
-for good. A higher limit only moves the boundary, and [a proof in several writes](audit.md) was rejected. Challenging a subset of the
-cells would fit, but 3,000 of 200,000 hold the one false cell in 1.5% of challenges, and a total over a long code list has no subset.
-A complete fix is possible: the leader would verify an answer as a stream, and keep its progress through a change of leader.
+for good. A higher limit only moves the boundary, and [a proof in several writes](audit.md) was rejected. A claim with many cells is
+[challenged in part](bug-many-cells-evade-challenge.md), but a total over a long code list has no part that the owner has claimed.
+A complete fix is possible, and was not built: the leader would verify an answer as a stream, and keep its progress through a change
+of leader.
+
+## One coordinator can hide owners while the other is late
+
+A false `offline` beside a late coordinator gives the client the same messages as a true one beside a paused coordinator. The second
+case must be answered, because one failed coordinator may fail no query, and some owner is always offline. Both possible changes were
+built, measured with the two mock coordinators of the client's tests, and undone.
+
+| Change | Result |
+| --- | --- |
+| Exit with 5 unless both coordinators report the owner | The known issue's test passes. `one_faulty_coordinator_causes_no_false_exclusion` and `invalid_proof_blocks_no_answer_while_the_other_coordinator_drops_replies` fail with exit code 5 |
+| Wait 5 s instead of 1 s for the other coordinator | The known issue's test still fails. With one silent coordinator and one offline owner, the median of 600 queries at 30 a second rises from 1.0 to 10.6 s on 3 cores, because they queue |
+
+A third coordinator for each owner would allow a vote. It is a new assignment and protocol, and was not built.
+
+## An owner that colludes with a coordinator delays queries
+
+One coordinator reports that the owner has failed, and the other that it is working. Either the second colludes with the owner, or
+the first lies or has lost its link, while an honest owner works through its queue. The client receives the same messages until the
+proof arrives. If it waits for a time T, colluders can deliver each proof just before T. If T is below an honest owner's time, one
+coordinator can exclude that owner. Remembering earlier failures does not help, since colluders that deliver late never fail. So the
+delay can be removed only by allowing a wrong exclusion, which is worse. The timeout bounds it, and the steward can revoke both.
+
+## The log shows the scan of a fraud proof
+
+Reporting every fraud with `ReportDetachedFraud` was built. The known issue's test then passed, and so did the other 55 tests of
+audits. It was undone, because only the leader would ever see the evidence of a suspension: a session deletes it after the receipt.
+Followers and monitors could check no fraud proof, although the monitor promises to, and nobody could tell a true suspension from one
+that a leader has forged. Today that holds only for the rare proofs above 1 MiB. The change would not close the leak either, since the
+current log format admits a logged fraud proof from any analyst. A monitor needs the scan and the cells to verify a row proof, so
+having both properties needs the zero-knowledge proof that challenges lack.
+
+## An owner can show an auditor stricter limits
+
+The owner then sends the auditor exactly what an honest owner with those limits sends, and that one must pass. So no audit can tell
+them apart unless the log holds each owner's limits, which is a new format and was not built. It would gain little: an owner that
+recognizes the auditor can as well answer it truthfully, so only samples of other analysts' rounds find its lies in either case.
