@@ -603,6 +603,25 @@ async fn first_query_of_a_process_makes_the_random_check_that_is_due() {
 }
 
 #[tokio::test]
+async fn random_check_challenges_no_owner_that_its_request_has_not_reached() {
+    let network = MockNetwork::start().with_session_file();
+    for owner in 0..OWNER_COUNT {
+        network.lock().set_rows(owner, ROW_COUNT);
+        // Coordinators reply so while they wait for an owner to reconnect.
+        network.lock().owners[owner as usize].row_proof_outcome = Some(RowProofOutcome::Busy);
+    }
+    // The first session makes the check of the second one due.
+    for (interval_s, sql) in
+        [(0, format!("{COUNT_ALL} WHERE owner_id > 99")), (3600, COUNT_CHOLERA.into())]
+    {
+        let check_interval = Some(Duration::from_secs(interval_s));
+        let session = network.connect_with(SessionOptions { check_interval, ..Default::default() });
+        session.await.unwrap().query(&sql, &require_share(SHARE)).await.unwrap();
+    }
+    assert_eq!(network.lock().challenge_count, 0);
+}
+
+#[tokio::test]
 async fn check_challenges_an_offline_owner_only_the_second_time() {
     let network = MockNetwork::start();
     let session = network.connect().await;
