@@ -19,7 +19,7 @@ pub trait RequestHandler: Send + Sync {
     fn start_request(&self, request: Request, responder: Responder) -> RequestFuture;
 
     /// Records that bytes of an owner have arrived, even if they are only a ping.
-    fn record_activity(&self);
+    fn record_activity(&self, is_frame_partial: bool);
 }
 
 /// Runs `service` on `connection` while the peer of `handler` stays enrolled.

@@ -84,8 +84,8 @@ impl RequestHandler for PeerHandler {
         Box::pin(result.inspect(|result| timer.finish(result)))
     }
 
-    fn record_activity(&self) {
-        self.activity.record_bytes();
+    fn record_activity(&self, is_frame_partial: bool) {
+        self.activity.record_bytes(is_frame_partial);
     }
 }
 

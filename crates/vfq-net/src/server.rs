@@ -46,8 +46,8 @@ pub trait Service {
     /// Starts `request`. Calls are made in order of arrival.
     fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future;
 
-    /// Records that bytes have arrived from the peer, even if they are only a ping.
-    fn record_activity(&mut self) {}
+    /// Records that bytes have arrived from the peer, even if they are only a ping or part of a frame.
+    fn record_activity(&mut self, _is_frame_partial: bool) {}
 
     /// Handles an owner's message. An error closes the connection.
     fn handle_owner_message(&mut self, _message: OwnerMessage) -> Result<(), FrameError> {
@@ -138,7 +138,7 @@ async fn run_connection<S: Service>(
             }
             frame = reader.read_frame_part(MAX_CLIENT_FRAME_BYTES) => {
                 let frame = frame?;
-                service.record_activity();
+                service.record_activity(frame.is_none());
                 let Some(frame) = frame else {
                     // The peer's pings wait behind this frame, so it gets replies without them.
                     let silence = acknowledgement_time.get_or_insert_with(Instant::now).elapsed();

@@ -426,6 +426,26 @@ async fn other_replies_pass_between_the_parts_of_a_large_result() {
     assert!(has_other_reply && outcomes == encode(&Outcome::Proof(&vec![0; REPLY_BYTES])));
 }
 
+/// On a slow uplink, the owner is then late for other queries, and can be excluded from them.
+#[tokio::test]
+#[should_panic(expected = "known issue: a reply waits behind the parts of row proofs")]
+async fn known_issue_reply_passes_the_parts_of_row_proofs() {
+    use vfq_net::row_proofs::{PART_BYTES, TaskId, TaskReport};
+    let (link, mut reader, mut writer) = connect_prover(Arc::<BlockingProver>::default()).await;
+    let part = TaskReport::Part { bytes: vec![0; PART_BYTES].into(), remaining_bytes: 0 };
+    let _upload = link.send_request(Request::ReportRowProofs(vec![(TaskId(0), part); 24]));
+    writer.write_message(&build_proof_request()).await.unwrap();
+    loop {
+        match reader.read_message(usize::MAX).await.unwrap() {
+            ClientMessage::Owner(OwnerMessage::Outcomes(_)) => return,
+            ClientMessage::Request(_, Request::ReportRowProofs(_)) => {
+                panic!("known issue: a reply waits behind the parts of row proofs")
+            }
+            _ => {}
+        }
+    }
+}
+
 #[tokio::test]
 async fn both_ends_notice_a_frame_that_arrives_slowly() {
     const SIZE_BYTES: usize = 600_000;

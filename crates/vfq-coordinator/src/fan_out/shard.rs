@@ -236,9 +236,9 @@ impl Service for OwnerService {
         self.handler.start_request(request, responder)
     }
 
-    fn record_activity(&mut self) {
+    fn record_activity(&mut self, is_frame_partial: bool) {
         self.shard.borrow_mut().has_activity = true;
-        self.handler.record_activity();
+        self.handler.record_activity(is_frame_partial);
     }
 
     fn handle_owner_message(&mut self, message: OwnerMessage) -> Result<(), FrameError> {

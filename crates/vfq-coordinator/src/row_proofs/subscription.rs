@@ -14,7 +14,7 @@ use vfq_net::Responder;
 use vfq_net::limits::PING_TIMEOUT;
 use vfq_net::proofs::MissingReason;
 use vfq_net::protocol::Response;
-use vfq_net::row_proofs::{RowProofTask, TaskCommand, TaskId, TaskReport};
+use vfq_net::row_proofs::{HEARTBEAT_INTERVAL, RowProofTask, TaskCommand, TaskId, TaskReport};
 
 use crate::limits::ROW_PROOF_REPORT_TIMEOUT;
 
@@ -33,6 +33,8 @@ pub struct Subscriptions {
 pub struct ConnectionActivity {
     /// When bytes last arrived, or `None` if a task has since found the connection silent.
     receive_time: Mutex<Option<Instant>>,
+    /// The number of reads that have left a frame incomplete.
+    partial_read_count: AtomicU64,
 }
 
 struct Subscription {
@@ -57,7 +59,8 @@ struct Registration<'a> {
 }
 
 impl ConnectionActivity {
-    pub fn record_bytes(&self) {
+    pub fn record_bytes(&self, is_frame_partial: bool) {
+        self.partial_read_count.fetch_add(is_frame_partial.into(), Ordering::Relaxed);
         *self.receive_time.lock() = Some(Instant::now());
     }
 
@@ -124,11 +127,21 @@ impl Subscriptions {
 }
 
 impl OpenTask {
+    /// Heartbeats wait behind a large frame on a slow uplink, so its arriving bytes replace them. An
+    /// owner gains nothing by that, since it could send the heartbeats.
     pub async fn receive_report(&mut self) -> Result<TaskReport, MissingReason> {
-        let change = timeout(ROW_PROOF_REPORT_TIMEOUT, self.reports.changed()).await;
-        let change = change.map_err(|_| self.subscription.activity.record_timeout())?;
-        change.or(Err(MissingReason::Offline))?;
-        Ok(self.reports.borrow_and_update().clone())
+        let activity = &self.subscription.activity;
+        let deadline = Instant::now() + ROW_PROOF_REPORT_TIMEOUT;
+        while Instant::now() < deadline {
+            let read_count = activity.partial_read_count.load(Ordering::Relaxed);
+            if let Ok(change) = timeout(HEARTBEAT_INTERVAL, self.reports.changed()).await {
+                change.or(Err(MissingReason::Offline))?;
+                return Ok(self.reports.borrow_and_update().clone());
+            } else if activity.partial_read_count.load(Ordering::Relaxed) != read_count {
+                return Ok(TaskReport::Accepted);
+            }
+        }
+        Err(activity.record_timeout())
     }
 
     pub fn request_part(&self) {

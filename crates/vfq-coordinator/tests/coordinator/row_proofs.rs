@@ -12,7 +12,8 @@ use vfq_net::row_proofs::{
     HEARTBEAT_INTERVAL, PART_BYTES, Priority, ProvedCells, RowProofOutcome, RowProofRequest,
     TaskCommand, TaskId, TaskReport,
 };
-use vfq_net::{Link, LinkError, ResponseStream};
+use vfq_net::{Link, LinkError, LinkOptions, LinkShape, ResponseStream};
+use vfq_replica::testing::derive_key;
 
 use crate::fixture::{Host, run_with_timeout, start_network, wait_until};
 
@@ -26,7 +27,10 @@ struct MockOwner {
 
 impl MockOwner {
     async fn connect(host: &Host, owner: u32) -> Self {
-        let link = host.connect("owner", owner);
+        Self::subscribe(host.connect("owner", owner)).await
+    }
+
+    async fn subscribe(link: Link) -> Self {
         link.set_serving(true);
         let commands = link.send_request(Request::SubscribeRowProofs);
         // Requests start in order, so the subscription exists once this one ends.
@@ -107,6 +111,29 @@ async fn assembles_parts_and_reports_absent_and_silent_owners() {
         [MissingReason::Stalled, MissingReason::Offline].map(RowProofOutcome::Missing);
     assert_eq!(actual, [(0, RowProofOutcome::Proof(expected)), (1, stalled), (2, offline)]);
     assert!(matches!(outcomes.receive_response().await, Ok(Response::Done)));
+}
+
+#[tokio::test]
+async fn waits_for_a_part_whose_bytes_arrive_slowly() {
+    let (_network, host, _coordinator) = start_network(1).await;
+    // The part takes 7 s.
+    let shape = Some(LinkShape::new(Duration::ZERO, Some(1_000_000), None));
+    let proved = ProvedCells { cells: Vec::new(), proof: vec![7; 875_000].into() };
+    let options = LinkOptions { shape, prover: None };
+    let link = Link::new(host.endpoint.clone(), derive_key("owner", 0), options);
+    let mut owner = MockOwner::subscribe(link).await;
+    let mut outcomes =
+        request_with_priority(&host.connect("analyst", 0), &[0], Priority::Background);
+    let (id, _) = owner.receive_command().await;
+    let part = TaskReport::Part { bytes: encode(&proved).into(), remaining_bytes: 0 };
+    owner.send_report(id, part).await;
+    loop {
+        match receive_outcome(&mut outcomes).await.1 {
+            RowProofOutcome::Accepted => {}
+            RowProofOutcome::Proof(_) => return,
+            outcome => panic!("unexpected outcome {outcome:?}"),
+        }
+    }
 }
 
 #[tokio::test]
