@@ -7,12 +7,9 @@
 - **Test:** `test_asyncpg_truncates_no_integer_parameter` failed before.
 - **Cost:** a driver that checks types strictly needs a decimal for `LIMIT $1`, as it already does for `age > $1`.
 
-Two related leads reproduce and remain open.
+Two related leads were fixed later: [asyncpg's `datetime`](bug-asyncpg-drops-time.md) and [psqlODBC's numbers](bug-untyped-numbers-compared-as-text.md).
 
-- asyncpg sends only the date of a `datetime` (`test_known_issue_asyncpg_datetime_keeps_its_time`). The bytes are those of a
-  date, so the proxy cannot recognize it. Describing every date parameter as a timestamp would affect all drivers, and was not tried.
-- psqlODBC sends numbers without a type, so `? < ?` compares 9 and 10 as text
-  (`test_known_issue_odbc_compares_two_parameters_as_numbers`). A refusal needs the parser to report which placeholders are
-  compared with each other, because `? = 'all'` and `? IS NULL` have no inferred type either, and work.
-
-A model tester of this fix found another cost: asyncpg no longer binds a NumPy integer or `Decimal("2.0")` to `LIMIT`. `int` converts them.
+A model tester of this fix found a regression: asyncpg no longer bound a NumPy integer or `Decimal("2.0")` to `LIMIT`. A row count or a
+length is now described to asyncpg as a double, which takes both and keeps a fraction
+(`test_asyncpg_binds_any_whole_number_to_a_limit` failed before). Comparisons and casts stay `numeric`, so asyncpg still refuses a NumPy
+integer there: as a double, a long `Decimal` or an integer above 2^53 would silently change.

@@ -17,5 +17,6 @@
 
 A model tester of this fix found two faults. An uppercase aggregate in `text(...)` disabled the check, which it now does only without
 a lowercase one (`rejects_floor_division_beside_an_uppercase_aggregate`). And the parameter 100.0 is bound as an integer, so a rate in
-`text(...)` with that factor is refused (`known_issue_rate_with_a_whole_float_is_no_floor_division`). That regression stays, since the
-wrong number was worse.
+`text(...)` with that factor was refused. The proxy now repeats a failed check with `.0` after each whole parameter whose type is no
+integer, and refuses only if that fails too (`test_rate_with_a_whole_float_is_no_floor_division` failed before). The text that runs is
+unchanged.

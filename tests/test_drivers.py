@@ -1,7 +1,7 @@
 """The proxy, through psqlODBC, ADBC and JDBC."""
 
 import os
-from contextlib import closing, suppress
+from contextlib import closing
 from datetime import date
 from decimal import Decimal
 
@@ -81,10 +81,17 @@ def test_odbc_binds_parameters(odbc_cursor, condition, value, expected):
     assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + condition, [value]) == [(expected,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="psqlODBC sends untyped numbers")
-def test_known_issue_odbc_compares_two_parameters_as_numbers(odbc_cursor):
-    with suppress(pyodbc.ProgrammingError):
-        assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + "? < ?", [9, 10]) == [(5,)]
+def test_odbc_compares_two_parameters_as_numbers(odbc_cursor):
+    for test, values in [("? < ?", [9, 10]), ("? >= ?", [-1, -2]), ("? = ?", [1, Decimal("1.0")])]:
+        with pytest.raises(pyodbc.Error, match="differently as numbers and as text"):
+            fetch_rows(odbc_cursor, COUNT_AT_CLINIC + test, values)
+    for test, values in [
+        ("? < ?", [1, 2]),
+        ("? <> ?", [9, 10]),
+        ("? = ?", ["all", "all"]),
+        ("?::TEXT > ?", ["9", "10"]),
+    ]:
+        assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + test, values) == [(5,)]
 
 
 def test_adbc_gets_typed_rows(adbc_cursor):

@@ -3,11 +3,12 @@
 import asyncio
 import io
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from datetime import date, datetime
 from decimal import Decimal
 
 import asyncpg
+import numpy as np
 import pandas as pd
 import psycopg
 import pyodbc
@@ -342,10 +343,13 @@ def test_floor_division_by_a_parameter_as_sqlalchemy_writes_it_is_refused(connec
         connection.execute(f"SELECT COUNT(*) / %s::INTEGER {AT_CLINIC}", [2])
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.SyntaxError)
-def test_known_issue_rate_with_a_whole_float_is_no_floor_division(connection):
+def test_rate_with_a_whole_float_is_no_floor_division(connection):
     sql = f"SELECT %s * count(*) / count(*) AS n \nFROM records \nWHERE owner_id = {CLINIC_ID}"
-    assert connection.execute(sql, [100.0]).fetchone() == (100,)
+    for factor in [100.0, -100.0, Decimal(100)]:
+        assert connection.execute(sql, [factor]).fetchone() == (factor,)
+    for refused_sql, factor in [(sql, 100), (sql.replace("AS n", "AS n, count(*) / 2"), 100.0)]:
+        with pytest.raises(psycopg.errors.SyntaxError, match="integer division"):
+            connection.execute(refused_sql, [factor])
 
 
 @pytest.mark.parametrize("is_prepared", [False, True])
@@ -408,11 +412,42 @@ def test_asyncpg_truncates_no_integer_parameter(proxy):
         fetch_asyncpg_value(proxy, limit_sql, 0.5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asyncpg sends only the date")
-def test_known_issue_asyncpg_datetime_keeps_its_time(proxy):
-    sql = f"SELECT COUNT(*) {AT_CLINIC} AND service_date = $1"
-    with suppress(asyncpg.PostgresError):
-        assert fetch_asyncpg_value(proxy, sql, datetime.fromisoformat("1999-12-31T12:00")) == 0
+@pytest.mark.parametrize("limit", [np.int64(2), Decimal("2.0"), 2**63 - 1])
+def test_asyncpg_binds_any_whole_number_to_a_limit(proxy, limit):
+    assert fetch_asyncpg_value(proxy, f"SELECT COUNT(*) {AT_CLINIC} LIMIT $1", limit) == 5
+
+
+def test_asyncpg_datetime_keeps_its_time(proxy):
+    sql = f"SELECT COUNT(*) {AT_CLINIC} AND service_date "
+    midnight, noon = (datetime.fromisoformat(f"1999-12-31T{hour}:00") for hour in ["00", "12"])
+    for test, value in [("= $1", noon), ("< $1 + INTERVAL 1 DAY", noon), ("= ANY($1)", [noon])]:
+        with pytest.raises(asyncpg.PostgresError, match="has a time of day"):
+            fetch_asyncpg_value(proxy, sql + test, value)
+    for test, value, expected in [
+        ("= $1", midnight, 2),
+        ("= $1", noon.date(), 2),
+        ("= $1::DATE", noon, 2),
+        ("= ANY($1)", [midnight, date(2026, 2, 28)], 3),
+        ("> $1", date.min, 3),
+        ("< $1", date.max, 3),
+    ]:
+        assert fetch_asyncpg_value(proxy, sql + test, value) == expected
+
+
+@pytest.mark.parametrize(
+    ("condition", "value", "expected"),
+    [
+        ("$1 IS NULL OR cost = $1", -1, [1, 5]),
+        ("$1::INTEGER IS NULL OR cost = $1::INTEGER", -1, [1, 5]),
+        ("$1::DATE IS NULL OR service_date < $1::DATE", date(2000, 1, 1), [2, 5]),
+        ("$1::VARCHAR IS NOT NULL AND ward = $1::VARCHAR", FORMULA, [2, 0]),
+        ("NOT ($1 IS NOT NULL AND ward NOT LIKE $1)", f"{FORMULA[0]}%", [2, 5]),
+        ("ward NOT LIKE $1", f"{FORMULA[0]}%", [3, 0]),
+    ],
+)
+def test_null_parameter_disables_an_optional_filter(proxy, condition, value, expected):
+    sql = f"SELECT COUNT(*) {AT_CLINIC} AND ({condition})"
+    assert [fetch_asyncpg_value(proxy, sql, bound) for bound in [value, None]] == expected
 
 
 def test_sum_of_two_ages_by_day_is_refused(connection):

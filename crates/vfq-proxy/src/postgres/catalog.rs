@@ -72,7 +72,9 @@ impl CatalogQuery {
                     ("typarray", Integer),
                 ],
                 rows: WireType::list_types()
-                    .filter(|(wire_type, _)| wire_type.is_array)
+                    .filter(|&(wire_type, oid)| {
+                        wire_type.is_array && WireType::from_oid(oid).is_some()
+                    })
                     .map(|(array_type, array_oid)| describe_type(array_type.scalar, array_oid))
                     .collect(),
             },

@@ -201,7 +201,7 @@ impl<'a> Connection<'a> {
                         })
                     };
                     if self.pending_results.is_empty() {
-                        self.answer_group(&sqls, locate_error).await?;
+                        self.answer_group(&sqls, |_| None, locate_error).await?;
                     }
                     let result = self.take_result(&script[span.clone()])?;
                     self.queue_result(result)?;

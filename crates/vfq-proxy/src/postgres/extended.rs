@@ -14,14 +14,15 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as Request};
 use vfq_core::table::{Cell, CellType};
 use vfq_sql::{
-    BoundSql, MAX_LITERALS, Parameter, ParameterType, Template, describe_query, split_statements,
+    BoundSql, MAX_LITERALS, Parameter, PlaceholderComparison, StatementTypes, Template,
+    describe_query, split_statements,
 };
 
 use super::catalog::CatalogQuery;
 use super::command::{Command, ShowTarget};
 use super::connection::Connection;
 use super::error::{PostgresError, SqlState};
-use super::parameters::{decode_parameter, shorten_double};
+use super::parameters::{decode_parameter, is_ambiguous_comparison, shorten_double};
 use super::results::{Column, convert_columns, describe_columns};
 use super::transport::MAX_MESSAGE_BYTES;
 use super::types::{ScalarType, WireFormat, WireType};
@@ -47,6 +48,7 @@ pub(super) struct PreparedStatement {
     parameter_types: Vec<WireType>,
     /// The parameter types as the client sent them.
     declared_oids: Vec<u32>,
+    comparisons: Vec<PlaceholderComparison>,
     columns: Vec<Column>,
     /// Whether the client would decode the rows with another statement's columns.
     is_misdescribed: AtomicBool,
@@ -64,13 +66,39 @@ pub(super) struct Portal {
 type BoundStatement = (Arc<PreparedStatement>, BoundSql);
 
 impl PreparedStatement {
+    /// Returns the text of `bound` in which only a parameter of an integer type is an integer.
+    fn build_typed_sql(&self, bound: &BoundSql) -> String {
+        use ScalarType::{Float4, Float8, Numeric};
+        bound.add_fractions(&self.template, |name| {
+            parse_parameter_number(name).is_some_and(|number| {
+                matches!(self.parameter_types[number - 1].scalar, Float4 | Float8 | Numeric)
+            })
+        })
+    }
+
     fn bind_parameters(&self, bind: &Bind) -> Result<BoundSql, PostgresError> {
         let mut values = decode_parameters(bind, &self.parameter_types)?;
+        let is_untyped = |index: usize| {
+            self.declared_oids.get(index).is_none_or(|oid| UNSPECIFIED_OIDS.contains(oid))
+        };
         for (index, value) in values.iter_mut().enumerate() {
-            if self.declared_oids.get(index).is_none_or(|oid| UNSPECIFIED_OIDS.contains(oid))
+            if is_untyped(index)
                 && let Some(shortest) = shorten_double(value)
             {
                 *value = shortest;
+            }
+        }
+        for PlaceholderComparison { names, orderings } in &self.comparisons {
+            if let [Some(left), Some(right)] =
+                names.each_ref().map(|name| parse_parameter_number(name))
+                && (is_untyped(left - 1) || is_untyped(right - 1))
+                && is_ambiguous_comparison(&values[left - 1], &values[right - 1], orderings)
+            {
+                let message = format!(
+                    "parameters ${left} and ${right} compare differently as numbers and as text, \
+                     and need a type: compare numbers in the client, or cast one to TEXT"
+                );
+                return Err(PostgresError::new(SqlState::InvalidValue, message));
             }
         }
         let find_value = |name: &str| values.get(parse_parameter_number(name)? - 1);
@@ -112,7 +140,7 @@ impl Connection<'_> {
         let locate_error = |error| PostgresError::locate(error, &source, |inner| offset + inner);
         let (template, command) =
             (Template::parse(sql).map_err(locate_error)?, Command::parse(sql)?);
-        let (columns, inferred_types) = match &command {
+        let (columns, description) = match &command {
             Command::Select => {
                 let state = self.server.backend.session.state();
                 let schema = state.catalog().attributes();
@@ -121,7 +149,7 @@ impl Connection<'_> {
                 for column in &mut columns {
                     column.has_variable_scale = description.has_variable_scale;
                 }
-                (columns, description.parameter_types)
+                (columns, description)
             }
             Command::Show(target @ ShowTarget::Catalog(CatalogQuery::ArrayTypes)) => {
                 declared_oids = vec![WireType { scalar: ScalarType::Oid, is_array: true }.to_oid()];
@@ -139,7 +167,7 @@ impl Connection<'_> {
         let parameter_count = count_parameters(&template)?.max(declared_oids.len());
         let parameter_types = (1..=parameter_count).map(|number| {
             let oid = declared_oids.get(number - 1).copied().unwrap_or_default();
-            choose_parameter_type(number, oid, inferred_types.get(&number.to_string()))
+            choose_parameter_type(number, oid, &description, self.login.is_asyncpg)
         });
         let parameter_types = parameter_types.collect::<Result<_, _>>()?;
         Ok(Arc::new(PreparedStatement {
@@ -149,6 +177,7 @@ impl Connection<'_> {
             command,
             parameter_types,
             declared_oids,
+            comparisons: description.comparisons,
             columns,
             is_misdescribed: AtomicBool::new(false),
         }))
@@ -298,9 +327,12 @@ impl Connection<'_> {
             let map_offset = |offset| statement.offset + bound.find_template_offset(offset);
             PostgresError::locate(error, &statement.source, map_offset)
         };
+        let build_typed_sql =
+            |index: usize| Some(queries[index].0.build_typed_sql(&queries[index].1));
         let mut query_count = sqls.len();
         loop {
-            let result = self.answer_group(&sqls[..query_count], locate_error).await;
+            let result =
+                self.answer_group(&sqls[..query_count], build_typed_sql, locate_error).await;
             let exceeds_limit =
                 result.as_ref().is_err_and(|error| error.state == SqlState::LimitExceeded);
             if !exceeds_limit || self.login.is_jdbc || query_count == 1 {
@@ -397,12 +429,20 @@ fn count_parameters(template: &Template) -> Result<usize, PostgresError> {
 fn choose_parameter_type(
     number: usize,
     oid: u32,
-    inferred: Option<&ParameterType>,
+    description: &StatementTypes,
+    is_asyncpg: bool,
 ) -> Result<WireType, PostgresError> {
     if UNSPECIFIED_OIDS.contains(&oid) {
+        let name = number.to_string();
+        let inferred = description.parameter_types.get(&name);
         let scalar = match inferred.map_or(CellType::Text, |inferred| inferred.cell_type) {
-            // asyncpg truncates a fraction for an integer type.
+            // This is a row count or a length. asyncpg truncates a fraction for an integer type, and
+            // refuses a NumPy integer for `numeric`.
+            CellType::Integer if is_asyncpg => ScalarType::Float8,
             CellType::Integer => ScalarType::Numeric,
+            CellType::Date if is_asyncpg && description.uncast_names.contains(&name) => {
+                ScalarType::Timestamp
+            }
             cell_type => cell_type.into(),
         };
         return Ok(WireType {
@@ -429,7 +469,13 @@ fn decode_parameters(bind: &Bind, types: &[WireType]) -> Result<Vec<Parameter>, 
     let values = bind.parameters.iter().enumerate().map(|(index, bytes)| {
         let Some(bytes) = bytes else { return Ok(Parameter::Null) };
         decode_parameter(bytes, types[index], formats[index]).ok_or_else(|| {
-            let message = format!("parameter ${} is not a valid {}", index + 1, types[index]);
+            let reason = match types[index].scalar {
+                ScalarType::Timestamp => {
+                    "has a time of day: pass a date, or cast it to DATE".to_owned()
+                }
+                _ => format!("is not a valid {}", types[index]),
+            };
+            let message = format!("parameter ${} {reason}", index + 1);
             PostgresError::new(SqlState::InvalidValue, message)
         })
     });

@@ -1,11 +1,15 @@
 //! Decodes the values that a client binds to placeholders.
 
+use std::cmp::Ordering;
+
 use bytes::Buf;
 use vfq_core::value::decode_date;
 use vfq_sql::{Parameter, has_abbreviated_year};
 
 use super::settings::parse_flag;
 use super::types::{EPOCH_DAYS, NUMERIC_NEGATIVE, ScalarType, WireFormat, WireType};
+
+const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
 /// Returns `None` unless `bytes` encode a finite value of `wire_type`.
 pub(super) fn decode_parameter(
@@ -26,6 +30,7 @@ fn parse_scalar(text: &str, scalar: ScalarType) -> Option<Parameter> {
     match scalar {
         ScalarType::Text | ScalarType::Varchar => Some(Parameter::Text(text.to_owned())),
         ScalarType::Bool => parse_flag(text).map(Parameter::Boolean),
+        ScalarType::Timestamp => parse_scalar(text, ScalarType::Date),
         ScalarType::Date if has_abbreviated_year(text) => None,
         ScalarType::Date => remove_time_zone(text).parse().ok().map(Parameter::Date),
         ScalarType::Float4 => {
@@ -59,6 +64,27 @@ fn parse_double_expansion(text: &str) -> Option<Parameter> {
     parse_scalar(text, ScalarType::Float8).filter(|_| digits == expected)
 }
 
+/// Returns whether `left` and `right` are texts that satisfy `orderings` either only as texts or
+/// only as numbers.
+pub(super) fn is_ambiguous_comparison(
+    left: &Parameter,
+    right: &Parameter,
+    orderings: &[Ordering],
+) -> bool {
+    let (Parameter::Text(left), Parameter::Text(right)) = (left, right) else { return false };
+    let [Ok(left_double), Ok(right_double)] = [left, right].map(|text| text.parse::<f64>()) else {
+        return false;
+    };
+    let parse_number = |text: &String| {
+        Parameter::parse_number(text).map(|number| shorten_double(&number).unwrap_or(number))
+    };
+    let numeric_ordering = match [left, right].map(parse_number) {
+        [Ok(Parameter::Number(left)), Ok(Parameter::Number(right))] => left.cmp(&right),
+        _ => left_double.total_cmp(&right_double),
+    };
+    orderings.contains(&numeric_ordering) != orderings.contains(&left.cmp(right))
+}
+
 /// JDBC's `setDate` appends the client's offset, as in `2024-01-01 +05:30`. The date is local, so
 /// the offset does not change it.
 fn remove_time_zone(text: &str) -> &str {
@@ -86,6 +112,14 @@ fn decode_scalar(bytes: &[u8], scalar: ScalarType) -> Option<Parameter> {
         ScalarType::Date => {
             let days = i32::from_be_bytes(bytes.try_into().ok()?);
             return Some(Parameter::Date(decode_date(EPOCH_DAYS + i64::from(days))));
+        }
+        ScalarType::Timestamp => {
+            let microseconds = i64::from_be_bytes(bytes.try_into().ok()?);
+            let date = decode_date(EPOCH_DAYS + microseconds / MICROSECONDS_PER_DAY);
+            // asyncpg sends `date.min` and `datetime.max` as infinities.
+            let is_infinite = matches!(microseconds, i64::MIN | i64::MAX);
+            return (microseconds % MICROSECONDS_PER_DAY == 0 || is_infinite)
+                .then_some(Parameter::Date(date));
         }
     };
     parse_scalar(&text, scalar)

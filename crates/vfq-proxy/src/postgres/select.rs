@@ -18,9 +18,11 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Connection<'_> {
     /// Answers `sqls` at one checkpoint. `locate_error` converts an error in the one at an index.
+    /// If that one was prepared, `build_typed_sql` returns its text with whole floats as decimals.
     pub async fn answer_queries(
         &mut self,
         sqls: &[&str],
+        build_typed_sql: impl Fn(usize) -> Option<String>,
         locate_error: impl Fn(usize, SqlError) -> PostgresError,
     ) -> Result<Vec<ResultSet>, PostgresError> {
         let answer = match self.wait_for_answer(sqls).await? {
@@ -39,7 +41,12 @@ impl Connection<'_> {
         let schema = answer.summary().state.catalog().attributes();
         // Only the answer has a schema in which every statement is known to be valid.
         for (index, sql) in sqls.iter().enumerate() {
-            check_floor_division(sql, schema).map_err(|error| locate_error(index, error))?;
+            if let Err(error) = check_floor_division(sql, schema)
+                && build_typed_sql(index)
+                    .is_none_or(|typed_sql| check_floor_division(&typed_sql, schema).is_err())
+            {
+                return Err(locate_error(index, error));
+            }
         }
         let mut reports = build_reports(&answer, self.settings.query.min_cell_count);
         if self.settings.sends_notices() {

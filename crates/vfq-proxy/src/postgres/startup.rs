@@ -18,6 +18,7 @@ pub(super) struct Login {
     pub settings: Settings,
     pub cancel_key: CancelKey,
     pub is_jdbc: bool,
+    pub is_asyncpg: bool,
 }
 
 impl PostgresServer {
@@ -54,7 +55,10 @@ impl PostgresServer {
         // Only that driver sends both in this spelling, and its application name can be changed.
         let is_jdbc =
             ["DateStyle", "TimeZone"].iter().all(|&name| startup.parameters.contains_key(name));
-        Ok(Some(Login { settings, cancel_key, is_jdbc }))
+        // Only asyncpg puts the encoding in quotes.
+        let is_asyncpg =
+            startup.parameters.get("client_encoding").is_some_and(|name| name == "'utf-8'");
+        Ok(Some(Login { settings, cancel_key, is_jdbc, is_asyncpg }))
     }
 
     async fn read_startup(

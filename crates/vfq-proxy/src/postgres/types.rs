@@ -22,6 +22,8 @@ pub(super) enum ScalarType {
     Float8 = 701,
     Varchar = 1043,
     Date = 1082,
+    /// Only describes a date parameter to asyncpg, which would drop the time of a `datetime`.
+    Timestamp = 1114,
     Numeric = 1700,
 }
 
@@ -39,7 +41,7 @@ pub(super) enum WireFormat {
     Binary = 1,
 }
 
-const ARRAY_OIDS: [(ScalarType, u32); 11] = [
+const ARRAY_OIDS: [(ScalarType, u32); 12] = [
     (ScalarType::Bool, 1000),
     (ScalarType::Int2, 1005),
     (ScalarType::Int4, 1007),
@@ -49,6 +51,7 @@ const ARRAY_OIDS: [(ScalarType, u32); 11] = [
     (ScalarType::Float4, 1021),
     (ScalarType::Float8, 1022),
     (ScalarType::Oid, 1028),
+    (ScalarType::Timestamp, 1115),
     (ScalarType::Date, 1182),
     (ScalarType::Numeric, 1231),
 ];
@@ -84,8 +87,10 @@ impl WireType {
         })
     }
 
+    /// Returns the type with `oid`, if a client can declare it.
     pub fn from_oid(oid: u32) -> Option<Self> {
-        Self::list_types().find(|&(_, other)| other == oid).map(|(found, _)| found)
+        let (found, _) = Self::list_types().find(|&(_, other)| other == oid)?;
+        (found.scalar != ScalarType::Timestamp).then_some(found)
     }
 
     pub fn to_oid(self) -> u32 {

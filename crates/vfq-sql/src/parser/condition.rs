@@ -181,6 +181,12 @@ pub(super) trait ConditionScope {
                     None => self.translate_test(expr, build_test(pattern), is_match),
                 }
             }
+            Expr::IsNull(subject) | Expr::IsNotNull(subject)
+                if let Some(literal) = Literal::parse_operand(subject)? =>
+            {
+                let value = (literal == Literal::Null) == matches!(syntax, Expr::IsNull(_));
+                Ok(self.translate_constant(value == truth))
+            }
             Expr::IsNull(subject) => self.translate_test(subject, Test::IsNull, truth),
             Expr::IsNotNull(subject) => self.translate_test(subject, Test::IsNull, !truth),
             Expr::IsTrue(inner)

@@ -4,7 +4,8 @@
 //! parsed again, so nothing here affects what a statement means.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sqlparser::ast::{self, BinaryOperator, Expr};
 use vfq_core::query::Term;
@@ -16,7 +17,7 @@ use super::literal::Literal;
 use super::scalar::{Scope, strip_parentheses};
 
 /// The types in a statement that may have placeholders.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct StatementTypes {
     /// The result columns.
     pub columns: Vec<ResultColumn>,
@@ -25,6 +26,19 @@ pub struct StatementTypes {
     /// Whether the bound values can change the scale of a decimal column, through a cast to
     /// `NUMERIC` without a precision.
     pub has_variable_scale: bool,
+    /// The placeholders whose type comes, at least once, from a context other than a cast.
+    pub uncast_names: BTreeSet<String>,
+    /// The comparisons of two placeholders without a cast, which give neither a type.
+    pub comparisons: Vec<PlaceholderComparison>,
+}
+
+/// A comparison such as `$1 < $2`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PlaceholderComparison {
+    /// The names of the left and the right placeholder.
+    pub names: [String; 2],
+    /// The orderings for which the comparison is true.
+    pub orderings: &'static [Ordering],
 }
 
 /// What a placeholder stands for.
@@ -37,21 +51,20 @@ pub struct ParameterType {
 }
 
 /// The types found so far.
+#[derive(Default)]
 pub(super) struct ParameterTypes {
     types: RefCell<BTreeMap<String, ParameterType>>,
     /// The assumed number of fractional digits of a placeholder that is an operand of a formula.
     operand_scale: u8,
     /// Whether the statement has a cast to `NUMERIC` without a precision.
     pub has_unconstrained_numeric: Cell<bool>,
+    pub uncast_names: RefCell<BTreeSet<String>>,
+    pub comparisons: RefCell<Vec<PlaceholderComparison>>,
 }
 
 impl ParameterTypes {
     pub fn new(operand_scale: u8) -> Self {
-        Self {
-            types: RefCell::default(),
-            operand_scale,
-            has_unconstrained_numeric: Cell::default(),
-        }
+        Self { operand_scale, ..Self::default() }
     }
 
     /// Returns a number that stands for `syntax`, if that is a placeholder without a cast.
@@ -63,6 +76,7 @@ impl ParameterTypes {
 
     /// Records `cell_type` and returns true if `syntax` is a placeholder.
     pub fn record_type(&self, syntax: &Expr, cell_type: CellType) -> bool {
+        self.uncast_names.borrow_mut().extend(find_uncast_placeholder(syntax));
         self.update_type(syntax, |known| {
             // A driver would truncate a fraction that another use of the placeholder accepts.
             if !(cell_type == CellType::Integer && known.cell_type.is_number()) {
@@ -71,8 +85,8 @@ impl ParameterTypes {
         })
     }
 
-    /// Like [`Self::record_type`], for a value that is compared with or replaces one of `cell_type`.
-    /// An integer becomes a decimal, since a driver would truncate a fraction.
+    /// Like [`Self::record_type`], for a value that is cast to `cell_type`, or is compared with or
+    /// replaces one of it. An integer becomes a decimal, so that a driver sends every digit.
     pub fn record_value(&self, syntax: &Expr, cell_type: CellType) -> bool {
         let is_integer = cell_type == CellType::Integer;
         self.record_type(
@@ -112,6 +126,12 @@ impl Scope<'_> {
         let (Test::Compare(_, other) | Test::Like(other, _)) = test else {
             return Ok(is_placeholder(subject));
         };
+        if let (Test::Compare(orderings, _), [Some(left), Some(right)]) =
+            (test, [subject, other].map(find_uncast_placeholder))
+        {
+            let comparison = PlaceholderComparison { names: [left, right], orderings };
+            types.comparisons.borrow_mut().push(comparison);
+        }
         let (operand, value) =
             if is_placeholder(subject) { (other, subject) } else { (subject, other) };
         // A cast to a number resolves by itself, which records the cast's type.
@@ -125,10 +145,19 @@ impl Scope<'_> {
 }
 
 /// Returns the name of the placeholder `syntax`, which may be cast or shifted by an interval.
-pub(super) fn find_placeholder(mut syntax: &Expr) -> Option<&str> {
+pub(super) fn find_placeholder(syntax: &Expr) -> Option<&str> {
+    find_placeholder_name(syntax, true)
+}
+
+fn find_uncast_placeholder(syntax: &Expr) -> Option<String> {
+    find_placeholder_name(syntax, false).map(str::to_owned)
+}
+
+fn find_placeholder_name(mut syntax: &Expr, allows_cast: bool) -> Option<&str> {
     loop {
         syntax = match syntax {
-            Expr::Nested(operand) | Expr::Cast { expr: operand, .. } => operand,
+            Expr::Nested(operand) => operand,
+            Expr::Cast { expr: operand, .. } if allows_cast => operand,
             Expr::BinaryOp { left, op: BinaryOperator::Plus | BinaryOperator::Minus, .. } => left,
             Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(text), .. }) => {
                 return text.strip_prefix('$');

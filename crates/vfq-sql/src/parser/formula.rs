@@ -203,7 +203,7 @@ impl GroupScope<'_> {
         })?;
         // The cast fixes the type of a placeholder, which a description needs.
         let is_placeholder =
-            self.names.parameter_types.is_some_and(|types| types.record_type(operand, cell_type));
+            self.names.parameter_types.is_some_and(|types| types.record_value(syntax, cell_type));
         let operand = match Literal::parse(operand)? {
             _ if is_placeholder => build_constant(1.into()),
             Some(Literal::Number(number))

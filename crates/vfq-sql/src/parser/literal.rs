@@ -99,8 +99,8 @@ impl Literal {
         })
     }
 
-    /// Like [`Literal::parse`], but also accepts a whole number with a cast to a type that holds
-    /// it, as drivers write parameters. In a formula, such a cast is an operation instead.
+    /// Like [`Literal::parse`], but also accepts NULL or a whole number with a cast to a type that
+    /// holds it, as drivers write parameters. In a formula, such a cast is an operation instead.
     pub fn parse_operand(syntax: &Expr) -> Translation<Option<Self>> {
         let mut unsigned = strip_parentheses(syntax);
         let mut sign = Decimal::ONE;
@@ -118,6 +118,11 @@ impl Literal {
             return Self::parse(syntax);
         };
         let max: Decimal = match data_type {
+            DataType::Date | DataType::Text | DataType::Varchar(None)
+                if Self::parse(expr)? == Some(Self::Null) =>
+            {
+                return Ok(Some(Self::Null));
+            }
             DataType::SmallInt(None) => i16::MAX.into(),
             DataType::Int(None) | DataType::Integer(None) => i32::MAX.into(),
             DataType::BigInt(None) => i64::MAX.into(),
@@ -127,7 +132,7 @@ impl Literal {
             Some(Self::Number(number)) if number.is_integer() && number.abs() <= max => {
                 Some(Self::Number(sign * number.normalize()))
             }
-            _ => None,
+            other => other.filter(|literal| *literal == Self::Null),
         })
     }
 

@@ -32,7 +32,7 @@ use vfq_core::schema::Attribute;
 use vfq_core::table::CellType;
 
 use self::description::ParameterTypes;
-pub use self::description::{ParameterType, StatementTypes};
+pub use self::description::{ParameterType, PlaceholderComparison, StatementTypes};
 pub use self::error::SqlError;
 use self::error::{Diagnostic, Translation};
 pub use self::literal::has_abbreviated_year;
@@ -98,9 +98,16 @@ pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes,
         let names = Scope { parameter_types: Some(&types), ..Scope::new(schema) };
         let columns = translate_sql(sql, names)?.list_columns(schema);
         let has_cast = types.has_unconstrained_numeric.get();
+        let (uncast_names, comparisons) = (types.uncast_names.take(), types.comparisons.take());
         let parameter_types = types.into_map();
         let has_variable_scale = has_cast && !parameter_types.is_empty();
-        Ok(StatementTypes { columns, parameter_types, has_variable_scale })
+        Ok(StatementTypes {
+            columns,
+            parameter_types,
+            has_variable_scale,
+            uncast_names,
+            comparisons,
+        })
     };
     let description = describe(0)?;
     if description.parameter_types.is_empty() {

@@ -58,6 +58,9 @@ impl<'a> Subject<'a> {
             Test::Like(..) if !self.argument_type.is_text() => {
                 Err(Diagnostic::at(self.syntax, "LIKE needs a code or category column"))
             }
+            Test::Like(syntax, _) if Literal::require(syntax)? == Literal::Null => {
+                Ok(ValueSet::empty())
+            }
             Test::Like(syntax, escape) => {
                 let Literal::Text(pattern) = Literal::require(syntax)? else {
                     return Err(Diagnostic::unsupported(
