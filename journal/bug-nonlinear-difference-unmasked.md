@@ -11,6 +11,4 @@
 - **Test:** `test_masks_a_small_difference_of_converted_counts` failed before.
   `record_count_of_a_difference_does_not_depend_on_its_spelling` has 8 more forms.
 - **Cost:** `a / (a + b) - c / (c + d)` is masked if any two of its six counts are close, although it reveals no difference.
-- **What remains:** a difference of three counts that no part of the formula computes, as in `a*a - b*b - 2*b*c - c*c`
-  (`known_issue_masks_an_expanded_difference_of_three_counts`). Trying every signed combination of counts takes exponential time,
-  and with many counts one of them is nearly always small.
+- **Later:** [differences of more counts](bug-expanded-difference-unmasked.md) are masked too.

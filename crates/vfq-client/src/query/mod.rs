@@ -60,6 +60,9 @@ const MAX_WINDOW_DELAY: Duration = Duration::from_secs(2);
 /// A query fails once this many of its rounds have expired. Results cannot be carried over.
 const MAX_EXPIRED_ROUNDS: usize = 2;
 
+/// Only this many refinements can remove boundaries, so that a search ends even while rows change.
+const MAX_PRUNING_REFINEMENTS: usize = 12;
+
 impl Session {
     /// Returns the verified answer to one SQL statement.
     pub async fn query(&self, sql: &str, options: &QueryOptions) -> Result<Answer, QueryError> {
@@ -123,8 +126,14 @@ impl Session {
             }) = result
             {
                 refinements.insert(sql, plan);
-                for (sql, plan) in refinements {
-                    *refinement_counts.entry(sql.clone()).or_default() += 1;
+                for (sql, mut plan) in refinements {
+                    let refinement_count = refinement_counts.entry(sql.clone()).or_default();
+                    *refinement_count += 1;
+                    if *refinement_count > MAX_PRUNING_REFINEMENTS
+                        && let Some((_, previous)) = refined_plans.get(&sql)
+                    {
+                        plan.keep_boundaries(previous);
+                    }
                     let query = parse_statement(&sql, &snapshot.state)?;
                     refined_plans.insert(sql, (query, plan));
                 }

@@ -131,14 +131,13 @@ impl BoundPlan {
         let tie_breakers =
             tie_breakers.map(|term| SortKey { term, is_descending: false, has_nulls_first: false });
         let sort_keys = Vec::from_iter(query.order.iter().copied().chain(tie_breakers));
-        let kept = self.evaluate_groups(groups, |group| {
+        let mut kept = self.evaluate_groups(groups, |group| {
             if !group.evaluate_condition(&query.having)? {
                 return Ok(None);
             }
             let sort_cells = sort_keys.iter().map(|key| group.evaluate_term(key.term));
             Ok(Some((sort_cells.collect::<Result<Vec<_>, _>>()?, group)))
         })?;
-        let mut kept: Vec<_> = kept.into_iter().flatten().collect();
         kept.sort_by(|(left, _), (right, _)| compare_rows(&sort_keys, left, right));
         let [offset, limit] = [query.offset, query.limit.unwrap_or(u64::MAX)]
             .map(|count| count.try_into().unwrap_or(usize::MAX));
@@ -146,13 +145,13 @@ impl BoundPlan {
 
         let terms = query.outputs.iter().map(|output| output.term);
         let rows = self.evaluate_groups(returned.clone(), |group| {
-            Ok(ResultRow {
+            Ok(Some(ResultRow {
                 cells: terms
                     .clone()
                     .map(|term| group.evaluate_term(term))
                     .collect::<Result<_, _>>()?,
                 record_counts: group.count_records(terms.clone()),
-            })
+            }))
         })?;
         let last_row = kept.get(offset.saturating_add(limit).saturating_sub(1));
         let is_candidate = |group: &&ResultGroup| {
@@ -165,33 +164,36 @@ impl BoundPlan {
     }
 
     /// Applies `evaluate` to all `groups`, so that one refinement serves every group that needs it.
+    /// A group for which it returns `None` is dropped.
     fn evaluate_groups<'a, T>(
         &self,
         groups: impl IntoIterator<Item = &'a ResultGroup<'a>>,
-        evaluate: impl Fn(&'a ResultGroup<'a>) -> Result<T, TermError>,
+        evaluate: impl Fn(&'a ResultGroup<'a>) -> Result<Option<T>, TermError>,
     ) -> Result<Vec<T>, Failure<'a>> {
         let histograms = &self.keys.histograms;
         let (mut results, mut coarse_groups, mut coarse_ranges) =
-            (Vec::new(), Vec::new(), vec![BTreeSet::new(); histograms.len()]);
+            (Vec::new(), Vec::new(), vec![BTreeMap::new(); histograms.len()]);
         for group in groups {
             match evaluate(group) {
-                Ok(result) => results.push(result),
+                Ok(None) => continue,
+                Ok(Some(result)) => results.push(result),
                 Err(TermError::Overflow) => return Err((EvaluationError::Overflow, vec![group])),
-                Err(TermError::CoarseHistogram) => {
-                    coarse_groups.push(group);
-                    for &(index, range) in &group.coarse_ranges {
-                        coarse_ranges[index].insert(range);
-                    }
-                }
+                Err(TermError::CoarseHistogram) => coarse_groups.push(group),
+            }
+            for &(index, range) in &group.coarse_ranges {
+                *coarse_ranges[index].entry(range).or_default() += 1;
             }
         }
-        if coarse_ranges.iter().all(BTreeSet::is_empty) {
+        if coarse_groups.is_empty() {
             return Ok(results);
         }
+        let group_count = results.len() + coarse_groups.len();
         let resolutions = (histograms.iter().zip(&coarse_ranges)).map(|(histogram, ranges)| {
-            histogram
-                .resolution
-                .refine(ranges, &self.schema[histogram.attribute.index()].value_type)
+            histogram.resolution.refine(
+                ranges,
+                group_count,
+                &self.schema[histogram.attribute.index()].value_type,
+            )
         });
         Err((EvaluationError::NeedsRefinement(Plan::Refined(resolutions.collect())), coarse_groups))
     }

@@ -115,6 +115,16 @@ pub enum PlanError {
 }
 
 impl Plan {
+    /// Restores the boundaries of `previous` that this refinement of it has removed.
+    pub fn keep_boundaries(&mut self, previous: &Self) {
+        if let (Self::Refined(resolutions), Self::Refined(others)) = (self, previous) {
+            resolutions
+                .iter_mut()
+                .zip(others)
+                .for_each(|(resolution, other)| resolution.merge(other));
+        }
+    }
+
     /// Returns whether owners answer in a round.
     pub fn is_on_demand(&self) -> bool {
         !matches!(self, Self::Views(_))

@@ -1,5 +1,6 @@
 //! Results from row scans: what they depend on, what masks them, and what a plan cannot change.
 
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT};
@@ -122,10 +123,52 @@ fn finds_the_medians_of_20_groups_in_five_requests() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the medians of many groups take over five requests")]
-fn known_issue_medians_of_50_groups_take_five_requests() {
-    let is_quick = count_median_plans(50) <= 5;
-    assert!(is_quick, "known issue: the medians of many groups take over five requests");
+fn medians_of_50_groups_take_five_requests() {
+    assert!(count_median_plans(50) <= 5);
+}
+
+#[test]
+fn any_number_of_quantiles_takes_five_requests() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..200 {
+        let (group_count, quantile_count) = (rng.random_range(1..=110), rng.random_range(1..=4));
+        let exponents = rng.random_range(0.0..7.0)..rng.random_range(7.0..8.0);
+        let mut amounts = Vec::from_iter(
+            (0..group_count * 4).map(|_| 10f64.powf(rng.random_range(exponents.clone())) as i64),
+        );
+        amounts.chunks_mut(4).for_each(<[_]>::sort);
+        let owner = Owner::new((0..).map(|index| index / 4).zip(amounts.iter().copied()));
+        let outputs = [0.2, 0.4, 0.6, 0.8]
+            .map(|rank| format!("(QUANTILE_DISC(dispense_amount, {rank}) * 100)::BIGINT"));
+        let sql =
+            format!("SELECT {} FROM records GROUP BY age", outputs[..quantile_count].join(", "));
+        let (evaluation, plan_count) = owner.search_result(&sql, Plan::OnDemand);
+        let format_group = |group: &[i64]| {
+            Vec::from_iter(group[..quantile_count].iter().map(i64::to_string)).join(" ")
+        };
+        assert_eq!(format_rows(&evaluation), Vec::from_iter(amounts.chunks(4).map(format_group)));
+        assert!(plan_count <= 5, "{plan_count} plans for {group_count} groups of {sql}");
+    }
+}
+
+#[test]
+fn refinement_that_keeps_all_boundaries_ends_by_counting_every_value() {
+    let build_plan =
+        |range: std::ops::Range<i64>| Plan::Refined(vec![Resolution::Ranges(range.collect())]);
+    let mut plan = build_plan(0..10);
+    plan.keep_boundaries(&build_plan(5..MAX_HISTOGRAM_BOUNDARIES as i64));
+    assert_eq!(plan, build_plan(0..MAX_HISTOGRAM_BOUNDARIES as i64));
+    plan.keep_boundaries(&build_plan(-1..0));
+    assert_eq!(plan, Plan::Refined(vec![Resolution::Exact]));
+}
+
+#[test]
+fn search_continues_in_a_group_whose_sort_key_is_known() {
+    let owner = Owner::new([(0, 0), (0, 6_999_987), (1, 3_000_017), (1, 3_000_018)]);
+    let sql = "SELECT MAX(dispense_amount) FROM records GROUP BY age ORDER BY MIN(dispense_amount)";
+    let (evaluation, plan_count) = owner.search_result(sql, Plan::OnDemand);
+    assert_eq!(format_rows(&evaluation), ["69999.87", "30000.18"]);
+    assert!(plan_count <= 5, "{plan_count} plans");
 }
 
 #[test]
@@ -223,15 +266,49 @@ fn record_count_of_a_difference_does_not_depend_on_its_spelling() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the record count ignores a - b - c")]
-fn known_issue_masks_an_expanded_difference_of_three_counts() {
+fn masks_an_expanded_difference_of_three_counts() {
     let owner = Owner::new((0..100).map(|age| (age, 100)));
-    let evaluation = owner.evaluate(
-        "SELECT COUNT(*) AS a, COUNT(*) FILTER (WHERE age < 15) AS b, \
-         COUNT(*) FILTER (WHERE age > 17) AS c, a * a - b * b - 2 * b * c - c * c FROM records",
-    );
-    let actual = evaluation.table.unwrap().rows[0].record_counts[3];
-    assert_eq!(actual, 3, "known issue: the record count ignores a - b - c");
+    for (output, expected) in [
+        ("a * a - b * b - 2 * b * c - c * c", 3),
+        ("1000 + a * a - b * b - 2 * b * c - c * c", 3),
+        ("a * a + b * b + c * c + 2 * b * c - 2 * a * b - 2 * a * c", 3),
+        ("1 - b * b / a / a - 2 * b * c / a / a - c * c / NULLIF(a * a, 0)", 3),
+        ("a / b / c - 1 / c - 1 / b", 3),
+        // These are near 0 or near such a multiple, but are none.
+        ("a * a - c - b * b - 2 * b * c - c * c", 15),
+        ("b * c - a * a / 8 + b", 15),
+    ] {
+        let evaluation = owner.evaluate(&format!(
+            "SELECT COUNT(*) AS a, COUNT(*) FILTER (WHERE age < 15) AS b, \
+             COUNT(*) FILTER (WHERE age > 17) AS c, {output} FROM records"
+        ));
+        assert_eq!(evaluation.table.unwrap().rows[0].record_counts[3], expected, "{output}");
+    }
+}
+
+#[test]
+fn masks_any_expansion_of_a_positive_multiple_of_a_difference() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let sizes = [100, 270, 620, 1_500, 3_400];
+    for _ in 0..200 {
+        let part_count = rng.random_range(2..=sizes.len());
+        let ages = (0..part_count).flat_map(|age| vec![age as i64; sizes[age]]).chain([99; 3]);
+        let parts = (0..part_count).map(|age| format!("COUNT(*) FILTER (WHERE age = {age})"));
+        let counts = Vec::from_iter(parts.chain(["COUNT(*)".to_owned()]));
+        let mut addends = Vec::new();
+        for _ in 0..rng.random_range(1..4) {
+            let [first, second] = [(); 2].map(|()| counts.choose(&mut rng).unwrap());
+            let operator = ["*", "/"].choose(&mut rng).unwrap();
+            let factor = format!("{}e0 * {first} {operator} {second}", rng.random_range(1..9));
+            addends.extend(counts.iter().enumerate().map(|(index, count)| {
+                format!("{}{factor} * {count}", if index < part_count { "-" } else { "" })
+            }));
+        }
+        addends.shuffle(&mut rng);
+        let sql = format!("SELECT {} FROM records", addends.join(" + "));
+        let table = Owner::new(ages.map(|age| (age, 0))).evaluate(&sql).table.unwrap();
+        assert!((1..=3).contains(&table.rows[0].record_counts[0]), "{sql}");
+    }
 }
 
 #[test]

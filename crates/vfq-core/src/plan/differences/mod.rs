@@ -6,7 +6,10 @@
 //! aggregates' record counts is the record count of the sum.
 //!
 //! A difference without that form can still be a multiple of one, as `a * a - b * b` is of `a - b`.
-//! If it repeats an aggregate, it is taken to reveal the difference of any two of its counts.
+//! If it repeats an aggregate, it is taken to reveal the difference of any two of its counts,
+//! and any difference of more counts that is a factor of it.
+
+mod linear_factors;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +31,9 @@ enum Factor {
 /// The result of an addition or a subtraction, without the addends' common factor.
 #[derive(Default)]
 struct Sum {
+    addends: Vec<Product>,
+    /// The total of the constant addends, including those of the sums that are addends.
+    offset: f64,
     coefficients: Coefficients,
     /// The number of records that remain of each kind of aggregate.
     record_counts: BTreeMap<Term, u64>,
@@ -122,7 +128,15 @@ impl<'a> Differences<'a> {
             .unwrap_or_else(|| self.evaluate_constant(Term::Formula(self.products.len())));
         self.products.push(product);
         let Some(sum) = self.sums.get(sum_index) else { return Vec::new() };
-        sum.record_counts.values().copied().chain(self.list_count_differences(sum)).collect()
+        let mut record_counts = Vec::from_iter(sum.record_counts.values().copied());
+        // A plain `a / n - b / m` repeats no aggregate.
+        if sum.has_nonlinear_difference && sum.occurrence_counts.values().any(|&count| count > 1) {
+            record_counts.extend(self.list_count_differences(sum));
+            for factor in self.list_linear_factors(sum_index) {
+                record_counts.extend(self.count_remaining_records(&factor).into_values());
+            }
+        }
+        record_counts
     }
 
     /// Returns `None` if the value is not computed from counts or sums.
@@ -186,30 +200,26 @@ impl<'a> Differences<'a> {
             }
         }
         sum.has_nonlinear_difference |= sum.is_nonlinear && is_difference;
-        for addend in addends.into_iter().filter(Product::is_linear) {
+        for addend in addends.iter().filter(|addend| addend.is_linear()) {
             let mut add_aggregate = |(&aggregate, coefficient): (&Aggregate, &f64)| {
                 *sum.coefficients.entry(aggregate).or_default() += addend.constant * coefficient;
             };
             match addend.exponents.keys().next() {
                 Some(Factor::Aggregate(aggregate)) => add_aggregate((aggregate, &1.0)),
                 Some(&Factor::Sum(index)) => {
+                    sum.offset += addend.constant * self.sums[index].offset;
                     self.sums[index].coefficients.iter().for_each(add_aggregate)
                 }
-                None => {}
+                None => sum.offset += addend.constant,
             }
         }
         sum.record_counts = self.count_remaining_records(&sum.coefficients);
-        self.sums.push(sum);
+        self.sums.push(Sum { addends: addends.into(), ..sum });
         common.multiply_by(&Product::from_factor(Factor::Sum(self.sums.len() - 1)))
     }
 
-    /// Returns the differences between consecutive record counts of one kind within `sum`, if it is
-    /// a nonlinear difference that repeats an aggregate. A plain `a / n - b / m` repeats none.
+    /// Returns the differences between consecutive record counts of one kind within `sum`.
     fn list_count_differences(&self, sum: &Sum) -> Vec<u64> {
-        if !sum.has_nonlinear_difference || sum.occurrence_counts.values().all(|&count| count == 1)
-        {
-            return Vec::new();
-        }
         let counts = sum.occurrence_counts.keys().flat_map(|&factor| match factor {
             Factor::Aggregate(aggregate) => {
                 self.count_remaining_records(&[(aggregate, 1.0)].into())
