@@ -2,8 +2,8 @@
 //!
 //! The small checkpoint file holds the latest checkpoint, against which forks are detected. Every
 //! checkpoint that the session uses passes through it by compare-and-swap, and it has a backup
-//! copy. The session file holds the state at that checkpoint or an earlier one, which only shortens
-//! the first sync of the next process, so it is written rarely.
+//! copy. The session file holds the state at that checkpoint or an earlier one, which names the
+//! coordinators and shortens the first sync of the next process, so it is written rarely.
 //!
 //! The lock covers local file operations and is never held across a network request, so a slow
 //! sync delays no other process.
@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
+use vfq_core::keys::PublicKey;
 use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat};
 use vfq_verify::{ForkEvidence, Trust, VerifiedCheckpoint, VerifiedState};
@@ -28,7 +29,7 @@ pub const FORK_EVIDENCE_FORMAT: FileFormat = FileFormat { magic: b"vfq-fork\n", 
 
 const SESSION_FORMAT: FileFormat = FileFormat { magic: b"vfq-session\n", version: 1 };
 const CHECKPOINT_FORMAT: FileFormat = FileFormat { magic: b"vfq-session-checkpoint\n", version: 1 };
-/// A process writes the state at its first sync, and then at this interval.
+/// A process writes the state at its first sync, when the coordinators change, and at this interval.
 const STATE_WRITE_INTERVAL: Duration = Duration::from_secs(3600);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -37,7 +38,13 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) struct SessionFile {
     path: PathBuf,
     /// Its lock queues the writes of this process, so that they do not poll the file lock.
-    state_write_time: Arc<Mutex<Option<Instant>>>,
+    last_state_write: Arc<Mutex<Option<StateWrite>>>,
+}
+
+struct StateWrite {
+    time: Instant,
+    /// The key and the address of each coordinator in the written state.
+    coordinators: Vec<(PublicKey, String)>,
 }
 
 /// Holds the lock on a file until it is dropped or the process ends.
@@ -54,7 +61,7 @@ impl Drop for LockGuard {
 
 impl SessionFile {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, state_write_time: Arc::default() }
+        Self { path, last_state_write: Arc::default() }
     }
 
     /// Returns `None` if the file is absent or damaged. The network can supply the state again.
@@ -81,7 +88,7 @@ impl SessionFile {
         let (file, checkpoint, state) = (self.clone(), checkpoint.clone(), state.cloned());
         run_blocking(move || {
             let deadline = Instant::now() + LOCK_TIMEOUT;
-            let mut state_write_time = file.state_write_time.lock();
+            let mut last_state_write = file.last_state_write.lock();
             let _lock = file.wait_for_lock(deadline)?;
             let stored = file.read_checkpoint()?;
             if stored.as_ref().is_some_and(|stored| Some(&stored.body) != expected.as_ref()) {
@@ -95,12 +102,19 @@ impl SessionFile {
             for path in [file.get_backup_path(), file.get_checkpoint_path()] {
                 CHECKPOINT_FORMAT.write(&path, checkpoint.signed())?;
             }
-            let is_recent = |time: Instant| time.elapsed() < STATE_WRITE_INTERVAL;
-            if let Some(state) = state
-                && !(state_write_time.is_some_and(is_recent) && stored.is_some())
-            {
-                SESSION_FORMAT.write(&file.path, &state.to_update())?;
-                *state_write_time = Some(Instant::now());
+            if let Some(state) = state {
+                let members = state.catalog().coordinators();
+                let coordinators = Vec::from_iter(
+                    members.map(|member| (member.public_key, member.address.to_owned())),
+                );
+                let is_current = |write: &StateWrite| {
+                    write.time.elapsed() < STATE_WRITE_INTERVAL
+                        && write.coordinators == coordinators
+                };
+                if stored.is_none() || !last_state_write.as_ref().is_some_and(is_current) {
+                    SESSION_FORMAT.write(&file.path, &state.to_update())?;
+                    *last_state_write = Some(StateWrite { time: Instant::now(), coordinators });
+                }
             }
             Ok(None)
         })

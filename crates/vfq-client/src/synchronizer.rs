@@ -235,10 +235,23 @@ impl Synchronizer {
         if shorter.body() == longer.body() {
             return Ok(());
         }
+        // Unless the analyst has accepted it, an epoch that lacks a checkpoint is a loss and no fork.
+        let [shorter_epoch, longer_epoch] = checkpoints.map(|other| other.signed().epoch_number());
+        let has_new_epoch =
+            shorter_epoch != longer_epoch && shorter_epoch.min(longer_epoch) >= self.trust.epoch;
+        let stop_at_epoch = || {
+            QueryError::NewEpoch(*self.new_epoch.get_or_init(|| shorter_epoch.max(longer_epoch)))
+        };
+        if has_new_epoch && shorter_epoch > longer_epoch {
+            return Err(stop_at_epoch());
+        }
+        let report_conflict = |evidence| {
+            if has_new_epoch { stop_at_epoch() } else { self.stop_session(Box::new(evidence)) }
+        };
         // Two roots for one size need no proof.
         let identity = PrefixProof { size: longer.size(), root: longer.root(), proof: Vec::new() };
         if let Ok(Some(evidence)) = ForkEvidence::detect(shorter, longer, &identity) {
-            return Err(self.stop_session(Box::new(evidence)));
+            return Err(report_conflict(evidence));
         }
         let attempt = |link: Link| async move {
             let request =
@@ -248,7 +261,7 @@ impl Synchronizer {
             };
             match ForkEvidence::detect(shorter, longer, &proof) {
                 Ok(None) => Ok(()),
-                Ok(Some(evidence)) => Err(self.stop_session(Box::new(evidence))),
+                Ok(Some(evidence)) => Err(report_conflict(evidence)),
                 Err(error) => Err(QueryError::Unavailable(error.to_string())),
             }
         };

@@ -6,10 +6,10 @@ use futures::future::join_all;
 use vfq_client::{ErrorKind, FORK_EVIDENCE_FORMAT, MAX_CHECKPOINT_AGE, QueryError};
 use vfq_core::checkpoint::{Epoch, RegistryKeySet};
 use vfq_core::entry::{Action, Write};
-use vfq_core::ids::OwnerId;
+use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
 use vfq_files::write_toml;
-use vfq_replica::testing::{ORIGIN, derive_key};
+use vfq_replica::testing::{ORIGIN, build_genesis, derive_key};
 use vfq_verify::{ForkEvidence, Trust};
 
 use crate::network::*;
@@ -212,10 +212,7 @@ async fn later_syncs_store_their_checkpoint_without_rewriting_the_state() {
     assert!(matches!(restarted, Err(QueryError::Fork { .. })));
 }
 
-#[tokio::test]
-async fn answers_nothing_from_a_state_that_a_new_epoch_has_lost() {
-    let network = MockNetwork::start();
-    let session = fork_around(&network, network.connect()).await;
+fn start_epoch(network: &MockNetwork) {
     let state = network.lock().registry.state().clone();
     let key_set = RegistryKeySet {
         sequence: 1,
@@ -225,7 +222,50 @@ async fn answers_nothing_from_a_state_that_a_new_epoch_has_lost() {
     };
     let signed = Signed::sign(key_set, state.network(), &derive_key("steward", 0));
     network.lock().registry.submit(&Write::InstallKeySet(signed)).unwrap();
+}
+
+#[tokio::test]
+async fn answers_nothing_from_a_state_that_a_new_epoch_has_lost() {
+    let network = MockNetwork::start();
+    let session = fork_around(&network, network.connect()).await;
+    start_epoch(&network);
     assert!(matches!(session.sync().await, Err(QueryError::NewEpoch(1))));
     let result = session.query(COUNT_ALL, &require_coverage(1.0)).await;
     assert!(matches!(result, Err(QueryError::NewEpoch(1))), "{:?}", result.map(drop));
+}
+
+#[tokio::test]
+async fn reports_an_epoch_that_has_lost_the_stored_checkpoint_but_not_the_stored_state() {
+    for seal_count in 0..6 {
+        let network = MockNetwork::start().with_session_file();
+        let session = network.connect().await;
+        let branch = network.lock().registry.clone();
+        for _ in 0..4 {
+            session.sync().await.unwrap();
+        }
+        drop(session);
+        network.lock().registry = branch;
+        start_epoch(&network);
+        for _ in 0..seal_count {
+            network.lock().registry.seal(Vec::new());
+        }
+        let result = network.connect_within(Duration::from_secs(60)).await.map(drop);
+        assert!(matches!(result, Err(QueryError::NewEpoch(1))), "{seal_count}: {result:?}");
+        assert!(!network.directory.path().join("analyst.session.fork").exists());
+    }
+}
+
+#[tokio::test]
+async fn stores_the_state_when_the_coordinators_change() {
+    let network = MockNetwork::start().with_session_file();
+    let session = network.connect().await;
+    let read_file = || std::fs::read(network.config.session_file.as_ref().unwrap()).unwrap();
+    let first_content = read_file();
+    let mut member = build_genesis(0).members[2].body.clone();
+    member.member = MemberId(4);
+    (member.name, member.public_key) = ("new".to_owned(), derive_key("new", 0).public_key());
+    let signed = Signed::sign(member, session.state().network(), &derive_key("steward", 0));
+    network.lock().registry.submit(&Write::EnrollMember(signed)).unwrap();
+    assert_eq!(session.sync().await.unwrap().catalog().coordinators().count(), 3);
+    assert!(read_file() != first_content);
 }
