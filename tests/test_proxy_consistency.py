@@ -450,6 +450,18 @@ def test_null_parameter_disables_an_optional_filter(proxy, condition, value, exp
     assert [fetch_asyncpg_value(proxy, sql, bound) for bound in [value, None]] == expected
 
 
+def test_parameter_has_the_type_of_the_literal_that_it_is_compared_with(proxy):
+    for condition, values in [
+        ("$1 = 0", [0, 0.5]),
+        ("9 < $1::INTEGER", [10, 9]),
+        ("$1 = TRUE", [True, False]),
+        ("$1 > DATE '2020-01-01'", [date(2020, 1, 2), date(2020, 1, 1)]),
+        ("$1 = 'all'", ["all", "0"]),
+    ]:
+        sql = f"SELECT COUNT(*) {AT_CLINIC} AND {condition}"
+        assert [fetch_asyncpg_value(proxy, sql, value) for value in values] == [5, 0]
+
+
 def test_sum_of_two_ages_by_day_is_refused(connection):
     sql = f"SELECT service_date, AVG(age) {AT_CLINIC} AND age BETWEEN 40 AND %s GROUP BY 1"
     connection.execute(sql, [42])

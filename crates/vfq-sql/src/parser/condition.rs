@@ -125,7 +125,7 @@ pub(super) trait ConditionScope {
             }
             Expr::BinaryOp { left, op, right } => {
                 let (orderings, mirrored) = parse_comparison(op, syntax)?;
-                match (Literal::parse(left)?, Literal::parse(right)?) {
+                match (Literal::parse_operand(left)?, Literal::parse_operand(right)?) {
                     (Some(left), Some(right)) => {
                         let ordering = left
                             .compare(&right)
@@ -133,8 +133,8 @@ pub(super) trait ConditionScope {
                         let value = ordering.map(|ordering| orderings.contains(&ordering));
                         Ok(self.translate_constant(value == Some(truth)))
                     }
-                    (Some(_), None) => compare(right, mirrored, left, truth),
-                    (None, _) => compare(left, orderings, right, truth),
+                    _ if Literal::parse(left)?.is_some() => compare(right, mirrored, left, truth),
+                    _ => compare(left, orderings, right, truth),
                 }
             }
             Expr::Between { expr, negated, low, high } => {

@@ -134,13 +134,23 @@ impl Scope<'_> {
         }
         let (operand, value) =
             if is_placeholder(subject) { (other, subject) } else { (subject, other) };
-        // A cast to a number resolves by itself, which records the cast's type.
-        let record_type =
-            |cell_type| find_type(value).is_ok() || types.record_value(value, cell_type);
-        Ok(is_placeholder(value)
-            && (is_placeholder(operand)
-                || Literal::parse(operand)?.is_some()
-                || record_type(find_type(operand)?)))
+        let Some(name) = find_placeholder(value) else { return Ok(false) };
+        if let Some(literal) = Literal::parse(operand)? {
+            // Any other use of the placeholder takes precedence.
+            if !types.types.borrow().contains_key(name)
+                && let Some((constant, cell_type)) = literal.to_value()
+                && !constant.is_null()
+            {
+                types.record_value(value, cell_type);
+            }
+        } else if !is_placeholder(operand) {
+            let cell_type = find_type(operand)?;
+            // A cast to a number resolves by itself, which records the cast's type.
+            if find_type(value).is_err() {
+                types.record_value(value, cell_type);
+            }
+        }
+        Ok(true)
     }
 }
 
