@@ -9,5 +9,6 @@
   would hide any two similar rates.
 - **Tests:** `masks_an_expanded_difference_of_three_counts` and `masks_any_expansion_of_a_positive_multiple_of_a_difference` (200
   shuffled expansions with up to six counts) failed before.
-- **Cost:** up to 32 evaluations with their gradients for each sum of such a formula in each returned row.
+- **Cost:** up to 32 evaluations with their gradients for each sum of such a formula in each returned row. In a test build,
+  20,000 rows of `a / (a + b) - c / (c + d)` took 0.05 to 0.15 s longer than with `+`.
 - **Limit:** the search finds the nearest zero, so it can miss the difference if the other factor is also within a few records of 0.

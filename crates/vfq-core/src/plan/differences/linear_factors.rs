@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 use super::{Aggregate, Coefficients, Differences, Factor, Product};
 
 const MAX_NEWTON_STEPS: usize = 8;
+/// The search has reached a zero once its next step would be shorter.
+const MIN_STEP_RECORDS: f64 = 1e-3;
 /// The rounding error of a sum, relative to the largest addend within it.
 const TOLERANCE: f64 = 1e-12;
 
@@ -44,6 +46,7 @@ impl Differences<'_> {
                 generic_point.insert(aggregate, (count + 1) as f64 * (1.0 + fraction));
             }
         }
+        let mut rejected_signs = Coefficients::new();
         for _ in 0..MAX_NEWTON_STEPS {
             let values = self.evaluate_factors(index, &point);
             let (gradient, _) = self.compute_gradient(index, &values);
@@ -52,14 +55,21 @@ impl Differences<'_> {
             let signs = Coefficients::from_iter(
                 gradient.iter().map(|(&aggregate, slope)| (aggregate, (slope / max_slope).round())),
             );
-            let distance: f64 = signs.iter().map(|(key, sign)| sign * generic_point[key]).sum();
-            let mut projection = generic_point.clone();
-            projection.insert(pivot, generic_point[&pivot] - distance);
-            if self.has_value(index, &projection, offset) {
-                return Some(signs);
+            if signs != rejected_signs {
+                let distance: f64 = signs.iter().map(|(key, sign)| sign * generic_point[key]).sum();
+                let mut projection = generic_point.clone();
+                projection.insert(pivot, generic_point[&pivot] - distance);
+                if self.has_value(index, &projection, offset) {
+                    return Some(signs);
+                }
+                rejected_signs = signs;
+            }
+            let residual = values[&Factor::Sum(index)] - offset;
+            if (residual / max_slope).abs() < MIN_STEP_RECORDS {
+                break;
             }
             let squared_norm: f64 = gradient.values().map(|slope| slope * slope).sum();
-            let step = (values[&Factor::Sum(index)] - offset) / squared_norm;
+            let step = residual / squared_norm;
             point.iter_mut().for_each(|(aggregate, value)| *value -= step * gradient[aggregate]);
         }
         None
