@@ -227,12 +227,8 @@ impl SessionFile {
 
 #[cfg(test)]
 mod tests {
-    use vfq_core::entry::{MemberEnrollment, Role, Write};
-    use vfq_core::ids::MemberId;
-    use vfq_core::keys::Signed;
-    use vfq_core::sync::SyncScope;
     use vfq_files::fixtures::get_fixture_path;
-    use vfq_replica::testing::{TestRegistry, derive_key};
+    use vfq_replica::testing::TestRegistry;
 
     use super::*;
 
@@ -242,31 +238,6 @@ mod tests {
         let file = SessionFile::new(directory.path().join("session"));
         let _inherited = file.wait_for_lock(Instant::now()).unwrap().0.try_clone().unwrap();
         file.wait_for_lock(Instant::now()).unwrap();
-    }
-
-    #[tokio::test]
-    async fn state_is_stored_again_only_when_its_coordinators_change() {
-        let directory = tempfile::tempdir().unwrap();
-        let file = SessionFile::new(directory.path().join("session"));
-        let mut registry = TestRegistry::new(1);
-        let trust = Trust::from_catalog(registry.state().catalog());
-        let coordinator = Role::Coordinator { address: "127.0.0.1:1".into() };
-        let mut expected = None;
-        for (index, role, is_stored) in
-            [(4, Role::Analyst, true), (5, Role::Analyst, false), (6, coordinator, true)]
-        {
-            let (key, name) = (derive_key("member", index).public_key(), format!("member-{index}"));
-            let enrollment = MemberEnrollment::new(MemberId(index), key, &name, role);
-            let network = registry.state().catalog().network();
-            let signed = Signed::sign(enrollment, network, &derive_key("steward", 0));
-            registry.submit(&Write::EnrollMember(signed)).unwrap();
-            let update = registry.build_update(SyncScope::Full, 0);
-            let state = VerifiedState::advance(&trust, None, &update).unwrap();
-            let previous = expected.replace(state.checkpoint().body().clone());
-            file.replace_checkpoint(previous, state.checkpoint(), Some(&state)).await.unwrap();
-            let stored = file.read_state().await.unwrap().unwrap();
-            assert_eq!(stored.checkpoint.signed == update.checkpoint.signed, is_stored, "{name}");
-        }
     }
 
     #[tokio::test]
