@@ -12,6 +12,8 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use vfq_core::checkpoint::SignedCheckpoint;
+use vfq_core::hash::Hash;
+use vfq_core::merkle::{self, LogHasher};
 use vfq_core::sync::{Nonce, PrefixProof, StateUpdate, SyncScope};
 use vfq_net::protocol::{Request, Response, SyncRequest};
 use vfq_net::{Link, LinkError};
@@ -251,6 +253,29 @@ impl Synchronizer {
                 Ok(Some(evidence)) => Err(self.stop_session(Box::new(evidence))),
                 Err(error) => Err(QueryError::Unavailable(error.to_string())),
             }
+        };
+        let timeouts =
+            Timeouts { hedge_delay: HEDGE_DELAY, total: self.timeout, is_exhaustive: false };
+        let table = self.coordinators.get_table();
+        ask_any_coordinator(&table, "no consistency proof", timeouts, attempt).await
+    }
+
+    /// Returns the verified root of the first `size` leaves of `checkpoint`.
+    pub async fn fetch_prefix_root(
+        &self,
+        checkpoint: &VerifiedCheckpoint,
+        size: u64,
+    ) -> Result<Hash, QueryError> {
+        let (new_size, new_root) = (checkpoint.size(), checkpoint.root());
+        let attempt = |link: Link| async move {
+            let request = Request::ProveConsistency { old_size: size, new_size };
+            let Response::Consistency(PrefixProof { root, proof, .. }) = link.call(request).await?
+            else {
+                return Err(LinkError::UnexpectedResponse.into());
+            };
+            merkle::verify_consistency::<LogHasher>(size, &root, new_size, &new_root, &proof)
+                .map_err(|error| QueryError::Unavailable(error.to_string()))?;
+            Ok(root)
         };
         let timeouts =
             Timeouts { hedge_delay: HEDGE_DELAY, total: self.timeout, is_exhaustive: false };

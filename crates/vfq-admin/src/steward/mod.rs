@@ -151,22 +151,20 @@ impl Steward {
         Ok(count)
     }
 
-    /// Like [`Self::save_state`], with the current state of the registry.
+    /// Like [`Self::save_state`], with the current state of the registry. Fails unless the log
+    /// provably has the checkpoint that it would replace.
     pub async fn save_current_state(&self) -> Result<(), AdminError> {
         let session = RegistrySession::new(&self.network, &self.key);
         let (log_root, state) = session.fetch_root_and_state().await?;
+        if let Ok(Some((saved_root, saved))) = self.read_saved_state(&state)
+            && !session.has_checkpoint(saved_root, &saved, &state).await?
+        {
+            return Err(AdminError::LostCheckpoint(saved.tree_size()));
+        }
         Ok(self.save_state(log_root, &state)?)
     }
 
-    /// Fails unless the log has the changes in the saved state, if there is one.
-    pub async fn check_saved_state(&self) -> Result<(), AdminError> {
-        if self.get_state_file().exists() {
-            self.open_checked_session().await?;
-        }
-        Ok(())
-    }
-
-    /// Fails if the log has lost the saved state, which the caller would then replace.
+    /// Fails if the log has lost the saved state.
     async fn open_checked_session(&self) -> Result<(RegistrySession, Replica), AdminError> {
         let session = RegistrySession::new(&self.network, &self.key);
         let state = session.fetch_state().await?;

@@ -4,7 +4,7 @@
 use std::path::PathBuf;
 
 use vfq_core::hash::Hash;
-use vfq_core::state::{OwnerRecord, RegistryState, StateDelta};
+use vfq_core::state::{RegistryState, StateDelta};
 use vfq_files::{FileError, FileFormat, resolve_path};
 use vfq_replica::Replica;
 
@@ -29,7 +29,7 @@ impl Steward {
     }
 
     /// Returns the arguments of the last [`Self::save_state`], unless the epoch of `logged` is later.
-    pub(super) fn read_saved_state(
+    pub fn read_saved_state(
         &self,
         logged: &RegistryState,
     ) -> Result<Option<(Hash, RegistryState)>, FileError> {
@@ -69,23 +69,6 @@ impl Steward {
             }
             result => result.map(Some),
         }
-    }
-
-    /// Returns whether `logged` has the saved catalog, resets, suspensions, announcements and
-    /// confirmed row counts. Unlike [`Self::check_saved_state`], it needs no registry node.
-    pub fn has_saved_changes(&self, logged: &RegistryState) -> bool {
-        let Ok(Some((_, saved))) = self.read_saved_state(logged) else { return true };
-        let has_record = |record: &OwnerRecord| {
-            let Some(kept) = logged.get_owner(record.id()) else { return false };
-            let has_rows = kept.get_confirmed_row_count() > record.get_confirmed_row_count()
-                || [Hash::ZERO, kept.get_confirmed_row_log_root()]
-                    .contains(&record.get_confirmed_row_log_root());
-            record.suspensions.iter().all(|entry| kept.find_suspension(entry.reset_count).is_some())
-                && (kept.reset_count > record.reset_count
-                    || (has_rows && kept.attributes.len() >= record.attributes.len()))
-        };
-        saved.owners().all(has_record)
-            && RecoveryPlan::new(logged.clone().into(), &self.key).has_steward_changes(&saved)
     }
 
     pub(super) fn get_state_file(&self) -> PathBuf {

@@ -53,21 +53,18 @@ impl StewardSession {
             print_diagnostic(format!("note: the configuration may be outdated: {error}"));
         }
         let session = open_session(config_file, None).await?;
-        let check_error = match Steward::open(config_file) {
-            Ok(steward) => match steward.check_saved_state().await {
-                Err(AdminError::Unavailable(_)) if steward.has_saved_changes(&session.state()) => {
-                    None
-                }
-                result => result.err(),
-            },
-            Err(_) => None,
-        };
-        let check_error = match check_error {
-            // The change itself needs only a coordinator.
-            Some(AdminError::Unavailable(reason)) => Some(reason),
-            Some(error) => return Err(error.into()),
-            None => None,
-        };
+        let saved = (Steward::open(config_file).ok())
+            .and_then(|steward| steward.read_saved_state(&session.state()).ok()?);
+        let mut check_error = None;
+        if let Some((log_root, saved)) = saved {
+            match session.has_checkpoint(saved.tree_size(), log_root).await {
+                Ok(true) => {}
+                Ok(false) => return Err(AdminError::LostCheckpoint(saved.tree_size()).into()),
+                // The proof can need a damaged block, which the change itself does not.
+                Err(QueryError::Unavailable(reason)) => check_error = Some(reason),
+                Err(error) => return Err(error.into()),
+            }
+        }
         Ok(Self { session, config_file: config_file.to_owned(), check_error })
     }
 

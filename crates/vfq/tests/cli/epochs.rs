@@ -467,6 +467,33 @@ fn views_and_resets_on_a_shortened_log_keep_the_saved_retirement() {
 }
 
 #[test]
+fn steward_that_reaches_only_coordinators_keeps_a_saved_root_that_the_log_has_lost() {
+    let mut deployment = start_with_restored_nodes(|deployment| {
+        deployment.ingest_text("clinic", "age\n1\n");
+        wait_until("the state is saved", || {
+            deployment.repeat_command(&format!("steward upgrade {STEWARD}"));
+            deployment.get_path("steward/state.vfq").exists()
+        });
+        deployment.kill_server("clinic");
+        fs::remove_dir_all(deployment.get_path("clinic/data")).unwrap();
+    });
+    restart_coordinators(&mut deployment);
+    deployment.start_server("clinic");
+    deployment.ingest_text("clinic", "age\n2\n3\n");
+    // The nodes do not restart, so they do not listen on the addresses in the steward's file.
+    for name in NODES {
+        deployment.forget_ports(name);
+        deployment.initialize_party("registry", name);
+    }
+    deployment.repeat_command(&format!("steward rotate {STEWARD} --offline r0.csv r1.csv r2.csv"));
+    let read_state_file = || fs::read(deployment.get_path("steward/state.vfq")).unwrap();
+    let expected = read_state_file();
+    let output = deployment.run_until_available(&format!("view retire {STEWARD} 0"));
+    assert!(read_state_file() == expected, "state.vfq was replaced");
+    output.assert_failure(4, "the log lacks checkpoint");
+}
+
+#[test]
 fn retirement_on_a_shortened_log_keeps_the_saved_reset() {
     let mut deployment = start_with_restored_nodes(|deployment| {
         deployment.kill_server("clinic");
