@@ -56,6 +56,9 @@ const MERGE_SEARCH_DELAY: Duration = Duration::from_secs(5);
 const MAX_UPLOAD_SLOWDOWN: u32 = 64;
 /// The longest time for which a challenge delays new roots, which would invalidate its answer.
 const CHALLENGE_DELAY: Duration = Duration::from_secs(2);
+/// The time for which a restarted owner waits for the receipt of its logged root, before it
+/// publishes a successor. That receipt can need a block of which no node has an intact copy.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The state of the publishing task.
 pub struct Publisher {
@@ -82,6 +85,8 @@ struct Head {
     submission: Fuse<BoxFuture<'static, Publication>>,
     /// The result of `submission`.
     publication: Option<Publication>,
+    /// The end of [`RECEIPT_TIMEOUT`], if `version` was logged before its `submission` began.
+    receipt_deadline: Option<Instant>,
     backfill_start_time: Option<Instant>,
     /// Yields a backfill with its start time.
     backfill_job: Fuse<BoxFuture<'static, Result<(Instant, Backfill), OwnerError>>>,
@@ -168,6 +173,8 @@ impl Publisher {
         self.merges.start_merge(&self.context, state.catalog(), &self.next_root);
         let backfill_start_time = self.start_backfill_if_due(state, &pending);
         let row_count = pending.compute_row_count(pending.committed_count);
+        let receipt_deadline = self.head.as_ref().and_then(|head| head.receipt_deadline);
+        let is_receipt_overdue = receipt_deadline.is_some_and(|time| time <= Instant::now());
         let needs_version = self.head.as_ref().is_none_or(|head| {
             let root = head.version.root();
             let lacks_commitment = root.row_commitment.is_none()
@@ -178,6 +185,7 @@ impl Publisher {
                 && root.row_count == record.get_confirmed_row_count();
             // That root is logged, and its receipt can need a block that the disaster has damaged.
             is_excluded
+                || is_receipt_overdue
                 || head.publication.is_some()
                     && (root.row_count < row_count || head.backfill.is_some() || lacks_commitment)
         });
@@ -187,10 +195,14 @@ impl Publisher {
             if backfill_start_time.is_none() && self.head.as_ref().is_some_and(is_idle) {
                 self.context.set_publication_error(None);
             }
-            return Ok(backfill_start_time);
+            return Ok(backfill_start_time.into_iter().chain(receipt_deadline).min());
         }
         if Instant::now() < self.earliest_version_time {
             return Ok(Some(self.earliest_version_time));
+        }
+        if let Some(head) = self.head.as_mut().filter(|_| is_receipt_overdue) {
+            // If the successor cannot be stored, the publisher waits for the receipt again.
+            head.receipt_deadline = Some(Instant::now() + RECEIPT_TIMEOUT);
         }
         self.publish_version(state, &pending).await?;
         Ok(None)
@@ -219,6 +231,7 @@ impl Publisher {
                 (*last_backfill_time, head.backfill) = (Some(start_time), Some(backfill));
             }
             publication = &mut head.submission => {
+                head.receipt_deadline = None;
                 let root = head.publication.insert(publication).root();
                 *next_root = NextRoot::follow_root(root, context.identity.trust.network());
             }
@@ -439,12 +452,15 @@ impl Publisher {
         }
         self.snapshots.write_snapshot_if_due(&self.context, &version);
         let submission = submit_root(self.context.clone(), version.update.clone()).boxed().fuse();
+        let is_logged = version.root().version < self.next_root.version;
+        let receipt_deadline = is_logged.then(|| Instant::now() + RECEIPT_TIMEOUT);
         self.head = Some(match self.head.take() {
-            Some(head) => Head { version, submission, publication: None, ..head },
+            Some(head) => Head { version, submission, publication: None, receipt_deadline, ..head },
             None => Head {
                 version,
                 submission,
                 publication: None,
+                receipt_deadline,
                 backfill_start_time: None,
                 backfill_job: Fuse::terminated(),
                 backfill: None,
