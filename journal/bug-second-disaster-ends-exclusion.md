@@ -5,6 +5,7 @@
   had lost that epoch, a verified answer counted 350 of 550 confirmed rows.
 - **Cause:** A restoration states one root. It stated the larger, logged one, and dropped the pending comparison with the lost one.
 - **Fix:** If the log still has the larger root, the recovery restores the lost one. Otherwise it restores the larger row count with
-  the lost root's hash, which no rows match, and reports that the owner needs a reset.
+  the sentinel `RESET_REQUIRED_ROOT`, and reports that the owner needs a reset. A first version used the lost root's hash, so a
+  reader of the log could not tell this entry from a real root.
 - **Test:** `restores_the_exclusion_of_an_owner_whose_root_exceeds_a_lost_one`
 - **Cost:** In the second case, an intact owner needs that reset too. Stating both roots would change a stored format.

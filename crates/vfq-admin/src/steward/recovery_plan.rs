@@ -5,6 +5,7 @@ use std::fmt::{Display, Write as _};
 
 use vfq_core::entry::{Action, OwnerRestoration, Role, Write};
 use vfq_core::format_version::FormatVersion;
+use vfq_core::hash::Hash;
 use vfq_core::ids::AttributeId;
 use vfq_core::keys::{SecretKey, Signed};
 use vfq_core::schema::Attribute;
@@ -14,6 +15,9 @@ use vfq_core::state::{
 use vfq_replica::Replica;
 
 use crate::{Enrollment, Membership};
+
+/// A `row_log_root` without a known preimage, which excludes its owner until a reset.
+const RESET_REQUIRED_ROOT: Hash = Hash([0xff; 32]);
 
 /// The writes of a recovery, and its report. Each write is planned on the result of the earlier ones.
 pub(super) struct RecoveryPlan<'a> {
@@ -181,17 +185,17 @@ impl<'a> RecoveryPlan<'a> {
             (OwnerRestoration::from(lost), OwnerRestoration::from(&kept));
         restoration.attributes.retain(|&(id, _)| self.has_attribute(abandoned.catalog(), id));
         // The owner has yet to compare its rows with the root that an earlier disaster lost. If its
-        // larger root is lost too, a restoration cannot state both, so it states one that no rows
-        // match: the larger `row_count` with the earlier `row_log_root`.
+        // larger root is lost too, a restoration cannot state both, so it states the larger
+        // `row_count` with `RESET_REQUIRED_ROOT`.
         if let RootState::Incomplete { row_count: row_count @ 1.., row_log_root, .. } =
             lost.root_state
             && row_count < restoration.row_count
         {
             let has_larger_root = logged.reset_count == restoration.reset_count
                 && logged.row_log_root == restoration.row_log_root;
-            restoration.row_log_root = row_log_root;
+            restoration.row_log_root = RESET_REQUIRED_ROOT;
             if has_larger_root {
-                restoration.row_count = row_count;
+                (restoration.row_count, restoration.row_log_root) = (row_count, row_log_root);
             } else if kept.reset_count < lost.reset_count || restoration.needs_row_comparison(&kept)
             {
                 self.add_line(format_args!(
@@ -474,19 +478,23 @@ mod tests {
     fn restores_the_exclusion_of_an_owner_whose_root_exceeds_a_lost_one() {
         let (mut registry, owner) = (TestRegistry::new(1), OwnerId(0));
         let survivors = [100, 350].map(|row_count| {
-            registry.publish_root(owner, row_count, [vfq_core::hash::Hash::ZERO; _]).unwrap();
+            registry.publish_root(owner, row_count, [Hash::ZERO; _]).unwrap();
             registry.state().clone()
         });
-        let (key, row_log_root) = (derive_key("steward", 0), vfq_core::hash::Hash([1; 32]));
-        let build_exclusion =
-            |row_count| RootState::Incomplete { is_reset: false, row_count, row_log_root };
+        let (key, row_log_root) = (derive_key("steward", 0), Hash([1; 32]));
+        let build_exclusion = |row_count, row_log_root| RootState::Incomplete {
+            is_reset: false,
+            row_count,
+            row_log_root,
+        };
         let mut lost = registry.state().get_owner(owner).unwrap().clone();
-        lost.root_state = build_exclusion(300);
-        for (survivor, expected_row_count) in survivors.into_iter().zip([350, 300]) {
+        lost.root_state = build_exclusion(300, row_log_root);
+        let expected = [(350, RESET_REQUIRED_ROOT), (300, row_log_root)];
+        for (survivor, (expected_row_count, expected_root)) in survivors.into_iter().zip(expected) {
             let mut plan = RecoveryPlan::new(survivor, &key);
             plan.restore_owner(registry.state(), &lost);
             let root_state = plan.state.get_owner(owner).unwrap().root_state;
-            assert_eq!(root_state, build_exclusion(expected_row_count));
+            assert_eq!(root_state, build_exclusion(expected_row_count, expected_root));
             assert_eq!(plan.report.contains("until it is reset"), expected_row_count == 350);
         }
     }
@@ -494,7 +502,7 @@ mod tests {
     #[test]
     fn restores_an_empty_root_after_a_reset_that_the_log_has_kept() {
         let (mut registry, owner) = (TestRegistry::new(1), OwnerId(0));
-        let slots = [vfq_core::hash::Hash::ZERO; _];
+        let slots = [Hash::ZERO; _];
         registry.publish_root(owner, 100, slots).unwrap();
         let (reset, key) = (Action::ResetOwner(owner), derive_key("steward", 0));
         registry.submit(&Write::sign_request(reset, registry.state().catalog(), &key)).unwrap();
