@@ -22,6 +22,7 @@ use crate::mirror::Mirror;
 /// The account of every enrolled key that has connected.
 pub struct Accounts {
     mirror: Arc<Mirror>,
+    steward_key: PublicKey,
     accounts: Mutex<HashMap<PublicKey, Arc<Account>>>,
 }
 
@@ -34,14 +35,26 @@ pub struct Peer {
 }
 
 impl Accounts {
-    pub fn new(mirror: Arc<Mirror>) -> Self {
-        Self { mirror, accounts: Mutex::default() }
+    pub fn new(mirror: Arc<Mirror>, steward_key: PublicKey) -> Self {
+        Self { mirror, steward_key, accounts: Mutex::default() }
     }
 
     /// Admits `key` if it currently belongs to an owner, an analyst or the steward.
     pub fn admit_key(&self, key: &PublicKey) -> Result<Peer, Refusal> {
+        let principal = self.find_principal(key)?;
+        let account = self.accounts.lock().entry(*key).or_default().clone();
+        let slot = account.connection_slots.clone().try_acquire_owned();
+        let _connection_slot = slot.map_err(|_| Refusal::TooManyConnections)?;
+        Ok(Peer { key: *key, principal, account, _connection_slot })
+    }
+
+    fn find_principal(&self, key: &PublicKey) -> Result<Principal, Refusal> {
+        // A disaster recovery reads the state of the previous run before there is a checkpoint.
+        if *key == self.steward_key {
+            return Ok(Principal::Steward);
+        }
         let sealed = self.mirror.get_latest().ok_or(Refusal::NotReady)?;
-        let Some(principal @ (Principal::Owner(_) | Principal::Analyst(_) | Principal::Steward)) =
+        let Some(principal @ (Principal::Owner(_) | Principal::Analyst(_))) =
             sealed.state.find_principal(key)
         else {
             // A stale state can lack the confirmed enrollment of a key that it does not know.
@@ -49,10 +62,7 @@ impl Accounts {
                 && sealed.state.find_key_holder(key).is_none();
             return Err(if is_undecided { Refusal::NotReady } else { Refusal::NotEnrolled });
         };
-        let account = self.accounts.lock().entry(*key).or_default().clone();
-        let slot = account.connection_slots.clone().try_acquire_owned();
-        let _connection_slot = slot.map_err(|_| Refusal::TooManyConnections)?;
-        Ok(Peer { key: *key, principal, account, _connection_slot })
+        Ok(principal)
     }
 }
 

@@ -11,11 +11,13 @@ use crate::fan_out::FanOut;
 use crate::mirror::Mirror;
 use crate::nonces::NonceBatcher;
 use crate::row_proofs::RowProofRelay;
+use crate::state_file::StateFile;
 
 /// The parts of a coordinator that requests use.
 pub struct Backend {
     pub mirror: Arc<Mirror>,
     pub registry: RegistryClient,
+    pub state_file: Option<Arc<StateFile>>,
     pub nonces: NonceBatcher,
     pub fan_out: FanOut,
     /// The memory that the results of rounds may still take, in bytes.

@@ -1,6 +1,6 @@
 //! The coordinator: mirrors the registry, relays writes, and fans queries out to owners.
 //!
-//! It has no durable state, and it is trusted only to keep the aggregates that it relays
+//! It needs no durable state, and it is trusted only to keep the aggregates that it relays
 //! confidential. So it admits only enrolled keys, while everything that it sends is verified by
 //! the receiver.
 
@@ -19,9 +19,11 @@ mod requests;
 mod rounds;
 mod row_proofs;
 mod server;
+mod state_file;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +33,7 @@ use tokio_util::task::TaskTracker;
 use vfq_core::checkpoint::RegistryKeySet;
 use vfq_files::{FileError, read_secret_key, read_toml};
 use vfq_net::{Listener, RegistryClient};
+use vfq_verify::Trust;
 
 use crate::admission::Accounts;
 use crate::backend::Backend;
@@ -40,6 +43,7 @@ use crate::fan_out::FanOut;
 pub use crate::fault::{FaultHook, Interception};
 use crate::mirror::Mirror;
 use crate::nonces::NonceBatcher;
+use crate::state_file::StateFile;
 
 /// Settings that a configuration file cannot express.
 #[derive(Default)]
@@ -48,6 +52,8 @@ pub struct CoordinatorOptions {
     pub listener: Option<TcpListener>,
     /// Verified keys that registry nodes may have, besides those in `registry_nodes`.
     pub registry_key_set: Option<RegistryKeySet>,
+    /// The file in which to keep the state for a disaster recovery.
+    pub state_file: Option<PathBuf>,
     /// The source of injected faults.
     #[cfg(feature = "simulation")]
     pub fault_hook: Option<Arc<dyn FaultHook>>,
@@ -91,8 +97,8 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// Starts a coordinator and returns once its socket is bound. It refuses connections as not
-    /// ready until it has a checkpoint.
+    /// Starts a coordinator and returns once its socket is bound. It refuses all but the steward as
+    /// not ready until it has a checkpoint.
     pub async fn start(
         config: CoordinatorConfig,
         options: CoordinatorOptions,
@@ -101,9 +107,10 @@ impl Coordinator {
             return Err(CoordinatorError::NoRegistryNodes);
         }
         let key = read_secret_key(&config.secret_key_file)?;
-        let trust = read_toml(&config.trust_file)?;
+        let trust: Trust = read_toml(&config.trust_file)?;
+        let state_file = options.state_file.map(|path| Arc::new(StateFile::open(path, &trust)));
         let (mirror, round_events) = Mirror::new();
-        let accounts = Accounts::new(mirror.clone());
+        let accounts = Accounts::new(mirror.clone(), trust.steward_key);
         let (local_address, listener) = options
             .listener
             .map_or_else(|| TcpListener::bind(&config.listen_address), Ok)
@@ -122,12 +129,16 @@ impl Coordinator {
             nonces: NonceBatcher::start(mirror.clone(), registry.clone(), &mut tasks),
             mirror,
             registry,
+            state_file: state_file.clone(),
             row_proofs: row_proofs::RowProofRelay::default(),
             free_memory_bytes: Arc::new(Semaphore::new(limits::MAX_RESULT_MEMORY_BYTES)),
             open_requests: TaskTracker::new(),
             #[cfg(feature = "simulation")]
             fault_hook: options.fault_hook,
         });
+        if let Some(state_file) = state_file {
+            tasks.spawn(state_file.store_states(backend.clone()));
+        }
         let rounds = Arc::new(rounds::Rounds::new(key.public_key()));
         tasks.spawn(rounds::follow_rounds(backend.clone(), rounds.clone(), round_events));
         tasks.spawn(server::accept_connections(listener, backend.clone(), rounds));

@@ -42,7 +42,7 @@ impl Backend {
         Ok(Response::Receipt(Box::new(receipt)))
     }
 
-    async fn prove_consistency(
+    pub async fn prove_consistency(
         &self,
         old_size: u64,
         new_size: u64,
@@ -75,7 +75,8 @@ impl RequestHandler for PeerHandler {
     fn is_enrolled(&self) -> bool {
         let Peer { key, principal, .. } = &*self.peer;
         let latest = self.backend.mirror.get_latest();
-        latest.is_some_and(|sealed| sealed.state.find_principal(key) == Some(*principal))
+        *principal == Principal::Steward
+            || latest.is_some_and(|sealed| sealed.state.find_principal(key) == Some(*principal))
     }
 
     fn start_request(&self, request: Request, responder: Responder) -> RequestFuture {
@@ -129,6 +130,13 @@ impl PeerHandler {
             Some(Interception::Answer(result)) => return result,
         }
         let response = match (request, peer.principal) {
+            (Request::GetPreviousState, Principal::Steward) => {
+                let state = backend.state_file.as_ref().and_then(|file| file.get_previous_state());
+                state.map_or(Response::Done, Response::State)
+            }
+            (_, Principal::Steward) if backend.mirror.get_latest().is_none() => {
+                return Err(RequestError::Unavailable("the coordinator has no checkpoint".into()));
+            }
             (Request::Sync(request), Principal::Owner(owner))
                 if request.scope != SyncScope::Owner(owner) =>
             {

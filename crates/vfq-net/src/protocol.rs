@@ -147,6 +147,9 @@ pub enum Request {
         /// Some of the entry's owners.
         owners: OwnerSet,
     },
+    /// From the steward to a coordinator. The result is the [`Response::State`] that it stored
+    /// before its restart, if the log may have lost that, and otherwise [`Response::Done`].
+    GetPreviousState,
 }
 
 /// Asks for the changes of the registry's state since a checkpoint.

@@ -169,7 +169,16 @@ impl Steward {
         let session = RegistrySession::new(&self.network, &self.key);
         let state = session.fetch_state().await?;
         if let Ok(Some((log_root, saved))) = self.read_saved_state(&state)
-            && self.has_saved_checkpoint(&session, log_root, &saved, &state).await? == Some(false)
+            && self
+                .has_saved_checkpoint(
+                    &session,
+                    self.get_state_file().display(),
+                    log_root,
+                    &saved,
+                    &state,
+                )
+                .await?
+                == Some(false)
         {
             return Err(AdminError::LostCheckpoint(saved.tree_size()));
         }

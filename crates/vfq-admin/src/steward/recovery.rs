@@ -12,7 +12,7 @@ use vfq_core::keys::Signed;
 use vfq_core::state::RegistryState;
 use vfq_core::sync::SyncScope;
 use vfq_files::{resolve_path, write_atomically};
-use vfq_net::protocol::SyncRequest;
+use vfq_net::protocol::{Request, Response, SyncRequest};
 use vfq_net::{Link, LinkOptions};
 use vfq_replica::Replica;
 use vfq_verify::{CheckpointError, Trust, VerifiedState};
@@ -25,6 +25,8 @@ use crate::{AdminError, Membership, Party};
 
 /// The time that each coordinator has to send its state.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(20);
+const SYNC_REQUEST: Request =
+    Request::Sync(SyncRequest { scope: SyncScope::Full, known_size: 0, nonce: None });
 
 impl Steward {
     /// Accepts the registry's log as it is, restores the steward's changes that it lacks, and starts
@@ -39,31 +41,45 @@ impl Steward {
         provisional.supersede_unconfirmed_revocations(&state, epoch_number);
         provisional.adopt_enrollments(&state, epoch_number);
         // In this order, a coordinator is ahead of the registry only if entries are lost.
-        let (mirrored_states, ignored_states): (Vec<_>, Vec<_>) =
-            (self.fetch_mirrored_states(&provisional).await)
-                .into_iter()
-                .partition(|mirrored| self.network.admit_diverged_state(mirrored));
+        let (mut mirrored_states, mut previous_states) = tokio::join!(
+            self.fetch_coordinator_states(&provisional, SYNC_REQUEST),
+            self.fetch_coordinator_states(&provisional, Request::GetPreviousState)
+        );
+        let mut ignored_states = Vec::new();
+        for states in [&mut mirrored_states, &mut previous_states] {
+            ignored_states
+                .extend(states.extract_if(.., |known| !self.network.admit_diverged_state(known)));
+        }
         let state = self.fetch_surviving_state(&session).await?;
         let saved_state = self.read_saved_state(&state);
         let saved = saved_state.as_ref().ok().and_then(Option::as_ref);
         let saved = saved.filter(|(_, saved)| self.network.admit_diverged_state(saved));
-        let mut known_states = Vec::from_iter(saved.map(|(root, saved)| (*root, saved, false)));
-        for mirrored in &mirrored_states {
-            known_states.push((mirrored.checkpoint().root(), mirrored.state(), true));
+        // Each state has the name of its file, unless it is a coordinator's current one.
+        let state_file = self.get_state_file().display().to_string();
+        let mut known_states =
+            Vec::from_iter(saved.map(|(root, saved)| (*root, saved, Some(state_file.as_str()))));
+        for (states, file_name) in
+            [(&previous_states, Some("a coordinator's *.state file")), (&mirrored_states, None)]
+        {
+            for known in states {
+                known_states.push((known.checkpoint().root(), known.state(), file_name));
+            }
         }
         known_states.sort_by_key(|(_, known, _)| {
             (known.catalog().key_set().body.epoch.number, known.tree_size())
         });
-        let (mut abandoned, mut is_abandoned_mirrored) = (None, false);
+        let (mut abandoned, mut abandoned_file_name) = (None, None);
         let mut unproved = None;
-        for &(log_root, known, is_mirrored) in &known_states {
+        for &(log_root, known, file_name) in &known_states {
             let key_set = &known.catalog().key_set().body;
             if key_set.epoch.number < state.catalog().key_set().body.epoch.number {
                 continue;
             }
-            let is_logged = match is_mirrored {
-                true => Some(session.has_checkpoint(log_root, known, &state).await?),
-                false => self.has_saved_checkpoint(&session, log_root, known, &state).await?,
+            let is_logged = match file_name {
+                None => Some(session.has_checkpoint(log_root, known, &state).await?),
+                Some(name) => {
+                    self.has_saved_checkpoint(&session, name, log_root, known, &state).await?
+                }
             };
             if is_logged.is_none() {
                 unproved = Some(known);
@@ -71,7 +87,7 @@ impl Steward {
                 // The steward's directory may come from a backup.
                 self.network.membership.adopt_enrollments(known, epoch_number);
                 epoch_number = epoch_number.max(key_set.epoch.number);
-                (abandoned, is_abandoned_mirrored) = (Some(known), is_mirrored);
+                (abandoned, abandoned_file_name) = (Some(known), file_name);
             }
         }
         // The log comes last, because only it can hold statements that were never confirmed.
@@ -92,13 +108,14 @@ impl Steward {
             Some(abandoned) => format!(
                 "The log has lost checkpoint {}, which {} holds.",
                 abandoned.tree_size(),
-                if is_abandoned_mirrored { "a coordinator" } else { "only the steward" }
+                abandoned_file_name.unwrap_or("a coordinator")
             ),
             None => format!(
                 "{} coordinators answered, and none holds a checkpoint that the log lacks.",
                 mirrored_states.len()
             ),
         });
+        let is_abandoned_mirrored = abandoned.is_some() && abandoned_file_name.is_none();
         if !is_abandoned_mirrored {
             plan.add_line(
                 "Unknown: later lost writes, if all coordinators have restarted. Check the recent \
@@ -162,7 +179,8 @@ impl Steward {
     /// Adopts a later key set from the coordinators, without the registry. A network file from a
     /// backup can lack one, and the nodes ignore a key set that does not follow theirs.
     pub async fn adopt_mirrored_key_set(&mut self) {
-        for mirrored in self.fetch_mirrored_states(&self.network.membership).await {
+        for mirrored in self.fetch_coordinator_states(&self.network.membership, SYNC_REQUEST).await
+        {
             if mirrored.catalog().key_set().body.sequence > self.network.key_set.body.sequence {
                 self.network.adopt_state(&mirrored);
             }
@@ -183,14 +201,18 @@ impl Steward {
         Ok(state)
     }
 
-    /// Returns the state of each coordinator of `membership` that answers. The states are
-    /// verified without end indexes.
-    async fn fetch_mirrored_states(&self, membership: &Membership) -> Vec<VerifiedState> {
+    /// Returns the state of each coordinator of `membership` that answers `request` with one. The
+    /// states are verified without end indexes.
+    async fn fetch_coordinator_states(
+        &self,
+        membership: &Membership,
+        request: Request,
+    ) -> Vec<VerifiedState> {
         let trust = &Trust { key_set_end_indexes: Vec::new(), ..self.network.build_trust() };
         let fetch_state = async |endpoint| {
             let link = Link::new(endpoint, self.key.clone(), LinkOptions::default());
-            let request = SyncRequest { scope: SyncScope::Full, known_size: 0, nonce: None };
-            let (update, _) = timeout(COORDINATOR_TIMEOUT, link.sync(request)).await.ok()?.ok()?;
+            let result = timeout(COORDINATOR_TIMEOUT, link.call(request.clone())).await;
+            let Ok(Ok(Response::State(update))) = result else { return None };
             VerifiedState::advance(trust, None, &update).ok()
         };
         let results = join_all(membership.list_coordinators().into_iter().map(fetch_state));

@@ -1,6 +1,7 @@
 //! The steward's copy of the registry state after its last reset, view change, retirement, upgrade
-//! or recovery. The network file holds none of those, and a restarted coordinator remembers nothing.
+//! or recovery. The network file holds none of those, and a disaster can destroy the coordinators too.
 
+use std::fmt::Display;
 use std::path::PathBuf;
 
 use vfq_core::hash::Hash;
@@ -51,6 +52,7 @@ impl Steward {
     pub(super) async fn has_saved_checkpoint(
         &self,
         session: &RegistrySession,
+        file_name: impl Display,
         log_root: Hash,
         saved: &RegistryState,
         logged: &Replica,
@@ -61,9 +63,8 @@ impl Steward {
                     return Ok(None);
                 }
                 Err(AdminError::Unavailable(format!(
-                    "{} has changes that the log lacks, and its checkpoint {} has no proof \
+                    "{file_name} has changes that the log lacks, and its checkpoint {} has no proof \
                      ({reason}); if this persists, move that file and repeat your recent changes",
-                    self.get_state_file().display(),
                     saved.tree_size()
                 )))
             }

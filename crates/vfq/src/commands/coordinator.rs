@@ -41,7 +41,11 @@ async fn serve_epoch(
     key_set: &mut Option<RegistryKeySet>,
     monitoring: &Monitoring,
 ) -> CommandResult<bool> {
-    let options = CoordinatorOptions { registry_key_set: key_set.take(), ..Default::default() };
+    let options = CoordinatorOptions {
+        registry_key_set: key_set.take(),
+        state_file: Some(config.secret_key_file.with_extension("state")),
+        ..Default::default()
+    };
     let result = Coordinator::start(config, options).await;
     let coordinator = result.map_err(|error| match error {
         CoordinatorError::File(_) | CoordinatorError::NoRegistryNodes => Failure::usage(error),

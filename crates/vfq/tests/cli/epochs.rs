@@ -1,12 +1,17 @@
 //! `vfq steward recover` under further faults. `lost_writes.rs` covers the kinds of writes.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Instant;
 
 use serde_json::{Value, json};
+use vfq_coordinator::CoordinatorConfig;
 use vfq_coordinator::limits::WARM_UP_TIME;
 use vfq_core::format_version::FormatVersion;
+use vfq_core::state::RegistryState;
+use vfq_core::sync::StateUpdate;
+use vfq_files::FileFormat;
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
 use crate::harness::wait_until;
@@ -85,10 +90,52 @@ fn list_values(deployment: &Deployment, command: &str, member: &str) -> Vec<Valu
     listing.as_array().unwrap().iter().map(|item| item.get(member).unwrap().clone()).collect()
 }
 
-fn restart_coordinators(deployment: &mut Deployment) {
+fn get_state_path(deployment: &Deployment, coordinator: &str) -> PathBuf {
+    let config_file = deployment.get_path(&format!("{coordinator}/coordinator.toml"));
+    CoordinatorConfig::load(&config_file).unwrap().secret_key_file.with_extension("state")
+}
+
+/// Kills the coordinators, and removes their state files.
+fn erase_coordinators(deployment: &mut Deployment) {
     for name in COORDINATORS {
         deployment.kill_server(name);
+        let path = get_state_path(deployment, name);
+        if path.exists() {
+            fs::remove_file(path).unwrap();
+        }
+    }
+}
+
+/// Restarts the coordinators without their state files.
+fn restart_coordinators(deployment: &mut Deployment) {
+    erase_coordinators(deployment);
+    COORDINATORS.iter().for_each(|name| deployment.start_server(name));
+}
+
+/// Kills the coordinators once c0 has stored a root of the clinic with `row_count` rows, after a
+/// reset if `is_reset`.
+fn kill_coordinators_after_store(deployment: &mut Deployment, row_count: u64, is_reset: bool) {
+    let format = FileFormat { magic: b"vfq-coordinator-state\n", version: 1 };
+    wait_until("c0 has stored the root", || {
+        format.read::<StateUpdate>(&get_state_path(deployment, "c0")).is_ok_and(|update| {
+            let state = RegistryState::apply_delta(None, &update.delta).unwrap();
+            state.owners().any(|record| {
+                record.row_count() == row_count && (record.reset_count > 0) == is_reset
+            })
+        })
+    });
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+}
+
+/// Starts the coordinators, and waits until they listen. They can lack a checkpoint.
+fn start_coordinators(deployment: &mut Deployment) {
+    for name in COORDINATORS {
+        let log_path = deployment.get_path(&format!("{name}.log"));
+        fs::remove_file(&log_path).unwrap();
         deployment.start_server(name);
+        wait_until("the coordinator listens", || {
+            fs::read_to_string(&log_path).unwrap().contains("coordinator is listening")
+        });
     }
 }
 
@@ -341,9 +388,8 @@ fn load_row_after_start(deployment: &mut Deployment) -> Option<i32> {
         .exit_code
 }
 
-#[test]
-#[should_panic(expected = "known issue: a lost reset stops its owner")]
-fn known_issue_owner_loads_rows_after_the_loss_of_a_reset_that_removed_some() {
+/// Returns a network whose node r0 lacks a reset, after which the stopped clinic has one other row.
+fn start_with_unreplicated_reset() -> Deployment {
     let mut deployment = start_with_lagging_node();
     deployment.kill_server("clinic");
     fs::remove_dir_all(deployment.get_path("clinic/data")).unwrap();
@@ -351,6 +397,27 @@ fn known_issue_owner_loads_rows_after_the_loss_of_a_reset_that_removed_some() {
     deployment.start_server("clinic");
     deployment.ingest_text("clinic", "age\n3\n");
     deployment.kill_server("clinic");
+    deployment
+}
+
+#[test]
+fn restarted_coordinators_restore_a_reset_that_removed_rows() {
+    let mut deployment = start_with_unreplicated_reset();
+    kill_coordinators_after_store(&mut deployment, 1, true);
+    deployment.replace_lost_majority();
+    start_coordinators(&mut deployment);
+    let report = deployment.recover_network();
+    assert!(report.contains("Restored: the reset and the confirmed row count"), "{report}");
+    deployment.start_server("clinic");
+    deployment.ingest_text("clinic", "age\n9\n");
+    assert_eq!(deployment.query_rows("", &format!("{SQL} WHERE age > 2")), json!([[2]]));
+    assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lost reset stops its owner")]
+fn known_issue_owner_loads_rows_after_the_loss_of_a_reset_that_removed_some() {
+    let mut deployment = start_with_unreplicated_reset();
     deployment.replace_lost_majority();
     restart_coordinators(&mut deployment);
     deployment.recover_network();
@@ -509,7 +576,30 @@ fn retirement_on_a_shortened_log_keeps_the_saved_reset() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a root is lost if every coordinator restarts")]
+fn coordinators_keep_a_lost_root_through_restarts_on_a_shortened_log() {
+    let mut deployment = start_with_restored_nodes(|deployment| {
+        deployment.ingest_text("clinic", "age\n1\n");
+        deployment.kill_server("clinic");
+        kill_coordinators_after_store(deployment, 1, false);
+    });
+    // The shortened log outgrows the stored checkpoint, so only a proof shows the loss.
+    extend_log(&deployment);
+    start_coordinators(&mut deployment);
+    wait_until("c0 reports the loss", || {
+        fs::read_to_string(deployment.get_path("c0.log")).unwrap().contains("has lost checkpoint")
+    });
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    start_coordinators(&mut deployment);
+    deployment.recover_network();
+    assert_eq!(list_values(&deployment, "owners", "status"), [json!("no_root")]);
+    deployment.start_server("clinic");
+    deployment.ingest_text("clinic", "age\n2\n");
+    assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
+    kill_coordinators_after_store(&mut deployment, 2, false);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a root is lost if every coordinator is erased")]
 fn known_issue_excludes_an_owner_whose_lost_root_no_coordinator_remembers() {
     let mut deployment = start_with_lagging_node();
     deployment.kill_server("clinic");
@@ -518,6 +608,6 @@ fn known_issue_excludes_an_owner_whose_lost_root_no_coordinator_remembers() {
     deployment.recover_network();
     assert!(
         list_values(&deployment, "owners", "status") == [json!("no_root")],
-        "known issue: a root is lost if every coordinator restarts"
+        "known issue: a root is lost if every coordinator is erased"
     );
 }

@@ -1,0 +1,128 @@
+//! A file with the mirror's state, so that a restart during a disaster does not erase the last
+//! copy of the writes that the log has lost. Only `vfq steward recover` uses it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use vfq_core::checkpoint::SignedCheckpoint;
+use vfq_core::merkle::{LogHasher, verify_consistency};
+use vfq_core::sync::{StateUpdate, SyncScope};
+use vfq_files::{FileError, FileFormat, write_atomically};
+use vfq_net::protocol::RequestError;
+use vfq_replica::SealedReplica;
+use vfq_verify::{Trust, VerifiedCheckpoint};
+
+use crate::backend::Backend;
+
+const STATE_FORMAT: FileFormat = FileFormat { magic: b"vfq-coordinator-state\n", version: 1 };
+/// The shortest interval between two writes, or two comparisons with the log.
+const MIN_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval between two writes of a large state, for each of its bytes.
+const INTERVAL_PER_BYTE: Duration = Duration::from_micros(1);
+/// The delay after a failed write.
+const FAILURE_DELAY: Duration = Duration::from_secs(60);
+
+pub struct StateFile {
+    path: PathBuf,
+    /// The state of the previous run, until the log is proved to have it or a later epoch begins.
+    previous_state: Mutex<Option<Box<StateUpdate>>>,
+}
+
+impl StateFile {
+    /// Ignores a file that is unreadable, or that is not of the network of `trust`.
+    pub fn open(path: PathBuf, trust: &Trust) -> Self {
+        // An end index holds for one history, and the file can be of the other.
+        let trust = Trust { key_set_end_indexes: Vec::new(), ..trust.clone() };
+        let result = STATE_FORMAT.read::<Box<StateUpdate>>(&path).inspect_err(|error| {
+            if !error.is_not_found() {
+                tracing::warn!(%error, "ignoring the state of the previous run");
+            }
+        });
+        let previous_state = (result.ok())
+            .filter(|state| VerifiedCheckpoint::verify(&trust, &state.checkpoint.signed).is_ok());
+        Self { path, previous_state: Mutex::new(previous_state) }
+    }
+
+    pub fn get_previous_state(&self) -> Option<Box<StateUpdate>> {
+        self.previous_state.lock().clone()
+    }
+
+    /// Writes the mirror's state after each change, until the future is dropped.
+    pub async fn store_states(self: Arc<Self>, backend: Arc<Backend>) {
+        backend.mirror.wait_for_first_nonce().await;
+        if let Some(checkpoint) = self.get_previous_state().map(|state| state.checkpoint.signed) {
+            wait_until_superseded(&backend, &checkpoint).await;
+            *self.previous_state.lock() = None;
+        }
+        let mut stored_size = 0;
+        loop {
+            let (file, sealed) =
+                (self.clone(), backend.mirror.wait_for_size(stored_size + 1).await);
+            let size = sealed.checkpoint.size();
+            let job = spawn_blocking(move || file.write_if_changed(&sealed, stored_size));
+            let Ok(result) = job.await else { return };
+            match result {
+                Ok(byte_count) => {
+                    stored_size = size;
+                    sleep(MIN_INTERVAL.max(INTERVAL_PER_BYTE * byte_count as u32)).await;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot store the state for `vfq steward recover`");
+                    sleep(FAILURE_DELAY).await;
+                }
+            }
+        }
+    }
+
+    /// Returns the number of bytes written: 0 if only the counters differ from `stored_size` on.
+    fn write_if_changed(
+        &self,
+        sealed: &SealedReplica,
+        stored_size: u64,
+    ) -> Result<usize, FileError> {
+        let state = &sealed.state;
+        if state.delta_since(stored_size) == state.delta_since(state.tree_size()) {
+            return Ok(0);
+        }
+        let update = sealed.build_update(SyncScope::Full, None, None);
+        let bytes = STATE_FORMAT.encode(&update.expect("the full scope names no owner"));
+        write_atomically(&self.path, &bytes).map(|()| bytes.len())
+    }
+}
+
+async fn wait_until_superseded(backend: &Backend, checkpoint: &SignedCheckpoint) {
+    let mut is_reported = false;
+    loop {
+        match is_superseded(backend, checkpoint).await {
+            Ok(true) => return,
+            Ok(false) if !is_reported => {
+                let size = checkpoint.body.size;
+                tracing::error!("the log has lost checkpoint {size}; run `vfq steward recover`");
+                is_reported = true;
+            }
+            _ => {}
+        }
+        sleep(MIN_INTERVAL).await;
+    }
+}
+
+/// Returns whether the mirror extends `checkpoint`, or has a later epoch.
+async fn is_superseded(
+    backend: &Backend,
+    checkpoint: &SignedCheckpoint,
+) -> Result<bool, RequestError> {
+    let latest = backend.mirror.wait_for_size(0).await.checkpoint.signed.clone();
+    if latest.epoch_number() > checkpoint.epoch_number() {
+        return Ok(true);
+    }
+    let (old, new) = (&checkpoint.body, &latest.body);
+    if old.size > new.size {
+        return Ok(false);
+    }
+    let proof = backend.prove_consistency(old.size, new.size).await?.proof;
+    Ok(verify_consistency::<LogHasher>(old.size, &old.root, new.size, &new.root, &proof).is_ok())
+}
