@@ -11,4 +11,4 @@
   `second_disaster_keeps_the_exclusion_of_an_epoch_that_no_coordinator_has_seen`, `retirement_on_a_shortened_log_keeps_the_saved_reset`
 - **Cost:** One file of the state's size. `retire`, `upgrade` and `recover` download the state once more.
 - **Open:** Later roots and suspensions are unknown (`known_issue_excludes_an_owner_whose_lost_root_no_coordinator_remembers`).
-  Coordinators would have to store each checkpoint's state before they serve it, which was not tried.
+  Coordinators [now store their state](bug-coordinator-restart-erases-lost-writes.md), so this needs the loss of those files too.

@@ -11,4 +11,5 @@
 - **Cost:** An unreleased record of `rows` changed. If a reset stays lost, a backup from between it and the new epoch passes the next
   reset. Before, that period ended when the owner saw the shortened log.
 - **Open:** A restored owner still needs the reset (`known_issue_load_before_the_restoration_does_not_stop_a_restored_owner`). Two
-  confirmed roots then have different rows at the same indexes, so no row log extends both.
+  confirmed roots then have different rows at the same indexes, so no row log extends both. Such a load can only be prevented, which
+  [restarted coordinators now do](bug-coordinator-restart-erases-lost-writes.md). One that has no copy of a lost write cannot.

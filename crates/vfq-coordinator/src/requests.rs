@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use tokio::time::timeout;
+use vfq_core::entry::Write;
 use vfq_core::ids::MemberId;
 use vfq_core::round::RoundProof;
 use vfq_core::state::{Principal, RecordsDelta};
@@ -34,6 +35,11 @@ type RequestResult = Result<Response, RequestError>;
 
 impl Backend {
     async fn submit_write(&self, request: Request) -> RequestResult {
+        if let (Request::Submit(write), Some(state_file)) = (&request, &self.state_file)
+            && matches!(**write, Write::UpdateRoot(_))
+        {
+            state_file.require_complete_log()?;
+        }
         let receipt = self.registry.request_receipt(request).await?;
         let mirrored = self.mirror.wait_for_size(receipt.checkpoint.body.size);
         if timeout(RECEIPT_DELAY_LIMIT, mirrored).await.is_err() {

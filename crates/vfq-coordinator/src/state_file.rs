@@ -1,8 +1,10 @@
 //! A file with the mirror's state, so that a restart during a disaster does not erase the last
-//! copy of the writes that the log has lost. Only `vfq steward recover` uses it.
+//! copy of the writes that the log has lost. The mirror never starts from it.
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -30,6 +32,8 @@ pub struct StateFile {
     path: PathBuf,
     /// The state of the previous run, until the log is proved to have it or a later epoch begins.
     previous_state: Mutex<Option<Box<StateUpdate>>>,
+    /// Set if the log lacks `previous_state`, and until the first comparison ends.
+    is_loss_suspected: AtomicBool,
 }
 
 impl StateFile {
@@ -44,18 +48,33 @@ impl StateFile {
         });
         let previous_state = (result.ok())
             .filter(|state| VerifiedCheckpoint::verify(&trust, &state.checkpoint.signed).is_ok());
-        Self { path, previous_state: Mutex::new(previous_state) }
+        let is_loss_suspected = AtomicBool::new(previous_state.is_some());
+        Self { path, previous_state: Mutex::new(previous_state), is_loss_suspected }
     }
 
     pub fn get_previous_state(&self) -> Option<Box<StateUpdate>> {
         self.previous_state.lock().clone()
     }
 
+    /// Fails while the log may lack confirmed roots. An owner that was restored from a backup would
+    /// then get other rows confirmed at the indexes of the lost ones.
+    pub fn require_complete_log(&self) -> Result<(), RequestError> {
+        if self.is_loss_suspected.load(Relaxed) {
+            return Err(RequestError::Unavailable(
+                "the log may have lost confirmed writes; if this persists, the steward must run \
+                 `vfq steward recover`"
+                    .into(),
+            ));
+        }
+        Ok(())
+    }
+
     /// Writes the mirror's state after each change, until the future is dropped.
     pub async fn store_states(self: Arc<Self>, backend: Arc<Backend>) {
         backend.mirror.wait_for_first_nonce().await;
         if let Some(checkpoint) = self.get_previous_state().map(|state| state.checkpoint.signed) {
-            wait_until_superseded(&backend, &checkpoint).await;
+            self.wait_until_superseded(&backend, &checkpoint).await;
+            self.is_loss_suspected.store(false, Relaxed);
             *self.previous_state.lock() = None;
         }
         let mut stored_size = 0;
@@ -92,37 +111,38 @@ impl StateFile {
         let bytes = STATE_FORMAT.encode(&update.expect("the full scope names no owner"));
         write_atomically(&self.path, &bytes).map(|()| bytes.len())
     }
-}
 
-async fn wait_until_superseded(backend: &Backend, checkpoint: &SignedCheckpoint) {
-    let mut is_reported = false;
-    loop {
-        match is_superseded(backend, checkpoint).await {
-            Ok(true) => return,
-            Ok(false) if !is_reported => {
-                let size = checkpoint.body.size;
-                tracing::error!("the log has lost checkpoint {size}; run `vfq steward recover`");
-                is_reported = true;
+    async fn wait_until_superseded(&self, backend: &Backend, checkpoint: &SignedCheckpoint) {
+        let (size, mut is_lost) = (checkpoint.body.size, false);
+        loop {
+            match is_superseded(backend, checkpoint).await {
+                Some(true) => return,
+                Some(false) if !is_lost => {
+                    tracing::error!(
+                        "the log has lost checkpoint {size}; run `vfq steward recover`"
+                    );
+                    is_lost = true;
+                }
+                _ => {}
             }
-            _ => {}
+            self.is_loss_suspected.store(is_lost, Relaxed);
+            sleep(MIN_INTERVAL).await;
         }
-        sleep(MIN_INTERVAL).await;
     }
 }
 
-/// Returns whether the mirror extends `checkpoint`, or has a later epoch.
-async fn is_superseded(
-    backend: &Backend,
-    checkpoint: &SignedCheckpoint,
-) -> Result<bool, RequestError> {
-    let latest = backend.mirror.wait_for_size(0).await.checkpoint.signed.clone();
+/// Returns whether the mirror extends `checkpoint` or has a later epoch, or `None` without a proof.
+async fn is_superseded(backend: &Backend, checkpoint: &SignedCheckpoint) -> Option<bool> {
+    let latest = backend.mirror.get_latest()?.checkpoint.signed.clone();
     if latest.epoch_number() > checkpoint.epoch_number() {
-        return Ok(true);
+        return Some(true);
     }
     let (old, new) = (&checkpoint.body, &latest.body);
     if old.size > new.size {
-        return Ok(false);
+        return Some(false);
     }
-    let proof = backend.prove_consistency(old.size, new.size).await?.proof;
-    Ok(verify_consistency::<LogHasher>(old.size, &old.root, new.size, &new.root, &proof).is_ok())
+    let prefix = backend.prove_consistency(old.size, new.size).await.ok()?;
+    verify_consistency::<LogHasher>(old.size, &prefix.root, new.size, &new.root, &prefix.proof)
+        .ok()?;
+    Some(prefix.root == old.root)
 }

@@ -32,7 +32,7 @@ pub struct ProcessStatus {
     pub pid: Option<i32>,
     /// Whether it is running on this machine.
     pub running: bool,
-    /// Its data directory. A coordinator stores nothing.
+    /// Its data directory. A coordinator has none.
     pub data_dir: PathBuf,
     /// Whether it is a registry node that considers itself the leader.
     pub leader: bool,

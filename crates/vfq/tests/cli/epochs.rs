@@ -576,6 +576,22 @@ fn retirement_on_a_shortened_log_keeps_the_saved_reset() {
 }
 
 #[test]
+fn restarted_coordinators_confirm_no_load_before_the_restoration() {
+    let mut deployment = start_with_restored_nodes(|deployment| {
+        deployment.ingest_text("clinic", "age\n1\n");
+        deployment.kill_server("clinic");
+        fs::remove_dir_all(deployment.get_path("clinic/data")).unwrap();
+        kill_coordinators_after_store(deployment, 1, false);
+    });
+    deployment.join_and_start(&COORDINATORS);
+    assert_ne!(load_row_after_start(&mut deployment), Some(0));
+    deployment.recover_network();
+    deployment.ingest_text("clinic", "age\n1\n");
+    deployment.ingest_text("clinic", "age\n9\n");
+    assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
+}
+
+#[test]
 fn coordinators_keep_a_lost_root_through_restarts_on_a_shortened_log() {
     let mut deployment = start_with_restored_nodes(|deployment| {
         deployment.ingest_text("clinic", "age\n1\n");
