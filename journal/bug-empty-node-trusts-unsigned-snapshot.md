@@ -8,5 +8,8 @@
 - **Test:** `empty_node_of_an_upgraded_network_rejects_an_unsigned_snapshot`
 - **Cost:** One more byte in an unreleased message between nodes. The result is in memory, so a restart before the node has applied
   the upgrade forgets it.
-- **Open:** Before `steward upgrade`, the data of earlier releases has no checkpoint, and nodes may need a transfer to sign their
-  first one (`known_issue_node_rejects_an_unsigned_snapshot_before_the_upgrade`).
+- **Second fix:** The gap stayed open until `steward upgrade`. A node now counts as upgraded once it has a signed snapshot, because
+  only earlier releases wrote unsigned ones (`node_rejects_an_unsigned_snapshot_before_the_upgrade`). A node that then needs the
+  snapshot of a peer that has yet to see a checkpoint waits until that peer has one.
+- **Open:** Before the first checkpoint after the change of programs, no node has a signature of its snapshot, and a lagging node
+  can need that snapshot to form the majority that signs it (`known_issue_node_rejects_an_unsigned_snapshot_before_the_first_checkpoint`).

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use vfq_core::format_version::FormatVersion;
 use vfq_core::sync::Nonce;
 
 use super::block_transfer::{BlockTransfer, read_requested_blocks};
@@ -240,7 +239,7 @@ impl Incarnation {
         environment: &mut dyn Environment,
     ) -> Result<(), IncarnationError> {
         let RecoveryRequest { nonce, round, exemption } = request;
-        let is_upgraded = self.store.machine.state.catalog().format_version() >= FormatVersion::V3;
+        let is_upgraded = self.store.is_upgraded();
         let report = match &mut self.phase {
             Phase::Recovering(recovery) => RecoveryReport { is_upgraded, ..recovery.get_report() },
             Phase::Active(replica) => {
@@ -307,9 +306,11 @@ impl Incarnation {
         let extends_own_log = image.snapshot.last_id == machine.applied_id;
         let state = match extends_own_log {
             true => Ok(machine.state.clone()),
-            false => {
-                verify_snapshot(&machine.state, self.store.may_precede_upgrade, &image.snapshot)
-            }
+            false => verify_snapshot(
+                &machine.state,
+                self.store.accepts_unsigned_snapshot(),
+                &image.snapshot,
+            ),
         };
         if let Err(error) = state.and_then(|state| verify_entries(state, &[], &image.entries)) {
             tracing::error!("the log of node {source} is refused, and may be forged: {error}");

@@ -54,7 +54,7 @@ pub(crate) struct RecoveryReport {
     pub term: u64,
     pub last_id: LogId,
     pub phase: ReportedPhase,
-    /// Whether the node has applied the upgrade after which every snapshot is signed.
+    /// Whether the node has a signed snapshot or format version 3, so that every later one is signed.
     pub is_upgraded: bool,
 }
 

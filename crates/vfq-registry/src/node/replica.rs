@@ -315,7 +315,7 @@ impl Replica {
             (message.index, message.log_term) = (last_id.index, last_id.term);
             message.commit = last_id.index;
         } else if let Err(error) =
-            verify_snapshot(&store.machine.state, store.may_precede_upgrade, &snapshot)
+            verify_snapshot(&store.machine.state, store.accepts_unsigned_snapshot(), &snapshot)
         {
             return self.refuse_peer(peer, &error);
         } else {

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::merkle::compute_root;
 
@@ -48,7 +49,7 @@ pub(super) struct Store {
     /// The state at the latest signed checkpoint that this incarnation knows. A peer accepts no
     /// other snapshot, so the log keeps every later entry.
     pub signed_content: SnapshotContent,
-    /// False if the last recovery has not shown that the network still lacks format version 3.
+    /// False if the last recovery has not shown that no peer [`Self::is_upgraded`].
     pub may_precede_upgrade: bool,
     /// The applied index of the snapshot at the start of the write-ahead log.
     snapshot_index: u64,
@@ -110,6 +111,17 @@ impl Store {
             tick_count: 0,
         };
         Ok((store, log, condition))
+    }
+
+    /// Returns whether every later snapshot is signed. Only earlier releases wrote unsigned ones,
+    /// and they cannot run beside this one.
+    pub fn is_upgraded(&self) -> bool {
+        self.signed_content.checkpoint.is_some()
+            || self.machine.state.catalog().format_version() >= FormatVersion::V3
+    }
+
+    pub fn accepts_unsigned_snapshot(&self) -> bool {
+        self.may_precede_upgrade && !self.is_upgraded()
     }
 
     /// Makes durable the hard state of `log` and `entries`, which are its last entries.

@@ -333,8 +333,6 @@ fn empty_node_of_an_upgraded_network_rejects_an_unsigned_snapshot() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a node trusts a peer before the upgrade")]
-fn known_issue_node_rejects_an_unsigned_snapshot_before_the_upgrade() {
-    let is_adopted = offer_unsigned_snapshot(false, &[2]).unwrap();
-    assert!(!is_adopted, "known issue: a node trusts a peer before the upgrade");
+fn node_rejects_an_unsigned_snapshot_before_the_upgrade() {
+    assert_eq!(offer_unsigned_snapshot(false, &[2]), Ok(false));
 }
