@@ -68,8 +68,7 @@ impl Steward {
         known_states.sort_by_key(|(_, known, _)| {
             (known.catalog().key_set().body.epoch.number, known.tree_size())
         });
-        let (mut abandoned, mut abandoned_file_name) = (None, None);
-        let mut unproved = None;
+        let (mut lost_states, mut unproved) = (Vec::new(), None);
         for &(log_root, known, file_name) in &known_states {
             let key_set = &known.catalog().key_set().body;
             if key_set.epoch.number < state.catalog().key_set().body.epoch.number {
@@ -82,14 +81,20 @@ impl Steward {
                 }
             };
             if is_logged.is_none() {
-                unproved = Some(known);
+                unproved = Some((known, file_name));
             } else if is_logged == Some(false) {
                 // The steward's directory may come from a backup.
                 self.network.membership.adopt_enrollments(known, epoch_number);
                 epoch_number = epoch_number.max(key_set.epoch.number);
-                (abandoned, abandoned_file_name) = (Some(known), file_name);
+                lost_states.push((known, file_name));
             }
         }
+        // Any coordinator can have confirmed the last writes, and a file can be of an earlier loss.
+        let coordinator_count = provisional.list_coordinators().len();
+        let is_loss_known = lost_states.len() == coordinator_count
+            && lost_states.iter().all(|(_, file_name)| file_name.is_none());
+        let lost_states = select_history_ends(lost_states);
+        let abandoned = lost_states.last().map(|&(lost, _)| lost);
         // The log comes last, because only it can hold statements that were never confirmed.
         let reinstated =
             self.network.membership.supersede_unconfirmed_revocations(&state, epoch_number);
@@ -104,25 +109,32 @@ impl Steward {
         // A request expires relative to the clock of the state that it is signed for.
         let (state, key) = (self.fetch_surviving_state(&session).await?, self.key.clone());
         let mut plan = RecoveryPlan::new(state.clone(), &key);
-        plan.add_line(match abandoned {
-            Some(abandoned) => format!(
+        for (lost, file_name) in &lost_states {
+            plan.add_line(format_args!(
                 "The log has lost checkpoint {}, which {} holds.",
-                abandoned.tree_size(),
-                abandoned_file_name.unwrap_or("a coordinator")
-            ),
-            None => format!(
+                lost.tree_size(),
+                file_name.unwrap_or("a coordinator")
+            ));
+        }
+        match lost_states.len() {
+            0 => plan.add_line(format_args!(
                 "{} coordinators answered, and none holds a checkpoint that the log lacks.",
                 mirrored_states.len()
+            )),
+            1 => {}
+            _ => plan.add_line(
+                "These are different histories. Check the views, attributes and resets of each.",
             ),
-        });
-        let is_abandoned_mirrored = abandoned.is_some() && abandoned_file_name.is_none();
-        if !is_abandoned_mirrored {
-            plan.add_line(
-                "Unknown: later lost writes, if all coordinators have restarted. Check the recent \
-                 suspensions, and any upgrade, reset, view or retirement that is newer than this \
-                 directory's state.vfq. An owner that was restored from a backup cannot notice the \
-                 rows that it lacks, so it must load its newer files again.",
-            );
+        }
+        if !is_loss_known || lost_states.len() > 1 {
+            plan.add_line(format_args!(
+                "Unknown: later lost writes, if a coordinator has restarted or is silent ({} of \
+                 {coordinator_count} sent a current state). Check the recent suspensions, and any \
+                 upgrade, reset, view or retirement that is newer than this directory's state.vfq. \
+                 An owner that was restored from a backup cannot notice the rows that it lacks, so \
+                 it must load its newer files again.",
+                mirrored_states.len()
+            ));
         }
         if let Err(error) = &saved_state {
             plan.add_line(format_args!("Ignored: the steward's saved state ({error})."));
@@ -140,7 +152,7 @@ impl Steward {
                 role.name()
             ));
         }
-        abandoned.inspect(|abandoned| plan.restore_catalog(abandoned.catalog()));
+        lost_states.iter().for_each(|(lost, _)| plan.restore_catalog(lost.catalog()));
         let mirrored = abandoned.map(Membership::from_state).unwrap_or_default();
         plan.restore_membership(
             &self.network.membership,
@@ -150,11 +162,13 @@ impl Steward {
         session.submit_writes(&plan.take_writes()).await?;
         // `RestoreOwner` only adds to a record, so it is also right for a state that is logged.
         let unproved = unproved.filter(|_| state.catalog().format_version() >= FormatVersion::V3);
-        if let Some(abandoned) = abandoned.or(unproved) {
-            for lost in abandoned.owners() {
-                match is_abandoned_mirrored {
-                    true => plan.restore_owner(abandoned, lost),
-                    false => plan.restore_saved_owner(abandoned, lost),
+        for (known, file_name) in
+            lost_states.into_iter().chain(unproved.filter(|_| abandoned.is_none()))
+        {
+            for lost in known.owners() {
+                match file_name {
+                    None => plan.restore_owner(known, lost),
+                    Some(_) => plan.restore_saved_owner(known, lost),
                 }
             }
         }
@@ -246,4 +260,21 @@ impl Steward {
         self.network.key_set = Signed::sign(next, self.network.id(), &self.key);
         number
     }
+}
+
+/// Keeps the ascending `states` of the last epoch that no later one extends. Two disasters without
+/// a recovery in between abandon two histories.
+fn select_history_ends<T>(states: Vec<(&RegistryState, T)>) -> Vec<(&RegistryState, T)> {
+    let get_epoch = |state: &RegistryState| state.catalog().key_set().body.epoch.number;
+    let mut ends = Vec::<(&RegistryState, T)>::new();
+    for (later, source) in states {
+        ends.retain(|&(earlier, _)| {
+            let changes = later.delta_since(earlier.tree_size());
+            let extended = RegistryState::apply_delta(Some(earlier), &changes);
+            get_epoch(earlier) == get_epoch(later)
+                && !extended.is_ok_and(|state| state.root() == later.root())
+        });
+        ends.push((later, source));
+    }
+    ends
 }

@@ -500,6 +500,24 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: two disasters exclude an intact owner")]
+    fn known_issue_intact_owner_needs_no_reset_after_two_disasters() {
+        let (mut registry, owner) = (TestRegistry::new(1), OwnerId(0));
+        let [survivor, first_lost, _] = [100, 300, 350].map(|row_count| {
+            registry.publish_root(owner, row_count, [Hash::ZERO; _]).unwrap();
+            registry.state().clone()
+        });
+        let key = derive_key("steward", 0);
+        let restoration = Action::RestoreOwner(first_lost.get_owner(owner).unwrap().into());
+        registry.submit_action(restoration, &key).unwrap();
+        let lost = registry.state().get_owner(owner).unwrap();
+        let mut plan = RecoveryPlan::new(survivor, &key);
+        plan.restore_saved_owner(registry.state(), lost);
+        let root = plan.state.get_owner(owner).unwrap().get_confirmed_row_log_root();
+        assert_ne!(root, RESET_REQUIRED_ROOT, "known issue: two disasters exclude an intact owner");
+    }
+
+    #[test]
     fn restores_an_empty_root_after_a_reset_that_the_log_has_kept() {
         let (mut registry, owner) = (TestRegistry::new(1), OwnerId(0));
         let slots = [Hash::ZERO; _];

@@ -408,6 +408,7 @@ fn restarted_coordinators_restore_a_reset_that_removed_rows() {
     start_coordinators(&mut deployment);
     let report = deployment.recover_network();
     assert!(report.contains("Restored: the reset and the confirmed row count"), "{report}");
+    assert!(!report.contains("different histories"), "{report}");
     deployment.start_server("clinic");
     deployment.ingest_text("clinic", "age\n9\n");
     assert_eq!(deployment.query_rows("", &format!("{SQL} WHERE age > 2")), json!([[2]]));
@@ -558,6 +559,40 @@ fn steward_that_reaches_only_coordinators_keeps_a_saved_root_that_the_log_has_lo
     let output = deployment.run_until_available(&format!("view retire {STEWARD} 0"));
     assert!(read_state_file() == expected, "state.vfq was replaced");
     output.assert_failure(4, "the log lacks checkpoint");
+}
+
+#[test]
+fn restores_the_histories_of_two_disasters() {
+    let mut deployment = start_with_restored_nodes(|deployment| {
+        deployment.ingest_text("clinic", "age\n1\n");
+        deployment.repeat_command("owner announce --config clinic/owner.toml flag --type boolean");
+        deployment.kill_server("clinic");
+        deployment.repeat_command(&format!("steward retire {STEWARD} flag"));
+    });
+    restart_coordinators(&mut deployment);
+    replace_missing_node(&mut deployment);
+    deployment.join_and_start(&["r2"]);
+    extend_log(&deployment);
+    deployment.wait_until_all_nodes_are_current();
+    deployment.kill_server("r0");
+    // The coordinators seal this command's nonce in a checkpoint that r0 lacks.
+    list_values(&deployment, "owners", "status");
+    deployment.replace_lost_majority();
+    let report = deployment.recover_network();
+    assert!(report.contains("Restored: the retirement of attribute flag."), "{report}");
+    assert!(report.contains("different histories"), "{report}");
+    assert_eq!(list_values(&deployment, "owners", "status"), [json!("no_root")]);
+}
+
+#[test]
+fn reports_unknown_losses_if_a_coordinator_is_silent() {
+    let mut deployment = start_with_lagging_node();
+    deployment.kill_server("c1");
+    list_values(&deployment, "owners", "status");
+    deployment.replace_lost_majority();
+    let report = deployment.recover_network();
+    assert!(report.contains("which a coordinator holds"), "{report}");
+    assert!(report.contains("Unknown: later lost writes"), "{report}");
 }
 
 #[test]
