@@ -9,3 +9,7 @@
   reader of the log could not tell this entry from a real root.
 - **Test:** `restores_the_exclusion_of_an_owner_whose_root_exceeds_a_lost_one`
 - **Cost:** In the second case, an intact owner needs that reset too. Stating both roots would change a stored format.
+- **Open:** A model tester of the operator's tools met that cost with a `state.vfq` from before the owner's comparison
+  (`known_issue_intact_owner_needs_no_reset_after_two_disasters`). A [coordinator's file](bug-coordinator-restart-erases-lost-writes.md)
+  now has the later state. Without one, the steward cannot tell this owner from the one above, and either real root lets some
+  restored owner answer without confirmed rows.

@@ -38,7 +38,7 @@ impl Backend {
         if let (Request::Submit(write), Some(state_file)) = (&request, &self.state_file)
             && matches!(**write, Write::UpdateRoot(_))
         {
-            state_file.require_complete_log()?;
+            state_file.require_complete_log().await?;
         }
         let receipt = self.registry.request_receipt(request).await?;
         let mirrored = self.mirror.wait_for_size(receipt.checkpoint.body.size);
@@ -210,6 +210,9 @@ impl PeerHandler {
 
     /// Fails if the mirror could have missed the revocation of the peer.
     async fn require_recent_checkpoint(&self) -> Result<(), RequestError> {
+        if let Some(state_file) = &self.backend.state_file {
+            state_file.require_complete_log().await?;
+        }
         let mirror = &self.backend.mirror;
         if mirror.get_max_lag() <= MAX_MIRROR_AGE {
             return Ok(());

@@ -3,13 +3,12 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::merkle::{LogHasher, verify_consistency};
 use vfq_core::sync::{StateUpdate, SyncScope};
@@ -19,6 +18,7 @@ use vfq_replica::SealedReplica;
 use vfq_verify::{Trust, VerifiedCheckpoint};
 
 use crate::backend::Backend;
+use crate::limits::SYNC_TIMEOUT;
 
 const STATE_FORMAT: FileFormat = FileFormat { magic: b"vfq-coordinator-state\n", version: 1 };
 /// The shortest interval between two writes, or two comparisons with the log.
@@ -32,8 +32,8 @@ pub struct StateFile {
     path: PathBuf,
     /// The state of the previous run, until the log is proved to have it or a later epoch begins.
     previous_state: Mutex<Option<Box<StateUpdate>>>,
-    /// Set if the log lacks `previous_state`, and until the first comparison ends.
-    is_loss_suspected: AtomicBool,
+    /// Whether the log provably lacks `previous_state`, or `None` until the first comparison ends.
+    is_lost: watch::Sender<Option<bool>>,
 }
 
 impl StateFile {
@@ -48,25 +48,24 @@ impl StateFile {
         });
         let previous_state = (result.ok())
             .filter(|state| VerifiedCheckpoint::verify(&trust, &state.checkpoint.signed).is_ok());
-        let is_loss_suspected = AtomicBool::new(previous_state.is_some());
-        Self { path, previous_state: Mutex::new(previous_state), is_loss_suspected }
+        let is_lost = watch::Sender::new(previous_state.is_none().then_some(false));
+        Self { path, previous_state: Mutex::new(previous_state), is_lost }
     }
 
     pub fn get_previous_state(&self) -> Option<Box<StateUpdate>> {
         self.previous_state.lock().clone()
     }
 
-    /// Fails while the log may lack confirmed roots. An owner that was restored from a backup would
-    /// then get other rows confirmed at the indexes of the lost ones.
-    pub fn require_complete_log(&self) -> Result<(), RequestError> {
-        if self.is_loss_suspected.load(Relaxed) {
-            return Err(RequestError::Unavailable(
-                "the log may have lost confirmed writes; if this persists, the steward must run \
-                 `vfq steward recover`"
-                    .into(),
-            ));
-        }
-        Ok(())
+    /// Fails if the log lacks confirmed writes. A revoked analyst could then read answers, and a
+    /// restored owner could get other rows confirmed at the indexes of its lost ones.
+    pub async fn require_complete_log(&self) -> Result<(), RequestError> {
+        let _ = timeout(SYNC_TIMEOUT, self.is_lost.subscribe().wait_for(Option::is_some)).await;
+        let reason = match *self.is_lost.borrow() {
+            Some(false) => return Ok(()),
+            Some(true) => "the log has lost writes; the steward must run `vfq steward recover`",
+            None => "the coordinator has yet to compare its state file with the log",
+        };
+        Err(RequestError::Unavailable(reason.into()))
     }
 
     /// Writes the mirror's state after each change, until the future is dropped.
@@ -74,7 +73,7 @@ impl StateFile {
         backend.mirror.wait_for_first_nonce().await;
         if let Some(checkpoint) = self.get_previous_state().map(|state| state.checkpoint.signed) {
             self.wait_until_superseded(&backend, &checkpoint).await;
-            self.is_loss_suspected.store(false, Relaxed);
+            self.is_lost.send_replace(Some(false));
             *self.previous_state.lock() = None;
         }
         let mut stored_size = 0;
@@ -125,7 +124,7 @@ impl StateFile {
                 }
                 _ => {}
             }
-            self.is_loss_suspected.store(is_lost, Relaxed);
+            self.is_lost.send_replace(Some(is_lost));
             sleep(MIN_INTERVAL).await;
         }
     }

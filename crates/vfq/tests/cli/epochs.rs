@@ -620,6 +620,8 @@ fn restarted_coordinators_confirm_no_load_before_the_restoration() {
     });
     deployment.join_and_start(&COORDINATORS);
     assert_ne!(load_row_after_start(&mut deployment), Some(0));
+    let command = "query --config alice/analyst.toml --min-coverage 0 --timeout 5";
+    assert_ne!(deployment.run_with(command, &[SQL]).exit_code, Some(0));
     deployment.recover_network();
     deployment.ingest_text("clinic", "age\n1\n");
     deployment.ingest_text("clinic", "age\n9\n");
