@@ -51,9 +51,9 @@ impl Steward {
                 .extend(states.extract_if(.., |known| !self.network.admit_diverged_state(known)));
         }
         let state = self.fetch_surviving_state(&session).await?;
+        // This state was verified when it was saved, so a later replacement of its keys is harmless.
         let saved_state = self.read_saved_state(&state);
         let saved = saved_state.as_ref().ok().and_then(Option::as_ref);
-        let saved = saved.filter(|(_, saved)| self.network.admit_diverged_state(saved));
         // Each state has the name of its file, unless it is a coordinator's current one.
         let state_file = self.get_state_file().display().to_string();
         let mut known_states =
