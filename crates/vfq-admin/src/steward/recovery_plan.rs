@@ -184,12 +184,16 @@ impl<'a> RecoveryPlan<'a> {
         let (mut restoration, logged) =
             (OwnerRestoration::from(lost), OwnerRestoration::from(&kept));
         restoration.attributes.retain(|&(id, _)| self.has_attribute(abandoned.catalog(), id));
+        let has_lost_rows = lost.row_count() > 0
+            && (kept.reset_count, kept.row_count()) < (lost.reset_count, lost.row_count());
         // The owner has yet to compare its rows with the root that an earlier disaster lost. If its
-        // larger root is lost too, a restoration cannot state both, so it states the larger
+        // logged root is lost too, a restoration cannot state both, so it states the larger
         // `row_count` with `RESET_REQUIRED_ROOT`.
         if let RootState::Incomplete { row_count: row_count @ 1.., row_log_root, .. } =
             lost.root_state
-            && row_count < restoration.row_count
+            && (row_count < restoration.row_count
+                || has_lost_rows
+                    && lost.current_root().is_some_and(|root| root.row_log_root != row_log_root))
         {
             let has_larger_root = logged.reset_count == restoration.reset_count
                 && logged.row_log_root == restoration.row_log_root;
@@ -497,6 +501,24 @@ mod tests {
             assert_eq!(root_state, build_exclusion(expected_row_count, expected_root));
             assert_eq!(plan.report.contains("until it is reset"), expected_row_count == 350);
         }
+    }
+
+    #[test]
+    fn requires_a_reset_if_the_smaller_root_of_an_excluded_owner_is_lost() {
+        let (mut registry, owner) = (TestRegistry::new(1), OwnerId(0));
+        let survivors = [100, 150].map(|row_count| {
+            registry.publish_root(owner, row_count, [Hash::ZERO; _]).unwrap();
+            registry.state().clone()
+        });
+        let (key, row_log_root) = (derive_key("steward", 0), Hash([1; 32]));
+        let mut lost = registry.state().get_owner(owner).unwrap().clone();
+        lost.root_state = RootState::Incomplete { is_reset: false, row_count: 300, row_log_root };
+        let roots = survivors.map(|survivor| {
+            let mut plan = RecoveryPlan::new(survivor, &key);
+            plan.restore_owner(registry.state(), &lost);
+            plan.state.get_owner(owner).unwrap().get_confirmed_row_log_root()
+        });
+        assert_eq!(roots, [RESET_REQUIRED_ROOT, row_log_root]);
     }
 
     #[test]
