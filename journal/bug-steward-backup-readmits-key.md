@@ -13,3 +13,7 @@
 - **Open:** The list lacks keys that were replaced before the upgrade
   (`known_issue_old_backup_admits_no_key_that_was_replaced_before_the_upgrade`), because the released snapshots have no such field.
   It also lacks those of lost writes, and `--offline` cannot read it. The latest `network.vfq` has them all.
+- **Failed attempt:** The steward read the enrollments after its file's checkpoint from a node's feed. On a new network of format
+  version 2 it refused the replaced key. After 9.6 MB of entries it admitted the key again, because a feed resumes over at most
+  8 MiB. Lifting that limit would make the first command after a restore, even a revocation, read the whole log since the backup,
+  which grows by 13.4 GB a day at peak load. The change was removed.
