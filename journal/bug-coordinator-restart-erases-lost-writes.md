@@ -14,4 +14,5 @@
 - **Cost:** A new file and a new request. While the state changes, up to one synced write a second, limited to 1 MB/s. After a loss,
   analysts and intact owners also wait for `steward recover`, as they do if the coordinators keep running.
 - **Open:** The three known issues remain if no coordinator with such a file is running at `steward recover`, or for writes after
-  the last file. If the nodes, the coordinators and the owner have all lost a root, no party can tell that it existed.
+  the last file. A coordinator whose file has no lost write still relays an early load.
+  If the nodes, the coordinators and the owner have all lost a root, no party can tell that it existed.

@@ -112,19 +112,21 @@ fn restart_coordinators(deployment: &mut Deployment) {
     COORDINATORS.iter().for_each(|name| deployment.start_server(name));
 }
 
-/// Kills the coordinators once c0 has stored a root of the clinic with `row_count` rows, after a
+/// Kills each coordinator once it has stored a root of the clinic with `row_count` rows, after a
 /// reset if `is_reset`.
 fn kill_coordinators_after_store(deployment: &mut Deployment, row_count: u64, is_reset: bool) {
     let format = FileFormat { magic: b"vfq-coordinator-state\n", version: 1 };
-    wait_until("c0 has stored the root", || {
-        format.read::<StateUpdate>(&get_state_path(deployment, "c0")).is_ok_and(|update| {
-            let state = RegistryState::apply_delta(None, &update.delta).unwrap();
-            state.owners().any(|record| {
-                record.row_count() == row_count && (record.reset_count > 0) == is_reset
+    for name in COORDINATORS {
+        wait_until("the coordinator has stored the root", || {
+            format.read::<StateUpdate>(&get_state_path(deployment, name)).is_ok_and(|update| {
+                let state = RegistryState::apply_delta(None, &update.delta).unwrap();
+                state.owners().any(|record| {
+                    record.row_count() == row_count && (record.reset_count > 0) == is_reset
+                })
             })
-        })
-    });
-    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+        });
+        deployment.kill_server(name);
+    }
 }
 
 /// Starts the coordinators, and waits until they listen. They can lack a checkpoint.
