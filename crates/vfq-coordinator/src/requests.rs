@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use tokio::time::timeout;
+use vfq_core::entry::Write;
 use vfq_core::ids::MemberId;
 use vfq_core::round::RoundProof;
 use vfq_core::state::{Principal, RecordsDelta};
@@ -34,6 +35,11 @@ type RequestResult = Result<Response, RequestError>;
 
 impl Backend {
     async fn submit_write(&self, request: Request) -> RequestResult {
+        if let (Request::Submit(write), Some(state_file)) = (&request, &self.state_file)
+            && matches!(**write, Write::UpdateRoot(_))
+        {
+            state_file.require_complete_log().await?;
+        }
         let receipt = self.registry.request_receipt(request).await?;
         let mirrored = self.mirror.wait_for_size(receipt.checkpoint.body.size);
         if timeout(RECEIPT_DELAY_LIMIT, mirrored).await.is_err() {
@@ -42,7 +48,7 @@ impl Backend {
         Ok(Response::Receipt(Box::new(receipt)))
     }
 
-    async fn prove_consistency(
+    pub async fn prove_consistency(
         &self,
         old_size: u64,
         new_size: u64,
@@ -75,7 +81,8 @@ impl RequestHandler for PeerHandler {
     fn is_enrolled(&self) -> bool {
         let Peer { key, principal, .. } = &*self.peer;
         let latest = self.backend.mirror.get_latest();
-        latest.is_some_and(|sealed| sealed.state.find_principal(key) == Some(*principal))
+        *principal == Principal::Steward
+            || latest.is_some_and(|sealed| sealed.state.find_principal(key) == Some(*principal))
     }
 
     fn start_request(&self, request: Request, responder: Responder) -> RequestFuture {
@@ -129,6 +136,13 @@ impl PeerHandler {
             Some(Interception::Answer(result)) => return result,
         }
         let response = match (request, peer.principal) {
+            (Request::GetPreviousState, Principal::Steward) => {
+                let state = backend.state_file.as_ref().and_then(|file| file.get_previous_state());
+                state.map_or(Response::Done, Response::State)
+            }
+            (_, Principal::Steward) if backend.mirror.get_latest().is_none() => {
+                return Err(RequestError::Unavailable("the coordinator has no checkpoint".into()));
+            }
             (Request::Sync(request), Principal::Owner(owner))
                 if request.scope != SyncScope::Owner(owner) =>
             {
@@ -196,6 +210,9 @@ impl PeerHandler {
 
     /// Fails if the mirror could have missed the revocation of the peer.
     async fn require_recent_checkpoint(&self) -> Result<(), RequestError> {
+        if let Some(state_file) = &self.backend.state_file {
+            state_file.require_complete_log().await?;
+        }
         let mirror = &self.backend.mirror;
         if mirror.get_max_lag() <= MAX_MIRROR_AGE {
             return Ok(());
