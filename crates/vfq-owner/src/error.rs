@@ -93,7 +93,8 @@ pub enum OwnerError {
 pub enum RowLoss {
     #[error(
         "committed rows {missing_rows:?} of {logged_row_count} are missing; load their files \
-         again in the original order, or ask the steward to reset this owner"
+         again in the original order, each with the release of vfq that first loaded it, or ask \
+         the steward to reset this owner"
     )]
     Missing { missing_rows: Range<u64>, logged_row_count: u64 },
     #[error(

@@ -85,7 +85,7 @@ impl OwnerHandle {
         batch: RowBatch,
     ) -> Result<Publication, OwnerError> {
         let store_batch = || async {
-            match Load::begin(&self.context, id, String::new()).await? {
+            match Load::begin(&self.context, id, String::new(), false).await? {
                 LoadStart::New(load) => {
                     load.append_rows(batch.clone(), Vec::new()).await?.commit(Vec::new()).await
                 }

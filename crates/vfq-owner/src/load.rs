@@ -141,12 +141,12 @@ pub struct EmptyLoad {
 
 /// The result of beginning a load.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum LoadStart<T> {
+pub enum LoadStart<T, D = LoadDescription> {
     /// The owner is ready for the rows.
     New(T),
     /// The owner already holds a load with this key. If that added no row, the owner holds the rows
     /// that preceded it. The `history_digest` is 0.
-    Duplicate(LoadDescription),
+    Duplicate(D),
 }
 
 /// A load in progress. It stores nothing unless it is committed.
@@ -160,22 +160,27 @@ pub(crate) struct Load {
 struct LoadRules {
     state: VerifiedOwnerState,
     attributes: Vec<AttributeId>,
+    first_row: u64,
+    is_restore_only: bool,
     _load_lock: OwnedMutexGuard<()>,
 }
 
 impl Load {
     /// Waits for earlier loads, and until the stored rows have been compared with the registry.
+    /// If `is_restore_only`, the load cannot add a row that no logged root has.
     pub async fn begin(
         context: &Arc<Context>,
         id: LoadId,
         mut name: String,
+        is_restore_only: bool,
     ) -> Result<LoadStart<Self>, OwnerError> {
         name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
         loop {
-            let min_version = match Self::try_begin(context, id, name.clone()).await? {
-                Ok(start) => return Ok(start),
-                Err(min_version) => min_version,
-            };
+            let min_version =
+                match Self::try_begin(context, id, name.clone(), is_restore_only).await? {
+                    Ok(start) => return Ok(start),
+                    Err(min_version) => min_version,
+                };
             let state = context.coordinators.wait_for_state(|state| {
                 is_loadable(state.record(), min_version)
                     || check_suspension(state.record()).is_err()
@@ -193,6 +198,7 @@ impl Load {
         context: &Arc<Context>,
         id: LoadId,
         name: String,
+        is_restore_only: bool,
     ) -> Result<Result<LoadStart<Self>, SchemaVersion>, OwnerError> {
         let is_reconciled =
             |progress: &Progress| progress.publication.is_some() || progress.row_loss.is_some();
@@ -214,12 +220,21 @@ impl Load {
                 return Ok(Ok(LoadStart::Duplicate(load)));
             }
             if store.loss().is_none() {
+                if is_restore_only {
+                    return Err(OwnerError::LoadInterrupted);
+                }
                 store.record_attributes(&state)?;
             }
             let attributes = list_attributes(&state, store.row_count());
             let omits_attributes = attributes != list_attributes(&state, u64::MAX);
-            let next_row = store.begin_load(id, name, omits_attributes)?;
-            let rules = Arc::new(LoadRules { state, attributes, _load_lock: load_lock });
+            let next_row = store.begin_load(id, name, omits_attributes || is_restore_only)?;
+            let rules = Arc::new(LoadRules {
+                state,
+                attributes,
+                first_row: next_row,
+                is_restore_only,
+                _load_lock: load_lock,
+            });
             Ok(Ok(LoadStart::New(Self { context: load_context, rules, next_row })))
         };
         context.run_job(Queue::Disk, |context| context.access_rows(begin_load)).await
@@ -257,7 +272,11 @@ impl Load {
     }
 
     /// Makes the rows durable together with `summary`, which starts their publication.
-    pub async fn commit(self, summary: Vec<u8>) -> Result<StoredLoad, OwnerError> {
+    pub async fn commit(self, mut summary: Vec<u8>) -> Result<StoredLoad, OwnerError> {
+        // No root verifies that a file has only repeats, so its key must stay unused.
+        if self.rules.is_restore_only && self.next_row == self.rules.first_row {
+            summary.clear();
+        }
         let context = self.context.clone();
         let result = self.finish(|store| store.commit_load(summary)).await;
         let stored = result.inspect_err(|error| report_disk_error(&context, error))?;

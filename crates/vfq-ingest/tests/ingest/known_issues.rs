@@ -1,9 +1,7 @@
 //! Open bugs. Each test asserts the right behavior, and is expected to fail.
 
-use vfq_core::base_schema::DIAGNOSIS_CODE;
-
 use crate::owner::MemoryOwner;
-use crate::released_loads::{open_owner, read_file};
+use crate::released_loads::open_owner;
 use crate::support::*;
 
 #[test]
@@ -20,15 +18,6 @@ fn known_issue_refuses_a_corrected_date_of_a_released_key() {
     let input = "claim_id,service_date,diagnosis_code,dispense_amount\nK2,2026-03-09,E119,20\n";
     let result = open_owner().load_file(input, "--id-column claim_id");
     assert_ne!(result, Ok(1), "known issue: a key of 0.1.0 is missed on another date");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a file does not restore the rows of 0.1.0")]
-fn known_issue_file_gives_the_values_that_the_release_stored() {
-    let reloaded = MemoryOwner::with_file(read_file("claims.csv"), "");
-    let [actual, expected] =
-        [reloaded, open_owner()].map(|owner| owner.batches[0].1.get_value(DIAGNOSIS_CODE, 0));
-    assert_eq!(actual, expected, "known issue: a file does not restore the rows of 0.1.0");
 }
 
 #[test]

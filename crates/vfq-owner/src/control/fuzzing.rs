@@ -43,7 +43,7 @@ pub fn check_control_request(frame: &[u8]) -> Option<()> {
     static HASHER: LazyLock<RowHasher> = LazyLock::new(|| {
         RowHasher::new(&derive_key("owner", 0), build_genesis(0).network(), OwnerId(0))
     });
-    match decode_request(frame).ok()?.1 {
+    match decode_request(frame).ok()?.2 {
         Request::Announce(attribute) => {
             attribute.validate().map_err(|error| error.to_string()).ok()
         }

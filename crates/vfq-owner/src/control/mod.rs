@@ -7,6 +7,7 @@
 mod client;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod released;
 mod server;
 
 use std::collections::BTreeSet;

@@ -16,9 +16,10 @@ use tokio::time::timeout;
 use vfq_core::encoding::{decode, encode};
 use vfq_files::FileError;
 
+use super::released::ClientVersion;
 use super::{
-    Connection, MAX_FRAME_BYTES, MAX_LISTED_LOADS, PROTOCOL_VERSION, Request, SOCKET_FILE_NAME,
-    SocketPath, frame_stream,
+    Connection, MAX_FRAME_BYTES, MAX_LISTED_LOADS, Request, SOCKET_FILE_NAME, SocketPath,
+    frame_stream,
 };
 use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
@@ -85,8 +86,8 @@ pub(super) async fn serve_client(context: Arc<Context>, stream: UnixStream) {
     let mut load = None;
     while let Ok(Some(Ok(frame))) = timeout(IDLE_TIMEOUT, connection.next()).await {
         let result = match decode_request(&frame) {
-            Ok((network_timeout, request)) => tokio::select! {
-                result = handle_request(&context, &mut load, request) => result,
+            Ok((version, network_timeout, request)) => tokio::select! {
+                result = handle_request(&context, &mut load, version, request) => result,
                 error = send_heartbeats(&context, &mut connection, network_timeout) => Err(error),
             },
             Err(error) => Err(error),
@@ -124,32 +125,36 @@ async fn send_heartbeats(
     OwnerError::Timeout { timeout: network_timeout, cause: status.last_error.or(link_error) }
 }
 
-pub(super) fn decode_request(frame: &[u8]) -> Result<(Duration, Request), OwnerError> {
-    let Some((&PROTOCOL_VERSION, request)) = frame.split_first() else {
-        return Err(OwnerError::InvalidInput(format!(
-            "the running owner expects control protocol version {PROTOCOL_VERSION}; use the same \
-             release of vfq for both"
-        )));
-    };
-    decode(request).map_err(|error| OwnerError::InvalidInput(error.to_string()))
+pub(super) fn decode_request(
+    frame: &[u8],
+) -> Result<(ClientVersion, Duration, Request), OwnerError> {
+    let (&version, request) = frame.split_first().unwrap_or((&0, frame));
+    let version = ClientVersion::from_byte(version)?;
+    let (network_timeout, request) =
+        decode(request).map_err(|error| OwnerError::InvalidInput(error.to_string()))?;
+    Ok((version, network_timeout, request))
 }
 
 async fn handle_request(
     context: &Arc<Context>,
     load: &mut Option<Load>,
+    version: ClientVersion,
     request: Request,
 ) -> Result<Vec<u8>, OwnerError> {
+    version.check_request(&request, context.progress.borrow().row_loss.as_ref())?;
     Ok(match request {
-        Request::GetStatus => encode_success(get_status(context)),
+        Request::GetStatus => version.encode_status(&get_status(context)),
         Request::Announce(attribute) => {
             encode_success(announce_attribute(context, attribute).await?)
         }
         Request::BeginLoad { id, name } => {
             *load = None;
-            encode_success(match Load::begin(context, id, name).await? {
-                LoadStart::New(new_load) => LoadStart::New(load.insert(new_load).get_attributes()),
-                LoadStart::Duplicate(earlier) => LoadStart::Duplicate(earlier),
-            })
+            match Load::begin(context, id, name, version != ClientVersion::Current).await? {
+                LoadStart::New(new_load) => {
+                    encode_success(LoadStart::<_>::New(load.insert(new_load).get_attributes()))
+                }
+                LoadStart::Duplicate(earlier) => version.encode_duplicate(earlier),
+            }
         }
         Request::AppendRows { batch, fingerprints } => {
             let current_load = load.take().ok_or(OwnerError::LoadInterrupted)?;
@@ -160,13 +165,14 @@ async fn handle_request(
             encode_success(load.take().ok_or(OwnerError::LoadInterrupted)?.commit(summary).await?)
         }
         Request::WaitUntilPublished(stored) => {
-            encode_success(wait_until_published(context, stored).await?)
+            version.encode_publication(wait_until_published(context, stored).await?)
         }
         Request::ListLoads { first_row } => {
             let job = context.run_job(Queue::Disk, move |context| {
                 Ok(context.access_rows(|store| store.list_loads(first_row, MAX_LISTED_LOADS))?)
             });
-            encode_success(job.await?)
+            let loads = job.await?.into_iter().map(|load| version.convert_load(load));
+            encode_success(Vec::from_iter(loads))
         }
         Request::ListEmptyLoads { first_index } => {
             let list_page = move |store: &mut RowStore| {
@@ -181,7 +187,8 @@ async fn handle_request(
                     .map(|row_index| context.access_rows(|store| store.describe_load(row_index)));
                 Ok(loads.collect::<Result<Vec<_>, _>>()?)
             });
-            encode_success(job.await?)
+            let loads = job.await?.into_iter().map(|load| Some(version.convert_load(load?)));
+            encode_success(Vec::from_iter(loads))
         }
         Request::ReadRows { rows, attributes } => {
             let fitting_count = MAX_FRAME_BYTES / MAX_VALUE_BYTES / (attributes.len() + 1);
@@ -196,6 +203,6 @@ async fn handle_request(
     })
 }
 
-fn encode_success(value: impl Serialize) -> Vec<u8> {
+pub(super) fn encode_success(value: impl Serialize) -> Vec<u8> {
     encode(&Ok::<_, OwnerError>(value))
 }

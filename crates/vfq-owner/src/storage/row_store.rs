@@ -41,8 +41,8 @@ pub struct RowStore {
     staged: Option<LoadRecord>,
     /// The digest of the columns of `staged`.
     staged_digest: u64,
-    /// Whether `staged` is read without attributes that were announced after its first row.
-    staged_omits_attributes: bool,
+    /// Whether `staged` is a [`RowRecord::ReplacementLoad`].
+    staged_needs_verification: bool,
     /// New rows need a logged root with at least this version.
     min_schema_version: SchemaVersion,
     /// The size and root of the logged row log, once known.
@@ -114,7 +114,7 @@ impl RowStore {
             index,
             staged: None,
             staged_digest: 0,
-            staged_omits_attributes: false,
+            staged_needs_verification: false,
             min_schema_version: SchemaVersion::default(),
             logged: None,
             logged_reset_count: None,
@@ -277,19 +277,20 @@ impl RowStore {
         }
     }
 
-    /// Starts a load, and returns the index of its first row.
+    /// Starts a load, and returns the index of its first row. One that `needs_verification` is
+    /// discarded instead of published, unless a logged root has all its rows.
     pub fn begin_load(
         &mut self,
         id: LoadId,
         name: String,
-        omits_attributes: bool,
+        needs_verification: bool,
     ) -> Result<u64, OwnerError> {
         if let Some(loss @ RowLoss::Diverged { .. }) = &self.loss {
             return Err(OwnerError::RowsLost(loss.clone()));
         }
         self.abort_load();
         self.staged = Some(self.create_load(id, name));
-        (self.staged_digest, self.staged_omits_attributes) = (0, omits_attributes);
+        (self.staged_digest, self.staged_needs_verification) = (0, needs_verification);
         Ok(self.row_count())
     }
 
@@ -332,7 +333,7 @@ impl RowStore {
         } else if let Err(error) = self.write_load(
             LoadRecord { summary, ..load },
             self.staged_digest,
-            self.staged_omits_attributes,
+            self.staged_needs_verification,
         ) {
             return Err(match self.writer.is_rollback_pending() {
                 true => OwnerError::LoadOutcomeUnknown(error.to_string()),
@@ -385,14 +386,14 @@ impl RowStore {
         &mut self,
         load: LoadRecord,
         column_digest: u64,
-        omits_attributes: bool,
+        needs_verification: bool,
     ) -> Result<(), FileError> {
         if load.row_log.rows().is_empty() {
             return Ok(());
         }
         let reset_count = self.index.reset_count;
         let is_replacement = self.loss.is_some() && load.moved_from.is_none();
-        self.write_durably(&match omits_attributes {
+        self.write_durably(&match needs_verification {
             true => RowRecord::ReplacementLoad { load, column_digest, reset_count },
             false if is_replacement => {
                 RowRecord::CompleteReplacementLoad { load, column_digest, reset_count }

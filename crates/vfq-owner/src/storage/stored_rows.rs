@@ -49,7 +49,8 @@ pub(super) enum RowRecord<'a> {
     /// A load that added no row, because earlier loads had all rows of its file.
     RepeatedLoad(RepeatedLoad),
     /// Like `CheckedLoad`, for a replacement of missing rows that was read without the attributes of
-    /// later rows. If it is the wrong file, it may have omitted their columns.
+    /// later rows. If it is the wrong file, it may have omitted their columns. Also for one that
+    /// an earlier release has read, which may have doubled rows.
     ReplacementLoad { load: LoadRecord, column_digest: u64, reset_count: Option<u32> },
     /// Like `CheckedLoad`, for a replacement of missing rows that was read with every attribute.
     CompleteReplacementLoad { load: LoadRecord, column_digest: u64, reset_count: Option<u32> },
@@ -227,14 +228,14 @@ impl LoadIndex {
         }
     }
 
-    fn apply_load(&mut self, load: &LoadRecord, extent: Extent, omits_attributes: bool) {
+    fn apply_load(&mut self, load: &LoadRecord, extent: Extent, needs_verification: bool) {
         let rows = load.row_log.rows();
         // Loads overlap only if the record that discarded the earlier one is damaged.
         let overlapped = self.select_loads(rows.clone()).into_iter();
         for first_row in overlapped.map(|entry| entry.rows.start).chain(load.moved_from) {
             self.remove_load(first_row);
         }
-        let is_append = !omits_attributes && self.loads.range(rows.end..).next().is_none();
+        let is_append = !needs_verification && self.loads.range(rows.end..).next().is_none();
         if load.moved_from.is_some() || is_append {
             self.damaged_row_logs.split_off(&rows.start);
         } else if self.damaged_row_logs.get(&rows.start) != Some(&load.row_log) {

@@ -12,5 +12,6 @@ mod network_faults;
 mod oversight;
 mod publication_limits;
 mod recovery;
+mod released_clients;
 mod restore;
 mod row_proofs;
