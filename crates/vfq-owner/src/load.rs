@@ -200,10 +200,7 @@ impl Load {
         name: String,
         is_restore_only: bool,
     ) -> Result<Result<LoadStart<Self>, SchemaVersion>, OwnerError> {
-        let is_reconciled =
-            |progress: &Progress| progress.publication.is_some() || progress.row_loss.is_some();
-        context.wait_for_progress(|progress| is_reconciled(progress).then_some(())).await?;
-        let load_lock = context.run_until_stopped(context.load_lock.clone().lock_owned()).await?;
+        let load_lock = lock_loads(context).await?;
         let state = context.coordinators.wait_for_state(|_| true).await;
         check_suspension(state.record())?;
         let load_context = context.clone();
@@ -217,6 +214,7 @@ impl Load {
                 return Ok(Err(min_version));
             }
             if let Some(load) = store.describe_duplicate(id)? {
+                store.mark_replacement(id)?;
                 return Ok(Ok(LoadStart::Duplicate(load)));
             }
             if store.loss().is_none() {
@@ -324,6 +322,27 @@ impl LoadRules {
         let result = batch.validate(self.state.catalog().attributes());
         result.map_err(|error| OwnerError::InvalidInput(error.to_string()))
     }
+}
+
+/// Waits until the stored rows have been compared with the registry, and no load is in progress.
+async fn lock_loads(context: &Context) -> Result<OwnedMutexGuard<()>, OwnerError> {
+    let is_reconciled =
+        |progress: &Progress| progress.publication.is_some() || progress.row_loss.is_some();
+    context.wait_for_progress(|progress| is_reconciled(progress).then_some(())).await?;
+    context.run_until_stopped(context.load_lock.clone().lock_owned()).await
+}
+
+/// See [`RowStore::discard_replacements`].
+pub(crate) async fn discard_loads(
+    context: &Arc<Context>,
+    first_row: u64,
+) -> Result<Vec<LoadDescription>, OwnerError> {
+    let load_lock = lock_loads(context).await?;
+    let job = context.run_job(Queue::Disk, move |context| {
+        let _load_lock = load_lock;
+        context.access_rows(|store| store.discard_replacements(first_row))
+    });
+    job.await
 }
 
 /// Only a logged root tells which attributes the owner holds.

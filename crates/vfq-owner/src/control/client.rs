@@ -148,6 +148,15 @@ impl ControlClient {
         }
     }
 
+    /// While rows are missing, discards the uncommitted loads from `first_row` to the first missing
+    /// row, and returns them.
+    pub async fn discard_loads(
+        &mut self,
+        first_row: u64,
+    ) -> Result<Vec<LoadDescription>, OwnerError> {
+        self.send_request(Request::DiscardLoads { first_row }).await
+    }
+
     /// Returns the loads that added no row, in the order of their commits.
     pub async fn list_empty_loads(&mut self) -> Result<Vec<EmptyLoad>, OwnerError> {
         let mut loads = Vec::new();

@@ -50,6 +50,7 @@ enum Request {
     ReadRows { rows: Range<u64>, attributes: BTreeSet<AttributeId> },
     DescribeLoads { row_indexes: Vec<u64> },
     ListEmptyLoads { first_index: usize },
+    DiscardLoads { first_row: u64 },
 }
 
 /// A path to the socket that fits a socket address, which holds only about 100 bytes.

@@ -25,7 +25,7 @@ use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::handle::{announce_attribute, get_status};
-use crate::load::{Load, LoadStart, wait_until_published};
+use crate::load::{Load, LoadStart, discard_loads, wait_until_published};
 use crate::storage::row_store::RowStore;
 use crate::workers::Queue;
 
@@ -180,6 +180,10 @@ async fn handle_request(
                 Ok(encode_success(Vec::from_iter(loads.take(MAX_LISTED_LOADS))))
             };
             context.run_job(Queue::Disk, move |context| context.access_rows(list_page)).await?
+        }
+        Request::DiscardLoads { first_row } => {
+            *load = None;
+            encode_success(discard_loads(context, first_row).await?)
         }
         Request::DescribeLoads { row_indexes } => {
             let job = context.run_job(Queue::Disk, move |context| {

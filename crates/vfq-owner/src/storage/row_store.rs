@@ -492,6 +492,48 @@ impl RowStore {
         Ok(())
     }
 
+    /// Records that the file of the stored load `id` is being reloaded. The load is then no longer
+    /// the only copy of its rows, so a mismatch discards it like any replacement.
+    pub fn mark_replacement(&mut self, id: LoadId) -> Result<(), FileError> {
+        if self.loss.is_some()
+            && let Some(StoredLoad { rows, .. }) = self.find_load(id)
+            && self.index.possibly_confirmed.contains(&rows.start)
+        {
+            self.abort_load();
+            let (load, reset_count) = (self.read_load(rows.start)?, self.index.reset_count);
+            let column_digest = load.hash_columns(&RecordReader::open(&self.path)?)?;
+            self.write_durably(&RowRecord::CompleteReplacementLoad {
+                load,
+                column_digest,
+                reset_count,
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Discards the unconfirmed loads from `first_row` to the first missing row, and returns them.
+    pub fn discard_replacements(
+        &mut self,
+        first_row: u64,
+    ) -> Result<Vec<LoadDescription>, OwnerError> {
+        let Some(RowLoss::Missing { missing_rows, .. }) = &self.loss else {
+            return Err(OwnerError::InvalidInput("no committed rows are missing".into()));
+        };
+        let mut first_rows = Vec::from_iter(self.index.unconfirmed.range(first_row..).copied());
+        first_rows.retain(|&row| row < missing_rows.start);
+        if first_rows.first() != Some(&first_row) {
+            return Err(OwnerError::InvalidInput(format!(
+                "no uncommitted load before the missing rows {missing_rows:?} has the first_row \
+                 {first_row}"
+            )));
+        }
+        let loads = first_rows.iter().map(|row| self.describe_entry(&self.index.loads[row], 0));
+        let loads = loads.collect::<Result<_, _>>()?;
+        self.discard_loads(first_rows)?;
+        self.reconcile_again()?;
+        Ok(loads)
+    }
+
     fn reconcile_again(&mut self) -> Result<(), FileError> {
         self.logged.map_or(Ok(()), |(row_count, root)| self.reconcile(row_count, root))
     }

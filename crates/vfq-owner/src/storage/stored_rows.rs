@@ -53,6 +53,7 @@ pub(super) enum RowRecord<'a> {
     /// an earlier release has read, which may have doubled rows.
     ReplacementLoad { load: LoadRecord, column_digest: u64, reset_count: Option<u32> },
     /// Like `CheckedLoad`, for a replacement of missing rows that was read with every attribute.
+    /// If it repeats a stored load, it only marks that as a replacement.
     CompleteReplacementLoad { load: LoadRecord, column_digest: u64, reset_count: Option<u32> },
 }
 
@@ -190,6 +191,9 @@ impl LoadIndex {
                 return;
             }
             RowRecord::Load(load) => self.apply_load(load, extent, false),
+            RowRecord::CompleteReplacementLoad { load, .. } if self.has_load(load) => {
+                self.possibly_confirmed.remove(&load.row_log.rows().start);
+            }
             RowRecord::CheckedLoad { load, reset_count, .. }
             | RowRecord::ReplacementLoad { load, reset_count, .. }
             | RowRecord::CompleteReplacementLoad { load, reset_count, .. } => {
@@ -226,6 +230,15 @@ impl LoadIndex {
         if !matches!(record, RowRecord::Confirm { .. }) {
             self.staged_offset = None;
         }
+    }
+
+    /// Whether `load` is stored, and has no column after its stored record.
+    fn has_load(&self, load: &LoadRecord) -> bool {
+        self.find_load(load.id).is_some_and(|entry| {
+            let offset = entry.extent.byte_range().start;
+            entry.rows == load.row_log.rows()
+                && load.list_extents().all(|extent| extent.byte_range().start < offset)
+        })
     }
 
     fn apply_load(&mut self, load: &LoadRecord, extent: Extent, needs_verification: bool) {

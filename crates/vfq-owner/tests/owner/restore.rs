@@ -206,21 +206,57 @@ async fn reload_in_the_wrong_order_keeps_the_unconfirmed_load_of_a_backup() {
     network.assert_committed_rows(&batches).await;
 }
 
+/// Commits `batches`, and restores `rows` with the first of them and an unconfirmed `wrong_batch`.
+/// An earlier release stores a replacement like that.
+async fn restore_wrong_load(network: &Network, batches: &[RowBatch], wrong_batch: RowBatch) {
+    network.start_loaded_owner(batches).await.shutdown().await;
+    let stored = [batches[0].clone(), wrong_batch];
+    restore_rows(network, &back_up_unconfirmed_load(&Network::start(), &stored).await);
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: a wrong unconfirmed load blocks every reload")]
-async fn known_issue_reload_replaces_a_wrong_load_that_is_not_marked_as_a_replacement() {
+async fn reload_replaces_a_wrong_load_that_is_not_marked_as_a_replacement() {
     let (network, batches) = (Network::start(), generate_batches::<4>());
-    network.start_loaded_owner(&batches).await.shutdown().await;
-    // An earlier release stores a replacement like any other unconfirmed load.
-    let reordered = [batches[0].clone(), batches[2].clone()];
-    restore_rows(&network, &back_up_unconfirmed_load(&Network::start(), &reordered).await);
+    restore_wrong_load(&network, &batches, batches[2].clone()).await;
     let owner = network.start_owner().await;
-    let mut is_restored = false;
-    for batch in batches[1..].iter().cycle().take(9) {
-        is_restored = load_batch(&owner, batch).await.is_ok();
+    for batch in &batches[1..3] {
+        assert!(matches!(load_batch(&owner, batch).await, Err(OwnerError::RowsLost(_))));
     }
-    assert!(is_restored, "known issue: a wrong unconfirmed load blocks every reload");
+    owner.shutdown().await;
+    let owner = network.start_owner().await;
+    assert_eq!(load_batch(&owner, &batches[3]).await, Err(OwnerError::LoadDiscarded));
+    for batch in &batches[1..3] {
+        assert!(matches!(load_batch(&owner, batch).await, Err(OwnerError::RowsLost(_))));
+    }
+    load_batch(&owner, &batches[3]).await.unwrap();
     network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn reload_succeeds_after_the_discard_of_a_load_that_was_never_published() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    restore_wrong_load(&network, &batches, generate_batch(30)).await;
+    let owner = network.start_owner().await;
+    assert_eq!(load_batch(&owner, &batches[1]).await, Err(OwnerError::LoadDiscarded));
+    let client = ControlClient::connect(&network.config.data_directory, TIMEOUT).await;
+    let discarded = client.unwrap().unwrap().discard_loads(100).await.unwrap();
+    assert_eq!(discarded[0].stored.rows, 100..130);
+    load_batch(&owner, &batches[1]).await.unwrap();
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn reset_keeps_the_unconfirmed_load_of_a_backup_whose_file_was_reloaded() {
+    let (network, batches) = (Network::start(), generate_batches::<4>());
+    restore_rows(&network, &back_up_unconfirmed_load(&network, &batches).await);
+    let owner = network.start_owner().await;
+    for batch in [&batches[2], &batches[1]] {
+        assert!(matches!(load_batch(&owner, batch).await, Err(OwnerError::RowsLost(_))));
+    }
+    owner.shutdown().await;
+    network.submit_action(Action::ResetOwner(OWNER));
+    let _owner = network.start_loaded_owner(&[]).await;
+    network.assert_committed_rows(&batches[..3]).await;
 }
 
 #[tokio::test]

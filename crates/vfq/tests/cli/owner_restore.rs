@@ -301,3 +301,26 @@ fn refusal_of_a_grown_file_names_the_way_to_restore_its_earlier_version() {
     }
     assert!(ingest_ages(0..30).assert_success().stdout.ends_with("with 33 rows\n"));
 }
+
+#[test]
+fn discard_removes_only_uncommitted_loads_before_missing_rows() {
+    let clinic = Clinic::start();
+    let ingest_ages = |ages| clinic.ingest_text("", &format_ages(ages));
+    ingest_ages(0..20).assert_success();
+    let path = clinic.0.get_path("data/clinic/rows");
+    let backup = fs::read(&path).unwrap();
+    ingest_ages(50..60).assert_success();
+    clinic.run_command("discard 20").assert_failure(2, "no committed rows are missing");
+    clinic.kill_process();
+    fs::write(&path, backup).unwrap();
+    for ages in [70..72, 80..83] {
+        ingest_ages(ages).assert_failure(5, "are missing");
+    }
+    for first_row in [0, 21, 99] {
+        clinic
+            .run_command(&format!("discard {first_row}"))
+            .assert_failure(2, "no uncommitted load");
+    }
+    assert_eq!(clinic.run_command("discard 20").assert_success().stdout.lines().count(), 2);
+    assert!(ingest_ages(50..60).assert_success().stdout.ends_with("with 30 rows\n"));
+}

@@ -2,6 +2,7 @@
 
 mod announce;
 mod audit;
+mod discard;
 mod ingest;
 mod loads;
 mod queries;
@@ -31,6 +32,8 @@ pub enum OwnerCommand {
     Watch(watch::Arguments),
     /// Print the loaded files and their rows, as CSV
     Loads(ConfigArgument),
+    /// While committed rows are missing, remove a wrong uncommitted load and those after it
+    Discard(discard::Arguments),
     /// Add an attribute to this owner's rows
     Announce(announce::Arguments),
     /// Show the state of the running owner
@@ -78,6 +81,9 @@ impl OwnerCommand {
             }
             Self::Watch(arguments) => block_on(arguments.run()),
             Self::Loads(config) => block_on(loads::print_loads(config)),
+            Self::Discard(arguments) => {
+                arguments.publish.config.block_on_with_cpu_limit(arguments.run())
+            }
             Self::Announce(arguments) => {
                 arguments.publish.config.block_on_with_cpu_limit(arguments.run())
             }
