@@ -7,5 +7,5 @@
 - **Fix:** It is rotated by the registry's clock, and may use the journal's reserve. The journal completes and syncs it before it
   drops a version.
 - **Test:** `time_in_the_future_does_not_drop_the_older_file`, `version_that_has_left_the_journal_stays_provable_after_a_power_loss`.
-- **Cost:** Up to three syncs at each start and compaction. A backup of `rows` alone still lacks the history
-  (`known_issue_superseded_version_stays_provable_after_a_restore_of_rows`).
+- **Cost:** Up to three syncs at each start and compaction. A backup of `rows` alone still lacks the history,
+  so [the analyst supplies the root](bug-restored-owner-lacks-versions.md).

@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vfq_core::encoding::encode;
+use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::keys::Signed;
+use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 
 use crate::proofs::MissingReason;
@@ -29,7 +31,7 @@ pub const MAX_PROVED_CELLS_BYTES: usize = 32 << 20;
 /// An analyst's request for one row proof from each of several owners.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowProofRequest {
-    /// An encoded list of [`RowScan`]s.
+    /// An encoded list of [`RowScan`]s. The signed root of a single target may follow.
     pub scans: Bytes,
     /// Distinct owners, each with the version of its root to prove against.
     pub targets: Vec<(OwnerId, u64)>,
@@ -128,4 +130,16 @@ impl RowProofRequest {
     pub fn new(scans: &[RowScan], targets: Vec<(OwnerId, u64)>, priority: Priority) -> Self {
         Self { scans: encode(scans).into(), targets, priority }
     }
+
+    /// Asks the owner of `root` for a proof against it, even if its backup predates that version.
+    pub fn with_root(scans: &[RowScan], root: &Signed<OwnerRoot>, priority: Priority) -> Self {
+        let targets = vec![(root.body.owner, root.body.version)];
+        Self { scans: encode(&(scans, root)).into(), targets, priority }
+    }
+}
+
+/// Decodes [`RowProofRequest::scans`].
+pub fn decode_scans(bytes: &[u8]) -> Option<(Vec<RowScan>, Option<Signed<OwnerRoot>>)> {
+    let result = decode(bytes).map(|scans| (scans, None));
+    result.or_else(|_| decode(bytes).map(|(scans, root)| (scans, Some(root)))).ok()
 }

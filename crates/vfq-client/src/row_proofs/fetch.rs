@@ -61,8 +61,8 @@ pub(crate) struct ProofFetch<'a> {
     table: Arc<RoutingTable>,
     scans: Vec<Arc<[RowScan]>>,
     tasks: BTreeMap<TaskKey, Task>,
-    /// The index into `scans` of each request.
-    requests: Vec<usize>,
+    /// The index into `scans` of each request, and whether it includes a root.
+    requests: Vec<(usize, bool)>,
     replies: SelectAll<BoxStream<'static, Reply>>,
     unverified: Vec<((TaskKey, usize), RowProofInput)>,
     /// Owners that share a machine or a link finish one after the other, so each proof that
@@ -182,13 +182,16 @@ impl<'a> ProofFetch<'a> {
                 return false;
             }
             for rank in task.list_due_ranks(now) {
-                due.entry((scan_index, task.route[rank])).or_default().push((owner, rank));
+                let root_owner = task.needs_root.then_some(owner);
+                due.entry((scan_index, task.route[rank], root_owner))
+                    .or_default()
+                    .push((owner, rank));
             }
             true
         });
         drop(proof_times);
-        for ((scan_index, coordinator), owners) in due {
-            self.send_request(scan_index, coordinator, &owners);
+        for ((scan_index, coordinator, root_owner), owners) in due {
+            self.send_request(scan_index, coordinator, &owners, root_owner);
         }
         if self.output.failures.values().any(|failure| !matches!(failure, TaskFailure::Owner(_))) {
             self.tasks.clear();
@@ -201,23 +204,34 @@ impl<'a> ProofFetch<'a> {
         self.tasks.values_mut().for_each(|task| task.postpone_timeouts(delay));
     }
 
-    fn send_request(&mut self, scan_index: usize, coordinator: u16, owners: &[(OwnerId, usize)]) {
+    /// If `root_owner` is set, it is the only one of `owners`, and the request includes its root.
+    fn send_request(
+        &mut self,
+        scan_index: usize,
+        coordinator: u16,
+        owners: &[(OwnerId, usize)],
+        root_owner: Option<OwnerId>,
+    ) {
         let (request_index, mut targets) = (self.requests.len(), Vec::new());
-        self.requests.push(scan_index);
+        self.requests.push((scan_index, root_owner.is_some()));
         for &(owner, rank) in owners {
             let task = self.tasks.get_mut(&(scan_index, owner)).expect("a due task is pending");
             task.set_attempt(rank, Attempt::Sent { request_index, is_accepted: false });
             let root = self.state.get_owner(owner).and_then(OwnerRecord::current_root);
             targets.push((owner, root.map_or(0, |root| root.version)));
         }
-        let request = RowProofRequest::new(&self.scans[scan_index], targets, self.priority);
+        let request = match root_owner.and_then(|owner| self.state.get_owner(owner)?.root.as_ref())
+        {
+            Some(root) => RowProofRequest::with_root(&self.scans[scan_index], root, self.priority),
+            None => RowProofRequest::new(&self.scans[scan_index], targets, self.priority),
+        };
         let link = &self.table.peers[usize::from(coordinator)].link;
         self.replies
             .push(read_replies(request_index, link.send_request(Request::ProveRows(request))));
     }
 
     fn handle_reply(&mut self, (request_index, reply): Reply, stats: &mut AnswerStats) {
-        let (scan_index, now) = (self.requests[request_index], Instant::now());
+        let ((scan_index, has_root), now) = (self.requests[request_index], Instant::now());
         let (owner, outcome) = match reply {
             Ok(reply) => reply,
             Err(error) => {
@@ -240,6 +254,12 @@ impl<'a> ProofFetch<'a> {
             RowProofOutcome::Busy => {
                 task.start_second_attempt(now);
                 Attempt::schedule_retry(now)
+            }
+            RowProofOutcome::Missing(MissingReason::UnknownVersion)
+                if self.priority == Priority::Save && !has_root =>
+            {
+                task.needs_root = true;
+                Attempt::SendAt(now)
             }
             RowProofOutcome::Missing(reason) => Attempt::Failed(reason),
             RowProofOutcome::Unconfirmed(reason) => Attempt::Unconfirmed(reason),

@@ -38,6 +38,8 @@ const BACKLOG_TIMEOUT: Duration = Duration::from_millis(500);
 /// One owner's proof of one list of scans. A *rank* is an index into `route`.
 pub(super) struct Task {
     pub route: Route,
+    /// Whether the owner has lost the version, so that requests must include its signed root.
+    pub needs_root: bool,
     /// One for each distinct coordinator of `route`.
     relays: Vec<Relay>,
     timeout: Duration,
@@ -110,7 +112,7 @@ impl Task {
         let mut relays = vec![relay; 1 + usize::from(route[0] != route[1])];
         relays[0].attempt = Attempt::SendAt(now);
         let timeout = BASE_PROOF_TIMEOUT + proving_cost * COST_TOLERANCE;
-        Self { route, relays, timeout, drop_time: None }
+        Self { route, needs_root: false, relays, timeout, drop_time: None }
     }
 
     /// Returns the rank of the coordinator from which the request with `index` awaits a reply.

@@ -22,14 +22,14 @@ use vfq_core::entry::{Limits, Role};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::Signed;
 use vfq_core::root::RowCommitment;
-use vfq_core::row_scan::{CellCodec, RowScan};
+use vfq_core::row_scan::CellCodec;
 use vfq_core::scan::Scan;
 use vfq_core::sync::PrefixProof;
 use vfq_core::value::Value;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
 use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
-use vfq_net::row_proofs::{ProvedCells, RowProofOutcome, RowProofRequest};
+use vfq_net::row_proofs::{ProvedCells, RowProofOutcome, RowProofRequest, decode_scans};
 use vfq_net::{Endpoint, Listener, Responder, Service, serve_connection};
 use vfq_replica::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_row_proof::{
@@ -93,6 +93,8 @@ impl Clock for ManualClock {
 pub struct MockOwner {
     pub is_offline: bool,
     pub alters_proofs: bool,
+    /// Whether it gives a row proof only for a request that includes the root.
+    pub has_lost_versions: bool,
     /// What both coordinators report in place of a row proof.
     pub row_proof_outcome: Option<RowProofOutcome>,
     /// Whether both coordinators omit the owner from their replies.
@@ -314,8 +316,11 @@ impl Backend {
             return RowProofOutcome::Missing(MissingReason::Offline);
         }
         let ((context, segment), schema) = (&mock.segments[&version], build_base_schema());
-        let (layout, scans): (_, Vec<RowScan>) =
-            (&Layout { segments: vec![segment.summary.clone()] }, decode(&request.scans).unwrap());
+        let (scans, root) = decode_scans(&request.scans).unwrap();
+        if mock.has_lost_versions && root.is_none() {
+            return RowProofOutcome::Missing(MissingReason::UnknownVersion);
+        }
+        let layout = &Layout { segments: vec![segment.summary.clone()] };
         let mut proved =
             prove_scans(context, &schema, CommittedRows { layout, sources: &[segment] }, &scans)
                 .unwrap();

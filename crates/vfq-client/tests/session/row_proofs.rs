@@ -614,3 +614,16 @@ async fn check_challenges_an_offline_owner_only_the_second_time() {
         assert_eq!(network.lock().challenge_count > 0, expected);
     }
 }
+
+#[tokio::test]
+async fn full_proof_sends_the_root_to_each_owner_that_has_lost_its_version() {
+    let network = MockNetwork::start();
+    for owner in [1, 2, 3] {
+        network.lock().owners[owner].has_lost_versions = true;
+    }
+    network.lock().owners[4].row_proof_outcome =
+        Some(RowProofOutcome::Missing(MissingReason::UnknownVersion));
+    let session = network.connect().await;
+    let answer = session.query(COUNT_DIABETES, &require_share(PROVE_ALL)).await.unwrap();
+    assert_eq!(list_exclusions(&answer), ["4 no_row_proof"]);
+}

@@ -21,14 +21,13 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 use vfq_core::encoding::decode;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::row_scan::RowScan;
 use vfq_core::state::{MAX_ENROLLMENTS, OwnerRecord, RegistryState};
 use vfq_net::Responder;
 use vfq_net::proofs::MissingReason;
 use vfq_net::protocol::{RequestError, Response};
 use vfq_net::row_proofs::{
     HEARTBEAT_INTERVAL, MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, PART_BYTES, Priority,
-    RowProofOutcome, RowProofRequest, RowProofTask, TaskReport,
+    RowProofOutcome, RowProofRequest, RowProofTask, TaskReport, decode_scans,
 };
 use vfq_row_proof::bound_proving_cost_us;
 
@@ -100,7 +99,7 @@ impl RowProofRelay {
             progress: RequestProgress::default(),
         };
         // An owner refuses malformed scans at once.
-        let decoded_scans: Vec<RowScan> = decode(&scans).unwrap_or_default();
+        let (decoded_scans, _) = decode_scans(&scans).unwrap_or_default();
         let relays = targets.into_iter().map(|(owner, version)| {
             let task =
                 RowProofTask { analyst, version, priority, scans: scans.clone(), first_part_bytes };

@@ -16,11 +16,12 @@ use futures::future::pending;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use vfq_catalog::disclosure::to_row_scan;
-use vfq_core::encoding::{decode, encode};
+use vfq_core::encoding::encode;
 use vfq_core::hash::hash_value;
 use vfq_core::ids::AttributeId;
+use vfq_core::keys::Signed;
 use vfq_core::level::Level;
-use vfq_core::root::RowCommitment;
+use vfq_core::root::{OwnerRoot, RowCommitment};
 use vfq_core::row_scan::{CellCodec, Partition, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::state::Catalog;
@@ -28,7 +29,7 @@ use vfq_core::value_set::ValueSet;
 use vfq_core::view::ViewDefinition;
 use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_net::row_proofs::{
-    MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCANS, Priority, ProvedCells, RowProofTask,
+    MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCANS, Priority, ProvedCells, RowProofTask, decode_scans,
 };
 use vfq_row_proof::RootContext;
 use vfq_verify::VerifiedOwnerState;
@@ -67,13 +68,14 @@ impl RowProofService {
         task: &RowProofTask,
         queue: &FairQueue,
     ) -> Result<Option<Bytes>, MissingReason> {
-        let scans = decode::<Arc<[RowScan]>>(&task.scans).ok();
-        let scans = scans.filter(|scans| (1..=MAX_PROVED_SCANS).contains(&scans.len()));
-        let scans = scans.ok_or(MissingReason::InvalidScan)?;
+        let (scans, root) = decode_scans(&task.scans)
+            .filter(|(scans, _)| (1..=MAX_PROVED_SCANS).contains(&scans.len()))
+            .ok_or(MissingReason::InvalidScan)?;
+        let scans = Arc::<[RowScan]>::from(scans);
         if self.context.withholds_row_proof(task.analyst) {
             return pending().await;
         }
-        let result = self.prove_within_limits(task, &scans, queue).await;
+        let result = self.prove_within_limits(task, &scans, root, queue).await;
         if let Some(query_buffer) =
             self.context.handler.query_buffer.as_ref().filter(|_| result != Ok(None))
         {
@@ -94,6 +96,7 @@ impl RowProofService {
         &self,
         task: &RowProofTask,
         scans: &Arc<[RowScan]>,
+        root: Option<Signed<OwnerRoot>>,
         queue: &FairQueue,
     ) -> Result<Option<Bytes>, MissingReason> {
         let (context, limits) = (&self.context, &self.context.link_prover);
@@ -127,7 +130,7 @@ impl RowProofService {
             let memory = self.memory.clone();
             let proof = context.run_job(select_queue(task.priority), move |context| {
                 let result =
-                    prove_version(context, &state, version, &scans, &cancellation, &memory);
+                    prove_version(context, &state, version, root, &scans, &cancellation, &memory);
                 if let Err(OwnerError::InvalidFile(_)) = result {
                     context.scrub_request.notify_one();
                 }
@@ -205,11 +208,18 @@ fn prove_version(
     context: &Context,
     state: &VerifiedOwnerState,
     version: u64,
+    root: Option<Signed<OwnerRoot>>,
     scans: &[RowScan],
     cancellation: &CancellationToken,
     memory: &MemoryBudget,
 ) -> Result<JobResult, OwnerError> {
-    let Some(commitment) = get_commitment(context, version, state.record().reset_count)? else {
+    let commitment = match (get_commitment(context, version, state.record().reset_count)?, root) {
+        (None, Some(root)) if root.body.version == version => {
+            recover_commitment(context, state, root)?
+        }
+        (commitment, _) => commitment,
+    };
+    let Some(commitment) = commitment else {
         return Ok(Err(MissingReason::UnknownVersion));
     };
     let (network, owner, schema) =
@@ -240,6 +250,23 @@ fn get_commitment(
         Some(served) => Ok(served.root().row_commitment.clone()),
         None => Ok(find_commitment(&context.config.data_directory, version, reset_count)?),
     }
+}
+
+/// Returns the commitment of an analyst's `root`, if this owner has signed that over a prefix of its
+/// logged rows.
+fn recover_commitment(
+    context: &Context,
+    state: &VerifiedOwnerState,
+    root: Signed<OwnerRoot>,
+) -> Result<Option<RowCommitment>, OwnerError> {
+    let (network, public_key) = (state.catalog().network(), context.identity.key.public_key());
+    if root.verify(network, &public_key).is_err()
+        || root.body.row_count > state.record().row_count()
+    {
+        return Ok(None);
+    }
+    let row_log = context.access_rows(|store| store.read_row_log(0..root.body.row_count))?;
+    Ok(root.body.row_commitment.filter(|_| row_log.root() == root.body.row_log_root))
 }
 
 fn report_failure(error: &OwnerError) -> MissingReason {

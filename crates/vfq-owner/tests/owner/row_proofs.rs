@@ -16,7 +16,7 @@ use vfq_core::state::OwnerStatus;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, ViewDefinition};
 use vfq_net::proofs::MissingReason;
-use vfq_net::row_proofs::{Priority, ProvedCells, RowProofTask, TaskReport};
+use vfq_net::row_proofs::{Priority, ProvedCells, RowProofRequest, RowProofTask, TaskReport};
 use vfq_owner::{OwnerHandle, OwnerOptions, audit_owner};
 use vfq_row_proof::{ScanClaim, verify_scans};
 use vfq_rows::RowBatch;
@@ -246,13 +246,31 @@ async fn only_damage_is_reported_as_lost_data_and_shows_in_the_status() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: rows alone restore no superseded version")]
-async fn known_issue_superseded_version_stays_provable_after_a_restore_of_rows() {
+async fn superseded_version_stays_provable_after_a_restore_of_rows() {
     let (network, batches) = (Network::start(), generate_batches::<2>());
-    let owner = network.start_loaded_owner(&batches).await;
-    let version = network.get_root().version - 1;
-    let _owner = network.restore_owner(owner, &["rows"]).await;
-    let result =
-        network.request_row_proof(ANALYST, version, &[build_scan(SEX, Predicate::TRUE)]).await;
-    assert!(result.is_ok(), "known issue: rows alone restore no superseded version");
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    let (root, scans) = (network.get_record().root.unwrap(), &[build_scan(SEX, Predicate::TRUE)]);
+    let expected =
+        network.request_row_proof(ANALYST, root.body.version, scans).await.unwrap().cells;
+    load_batch(&owner, &batches[1]).await.unwrap();
+    let owner = network.restore_owner(owner, &["rows"]).await;
+    let request_cells = async |root| {
+        let RowProofRequest { scans, targets, priority } =
+            RowProofRequest::with_root(scans, root, Priority::Save);
+        let (analyst, version) = (ANALYST, targets[0].1);
+        let task = RowProofTask { analyst, version, priority, scans, first_part_bytes: 1_000 };
+        Ok(await_with_timeout(network.coordinators.run_row_proof_task(task)).await?.cells)
+    };
+    assert_eq!(request_cells(&root).await, Ok(expected));
+
+    let refusal = Err(TaskReport::Missing(MissingReason::UnknownVersion));
+    let mut altered = root.clone();
+    altered.body.row_commitment.as_mut().unwrap().segment_row_counts = [50, 50].into();
+    assert_eq!(request_cells(&altered).await, refusal);
+
+    owner.shutdown().await;
+    fs::remove_file(network.get_path("rows")).unwrap();
+    network.submit_action(Action::ResetOwner(OWNER));
+    let _owner = network.start_loaded_owner(&[batches[1].slice(50..200)]).await;
+    assert_eq!(request_cells(&root).await, refusal);
 }
