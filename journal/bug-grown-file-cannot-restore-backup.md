@@ -26,3 +26,25 @@ Ingest alone cannot fix this. In the test, the first command sees an empty owner
 other 3 rows may follow any of the 30, and the root cannot be checked without them. Once they arrive, 31 positions must be tried at up
 to 33 row hashes each, which is about 10^12 hashes for a million rows. A fix needs a request that returns an owner's earlier roots, and
 a row store that verifies each prefix against them.
+
+## A search, built and measured
+
+`experiments/load-boundaries` searches for the order of the lost loads of two files that each grow daily. It uses the real row hashes
+and merge policy, with one merge before each load, and has 1 s for each case. The table counts the restored cases of 10.
+
+| Rows per load | Lost days | Splits at the logged root's segment boundaries | Splits at any row |
+| --- | --- | --- | --- |
+| 50 to 150 | 2 | 9 | 0 |
+| 50 to 150 | 7 | 7 | 0 |
+| 50 to 150 | 30 | 0 | 0 |
+| 2,000 to 6,000 | 2 | 8 | 0 |
+| 2,000 to 6,000 | 7 | 0 | 0 |
+| 2,000 to 6,000 | 30 | 0 | 0 |
+
+The first search cannot succeed once a merge has joined two lost loads, which takes at most 48 loads or about 16,384 rows. More time
+would help the second only for the fewest days: 7 days of 100 rows have C(699, 6)^2, or over 10^28, orders. So no search against the last
+root fixes the bug, and the partial one was not added to the product.
+
+The estimate of 10^12 above is too high for a single split, since the rows after it have the same indexes wherever it is. That does
+not help with several splits. Reading the owner's earlier roots was not tried. The log has no index by owner, so that takes a scan of the
+whole log or a new registry service.
