@@ -11,4 +11,4 @@
   `wrong_replacement_of_a_damaged_load_keeps_a_later_unconfirmed_load`.
 - **Cost:** A new record type in `rows`. If the owner starts with an unconfirmed load that was never published, and the log has
   more rows in its position, no reload matches any longer. That now takes another backup or a reset. So does a wrong replacement
-  that an earlier release stored. A backup that is taken before a recovery has ended can still lose its replacements.
+  that an earlier release stored ([both fixed later](bug-wrong-load-blocks-reload.md)). A backup that is taken before a recovery has ended can still lose its replacements.

@@ -4,6 +4,7 @@
 
 use std::fs;
 
+use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -58,7 +59,7 @@ impl ReleasedClient {
         &mut self,
         request: Request,
     ) -> Result<T, OwnerError> {
-        self.connection.send(encode(&(self.version, TIMEOUT, request)).into()).await.unwrap();
+        self.connection.send(Bytes::from(encode(&(self.version, TIMEOUT, request)))).await.unwrap();
         loop {
             let frame = self.connection.next().await.unwrap().unwrap();
             if !frame.is_empty() {
