@@ -12,7 +12,6 @@ mod transport;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::pending;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use vfq_catalog::disclosure::to_row_scan;
@@ -72,8 +71,9 @@ impl RowProofService {
             .filter(|(scans, _)| (1..=MAX_PROVED_SCANS).contains(&scans.len()))
             .ok_or(MissingReason::InvalidScan)?;
         let scans = Arc::<[RowScan]>::from(scans);
+        #[cfg(feature = "simulation")]
         if self.context.withholds_row_proof(task.analyst) {
-            return pending().await;
+            return std::future::pending().await;
         }
         let result = self.prove_within_limits(task, &scans, root, queue).await;
         if let Some(query_buffer) =
@@ -100,6 +100,7 @@ impl RowProofService {
         queue: &FairQueue,
     ) -> Result<Option<Bytes>, MissingReason> {
         let (context, limits) = (&self.context, &self.context.link_prover);
+        limits.lease.wait_for_validity().await;
         let state = context.coordinators.wait_for_state(|_| true).await;
         limits.lease.require_validity()?;
         if context.handler.served.read().has_lost_rows {
