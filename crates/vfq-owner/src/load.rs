@@ -141,12 +141,12 @@ pub struct EmptyLoad {
 
 /// The result of beginning a load.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum LoadStart<T> {
+pub enum LoadStart<T, D = LoadDescription> {
     /// The owner is ready for the rows.
     New(T),
     /// The owner already holds a load with this key. If that added no row, the owner holds the rows
     /// that preceded it. The `history_digest` is 0.
-    Duplicate(LoadDescription),
+    Duplicate(D),
 }
 
 /// A load in progress. It stores nothing unless it is committed.
@@ -160,22 +160,27 @@ pub(crate) struct Load {
 struct LoadRules {
     state: VerifiedOwnerState,
     attributes: Vec<AttributeId>,
+    first_row: u64,
+    is_restore_only: bool,
     _load_lock: OwnedMutexGuard<()>,
 }
 
 impl Load {
     /// Waits for earlier loads, and until the stored rows have been compared with the registry.
+    /// If `is_restore_only`, the load cannot add a row that no logged root has.
     pub async fn begin(
         context: &Arc<Context>,
         id: LoadId,
         mut name: String,
+        is_restore_only: bool,
     ) -> Result<LoadStart<Self>, OwnerError> {
         name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
         loop {
-            let min_version = match Self::try_begin(context, id, name.clone()).await? {
-                Ok(start) => return Ok(start),
-                Err(min_version) => min_version,
-            };
+            let min_version =
+                match Self::try_begin(context, id, name.clone(), is_restore_only).await? {
+                    Ok(start) => return Ok(start),
+                    Err(min_version) => min_version,
+                };
             let state = context.coordinators.wait_for_state(|state| {
                 is_loadable(state.record(), min_version)
                     || check_suspension(state.record()).is_err()
@@ -193,11 +198,9 @@ impl Load {
         context: &Arc<Context>,
         id: LoadId,
         name: String,
+        is_restore_only: bool,
     ) -> Result<Result<LoadStart<Self>, SchemaVersion>, OwnerError> {
-        let is_reconciled =
-            |progress: &Progress| progress.publication.is_some() || progress.row_loss.is_some();
-        context.wait_for_progress(|progress| is_reconciled(progress).then_some(())).await?;
-        let load_lock = context.run_until_stopped(context.load_lock.clone().lock_owned()).await?;
+        let load_lock = lock_loads(context).await?;
         let state = context.coordinators.wait_for_state(|_| true).await;
         check_suspension(state.record())?;
         let load_context = context.clone();
@@ -211,15 +214,25 @@ impl Load {
                 return Ok(Err(min_version));
             }
             if let Some(load) = store.describe_duplicate(id)? {
+                store.mark_replacement(id)?;
                 return Ok(Ok(LoadStart::Duplicate(load)));
             }
             if store.loss().is_none() {
+                if is_restore_only {
+                    return Err(OwnerError::LoadInterrupted);
+                }
                 store.record_attributes(&state)?;
             }
             let attributes = list_attributes(&state, store.row_count());
             let omits_attributes = attributes != list_attributes(&state, u64::MAX);
-            let next_row = store.begin_load(id, name, omits_attributes)?;
-            let rules = Arc::new(LoadRules { state, attributes, _load_lock: load_lock });
+            let next_row = store.begin_load(id, name, omits_attributes || is_restore_only)?;
+            let rules = Arc::new(LoadRules {
+                state,
+                attributes,
+                first_row: next_row,
+                is_restore_only,
+                _load_lock: load_lock,
+            });
             Ok(Ok(LoadStart::New(Self { context: load_context, rules, next_row })))
         };
         context.run_job(Queue::Disk, |context| context.access_rows(begin_load)).await
@@ -257,7 +270,11 @@ impl Load {
     }
 
     /// Makes the rows durable together with `summary`, which starts their publication.
-    pub async fn commit(self, summary: Vec<u8>) -> Result<StoredLoad, OwnerError> {
+    pub async fn commit(self, mut summary: Vec<u8>) -> Result<StoredLoad, OwnerError> {
+        // No root verifies that a file has only repeats, so its key must stay unused.
+        if self.rules.is_restore_only && self.next_row == self.rules.first_row {
+            summary.clear();
+        }
         let context = self.context.clone();
         let result = self.finish(|store| store.commit_load(summary)).await;
         let stored = result.inspect_err(|error| report_disk_error(&context, error))?;
@@ -305,6 +322,27 @@ impl LoadRules {
         let result = batch.validate(self.state.catalog().attributes());
         result.map_err(|error| OwnerError::InvalidInput(error.to_string()))
     }
+}
+
+/// Waits until the stored rows have been compared with the registry, and no load is in progress.
+async fn lock_loads(context: &Context) -> Result<OwnedMutexGuard<()>, OwnerError> {
+    let is_reconciled =
+        |progress: &Progress| progress.publication.is_some() || progress.row_loss.is_some();
+    context.wait_for_progress(|progress| is_reconciled(progress).then_some(())).await?;
+    context.run_until_stopped(context.load_lock.clone().lock_owned()).await
+}
+
+/// See [`RowStore::discard_replacements`].
+pub(crate) async fn discard_loads(
+    context: &Arc<Context>,
+    first_row: u64,
+) -> Result<Vec<LoadDescription>, OwnerError> {
+    let load_lock = lock_loads(context).await?;
+    let job = context.run_job(Queue::Disk, move |context| {
+        let _load_lock = load_lock;
+        context.access_rows(|store| store.discard_replacements(first_row))
+    });
+    job.await
 }
 
 /// Only a logged root tells which attributes the owner holds.

@@ -7,6 +7,7 @@
 mod client;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod released;
 mod server;
 
 use std::collections::BTreeSet;
@@ -49,6 +50,7 @@ enum Request {
     ReadRows { rows: Range<u64>, attributes: BTreeSet<AttributeId> },
     DescribeLoads { row_indexes: Vec<u64> },
     ListEmptyLoads { first_index: usize },
+    DiscardLoads { first_row: u64 },
 }
 
 /// A path to the socket that fits a socket address, which holds only about 100 bytes.
