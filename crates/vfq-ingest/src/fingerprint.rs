@@ -413,7 +413,7 @@ impl FingerprintKey {
         })
     }
 
-    fn hash_words(&self, words: [u64; 2]) -> u64 {
+    pub(crate) fn hash_words(&self, words: [u64; 2]) -> u64 {
         let mut hasher = SipHasher24::new_with_key(&self.0);
         hasher.write(words.map(u64::to_le_bytes).as_flattened());
         hasher.finish()

@@ -35,6 +35,10 @@ pub struct IngestOptions {
     /// What to do with stored records that have other values in the file; by default they are an error
     #[arg(long, value_name = "ACTION")]
     pub changed_rows: Option<ChangedRows>,
+    /// Keep or skip the rows about which an error has asked, with the code that it printed
+    #[arg(long, value_name = "CODE")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub uncertain_rows: Vec<String>,
     /// The field separator of a CSV file; by default it is detected
     #[arg(long, value_name = "CHAR")]
     pub delimiter: Option<Delimiter>,
@@ -248,6 +252,7 @@ impl IngestOptions {
             source: self.source.or(defaults.source),
             repeated_rows: self.repeated_rows.or(defaults.repeated_rows),
             changed_rows: self.changed_rows.or(defaults.changed_rows),
+            uncertain_rows: [defaults.uncertain_rows, self.uncertain_rows].concat(),
             delimiter: self.delimiter.or(defaults.delimiter),
             quotes: self.quotes.or(defaults.quotes),
             footer_lines: self.footer_lines.or(defaults.footer_lines),

@@ -19,9 +19,10 @@ use super::index::HistoryIndex;
 use super::overlap::check_overlap;
 use super::prefix::{Prefix, PrefixFinder};
 use super::profile::{Layout, RowDigests};
-use super::readings::{check_earlier_options, check_time_spellings, find_changed_rows, find_loads};
+use super::readings::{check_earlier_options, check_time_spellings, list_earlier_readings};
+use super::selection::{MatchedRows, Selection};
 use super::versions::find_versions;
-use super::{Declarations, Evidence, FileLoad, History, LoadError, Refusal};
+use super::{Declarations, Evidence, FileLoad, History, LoadError, Refusal, Uncertainty};
 use crate::error::Position;
 use crate::row_hash::{NULL_DATE, hash_rows, list_dates};
 use crate::selection::remove_items;
@@ -29,16 +30,6 @@ use crate::{FileColumns, RepeatedRows, SourceBatch};
 
 /// The number of batches at the end of a file that are kept in memory.
 const KEPT_BATCH_COUNT: usize = 4;
-
-/// The rows of a file that are not appended.
-#[derive(Default)]
-pub struct Selection {
-    /// One entry for each row, or none if no row is omitted.
-    pub is_omitted: Vec<bool>,
-    pub(super) extended_digests: Option<RowDigests>,
-    pub repeated: Option<Evidence>,
-    pub notices: Vec<String>,
-}
 
 /// The matches of one file.
 struct Matches<'a> {
@@ -75,11 +66,11 @@ pub async fn select_rows<L: FileLoad>(
         false => matches.compare_rows(load, index, &layouts).await?,
     };
     let has_changed_rows = matches.match_summaries.contains_key(&MatchKind::ChangedRecord);
-    let mut selection = matches.apply_declarations(load, declarations).await?;
+    let mut selection = matches.apply_declarations(load, index, declarations).await?;
     if let Some(match_summary) = unchecked_keys
         && matches!(declarations.options.repeated_rows, None | Some(RepeatedRows::Skip))
     {
-        let (evidence, _) = match_summary.describe(load, &file.columns).await?;
+        let evidence = match_summary.describe(load).await?;
         return Err(LoadError::Refused(Refusal::UncheckedKeys(evidence).into()));
     }
     if !declarations.keeps_equal_rows() && !declarations.is_independent() {
@@ -117,7 +108,7 @@ async fn check_uncertain_layouts<L: FileLoad>(
         .filter(|&kind| !matches!(decide_omission(kind, declarations, true), Ok(false)));
     match kinds.filter_map(|kind| matches.summarize_kind(kind)).reduce(MatchSummary::merge) {
         Some(repeats) => {
-            let (evidence, _) = repeats.describe(load, &file.columns).await?;
+            let evidence = repeats.describe(load).await?;
             Err(LoadError::Refused(Refusal::UncertainSource(evidence).into()))
         }
         None => Ok(()),
@@ -157,14 +148,12 @@ async fn select_lost_rows<L: FileLoad>(
     for (is_omitted, is_stored) in selection.is_omitted.iter_mut().zip(is_stored) {
         *is_omitted &= is_stored;
     }
-    if let Some(evidence) = &mut selection.repeated {
-        evidence.row_count = selection.is_omitted.iter().filter(|&&is_omitted| is_omitted).count();
-    }
+    selection.recount_repeated_rows();
     Ok(())
 }
 
 /// Refuses a file of a named source if the rows that `selection` adds repeat records that were
-/// loaded without a source.
+/// loaded without a source. Leaves other options set in `load`.
 pub async fn check_new_source<L: FileLoad>(
     load: &mut L,
     index: &HistoryIndex,
@@ -177,23 +166,12 @@ pub async fn check_new_source<L: FileLoad>(
         return Ok(());
     }
     let columns = check_unnamed_loads(load, index, declarations, selection, None).await?;
-    for recorded in index.list_value_options("") {
-        let checking = async {
-            let mut is_changed =
-                find_changed_rows(load, declarations, &columns, "", recorded).await?;
-            remove_items(&mut is_changed, &selection.is_omitted);
-            if is_changed.contains(&true) {
-                let loads = find_loads(load, "", |reading| {
-                    reading.map(|reading| &reading.options) == recorded
-                });
-                let loads = Some(loads.await?);
-                check_unnamed_loads(load, index, declarations, selection, loads).await?;
-            }
-            Ok::<_, LoadError<L::Error>>(())
-        };
-        let result = checking.await;
-        load.set_options(declarations.options.clone());
-        result?;
+    for reading in list_earlier_readings(load, index, declarations, &columns, "").await? {
+        let mut is_changed = reading.find_changed_rows(load, declarations, &columns).await?;
+        remove_items(&mut is_changed, &selection.is_omitted);
+        if is_changed.contains(&true) {
+            check_unnamed_loads(load, index, declarations, selection, Some(reading.loads)).await?;
+        }
     }
     Ok(())
 }
@@ -228,7 +206,7 @@ async fn check_unnamed_loads<L: FileLoad>(
         _ => find_repeats_with_other_key(load, index, &file, selection).await?,
     };
     let Some(repeats) = repeats else { return Ok(file.columns) };
-    let (evidence, _) = repeats.describe(load, &file.columns).await?;
+    let evidence = repeats.describe(load).await?;
     Err(LoadError::Refused(Refusal::RepeatsWithoutSource(evidence).into()))
 }
 
@@ -470,6 +448,7 @@ impl<'a> Matches<'a> {
     async fn apply_declarations<H: History>(
         self,
         history: &mut H,
+        index: &HistoryIndex,
         declarations: &Declarations<'_>,
     ) -> Result<Selection, LoadError<H::Error>> {
         let has_identical_rows = self.match_summaries.contains_key(&MatchKind::Identical)
@@ -496,28 +475,35 @@ impl<'a> Matches<'a> {
                         .filter(|_| is_undecided);
                     let match_summary =
                         others.map(|(_, &other)| other).fold(match_summary, MatchSummary::merge);
-                    let (evidence, new_names) =
-                        match_summary.describe(history, &self.file.columns).await?;
+                    let evidence = match_summary.describe(history).await?;
+                    let new_names =
+                        match_summary.list_new_attributes(history, &self.file.columns).await?;
                     return Err(LoadError::Refused(create_refusal(evidence, new_names).into()));
                 }
             }
         }
-        let repeated = match omitted.values().copied().reduce(MatchSummary::merge) {
-            Some(match_summary) => {
-                Some(match_summary.describe(history, &self.file.columns).await?.0)
-            }
-            None => None,
-        };
-        let is_omitted = self.kinds.into_iter().enumerate().map(|(index, kind)| {
+        let is_omitted = self.kinds.iter().enumerate().map(|(index, kind)| {
             index < self.file.prefix_row_count
                 || kind.is_some_and(|kind| omitted.contains_key(&kind))
         });
-        Ok(Selection {
+        let mut selection = Selection {
             is_omitted: is_omitted.collect(),
             extended_digests: None,
-            repeated,
+            repeated: omitted.values().copied().reduce(MatchSummary::merge),
             notices,
-        })
+        };
+        let kind = MatchKind::RespelledFields;
+        if let Some(&summary) = self.match_summaries.get(&kind)
+            && !omitted.contains_key(&kind)
+            && declarations.options.repeated_rows != Some(RepeatedRows::Keep)
+        {
+            let rows = self.file.prefix_row_count..self.file.row_count;
+            let row_indexes = rows.filter(|&row| self.kinds[row] == Some(kind)).collect();
+            let (cause, rows) =
+                (Uncertainty::RespelledFields, MatchedRows { row_indexes, summary });
+            selection.decide_uncertain_rows(history, index, declarations, cause, rows).await?;
+        }
+        Ok(selection)
     }
 }
 
@@ -530,19 +516,23 @@ impl MatchSummary {
         }
     }
 
-    /// Also returns the names of the attributes of `columns` that the latest stored row lacks.
-    pub async fn describe<H: History>(
+    pub async fn describe<H: History>(self, history: &mut H) -> Result<Evidence, H::Error> {
+        let Self { row_count, first_position, latest_stored_row } = self;
+        let load = history.describe_loads(&[latest_stored_row]).await?.pop().flatten();
+        let file_name = load.map(|load| load.name).unwrap_or_default();
+        Ok(Evidence { row_count, first_position, latest_stored_row, file_name })
+    }
+
+    /// Returns the names of the attributes of `columns` that the latest stored row lacks.
+    async fn list_new_attributes<H: History>(
         self,
         history: &mut H,
         columns: &FileColumns,
-    ) -> Result<(Evidence, Vec<String>), H::Error> {
-        let Self { row_count, first_position, latest_stored_row } = self;
-        let load = history.describe_loads(&[latest_stored_row]).await?.pop().flatten();
-        let (file_name, profile) = load.map(|load| (load.name, load.profile)).unwrap_or_default();
-        let new_names = profile
+    ) -> Result<Vec<String>, H::Error> {
+        let load = history.describe_loads(&[self.latest_stored_row]).await?.pop().flatten();
+        let names = (load.and_then(|load| load.profile))
             .map(|profile| profile.layout.list_missing_attributes(columns, history.attributes()));
-        let evidence = Evidence { row_count, first_position, latest_stored_row, file_name };
-        Ok((evidence, new_names.unwrap_or_default()))
+        Ok(names.unwrap_or_default())
     }
 }
 
@@ -568,12 +558,12 @@ fn decide_omission(
             return Err(|evidence, _| Refusal::PossibleRepeats(evidence));
         }
         (_, Some(Keep)) | (DifferentFields, Some(SkipIdentical)) => false,
-        (RespelledFields, _) if declarations.accepts_spellings() => false,
         (Identical, _) | (_, Some(SkipEqual)) => true,
         // The user says that this file has repeats, and no other rows can be meant.
         (_, Some(Skip)) if !has_identical_rows && !declarations.is_action_saved => true,
         (DifferentFields, _) => return Err(|evidence, _| Refusal::DifferentFields(evidence)),
-        (RespelledFields, _) => return Err(|evidence, _| Refusal::RespelledFields(evidence)),
+        // `--uncertain-rows` has to confirm this.
+        (RespelledFields, _) => false,
         _ => return Err(|evidence, _| Refusal::UnknownFields(evidence)),
     };
     let drops_values = is_omitted && matches!(kind, ChangedRecord | AdditionalValues);
@@ -589,6 +579,7 @@ fn decide_omission(
 fn describe_decision(kind: MatchKind, is_omitted: bool) -> Option<&'static str> {
     match kind {
         MatchKind::SameFields => Some("rows added although they may correct stored rows"),
+        MatchKind::RespelledFields if !is_omitted => None,
         _ if !is_omitted => Some("rows added although stored rows have their values"),
         MatchKind::SameRecord | MatchKind::Identical => None,
         MatchKind::ChangedRecord | MatchKind::AdditionalValues => {

@@ -15,6 +15,7 @@ mod prefix;
 mod profile;
 mod readings;
 mod refusal;
+mod selection;
 mod stored_rows;
 mod versions;
 
@@ -28,11 +29,12 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_rows::{Column, RowBatch};
 
-use self::decision::{Selection, check_new_source, select_rows};
+use self::decision::{check_new_source, select_rows};
 use self::index::HistoryIndex;
 pub use self::profile::FileProfile;
 use self::profile::RowDigests;
-pub use self::refusal::{Evidence, Refusal};
+pub use self::refusal::{Evidence, Refusal, Uncertainty};
+use self::selection::Selection;
 use crate::fingerprint::FingerprintVersion;
 use crate::row_hash::{hash_rows, mix_bits};
 use crate::selection::remove_items;
@@ -146,12 +148,13 @@ impl Declarations<'_> {
             || self.options.repeated_rows == Some(RepeatedRows::Keep) && !self.is_action_saved
     }
 
-    /// Whether the hashes are declared right for this file, although a spelling makes them doubtful.
-    /// `skip-identical` alone does not declare that, since a job passes it for every file.
-    fn accepts_spellings(&self) -> bool {
-        self.has_load_id
-            && self.options.repeated_rows == Some(RepeatedRows::SkipIdentical)
-            && !self.is_action_saved
+    /// Whether a row is a repeat if it has stored values, whatever its timestamps are.
+    fn skips_equal_rows(&self) -> bool {
+        self.options.id_columns.is_empty()
+            && match self.options.repeated_rows {
+                Some(RepeatedRows::Skip) => !self.is_action_saved,
+                action => action == Some(RepeatedRows::SkipEqual),
+            }
     }
 
     /// Whether a row is a new record even if it equals a stored one in every column.
@@ -197,17 +200,15 @@ pub async fn append_new_rows<L: FileLoad>(
 ) -> Result<AppendOutcome, LoadError<L::Error>> {
     let options = declarations.options;
     let selection = run_with_index(load, async |load, index| {
-        if declarations.keeps_every_row() {
-            return Ok(Selection::default());
-        }
-        let selection = match index.list_layouts(options.get_source()).is_empty() {
-            true => Selection::default(),
-            false => select_rows(load, index, declarations).await?,
-        };
-        check_new_source(load, index, declarations, &selection).await?;
-        Ok(selection)
+        let result = compare_file(load, index, declarations).await;
+        load.set_options(options.clone());
+        result
     });
     let Selection { is_omitted, extended_digests, repeated, notices } = selection.await?;
+    let repeated = match repeated {
+        Some(summary) => Some(summary.describe(load).await?),
+        None => None,
+    };
 
     let (mut digests, mut key_hashes) = (RowDigests::default(), Vec::new());
     let mut is_omitted = is_omitted.into_iter();
@@ -301,6 +302,23 @@ impl ReloadChecker {
             && !stored.layout.is_legacy();
         if is_comparable && !is_equal { Err(Refusal::ReloadWithOtherValues) } else { Ok(is_equal) }
     }
+}
+
+/// Selects the rows of the file of `load`. Leaves the options of any earlier load set in it.
+async fn compare_file<L: FileLoad>(
+    load: &mut L,
+    index: &HistoryIndex,
+    declarations: &Declarations<'_>,
+) -> Result<Selection, LoadError<L::Error>> {
+    if declarations.keeps_every_row() {
+        return Ok(Selection::default());
+    }
+    let selection = match index.list_layouts(declarations.options.get_source()).is_empty() {
+        true => Selection::default(),
+        false => select_rows(load, index, declarations).await?,
+    };
+    check_new_source(load, index, declarations, &selection).await?;
+    Ok(selection)
 }
 
 /// Runs `operation` on an index of all loads. A damaged index is rebuilt from the rows.

@@ -5,28 +5,32 @@
 
 use std::collections::BTreeSet;
 
-use chrono::{DateTime, Datelike};
+use chrono::Datelike;
 use rustc_hash::FxHashSet;
 use vfq_core::schema::ValueType;
-use vfq_rows::Column;
+use vfq_core::value::decode_date;
+use vfq_rows::{Column, NULL_INTEGER};
 
 use super::comparison::{Comparison, NewFile, Pass};
-use super::decision::{MatchSummary, Selection, read_new_file};
+use super::decision::{MatchSummary, read_new_file};
 use super::index::HistoryIndex;
 use super::prefix::{Prefix, has_unhashed_time};
-use super::{Declarations, Evidence, FileLoad, History, LoadError, Refusal};
+use super::selection::{MatchedRows, Selection};
+use super::{Declarations, FileLoad, History, LoadError, Refusal, Uncertainty};
 use crate::reading::{Reading, ValueOptions};
 use crate::row_hash::hash_rows;
 use crate::time_spelling::{SpellingConflict, TimeSpelling};
-use crate::{FileColumns, RepeatedRows};
+use crate::{FileColumns, IngestOptions, RepeatedRows};
 
-/// Rows of the file that match stored rows.
-struct MatchedRows {
-    row_indexes: Vec<usize>,
-    summary: MatchSummary,
+/// Loads that would have read the file with other options than its own.
+pub struct EarlierReading {
+    /// The first row of each load.
+    pub loads: FxHashSet<u64>,
+    /// Their options. Each entry applies only if the file is invalid with those before it.
+    fallbacks: Vec<IngestOptions>,
 }
 
-/// Rows of the file that match stored rows under the options of their loads.
+/// Rows of the file that match stored rows in an [`EarlierReading`].
 struct EarlierMatches {
     rows: MatchedRows,
     /// Whether they may be new records of an exporter that has changed its order of day and month.
@@ -41,38 +45,28 @@ pub async fn check_earlier_options<L: FileLoad>(
     columns: &FileColumns,
     selection: &mut Selection,
 ) -> Result<(), LoadError<L::Error>> {
-    for recorded in index.list_value_options(declarations.options.get_source()) {
-        let result =
-            match_with_options(load, index, declarations, columns, recorded, &selection.is_omitted)
-                .await;
-        load.set_options(declarations.options.clone());
-        let Some(EarlierMatches { rows, is_ambiguous }) = result? else { continue };
+    let source = declarations.options.get_source();
+    for reading in list_earlier_readings(load, index, declarations, columns, source).await? {
+        let matches = reading.match_rows(load, index, declarations, columns, &selection.is_omitted);
+        let Some(EarlierMatches { rows, is_ambiguous }) = matches.await? else { continue };
         if is_ambiguous {
-            let flag = declarations.options.repeated_rows.filter(|_| !declarations.is_action_saved);
-            if declarations.accepts_spellings() {
-                let notice = "rows added although they match stored rows in another date order";
-                selection.notices.push(format!("{notice}: {}", rows.summary.row_count));
-                continue;
-            }
-            if matches!(flag, None | Some(RepeatedRows::Keep))
-                || declarations.options.changed_rows.is_none()
-            {
-                let (evidence, _) = rows.summary.describe(load, columns).await?;
-                return Err(LoadError::Refused(Refusal::ChangedDateOrder(evidence).into()));
-            }
-        }
-        if declarations.options.changed_rows.is_none() {
-            let (evidence, _) = rows.summary.describe(load, columns).await?;
+            let cause = Uncertainty::ChangedDateOrder;
+            selection.decide_uncertain_rows(load, index, declarations, cause, rows).await?;
+        } else if declarations.options.changed_rows.is_some() {
+            let notice = "rows skipped that other options have stored";
+            selection.notices.push(format!("{notice}: {}", rows.summary.row_count));
+            selection.omit_rows(rows);
+        } else {
+            let evidence = rows.summary.describe(load).await?;
             return Err(LoadError::Refused(Refusal::ChangedOptions(evidence).into()));
         }
-        omit_rows(load, columns, selection, rows, "rows skipped that other options have stored")
-            .await?;
     }
+    load.set_options(declarations.options.clone());
     Ok(())
 }
 
-/// Refuses a file that has the values of rows whose timestamps cannot be compared with its own,
-/// unless `--repeated-rows` decides. `prefix` is the earlier file that it extends.
+/// Has the user decide about rows that have the values of rows whose timestamps cannot be compared
+/// with their own. `prefix` is the earlier file that their file extends.
 pub async fn check_time_spellings<L: FileLoad>(
     load: &mut L,
     index: &HistoryIndex,
@@ -81,9 +75,6 @@ pub async fn check_time_spellings<L: FileLoad>(
     prefix: Option<&Prefix>,
     selection: &mut Selection,
 ) -> Result<(), LoadError<L::Error>> {
-    if declarations.accepts_spellings() {
-        return Ok(());
-    }
     let (source, own) = (declarations.options.get_source(), &columns.reading);
     let find_conflict = |(stored, has_local_zone): (TimeSpelling, bool)| {
         let has_local_zone = has_local_zone || own.options.has_local_zone();
@@ -104,184 +95,191 @@ pub async fn check_time_spellings<L: FileLoad>(
     let loads = find_loads(load, source, |reading| reading.is_some_and(has_conflict)).await?;
     let certain_row_count = (prefix.filter(|prefix| !loads.contains(&prefix.load.rows.start)))
         .map_or(0, |prefix| prefix.row_count() as usize);
-    let (mut file, _) = read_new_file(load, index, declarations, source, |_| false).await?;
-    (file.compared_loads, file.columns.key) = (Some(loads), None);
-    let (layouts, _) = file.list_layouts(index);
-    let mut comparisons = Comparison::prepare_all(load, index, &layouts, &file).await?;
-    let mut match_values = async |is_selected: &dyn Fn(usize) -> bool| {
-        match_selected_rows(load, &mut comparisons, Pass::Remaining, is_selected).await
-    };
-    let is_omitted = &selection.is_omitted;
-    match_values(&|row| is_omitted[row] && row < certain_row_count).await?;
-    let omitted = match_values(&|row| is_omitted[row] && row >= certain_row_count).await?;
-    let added = match_values(&|row| !is_omitted[row]).await?;
-
-    let action = declarations.options.repeated_rows;
-    let flag = action.filter(|_| !declarations.is_action_saved);
-    // As elsewhere, `skip` decides only if all equal rows are of one kind.
-    if flag == Some(RepeatedRows::SkipEqual)
-        || action == Some(RepeatedRows::SkipEqual) && columns.key.is_none()
-        || flag == Some(RepeatedRows::Skip) && (omitted.is_none() || added.is_none())
-    {
-        if let Some(rows) = added {
-            omit_rows(load, columns, selection, rows, "rows skipped for their values alone")
-                .await?;
-        }
-        return Ok(());
-    }
-    let keeps_rows = flag == Some(RepeatedRows::Keep) || declarations.keeps_equal_rows();
-    let omitted = omitted.filter(|_| conflict == SpellingConflict::FalseMatch);
-    let undecided = omitted.into_iter().chain(added.filter(|_| !keeps_rows));
-    let Some(summary) = undecided.map(|rows| rows.summary).reduce(MatchSummary::merge) else {
-        return Ok(());
-    };
-    let (evidence, _) = summary.describe(load, columns).await?;
-    Err(LoadError::Refused(Refusal::RespelledTimestamps(evidence).into()))
-}
-
-/// Returns the rows that are not omitted, and that the `recorded` options turn into stored records of
-/// the loads with those options. Leaves other options set in `load`.
-async fn match_with_options<L: FileLoad>(
-    load: &mut L,
-    index: &HistoryIndex,
-    declarations: &Declarations<'_>,
-    columns: &FileColumns,
-    recorded: Option<&ValueOptions>,
-    is_omitted: &[bool],
-) -> Result<Option<EarlierMatches>, LoadError<L::Error>> {
-    let (source, current) = (declarations.options.get_source(), &columns.reading.options);
-    let is_changed = find_changed_rows(load, declarations, columns, source, recorded).await?;
-    let is_candidate = |row: usize| is_changed[row] && !is_omitted[row];
-    if !(0..is_changed.len()).any(is_candidate) {
-        return Ok(None);
-    }
-    let loads =
-        find_loads(load, source, |reading| reading.map(|reading| &reading.options) == recorded)
-            .await?;
-    let is_usable =
-        |prefix: &Prefix| loads.contains(&prefix.load.rows.start) && !prefix.load.may_lack_rows;
-    let (file, prefix) = read_new_file(load, index, declarations, source, is_usable).await?;
-    let file = NewFile { compared_loads: Some(loads), ..file };
-    let row_indexes = Vec::from_iter((0..file.prefix_row_count).filter(|&row| !is_omitted[row]));
-    let prefix_rows = prefix.zip(file.first_position).filter(|_| !row_indexes.is_empty()).map(
-        |(prefix, first_position)| {
-            let (row_count, latest_stored_row) = (row_indexes.len(), prefix.load.rows.start);
-            MatchedRows {
-                row_indexes,
-                summary: MatchSummary { row_count, first_position, latest_stored_row },
-            }
-        },
-    );
-    if declarations.keeps_equal_rows() {
-        return Ok(prefix_rows.map(|rows| EarlierMatches { rows, is_ambiguous: false }));
-    }
-    let (layouts, _) = file.list_layouts(index);
-    let mut comparisons = Comparison::prepare_all(load, index, &layouts, &file).await?;
-    // These rows are matched first, so that no other row takes their stored rows.
-    let is_stored = |row: usize| row < file.prefix_row_count || is_omitted[row];
-    let is_selected = |row: usize| is_changed[row] && !is_stored(row);
-    let skips_equal_rows = declarations.options.repeated_rows == Some(RepeatedRows::SkipEqual)
-        && (!declarations.is_action_saved || columns.key.is_none());
-    let (mut rows, mut is_matched) = (Vec::new(), vec![false; file.row_count]);
-    for pass in [Pass::Exact].into_iter().chain(skips_equal_rows.then_some(Pass::Remaining)) {
-        if pass == Pass::Remaining {
-            comparisons.retain_mut(Comparison::prepare_remaining_pass);
-        }
-        let mut match_rows = async |predicate: &dyn Fn(usize) -> bool| {
-            let is_pending = |row: usize| !is_matched[row] && predicate(row);
-            match_selected_rows(load, &mut comparisons, pass, &is_pending).await
+    let (mut omitted, mut added, is_omitted) = (None, None, &selection.is_omitted);
+    if !declarations.skips_equal_rows() {
+        let (mut file, _) = read_new_file(load, index, declarations, source, |_| false).await?;
+        (file.compared_loads, file.columns.key) = (Some(loads), None);
+        let (layouts, _) = file.list_layouts(index);
+        let mut comparisons = Comparison::prepare_all(load, index, &layouts, &file).await?;
+        let mut match_values = async |is_selected: &dyn Fn(usize) -> bool| {
+            match_selected_rows(load, &mut comparisons, Pass::Remaining, is_selected).await
         };
-        let (stored, selected) = (match_rows(&is_stored).await?, match_rows(&is_selected).await?);
-        for &row in stored.iter().chain(&selected).flat_map(|rows| &rows.row_indexes) {
-            is_matched[row] = true;
-        }
-        rows.extend(selected);
+        match_values(&|row| is_omitted[row] && row < certain_row_count).await?;
+        omitted = match_values(&|row| is_omitted[row] && row >= certain_row_count).await?;
+        added = match_values(&|row| !is_omitted[row]).await?;
     }
-    let rows = prefix_rows.into_iter().chain(rows).reduce(|first, second| MatchedRows {
-        row_indexes: [first.row_indexes, second.row_indexes].concat(),
-        summary: first.summary.merge(second.summary),
-    });
-    let is_ambiguous =
-        file.prefix_row_count == 0 && file.columns.reading.options.has_other_date_order(current);
-    Ok(rows.map(|rows| EarlierMatches { rows, is_ambiguous }))
+    let omitted = omitted.filter(|_| conflict == SpellingConflict::FalseMatch);
+    let added = added.filter(|_| !declarations.keeps_equal_rows());
+    for (cause, rows) in
+        [(Uncertainty::LocalTimestamps, omitted), (Uncertainty::RespelledTimestamps, added)]
+    {
+        if let Some(rows) = rows {
+            selection.decide_uncertain_rows(load, index, declarations, cause, rows).await?;
+        }
+    }
+    Ok(())
 }
 
-/// Sets the first valid fallback of the `recorded` options, and returns whether that changes the
-/// values of each row. The result is empty if there is none, or it equals the file's own options.
-pub async fn find_changed_rows<L: FileLoad>(
-    load: &mut L,
-    declarations: &Declarations<'_>,
+/// Groups the loads of `source` by their options, unless those are the ones of `columns`.
+pub async fn list_earlier_readings<H: History>(
+    history: &mut H,
+    index: &HistoryIndex,
+    Declarations { options, .. }: &Declarations<'_>,
     columns: &FileColumns,
     source: &str,
-    recorded: Option<&ValueOptions>,
-) -> Result<Vec<bool>, L::Error> {
-    let (attributes, current) = (&columns.stated_attributes, &columns.reading.options);
-    let fallbacks = match recorded {
-        Some(options) => options.list_fallbacks(current),
-        // The zone of an earlier release is a guess, which only a hash of the time can confirm.
-        None if declarations.options.date_format.as_deref().is_some_and(has_unhashed_time) => {
-            Vec::new()
-        }
-        None => current.without_time_zone().list_fallbacks(current),
-    };
-    // If the stored rows and the file each have a day above 12, the export has changed its order.
-    let is_order_confirmed = recorded.is_some_and(|options| options.has_other_date_order(current))
-        && has_unambiguous_date(load, source, recorded).await?;
-    for options in fallbacks.into_iter().take_while(|options| *options != columns.reading.options) {
-        let options = match is_order_confirmed && options.has_other_date_order(current) {
-            true => options.override_options(declarations.options.clone()),
-            false => options.override_with_fallback(declarations.options, current),
+) -> Result<Vec<EarlierReading>, H::Error> {
+    let (current, mut readings) = (&columns.reading.options, Vec::new());
+    for recorded in index.list_value_options(source) {
+        let earlier = match recorded {
+            Some(recorded) => recorded.clone(),
+            // The zone of an earlier release is a guess, which only a hash of the time can confirm.
+            None if options.date_format.as_deref().is_some_and(has_unhashed_time) => continue,
+            None => current.without_time_zone(),
         };
-        let mut hashes = Vec::new();
-        load.set_options(options.clone());
-        if !load.try_scan_file(|batch| hashes.extend(hash_rows(&batch.rows, attributes))).await? {
+        let fallbacks = earlier.list_fallbacks(current).into_iter();
+        let fallbacks = Vec::from_iter(fallbacks.take_while(|fallback| fallback != current));
+        if fallbacks.is_empty() {
             continue;
         }
-        load.set_options(declarations.options.clone());
-        let (mut hashes, mut is_changed) = (hashes.into_iter(), Vec::new());
-        let scanning = load.scan_file(|batch| {
-            let own_hashes = hash_rows(&batch.rows, attributes).into_iter();
-            is_changed.extend(own_hashes.map(|hash| hashes.next() != Some(hash)));
-        });
-        scanning.await?;
-        load.set_options(options);
-        return Ok(is_changed);
+        let has_options = |reading: Option<&Reading>| reading.map(|own| &own.options) == recorded;
+        let loads = find_loads(history, source, has_options).await?;
+        let confirmed_row_count = match earlier.has_other_date_order(current) {
+            true => count_rows_in_confirmed_order(history, &loads).await?,
+            false => 0,
+        };
+        let (confirmed, other) = loads.into_iter().partition(|&row| row < confirmed_row_count);
+        for (loads, is_confirmed) in [(confirmed, true), (other, false)] {
+            // If the file is invalid in a confirmed order, the export has changed its order since.
+            let override_options = |fallback: ValueOptions| match is_confirmed
+                && fallback.has_other_date_order(current)
+            {
+                true => fallback.override_options((*options).clone()),
+                false => fallback.override_with_fallback(options, current),
+            };
+            let fallbacks = fallbacks.iter().cloned().map(override_options).collect();
+            readings.push(EarlierReading { loads, fallbacks });
+        }
     }
-    Ok(Vec::new())
+    readings.retain(|reading| !reading.loads.is_empty());
+    Ok(readings)
 }
 
-/// Returns whether a load of `source` with the `recorded` options has stored a day above 12.
-async fn has_unambiguous_date<H: History>(
+impl EarlierReading {
+    /// Sets the first valid fallback in `load`, and returns whether that changes the values of each
+    /// row. The result is empty if there is none.
+    pub async fn find_changed_rows<L: FileLoad>(
+        &self,
+        load: &mut L,
+        declarations: &Declarations<'_>,
+        columns: &FileColumns,
+    ) -> Result<Vec<bool>, L::Error> {
+        let (attributes, mut own_hashes) = (&columns.stated_attributes, Vec::new());
+        load.set_options(declarations.options.clone());
+        load.scan_file(|batch| own_hashes.extend(hash_rows(&batch.rows, attributes))).await?;
+        for options in &self.fallbacks {
+            let (mut own_hashes, mut is_changed) = (own_hashes.iter(), Vec::new());
+            load.set_options(options.clone());
+            let scanning = load.try_scan_file(|batch| {
+                let hashes = hash_rows(&batch.rows, attributes);
+                is_changed.extend(hashes.iter().map(|hash| own_hashes.next() != Some(hash)));
+            });
+            if scanning.await? {
+                return Ok(is_changed);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// Returns the rows that are not omitted, and that this reading turns into stored records of its
+    /// loads. Leaves other options set in `load`.
+    async fn match_rows<L: FileLoad>(
+        self,
+        load: &mut L,
+        index: &HistoryIndex,
+        declarations: &Declarations<'_>,
+        columns: &FileColumns,
+        is_omitted: &[bool],
+    ) -> Result<Option<EarlierMatches>, LoadError<L::Error>> {
+        let (source, current) = (declarations.options.get_source(), &columns.reading.options);
+        let is_changed = self.find_changed_rows(load, declarations, columns).await?;
+        if !(0..is_changed.len()).any(|row| is_changed[row] && !is_omitted[row]) {
+            return Ok(None);
+        }
+        let is_usable = |prefix: &Prefix| {
+            self.loads.contains(&prefix.load.rows.start) && !prefix.load.may_lack_rows
+        };
+        let (file, prefix) = read_new_file(load, index, declarations, source, is_usable).await?;
+        let file = NewFile { compared_loads: Some(self.loads), ..file };
+        let row_indexes =
+            Vec::from_iter((0..file.prefix_row_count).filter(|&row| !is_omitted[row]));
+        let mut rows = Vec::new();
+        if let Some((prefix, first_position)) = prefix.zip(file.first_position)
+            && !row_indexes.is_empty()
+        {
+            let (row_count, latest_stored_row) = (row_indexes.len(), prefix.load.rows.start);
+            let summary = MatchSummary { row_count, first_position, latest_stored_row };
+            rows.push(MatchedRows { row_indexes, summary });
+        }
+        let (mut layouts, _) = file.list_layouts(index);
+        layouts.retain(|_| !declarations.keeps_equal_rows());
+        let mut comparisons = Comparison::prepare_all(load, index, &layouts, &file).await?;
+        // These rows are matched first, so that no other row takes their stored rows.
+        let is_stored = |row: usize| row < file.prefix_row_count || is_omitted[row];
+        let is_selected = |row: usize| is_changed[row] && !is_stored(row);
+        let ignores_fields = declarations.options.repeated_rows == Some(RepeatedRows::SkipEqual)
+            && (!declarations.is_action_saved || columns.key.is_none());
+        let mut is_matched = vec![false; file.row_count];
+        for pass in [Pass::Exact].into_iter().chain(ignores_fields.then_some(Pass::Remaining)) {
+            if pass == Pass::Remaining {
+                comparisons.retain_mut(Comparison::prepare_remaining_pass);
+            }
+            let mut match_rows = async |predicate: &dyn Fn(usize) -> bool| {
+                let is_pending = |row: usize| !is_matched[row] && predicate(row);
+                match_selected_rows(load, &mut comparisons, pass, &is_pending).await
+            };
+            let (stored, selected) =
+                (match_rows(&is_stored).await?, match_rows(&is_selected).await?);
+            for &row in stored.iter().chain(&selected).flat_map(|rows| &rows.row_indexes) {
+                is_matched[row] = true;
+            }
+            rows.extend(selected);
+        }
+        let is_ambiguous = file.prefix_row_count == 0
+            && file.columns.reading.options.has_other_date_order(current);
+        let rows = rows.into_iter().reduce(MatchedRows::merge);
+        Ok(rows.map(|rows| EarlierMatches { rows, is_ambiguous }))
+    }
+}
+
+/// Returns the number of rows up to the end of the last of `loads` that has stored a day above 12.
+/// Until that load, the export had the order of day and month with which it was read.
+async fn count_rows_in_confirmed_order<H: History>(
     history: &mut H,
-    source: &str,
-    recorded: Option<&ValueOptions>,
-) -> Result<bool, H::Error> {
+    loads: &FxHashSet<u64>,
+) -> Result<u64, H::Error> {
     let attributes: BTreeSet<_> = (history.attributes().iter())
         .filter(|(_, attribute)| attribute.value_type == ValueType::Date)
         .map(|(id, _)| *id)
         .collect();
-    let is_unambiguous = |days: &i64| {
-        DateTime::from_timestamp(days.saturating_mul(86_400), 0).is_some_and(|date| date.day() > 12)
-    };
-    let first_rows =
-        find_loads(history, source, |reading| reading.map(|reading| &reading.options) == recorded)
-            .await?;
-    let mut is_found = false;
-    for load in history.list_loads(0).await? {
-        if !is_found && first_rows.contains(&load.rows.start) {
-            let scanning = history.scan_rows(load.rows, &attributes, |batch, _| {
-                is_found |= attributes.iter().filter_map(|id| batch.columns.get(id)).any(|column| {
-                    matches!(column, Column::Integers(days) if days.iter().any(is_unambiguous))
-                });
+    let is_unambiguous = |&days: &i64| days != NULL_INTEGER && decode_date(days).day() > 12;
+    let ranges = history.list_loads(0).await?.into_iter().map(|load| load.rows);
+    for rows in ranges.filter(|rows| loads.contains(&rows.start)).rev() {
+        let mut is_found = false;
+        let scanning = history.scan_rows(rows.clone(), &attributes, |batch, _| {
+            is_found |= attributes.iter().filter_map(|id| batch.columns.get(id)).any(|column| {
+                matches!(column, Column::Integers(days) if days.iter().any(is_unambiguous))
             });
-            scanning.await?;
+        });
+        scanning.await?;
+        if is_found {
+            return Ok(rows.end);
         }
     }
-    Ok(is_found)
+    Ok(0)
 }
 
 /// Returns the first row of each load of `source` whose reading satisfies `predicate`.
-pub async fn find_loads<H: History>(
+async fn find_loads<H: History>(
     history: &mut H,
     source: &str,
     predicate: impl Fn(Option<&Reading>) -> bool,
@@ -323,22 +321,4 @@ async fn match_selected_rows<L: FileLoad>(
     });
     scanning.await?;
     Ok(summary.map(|summary| MatchedRows { row_indexes, summary }))
-}
-
-/// Makes `selection` omit `rows` too, and report their number after `notice`.
-async fn omit_rows<H: History>(
-    history: &mut H,
-    columns: &FileColumns,
-    selection: &mut Selection,
-    MatchedRows { row_indexes, mut summary }: MatchedRows,
-    notice: &str,
-) -> Result<(), H::Error> {
-    selection.notices.push(format!("{notice}: {}", summary.row_count));
-    row_indexes.into_iter().for_each(|row| selection.is_omitted[row] = true);
-    if let Some(Evidence { row_count, first_position, latest_stored_row, .. }) = selection.repeated
-    {
-        summary = summary.merge(MatchSummary { row_count, first_position, latest_stored_row });
-    }
-    selection.repeated = Some(summary.describe(history, columns).await?.0);
-    Ok(())
 }

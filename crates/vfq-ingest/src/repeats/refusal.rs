@@ -133,30 +133,39 @@ pub enum Refusal {
     )]
     ChangedOptions(Evidence),
     #[error(
-        "{0} match stored rows if they are read with the earlier order of day and month. If the \
-         export has changed its order, they are new records: pass --repeated-rows skip-identical \
-         and an unused --load-id. If the earlier order was wrong, they were stored with wrong \
-         dates. {RESET_HINT}. To keep the wrong dates and add only the other rows, pass \
-         --repeated-rows skip --changed-rows skip"
+        "{evidence} {cause}. If they are repeats, pass --uncertain-rows {skip_code}. If they are new \
+         records, pass --uncertain-rows {keep_code}. Keep all other flags, including any earlier code"
     )]
-    ChangedDateOrder(Evidence),
+    UncertainRows { evidence: Evidence, cause: Uncertainty, skip_code: String, keep_code: String },
+}
+
+/// The reason that rows may be either repeats or new records. The codes of `--uncertain-rows` cover
+/// the index of the variant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum Uncertainty {
     #[error(
-        "{0} have the values of stored rows, but their timestamps cannot be compared, because only \
-         one file has UTC offsets or their spelling has changed. If only --date-format was added, \
-         or the only change is the Z of UTC times in an unmapped column, pass --repeated-rows \
-         skip-identical and an unused --load-id. If a mapped date gained or lost its Z, remove the \
-         repeated rows from the file first, since their dates can differ. Otherwise, if they are \
-         repeats, pass --repeated-rows skip-equal. If every row is a new record, pass \
-         --repeated-rows keep and, if that is refused too, an unused --source NAME"
+        "differ from stored rows only in the spelling of an unmapped number or boolean, as 12.50 \
+         does from 12.5"
     )]
-    RespelledTimestamps(Evidence),
+    RespelledFields,
     #[error(
-        "{0} differ from stored rows only in the spelling of an unmapped number or boolean, as \
-         12.50 does from 12.5. Pass --repeated-rows skip-equal if they are repeats. If they \
-         are new records, such as with another code, pass --repeated-rows skip-identical and an \
-         unused --load-id"
+        "match stored rows if they are read with the earlier order of day and month. Either that \
+         order was wrong, and they repeat rows that were stored with wrong dates, or the export has \
+         changed its order. {RESET_HINT}"
     )]
-    RespelledFields(Evidence),
+    ChangedDateOrder,
+    #[error(
+        "match stored rows, but their timestamps cannot be compared, because only one file has UTC \
+         offsets and --time-zone is not UTC"
+    )]
+    LocalTimestamps,
+    #[error(
+        "have the values of stored rows, but their timestamps cannot be compared, because only one \
+         file has UTC offsets, or their spelling or --date-format has changed. Read as they are \
+         written, their times or keys differ"
+    )]
+    RespelledTimestamps,
 }
 
 impl fmt::Display for Evidence {

@@ -36,8 +36,8 @@ fn changed_rows_does_not_skip_new_records_in_another_date_order() {
             owner.is_action_saved = true;
             owner.assert_refusal(&input, &format!("{flags} --repeated-rows skip"), CHANGED_ORDER);
             owner.is_action_saved = false;
-            owner.has_load_id = true;
-            assert_eq!(owner.load_file(&input, &format!("{flags} {SKIP_IDENTICAL}")), Ok(1));
+            let flags = owner.add_code(&input, &flags, "keep");
+            assert_eq!(owner.load_file(&input, &flags), Ok(1));
         }
     }
 }
@@ -66,18 +66,16 @@ fn keep_with_a_key_does_not_add_the_overlap_of_a_corrected_date_order() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stored day above 12 hides a load with swapped dates")]
-fn known_issue_corrected_date_order_matches_after_a_load_with_a_day_above_12() {
+fn corrected_date_order_matches_after_a_load_with_a_day_above_12() {
     let [earlier_flags, flags] = ORDER_OPTIONS[0].map(|order| format!("{DATE_KEY} {order}"));
     let mut owner = create_owner(&format_visits("02/D/2025", 20..25), &earlier_flags);
-    assert_eq!(owner.load_file(format_visits("D/03/2025", 1..11), &earlier_flags), Ok(10));
+    let swapped = format_visits("D/03/2025", 1..11) + "P1,,7\n";
+    assert_eq!(owner.load_file(swapped, &earlier_flags), Ok(11));
     owner.file_name = "export-3.csv";
-    let result = owner.load_file(format_visits("D/03/2025", 6..16), &flags);
-    assert_ne!(
-        result,
-        Ok(10),
-        "known issue: a stored day above 12 hides a load with swapped dates"
-    );
+    let input = format_visits("D/03/2025", 6..16);
+    let flags = owner.add_code(&input, &flags, "skip");
+    assert_eq!(owner.load_file(input, &flags), Ok(5));
+    assert_eq!(owner.load_file(format_visits("D/03/2025", 8..18), &flags), Ok(2));
 }
 
 #[test]
@@ -89,22 +87,24 @@ fn earlier_date_order_applies_although_a_day_exceeds_12() {
             let input = format_visits("D/03/2025", 6..16);
             let flags = format!("{key} {order} --repeated-rows skip");
             owner.assert_refusal(&input, &flags, CHANGED_ORDER);
-            assert_eq!(owner.load_file(&input, &format!("{flags} {SKIP_CHANGED}")), Ok(5));
+            let flags = owner.add_code(&input, &flags, "skip");
+            assert_eq!(owner.load_file(&input, &flags), Ok(5));
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a script's flags skip new records in another date order")]
-fn known_issue_constant_flags_keep_new_records_in_another_date_order() {
-    let flags = format!("--repeated-rows skip-identical {SKIP_CHANGED}");
-    let result = create_owner(&format_visits("03/D/2025", 1..32), &flags)
-        .load_file(format_visits("D/04/2025", 3..4), &format!("{flags} --date-order day-first"));
-    assert_ne!(
-        result,
-        Ok(0),
-        "known issue: a script's flags skip new records in another date order"
-    );
+fn constant_flags_keep_new_records_in_another_date_order() {
+    for action in ["skip", "skip-identical", "skip-equal"] {
+        for has_load_id in [false, true] {
+            let flags = format!("--repeated-rows {action} {SKIP_CHANGED}");
+            let owner = create_owner(&format_visits("03/D/2025", 1..32), &flags);
+            let mut owner = MemoryOwner { has_load_id, ..owner };
+            let input = format_visits("D/04/2025", 3..4);
+            let flags = owner.add_code(&input, &format!("{flags} --date-order day-first"), "keep");
+            assert_eq!(owner.load_file(input, &flags), Ok(1));
+        }
+    }
 }
 
 #[test]

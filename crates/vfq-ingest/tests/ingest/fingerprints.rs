@@ -428,12 +428,15 @@ fn count_added_rows(column: &str, values: [&str; 2], flags: &str) -> Result<u64,
 }
 
 #[test]
-fn load_id_with_skip_identical_adds_a_code_that_is_equal_as_a_number() {
+fn keep_code_adds_the_respelled_rows_of_only_one_file() {
     let mut owner = MemoryOwner::with_file("age,code\n7,250.1\n6,1\n", "");
     let input = "age,code\n6,1\n7,250.10\n";
-    owner.assert_refusal(input, SKIP, &["only in the spelling"]);
-    owner.has_load_id = true;
-    assert_eq!(owner.load_file(input, SKIP), Ok(1));
+    let flags = owner.add_code(input, SKIP, "keep");
+    assert_eq!(owner.load_file(input, &flags), Ok(1));
+    assert_eq!(owner.load_file("age,code\n7,250.10\n8,1\n", &flags), Ok(1));
+    for row in ["7,250.100", "6,1.0"] {
+        owner.assert_refusal(format!("age,code\n7,250.10\n{row}\n"), &flags, &["in the spelling"]);
+    }
 }
 
 #[test]
@@ -443,11 +446,13 @@ fn identical_row_is_matched_before_an_earlier_respelled_row() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a job's --load-id accepts every spelling")]
-fn known_issue_job_with_load_ids_refuses_a_respelled_number() {
-    let mut owner = MemoryOwner::with_file("age,fee\n6,1\n", "");
+fn job_with_load_ids_refuses_a_respelled_number() {
+    let mut owner = MemoryOwner::with_file("age,fee\n6,1.50\n7,12.50\n", "");
     owner.has_load_id = true;
-    assert_eq!(owner.load_file("age,fee\n7,12.50\n", SKIP), Ok(1));
-    let result = owner.load_file("age,fee\n7,12.5\n", SKIP);
-    assert_ne!(result, Ok(1), "known issue: a job's --load-id accepts every spelling");
+    let input = "age,fee\n6,1.5\n7,12.5\n8,2.5\n";
+    let flags = owner.add_code(input, SKIP, "skip");
+    assert_eq!(owner.load_file(input, &flags), Ok(1));
+    // The code covers the rest of that overlap, and no other rows.
+    assert_eq!(owner.load_file("age,fee\n7,12.5\n8,2.5\n9,1\n", &flags), Ok(1));
+    owner.assert_refusal("age,fee\n7,12.5\n8,2.50\n", &flags, &["only in the spelling"]);
 }

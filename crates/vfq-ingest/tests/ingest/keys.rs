@@ -192,14 +192,15 @@ fn refuses_a_json_correction_that_omits_a_member() {
 }
 
 #[test]
-fn load_id_with_skip_identical_compares_a_time_without_an_offset_as_utc() {
+fn codes_decide_separately_about_equal_and_different_times() {
     for key in ["", "--id-column seen"] {
         let flags = format!("{key} --time-zone America/Los_Angeles --repeated-rows skip-identical");
         let earlier = "age,seen\n7,2025-03-01T10:00:00\n7,2025-03-01T11:00:00\n";
         let input = "age,seen\n7,2025-03-01T11:00:00Z\n7,2025-03-01T12:00:00Z\n";
         let mut owner = MemoryOwner::with_file(earlier, &flags);
-        owner.assert_refusal(input, &flags, &["timestamps cannot be compared"]);
         owner.has_load_id = true;
+        let flags = owner.add_code(input, &flags, "skip");
+        let flags = owner.add_code(input, &flags, "keep");
         assert_eq!(owner.load_file(input, &flags), Ok(1));
     }
 }

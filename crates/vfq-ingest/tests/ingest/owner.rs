@@ -115,6 +115,14 @@ impl MemoryOwner {
         Ok(row_count)
     }
 
+    /// Returns `flags` with the code for `action` that the refusal of `input` prints.
+    #[track_caller]
+    pub fn add_code(&mut self, input: impl AsRef<[u8]>, flags: &str, action: &str) -> String {
+        let message = self.load_file(input, flags).unwrap_err();
+        let start = message.find(&format!("--uncertain-rows {action}-")).expect(&message);
+        format!("{flags} {}", message[start..].split('.').next().unwrap())
+    }
+
     #[track_caller]
     pub fn assert_refusal(
         &mut self,

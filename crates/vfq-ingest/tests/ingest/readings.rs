@@ -74,15 +74,14 @@ fn key_matches_after_a_change_of_an_option() {
             MemoryOwner::with_file(format_row(column, value), &format!("{key} {earlier_option}"));
         let (input, flags) =
             (format!("age;{column}\n8;{value}\n7;{value}\n"), format!("{key} {option}"));
-        let (expected_texts, action) = match column {
-            "service_date" => (&["order of day and month", "--changed-rows skip"][..], SKIP),
-            _ => (CHANGED_OPTIONS, ""),
+        let flags = if column == "service_date" {
+            owner.assert_refusal(&input, &flags, &["order of day and month"]);
+            owner.add_code(&input, &flags, "skip")
+        } else {
+            owner.assert_refusal(&input, &flags, CHANGED_OPTIONS);
+            format!("{flags} --changed-rows skip")
         };
-        owner.assert_refusal(&input, &flags, expected_texts);
-        assert_eq!(
-            owner.load_file(&input, &format!("{flags} {action} --changed-rows skip")),
-            Ok(1)
-        );
+        assert_eq!(owner.load_file(&input, &flags), Ok(1));
     }
 }
 
@@ -118,15 +117,10 @@ fn local_time_is_not_compared_with_a_time_in_utc() {
                 let mut owner = MemoryOwner::with_file(earlier, &flags);
                 owner.assert_refusal(input, &flags, RESPELLED_TIMESTAMPS);
                 assert_eq!(owner.load_file(input.replace("7;2025", "8;2026"), &flags), Ok(1));
-                let flags = flags.replace(SKIP, "");
-                assert_eq!(
-                    owner.load_file(input, &format!("{flags} --repeated-rows skip-equal")),
-                    Ok(0)
-                );
-                assert_eq!(
-                    owner.load_file(input, &format!("{flags} --repeated-rows keep --source new")),
-                    Ok(1)
-                );
+                for (action, expected_count) in [("skip", 0), ("keep", 1)] {
+                    let flags = owner.add_code(input, &flags, action);
+                    assert_eq!(owner.load_file(input, &flags), Ok(expected_count));
+                }
             }
         }
     }
@@ -170,7 +164,7 @@ fn refuses_to_compare_an_ambiguous_offset_with_another_spelling() {
 }
 
 #[test]
-fn only_a_flag_equates_a_mapped_midnight_with_its_instant_in_utc() {
+fn only_a_code_equates_a_mapped_midnight_with_its_instant_in_utc() {
     let flags = format!("--id-column service_date {ZONE}");
     let mut owner = MemoryOwner::with_file(
         "age,service_date\n6,2025-02-27\n7,2025-03-01T00:00:00-08:00\n",
@@ -178,10 +172,12 @@ fn only_a_flag_equates_a_mapped_midnight_with_its_instant_in_utc() {
     );
     let input = format_row("service_date", "2025-03-01T08:00:00Z");
     owner.assert_refusal(&input, &flags, RESPELLED_TIMESTAMPS);
-    let flags = format!("{flags} --repeated-rows skip-equal");
+    for action in ["skip", "skip-equal", "keep"] {
+        let flags = format!("{flags} --repeated-rows {action}");
+        owner.assert_refusal(&input, &flags, RESPELLED_TIMESTAMPS);
+    }
+    let flags = owner.add_code(&input, &flags, "skip");
     assert_eq!(owner.load_file(&input, &flags), Ok(0));
-    owner.is_action_saved = true;
-    owner.assert_refusal(&input, &flags, RESPELLED_TIMESTAMPS);
 }
 
 #[test]

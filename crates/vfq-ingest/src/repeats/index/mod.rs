@@ -126,7 +126,7 @@ impl HistoryIndex {
         Ok(first_rows)
     }
 
-    fn row_count(&self) -> u64 {
+    pub fn row_count(&self) -> u64 {
         self.runs.last().map_or(0, |run| run.footer.rows.end)
     }
 
