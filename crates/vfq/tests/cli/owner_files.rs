@@ -281,10 +281,10 @@ fn pipe_is_compared_under_the_time_zone_of_an_earlier_load() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a large pipe is read only once")]
-fn known_issue_large_pipe_is_compared_under_the_options_of_an_earlier_load() {
-    let exit_code = pipe_with_new_time_zone(&Clinic::start(), 128);
-    assert_ne!(exit_code, Some(0), "known issue: a large pipe is read only once");
+fn large_pipe_is_compared_under_the_options_of_an_earlier_load() {
+    let clinic = Clinic::start();
+    assert_eq!(pipe_with_new_time_zone(&clinic, 128), Some(2));
+    clinic.wait_for_log("--changed-rows skip");
 }
 
 #[test]

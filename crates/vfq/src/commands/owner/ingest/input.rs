@@ -1,7 +1,7 @@
 //! A data file or a pipe, whose rows can be read more than once.
 
 use std::fs::{File, Metadata};
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, Read, Seek};
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -10,20 +10,18 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use tokio::sync::mpsc;
-use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_ingest::{FileColumns, FingerprintKey, IngestError, IngestOptions, RowReader, SourceBatch};
 use vfq_owner::{ContentHasher, LoadId, OwnerError};
 
+use super::spool::Spool;
 use crate::commands::owner::get_failure_kind;
 use crate::exit::{CommandResult, Failure, FailureKind};
 use crate::output::replace_terminal_line;
 
 /// The number of parsed batches that may wait for the owner.
 const MAX_QUEUED_BATCHES: usize = 2;
-/// A pipe up to this size stays in memory, so that it can be read with the options of earlier loads.
-const MAX_RETAINED_SIZE_BYTES: usize = 64 << 20;
 /// The last bytes of a complete file: a line break in UTF-8 or UTF-16, an object, a footer or Ctrl-Z.
 const COMPLETE_ENDINGS: [&[u8]; 6] = [b"\n", b"\r", b"\n\0", b"}", b"PAR1", b"\x1a"];
 
@@ -72,26 +70,14 @@ enum Source {
         /// Whether nobody has confirmed that its writer has finished.
         is_watched: bool,
     },
-    /// The converted batches of a pipe, in an unnamed temporary file. No unmapped column is written.
-    Spool {
-        file: File,
-        batch_sizes: Vec<usize>,
-        report: Box<ReadReport>,
-        /// The options with which the batches were converted.
-        options: Box<IngestOptions>,
-        /// See [`Pipe::content`].
-        content: Option<Vec<u8>>,
-        /// The invalid row that follows the batches. It does not matter if the bytes are loaded already.
-        error: Option<Arc<IngestError>>,
-    },
+    Pipe(Spool),
 }
 
-/// A reader that remembers how its input ends.
+/// A reader that copies its input to `spool`, and remembers how it ends.
 struct Pipe {
     file: File,
     last_bytes: [u8; 4],
-    /// All bytes so far, unless they exceed [`MAX_RETAINED_SIZE_BYTES`].
-    content: Option<Vec<u8>>,
+    spool: Spool,
 }
 
 impl Read for Pipe {
@@ -101,10 +87,7 @@ impl Read for Pipe {
             self.last_bytes[0] = byte;
             self.last_bytes.rotate_left(1);
         }
-        self.content.take_if(|content| content.len() + size > MAX_RETAINED_SIZE_BYTES);
-        if let Some(content) = &mut self.content {
-            content.extend_from_slice(&buffer[..size]);
-        }
+        self.spool.append_bytes(&buffer[..size])?;
         Ok(size)
     }
 }
@@ -173,34 +156,23 @@ impl Input {
         Ok(Self { name, absolute_name, content_id, source: source.into() })
     }
 
-    /// Reads and converts a pipe to its end.
+    /// Reads a pipe to its end. An invalid row is reported later, since it does not matter if the bytes
+    /// are loaded already.
     pub fn from_pipe(
         OpenFile { file: pipe, name, .. }: OpenFile,
         schema: &Schema,
     ) -> CommandResult<Self> {
         let report_error = |error| report_failure(&name, FailureKind::Usage, error);
-        let mut pipe = Pipe { file: pipe, last_bytes: [0; _], content: Some(Vec::new()) };
+        let spool = Spool::create().context("cannot create a temporary file")?;
+        let mut pipe = Pipe { file: pipe, last_bytes: [0; _], spool };
         let mut hasher = ContentHasher::new(&mut pipe);
-        let mut reader =
+        let error =
             RowReader::from_stream(&mut hasher, &schema.attributes, &schema.options, schema.key)
-                .map_err(report_error)?;
-        let mut file = tempfile::tempfile().context("cannot create a temporary file")?;
-        let (mut batch_sizes, mut error) = (Vec::new(), None);
-        for batch in &mut reader {
-            let bytes = match batch {
-                Ok(batch) => encode(&batch),
-                Err(error @ (IngestError::Io(_) | IngestError::RowTooLarge { .. })) => {
-                    return Err(report_error(error));
-                }
-                Err(row_error) => {
-                    error = Some(Arc::new(row_error));
-                    break;
-                }
-            };
-            file.write_all(&bytes).context("cannot write the rows to a temporary file")?;
-            batch_sizes.push(bytes.len());
+                .map_err(report_error)?
+                .find_map(Result::err);
+        if let Some(error @ (IngestError::Io(_) | IngestError::RowTooLarge { .. })) = error {
+            return Err(report_error(error));
         }
-        let report = Box::new(ReadReport::new(reader));
         let content_id = hasher.finish()?;
         if error.is_none() && !ends_after_row(&pipe.last_bytes) {
             let error = anyhow!(
@@ -209,8 +181,7 @@ impl Input {
             );
             return Err(report_failure(&name, FailureKind::Usage, error));
         }
-        let (options, content) = (Box::new(schema.options.clone()), pipe.content);
-        let source = Source::Spool { file, batch_sizes, report, options, content, error };
+        let source = Source::Pipe(pipe.spool);
         Ok(Self { absolute_name: name.clone(), name, content_id, source: source.into() })
     }
 
@@ -240,16 +211,22 @@ impl Input {
         Ok(result)
     }
 
-    /// Whether the input is a regular file whose first lines, for any of `line_counts`, have `content_id`.
+    /// Whether the first lines of the input, for any of `line_counts`, have `content_id`.
     pub async fn starts_with_content(
         &self,
         content_id: LoadId,
         line_counts: Range<u64>,
     ) -> CommandResult<bool> {
-        let Source::File { file, .. } = &*self.source else { return Ok(false) };
-        let mut file = file.try_clone()?;
-        file.rewind()?;
-        let search = move || ContentHasher::new(file).has_prefix(content_id, line_counts);
+        let source = self.source.clone();
+        let search = move || match &*source {
+            Source::File { file, .. } => {
+                (&*file).rewind()?;
+                ContentHasher::new(file).has_prefix(content_id, line_counts)
+            }
+            Source::Pipe(spool) => {
+                ContentHasher::new(spool.open_reader()).has_prefix(content_id, line_counts)
+            }
+        };
         let result = tokio::task::spawn_blocking(search).await?;
         result.map_err(|error| report_failure(&self.name, FailureKind::Other, error))
     }
@@ -287,24 +264,12 @@ impl Source {
                 *report = ReadReport::new(reader);
                 result
             }
-            Self::Spool { options: spooled_options, content: Some(content), .. }
-                if **spooled_options != *options =>
-            {
-                let mut reader = RowReader::from_stream(&content[..], attributes, options, *key)?;
+            Self::Pipe(spool) => {
+                let mut reader =
+                    RowReader::from_stream(spool.open_reader(), attributes, options, *key)?;
                 let result = reader.try_for_each(|batch| send_batch(batch?));
                 *report = ReadReport::new(reader);
                 result
-            }
-            Self::Spool { file, batch_sizes, report: spooled_report, error, .. } => {
-                report.clone_from(spooled_report);
-                let mut file = file;
-                file.rewind()?;
-                for &size_bytes in batch_sizes {
-                    let mut bytes = vec![0; size_bytes];
-                    file.read_exact(&mut bytes)?;
-                    send_batch(decode(&bytes)?)?;
-                }
-                error.clone().map_or(Ok(()), |error| Err(error.into()))
             }
         }
     }

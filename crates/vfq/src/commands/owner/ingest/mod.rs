@@ -3,6 +3,7 @@
 
 mod history;
 mod input;
+mod spool;
 
 use std::cell::Cell;
 use std::io::{self, Write};
@@ -92,17 +93,15 @@ impl Arguments {
         let create_schema = |attributes| Schema { attributes, options: options.clone(), key };
         let file = OpenFile::open(&self.data_file)?;
         file.exit_on_decoder_panic();
-        let mut pipe_attributes = None;
         let input = if file.is_regular() {
             Input::from_regular_file(file, self.expected_version.clone())?
         } else {
             // No connection stays open while the pipe is read, since its writer can take hours.
             let attributes = self.publish.control_owner(begin_empty_load).await?;
-            pipe_attributes = Some(attributes.clone());
             Input::from_pipe(file, &create_schema(attributes))?
         };
         let has_restored_rows = &Cell::new(false);
-        let run_attempt = async |client: &mut ControlClient| {
+        let run_attempt = async |client: &mut ControlClient| -> CommandResult {
             let load_id = self.load_id.as_deref().map_or(input.content_id, LoadId::from_label);
             let (schema, report) = (create_schema(Vec::new()), ReadReport::default());
             let mut load = InputLoad {
@@ -118,16 +117,9 @@ impl Arguments {
                 // From here on the owner admits no other load, so the earlier files cannot change.
                 let (attributes, duplicate) =
                     begin_load(load.client, load_id, &input.absolute_name).await?;
-                let is_outdated = pipe_attributes.as_ref().is_some_and(|read| *read != attributes);
-                if is_outdated && duplicate.is_none() {
-                    let error = anyhow!(
-                        "the owner's attributes changed while it was read; repeat the load"
-                    );
-                    return Err(input.report_error(error));
-                }
                 load.schema.attributes = attributes;
                 match find_gap(load.client, duplicate.as_ref()).await? {
-                    Some(gap) if can_fill_gap && !is_outdated => {
+                    Some(gap) if can_fill_gap => {
                         if duplicate.is_none()
                             && self.create_declarations(&input, &load.schema).keeps_every_row()
                         {
