@@ -8,7 +8,6 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 
-use jiff::tz::TimeZone;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::{SipHasher13, SipHasher24};
@@ -27,6 +26,7 @@ use crate::notation::Notation;
 use crate::number::is_scientific_integer;
 use crate::row_hash::hash_rows;
 use crate::time_spelling::SpellingRecorder;
+use crate::time_zone::SiteZone;
 use crate::value::is_null_marker;
 
 /// In a fingerprint of release 0.1.0, the bits that depend only on the identifiers and the values.
@@ -170,7 +170,7 @@ pub(crate) struct FieldHasher {
     /// Whether the fields are the bytes of timestamps, which other formats have as text.
     pub has_binary_values: bool,
     /// The zone to which the timestamps of a mapped date are converted.
-    pub zone: Option<TimeZone>,
+    pub zone: Option<SiteZone>,
     /// Present if the column belongs to the key.
     pub key_column: Option<KeyColumn>,
     /// Present if the column takes part in identifying a record.
@@ -500,14 +500,17 @@ impl FieldHasher {
                 })
         };
         let canonical = canonicalize_content(text);
-        if let Some(recorder) = &self.spelling_recorder
-            && self.key_column.is_none()
-        {
-            recorder.add_text(text, matches!(canonical, Cow::Owned(_)));
+        let is_by_value = matches!(canonical, Cow::Owned(_));
+        let is_bare_date = self.is_date && is_by_value && is_midnight(&canonical);
+        match self.spelling_recorder.as_ref().filter(|_| self.key_column.is_none()) {
+            Some(recorder) if !self.is_date => recorder.add_text(text, is_by_value),
+            Some(recorder) if is_by_value => recorder.add_date_value(text, is_bare_date),
+            Some(recorder) => recorder.add_date_text(text),
+            None => {}
         }
         match canonical {
             Cow::Borrowed(_) => text_hash.unwrap_or_else(|| self.hash_field(text)),
-            Cow::Owned(value) if self.is_date && is_midnight(&value) => 0,
+            Cow::Owned(_) if is_bare_date => 0,
             Cow::Owned(value) => self.hash_field(&value),
         }
     }
@@ -596,7 +599,7 @@ impl FieldHasher {
             {
                 recorder.add_ambiguous_offset()
             }
-            (Some(recorder), ColumnUse::Date) => recorder.add_key_date(key, term == 0),
+            (Some(recorder), ColumnUse::Date) => recorder.add_date_value(key, term == 0),
             (Some(recorder), ColumnUse::Unmapped) => {
                 recorder.add_text(key, matches!(canonical, Cow::Owned(_)));
             }

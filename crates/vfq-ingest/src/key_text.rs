@@ -5,13 +5,12 @@
 use std::borrow::Cow;
 
 use chrono::{NaiveDate, NaiveTime, TimeDelta};
-use jiff::tz::TimeZone;
 
 use crate::date::{ParsedDate, Precision, parse_date, parse_date_with_format};
 use crate::error::ValueError;
 use crate::notation::Notation;
 use crate::time_zone::{
-    UTC_NAMES, convert_timestamp, parse_format_fields, parse_offset_seconds, split_time,
+    SiteZone, UTC_NAMES, convert_timestamp, parse_format_fields, parse_offset_seconds, split_time,
 };
 
 const ISO_DATE_SIZE_BYTES: usize = "2024-12-31".len();
@@ -112,7 +111,7 @@ pub(crate) fn count_shift_days(
     text: &str,
     format: Option<&str>,
     notation: Option<Notation>,
-    site_zone: &TimeZone,
+    site_zone: &SiteZone,
 ) -> Option<i64> {
     let written = match format {
         Some(format) => parse_date_with_format(text, format),

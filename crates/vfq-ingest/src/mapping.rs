@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use jiff::tz::TimeZone;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
 
@@ -13,6 +12,7 @@ use crate::fingerprint::{
 };
 use crate::notation::Notation;
 use crate::time_spelling::SpellingCollector;
+use crate::time_zone::SiteZone;
 use crate::{IngestOptions, Setting};
 
 /// An attribute and the name of the column that supplies it.
@@ -35,7 +35,7 @@ pub(crate) struct Mapping {
     pub id_columns: Vec<String>,
     date_format: Option<String>,
     date_notation: Option<Notation>,
-    zone: Option<TimeZone>,
+    zone: Option<SiteZone>,
     /// Covers the columns of the key or, without one, all hashed columns.
     pub time_spellings: SpellingCollector,
 }

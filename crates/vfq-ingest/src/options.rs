@@ -8,6 +8,7 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::error::IngestError;
+use crate::time_zone::SiteZone;
 
 /// How to read one data file. The default detects everything.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
@@ -108,6 +109,10 @@ pub struct IngestOptions {
     #[arg(skip)]
     #[serde(skip)]
     pub fallback_options: Option<Box<Self>>,
+    /// While a file is compared with times in UTC, whether its times without an offset are in UTC too.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub assumes_utc: bool,
 }
 
 /// An option for one attribute. Parses from `ATTRIBUTE=VALUE`.
@@ -276,14 +281,16 @@ impl IngestOptions {
                 || defaults.allow_unterminated_line,
             required_attributes: &defaults.required_attributes | &self.required_attributes,
             fallback_options: self.fallback_options,
+            assumes_utc: self.assumes_utc,
         }
     }
 
-    pub(crate) fn find_time_zone(&self) -> Result<Option<TimeZone>, IngestError> {
+    pub(crate) fn find_time_zone(&self) -> Result<Option<SiteZone>, IngestError> {
         let find_zone = |name: &String| {
             TimeZone::get(name).map_err(|_| IngestError::UnknownTimeZone(name.clone()))
         };
-        self.time_zone.as_ref().map(find_zone).transpose()
+        let zone = self.time_zone.as_ref().map(find_zone).transpose()?;
+        Ok(zone.map(|zone| SiteZone { zone, assumes_utc: self.assumes_utc }))
     }
 
     /// Returns the declared source, or an empty text.

@@ -6,7 +6,7 @@ use chrono::format::{Item, Numeric, StrftimeItems};
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::encode;
 
-use crate::time_spelling::TimeSpelling;
+use crate::time_spelling::{SpellingConflict, TimeSpelling};
 use crate::{
     DateOrder, DecimalSeparator, IngestOptions, Int96Zone, Replacement, Rounding, SentinelDates,
     Setting,
@@ -37,6 +37,21 @@ pub(crate) struct ValueOptions {
     /// The attribute, text and value of each `--null` and `--value`, or `None` if they are too large.
     /// An empty value is NULL, and a later entry overrides an earlier one.
     replacements: Option<Vec<[String; 3]>>,
+}
+
+impl Reading {
+    /// Returns the worst conflict with the `spellings` of a file that was read with `options`.
+    pub fn find_conflict<'a>(
+        &self,
+        spellings: impl IntoIterator<Item = &'a TimeSpelling>,
+        options: &ValueOptions,
+    ) -> Option<SpellingConflict> {
+        let find_conflict = |&other| {
+            let mut spellings = self.time_spellings.iter();
+            spellings.find_map(|own| own.find_conflict(other, [&self.options, options]))
+        };
+        spellings.into_iter().filter_map(find_conflict).max()
+    }
 }
 
 impl ValueOptions {
@@ -117,6 +132,12 @@ impl ValueOptions {
     /// Whether both have an order of day and month, and those differ.
     pub fn has_other_date_order(&self, other: &Self) -> bool {
         self.find_date_order().zip(other.find_date_order()).is_some_and(|(own, other)| own != other)
+    }
+
+    /// Whether the options show that two files spell their dates differently.
+    pub fn has_other_date_spelling(&self, other: &Self) -> bool {
+        let formats = self.date_format.as_ref().zip(other.date_format.as_ref());
+        formats.is_some_and(|(own, other)| own != other) || self.has_other_date_order(other)
     }
 
     fn find_date_order(&self) -> Option<DateOrder> {

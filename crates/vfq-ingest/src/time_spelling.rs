@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use serde::{Deserialize, Serialize};
 
 use crate::fingerprint::has_nonzero_digit;
+use crate::reading::ValueOptions;
 
 // Profiles store these bits.
 const LOCAL: u8 = 1;
@@ -15,8 +16,14 @@ const UTC: u8 = 1 << 1;
 const OFFSET: u8 = 1 << 2;
 /// An offset that may be a sequence number or the end of a range, and so is hashed as text.
 const AMBIGUOUS_OFFSET: u8 = 1 << 3;
-/// A midnight with an offset in a mapped key, which is hashed as its bare date.
-const OFFSET_MIDNIGHT: u8 = 1 << 4;
+/// A mapped midnight with `Z` or an offset, which is hashed as its bare date.
+const ZONED_MIDNIGHT: u8 = 1 << 4;
+// Without a key, a mapped time that is not in ISO spelling is hashed as text.
+const TEXT_WITH_MINUTES: u8 = 1 << 5;
+const TEXT_WITH_SECONDS: u8 = 1 << 6;
+/// Such a text with letters, as in `PM`, or without a colon.
+const OTHER_TEXT: u8 = 1 << 7;
+const TEXT_KINDS: u8 = TEXT_WITH_MINUTES | TEXT_WITH_SECONDS | OTHER_TEXT;
 
 /// The kinds of timestamp in one column of one file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,17 +54,28 @@ pub(crate) struct SpellingRecorder {
 }
 
 impl TimeSpelling {
-    /// Compares columns of two files. `has_local_zone` is true if either declares a zone other than UTC.
-    pub fn find_conflict(self, other: Self, has_local_zone: bool) -> Option<SpellingConflict> {
-        if self.name_hash != other.name_hash || self.kinds & other.kinds != 0 {
+    /// Compares columns of two files, which were read with `options`.
+    pub fn find_conflict(
+        self,
+        other: Self,
+        options: [&ValueOptions; 2],
+    ) -> Option<SpellingConflict> {
+        let (kinds, shared_kinds) = (self.kinds | other.kinds, self.kinds & other.kinds);
+        let has_kinds = |mask: u8| kinds & mask == mask;
+        if self.name_hash != other.name_hash {
             return None;
         }
-        let kinds = self.kinds | other.kinds;
-        if has_local_zone && kinds & LOCAL != 0 {
+        let can_miss_match = if kinds & TEXT_KINDS != 0 {
+            (kinds ^ shared_kinds) & TEXT_KINDS != 0
+                || options[0].has_other_date_spelling(options[1])
+        } else if shared_kinds & !ZONED_MIDNIGHT != 0 {
+            false
+        } else if has_kinds(LOCAL) && options.into_iter().any(ValueOptions::has_local_zone) {
             return Some(SpellingConflict::FalseMatch);
-        }
-        let loses_offset = kinds & OFFSET_MIDNIGHT != 0 && kinds & UTC != 0;
-        (loses_offset || kinds & AMBIGUOUS_OFFSET != 0).then_some(SpellingConflict::MissedMatch)
+        } else {
+            has_kinds(AMBIGUOUS_OFFSET) || has_kinds(ZONED_MIDNIGHT | UTC | OFFSET)
+        };
+        can_miss_match.then_some(SpellingConflict::MissedMatch)
     }
 }
 
@@ -85,7 +103,7 @@ impl SpellingRecorder {
     /// Adds `field` if it is an ISO timestamp. `is_by_value` is false if it is hashed as text.
     #[inline]
     pub fn add_text(&self, field: &[u8], is_by_value: bool) {
-        if let [_, _, _, _, b'-', _, _, b'-', _, _, b' ' | b'T', ..] = field
+        if has_iso_date(field)
             && let Some((kind, is_midnight)) = self.classify_time(field)
         {
             self.add_kinds(match (is_by_value, kind) {
@@ -97,10 +115,24 @@ impl SpellingRecorder {
         }
     }
 
-    /// Adds the `field` of a mapped date in the key. `is_bare_date` is true if it is hashed as one.
-    pub fn add_key_date(&self, field: &[u8], is_bare_date: bool) {
+    /// Adds the `field` of a mapped date that has a time of day and is hashed as text.
+    pub fn add_date_text(&self, field: &[u8]) {
+        if has_iso_date(field) || !has_nonzero_digit(field) {
+            return self.add_text(field, false);
+        }
+        let kind = match memchr::memchr_iter(b':', field).count() {
+            0 => OTHER_TEXT,
+            1 => TEXT_WITH_MINUTES,
+            _ => TEXT_WITH_SECONDS,
+        };
+        let has_letters = field.iter().any(u8::is_ascii_alphabetic);
+        self.add_kinds(if has_letters { kind | OTHER_TEXT } else { kind });
+    }
+
+    /// Adds the `field` of a mapped date that is hashed by value, as a bare date if `is_bare_date`.
+    pub fn add_date_value(&self, field: &[u8], is_bare_date: bool) {
         self.add_kinds(match self.classify_time(field) {
-            Some((OFFSET, _)) if is_bare_date => OFFSET | OFFSET_MIDNIGHT,
+            Some((kind @ (UTC | OFFSET), _)) if is_bare_date => kind | ZONED_MIDNIGHT,
             Some((kind, _)) if !is_bare_date => kind,
             _ => 0,
         });
@@ -131,4 +163,8 @@ impl SpellingRecorder {
             self.kinds.fetch_or(kinds, Ordering::Relaxed);
         }
     }
+}
+
+fn has_iso_date(field: &[u8]) -> bool {
+    matches!(field, [_, _, _, _, b'-', _, _, b'-', _, _, b' ' | b'T', ..])
 }

@@ -10,6 +10,14 @@ use crate::error::ValueError;
 
 pub(crate) const UTC_NAMES: [&str; 3] = ["Z", "UTC", "GMT"];
 
+/// The `--time-zone` of a file.
+#[derive(Clone)]
+pub(crate) struct SiteZone {
+    pub zone: TimeZone,
+    /// See [`crate::IngestOptions::assumes_utc`].
+    pub assumes_utc: bool,
+}
+
 /// Returns the date of `instant` in `zone`.
 pub(crate) fn get_local_date(instant: Timestamp, zone: &TimeZone) -> Option<ParsedDate> {
     let local = zone.to_datetime(instant);
@@ -18,12 +26,12 @@ pub(crate) fn get_local_date(instant: Timestamp, zone: &TimeZone) -> Option<Pars
 }
 
 /// Returns the date in `site_zone` of the timestamp `text`, which has the `written` date and any
-/// strftime `format`. A timestamp that names no zone is in local time.
+/// strftime `format`. A timestamp that names no zone is in local time, unless `assumes_utc`.
 pub(crate) fn convert_timestamp(
     text: &str,
     written: ParsedDate,
     format: Option<&str>,
-    site_zone: &TimeZone,
+    SiteZone { zone: site_zone, assumes_utc }: &SiteZone,
 ) -> Result<ParsedDate, ValueError> {
     let fields = parse_format_fields(text, format);
     let (time, zone_text) = split_time(text).unzip();
@@ -49,7 +57,7 @@ pub(crate) fn convert_timestamp(
         None if has_offset && (is_utc || name.is_empty()) => {
             parse_offset_seconds(suffix.trim_start()).and_then(create_fixed_zone)
         }
-        None if is_utc => Some(TimeZone::UTC),
+        None if is_utc || name.is_empty() && *assumes_utc => Some(TimeZone::UTC),
         None if name.is_empty() => return Ok(written),
         // An abbreviation such as `CST` names several zones, so only the site's own is accepted.
         None => {

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 
-use jiff::tz::TimeZone;
 use rust_decimal::Decimal;
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::schema::spelling::{SpellingError, normalize_text};
@@ -21,7 +20,7 @@ use crate::notation::Notation;
 use crate::notice::Conversion;
 use crate::number::{interpret_number, is_scientific_integer, parse_number};
 use crate::options::{Delimiter, IngestOptions, Rounding, SentinelDates, select_settings};
-use crate::time_zone::{convert_timestamp, get_local_date};
+use crate::time_zone::{SiteZone, convert_timestamp, get_local_date};
 
 /// How databases, spreadsheets, R, SAS, SPSS and Python write NULL. Case is ignored.
 const NULL_MARKERS: [&str; 12] =
@@ -42,7 +41,7 @@ pub(crate) struct ValueParser {
     typed_replacements: HashMap<Decimal, Option<String>>,
     rounding: Option<Rounding>,
     date_format: Option<String>,
-    zone: Option<TimeZone>,
+    zone: Option<SiteZone>,
     sentinel_dates: Option<SentinelDates>,
     is_service_date: bool,
     notation: Option<Notation>,
@@ -56,7 +55,7 @@ impl ValueParser {
     pub fn new(
         column @ MappedColumn { attribute, attribute_id, .. }: &MappedColumn,
         options: &IngestOptions,
-        zone: Option<TimeZone>,
+        zone: Option<SiteZone>,
         delimiter: Option<u8>,
     ) -> Self {
         let nulls = select_settings(&options.nulls, &attribute.name).map(|text| (text, ""));
@@ -315,7 +314,7 @@ impl ValueParser {
         };
         let Some(zone) = &self.zone else { return parse_written() };
         let keeps_sentinels = self.sentinel_dates == Some(SentinelDates::Keep);
-        if let Some(parsed) = text.parse().ok().and_then(|instant| get_local_date(instant, zone)) {
+        if let Some(parsed) = text.parse().ok().and_then(|time| get_local_date(time, &zone.zone)) {
             let is_sentinel =
                 |written: &ParsedDate| !keeps_sentinels && is_sentinel_date(written.date, true);
             return Ok(parse_date(text, None).ok().filter(is_sentinel).unwrap_or(parsed));

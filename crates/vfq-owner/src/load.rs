@@ -69,22 +69,24 @@ impl<R: Read> ContentHasher<R> {
     /// with or without their last line break. A bare `\r` counts as a line toward the lower bound.
     pub fn has_prefix(mut self, id: LoadId, line_counts: Range<u64>) -> io::Result<bool> {
         let (mut content, mut line) = (BufReader::new(self.content), Vec::new());
-        let mut bare_return_count = 0;
-        for line_count in 1..line_counts.end {
+        let mut line_number = 1;
+        for _ in 1..line_counts.end {
             line.clear();
             if content.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? == 0 {
                 break;
             }
-            let ([text @ .., b'\r', b'\n'] | [text @ .., b'\n'] | text) = &line[..];
-            let bytes = text.strip_suffix(b"\r").unwrap_or(text).iter();
-            bare_return_count += bytes.map(|&byte| u64::from(byte == b'\r')).sum::<u64>();
-            for part in [text, &line[text.len()..]] {
-                self.hasher.update(part);
-                if line_count + bare_return_count >= line_counts.start
-                    && self.hasher.finalize() == id.0.0
-                {
-                    return Ok(true);
+            let mut remainder = &line[..];
+            for part in line.split_inclusive(|&byte| byte == b'\r') {
+                let ([text @ .., b'\n' | b'\r'] | text) = part;
+                for bytes in [text, &part[text.len()..]] {
+                    self.hasher.update(bytes);
+                    if line_number >= line_counts.start && self.hasher.finalize() == id.0.0 {
+                        return Ok(true);
+                    }
                 }
+                remainder = &remainder[part.len()..];
+                let is_line_end = text.len() < part.len() && !matches!(remainder, b"\n" | b"\r\n");
+                line_number += u64::from(is_line_end);
             }
         }
         Ok(false)

@@ -17,6 +17,7 @@ mod readings;
 mod refusal;
 mod selection;
 mod stored_rows;
+mod timestamps;
 mod versions;
 
 use std::collections::BTreeSet;
@@ -36,8 +37,10 @@ use self::profile::RowDigests;
 pub use self::refusal::{Evidence, Refusal, Uncertainty};
 use self::selection::Selection;
 use crate::fingerprint::FingerprintVersion;
+use crate::reading::Reading;
 use crate::row_hash::{hash_rows, mix_bits};
 use crate::selection::remove_items;
+use crate::time_spelling::SpellingConflict;
 use crate::{FileColumns, FingerprintKey, IngestOptions, RepeatedRows, SourceBatch};
 
 /// A load that the owner has committed.
@@ -53,6 +56,18 @@ pub struct EarlierLoad {
     pub history_digest: u64,
     /// Whether it omitted rows of its file as repeats, and stored rows have been lost since.
     pub may_lack_rows: bool,
+}
+
+impl EarlierLoad {
+    fn get_reading(&self) -> Option<&Reading> {
+        self.profile.as_ref()?.reading.as_ref()
+    }
+
+    /// Compares the kinds of its timestamps with those of `reading`.
+    fn find_conflict(&self, reading: &Reading) -> Option<SpellingConflict> {
+        let own = self.get_reading()?;
+        reading.find_conflict(&own.time_spellings, &own.options)
+    }
 }
 
 /// An owner's loads before its first missing row. They must not change while this is in use.

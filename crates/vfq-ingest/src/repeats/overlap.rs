@@ -42,11 +42,18 @@ pub async fn check_overlap<L: FileLoad>(
             let earlier = earlier.filter(|earlier| earlier.rows.start == first_row)?;
             (earlier.profile.as_ref()?.layout == *layout).then_some(earlier)
         });
-        let candidates = Vec::from_iter(candidates);
-        if let Some((earlier, row_count)) = find_equal_load(load, file, layout, candidates).await? {
-            let (latest_stored_row, file_name) = (earlier.rows.start, earlier.name);
-            let evidence = Evidence { row_count, first_position, latest_stored_row, file_name };
-            return Err(LoadError::Refused(Refusal::PossibleVersion(evidence).into()));
+        let has_comparable_fields = |earlier: &EarlierLoad| {
+            layout.get_field_names_hash() == Some(file.columns.unmapped_names_hash)
+                && earlier.find_conflict(&file.columns.reading).is_none()
+        };
+        let (comparable, other) = candidates.partition(has_comparable_fields);
+        for (candidates, field_mask) in [(comparable, !SPELLING_MASK), (other, 0)] {
+            let overlap = find_equal_load(load, file, layout, candidates, field_mask).await?;
+            if let Some((earlier, row_count)) = overlap {
+                let (latest_stored_row, file_name) = (earlier.rows.start, earlier.name);
+                let evidence = Evidence { row_count, first_position, latest_stored_row, file_name };
+                return Err(LoadError::Refused(Refusal::PossibleVersion(evidence).into()));
+            }
         }
     }
     Ok(())
@@ -74,18 +81,17 @@ async fn read_first_new_row<L: FileLoad>(
 }
 
 /// Returns the first of `candidates`, which have `layout`, that overlaps `file`, and the number of
-/// equal rows.
+/// equal rows. Field hashes are compared under `field_mask`.
 async fn find_equal_load<L: FileLoad>(
     load: &mut L,
     file: &NewFile,
     layout: &Layout,
     candidates: Vec<EarlierLoad>,
+    field_mask: u64,
 ) -> Result<Option<(EarlierLoad, usize)>, L::Error> {
     if candidates.is_empty() {
         return Ok(None);
     }
-    let has_same_columns = layout.get_field_names_hash() == Some(file.columns.unmapped_names_hash);
-    let field_mask = if has_same_columns { !SPELLING_MASK } else { 0 };
     let hash_with_fields = |rows: &RowBatch, field_hashes: &[u64]| {
         let hashes = hash_rows(rows, &layout.attributes).into_iter().zip(field_hashes);
         Vec::from_iter(hashes.map(|(hash, fields)| hash ^ (fields & field_mask)))
@@ -117,8 +123,7 @@ async fn find_equal_load<L: FileLoad>(
         let is_unterminated = new_hashes.len() == row_count
             && file.columns.reading.has_unterminated_line
             || stored_row_count == row_count
-                && (earlier.profile.as_ref().and_then(|profile| profile.reading.as_ref()))
-                    .is_some_and(|reading| reading.has_unterminated_line);
+                && earlier.get_reading().is_some_and(|reading| reading.has_unterminated_line);
         let min_equal_count = row_count.saturating_sub(1).max(match may_be_version {
             // Files that already differ in their second rows share too little to assume that.
             true if file.prefix_row_count == 0 && row_count > 1 && !is_unterminated => 2,

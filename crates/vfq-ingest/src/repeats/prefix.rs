@@ -141,7 +141,6 @@ impl<'a> PrefixFinder<'a> {
         for file in files.into_iter().flatten().filter(is_usable) {
             let row_count = file.row_count();
             if row_count > prefix.as_ref().map_or(0, Prefix::row_count)
-                && row_count <= digests.row_count
                 && file.is_byte_prefix(load).await?
             {
                 let missing_row_count = file.count_missing_rows(load).await?;
@@ -203,7 +202,7 @@ impl Prefix {
         2 * self.profile.digests.row_count + MAX_EXTRA_LINE_COUNT
     }
 
-    /// Counts those of the first [`Self::row_count`] rows of `load` that follow this byte prefix.
+    /// Returns how many rows fewer than [`Self::row_count`] `load` has within this byte prefix.
     async fn count_missing_rows<L: FileLoad>(&self, load: &mut L) -> Result<u64, L::Error> {
         let mut lines = Vec::new();
         let scanning = load.scan_file(|batch| {
@@ -221,7 +220,7 @@ impl Prefix {
                 false => end = index,
             }
         }
-        Ok((lines.len() - end) as u64)
+        Ok(self.row_count() - end as u64)
     }
 }
 

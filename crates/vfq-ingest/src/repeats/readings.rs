@@ -1,7 +1,5 @@
-//! Compares a file with the loads that were read differently, whose rows its own hashes can miss.
-//!
-//! If a load had other options, the file is read again with those. If it had another kind of
-//! timestamp, only values can be compared, and the user decides about the rows that share them.
+//! Compares a file with the loads that had other options, whose rows its own hashes can miss. The file
+//! is read again with those options.
 
 use std::collections::BTreeSet;
 
@@ -16,10 +14,9 @@ use super::decision::{MatchSummary, read_new_file};
 use super::index::HistoryIndex;
 use super::prefix::{Prefix, has_unhashed_time};
 use super::selection::{MatchedRows, Selection};
-use super::{Declarations, FileLoad, History, LoadError, Refusal, Uncertainty};
-use crate::reading::{Reading, ValueOptions};
+use super::{Declarations, EarlierLoad, FileLoad, History, LoadError, Refusal, Uncertainty};
+use crate::reading::ValueOptions;
 use crate::row_hash::hash_rows;
-use crate::time_spelling::{SpellingConflict, TimeSpelling};
 use crate::{FileColumns, IngestOptions, RepeatedRows};
 
 /// Loads that would have read the file with other options than its own.
@@ -27,12 +24,12 @@ pub struct EarlierReading {
     /// The first row of each load.
     pub loads: FxHashSet<u64>,
     /// Their options. Each entry applies only if the file is invalid with those before it.
-    fallbacks: Vec<IngestOptions>,
+    pub fallbacks: Vec<IngestOptions>,
 }
 
 /// Rows of the file that match stored rows in an [`EarlierReading`].
-struct EarlierMatches {
-    rows: MatchedRows,
+pub struct EarlierMatches {
+    pub rows: MatchedRows,
     /// Whether they may be new records of an exporter that has changed its order of day and month.
     is_ambiguous: bool,
 }
@@ -65,61 +62,6 @@ pub async fn check_earlier_options<L: FileLoad>(
     Ok(())
 }
 
-/// Has the user decide about rows that have the values of rows whose timestamps cannot be compared
-/// with their own. `prefix` is the earlier file that their file extends.
-pub async fn check_time_spellings<L: FileLoad>(
-    load: &mut L,
-    index: &HistoryIndex,
-    declarations: &Declarations<'_>,
-    columns: &FileColumns,
-    prefix: Option<&Prefix>,
-    selection: &mut Selection,
-) -> Result<(), LoadError<L::Error>> {
-    let (source, own) = (declarations.options.get_source(), &columns.reading);
-    let find_conflict = |(stored, has_local_zone): (TimeSpelling, bool)| {
-        let has_local_zone = has_local_zone || own.options.has_local_zone();
-        own.time_spellings
-            .iter()
-            .find_map(|spelling| spelling.find_conflict(stored, has_local_zone))
-    };
-    let Some(conflict) = index.list_time_spellings(source).filter_map(find_conflict).max() else {
-        return Ok(());
-    };
-    let has_conflict = |reading: &Reading| {
-        let has_local_zone = reading.options.has_local_zone();
-        reading
-            .time_spellings
-            .iter()
-            .any(|&stored| find_conflict((stored, has_local_zone)).is_some())
-    };
-    let loads = find_loads(load, source, |reading| reading.is_some_and(has_conflict)).await?;
-    let certain_row_count = (prefix.filter(|prefix| !loads.contains(&prefix.load.rows.start)))
-        .map_or(0, |prefix| prefix.row_count() as usize);
-    let (mut omitted, mut added, is_omitted) = (None, None, &selection.is_omitted);
-    if !declarations.skips_equal_rows() {
-        let (mut file, _) = read_new_file(load, index, declarations, source, |_| false).await?;
-        (file.compared_loads, file.columns.key) = (Some(loads), None);
-        let (layouts, _) = file.list_layouts(index);
-        let mut comparisons = Comparison::prepare_all(load, index, &layouts, &file).await?;
-        let mut match_values = async |is_selected: &dyn Fn(usize) -> bool| {
-            match_selected_rows(load, &mut comparisons, Pass::Remaining, is_selected).await
-        };
-        match_values(&|row| is_omitted[row] && row < certain_row_count).await?;
-        omitted = match_values(&|row| is_omitted[row] && row >= certain_row_count).await?;
-        added = match_values(&|row| !is_omitted[row]).await?;
-    }
-    let omitted = omitted.filter(|_| conflict == SpellingConflict::FalseMatch);
-    let added = added.filter(|_| !declarations.keeps_equal_rows());
-    for (cause, rows) in
-        [(Uncertainty::LocalTimestamps, omitted), (Uncertainty::RespelledTimestamps, added)]
-    {
-        if let Some(rows) = rows {
-            selection.decide_uncertain_rows(load, index, declarations, cause, rows).await?;
-        }
-    }
-    Ok(())
-}
-
 /// Groups the loads of `source` by their options, unless those are the ones of `columns`.
 pub async fn list_earlier_readings<H: History>(
     history: &mut H,
@@ -141,7 +83,8 @@ pub async fn list_earlier_readings<H: History>(
         if fallbacks.is_empty() {
             continue;
         }
-        let has_options = |reading: Option<&Reading>| reading.map(|own| &own.options) == recorded;
+        let has_options =
+            |load: &EarlierLoad| load.get_reading().map(|own| &own.options) == recorded;
         let loads = find_loads(history, source, has_options).await?;
         let confirmed_row_count = match earlier.has_other_date_order(current) {
             true => count_rows_in_confirmed_order(history, &loads).await?,
@@ -192,7 +135,7 @@ impl EarlierReading {
 
     /// Returns the rows that are not omitted, and that this reading turns into stored records of its
     /// loads. Leaves other options set in `load`.
-    async fn match_rows<L: FileLoad>(
+    pub async fn match_rows<L: FileLoad>(
         self,
         load: &mut L,
         index: &HistoryIndex,
@@ -278,22 +221,20 @@ async fn count_rows_in_confirmed_order<H: History>(
     Ok(0)
 }
 
-/// Returns the first row of each load of `source` whose reading satisfies `predicate`.
-async fn find_loads<H: History>(
+/// Returns the first row of each load of `source` that satisfies `predicate`.
+pub async fn find_loads<H: History>(
     history: &mut H,
     source: &str,
-    predicate: impl Fn(Option<&Reading>) -> bool,
+    predicate: impl Fn(&EarlierLoad) -> bool,
 ) -> Result<FxHashSet<u64>, H::Error> {
     let loads = history.list_loads(0).await?.into_iter().filter(|load| {
-        (load.profile.as_ref()).is_some_and(|profile| {
-            profile.layout.belongs_to(source) && predicate(profile.reading.as_ref())
-        })
+        load.profile.as_ref().is_some_and(|profile| profile.layout.belongs_to(source))
     });
-    Ok(loads.map(|load| load.rows.start).collect())
+    Ok(loads.filter(predicate).map(|load| load.rows.start).collect())
 }
 
 /// Runs `pass` for the rows whose index satisfies `is_selected`.
-async fn match_selected_rows<L: FileLoad>(
+pub async fn match_selected_rows<L: FileLoad>(
     load: &mut L,
     comparisons: &mut [Comparison<'_>],
     pass: Pass,

@@ -156,8 +156,9 @@ pub enum Uncertainty {
     )]
     ChangedDateOrder,
     #[error(
-        "match stored rows, but their timestamps cannot be compared, because only one file has UTC \
-         offsets and --time-zone is not UTC"
+        "match stored rows if times without an offset are in UTC. Their timestamps cannot be \
+         compared, because only one file has UTC offsets and --time-zone is not UTC. A time without \
+         an offset is stored with its written date"
     )]
     LocalTimestamps,
     #[error(

@@ -170,12 +170,23 @@ fn new_source_is_compared_under_the_options_of_loads_without_a_source() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: `keep` misses a grown file that has fewer rows")]
-fn known_issue_keep_adds_no_grown_file_that_has_fewer_rows() {
+fn keep_adds_no_grown_file_that_has_fewer_rows() {
     let earlier = "claim,service_date,dispense_amount\nC1,2025-01-01,30\nC2,2025-01-02,30\nSubtotal,,60\n\
         C3,2025-02-01,30\nC4,2025-02-02,30\nSubtotal,,60\n";
     let flags = format!("--repeated-rows keep {SKIP_CHANGED} --totals-rows");
     let result = create_owner(earlier, &format!("{flags} keep"))
         .load_file(format!("{earlier}C5,2025-03-01,30\n"), &format!("{flags} skip"));
-    assert_ne!(result, Ok(5), "known issue: `keep` misses a grown file that has fewer rows");
+    assert_eq!(result, Ok(1));
+}
+
+#[test]
+fn byte_prefix_is_found_with_every_line_break() {
+    let earlier = "claim,age,years\nC1,1,4\nC2,2,5\nSubtotal,3,9\n";
+    for line_break in ["\n", "\r\n", "\r\r\n", "\n\r", "\r"] {
+        let [earlier, input] =
+            ["", "C3,3,6\nC4,4,7\n"].map(|rows| [earlier, rows].concat().replace('\n', line_break));
+        let mut owner = create_owner(&earlier, "--totals-rows keep");
+        let flags = "--repeated-rows keep --totals-rows skip --map age=years --changed-rows skip";
+        assert_eq!(owner.load_file(input, flags), Ok(2), "{line_break:?}");
+    }
 }

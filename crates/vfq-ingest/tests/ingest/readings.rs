@@ -24,6 +24,17 @@ fn format_row(column: &str, value: &str) -> String {
     format!("age;{column}\n7;{value}\n")
 }
 
+/// Asserts that a row is refused, until a code skips it, if its date changes between `spellings`.
+#[track_caller]
+fn assert_uncertain_repeat(spellings: [&str; 2], flags: &str) {
+    let files = spellings.map(|time| format_row("service_date", time));
+    for [earlier, input] in [[&files[0], &files[1]], [&files[1], &files[0]]] {
+        let mut owner = MemoryOwner::with_file(earlier, flags);
+        let flags = owner.add_code(input, flags, "skip");
+        assert_eq!(owner.load_file(input, &flags), Ok(0));
+    }
+}
+
 #[test]
 fn refuses_a_grown_file_after_a_change_of_the_time_zone() {
     for (first_row, action) in [(0, ""), (0, "--repeated-rows keep"), (50, SKIP)] {
@@ -45,14 +56,15 @@ fn refuses_a_grown_file_after_a_change_of_the_time_zone() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: `keep` misses a grown file with local times")]
-fn known_issue_keep_adds_no_grown_file_whose_times_became_local() {
+fn keep_adds_no_grown_file_whose_times_became_local() {
     let flags = format!("{ZONE} --repeated-rows keep");
     let format_rows = |row_count, time| format_instants(0..row_count).replace("T00:30:00Z", time);
     let mut owner = MemoryOwner::with_file(format_rows(100, "T20:30:00Z"), &flags);
     owner.file_name = "export-2.csv";
-    let result = owner.load_file(format_rows(150, "T12:30:00"), &flags);
-    assert_ne!(result, Ok(150), "known issue: `keep` misses a grown file with local times");
+    let (input, remedy) = (format_rows(150, "T12:30:00"), "--repeated-rows skip-equal");
+    owner.assert_refusal(&input, &flags, &["versions of one export", remedy]);
+    assert_eq!(owner.load_file(input, &format!("{ZONE} {remedy}")), Ok(50));
+    assert_eq!(owner.load_file(format_rows(160, "T12:30:00"), &flags), Ok(10));
 }
 
 #[test]
@@ -215,29 +227,60 @@ fn known_issue_local_time_differs_from_that_time_in_utc() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a midnight in UTC equals only its bare date")]
-fn known_issue_mapped_utc_midnight_matches_its_instant_in_another_offset() {
-    let [earlier, input] = ["00:00:00Z", "09:00:00+09:00"]
-        .map(|time| format_row("service_date", &format!("2025-03-01T{time}")));
-    let result = MemoryOwner::with_file(earlier, SKIP).load_file(input, SKIP);
-    assert_ne!(result, Ok(1), "known issue: a midnight in UTC equals only its bare date");
+fn mapped_utc_midnight_matches_its_instant_in_another_offset() {
+    for flags in [SKIP, DATE_KEY] {
+        assert_uncertain_repeat(["2025-03-01T00:00:00Z", "2025-03-01T09:00:00+09:00"], flags);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a mapped time that gains its Z has another date")]
-fn known_issue_mapped_utc_time_matches_after_it_gains_its_z() {
+fn mapped_utc_time_matches_after_it_gains_or_loses_its_z() {
+    let key = format!("{DATE_KEY} --changed-rows skip");
+    let [keep, skip_equal] = ["--repeated-rows keep", "--repeated-rows skip-equal"];
+    for (mode, first_row) in [(SKIP, 5), (&key, 5), (skip_equal, 5), (keep, 0)] {
+        for [earlier_suffix, suffix] in [["", "Z"], ["Z", ""]] {
+            // The rows of the second day have the same date in both zones.
+            let format_rows = |indexes, suffix| {
+                format_instants(indexes).replace("02T00", "02T20").replace('Z', suffix)
+            };
+            let flags = format!("{mode} {ZONE}");
+            let mut owner = MemoryOwner::with_file(format_rows(0..30, earlier_suffix), &flags);
+            owner.file_name = "export-2.csv";
+            let input = format_rows(first_row..35, suffix);
+            let flags = owner.add_code(&input, &flags, "skip");
+            assert_eq!(owner.load_file(input, &flags), Ok(5), "{mode}, {suffix:?}");
+            assert_eq!(owner.load_file(format_rows(first_row..42, suffix), &flags), Ok(7));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a midnight that gains its Z has another date")]
+fn known_issue_mapped_midnight_matches_after_it_gains_its_z() {
     let flags = format!("{SKIP} {ZONE}");
-    let mut owner = MemoryOwner::with_file(format_instants(0..10).replace('Z', ""), &flags);
-    (owner.file_name, owner.has_load_id) = ("export-2.csv", true);
-    let result = owner.load_file(format_instants(5..15), &flags);
-    assert_ne!(result, Ok(10), "known issue: a mapped time that gains its Z has another date");
+    let [earlier, input] =
+        ["", "Z"].map(|suffix| format_row("service_date", &format!("2025-03-01T00:00:00{suffix}")));
+    let result = MemoryOwner::with_file(earlier, &flags).load_file(input, &flags);
+    assert_ne!(result, Ok(1), "known issue: a midnight that gains its Z has another date");
+}
+
+#[test]
+fn mapped_time_matches_in_a_non_iso_spelling_without_a_key() {
+    for other in
+        ["2025-03-21 12:30:00", "03/21/2025 12:30:00", "03/21/2025 12:30 PM", "21/03/2025 12:30"]
+    {
+        assert_uncertain_repeat([other, "03/21/2025 12:30"], SKIP);
+    }
+    let [earlier, input] =
+        ["3/21/2025 9:30", "3/21/2025 12:30"].map(|time| format_row("service_date", time));
+    assert_eq!(MemoryOwner::with_file(earlier, SKIP).load_file(input, SKIP), Ok(1));
 }
 
 #[test]
 #[should_panic(expected = "known issue: without a key, a mapped non-ISO time is compared as text")]
-fn known_issue_mapped_time_matches_in_a_non_iso_spelling_without_a_key() {
+fn known_issue_mapped_non_iso_time_matches_without_its_leading_zeros() {
     let [earlier, input] =
-        ["2025-03-21 12:30:00", "03/21/2025 12:30"].map(|time| format_row("service_date", time));
+        ["03/21/2025 09:30", "3/21/2025 9:30"].map(|time| format_row("service_date", time));
     let result = MemoryOwner::with_file(earlier, SKIP).load_file(input, SKIP);
     assert_ne!(
         result,

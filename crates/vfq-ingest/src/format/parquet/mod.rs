@@ -30,6 +30,7 @@ use crate::error::{IngestError, Position};
 use crate::field::{FieldColumn, FieldDecoder};
 use crate::fingerprint::{FieldHasher, FieldSums};
 use crate::mapping::{MappedColumn, Mapping};
+use crate::time_zone::SiteZone;
 use crate::totals::FieldRole;
 use crate::{IngestOptions, Int96Zone, SentinelDates};
 
@@ -63,7 +64,7 @@ impl ParquetSource {
         mapping: &Mapping,
         options: &IngestOptions,
     ) -> Result<Self, IngestError> {
-        let zone = options.find_time_zone()?;
+        let site_zone = options.find_time_zone()?.map(|site| site.zone);
         let file = catch_decoder_panic(|| SerializedFileReader::new(input))?;
         let descriptors = file.metadata().file_metadata().schema_descr().columns();
         // A list is named without the path to its elements, so that mapping it is an error.
@@ -77,12 +78,13 @@ impl ParquetSource {
         let int96_zone = options.int96_zone.or(is_from_spark.then_some(Int96Zone::Utc));
         let add_type = |(index, column): (usize, MappedColumn)| {
             let mut column_type =
-                ColumnType::new(&descriptors[index], zone.as_ref()).map_err(|type_name| {
+                ColumnType::new(&descriptors[index], site_zone.as_ref()).map_err(|type_name| {
                     IngestError::UnsupportedType { column: column.name.clone(), type_name }
                 })?;
             if let ColumnType::Timestamp { zone, converts_sentinels, .. } = &mut column_type {
                 *converts_sentinels = options.sentinel_dates == Some(SentinelDates::Keep);
                 match (descriptors[index].physical_type(), int96_zone) {
+                    _ if options.assumes_utc => zone.clone_from(&site_zone),
                     (Type::INT96, Some(Int96Zone::Local)) => *zone = Some(TimeZone::UTC),
                     (Type::INT96, None)
                         if zone.as_ref().is_some_and(|zone| zone.iana_name() != Some("UTC")) =>
@@ -112,7 +114,7 @@ impl ParquetSource {
             if let Some((.., ColumnType::Timestamp { zone, .. })) =
                 columns.iter().find(|column| column.0 == index)
             {
-                hasher.zone = zone.clone();
+                hasher.zone = zone.clone().map(|zone| SiteZone { zone, assumes_utc: false });
                 if let Some(key_column) = &mut hasher.key_column {
                     key_column.date_format = None;
                 }

@@ -101,13 +101,10 @@ impl HistoryIndex {
         options.chain(has_legacy_loads.then_some(None)).collect()
     }
 
-    /// Returns the spellings of the loads of `source`, each with whether its load declared a local zone.
-    pub(super) fn list_time_spellings(
-        &self,
-        source: &str,
-    ) -> impl Iterator<Item = (TimeSpelling, bool)> {
+    /// Returns the spellings of the loads of `source`.
+    pub(super) fn list_time_spellings(&self, source: &str) -> impl Iterator<Item = &TimeSpelling> {
         let entries = self.runs.iter().flat_map(|run| &run.footer.time_spellings);
-        entries.filter(move |entry| entry.0 == source).map(|entry| (entry.1, entry.2))
+        entries.filter(move |entry| entry.0 == source).map(|entry| &entry.1)
     }
 
     /// Calls `visit` with an index into the sorted `tokens` and the first row of each segment that

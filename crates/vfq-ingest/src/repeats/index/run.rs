@@ -39,7 +39,8 @@ pub struct Footer {
     pub layouts: BTreeSet<Layout>,
     /// The source and the options of each load. Earlier releases recorded no options.
     pub value_options: BTreeSet<(String, Option<ValueOptions>)>,
-    /// The source of each load, each of its spellings, and whether it declared a local zone.
+    /// The source of each load, each of its spellings, and whether it declared a local zone. Only the
+    /// format needs the last field.
     pub time_spellings: BTreeSet<(String, TimeSpelling, bool)>,
     pub entry_count: usize,
     /// The last entry and the CRC-32 of each page.
