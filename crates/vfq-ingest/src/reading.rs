@@ -179,6 +179,15 @@ impl ValueOptions {
         Self { time_zone: None, ..self.clone() }
     }
 
+    /// Like [`Self::without_time_zone`], if the job has gained its `--null` entries.
+    pub fn without_nulls(&self) -> Self {
+        let mut options = self.clone();
+        if let Some(entries) = &mut options.replacements {
+            entries.retain(|[.., value]| !value.is_empty());
+        }
+        options
+    }
+
     /// Whether a zone other than UTC is declared.
     pub fn has_local_zone(&self) -> bool {
         let is_utc =

@@ -71,13 +71,17 @@ pub async fn list_earlier_readings<H: History>(
     source: &str,
 ) -> Result<Vec<EarlierReading>, H::Error> {
     let (current, mut readings) = (&columns.reading.options, Vec::new());
-    for recorded in index.list_value_options(source) {
-        let earlier = match recorded {
-            Some(recorded) => recorded.clone(),
-            // The zone of an earlier release is a guess, which only a hash of the time can confirm.
-            None if options.date_format.as_deref().is_some_and(has_unhashed_time) => continue,
-            None => current.without_time_zone(),
-        };
+    // An earlier release recorded no options, so they are guessed. Only a hash of the time can confirm
+    // the guess of its zone.
+    let mut guesses = vec![current.without_nulls()];
+    if !options.date_format.as_deref().is_some_and(has_unhashed_time) {
+        guesses.push(current.without_time_zone());
+    }
+    let candidates = index.list_value_options(source).into_iter().flat_map(|recorded| {
+        let candidates = recorded.map_or(&guesses[..], std::slice::from_ref);
+        candidates.iter().map(move |earlier| (recorded, earlier))
+    });
+    for (recorded, earlier) in candidates {
         let fallbacks = earlier.list_fallbacks(current).into_iter();
         let fallbacks = Vec::from_iter(fallbacks.take_while(|fallback| fallback != current));
         if fallbacks.is_empty() {

@@ -456,3 +456,12 @@ fn job_with_load_ids_refuses_a_respelled_number() {
     assert_eq!(owner.load_file("age,fee\n7,12.5\n8,2.5\n9,1\n", &flags), Ok(1));
     owner.assert_refusal("age,fee\n7,12.5\n8,2.50\n", &flags, &["only in the spelling"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: only 16 bits of a hash cover the spelling of a number")]
+fn known_issue_codes_with_more_trailing_zeros_never_collide() {
+    // Of the patients `P0` to `P999999`, 15 have this collision.
+    let mut owner = MemoryOwner::with_file("age,patient,code\n7,P83208,1.50\n", "");
+    let result = owner.load_file("age,patient,code\n7,P83208,1.500\n", SKIP);
+    assert_ne!(result, Ok(0), "known issue: only 16 bits of a hash cover the spelling of a number");
+}

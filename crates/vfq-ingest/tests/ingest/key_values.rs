@@ -294,9 +294,18 @@ fn known_issue_key_that_was_hashed_in_an_uncommon_spelling_matches() {
 }
 
 #[test]
+fn released_key_matches_after_the_job_gains_a_null() {
+    let flags = format!("{SPELLED_KEY} --null service_date=2025-03-04");
+    let input = format!("{}\n{}", SPELLED_RECORDS[1], SPELLED_RECORDS[1].replace("2/a", "4/a"));
+    let mut owner = create_owner_with_spelled_keys();
+    owner.assert_refusal(&input, &flags, &["1 of its rows", "has changed"]);
+    assert_eq!(owner.load_file(input, &format!("{flags} --changed-rows skip")), Ok(1));
+}
+
+#[test]
 #[should_panic(expected = "known issue: an earlier release recorded no options")]
 fn known_issue_released_key_matches_after_a_change_of_an_option() {
-    let flags = format!("{SPELLED_KEY} --null service_date=2025-03-04");
+    let flags = format!("{SPELLED_KEY} --date-format %Y-%d-%m");
     let result = create_owner_with_spelled_keys().load_file(SPELLED_RECORDS[1], &flags);
     assert_ne!(result, Ok(1), "known issue: an earlier release recorded no options");
 }
@@ -317,4 +326,22 @@ fn key_with_a_possible_time_range_matches_after_a_date_format_is_declared() {
     owner.assert_refusal(input_with_seconds, &flags, &["timestamps cannot be compared"]);
     let input = "age,service_date\n7,2025-01-02 23:30-06:00\n7,2025-01-03 08:30-06:00\n";
     assert_eq!(owner.load_file(input, &format!("{flags} --date-format %F%t%R%:z")), Ok(1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a key's offset may be a range without its --date-format")]
+fn known_issue_key_matches_after_its_date_format_is_removed() {
+    let earlier = "age,service_date\n6,2025-01-02 08:30-06:00\n7,2025-01-03 08:30-06:00\n";
+    let input = "age,service_date\n7,2025-01-03 08:30-06:00\n8,2025-01-04 08:30-06:00\n";
+    let mut owner = MemoryOwner::with_file(earlier, &format!("{DATE_KEY} --date-format %F%t%R%:z"));
+    let result = owner.load_file(input, DATE_KEY);
+    if result.is_err() {
+        let flags = owner.add_code(input, DATE_KEY, "skip");
+        assert_eq!(owner.load_file(input, &flags), Ok(1));
+    }
+    assert_eq!(
+        result,
+        Ok(1),
+        "known issue: a key's offset may be a range without its --date-format"
+    );
 }
