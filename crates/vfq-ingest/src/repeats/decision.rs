@@ -117,7 +117,8 @@ async fn check_uncertain_layouts<L: FileLoad>(
 }
 
 /// Changes `selection` to append the rows of `prefix` that no stored version of `file` has. Under
-/// `keep`, an equal row of another file is another record, unless a version has skipped it.
+/// `keep`, an equal row of another file is another record, unless a version has skipped it. Without
+/// an action, the file is refused if it has such rows.
 async fn select_lost_rows<L: FileLoad>(
     load: &mut L,
     index: &HistoryIndex,
@@ -145,6 +146,14 @@ async fn select_lost_rows<L: FileLoad>(
             let refusal = Refusal::AmbiguousLostRows(prefix.load.name.clone());
             return Err(LoadError::Refused(refusal.into()));
         }
+    }
+    if let Some(summary) = selection.repeated
+        && !declarations.keeps_equal_rows()
+        && is_stored.contains(&false)
+    {
+        let summary = MatchSummary { row_count: count_matches(&is_stored), ..summary };
+        let evidence = summary.describe(load).await?;
+        return Err(LoadError::Refused(Refusal::PossibleRepeats(evidence).into()));
     }
     for (is_omitted, is_stored) in selection.is_omitted.iter_mut().zip(is_stored) {
         *is_omitted &= is_stored;

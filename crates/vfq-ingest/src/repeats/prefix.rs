@@ -95,10 +95,13 @@ impl<'a> PrefixFinder<'a> {
         self.look_up_pending_prefixes();
         let Self { index, declarations, source, digests, candidates, .. } = self;
         let candidates = candidates.map_err(LoadError::DamagedIndex)?;
-        // With any other declaration, the comparison of each row finds those that are still stored.
+        // With a key or a skip action, the comparison of each row finds those that are still stored.
         let is_usable = |file: &Prefix| !file.load.may_lack_rows || declarations.keeps_equal_rows();
-        let has_digests =
-            |file: &Prefix, digests| is_usable(file) && file.profile.digests == digests;
+        let options = declarations.options;
+        let refuses_repeats = options.id_columns.is_empty() && options.repeated_rows.is_none();
+        let has_digests = |file: &Prefix, digests| {
+            (is_usable(file) || refuses_repeats) && file.profile.digests == digests
+        };
         let has_digests_v1 = |file: &Prefix, digests| {
             file.profile.fingerprint_version == FingerprintVersion::V1 && has_digests(file, digests)
         };

@@ -41,8 +41,7 @@ fn cumulative_export_restores_the_rows_that_a_reset_gave_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a cumulative file is refused after a reset")]
-fn known_issue_cumulative_files_without_a_key_load_again_after_a_reset() {
+fn cumulative_files_without_a_key_load_again_after_a_reset() {
     let clinic = Clinic::start();
     let ingest_ages = |row_count| {
         let rows = String::from_iter((0..row_count).map(|age| format!("{age}\n")));
@@ -52,12 +51,12 @@ fn known_issue_cumulative_files_without_a_key_load_again_after_a_reset() {
     ingest_ages(35).assert_success();
     damage_first_load(&clinic);
     reset_owner(&clinic);
-    ingest_ages(20).assert_success();
-    let output = ingest_ages(35);
-    assert!(
-        output.stdout.ends_with("with 35 rows\n"),
-        "known issue: a cumulative file is refused after a reset: {output:?}"
-    );
+    ingest_ages(35).assert_failure(2, "15 of its rows");
+    for row_count in [20, 35, 40] {
+        let output = ingest_ages(row_count);
+        let expected = format!("with {} rows\n", row_count.max(35));
+        assert!(output.stdout.ends_with(&expected), "{output:?}");
+    }
 }
 
 #[test]
