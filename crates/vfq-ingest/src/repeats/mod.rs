@@ -4,18 +4,22 @@
 //! other row that equals a stored one is a [`Refusal`]. `docs/ingest.md` states the rules.
 //!
 //! `prefix` finds the earlier file that a file extends, `comparison` matches its other rows with the
-//! stored rows that `index` selects, and `decision` turns the matches into an outcome. `readings`
-//! corrects that outcome for loads that had other options or another kind of timestamp.
+//! stored rows that `index` selects, and `decision` turns those `matches` into a `selection`. `readings`,
+//! `timestamps` and `sources` check it against loads that had other options, another kind of timestamp or
+//! no source.
 
 mod comparison;
 mod decision;
 mod index;
+mod matches;
+mod new_file;
 mod overlap;
 mod prefix;
 mod profile;
 mod readings;
 mod refusal;
 mod selection;
+mod sources;
 mod stored_rows;
 mod timestamps;
 mod versions;
@@ -30,12 +34,13 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_rows::{Column, RowBatch};
 
-use self::decision::{check_new_source, select_rows};
+use self::decision::select_rows;
 use self::index::HistoryIndex;
 pub use self::profile::FileProfile;
 use self::profile::RowDigests;
 pub use self::refusal::{Evidence, Refusal, Uncertainty};
 use self::selection::Selection;
+use self::sources::check_new_source;
 use crate::fingerprint::FingerprintVersion;
 use crate::reading::Reading;
 use crate::row_hash::{hash_rows, mix_bits};

@@ -5,8 +5,8 @@
 
 use vfq_rows::RowBatch;
 
-use super::comparison::NewFile;
 use super::index::{HistoryIndex, Scope};
+use super::new_file::NewFile;
 use super::profile::{Layout, StoredHash};
 use super::{EarlierLoad, Evidence, FileLoad, LoadError, Refusal};
 use crate::fingerprint::SPELLING_MASK;

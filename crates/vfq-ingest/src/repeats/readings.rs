@@ -9,9 +9,10 @@ use vfq_core::schema::ValueType;
 use vfq_core::value::decode_date;
 use vfq_rows::{Column, NULL_INTEGER};
 
-use super::comparison::{Comparison, NewFile, Pass};
-use super::decision::{MatchSummary, read_new_file};
+use super::comparison::{Comparison, Pass};
 use super::index::HistoryIndex;
+use super::matches::MatchSummary;
+use super::new_file::{NewFile, read_new_file};
 use super::prefix::{Prefix, has_unhashed_time};
 use super::selection::{MatchedRows, Selection};
 use super::{Declarations, EarlierLoad, FileLoad, History, LoadError, Refusal, Uncertainty};

@@ -3,8 +3,8 @@
 //! A job passes the same flags for every file, so no constant flag makes that decision. Its refusal
 //! prints two codes, which `--uncertain-rows` accepts only for the rows in question.
 
-use super::decision::MatchSummary;
 use super::index::HistoryIndex;
+use super::matches::MatchSummary;
 use super::profile::RowDigests;
 use super::{Declarations, History, LoadError, Refusal, Uncertainty};
 

@@ -2,8 +2,8 @@
 //! the user decides about each match.
 
 use super::comparison::{Comparison, Pass};
-use super::decision::read_new_file;
 use super::index::HistoryIndex;
+use super::new_file::read_new_file;
 use super::prefix::Prefix;
 use super::readings::{EarlierReading, find_loads, match_selected_rows};
 use super::selection::{MatchedRows, Selection};

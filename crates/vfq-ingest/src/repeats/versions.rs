@@ -1,23 +1,74 @@
-//! Finds the stored loads of the earlier versions of a growing file.
+//! Finds the rows that the earlier versions of a growing file have lost in a reset.
 
 use rustc_hash::FxHashSet;
 
+use super::comparison::MatchKind;
+use super::index::HistoryIndex;
+use super::matches::{MatchSummary, Matches};
+use super::new_file::NewFile;
 use super::prefix::Prefix;
 use super::profile::RowDigests;
-use super::{Declarations, FileLoad};
+use super::selection::Selection;
+use super::{Declarations, FileLoad, LoadError, Refusal};
 use crate::fingerprint::FingerprintVersion;
 
 /// The stored loads whose files are prefixes of a new file.
 #[derive(Default)]
-pub struct Versions {
+struct Versions {
     /// The first row of each load.
-    pub first_rows: FxHashSet<u64>,
+    first_rows: FxHashSet<u64>,
     /// The number of rows that they omitted, apart from those of the versions that they extended.
-    pub skipped_row_count: u64,
+    skipped_row_count: u64,
+}
+
+/// Changes `selection` to append the rows of `prefix` that no stored version of `file` has. Under
+/// `keep`, an equal row of another file is another record, unless a version has skipped it. Without
+/// an action, the file is refused if it has such rows.
+pub async fn select_lost_rows<L: FileLoad>(
+    load: &mut L,
+    index: &HistoryIndex,
+    declarations: &Declarations<'_>,
+    file: NewFile,
+    prefix: &Prefix,
+    selection: &mut Selection,
+) -> Result<(), LoadError<L::Error>> {
+    let ((layouts, _), prefix_row_count) = (file.list_layouts(index), file.prefix_row_count);
+    let versions = find_versions(load, declarations, prefix).await?;
+    let mut file = NewFile { prefix_row_count: 0, ..file };
+    let mut match_prefix = async |compared_loads| -> Result<Vec<bool>, LoadError<L::Error>> {
+        file.compared_loads = compared_loads;
+        let mut matches = Matches::new(load, &file, None).await?;
+        matches.compare_rows(load, index, &layouts).await?;
+        let kinds = matches.kinds.into_iter().take(prefix_row_count);
+        Ok(kinds.map(|kind| kind.is_some_and(|kind| kind != MatchKind::SameFields)).collect())
+    };
+    let count_matches = |is_stored: &[bool]| is_stored.iter().filter(|&&is_match| is_match).count();
+    let mut is_stored = match_prefix(Some(versions.first_rows)).await?;
+    if versions.skipped_row_count > 0 {
+        let max_match_count = count_matches(&is_stored) + versions.skipped_row_count as usize;
+        is_stored = match_prefix(None).await?;
+        if count_matches(&is_stored) > max_match_count {
+            let refusal = Refusal::AmbiguousLostRows(prefix.load.name.clone());
+            return Err(LoadError::Refused(refusal.into()));
+        }
+    }
+    if let Some(summary) = selection.repeated
+        && !declarations.keeps_equal_rows()
+        && is_stored.contains(&false)
+    {
+        let summary = MatchSummary { row_count: count_matches(&is_stored), ..summary };
+        let evidence = summary.describe(load).await?;
+        return Err(LoadError::Refused(Refusal::PossibleRepeats(evidence).into()));
+    }
+    for (is_omitted, is_stored) in selection.is_omitted.iter_mut().zip(is_stored) {
+        *is_omitted &= is_stored;
+    }
+    selection.recount_repeated_rows();
+    Ok(())
 }
 
 /// Returns the versions of the file of `load`, of which `longest` is one.
-pub async fn find_versions<L: FileLoad>(
+async fn find_versions<L: FileLoad>(
     load: &mut L,
     declarations: &Declarations<'_>,
     longest: &Prefix,
