@@ -26,13 +26,15 @@ pub struct EarlierReading {
     pub loads: FxHashSet<u64>,
     /// Their options. Each entry applies only if the file is invalid with those before it.
     pub fallbacks: Vec<IngestOptions>,
+    /// Whether a record can have other hashes even with those options, because its timestamps differ.
+    pub has_other_timestamps: bool,
 }
 
 /// Rows of the file that match stored rows in an [`EarlierReading`].
 pub struct EarlierMatches {
     pub rows: MatchedRows,
-    /// Whether they may be new records of an exporter that has changed its order of day and month.
-    is_ambiguous: bool,
+    /// The reason that they may be new records nevertheless.
+    cause: Option<Uncertainty>,
 }
 
 /// Treats a row that `selection` adds as a changed record if a load has stored it under other options.
@@ -46,9 +48,8 @@ pub async fn check_earlier_options<L: FileLoad>(
     let source = declarations.options.get_source();
     for reading in list_earlier_readings(load, index, declarations, columns, source).await? {
         let matches = reading.match_rows(load, index, declarations, columns, &selection.is_omitted);
-        let Some(EarlierMatches { rows, is_ambiguous }) = matches.await? else { continue };
-        if is_ambiguous {
-            let cause = Uncertainty::ChangedDateOrder;
+        let Some(EarlierMatches { rows, cause }) = matches.await? else { continue };
+        if let Some(cause) = cause {
             selection.decide_uncertain_rows(load, index, declarations, cause, rows).await?;
         } else if declarations.options.changed_rows.is_some() {
             let notice = "rows skipped that other options have stored";
@@ -91,6 +92,8 @@ pub async fn list_earlier_readings<H: History>(
         let has_options =
             |load: &EarlierLoad| load.get_reading().map(|own| &own.options) == recorded;
         let loads = find_loads(history, source, has_options).await?;
+        let has_conflict = |load: &EarlierLoad| load.find_conflict(&columns.reading).is_some();
+        let conflicting_loads = find_loads(history, source, has_conflict).await?;
         let confirmed_row_count = match earlier.has_other_date_order(current) {
             true => count_rows_in_confirmed_order(history, &loads).await?,
             false => 0,
@@ -105,7 +108,8 @@ pub async fn list_earlier_readings<H: History>(
                 false => fallback.override_with_fallback(options, current),
             };
             let fallbacks = fallbacks.iter().cloned().map(override_options).collect();
-            readings.push(EarlierReading { loads, fallbacks });
+            let has_other_timestamps = !conflicting_loads.is_disjoint(&loads);
+            readings.push(EarlierReading { loads, fallbacks, has_other_timestamps });
         }
     }
     readings.retain(|reading| !reading.loads.is_empty());
@@ -177,7 +181,11 @@ impl EarlierReading {
         let ignores_fields = declarations.options.repeated_rows == Some(RepeatedRows::SkipEqual)
             && (!declarations.is_action_saved || columns.key.is_none());
         let mut is_matched = vec![false; file.row_count];
-        for pass in [Pass::Exact].into_iter().chain(ignores_fields.then_some(Pass::Remaining)) {
+        let has_other_order = file.columns.reading.options.has_other_date_order(current);
+        let mut cause = (has_other_order && file.prefix_row_count == 0)
+            .then_some(Uncertainty::ChangedDateOrder);
+        let compares_values = ignores_fields || self.has_other_timestamps;
+        for pass in [Pass::Exact].into_iter().chain(compares_values.then_some(Pass::Remaining)) {
             if pass == Pass::Remaining {
                 comparisons.retain_mut(Comparison::prepare_remaining_pass);
             }
@@ -190,12 +198,13 @@ impl EarlierReading {
             for &row in stored.iter().chain(&selected).flat_map(|rows| &rows.row_indexes) {
                 is_matched[row] = true;
             }
+            if pass == Pass::Remaining && !ignores_fields && selected.is_some() {
+                cause.get_or_insert(Uncertainty::RespelledTimestamps);
+            }
             rows.extend(selected);
         }
-        let is_ambiguous = file.prefix_row_count == 0
-            && file.columns.reading.options.has_other_date_order(current);
         let rows = rows.into_iter().reduce(MatchedRows::merge);
-        Ok(rows.map(|rows| EarlierMatches { rows, is_ambiguous }))
+        Ok(rows.map(|rows| EarlierMatches { rows, cause }))
     }
 }
 

@@ -163,8 +163,8 @@ pub enum Uncertainty {
     LocalTimestamps,
     #[error(
         "have the values of stored rows, but their timestamps cannot be compared, because only one \
-         file has UTC offsets, or their spelling or --date-format has changed. Read as they are \
-         written, their times or keys differ"
+         file has UTC offsets, or their spelling or --date-format has changed. If UTC times \
+         only gained or lost their Z, these rows are new records"
     )]
     RespelledTimestamps,
 }

@@ -41,7 +41,11 @@ pub async fn check_time_spellings<L: FileLoad>(
             IngestOptions { time_zone: Some("UTC".into()), ..options.clone() },
             IngestOptions { assumes_utc: true, ..options.clone() },
         ] {
-            let reading = EarlierReading { loads: zone_loads.clone(), fallbacks: vec![options] };
+            let reading = EarlierReading {
+                loads: zone_loads.clone(),
+                fallbacks: vec![options],
+                has_other_timestamps: false,
+            };
             let matches =
                 reading.match_rows(load, index, declarations, columns, &selection.is_omitted);
             utc_rows.extend(matches.await?.map(|matches| matches.rows));

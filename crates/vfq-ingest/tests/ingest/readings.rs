@@ -288,3 +288,12 @@ fn known_issue_mapped_non_iso_time_matches_without_its_leading_zeros() {
         "known issue: without a key, a mapped non-ISO time is compared as text"
     );
 }
+
+#[test]
+fn respelled_time_matches_under_the_earlier_time_zone() {
+    let mut owner = MemoryOwner::with_file(format_instants(0..20), SKIP);
+    let input = format_instants(10..30).replace("T00:30:00Z", "_0030+0000");
+    let flags = format!("{SKIP} {ZONE} --date-format %F_%H%M%z --changed-rows skip");
+    let flags = owner.add_code(&input, &flags, "skip");
+    assert_eq!(owner.load_file(input, &flags), Ok(10));
+}
