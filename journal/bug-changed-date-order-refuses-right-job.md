@@ -7,5 +7,7 @@
 - **Fix:** That fallback is not used if a load with the earlier options has stored a day above 12.
 - **Rejected, without code:** Deciding for each load. A weekly job has correct loads without such a day, which would still be matched.
 - **Test:** `export_with_days_above_12_may_change_its_date_order`.
-- **Cost:** After a change of order, each load scans stored dates up to the first load with such a day (not measured). If the export changed
-  before its flag did, the overlap doubles again: `known_issue_corrected_date_order_matches_after_a_load_with_a_day_above_12`.
+- **Second fix:** If the export changed before its flag did, the overlap doubled again (250 rows instead of 200). A day above 12 now confirms
+  only its own load and earlier ones: `corrected_date_order_matches_after_a_load_with_a_day_above_12`.
+- **Cost:** After a change of order, each load scans stored dates back to the last load with such a day (not measured). A match with a later,
+  correct load needs a code.

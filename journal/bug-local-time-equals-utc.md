@@ -9,9 +9,9 @@
 - **Rejected, without code:** Hashing local times in the zone doubles exports that only dropped their `Z`. Looking up a local midnight
   as the bare date merges `23:00Z` and `00:00Z` in Berlin.
 - **Tests:** `local_time_is_not_compared_with_a_time_in_utc`, `refuses_to_compare_an_ambiguous_offset_with_another_spelling`,
-  `only_a_flag_equates_a_mapped_midnight_with_its_instant_in_utc`.
+  `only_a_code_equates_a_mapped_midnight_with_its_instant_in_utc`.
 - **Cost:** With a local `--time-zone`, an overlapping export whose UTC times gain or lose their `Z` was skipped rightly, and now needs
   `skip-equal`. Without a mapped date, values always overlap, so such a job needs a new source.
 - **Open:** Kinds are recorded for each column and not each row, so a column that mixes them is compared as before
   (`known_issue_local_time_differs_from_that_time_in_utc`). Refusing it would stop every overlap of a job that always mixes them.
-  A mapped `00:00Z` still differs from `09:00+09:00` (`known_issue_mapped_utc_midnight_matches_its_instant_in_another_offset`).
+- **Since then:** [A code](bug-constant-flags-decide-uncertain-rows.md) decides instead of `--repeated-rows`.

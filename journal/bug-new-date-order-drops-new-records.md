@@ -6,5 +6,4 @@
 - **Fix:** Without a prefix, such a match has its own error, which names both cases. Only a `--repeated-rows` flag decides.
 - **Rejected, without code:** Trusting an order that a stored day above 12 confirms. The exporter can have changed before the mapping did.
 - **Test:** `changed_rows_does_not_skip_new_records_in_another_date_order`.
-- **Cost:** Each file with such a match needs a flag, so `watch` cannot load it.
-- **Open:** A script that always passes those flags decides too (`known_issue_constant_flags_keep_new_records_in_another_date_order`).
+- **Since then:** [A code](bug-constant-flags-decide-uncertain-rows.md) has replaced those flags, which a script could always pass.

@@ -15,10 +15,8 @@
   `respelled_key_of_a_release_matches_after_the_job_gains_a_time_zone`.
 - **Cost:** Two more passes over the file for each other valid set, and a second comparison if values differ. An upgraded job with
   `--time-zone` always pays that once. A pipe stays in memory up to 64 MiB. The unreleased profile version 6 changed, and the index is rebuilt once.
-- **Open:** Earlier releases recorded no options, so no other change can be undone for their rows
-  (`known_issue_released_key_matches_after_a_change_of_an_option`). Over 64 KiB of `--null` and `--value` are not recorded either. A larger
-  pipe cannot be read again, since its unmapped columns must not reach a disk
-  (`known_issue_large_pipe_is_compared_under_the_options_of_an_earlier_load`). An encrypted spool would fix that, and was not tried.
+- **Open:** [Most changes](bug-released-rows-miss-new-null.md) cannot be undone for the rows of earlier releases. Over 64 KiB of `--null` and
+  `--value` are not recorded either. [Larger pipes](bug-large-pipe-ignores-earlier-options.md) were fixed later.
 
 One run each of a load of 500,000 rows, half of them stored, with `skip-identical` on 4 cores:
 
