@@ -70,7 +70,7 @@ enum Source {
         /// Whether nobody has confirmed that its writer has finished.
         is_watched: bool,
     },
-    Pipe(Spool),
+    Pipe(Box<Spool>),
 }
 
 /// A reader that copies its input to `spool`, and remembers how it ends.
@@ -181,7 +181,7 @@ impl Input {
             );
             return Err(report_failure(&name, FailureKind::Usage, error));
         }
-        let source = Source::Pipe(pipe.spool);
+        let source = Source::Pipe(pipe.spool.into());
         Ok(Self { absolute_name: name.clone(), name, content_id, source: source.into() })
     }
 
