@@ -51,6 +51,11 @@ pub enum IngestError {
     )]
     FieldCount { line: u64, expected: usize, actual: usize },
     #[error(
+        "line {line}, column {column_number}: the column has no name, so an unquoted delimiter may \
+         have shifted a value into it; correct the row, or name the column in the header"
+    )]
+    UnnamedValue { line: u64, column_number: usize },
+    #[error(
         "line {line}, column {column_number}: the quoted field has no closing quote; if the file \
          does not quote its fields, pass --quotes literal"
     )]
@@ -110,7 +115,7 @@ pub enum IngestError {
     RecordAsFooter { position: Position },
     #[error(
         "{position}: the row may be a header, a trailer or a subtotal, since it is unlike the \
-         other rows; remove the row, or pass --totals-rows keep if it is a record"
+         other rows; remove all such rows, and then pass --totals-rows keep if this one is a record"
     )]
     UnlikeRecords { position: Position },
     #[error(
@@ -146,6 +151,12 @@ pub enum IngestError {
     )]
     AmbiguousSubtotal { position: Position, column: String, label: String, reason: &'static str },
     #[error(
+        "{position}, column {column:?}: the row may be a subtotal, since the rows with its empty \
+         columns hold the sum of the others; remove all totals rows, and then pass --totals-rows \
+         keep if this one is a record"
+    )]
+    UnlabeledSubtotal { position: Position, column: String },
+    #[error(
         "line {line}: the path {path:?} does not fit the JSON type of {parent:?}; write {parent:?} \
          with one type on all lines"
     )]
@@ -176,6 +187,11 @@ pub enum ColumnError {
          the columns are {names:?}. Restore the column, or edit the mapping"
     )]
     MissingRequired { attribute: String, names: Vec<String> },
+    #[error(
+        "column {column:?} may hold {attribute}, which has no column of its name. Pass --map \
+         ATTRIBUTE=COLUMN for every column to store, including {mapped_names:?}"
+    )]
+    PossibleAttribute { column: String, attribute: String, mapped_names: Vec<String> },
     #[error("more than one column is named {column:?}")]
     Duplicate { column: String },
 }
@@ -283,6 +299,10 @@ pub enum ValueError {
     InvalidNumber,
     #[error("the number is ambiguous; pass --decimal-separator point or comma")]
     AmbiguousNumber,
+    #[error(
+        "its dash can mean whole units or a negative sign; write 40 or -40 instead of 40,- or 40.-"
+    )]
+    AmbiguousDash,
     #[error("it has more than {scale} decimal places")]
     TooManyDecimalPlaces { scale: u32 },
     #[error(

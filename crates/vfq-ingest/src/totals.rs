@@ -6,9 +6,11 @@
 use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 use crate::error::{IngestError, Position};
+use crate::footer::RowShape;
 use crate::mapping::MappedColumn;
 use crate::options::TotalsRows;
 use crate::subtotals::SubtotalChecker;
+use crate::unlabeled_subtotals::UnlabeledSubtotalChecker;
 use crate::value::is_null_marker;
 
 /// A field that is one of these, apart from case, spaces and punctuation, is a label in any row.
@@ -30,7 +32,7 @@ const TOTALS_LABELS: [&str; 12] = [
 const SUMMARY_WORDS: [&str; 8] =
     ["sum", "all", "overall", "average", "mean", "count", "rows", "records"];
 /// A value that is the sum of this many others is not accepted as a coincidence.
-const MIN_CONCLUSIVE_TERM_COUNT: u64 = 8;
+pub(crate) const MIN_CONCLUSIVE_TERM_COUNT: u64 = 8;
 
 /// How a field of a row is used.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub(crate) enum LabelKind {
     Totals,
     /// It has a totals label beside other text, or its only text is a word such as `Average`.
     PossibleTotals,
+    /// It has an unmapped totals label and a mapped date, code or category, and no field is empty.
+    Filled,
     /// It has a totals word in its only text, or a phrase such as `Total for March` and none of its
     /// mapped dates, codes and categories. `lacks_dimensions` is false if none is mapped.
     Phrase { lacks_dimensions: bool },
@@ -82,6 +86,7 @@ pub(crate) struct TotalsChecker {
     /// One entry for each mapped column.
     sums: Vec<ColumnSum>,
     subtotals: SubtotalChecker,
+    unlabeled_subtotals: UnlabeledSubtotalChecker,
 }
 
 /// The values of one column: the last one, and a summary of those before it.
@@ -126,7 +131,12 @@ pub(crate) fn find_label<'a>(
     };
     if text_indexes.next().is_some() {
         if let Some(index) = (index..roles.len()).find(|&index| is_totals_label(get_field(index))) {
-            return Some((index, LabelKind::PossibleTotals));
+            let is_filled = roles[index] == FieldRole::Unmapped
+                && roles.contains(&FieldRole::Dimension)
+                && !lacks_dimensions()
+                && (0..roles.len()).all(|index| !get_field(index).is_empty());
+            let kind = if is_filled { LabelKind::Filled } else { LabelKind::PossibleTotals };
+            return Some((index, kind));
         }
         let index =
             list_indexes(FieldRole::Unmapped).find(|&index| is_totals_phrase(get_field(index)))?;
@@ -173,6 +183,7 @@ impl TotalsChecker {
             last_record_position: None,
             sums,
             subtotals: SubtotalChecker::new(columns),
+            unlabeled_subtotals: UnlabeledSubtotalChecker::new(columns),
         }
     }
 
@@ -198,7 +209,10 @@ impl TotalsChecker {
                 {
                     self.undecided_row = Some(row);
                 }
-                LabelKind::Totals | LabelKind::PossibleTotals | LabelKind::Phrase { .. }
+                LabelKind::Totals
+                | LabelKind::PossibleTotals
+                | LabelKind::Filled
+                | LabelKind::Phrase { .. }
                     if self.action.is_none() =>
                 {
                     let LabeledRow { position, column, label, .. } = row;
@@ -216,6 +230,7 @@ impl TotalsChecker {
         columns: &[MappedColumn],
         batch: &RowBatch,
         positions: &[Position],
+        shapes: &[RowShape],
     ) -> Result<(), IngestError> {
         for (column, sum) in columns.iter().zip(&mut self.sums) {
             let values = &batch.columns[&column.attribute_id];
@@ -225,6 +240,9 @@ impl TotalsChecker {
             {
                 values.iter().for_each(|&value| sum.add_value(value));
             }
+        }
+        if self.action != Some(TotalsRows::Keep) {
+            self.unlabeled_subtotals.add_batch(batch, positions, shapes);
         }
         self.subtotals.add_batch(batch, positions)
     }
@@ -260,7 +278,7 @@ impl TotalsChecker {
                     reason: "the sum of the rows above",
                 })
             }
-            _ => Ok(()),
+            _ => self.unlabeled_subtotals.check_file(),
         }
     }
 }
