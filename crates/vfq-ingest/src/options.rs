@@ -8,6 +8,7 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::error::IngestError;
+use crate::time_zone::SiteZone;
 
 /// How to read one data file. The default detects everything.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
@@ -35,6 +36,10 @@ pub struct IngestOptions {
     /// What to do with stored records that have other values in the file; by default they are an error
     #[arg(long, value_name = "ACTION")]
     pub changed_rows: Option<ChangedRows>,
+    /// Keep or skip the rows about which an error has asked, with the code that it printed
+    #[arg(long, value_name = "CODE")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub uncertain_rows: Vec<String>,
     /// The field separator of a CSV file; by default it is detected
     #[arg(long, value_name = "CHAR")]
     pub delimiter: Option<Delimiter>,
@@ -104,6 +109,10 @@ pub struct IngestOptions {
     #[arg(skip)]
     #[serde(skip)]
     pub fallback_options: Option<Box<Self>>,
+    /// While a file is compared with times in UTC, whether its times without an offset are in UTC too.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub assumes_utc: bool,
 }
 
 /// An option for one attribute. Parses from `ATTRIBUTE=VALUE`.
@@ -248,6 +257,7 @@ impl IngestOptions {
             source: self.source.or(defaults.source),
             repeated_rows: self.repeated_rows.or(defaults.repeated_rows),
             changed_rows: self.changed_rows.or(defaults.changed_rows),
+            uncertain_rows: [defaults.uncertain_rows, self.uncertain_rows].concat(),
             delimiter: self.delimiter.or(defaults.delimiter),
             quotes: self.quotes.or(defaults.quotes),
             footer_lines: self.footer_lines.or(defaults.footer_lines),
@@ -271,14 +281,16 @@ impl IngestOptions {
                 || defaults.allow_unterminated_line,
             required_attributes: &defaults.required_attributes | &self.required_attributes,
             fallback_options: self.fallback_options,
+            assumes_utc: self.assumes_utc,
         }
     }
 
-    pub(crate) fn find_time_zone(&self) -> Result<Option<TimeZone>, IngestError> {
+    pub(crate) fn find_time_zone(&self) -> Result<Option<SiteZone>, IngestError> {
         let find_zone = |name: &String| {
             TimeZone::get(name).map_err(|_| IngestError::UnknownTimeZone(name.clone()))
         };
-        self.time_zone.as_ref().map(find_zone).transpose()
+        let zone = self.time_zone.as_ref().map(find_zone).transpose()?;
+        Ok(zone.map(|zone| SiteZone { zone, assumes_utc: self.assumes_utc }))
     }
 
     /// Returns the declared source, or an empty text.

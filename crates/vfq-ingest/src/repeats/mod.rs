@@ -4,18 +4,24 @@
 //! other row that equals a stored one is a [`Refusal`]. `docs/ingest.md` states the rules.
 //!
 //! `prefix` finds the earlier file that a file extends, `comparison` matches its other rows with the
-//! stored rows that `index` selects, and `decision` turns the matches into an outcome. `readings`
-//! corrects that outcome for loads that had other options or another kind of timestamp.
+//! stored rows that `index` selects, and `decision` turns those `matches` into a `selection`. `readings`,
+//! `timestamps` and `sources` check it against loads that had other options, another kind of timestamp or
+//! no source.
 
 mod comparison;
 mod decision;
 mod index;
+mod matches;
+mod new_file;
 mod overlap;
 mod prefix;
 mod profile;
 mod readings;
 mod refusal;
+mod selection;
+mod sources;
 mod stored_rows;
+mod timestamps;
 mod versions;
 
 use std::collections::BTreeSet;
@@ -28,14 +34,18 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_rows::{Column, RowBatch};
 
-use self::decision::{Selection, check_new_source, select_rows};
+use self::decision::select_rows;
 use self::index::HistoryIndex;
 pub use self::profile::FileProfile;
 use self::profile::RowDigests;
-pub use self::refusal::{Evidence, Refusal};
+pub use self::refusal::{Evidence, Refusal, Uncertainty};
+use self::selection::Selection;
+use self::sources::check_new_source;
 use crate::fingerprint::FingerprintVersion;
+use crate::reading::Reading;
 use crate::row_hash::{hash_rows, mix_bits};
 use crate::selection::remove_items;
+use crate::time_spelling::SpellingConflict;
 use crate::{FileColumns, FingerprintKey, IngestOptions, RepeatedRows, SourceBatch};
 
 /// A load that the owner has committed.
@@ -51,6 +61,18 @@ pub struct EarlierLoad {
     pub history_digest: u64,
     /// Whether it omitted rows of its file as repeats, and stored rows have been lost since.
     pub may_lack_rows: bool,
+}
+
+impl EarlierLoad {
+    fn get_reading(&self) -> Option<&Reading> {
+        self.profile.as_ref()?.reading.as_ref()
+    }
+
+    /// Compares the kinds of its timestamps with those of `reading`.
+    fn find_conflict(&self, reading: &Reading) -> Option<SpellingConflict> {
+        let own = self.get_reading()?;
+        reading.find_conflict(&own.time_spellings, &own.options)
+    }
 }
 
 /// An owner's loads before its first missing row. They must not change while this is in use.
@@ -146,12 +168,13 @@ impl Declarations<'_> {
             || self.options.repeated_rows == Some(RepeatedRows::Keep) && !self.is_action_saved
     }
 
-    /// Whether the hashes are declared right for this file, although a spelling makes them doubtful.
-    /// `skip-identical` alone does not declare that, since a job passes it for every file.
-    fn accepts_spellings(&self) -> bool {
-        self.has_load_id
-            && self.options.repeated_rows == Some(RepeatedRows::SkipIdentical)
-            && !self.is_action_saved
+    /// Whether a row is a repeat if it has stored values, whatever its timestamps are.
+    fn skips_equal_rows(&self) -> bool {
+        self.options.id_columns.is_empty()
+            && match self.options.repeated_rows {
+                Some(RepeatedRows::Skip) => !self.is_action_saved,
+                action => action == Some(RepeatedRows::SkipEqual),
+            }
     }
 
     /// Whether a row is a new record even if it equals a stored one in every column.
@@ -197,17 +220,15 @@ pub async fn append_new_rows<L: FileLoad>(
 ) -> Result<AppendOutcome, LoadError<L::Error>> {
     let options = declarations.options;
     let selection = run_with_index(load, async |load, index| {
-        if declarations.keeps_every_row() {
-            return Ok(Selection::default());
-        }
-        let selection = match index.list_layouts(options.get_source()).is_empty() {
-            true => Selection::default(),
-            false => select_rows(load, index, declarations).await?,
-        };
-        check_new_source(load, index, declarations, &selection).await?;
-        Ok(selection)
+        let result = compare_file(load, index, declarations).await;
+        load.set_options(options.clone());
+        result
     });
     let Selection { is_omitted, extended_digests, repeated, notices } = selection.await?;
+    let repeated = match repeated {
+        Some(summary) => Some(summary.describe(load).await?),
+        None => None,
+    };
 
     let (mut digests, mut key_hashes) = (RowDigests::default(), Vec::new());
     let mut is_omitted = is_omitted.into_iter();
@@ -301,6 +322,23 @@ impl ReloadChecker {
             && !stored.layout.is_legacy();
         if is_comparable && !is_equal { Err(Refusal::ReloadWithOtherValues) } else { Ok(is_equal) }
     }
+}
+
+/// Selects the rows of the file of `load`. Leaves the options of any earlier load set in it.
+async fn compare_file<L: FileLoad>(
+    load: &mut L,
+    index: &HistoryIndex,
+    declarations: &Declarations<'_>,
+) -> Result<Selection, LoadError<L::Error>> {
+    if declarations.keeps_every_row() {
+        return Ok(Selection::default());
+    }
+    let selection = match index.list_layouts(declarations.options.get_source()).is_empty() {
+        true => Selection::default(),
+        false => select_rows(load, index, declarations).await?,
+    };
+    check_new_source(load, index, declarations, &selection).await?;
+    Ok(selection)
 }
 
 /// Runs `operation` on an index of all loads. A damaged index is rebuilt from the rows.

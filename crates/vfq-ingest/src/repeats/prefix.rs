@@ -95,10 +95,13 @@ impl<'a> PrefixFinder<'a> {
         self.look_up_pending_prefixes();
         let Self { index, declarations, source, digests, candidates, .. } = self;
         let candidates = candidates.map_err(LoadError::DamagedIndex)?;
-        // With any other declaration, the comparison of each row finds those that are still stored.
+        // With a key or a skip action, the comparison of each row finds those that are still stored.
         let is_usable = |file: &Prefix| !file.load.may_lack_rows || declarations.keeps_equal_rows();
-        let has_digests =
-            |file: &Prefix, digests| is_usable(file) && file.profile.digests == digests;
+        let options = declarations.options;
+        let refuses_repeats = options.id_columns.is_empty() && options.repeated_rows.is_none();
+        let has_digests = |file: &Prefix, digests| {
+            (is_usable(file) || refuses_repeats) && file.profile.digests == digests
+        };
         let has_digests_v1 = |file: &Prefix, digests| {
             file.profile.fingerprint_version == FingerprintVersion::V1 && has_digests(file, digests)
         };
@@ -141,7 +144,6 @@ impl<'a> PrefixFinder<'a> {
         for file in files.into_iter().flatten().filter(is_usable) {
             let row_count = file.row_count();
             if row_count > prefix.as_ref().map_or(0, Prefix::row_count)
-                && row_count <= digests.row_count
                 && file.is_byte_prefix(load).await?
             {
                 let missing_row_count = file.count_missing_rows(load).await?;
@@ -203,7 +205,7 @@ impl Prefix {
         2 * self.profile.digests.row_count + MAX_EXTRA_LINE_COUNT
     }
 
-    /// Counts those of the first [`Self::row_count`] rows of `load` that follow this byte prefix.
+    /// Returns how many rows fewer than [`Self::row_count`] `load` has within this byte prefix.
     async fn count_missing_rows<L: FileLoad>(&self, load: &mut L) -> Result<u64, L::Error> {
         let mut lines = Vec::new();
         let scanning = load.scan_file(|batch| {
@@ -221,7 +223,7 @@ impl Prefix {
                 false => end = index,
             }
         }
-        Ok((lines.len() - end) as u64)
+        Ok(self.row_count() - end as u64)
     }
 }
 
