@@ -8,6 +8,7 @@
   fix followed the groups from the start. A second tester showed that one NULL, or subtotals above their groups, defeated that,
   and that it refused 5 of 3,608 small valid files. A row without a mapped field is refused if none of its fields is like a
   record's. So is a first row that alone lacks dates and codes, and another common column.
+  Comparing counts instead of mean magnitudes refused 33 of that tester's valid files, most of them with reversals.
 - **Test:** `tests/ingest/reports.rs`. An older test expected `Printed on 1 May,,` between records to be stored, and now expects
   the refusal.
 - **Cost:** Such records need `--totals-rows keep`. A heading that resembles the values of its column still cannot be told from a

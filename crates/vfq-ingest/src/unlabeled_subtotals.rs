@@ -36,7 +36,9 @@ struct ShapeSum {
 #[derive(Clone, Copy, Default)]
 struct Terms {
     sum: i128,
-    count: u64,
+    /// The sum of their absolute values.
+    magnitude: i128,
+    count: i128,
 }
 
 impl UnlabeledSubtotalChecker {
@@ -93,29 +95,49 @@ impl SummedColumn {
         let sparse_shapes = self.shapes.iter().filter(|&(&filled, shape)| {
             filled != used_columns && 2 * shape.terms.count < self.total.count
         });
-        let subtotals =
-            sparse_shapes.clone().filter(|&(filled, ShapeSum { terms, preceding, .. })| {
-                // One record with one NULL can equal the sum of a few others.
-                let is_weak = terms.count == 1 && (used_columns & !filled).count_ones() == 1;
-                let min_term_count = if is_weak { MIN_CONCLUSIVE_TERM_COUNT } else { 3 };
-                let holds_sum_of = |all: &Terms, level_count: u64| {
-                    all.sum == i128::from(level_count + 1) * terms.sum
-                        && all.count - terms.count
-                            >= min_term_count.max(2 * level_count * terms.count)
-                };
-                // Each level of subtotals has the same sum.
-                let levels =
-                    sparse_shapes.clone().filter(|(_, other)| other.terms.sum == terms.sum);
-                terms.sum != 0
-                    && (holds_sum_of(preceding, 1)
-                        || holds_sum_of(&self.total, levels.count() as u64))
-            });
+        let subtotals = sparse_shapes.clone().filter(|&(filled, shape)| {
+            // One record with a NULL can equal the sum of a few others.
+            let is_record_shape =
+                filled.count_ones() > 2 || (used_columns & !filled).count_ones() == 1;
+            let min_ratio = match shape.terms.count {
+                1 if is_record_shape => MIN_CONCLUSIVE_TERM_COUNT,
+                1 => 3,
+                _ => 2,
+            };
+            // Each level of subtotals has the same sum.
+            let levels =
+                sparse_shapes.clone().filter(|(_, other)| other.terms.sum == shape.terms.sum);
+            let records =
+                levels.fold(self.total, |rest, (_, level)| rest.subtract_terms(level.terms));
+            [records, shape.preceding.subtract_terms(shape.terms)]
+                .into_iter()
+                .any(|records| shape.terms.holds_sum_of(records, min_ratio))
+        });
         subtotals.map(|(_, shape)| shape.first_position).min()
     }
 }
 
 impl Terms {
     fn add_value(&mut self, value: i64) {
-        *self = Self { sum: self.sum + i128::from(value), count: self.count + 1 };
+        self.sum += i128::from(value);
+        self.magnitude += i128::from(value).abs();
+        self.count += 1;
+    }
+
+    fn subtract_terms(self, other: Self) -> Self {
+        Self {
+            sum: self.sum - other.sum,
+            magnitude: self.magnitude - other.magnitude,
+            count: self.count - other.count,
+        }
+    }
+
+    /// Whether these have the sum of `records`, and on average `min_ratio` times their magnitude.
+    /// With reversals, one ordinary value can be the sum of many.
+    fn holds_sum_of(self, records: Self, min_ratio: u64) -> bool {
+        self.sum != 0
+            && self.sum == records.sum
+            && self.magnitude * records.count
+                >= i128::from(min_ratio) * records.magnitude * self.count
     }
 }

@@ -66,6 +66,9 @@ fn loads_sparse_records_and_coincidental_sums() {
         "K1,2025-03-01,I10,10\nK2,2025-03-01,I10,20\nK3,2025-03-01,I10,30\n".repeat(9),
         "K1,2025-03-01,I10,30\nK2,2025-03-01,,30\n".repeat(9),
         "K1,2025-03-01,I10,30\n".repeat(3) + "K2,2025-03-01,,90\nK3,2025-03-01,I10,30\n",
+        "K1,2025-03-01,I10,30\nK2,2025-03-01,I10,-30\n".repeat(9)
+            + "K3,2025-03-01,I10,7\nK4,,I10,7\n"
+            + &group,
         "Bed 1,2025-03-01,I10,5\nBed 2,,,\nBed 3,2025-03-01,I10,7\n".into(),
     ] {
         let loaded = load_values(format!("{HEADER}{rows}"), "");

@@ -22,8 +22,10 @@ use crate::output::replace_terminal_line;
 
 /// The number of parsed batches that may wait for the owner.
 const MAX_QUEUED_BATCHES: usize = 2;
-/// The last bytes of a complete file: a line break in UTF-8 or UTF-16, an object, a footer or Ctrl-Z.
-const COMPLETE_ENDINGS: [&[u8]; 6] = [b"\n", b"\r", b"\n\0", b"}", b"PAR1", b"\x1a"];
+/// The last bytes of a complete text: a line break in UTF-8 or UTF-16, or Ctrl-Z.
+const COMPLETE_ENDINGS: [&[u8]; 4] = [b"\n", b"\r", b"\n\0", b"\x1a"];
+/// The number of bytes at the start of a file that show its format.
+const START_SIZE_BYTES: usize = 256;
 
 /// What to read from an input, and how.
 #[derive(Clone)]
@@ -73,9 +75,10 @@ enum Source {
     Pipe(Box<Spool>),
 }
 
-/// A reader that copies its input to `spool`, and remembers how it ends.
+/// A reader that copies its input to `spool`, and remembers how it starts and ends.
 struct Pipe {
     file: File,
+    first_bytes: Vec<u8>,
     last_bytes: [u8; 4],
     spool: Spool,
 }
@@ -83,6 +86,8 @@ struct Pipe {
 impl Read for Pipe {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let size = self.file.read(buffer)?;
+        self.first_bytes
+            .extend(buffer[..size].iter().take(START_SIZE_BYTES - self.first_bytes.len()));
         for &byte in &buffer[size.saturating_sub(self.last_bytes.len())..size] {
             self.last_bytes[0] = byte;
             self.last_bytes.rotate_left(1);
@@ -164,7 +169,7 @@ impl Input {
     ) -> CommandResult<Self> {
         let report_error = |error| report_failure(&name, FailureKind::Usage, error);
         let spool = Spool::create().context("cannot create a temporary file")?;
-        let mut pipe = Pipe { file: pipe, last_bytes: [0; _], spool };
+        let mut pipe = Pipe { file: pipe, first_bytes: Vec::new(), last_bytes: [0; _], spool };
         let mut hasher = ContentHasher::new(&mut pipe);
         let error =
             RowReader::from_stream(&mut hasher, &schema.attributes, &schema.options, schema.key)
@@ -174,7 +179,7 @@ impl Input {
             return Err(report_error(error));
         }
         let content_id = hasher.finish()?;
-        if error.is_none() && !ends_after_row(&pipe.last_bytes) {
+        if error.is_none() && !ends_after_row(&pipe.first_bytes, &pipe.last_bytes) {
             let error = anyhow!(
                 "it ends inside a line, so its writer may have failed in the middle of a value; if it \
                  is complete, end it with a line break or load it from a file"
@@ -287,15 +292,19 @@ impl ReadReport {
 
 /// Whether the regular `file` ends after a whole row.
 pub fn has_complete_ending(file: &File) -> io::Result<bool> {
-    let mut ending = [0; 4];
+    let (mut start, mut ending) = ([0; START_SIZE_BYTES], [0; 4]);
+    let start_size = file.read_at(&mut start, 0)?;
     let offset = file.metadata()?.len().saturating_sub(ending.len() as u64);
     let size = file.read_at(&mut ending, offset)?;
-    Ok(ends_after_row(&ending[..size]))
+    Ok(ends_after_row(&start[..start_size], &ending[..size]))
 }
 
-/// Whether a data file that ends with `bytes` ends after a whole row.
-fn ends_after_row(bytes: &[u8]) -> bool {
-    COMPLETE_ENDINGS.iter().any(|ending| bytes.ends_with(ending))
+/// Whether a data file with `first_bytes` and `last_bytes` ends after a whole row.
+fn ends_after_row(first_bytes: &[u8], last_bytes: &[u8]) -> bool {
+    let is_json = first_bytes.iter().find(|byte| byte.is_ascii_graphic()) == Some(&b'{');
+    COMPLETE_ENDINGS.iter().any(|ending| last_bytes.ends_with(ending))
+        || is_json && last_bytes.ends_with(b"}")
+        || first_bytes.starts_with(b"PAR1") && last_bytes.ends_with(b"PAR1")
 }
 
 fn report_failure(name: &str, kind: FailureKind, error: impl Into<anyhow::Error>) -> Failure {
