@@ -111,6 +111,10 @@ impl StoredRows {
         self.0.retain(|row| row.row_index != MATCHED);
     }
 
+    pub fn get_all_rows(&mut self) -> &mut [StoredRow] {
+        &mut self.0
+    }
+
     /// Sorts the rows for [`Self::get_rows_of_date`], after which [`Self::take_row`] is invalid.
     pub fn sort_by_date(&mut self) {
         self.0.par_sort_by_key(|row| row.date);

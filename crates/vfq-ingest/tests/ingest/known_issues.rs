@@ -1,7 +1,6 @@
 //! Open bugs. Each test asserts the right behavior, and is expected to fail.
 
 use crate::owner::MemoryOwner;
-use crate::released_loads::open_owner;
 use crate::support::*;
 
 #[test]
@@ -10,14 +9,6 @@ fn known_issue_refuses_a_corrected_date_without_a_key() {
     let mut owner = MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), "");
     let result = owner.load_file(format_claims("K2,03,20"), "");
     assert_ne!(result, Ok(1), "known issue: a correction without a key counts twice");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a key of 0.1.0 is missed on another date")]
-fn known_issue_refuses_a_corrected_date_of_a_released_key() {
-    let input = "claim_id,service_date,diagnosis_code,dispense_amount\nK2,2026-03-09,E119,20\n";
-    let result = open_owner().load_file(input, "--id-column claim_id");
-    assert_ne!(result, Ok(1), "known issue: a key of 0.1.0 is missed on another date");
 }
 
 #[test]

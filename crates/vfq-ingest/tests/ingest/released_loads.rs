@@ -169,3 +169,13 @@ fn known_issue_released_file_is_a_prefix_of_one_with_another_column() {
     let result = load_text(&text.replace('\n', ",\n").replacen(",\n", ",ward\n", 1));
     assert_eq!(result, Ok(1), "known issue: another column hides a released prefix");
 }
+
+#[test]
+fn refuses_a_corrected_date_of_a_released_key() {
+    let load_claim = |key| {
+        let header = "claim_id,service_date,diagnosis_code,dispense_amount";
+        open_owner().load_file(format!("{header}\n{key},2026-03-09,E119,20\n"), KEY)
+    };
+    assert!(load_claim("K2").unwrap_err().contains("--changed-rows"));
+    assert_eq!(load_claim("K99"), Ok(1));
+}

@@ -7,7 +7,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_rows::RowBatch;
 
-use super::{Comparison, Method};
+use super::{Comparison, Method, can_compare_all_dates};
 use crate::SourceBatch;
 use crate::fingerprint::IDENTIFIER_MASK;
 use crate::repeats::index::{HistoryIndex, Scope, Tokenizer, get_segment, list_date_tokens};
@@ -25,7 +25,12 @@ impl Comparison<'_> {
         is_selected: impl Fn(usize) -> bool,
     ) -> Result<(), LoadError<L::Error>> {
         let (file, layout) = (self.file, self.layout);
-        let date_tokens = self.compares_dates().then(|| list_date_tokens(layout, &file.dates));
+        let layout_tokens = vec![Scope::Layout(layout).to_token()];
+        let mut date_tokens = self.compares_dates().then(|| list_date_tokens(layout, &file.dates));
+        if self.method == Method::LegacyKeys {
+            let ranges = self.list_ranges(load, &index.find_segments(&layout_tokens)?).await?;
+            date_tokens.take_if(|_| can_compare_all_dates(count_rows(&ranges), file.row_count));
+        }
         if let Some(tokens) = &date_tokens
             && index.find_segments(tokens)?.is_empty()
         {
@@ -35,12 +40,11 @@ impl Comparison<'_> {
             true => Some(self.list_row_tokens(load, is_selected).await?),
             false => None,
         };
-        let layout_tokens = vec![Scope::Layout(layout).to_token()];
         let tokens = row_tokens.as_ref().or(date_tokens.as_ref()).unwrap_or(&layout_tokens);
         let ranges = self.list_ranges(load, &index.find_segments(tokens)?).await?;
 
         // Selecting the rows by their tokens saves memory only if most have none.
-        let stored_row_count = ranges.iter().map(|range| (range.end - range.start) as usize).sum();
+        let stored_row_count = count_rows(&ranges);
         let keeps_all = row_tokens.take_if(|tokens| 2 * tokens.len() >= stored_row_count).is_some();
         let tokenizer = self.create_tokenizer();
         let can_match = |row: &StoredRow| match &row_tokens {
@@ -171,4 +175,8 @@ impl Comparison<'_> {
         });
         rows.collect()
     }
+}
+
+fn count_rows(ranges: &[Range<u64>]) -> usize {
+    ranges.iter().map(|range| (range.end - range.start) as usize).sum()
 }
