@@ -417,6 +417,12 @@ def test_asyncpg_binds_any_whole_number_to_a_limit(proxy, limit):
     assert fetch_asyncpg_value(proxy, f"SELECT COUNT(*) {AT_CLINIC} LIMIT $1", limit) == 5
 
 
+@pytest.mark.xfail(strict=True, raises=asyncpg.DataError, reason="the parameter is numeric")
+def test_known_issue_asyncpg_compares_a_numpy_integer(proxy):
+    sql = f"SELECT COUNT(*) {AT_CLINIC} AND age > $1"
+    assert fetch_asyncpg_value(proxy, sql, np.int64(30)) == fetch_asyncpg_value(proxy, sql, 30)
+
+
 def test_asyncpg_datetime_keeps_its_time(proxy):
     sql = f"SELECT COUNT(*) {AT_CLINIC} AND service_date "
     midnight, noon = (datetime.fromisoformat(f"1999-12-31T{hour}:00") for hour in ["00", "12"])

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::path::PathBuf;
 
 use futures::StreamExt;
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SEX};
@@ -207,10 +208,8 @@ async fn second_process_with_the_same_rows_takes_over() {
     network.assert_committed_rows(&batches).await;
 }
 
-#[tokio::test]
-async fn rotated_key_needs_the_original_row_secret() {
-    let (mut network, batches) = (Network::start(), generate_batches::<2>());
-    network.start_loaded_owner(&batches[..1]).await.shutdown().await;
+/// Returns the path of the replaced key.
+pub fn rotate_owner_key(network: &mut Network) -> PathBuf {
     let (new_key, mut enrollment) =
         (derive_key("rotated", 0), network.get_record().enrollment.body);
     (enrollment.public_key, enrollment.sequence) = (new_key.public_key(), enrollment.sequence + 1);
@@ -223,6 +222,14 @@ async fn rotated_key_needs_the_original_row_secret() {
     let original_key_file =
         std::mem::replace(&mut network.config.key_file, network.directory.path().join("new-key"));
     write_secret_key(&network.config.key_file, &new_key).unwrap();
+    original_key_file
+}
+
+#[tokio::test]
+async fn rotated_key_needs_the_original_row_secret() {
+    let (mut network, batches) = (Network::start(), generate_batches::<2>());
+    network.start_loaded_owner(&batches[..1]).await.shutdown().await;
+    let original_key_file = rotate_owner_key(&mut network);
 
     let error = start_owner(network.config.clone(), build_options()).await.err();
     assert_eq!(error, Some(OwnerError::WrongSecret(network.get_path("rows"))));

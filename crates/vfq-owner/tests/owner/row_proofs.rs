@@ -2,12 +2,14 @@
 
 use std::fs;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SEX};
 use vfq_core::encoding::encode;
 use vfq_core::entry::Action;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::{AttributeId, MemberId};
+use vfq_core::keys::Signed;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::root::OwnerRoot;
@@ -25,6 +27,7 @@ use vfq_verify::build_root_context;
 use crate::coordinator::ANALYST;
 use crate::harness::*;
 use crate::oversight::list_queries;
+use crate::recovery::rotate_owner_key;
 
 /// Enough for a segment file.
 const LARGE_ROW_COUNT: usize = 20_000;
@@ -77,6 +80,18 @@ impl Network {
             }
         }
         self.start_loaded_owner(&[]).await
+    }
+
+    async fn request_cells_of_root(
+        &self,
+        scans: &[RowScan],
+        root: &Signed<OwnerRoot>,
+    ) -> Result<Vec<Bytes>, TaskReport> {
+        let RowProofRequest { scans, targets, priority } =
+            RowProofRequest::with_root(scans, root, Priority::Save);
+        let (analyst, version) = (ANALYST, targets[0].1);
+        let task = RowProofTask { analyst, version, priority, scans, first_part_bytes: 1_000 };
+        Ok(await_with_timeout(self.coordinators.run_row_proof_task(task)).await?.cells)
     }
 
     fn count_segments(&self) -> usize {
@@ -254,13 +269,7 @@ async fn superseded_version_stays_provable_after_a_restore_of_rows() {
         network.request_row_proof(ANALYST, root.body.version, scans).await.unwrap().cells;
     load_batch(&owner, &batches[1]).await.unwrap();
     let owner = network.restore_owner(owner, &["rows"]).await;
-    let request_cells = async |root| {
-        let RowProofRequest { scans, targets, priority } =
-            RowProofRequest::with_root(scans, root, Priority::Save);
-        let (analyst, version) = (ANALYST, targets[0].1);
-        let task = RowProofTask { analyst, version, priority, scans, first_part_bytes: 1_000 };
-        Ok(await_with_timeout(network.coordinators.run_row_proof_task(task)).await?.cells)
-    };
+    let request_cells = |root| network.request_cells_of_root(scans, root);
     assert_eq!(request_cells(&root).await, Ok(expected));
 
     let refusal = Err(TaskReport::Missing(MissingReason::UnknownVersion));
@@ -273,4 +282,17 @@ async fn superseded_version_stays_provable_after_a_restore_of_rows() {
     network.submit_action(Action::ResetOwner(OWNER));
     let _owner = network.start_loaded_owner(&[batches[1].slice(50..200)]).await;
     assert_eq!(request_cells(&root).await, refusal);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a replaced key's version is lost")]
+async fn known_issue_version_stays_provable_after_a_rotation_and_a_restore() {
+    let (mut network, batches) = (Network::start(), generate_batches::<2>());
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    let (root, scans) = (network.get_record().root.unwrap(), &[build_scan(SEX, Predicate::TRUE)]);
+    load_batch(&owner, &batches[1]).await.unwrap();
+    network.config.row_secret_file = Some(rotate_owner_key(&mut network));
+    let _owner = network.restore_owner(owner, &["rows"]).await;
+    let refusal = network.request_cells_of_root(scans, &root).await.err();
+    assert_eq!(refusal, None, "known issue: a replaced key's version is lost");
 }
