@@ -1,4 +1,4 @@
-//! Sends a large request in acknowledged parts, between which other messages pass.
+//! Sends a large request in parts, between which other messages pass.
 
 use std::collections::VecDeque;
 
@@ -9,12 +9,16 @@ use vfq_core::encoding::{decode, encode};
 use vfq_core::state::CONCURRENT_CHALLENGE_COUNT;
 
 use crate::limits::{MAX_EVIDENCE_BYTES, SERVER_IDLE_TIMEOUT};
-use crate::protocol::{Request, RequestError, Response};
+use crate::protocol::{ClientMessage, Request, RequestError, RequestId, Response};
 use crate::{Link, LinkError};
 
 /// The memory for the incomplete requests of one connection.
 const MAX_BUFFERED_BYTES: usize = CONCURRENT_CHALLENGE_COUNT * MAX_EVIDENCE_BYTES + (4 << 20);
 const MAX_INCOMPLETE_REQUESTS: usize = 64;
+/// The size of the parts of an [`UploadQueue`].
+pub(crate) const UPLOAD_PART_BYTES: usize = 16 << 10;
+/// The identifier of each part of an upload but the last. A link ignores the responses to it.
+const LEADING_PART_ID: RequestId = RequestId(u64::MAX);
 
 /// Some bytes of an encoded [`Request`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -33,6 +37,39 @@ struct IncompleteRequest {
     transfer_id: u64,
     bytes: Vec<u8>,
     extended_at: Instant,
+}
+
+/// The requests that a link sends in parts without waiting for acknowledgments, oldest first. Each
+/// entry holds the unsent remainder.
+#[derive(Default)]
+pub(crate) struct UploadQueue(VecDeque<(RequestId, RequestPart)>);
+
+impl UploadQueue {
+    pub fn push_request(&mut self, id: RequestId, request: &Request) {
+        let (transfer_id, bytes) = (rand::random(), encode(request).into());
+        self.0.push_back((id, RequestPart { transfer_id, offset: 0, bytes, is_last: true }));
+    }
+
+    pub fn remove_request(&mut self, id: RequestId) {
+        self.0.retain(|(other_id, _)| *other_id != id);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn pop_part(&mut self) -> Option<ClientMessage> {
+        let (_, remainder) = self.0.front_mut()?;
+        let (id, part) = if remainder.bytes.len() > UPLOAD_PART_BYTES {
+            let bytes = remainder.bytes.split_to(UPLOAD_PART_BYTES);
+            let part = RequestPart { bytes, is_last: false, ..*remainder };
+            remainder.offset += UPLOAD_PART_BYTES;
+            (LEADING_PART_ID, part)
+        } else {
+            self.0.pop_front()?
+        };
+        Some(ClientMessage::Request(id, Request::Part(part)))
+    }
 }
 
 impl Link {

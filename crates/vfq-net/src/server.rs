@@ -47,6 +47,7 @@ pub trait Service {
     fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future;
 
     /// Records that bytes have arrived from the peer, even if they are only a ping or part of a frame.
+    /// A leading part of a request also counts as a partial frame.
     fn record_activity(&mut self, _is_frame_partial: bool) {}
 
     /// Handles an owner's message. An error closes the connection.
@@ -165,6 +166,7 @@ async fn run_connection<S: Service>(
                         let request = match assembler.complete_request(request) {
                             Ok(Some(request)) => request,
                             result => {
+                                service.record_activity(true);
                                 let reply = ServerMessage::Final(id, result.map(|_| Response::Done));
                                 queue.push(QueuedFrame::new(&reply, Arc::default()))?;
                                 continue;

@@ -33,14 +33,22 @@ pub struct Socket {
 impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        SockRef::from(&stream).set_tcp_notsent_lowat(KERNEL_QUEUE_BYTES)?;
-        Ok(Self {
+        let socket = Self {
             stream,
             unread: BytesMut::new(),
             #[cfg(feature = "simulation")]
             shaper: None,
-        })
+        };
+        socket.limit_kernel_queue(KERNEL_QUEUE_BYTES)?;
+        Ok(socket)
+    }
+
+    /// Makes writes wait while `size_bytes` are unsent in the kernel. Only Linux supports this.
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+    pub fn limit_kernel_queue(&self, size_bytes: u32) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        SockRef::from(&self.stream).set_tcp_notsent_lowat(size_bytes)?;
+        Ok(())
     }
 
     #[cfg(feature = "simulation")]

@@ -426,24 +426,23 @@ async fn other_replies_pass_between_the_parts_of_a_large_result() {
     assert!(has_other_reply && outcomes == encode(&Outcome::Proof(&vec![0; REPLY_BYTES])));
 }
 
-/// On a slow uplink, the owner is then late for other queries, and can be excluded from them.
+/// The link shares this test's thread, so it runs whenever the reader has drained the socket.
 #[tokio::test]
-#[should_panic(expected = "known issue: a reply waits behind the parts of row proofs")]
-async fn known_issue_reply_passes_the_parts_of_row_proofs() {
+async fn reply_passes_the_parts_of_row_proofs() {
     use vfq_net::row_proofs::{PART_BYTES, TaskId, TaskReport};
+    const PART_COUNT: usize = 24;
     let (link, mut reader, mut writer) = connect_prover(Arc::<BlockingProver>::default()).await;
     let part = TaskReport::Part { bytes: vec![0; PART_BYTES].into(), remaining_bytes: 0 };
-    let _upload = link.send_request(Request::ReportRowProofs(vec![(TaskId(0), part); 24]));
+    let _upload = link.send_request(Request::ReportRowProofs(vec![(TaskId(0), part); PART_COUNT]));
     writer.write_message(&build_proof_request()).await.unwrap();
-    loop {
+    let mut received_bytes = 0;
+    while received_bytes < PART_COUNT * PART_BYTES {
         match reader.read_message(usize::MAX).await.unwrap() {
             ClientMessage::Owner(OwnerMessage::Outcomes(_)) => return,
-            ClientMessage::Request(_, Request::ReportRowProofs(_)) => {
-                panic!("known issue: a reply waits behind the parts of row proofs")
-            }
-            _ => {}
+            message => received_bytes += encode(&message).len(),
         }
     }
+    panic!("the reply waits behind {received_bytes} bytes of row proofs");
 }
 
 #[tokio::test]

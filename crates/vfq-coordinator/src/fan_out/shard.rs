@@ -237,7 +237,13 @@ impl Service for OwnerService {
     }
 
     fn record_activity(&mut self, is_frame_partial: bool) {
-        self.shard.borrow_mut().has_activity = true;
+        let shard = &mut *self.shard.borrow_mut();
+        shard.has_activity = true;
+        if is_frame_partial {
+            let now = shard.read_clock();
+            shard.router.record_transfer(self.id, now);
+            shard.lane_routers.iter_mut().for_each(|router| router.record_transfer(self.id, now));
+        }
         self.handler.record_activity(is_frame_partial);
     }
 

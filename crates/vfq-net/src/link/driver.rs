@@ -8,7 +8,7 @@ use futures::FutureExt;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
-use vfq_core::encoding::decode;
+use vfq_core::encoding::{count_encoded_bytes, decode};
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::round::Lane;
 
@@ -22,6 +22,7 @@ use crate::limits::{
     MAX_RECONNECT_DELAY, MAX_SERVER_FRAME_BYTES, MIN_RECONNECT_DELAY, PING_TIMEOUT,
 };
 use crate::protocol::{ClientMessage, OwnerMessage, Request, RequestId, ServerMessage};
+use crate::request_parts::{UPLOAD_PART_BYTES, UploadQueue};
 
 /// A frame that arrives within this time does not count as a slow transfer.
 const MIN_TRANSFER_TIME: Duration = Duration::from_millis(10);
@@ -48,6 +49,8 @@ pub struct Driver {
     proof_queue: ProofQueue,
     fast_lane: LaneQueue,
     slow_lane: LaneQueue,
+    /// The large reports of row proofs, between whose parts other messages pass.
+    uploads: UploadQueue,
 }
 
 impl Driver {
@@ -71,6 +74,7 @@ impl Driver {
             proof_queue: ProofQueue::default(),
             fast_lane: LaneQueue::new(Lane::Fast),
             slow_lane: LaneQueue::new(Lane::Slow),
+            uploads: UploadQueue::default(),
         }
     }
 
@@ -94,6 +98,7 @@ impl Driver {
                     let start_time = Instant::now();
                     let Err(error) = self.run_connection(connection).await;
                     self.proof_queue = ProofQueue::default();
+                    self.uploads = UploadQueue::default();
                     [self.fast_lane, self.slow_lane] = Lane::ALL.map(LaneQueue::new);
                     self.is_receiving.send_replace(false);
                     if start_time.elapsed() > MAX_RECONNECT_DELAY {
@@ -155,6 +160,9 @@ impl Driver {
     }
 
     async fn run_connection(&mut self, connection: Connection) -> Result<Infallible, FrameError> {
+        if self.options.prover.is_some() {
+            connection.stream.get_ref().0.limit_kernel_queue(UPLOAD_PART_BYTES as u32)?;
+        }
         let (mut reader, mut writer) = connection.into_split();
         let prover = self.options.prover.clone();
         let mut readiness = pin!(
@@ -175,6 +183,7 @@ impl Driver {
             let accepts_commands = writer.queued_bytes() < MAX_PROOF_BYTES;
             let [evaluates_fast_lane, evaluates_slow_lane] =
                 [&self.fast_lane, &self.slow_lane].map(|lane| lane.is_ready(&writer));
+            let can_upload = !self.uploads.is_empty() && !writer.needs_flush();
             tokio::select! {
                 biased;
                 () = &mut readiness => if let Some(is_serving) = self.is_serving.take() {
@@ -206,6 +215,7 @@ impl Driver {
                 answer = self.slow_lane.answer_next(self.options.prover.as_ref()), if evaluates_slow_lane => {
                     writer.queue_message(&answer?);
                 }
+                () = std::future::ready(()), if can_upload => {}
                 frame = reader.read_frame_part(MAX_SERVER_FRAME_BYTES) => {
                     if let Some(frame) = frame? {
                         frame_start_time = None;
@@ -214,6 +224,10 @@ impl Driver {
                         self.transfer_time.send_replace(Some(Instant::now()));
                     }
                 }
+            }
+            // This follows any branch, so that the parts of a lane's reply cannot starve an upload.
+            if can_upload && let Some(part) = self.uploads.pop_part() {
+                writer.queue_message(&part);
             }
         }
     }
@@ -225,9 +239,16 @@ impl Driver {
                     self.subscription = Some(id);
                 }
                 self.open_requests.insert(id, (sink, slot));
-                writer.queue_message(&ClientMessage::Request(id, *request));
+                if matches!(*request, Request::ReportRowProofs(_))
+                    && count_encoded_bytes(&request) > UPLOAD_PART_BYTES
+                {
+                    self.uploads.push_request(id, &request);
+                } else {
+                    writer.queue_message(&ClientMessage::Request(id, *request));
+                }
             }
             Command::Cancel(id) => {
+                self.uploads.remove_request(id);
                 if self.open_requests.remove(&id).is_some() {
                     writer.queue_message(&ClientMessage::Cancel(id));
                 }

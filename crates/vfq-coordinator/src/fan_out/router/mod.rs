@@ -85,7 +85,7 @@ struct OwnerConnection {
     abandoned_count: usize,
     /// The leading parts of the next batch of outcomes.
     partial_outcomes: Vec<u8>,
-    /// When the last such part or progress report arrived.
+    /// When a part of any message, or a progress report, last arrived.
     last_part_time: Option<Duration>,
     /// Whether the owner has reported progress since its last outcome.
     is_evaluating: bool,
@@ -254,6 +254,11 @@ impl<J: Job> Router<J> {
         connection.partial_outcomes.extend_from_slice(part);
         connection.last_part_time = Some(now);
         Ok(())
+    }
+
+    /// Records that part of a large message has arrived, behind which the owner's replies may wait.
+    pub fn record_transfer(&mut self, id: ConnectionId, now: Duration) {
+        self.connections[id.0].last_part_time = Some(now);
     }
 
     /// Records that the owner is still evaluating the connection's oldest request.

@@ -269,6 +269,22 @@ fn every_target_gets_one_final_outcome_of_its_own_query_under_random_events() {
 }
 
 #[test]
+fn owner_whose_reply_waits_behind_another_message_is_stalled_only_at_the_transfer_age() {
+    let mut simulation = Simulation::new(|_| 10);
+    let query = simulation.start_query(b"scan");
+    (2..8).for_each(|index| simulation.answer_requests(index));
+    for (duration_s, expected_stalled_owners) in [(8, vec![1]), (2, vec![0, 1])] {
+        for _ in 0..duration_s {
+            simulation.router.record_transfer(simulation.ids[0], simulation.now);
+            simulation.advance_time(1_000);
+        }
+        let mut stalled_owners = query.list_stalled_owners();
+        stalled_owners.sort_unstable();
+        assert_eq!(stalled_owners, expected_stalled_owners);
+    }
+}
+
+#[test]
 fn owner_whose_reply_is_arriving_is_late_but_stalled_only_at_the_transfer_age() {
     let mut simulation = Simulation::new(|_| 10);
     let query = simulation.start_query(b"scan");
