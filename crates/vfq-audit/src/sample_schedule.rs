@@ -56,4 +56,25 @@ mod tests {
             assert!((0.07..0.12).contains(&probability), "{probability} after {elapsed_s} s");
         }
     }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: samples favor the first round of a burst")]
+    async fn known_issue_samples_cover_all_rounds_of_a_burst() {
+        // Every 10 s, a burst has 8 rounds that are 100 ms apart.
+        let start_time = Instant::now();
+        let wait_for_round = || async move {
+            let now_ms = start_time.elapsed().as_millis() as u64;
+            let tick = (now_ms / 100 + 1..).find(|tick| tick % 100 < 8).unwrap();
+            sleep(Duration::from_millis(100 * tick - now_ms)).await;
+            tick % 100
+        };
+        let samples =
+            schedule_samples(StdRng::seed_from_u64(1), wait_for_round, std::future::ready);
+        let indexes: Vec<u64> = samples.take(1_000).collect().await;
+        let first_count = indexes.iter().filter(|&&index| index == 0).count();
+        assert!(
+            first_count < 500,
+            "known issue: samples favor the first round of a burst: {first_count} of 1000"
+        );
+    }
 }
