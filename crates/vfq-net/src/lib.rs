@@ -31,6 +31,7 @@ pub use connection::{ConnectError, Connection, Endpoint, Refusal, connect, conne
 pub use link::{Link, LinkError, LinkOptions, LinkStatus, ProofStream, Prover, ResponseStream};
 pub use listener::Listener;
 pub use registry_client::RegistryClient;
+pub use request_parts::RequestAssembler;
 pub use server::{Responder, Service, serve_connection, serve_requests};
 #[cfg(feature = "simulation")]
 pub use shape::LinkShape;

@@ -31,7 +31,7 @@ pub struct RequestPart {
 
 /// The incomplete requests of one connection, least recently extended first.
 #[derive(Default)]
-pub(crate) struct RequestAssembler(VecDeque<IncompleteRequest>);
+pub struct RequestAssembler(VecDeque<IncompleteRequest>);
 
 struct IncompleteRequest {
     transfer_id: u64,

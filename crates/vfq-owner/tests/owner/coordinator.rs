@@ -19,7 +19,7 @@ use vfq_net::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage, SyncRequest,
 };
 use vfq_net::row_proofs::{ProvedCells, RowProofTask, TaskCommand, TaskId, TaskReport};
-use vfq_net::{Connection, Listener};
+use vfq_net::{Connection, Listener, RequestAssembler};
 use vfq_replica::Rejection;
 use vfq_replica::authenticate_write;
 use vfq_replica::testing::TestRegistry;
@@ -163,6 +163,7 @@ impl Coordinators {
         let connection = Arc::new(OwnerConnection { is_serving: false.into(), requests: sender });
         self.connections.lock().push(connection.clone());
         let mut notices = self.notices.subscribe();
+        let mut assembler = RequestAssembler::default();
         let mut reply_senders = VecDeque::new();
         let (command_sender, mut commands) = mpsc::unbounded_channel();
         let (mut subscription, mut delayed_messages) = (None, JoinSet::new());
@@ -191,6 +192,14 @@ impl Coordinators {
                         let result = delay.map(move |()| this.handle_request(index, request).unwrap());
                         delayed_messages.spawn(result.map(move |result| ServerMessage::Final(id, result)));
                         continue;
+                    }
+                    ClientMessage::Request(id, part @ Request::Part(_)) => {
+                        let result = match assembler.complete_request(part).unwrap() {
+                            Some(request) => self.handle_request(index, request),
+                            None => Some(Ok(Response::Done)),
+                        };
+                        let Some(result) = result else { continue };
+                        ServerMessage::Final(id, result)
                     }
                     ClientMessage::Request(id, request) => match self.handle_request(index, request) {
                         Some(result @ Ok(Response::Receipt(_))) if !self.receipt_delay.lock().is_zero() => {
