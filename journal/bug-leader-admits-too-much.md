@@ -15,8 +15,13 @@ ordered by virtual finish time, so a small request passes costly ones. It was th
 `one_analysts_costly_batch_waits_as_long_as_its_client`.
 
 **Open:** A lane leaves the window after 2 s without answers, so the leader admits a least rate. With 500 owners and the servers on
-two shared cores, and 150 queries a second from unlimited clients, 14% took 10 to 21 s and 7% failed for coverage. A longer timeout
-was not tried: it would refuse queries whenever half of the owners are offline.
+two shared cores, and 150 queries a second from unlimited clients, 14% took 10 to 21 s and 7% failed for coverage.
 `known_issue_admits_no_more_than_very_slow_owners_serve` shows it.
+
+**Failed attempt:** A longer fixed timeout would refuse queries whenever half of the owners are offline. So a prototype used twice the
+latency of the last answered lane, from 2 to 10 s. It ran only in the tests' model. For owners that serve 100 requests in 10 s, it
+admitted 207 instead of 550, but the test still failed, and the longest latency stayed at 14.5 s. With unlimited owners and a
+constant latency of 3.8 s, as behind a slow registry, it refused 8 of 1,200 requests at 20 a second, all of which are otherwise listed.
+Coordinators also give up a silent owner's result after at most 4 s, so a real leader would see fewer long latencies than the model's.
 
 **Cost:** Requests that waited 4 to 10 s behind other analysts were answered, and are now refused.

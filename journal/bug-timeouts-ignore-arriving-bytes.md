@@ -20,5 +20,12 @@ timeouts grow with its size. Owners send results in parts of 32 KiB.
 delays a request of 2 MiB by 4 s.
 
 **Open:** A late result is also requested through the owner's second coordinator, so 2.9 MB at 5 Mbit/s still ends in exit code 5
-(`known_issue_second_coordinator_divides_the_uplink_of_an_owner_with_a_large_result`). Uploading one copy at a time would let a
-coordinator that reads slowly hide the owner.
+(`known_issue_second_coordinator_divides_the_uplink_of_an_owner_with_a_large_result`).
+
+**Failed attempts:** Two prototypes ran once each on the real programs, with `stress/large_result_blocks_owner_uplink`.
+
+- The owner uploads one copy at a time. The query was answered after 9.1 s, instead of exit code 5 after 38 s. But with only the
+  lane's first coordinator limited to 1 Mbit/s, the owner was excluded as `stalled`, where it is otherwise included after 5.8 s. That
+  exchanges a refusal for an exclusion, which one coordinator can cause.
+- A copy waits for the other only if its measured rate would miss the limit of 9 s anyway. The query still ended in exit code 5, after
+  36 s. The likely cause is that two copies take 9.4 s, and that buffers make the measured rate too high.
