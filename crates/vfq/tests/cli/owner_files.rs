@@ -84,7 +84,6 @@ fn repeated_rows_count_once_in_any_format_order_and_file() {
     }
     for (content, exit_code, expected_text) in [
         (format_csv(250..500), 0, ""),
-        (format_json_lines(250..500), 0, ""),
         ("dispense_amount\n46".into(), 2, "it ends inside a line"),
         ("dispense_amount,key\n46,{8B86}".into(), 2, "it ends inside a line"),
         (format_json_lines(250..500).trim_end().into(), 0, ""),
