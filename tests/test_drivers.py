@@ -94,6 +94,16 @@ def test_odbc_compares_two_parameters_as_numbers(odbc_cursor):
         assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + test, values) == [(5,)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="psqlODBC sends untyped numbers")
+def test_known_issue_odbc_compares_a_number_with_a_quoted_number(odbc_cursor):
+    assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + "? < '10'", [9]) == [(5,)]
+
+
+@pytest.mark.xfail(strict=True, raises=pyodbc.Error, reason="the cast is no literal")
+def test_known_issue_optional_filter_takes_a_cast_number(odbc_cursor):
+    assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + "?::INTEGER IS NOT NULL", [9]) == [(5,)]
+
+
 def test_adbc_gets_typed_rows(adbc_cursor):
     # The driver presents a numeric as text.
     assert fetch_rows(adbc_cursor, ALL_TYPES) == convert_columns(ALL_TYPES_ROWS, [2, 4], str)

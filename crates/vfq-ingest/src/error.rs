@@ -152,8 +152,8 @@ pub enum IngestError {
     AmbiguousSubtotal { position: Position, column: String, label: String, reason: &'static str },
     #[error(
         "{position}, column {column:?}: the row may be a subtotal, since the rows with its empty \
-         columns hold the sum of the others; remove all totals rows, and then pass --totals-rows \
-         keep if this one is a record"
+         columns hold the sum of the others; remove all totals rows. If this one is a record, then \
+         pass a single --id-column, or --totals-rows keep"
     )]
     UnlabeledSubtotal { position: Position, column: String },
     #[error(

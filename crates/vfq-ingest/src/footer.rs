@@ -219,7 +219,7 @@ impl ShapeChecker {
     }
 
     /// Whether `first_row` has a label, or is the only one of many rows without a date or a code
-    /// and lacks another of their columns.
+    /// and lacks another of their columns. A row with an identifier and a mapped field is a record.
     fn may_be_header(&self, first_row: RowShape) -> bool {
         self.later_pattern.is_some_and(|pattern| {
             self.has_label(first_row, pattern)
@@ -227,6 +227,8 @@ impl ShapeChecker {
                     && self.sparse_row_count == 1
                     && self.record_count > MIN_CONCLUSIVE_ROW_COUNT
                     && pattern.filled & !first_row.filled & !self.dimensions != 0
+                    && !(first_row.has_mapped_field()
+                        && first_row.with_digit & pattern.with_digit >= FIRST_UNMAPPED_BIT)
         })
     }
 

@@ -246,7 +246,11 @@ impl<'a> RowReader<'a> {
                 options.footer_lines == Some(0),
             ),
             reported_names: (!options.mappings.is_empty()).then(|| unmapped_names.collect()),
-            totals: TotalsChecker::new(options.totals_rows, &columns),
+            totals: TotalsChecker::new(
+                options.totals_rows,
+                &columns,
+                options.id_columns.len() == 1,
+            ),
             allows_record_as_footer: (options.footer_lines.unwrap_or(0) > 0)
                 .then_some(!options.is_footer_saved || options.allow_record_as_footer),
             has_record_as_footer: false,

@@ -175,7 +175,7 @@ pub(crate) fn find_label<'a>(
 }
 
 impl TotalsChecker {
-    pub fn new(action: Option<TotalsRows>, columns: &[MappedColumn]) -> Self {
+    pub fn new(action: Option<TotalsRows>, columns: &[MappedColumn], has_key: bool) -> Self {
         let sums = vec![ColumnSum::default(); columns.len()];
         Self {
             action,
@@ -183,7 +183,10 @@ impl TotalsChecker {
             last_record_position: None,
             sums,
             subtotals: SubtotalChecker::new(columns),
-            unlabeled_subtotals: UnlabeledSubtotalChecker::new(columns),
+            // A subtotal has no key of its own, so it is an error anyway.
+            unlabeled_subtotals: UnlabeledSubtotalChecker::new(
+                if has_key || action == Some(TotalsRows::Keep) { &[] } else { columns },
+            ),
         }
     }
 
@@ -241,9 +244,7 @@ impl TotalsChecker {
                 values.iter().for_each(|&value| sum.add_value(value));
             }
         }
-        if self.action != Some(TotalsRows::Keep) {
-            self.unlabeled_subtotals.add_batch(batch, positions, shapes);
-        }
+        self.unlabeled_subtotals.add_batch(batch, positions, shapes);
         self.subtotals.add_batch(batch, positions)
     }
 

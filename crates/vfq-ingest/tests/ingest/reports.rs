@@ -95,3 +95,15 @@ fn known_issue_refuses_a_heading_that_equals_a_field() {
     let result = load_values("ward,age,sex\nWard 1,,\nWard 1,40,F\nWard 2,,\nWard 2,50,M\n", "");
     assert!(result.is_err(), "known issue: a heading that equals a record's field is stored");
 }
+
+#[test]
+fn loads_rows_that_have_a_key_whatever_their_sums_and_empty_columns() {
+    let format_fill = |key| format!("{key},{}\n", if key % 4 == 1 { ",90" } else { "S1,30" });
+    let input = format!("key,store,days_supply\n{}", String::from_iter((0..12).map(format_fill)));
+    assert_error(&input, &["may be a subtotal", "--id-column"]);
+    assert_eq!(load_values(input, "--id-column key").unwrap().len(), 12);
+
+    let visits = String::from_iter((1..12).map(|key| format!("{key},2025-03-01,Ada,40\n")));
+    let input = format!("key,service_date,provider,age\n0,,,40\n{visits}");
+    assert_eq!(load_values(input, "").unwrap().len(), 12);
+}
