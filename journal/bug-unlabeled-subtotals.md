@@ -12,6 +12,6 @@
 - **Test:** `tests/ingest/reports.rs`. An older test expected `Printed on 1 May,,` between records to be stored, and now expects
   the refusal.
 - **Cost:** That generator still has 4 refused files, of 6 to 15 rows.
-  A third tester showed another: 150 fills of 30 days, and 50 of 90 days without a store. So a key of one column ends the check.
+  A third tester showed another: 150 fills of 30 days, and 50 of 90 days without a store. With a key of one column, only nearly empty rows are now checked.
   Other such records need `--totals-rows keep`. A heading that resembles the values of its column still cannot be told from a
   record.

@@ -183,9 +183,9 @@ impl TotalsChecker {
             last_record_position: None,
             sums,
             subtotals: SubtotalChecker::new(columns),
-            // A subtotal has no key of its own, so it is an error anyway.
             unlabeled_subtotals: UnlabeledSubtotalChecker::new(
-                if has_key || action == Some(TotalsRows::Keep) { &[] } else { columns },
+                if action == Some(TotalsRows::Keep) { &[] } else { columns },
+                has_key,
             ),
         }
     }

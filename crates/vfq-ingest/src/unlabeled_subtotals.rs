@@ -19,6 +19,8 @@ pub(crate) struct UnlabeledSubtotalChecker(Vec<SummedColumn>);
 struct SummedColumn {
     attribute_id: AttributeId,
     name: String,
+    /// Whether each row has a unique field, which in a subtotal can only be its label.
+    has_key: bool,
     total: Terms,
     /// The key is [`RowShape::filled`].
     shapes: FxHashMap<u64, ShapeSum>,
@@ -42,12 +44,13 @@ struct Terms {
 }
 
 impl UnlabeledSubtotalChecker {
-    pub fn new(columns: &[MappedColumn]) -> Self {
+    pub fn new(columns: &[MappedColumn], has_key: bool) -> Self {
         let measures =
             columns.iter().filter(|column| FieldRole::of_column(column) == FieldRole::Measure);
         Self(Vec::from_iter(measures.map(|column| SummedColumn {
             attribute_id: column.attribute_id,
             name: column.name.clone(),
+            has_key,
             total: Terms::default(),
             shapes: FxHashMap::default(),
         })))
@@ -100,6 +103,7 @@ impl SummedColumn {
             let is_record_shape =
                 filled.count_ones() > 2 || (used_columns & !filled).count_ones() == 1;
             let min_ratio = match shape.terms.count {
+                _ if is_record_shape && self.has_key => return false,
                 1 if is_record_shape => MIN_CONCLUSIVE_TERM_COUNT,
                 1 => 3,
                 _ => 2,

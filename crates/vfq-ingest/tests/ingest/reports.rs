@@ -97,11 +97,13 @@ fn known_issue_refuses_a_heading_that_equals_a_field() {
 }
 
 #[test]
-fn loads_rows_that_have_a_key_whatever_their_sums_and_empty_columns() {
+fn loads_records_with_a_key_that_resemble_subtotals_or_a_header() {
     let format_fill = |key| format!("{key},{}\n", if key % 4 == 1 { ",90" } else { "S1,30" });
     let input = format!("key,store,days_supply\n{}", String::from_iter((0..12).map(format_fill)));
     assert_error(&input, &["may be a subtotal", "--id-column"]);
     assert_eq!(load_values(input, "--id-column key").unwrap().len(), 12);
+    let input = format!("{HEADER}Ward 1,,,46\n{}", format_group(4));
+    assert!(load_values(input, "--id-column claim").unwrap_err().contains("may be a subtotal"));
 
     let visits = String::from_iter((1..12).map(|key| format!("{key},2025-03-01,Ada,40\n")));
     let input = format!("key,service_date,provider,age\n0,,,40\n{visits}");
