@@ -12,3 +12,4 @@
   `keep_code_adds_the_respelled_rows_of_only_one_file`, `only_a_code_equates_a_mapped_midnight_with_its_instant_in_utc`.
 - **Cost:** A new option. A job whose constant flags happened to be right is refused until it has a code. One code decides all rows of its
   error, so a mix of repeats and new records needs an edited file.
+- **Since then:** A code also [covers the contents of its rows](bug-retained-skip-code-drops-new-rows.md).

@@ -21,7 +21,7 @@ use super::selection::{MatchedRows, Selection};
 use super::sources::check_uncertain_layouts;
 use super::timestamps::check_time_spellings;
 use super::versions::select_lost_rows;
-use super::{Declarations, Evidence, FileLoad, History, LoadError, Refusal, Uncertainty};
+use super::{Declarations, Evidence, FileLoad, LoadError, Refusal, Uncertainty};
 use crate::RepeatedRows;
 
 /// Decides which rows of the file of `load` repeat earlier files.
@@ -62,12 +62,12 @@ pub async fn select_rows<L: FileLoad>(
 }
 
 impl Matches<'_> {
-    async fn apply_declarations<H: History>(
+    async fn apply_declarations<L: FileLoad>(
         self,
-        history: &mut H,
+        history: &mut L,
         index: &HistoryIndex,
         declarations: &Declarations<'_>,
-    ) -> Result<Selection, LoadError<H::Error>> {
+    ) -> Result<Selection, LoadError<L::Error>> {
         let has_identical_rows = self.match_summaries.contains_key(&MatchKind::Identical)
             || self.file.columns.key.is_some()
                 && self.match_summaries.contains_key(&MatchKind::SameRecord);
@@ -108,6 +108,7 @@ impl Matches<'_> {
             extended_digests: None,
             repeated: omitted.values().copied().reduce(MatchSummary::merge),
             notices,
+            omitted_pairs: Vec::new(),
         };
         let kind = MatchKind::RespelledFields;
         if let Some(&summary) = self.match_summaries.get(&kind)
@@ -116,8 +117,10 @@ impl Matches<'_> {
         {
             let rows = self.file.prefix_row_count..self.file.row_count;
             let row_indexes = rows.filter(|&row| self.kinds[row] == Some(kind)).collect();
-            let (cause, rows) =
-                (Uncertainty::RespelledFields, MatchedRows { row_indexes, summary });
+            let (cause, rows) = (
+                Uncertainty::RespelledFields,
+                MatchedRows { row_indexes, pairs: Vec::new(), summary },
+            );
             selection.decide_uncertain_rows(history, index, declarations, cause, rows).await?;
         }
         Ok(selection)

@@ -224,7 +224,7 @@ pub async fn append_new_rows<L: FileLoad>(
         load.set_options(options.clone());
         result
     });
-    let Selection { is_omitted, extended_digests, repeated, notices } = selection.await?;
+    let Selection { is_omitted, extended_digests, repeated, notices, .. } = selection.await?;
     let repeated = match repeated {
         Some(summary) => Some(summary.describe(load).await?),
         None => None,

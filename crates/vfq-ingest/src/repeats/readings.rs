@@ -153,6 +153,11 @@ impl EarlierReading {
         is_omitted: &[bool],
     ) -> Result<Option<EarlierMatches>, LoadError<L::Error>> {
         let (source, current) = (declarations.options.get_source(), &columns.reading.options);
+        let is_other_load = |earlier: &EarlierLoad| {
+            self.has_other_timestamps && !self.loads.contains(&earlier.rows.start)
+        };
+        let has_other_match =
+            find_exact_matches(load, index, declarations, is_omitted, is_other_load).await?;
         let is_changed = self.find_changed_rows(load, declarations, columns).await?;
         if !(0..is_changed.len()).any(|row| is_changed[row] && !is_omitted[row]) {
             return Ok(None);
@@ -170,7 +175,7 @@ impl EarlierReading {
         {
             let (row_count, latest_stored_row) = (row_indexes.len(), prefix.load.rows.start);
             let summary = MatchSummary { row_count, first_position, latest_stored_row };
-            rows.push(MatchedRows { row_indexes, summary });
+            rows.push(MatchedRows { row_indexes, pairs: Vec::new(), summary });
         }
         let (mut layouts, _) = file.list_layouts(index);
         layouts.retain(|_| !declarations.keeps_equal_rows());
@@ -188,6 +193,7 @@ impl EarlierReading {
         for pass in [Pass::Exact].into_iter().chain(compares_values.then_some(Pass::Remaining)) {
             if pass == Pass::Remaining {
                 comparisons.retain_mut(Comparison::prepare_remaining_pass);
+                is_matched.iter_mut().zip(&has_other_match).for_each(|(own, other)| *own |= other);
             }
             let mut match_rows = async |predicate: &dyn Fn(usize) -> bool| {
                 let is_pending = |row: usize| !is_matched[row] && predicate(row);
@@ -247,6 +253,30 @@ pub async fn find_loads<H: History>(
     Ok(loads.filter(predicate).map(|load| load.rows.start).collect())
 }
 
+/// Returns whether each row is omitted and has an exact match in a load that satisfies `predicate`.
+pub async fn find_exact_matches<L: FileLoad>(
+    load: &mut L,
+    index: &HistoryIndex,
+    declarations: &Declarations<'_>,
+    is_omitted: &[bool],
+    predicate: impl Fn(&EarlierLoad) -> bool,
+) -> Result<Vec<bool>, LoadError<L::Error>> {
+    let source = declarations.options.get_source();
+    let loads = find_loads(load, source, predicate).await?;
+    let mut has_match = vec![false; is_omitted.len()];
+    if !loads.is_empty() && is_omitted.contains(&true) {
+        load.set_options(declarations.options.clone());
+        let (file, _) = read_new_file(load, index, declarations, source, |_| false).await?;
+        let file = NewFile { compared_loads: Some(loads), ..file };
+        let (layouts, _) = file.list_layouts(index);
+        let mut comparisons = Comparison::prepare_all(load, index, &layouts, &file).await?;
+        let is_selected = |row: usize| is_omitted[row];
+        let rows = match_selected_rows(load, &mut comparisons, Pass::Exact, &is_selected).await?;
+        rows.iter().flat_map(|rows| &rows.row_indexes).for_each(|&row| has_match[row] = true);
+    }
+    Ok(has_match)
+}
+
 /// Runs `pass` for the rows whose index satisfies `is_selected`.
 pub async fn match_selected_rows<L: FileLoad>(
     load: &mut L,
@@ -257,7 +287,7 @@ pub async fn match_selected_rows<L: FileLoad>(
     if comparisons.is_empty() {
         return Ok(None);
     }
-    let (mut first_row, mut row_indexes, mut summary) = (0, Vec::new(), None::<MatchSummary>);
+    let (mut first_row, mut pairs, mut summary) = (0, Vec::new(), None::<MatchSummary>);
     let scanning = load.scan_file(|batch| {
         let row_count = batch.rows.row_count;
         let mut is_pending = Vec::from_iter((first_row..first_row + row_count).map(is_selected));
@@ -265,7 +295,7 @@ pub async fn match_selected_rows<L: FileLoad>(
             let indexes = Vec::from_iter((0..row_count).filter(|&index| is_pending[index]));
             for (index, _, stored_row) in comparison.match_rows(pass, batch, indexes) {
                 is_pending[index] = false;
-                row_indexes.push(first_row + index);
+                pairs.push((first_row + index, stored_row));
                 let (first_position, latest_stored_row) =
                     (batch.positions[index], stored_row.into());
                 let row = MatchSummary { row_count: 1, first_position, latest_stored_row };
@@ -275,5 +305,6 @@ pub async fn match_selected_rows<L: FileLoad>(
         first_row += row_count;
     });
     scanning.await?;
-    Ok(summary.map(|summary| MatchedRows { row_indexes, summary }))
+    let row_indexes = pairs.iter().map(|&(row, _)| row).collect();
+    Ok(summary.map(|summary| MatchedRows { row_indexes, pairs, summary }))
 }

@@ -1,7 +1,7 @@
 //! The stored rows that a file may repeat, as a multiset from which each match removes one.
 
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::fingerprint::SPELLING_MASK;
 
@@ -109,6 +109,10 @@ impl StoredRows {
 
     pub fn remove_matched_rows(&mut self) {
         self.0.retain(|row| row.row_index != MATCHED);
+    }
+
+    pub fn remove_rows(&mut self, row_indexes: &FxHashSet<u32>) {
+        self.0.retain(|row| !row_indexes.contains(&row.row_index));
     }
 
     pub fn get_all_rows(&mut self) -> &mut [StoredRow] {

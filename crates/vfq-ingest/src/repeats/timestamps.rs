@@ -5,7 +5,7 @@ use super::comparison::{Comparison, Pass};
 use super::index::HistoryIndex;
 use super::new_file::read_new_file;
 use super::prefix::Prefix;
-use super::readings::{EarlierReading, find_loads, match_selected_rows};
+use super::readings::{EarlierReading, find_exact_matches, find_loads, match_selected_rows};
 use super::selection::{MatchedRows, Selection};
 use super::{Declarations, EarlierLoad, FileLoad, LoadError, Uncertainty};
 use crate::time_spelling::SpellingConflict;
@@ -58,16 +58,32 @@ pub async fn check_time_spellings<L: FileLoad>(
     if !loads.is_empty() && !declarations.skips_equal_rows() {
         let certain_row_count = (prefix.filter(|prefix| !loads.contains(&prefix.load.rows.start)))
             .map_or(0, |prefix| prefix.row_count() as usize);
+        let is_omitted = &selection.is_omitted;
+        // These rows already have their stored row, and must not take a second one.
+        let is_comparable = |earlier: &EarlierLoad| earlier.find_conflict(own).is_none();
+        let mut is_paired =
+            find_exact_matches(load, index, declarations, is_omitted, is_comparable).await?;
+        selection.omitted_pairs.iter().for_each(|&(row, _)| is_paired[row] = true);
+        let paired_rows = selection.omitted_pairs.iter().map(|&(_, stored)| stored).collect();
+        // Only an exact match in `zone_loads` can be false.
+        let has_valid_matches = |earlier: &EarlierLoad| {
+            !zone_loads.is_empty()
+                && earlier.find_conflict(own) == Some(SpellingConflict::MissedMatch)
+        };
+        let has_valid_match =
+            find_exact_matches(load, index, declarations, is_omitted, has_valid_matches).await?;
         let (mut file, _) = read_new_file(load, index, declarations, source, |_| false).await?;
         (file.compared_loads, file.columns.key) = (Some(loads), None);
         let (layouts, _) = file.list_layouts(index);
         let mut comparisons = Comparison::prepare_all(load, index, &layouts, &file).await?;
+        comparisons.iter_mut().for_each(|entry| entry.stored_rows.remove_rows(&paired_rows));
         let mut match_values = async |is_selected: &dyn Fn(usize) -> bool| {
             match_selected_rows(load, &mut comparisons, Pass::Remaining, is_selected).await
         };
-        let is_omitted = &selection.is_omitted;
-        match_values(&|row| is_omitted[row] && row < certain_row_count).await?;
-        let omitted_rows = match_values(&|row| is_omitted[row] && row >= certain_row_count).await?;
+        let is_pending = |row: usize| is_omitted[row] && !is_paired[row];
+        let is_certain = |row: usize| row < certain_row_count || has_valid_match[row];
+        match_values(&|row| is_pending(row) && is_certain(row)).await?;
+        let omitted_rows = match_values(&|row| is_pending(row) && !is_certain(row)).await?;
         utc_rows.extend(omitted_rows.filter(|_| !zone_loads.is_empty()));
         if !declarations.keeps_equal_rows() {
             added_rows = match_values(&|row| !is_omitted[row] && !is_shifted[row]).await?;

@@ -75,7 +75,9 @@ fn corrected_date_order_matches_after_a_load_with_a_day_above_12() {
     let input = format_visits("D/03/2025", 6..16);
     let flags = owner.add_code(&input, &flags, "skip");
     assert_eq!(owner.load_file(input, &flags), Ok(5));
-    assert_eq!(owner.load_file(format_visits("D/03/2025", 8..18), &flags), Ok(2));
+    let input = format_visits("D/03/2025", 8..18);
+    let flags = owner.add_code(&input, &flags, "skip");
+    assert_eq!(owner.load_file(input, &flags), Ok(2));
 }
 
 #[test]

@@ -452,8 +452,10 @@ fn job_with_load_ids_refuses_a_respelled_number() {
     let input = "age,fee\n6,1.5\n7,12.5\n8,2.5\n";
     let flags = owner.add_code(input, SKIP, "skip");
     assert_eq!(owner.load_file(input, &flags), Ok(1));
-    // The code covers the rest of that overlap, and no other rows.
-    assert_eq!(owner.load_file("age,fee\n7,12.5\n8,2.5\n9,1\n", &flags), Ok(1));
+    // Each different set of uncertain rows needs its own code.
+    let input = "age,fee\n7,12.5\n8,2.5\n9,1\n";
+    let flags = owner.add_code(input, &flags, "skip");
+    assert_eq!(owner.load_file(input, &flags), Ok(1));
     owner.assert_refusal("age,fee\n7,12.5\n8,2.50\n", &flags, &["only in the spelling"]);
 }
 

@@ -297,3 +297,104 @@ fn respelled_time_matches_under_the_earlier_time_zone() {
     let flags = owner.add_code(&input, &flags, "skip");
     assert_eq!(owner.load_file(input, &flags), Ok(10));
 }
+
+/// Returns one record for each of `hours` since 14 January, whose only mapped value is its date.
+fn format_hours(hours: impl Iterator<Item = usize>, suffix: &str) -> String {
+    let rows = hours
+        .map(|hour| format!("P{hour},2025-01-{}T{:02}:30:15{suffix}\n", 14 + hour / 24, hour % 24));
+    format!("patient,service_date\n{}", String::from_iter(rows))
+}
+
+/// Returns the flags of a job in [`ZONE`] without a key, and of one with a key.
+fn list_job_flags() -> [String; 2] {
+    [SKIP, "--id-column patient --id-column service_date"].map(|mode| format!("{mode} {ZONE}"))
+}
+
+#[test]
+fn code_applies_only_to_the_rows_of_its_error() {
+    for flags in list_job_flags() {
+        for (action, expected_count) in [("skip", 6), ("keep", 12)] {
+            let mut owner = MemoryOwner::with_file(format_hours(0..6, ""), &flags);
+            let [input, other] = [0..12, 12..18].map(|hours| format_hours(hours, "-08:00"));
+            let flags = owner.add_code(&input, &flags, action);
+            owner.assert_refusal(&other, &flags, RESPELLED_TIMESTAMPS);
+            assert_eq!(owner.load_file(input, &flags), Ok(expected_count));
+            let flags = owner.add_code(&other, &flags, "keep");
+            assert_eq!(owner.load_file(other, &flags), Ok(6));
+        }
+    }
+}
+
+#[test]
+fn row_with_an_exact_match_takes_no_second_stored_row() {
+    for mut flags in list_job_flags() {
+        let mut owner = MemoryOwner::with_file(format_hours(12..84, ""), &flags);
+        for start in [36, 60] {
+            let input = format_hours(start..start + 72, "-08:00");
+            flags = owner.add_code(&input, &flags, "skip");
+            assert_eq!(owner.load_file(input, &flags), Ok(24));
+        }
+        assert_eq!(owner.load_file(format_hours(84..156, "-08:00"), &flags), Ok(24));
+    }
+}
+
+#[test]
+fn skip_code_stays_valid_for_a_cumulative_file_in_descending_order() {
+    for flags in list_job_flags() {
+        let mut owner = MemoryOwner::with_file(format_hours((0..36).rev(), ""), &flags);
+        let inputs = [60, 84].map(|end| format_hours((0..end).rev(), "-08:00"));
+        let flags = owner.add_code(&inputs[0], &flags, "skip");
+        for input in inputs {
+            assert_eq!(owner.load_file(input, &flags), Ok(24));
+        }
+    }
+}
+
+#[test]
+fn row_with_an_exact_match_is_not_uncertain() {
+    for flags in list_job_flags() {
+        // The times with `Z` also have the hashes of the local times.
+        for (hours, suffix) in [(12..18, "-08:00"), (8..12, "Z")] {
+            let mut owner = MemoryOwner::with_file(format_hours(8..12, ""), &flags);
+            let input = format_hours(hours.clone(), suffix);
+            let flags = owner.add_code(&input, &flags, "keep");
+            assert_eq!(owner.load_file(input, &flags), Ok(hours.len() as u64));
+            let input = format_hours(hours.skip(1).chain(60..65), suffix);
+            assert_eq!(owner.load_file(input, &flags), Ok(5));
+        }
+    }
+}
+
+#[test]
+fn exact_match_is_certain_although_its_load_can_miss_matches() {
+    for flags in list_job_flags() {
+        let mut owner = MemoryOwner::with_file(format_hours(8..12, ""), &flags);
+        assert_eq!(owner.load_file(format_hours(60..61, "Z"), &flags), Ok(1));
+        let input =
+            "patient,service_date\nP60,2025-01-16T04:30:15-08:00\nP0,2025-01-20T00:00:00-08:00\n";
+        assert_eq!(owner.load_file(input, &flags), Ok(1));
+    }
+}
+
+#[test]
+fn stored_row_matches_once_after_a_change_of_both_zone_and_spelling() {
+    let mut owner = MemoryOwner::with_file(format_hours(12..84, "Z"), SKIP);
+    let mut flags = format!("{SKIP} {ZONE} --date-format %F_%H%M%S%z");
+    for start in [36, 60] {
+        let input = format_hours(start..start + 72, "+0000").replace(':', "").replace('T', "_");
+        // The rows whose date the zone changes have their own error.
+        for _ in 0..2 {
+            flags = owner.add_code(&input, &flags, "skip");
+        }
+        assert_eq!(owner.load_file(input, &flags), Ok(24));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unchanged export can change its kinds of timestamp")]
+fn known_issue_export_that_omits_zero_seconds_needs_no_code() {
+    let earlier = "patient,service_date\nP1,01/16/2025 02:30:15\n";
+    let input = "patient,service_date\nP2,01/16/2025 03:30\nP3,01/16/2025 04:30:15\n";
+    let result = MemoryOwner::with_file(earlier, SKIP).load_file(input, SKIP);
+    assert_eq!(result, Ok(2), "known issue: an unchanged export can change its kinds of timestamp");
+}
