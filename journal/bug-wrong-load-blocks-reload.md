@@ -13,4 +13,5 @@
   `reload_succeeds_after_the_discard_of_a_load_that_was_never_published`,
   `reset_keeps_the_unconfirmed_load_of_a_backup_whose_file_was_reloaded`, `discard_removes_only_uncommitted_loads_before_missing_rows`.
 - **Cost:** A command. The mark is a second record of an existing type. A reused `--load-id` also sets it, even if the file is then
-  refused for its other rows. After a mismatch, that load must then come from the backup again.
+  refused for its other rows. After a mismatch, that load must then come from the backup again
+  ([fixed later](bug-refused-load-id-discards-confirmed-load.md)).

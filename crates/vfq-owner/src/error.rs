@@ -46,8 +46,8 @@ pub enum OwnerError {
         "the stored rows differ from the committed ones, so this load and other uncommitted \
          replacements were discarded; load the committed files again, in their original order and \
          with their original options and release of vfq. An uncommitted load from a backup or an \
-         earlier release is kept unless its file was among them; if vfq owner loads lists a wrong \
-         one, remove it with vfq owner discard. {GROWN_FILE_HINT}"
+         earlier release is kept unless its file was among them, without --load-id; if vfq owner \
+         loads lists a wrong one, remove it with vfq owner discard. {GROWN_FILE_HINT}"
     )]
     LoadDiscarded,
     #[error("the load was interrupted and stored nothing; repeat it")]

@@ -63,7 +63,9 @@ pub use identity::read_fingerprint_key;
 #[cfg(feature = "simulation")]
 pub use interceptor::Interceptor;
 pub use limits::ResourceLimits;
-pub use load::{ContentHasher, EmptyLoad, LoadDescription, LoadId, LoadStart, StoredLoad};
+pub use load::{
+    ContentHasher, DiscardedLoads, EmptyLoad, LoadDescription, LoadId, LoadStart, StoredLoad,
+};
 pub use query_log::{LoggedQuery, LoggedView, fetch_member_names, read_query_log};
 pub use status::{CoordinatorStatus, Publication, Status};
 pub use storage::stored_rows::StoredRows;

@@ -141,6 +141,15 @@ pub struct EmptyLoad {
     pub row_index: u64,
 }
 
+/// The result of a discard.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DiscardedLoads {
+    /// The loads, without their `history_digest`.
+    pub loads: Vec<LoadDescription>,
+    /// Truncating the `rows` file to this length undoes the discard and all later changes.
+    pub previous_file_length: u64,
+}
+
 /// The result of beginning a load.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LoadStart<T, D = LoadDescription> {
@@ -216,7 +225,6 @@ impl Load {
                 return Ok(Err(min_version));
             }
             if let Some(load) = store.describe_duplicate(id)? {
-                store.mark_replacement(id)?;
                 return Ok(Ok(LoadStart::Duplicate(load)));
             }
             if store.loss().is_none() {
@@ -338,11 +346,21 @@ async fn lock_loads(context: &Context) -> Result<OwnedMutexGuard<()>, OwnerError
 pub(crate) async fn discard_loads(
     context: &Arc<Context>,
     first_row: u64,
-) -> Result<Vec<LoadDescription>, OwnerError> {
+) -> Result<DiscardedLoads, OwnerError> {
     let load_lock = lock_loads(context).await?;
     let job = context.run_job(Queue::Disk, move |context| {
         let _load_lock = load_lock;
         context.access_rows(|store| store.discard_replacements(first_row))
+    });
+    job.await
+}
+
+/// See [`RowStore::mark_replacement`].
+pub(crate) async fn mark_replacement(context: &Arc<Context>, id: LoadId) -> Result<(), OwnerError> {
+    let load_lock = lock_loads(context).await?;
+    let job = context.run_job(Queue::Disk, move |context| {
+        let _load_lock = load_lock;
+        Ok(context.access_rows(|store| store.mark_replacement(id))?)
     });
     job.await
 }

@@ -23,7 +23,7 @@ use super::{Connection, MAX_LISTED_LOADS, PROTOCOL_VERSION, Request, SocketPath,
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::error::OwnerError;
 use crate::handle::{OwnerHandle, start_owner};
-use crate::load::{EmptyLoad, LoadDescription, LoadId, LoadStart, StoredLoad};
+use crate::load::{DiscardedLoads, EmptyLoad, LoadDescription, LoadId, LoadStart, StoredLoad};
 use crate::status::{Publication, Status};
 
 /// The interval between attempts to reach a data directory that is locked but has no socket.
@@ -148,13 +148,16 @@ impl ControlClient {
         }
     }
 
-    /// While rows are missing, discards the uncommitted loads from `first_row` to the first missing
-    /// row, and returns them.
-    pub async fn discard_loads(
-        &mut self,
-        first_row: u64,
-    ) -> Result<Vec<LoadDescription>, OwnerError> {
+    /// While rows are missing, discards the unconfirmed load at `first_row`, and the replacements
+    /// between it and the first missing row.
+    pub async fn discard_loads(&mut self, first_row: u64) -> Result<DiscardedLoads, OwnerError> {
         self.send_request(Request::DiscardLoads { first_row }).await
+    }
+
+    /// While rows are missing, lets a mismatch discard the unconfirmed load with `content_id`. The
+    /// caller must have the file with that hash.
+    pub async fn mark_replacement(&mut self, content_id: LoadId) -> Result<(), OwnerError> {
+        self.send_request(Request::MarkReplacement { content_id }).await
     }
 
     /// Returns the loads that added no row, in the order of their commits.

@@ -51,6 +51,7 @@ enum Request {
     DescribeLoads { row_indexes: Vec<u64> },
     ListEmptyLoads { first_index: usize },
     DiscardLoads { first_row: u64 },
+    MarkReplacement { content_id: LoadId },
 }
 
 /// A path to the socket that fits a socket address, which holds only about 100 bytes.

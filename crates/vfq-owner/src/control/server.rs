@@ -25,7 +25,7 @@ use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::handle::{announce_attribute, get_status};
-use crate::load::{Load, LoadStart, discard_loads, wait_until_published};
+use crate::load::{Load, LoadStart, discard_loads, mark_replacement, wait_until_published};
 use crate::storage::row_store::RowStore;
 use crate::workers::Queue;
 
@@ -184,6 +184,10 @@ async fn handle_request(
         Request::DiscardLoads { first_row } => {
             *load = None;
             encode_success(discard_loads(context, first_row).await?)
+        }
+        Request::MarkReplacement { content_id } => {
+            *load = None;
+            encode_success(mark_replacement(context, content_id).await?)
         }
         Request::DescribeLoads { row_indexes } => {
             let job = context.run_job(Queue::Disk, move |context| {

@@ -23,7 +23,7 @@ use super::stored_rows::{
     hash_column,
 };
 use crate::error::{OwnerError, RowLoss};
-use crate::load::{EmptyLoad, LoadDescription, LoadId, StoredLoad};
+use crate::load::{DiscardedLoads, EmptyLoad, LoadDescription, LoadId, StoredLoad};
 use crate::row_log::{RowHasher, RowLogRange};
 
 /// The most rows of one block. A scan holds one decoded block in memory.
@@ -492,8 +492,8 @@ impl RowStore {
         Ok(())
     }
 
-    /// Records that the file of the stored load `id` is being reloaded. The load is then no longer
-    /// the only copy of its rows, so a mismatch discards it like any replacement.
+    /// Records that the file of the stored load `id` has been read again. The load is then no
+    /// longer the only copy of its rows, so a mismatch discards it like any replacement.
     pub fn mark_replacement(&mut self, id: LoadId) -> Result<(), FileError> {
         if self.loss.is_some()
             && let Some(StoredLoad { rows, .. }) = self.find_load(id)
@@ -511,27 +511,24 @@ impl RowStore {
         Ok(())
     }
 
-    /// Discards the unconfirmed loads from `first_row` to the first missing row, and returns them.
-    pub fn discard_replacements(
-        &mut self,
-        first_row: u64,
-    ) -> Result<Vec<LoadDescription>, OwnerError> {
+    /// Discards the unconfirmed load at `first_row`, and the replacements between it and the first
+    /// missing row.
+    pub fn discard_replacements(&mut self, first_row: u64) -> Result<DiscardedLoads, OwnerError> {
         let Some(RowLoss::Missing { missing_rows, .. }) = &self.loss else {
             return Err(OwnerError::InvalidInput("no committed rows are missing".into()));
         };
-        let mut first_rows = Vec::from_iter(self.index.unconfirmed.range(first_row..).copied());
-        first_rows.retain(|&row| row < missing_rows.start);
-        if first_rows.first() != Some(&first_row) {
-            return Err(OwnerError::InvalidInput(format!(
-                "no uncommitted load before the missing rows {missing_rows:?} has the first_row \
-                 {first_row}"
-            )));
+        if !self.index.unconfirmed.contains(&first_row) {
+            let reason = format!("no uncommitted load has the first_row {first_row}");
+            return Err(OwnerError::InvalidInput(reason));
         }
+        let mut first_rows = self.list_discardable_loads(missing_rows.start);
+        first_rows.retain(|&row| row > first_row);
+        first_rows.insert(0, first_row);
         let loads = first_rows.iter().map(|row| self.describe_entry(&self.index.loads[row], 0));
         let loads = loads.collect::<Result<_, _>>()?;
-        self.discard_loads(first_rows)?;
+        let previous_file_length = self.discard_loads(first_rows)?;
         self.reconcile_again()?;
-        Ok(loads)
+        Ok(DiscardedLoads { loads, previous_file_length })
     }
 
     fn reconcile_again(&mut self) -> Result<(), FileError> {
@@ -555,14 +552,20 @@ impl RowStore {
         first_rows.filter(|row| !self.index.possibly_confirmed.contains(row)).collect()
     }
 
-    fn discard_loads(&mut self, first_rows: Vec<u64>) -> Result<(), FileError> {
+    /// Returns the length of the prefix of the file that still has the loads.
+    fn discard_loads(&mut self, first_rows: Vec<u64>) -> Result<u64, FileError> {
         self.abort_load();
+        let previous_file_length = self.index.file_length;
         for &first_row in &first_rows {
             let LoadRecord { name, row_log, .. } = self.read_load(first_row)?;
             let (path, rows) = (self.path.display(), row_log.rows());
-            tracing::error!(%path, name, ?rows, "discarding a load that no logged root has");
+            tracing::error!(
+                %path, name, ?rows, previous_file_length,
+                "discarding a load that no logged root is known to have"
+            );
         }
-        self.write_durably(&RowRecord::Discard { first_rows })
+        self.write_durably(&RowRecord::Discard { first_rows })?;
+        Ok(previous_file_length)
     }
 
     /// Renumbers the loads that follow a gap which no logged root covers, as after a reset.

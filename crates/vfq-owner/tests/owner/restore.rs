@@ -214,6 +214,14 @@ async fn restore_wrong_load(network: &Network, batches: &[RowBatch], wrong_batch
     restore_rows(network, &back_up_unconfirmed_load(&Network::start(), &stored).await);
 }
 
+/// Marks the load at `first_row`, as `vfq owner ingest` does after it has read its file again.
+async fn mark_replacement(network: &Network, first_row: u64) {
+    let client = ControlClient::connect(&network.config.data_directory, TIMEOUT).await;
+    let mut client = client.unwrap().unwrap();
+    let load = client.describe_loads(&[first_row]).await.unwrap().remove(0).unwrap();
+    client.mark_replacement(load.stored.id).await.unwrap();
+}
+
 #[tokio::test]
 async fn reload_replaces_a_wrong_load_that_is_not_marked_as_a_replacement() {
     let (network, batches) = (Network::start(), generate_batches::<4>());
@@ -222,6 +230,7 @@ async fn reload_replaces_a_wrong_load_that_is_not_marked_as_a_replacement() {
     for batch in &batches[1..3] {
         assert!(matches!(load_batch(&owner, batch).await, Err(OwnerError::RowsLost(_))));
     }
+    mark_replacement(&network, 100).await;
     owner.shutdown().await;
     let owner = network.start_owner().await;
     assert_eq!(load_batch(&owner, &batches[3]).await, Err(OwnerError::LoadDiscarded));
@@ -240,7 +249,7 @@ async fn reload_succeeds_after_the_discard_of_a_load_that_was_never_published() 
     assert_eq!(load_batch(&owner, &batches[1]).await, Err(OwnerError::LoadDiscarded));
     let client = ControlClient::connect(&network.config.data_directory, TIMEOUT).await;
     let discarded = client.unwrap().unwrap().discard_loads(100).await.unwrap();
-    assert_eq!(discarded[0].stored.rows, 100..130);
+    assert_eq!(discarded.loads[0].stored.rows, 100..130);
     load_batch(&owner, &batches[1]).await.unwrap();
     network.assert_committed_rows(&batches).await;
 }
@@ -253,6 +262,7 @@ async fn reset_keeps_the_unconfirmed_load_of_a_backup_whose_file_was_reloaded() 
     for batch in [&batches[2], &batches[1]] {
         assert!(matches!(load_batch(&owner, batch).await, Err(OwnerError::RowsLost(_))));
     }
+    mark_replacement(&network, 100).await;
     owner.shutdown().await;
     network.submit_action(Action::ResetOwner(OWNER));
     let _owner = network.start_loaded_owner(&[]).await;

@@ -323,3 +323,78 @@ fn discard_removes_only_uncommitted_loads_before_missing_rows() {
     assert_eq!(clinic.run_command("discard 20").assert_success().stdout.lines().count(), 2);
     assert!(ingest_ages(50..60).assert_success().stdout.ends_with("with 30 rows\n"));
 }
+
+/// Commits the ages 0..10, 10..30 with `flags`, 50..55 and 70..73. Then restores a copy of `rows`
+/// that lacks the confirmation of the second load.
+fn restore_unconfirmed_load(flags: &str) -> Clinic {
+    let clinic = Clinic::start();
+    clinic.ingest_text("", &format_ages(0..10)).assert_success();
+    clinic.ingest_text(flags, &format_ages(10..30)).assert_success();
+    let path = clinic.0.get_path("data/clinic/rows");
+    let mut backup = fs::read(&path).unwrap();
+    backup.pop();
+    for ages in [50..55, 70..73] {
+        clinic.ingest_text("", &format_ages(ages)).assert_success();
+    }
+    clinic.kill_process();
+    fs::write(&path, backup).unwrap();
+    clinic
+}
+
+fn assert_later_files_restore_all_rows(clinic: &Clinic) {
+    clinic.ingest_text("", &format_ages(50..55)).assert_failure(5, "35..38 of 38 are missing");
+    let output = clinic.ingest_text("", &format_ages(70..73));
+    assert!(output.assert_success().stdout.ends_with("with 38 rows\n"));
+}
+
+fn reload_later_files_in_reverse(clinic: &Clinic) {
+    clinic.ingest_text("", &format_ages(70..73)).assert_failure(5, "are missing");
+    clinic.ingest_text("", &format_ages(50..55)).assert_failure(2, "were discarded");
+}
+
+#[test]
+fn mismatch_keeps_an_unconfirmed_load_whose_load_id_was_reused() {
+    let clinic = restore_unconfirmed_load("--load-id second");
+    clinic.ingest_text("--load-id second", &format_ages(50..55)).assert_failure(2, "other rows");
+    let reversed_rows = String::from_iter((10..30).rev().map(|age| format!("{age}\n")));
+    let output = clinic.ingest_text("--load-id second", &format!("age\n{reversed_rows}"));
+    output.assert_failure(5, "already loaded");
+    reload_later_files_in_reverse(&clinic);
+    assert_later_files_restore_all_rows(&clinic);
+}
+
+#[test]
+fn mismatch_discards_an_unconfirmed_load_only_after_its_file_was_accepted() {
+    let clinic = restore_unconfirmed_load("");
+    clinic.ingest_text("--source south", &format_ages(10..30)).assert_failure(2, "the source");
+    reload_later_files_in_reverse(&clinic);
+    clinic.ingest_text("", &format_ages(10..30)).assert_failure(5, "already loaded");
+    reload_later_files_in_reverse(&clinic);
+    clinic.ingest_text("", &format_ages(10..30)).assert_failure(5, "loaded 20 rows");
+    assert_later_files_restore_all_rows(&clinic);
+}
+
+#[test]
+fn discard_keeps_a_later_load_that_may_be_committed() {
+    let clinic = restore_unconfirmed_load("");
+    damage_first_load(&clinic);
+    clinic.ingest_text("", &format_ages(80..90)).assert_failure(5, "30..38 of 38 are missing");
+    clinic.run_command("discard 0").assert_success();
+    clinic.ingest_text("", &format_ages(0..10)).assert_failure(5, "are missing");
+    assert_later_files_restore_all_rows(&clinic);
+}
+
+#[test]
+fn truncation_to_the_printed_length_undoes_a_discard() {
+    let clinic = restore_unconfirmed_load("");
+    // The discarded load follows missing rows.
+    damage_first_load(&clinic);
+    let output = clinic.run_command("discard 10");
+    let (_, arguments) = output.assert_success().stderr.split_once("truncate -s ").unwrap();
+    let file_length = arguments.split_once(' ').unwrap().0.parse().unwrap();
+    clinic.ingest_text("", &format_ages(30..90)).assert_failure(2, "were discarded");
+    let file = fs::File::options().write(true).open(clinic.0.get_path("data/clinic/rows"));
+    file.unwrap().set_len(file_length).unwrap();
+    clinic.ingest_text("", &format_ages(0..10)).assert_failure(5, "are missing");
+    assert_later_files_restore_all_rows(&clinic);
+}

@@ -32,7 +32,7 @@ pub enum OwnerCommand {
     Watch(watch::Arguments),
     /// Print the loaded files and their rows, as CSV
     Loads(ConfigArgument),
-    /// While committed rows are missing, remove a wrong uncommitted load and those after it
+    /// While committed rows are missing, remove a wrong load and the replacements after it
     Discard(discard::Arguments),
     /// Add an attribute to this owner's rows
     Announce(announce::Arguments),

@@ -308,6 +308,11 @@ impl Arguments {
             }
             None => {
                 compare_with_first_load(load, profile, !self.options.mappings.is_empty()).await?;
+                // Only equal bytes reproduce a load: a `--load-id` accepts its rows in any order.
+                if load.client.get_status().await.map_err(classify_error)?.row_loss.is_some() {
+                    let result = load.client.mark_replacement(load.input.content_id).await;
+                    result.map_err(classify_error)?;
+                }
                 print_diagnostic("note: to append the same rows again, pass an unused --load-id");
                 load.input.name.clone()
             }
