@@ -398,3 +398,19 @@ fn known_issue_export_that_omits_zero_seconds_needs_no_code() {
     let result = MemoryOwner::with_file(earlier, SKIP).load_file(input, SKIP);
     assert_eq!(result, Ok(2), "known issue: an unchanged export can change its kinds of timestamp");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a time without colons adds its row again")]
+fn known_issue_time_matches_after_it_loses_its_colons() {
+    let mut owner = MemoryOwner::with_file(format_hours(12..84, "Z"), SKIP);
+    let input = format_hours(36..108, "+0000").replace(':', "");
+    let mut flags = format!("{SKIP} {ZONE} --date-format %FT%H%M%S%z");
+    let result = owner.load_file(&input, &flags).or_else(|_| {
+        flags = owner.add_code(&input, &flags, "skip");
+        owner.load_file(&input, &flags)
+    });
+    assert!(
+        matches!(result, Ok(24) | Err(_)),
+        "known issue: a time without colons adds its row again"
+    );
+}
