@@ -102,7 +102,7 @@ impl Context {
         let link_options = LinkOptions {
             #[cfg(feature = "simulation")]
             shape: options.link_shape.clone(),
-            prover: Some(prover.clone()),
+            prover: None,
         };
         let progress = Progress { stored_row_count: row_store.row_count(), ..Progress::default() };
         Ok(Self {
@@ -112,7 +112,7 @@ impl Context {
                 #[cfg(feature = "simulation")]
                 options.availability,
             )
-            .with_state(state, prover.lease.clone()),
+            .with_state(state, prover.clone()),
             journal: Mutex::new(Journal::open(disk.clone(), directory.clone())?),
             link_prover: prover,
             small_segments: Mutex::default(),

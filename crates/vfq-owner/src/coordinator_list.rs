@@ -95,8 +95,10 @@ async fn check_list(coordinators: &Coordinators, enrolled: Vec<Endpoint>) {
     }
 }
 
-async fn ask_fallbacks(coordinators: &Coordinators, enrolled: &[Endpoint]) {
-    let ask = async |link: Link| timeout(CHECK_TIMEOUT, coordinators.refresh_list(&link)).await?;
+pub async fn ask_fallbacks(coordinators: &Coordinators, enrolled: &[Endpoint]) {
+    let ask = async |link: Link| {
+        timeout(CHECK_TIMEOUT + LATE_RESPONSE_TIMEOUT, coordinators.refresh_list(&link)).await?
+    };
     let mut links = coordinators.get_links();
     let is_unassigned =
         |endpoint: &&Endpoint| links.iter().all(|link| link.endpoint() != *endpoint);

@@ -27,6 +27,7 @@ use vfq_verify::{ReceiptError, SyncError, VerifiedOwnerState, verify_receipt};
 use crate::config::Availability;
 use crate::identity::Identity;
 use crate::lease::{Lease, read_boot_clock};
+use crate::link_prover::{CoordinatorProver, LinkProver};
 use crate::status::CoordinatorStatus;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -87,6 +88,7 @@ pub struct Coordinators {
     preferred_link: AtomicUsize,
     state: watch::Sender<Option<VerifiedOwnerState>>,
     lease: Lease,
+    prover: Option<Arc<LinkProver>>,
     /// Held from the comparison of a fetched state with `state` until its installation.
     install_lock: Mutex<()>,
     /// Cancelled when a new epoch has abandoned the history of `state`.
@@ -130,18 +132,20 @@ impl Coordinators {
             preferred_link: AtomicUsize::new(0),
             state: watch::Sender::default(),
             lease: Lease::default(),
+            prover: None,
             install_lock: Mutex::default(),
             abandonment: CancellationToken::new(),
         }
     }
 
-    /// Publishes the verified states to `state`, which may have receivers already, and renews `lease`.
+    /// Publishes the verified states to `state`, which may have receivers already. Passes the
+    /// links' requests to `prover`, and renews its lease.
     pub fn with_state(
         self,
         state: watch::Sender<Option<VerifiedOwnerState>>,
-        lease: Lease,
+        prover: Arc<LinkProver>,
     ) -> Self {
-        Self { state, lease, ..self }
+        Self { state, lease: prover.lease.clone(), prover: Some(prover), ..self }
     }
 
     /// Opens, closes or stalls the connections.
@@ -265,7 +269,11 @@ impl Coordinators {
 
     /// Opens a link that answers no proof requests yet.
     pub fn dial(&self, endpoint: &Endpoint) -> Link {
-        Link::new(endpoint.clone(), self.identity.key.clone(), self.link_options.clone())
+        let (mut options, coordinator_key) = (self.link_options.clone(), endpoint.public_key);
+        if let Some(shared) = self.prover.clone() {
+            options.prover = Some(Arc::new(CoordinatorProver { shared, coordinator_key }));
+        }
+        Link::new(endpoint.clone(), self.identity.key.clone(), options)
     }
 
     /// Fetches a fresh state through `link`, and adopts it if it lists other coordinators.
@@ -274,13 +282,11 @@ impl Coordinators {
         let state = self.fetch_state(link, &previous, true).await?;
         let is_changed = previous.as_ref().map(list_endpoints) != Some(list_endpoints(&state));
         let _guard = self.install_lock.lock();
-        if is_changed {
-            if get_checkpoint_size(&self.state.borrow()) != get_checkpoint_size(&previous) {
-                return Ok(());
-            }
-            self.install_state(state);
+        if is_changed && get_checkpoint_size(&self.state.borrow()) == get_checkpoint_size(&previous)
+        {
+            self.install_state(state.clone());
         }
-        self.lease.record_renewal(start_time);
+        self.renew_lease(&state, start_time);
         Ok(())
     }
 
@@ -388,16 +394,16 @@ impl Coordinators {
             // The other link may have advanced the state meanwhile.
             let current_size = get_checkpoint_size(&self.state.borrow());
             let is_newer = state.checkpoint().size() > current_size;
-            if is_newer && current_size != get_checkpoint_size(&previous) {
-                continue;
+            let must_repeat = is_newer && current_size != get_checkpoint_size(&previous);
+            if is_newer && !must_repeat {
+                self.install_state(state.clone());
             }
             if is_fresh {
-                self.lease.record_renewal(start_time);
+                self.renew_lease(&state, start_time);
             }
-            if is_newer {
-                self.install_state(state);
+            if !must_repeat {
+                return Ok(());
             }
-            return Ok(());
         }
     }
 
@@ -435,6 +441,18 @@ impl Coordinators {
             state.verify_nonce(nonce, update.nonce_proof.as_ref())?;
         }
         Ok(state)
+    }
+
+    /// Renews the lease, unless the installed state lacks a change of the coordinators that
+    /// `fresh_state` has. Requests are authorized against the installed state.
+    fn renew_lease(&self, fresh_state: &VerifiedOwnerState, nonce_time: Duration) {
+        let is_confirmed = self.state.borrow().as_ref().is_some_and(|installed| {
+            installed.checkpoint().size() >= fresh_state.checkpoint().size()
+                || list_endpoints(installed) == list_endpoints(fresh_state)
+        });
+        if is_confirmed {
+            self.lease.record_renewal(nonce_time);
+        }
     }
 
     fn install_state(&self, state: VerifiedOwnerState) {
@@ -506,4 +524,113 @@ pub fn list_endpoints(state: &VerifiedOwnerState) -> Vec<Endpoint> {
 
 fn get_checkpoint_size(state: &Option<VerifiedOwnerState>) -> u64 {
     state.as_ref().map_or(0, |state| state.checkpoint().size())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use tokio::sync::{mpsc, oneshot};
+    use vfq_core::ids::OwnerId;
+    use vfq_net::protocol::{Request, Response};
+    use vfq_net::{Listener, serve_requests};
+    use vfq_replica::testing::{TestRegistry, derive_key};
+    use vfq_row_proof::BlindingKey;
+    use vfq_verify::Trust;
+
+    use super::*;
+    use crate::coordinator_list::ask_fallbacks;
+    use crate::row_log::RowHasher;
+
+    /// Each sender releases the response to one sync.
+    type PendingSyncs = mpsc::UnboundedReceiver<oneshot::Sender<()>>;
+
+    /// Returns an owner's side with a state, an expired lease and a link to one mock coordinator.
+    async fn connect_to_mock() -> (Coordinators, Arc<Mutex<TestRegistry>>, PendingSyncs) {
+        let registry = Arc::new(Mutex::new(TestRegistry::new(1)));
+        let trust = Trust::from_catalog(registry.lock().state().catalog());
+        let (owner_id, key) = (OwnerId(0), derive_key("owner", 0));
+        let row_hasher = RowHasher::new(&key, trust.network(), owner_id);
+        let blinding_key = BlindingKey::derive(&key.to_seed(), trust.network(), owner_id);
+        let coordinators = Coordinators::new(
+            Arc::new(Identity { owner_id, key, trust, row_hasher, blinding_key }),
+            LinkOptions::default(),
+            #[cfg(feature = "simulation")]
+            Availability::Online,
+        );
+        install_latest_state(&coordinators, &mut registry.lock());
+
+        let (socket, key) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), derive_key("coordinator", 0));
+        let address = socket.local_addr().unwrap().to_string();
+        let mut listener = Listener::new(socket, &key, |_| Ok(())).unwrap();
+        let ((sender, syncs), served_registry) = (mpsc::unbounded_channel(), registry.clone());
+        let handle_request = move |request: Request, _: vfq_net::Responder| {
+            let Request::Sync(SyncRequest { scope, known_size, nonce: Some(nonce) }) = request
+            else {
+                panic!("expected a sync with a nonce");
+            };
+            let update = served_registry.lock().build_fresh_update(scope, known_size, nonce);
+            let (release_sender, release) = oneshot::channel::<()>();
+            sender.send(release_sender).ok();
+            async move {
+                release.await.ok();
+                Ok::<_, RequestError>(Response::State(Box::new(update)))
+            }
+        };
+        tokio::spawn(
+            async move { serve_requests(listener.accept().await.0, handle_request).await },
+        );
+        let endpoint = Endpoint { address, public_key: key.public_key() };
+        coordinators.configure_links(|settings| settings.endpoints = vec![endpoint]);
+        coordinators.get_links()[0].wait_until_connected().await;
+        (coordinators, registry, syncs)
+    }
+
+    /// Installs the state of `registry` without a renewal, and keeps the links.
+    fn install_latest_state(coordinators: &Coordinators, registry: &mut TestRegistry) {
+        let Identity { owner_id, trust, .. } = &*coordinators.identity;
+        let update = registry.build_update(SyncScope::Owner(*owner_id), 0);
+        let state = VerifiedOwnerState::advance(trust, *owner_id, None, &update).unwrap();
+        coordinators.state.send_replace(Some(state));
+    }
+
+    #[tokio::test]
+    async fn sync_that_must_be_repeated_renews_the_lease() {
+        let (coordinators, registry, mut syncs) = connect_to_mock().await;
+        let first_state = coordinators.state.borrow().clone();
+        registry.lock().seal(Vec::new());
+        install_latest_state(&coordinators, &mut registry.lock());
+        let second_state = coordinators.state.send_replace(first_state);
+        let link = coordinators.get_links().remove(0);
+        let wait_for_repetition = async {
+            let release = syncs.recv().await.unwrap();
+            coordinators.state.send_replace(second_state);
+            release.send(()).unwrap();
+            syncs.recv().await
+        };
+        tokio::select! {
+            result = coordinators.sync_through(&link, true) => panic!("the sync returned {result:?}"),
+            _ = wait_for_repetition => assert_eq!(coordinators.lease.require_validity(), Ok(())),
+        }
+    }
+
+    #[tokio::test]
+    async fn late_response_to_a_fallback_renews_the_lease() {
+        let (coordinators, _, mut syncs) = connect_to_mock().await;
+        tokio::spawn(async move {
+            while let Some(release) = syncs.recv().await {
+                sleep(Duration::from_millis(2_100)).await;
+                release.send(()).ok();
+            }
+        });
+        // On a loaded machine, a response can also miss the longer timeout.
+        for _ in 0..5 {
+            ask_fallbacks(&coordinators, &[]).await;
+            if coordinators.lease.require_validity().is_ok() {
+                return;
+            }
+        }
+        panic!("no response has renewed the lease");
+    }
 }

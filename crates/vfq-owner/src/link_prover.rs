@@ -22,7 +22,7 @@ use crate::prover::RequestHandler;
 use crate::rounds::RecentLanes;
 use crate::workers::WorkerPool;
 
-/// The prover of the owner's connections. Audit challenges do not pass through it.
+/// What the provers of the owner's connections share. Audit challenges do not pass through it.
 pub struct LinkProver {
     pub handler: Arc<RequestHandler>,
     pub identity: Arc<Identity>,
@@ -37,13 +37,32 @@ pub struct LinkProver {
     pub workers: Arc<WorkerPool>,
 }
 
-impl Prover for LinkProver {
+impl LinkProver {
+    /// Fails unless the lease is valid and `coordinator_key` is enrolled. The link of a revoked
+    /// coordinator outlives the renewal that reveals its revocation.
+    pub fn authorize_coordinator(&self, coordinator_key: PublicKey) -> Result<(), MissingReason> {
+        // A state is installed before it renews the lease, so the lease must be read first.
+        self.lease.require_validity()?;
+        let is_enrolled = self.state.borrow().as_ref().is_some_and(|state| {
+            state.catalog().coordinators().any(|enrolled| enrolled.public_key == coordinator_key)
+        });
+        is_enrolled.then_some(()).ok_or(MissingReason::Offline)
+    }
+}
+
+/// The prover of the link to one coordinator.
+pub struct CoordinatorProver {
+    pub shared: Arc<LinkProver>,
+    pub coordinator_key: PublicKey,
+}
+
+impl Prover for CoordinatorProver {
     fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
-        self.upload_limit.charge_reply(0);
-        self.handler.answer_request(request, proof, |size_bytes| {
-            self.lease.require_validity()?;
-            self.analyst_limit.charge_tree_proof(request.analyst)?;
-            self.upload_limit.take_bytes(size_bytes)
+        self.shared.upload_limit.charge_reply(0);
+        self.shared.handler.answer_request(request, proof, |size_bytes| {
+            self.shared.authorize_coordinator(self.coordinator_key)?;
+            self.shared.analyst_limit.charge_tree_proof(request.analyst)?;
+            self.shared.upload_limit.take_bytes(size_bytes)
         })
     }
 
@@ -53,22 +72,22 @@ impl Prover for LinkProver {
         deadline: Instant,
         reply: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
-        crate::rounds::answer_lane(self, request, deadline, reply)
+        crate::rounds::answer_lane(&self.shared, self.coordinator_key, request, deadline, reply)
     }
 
     fn wait_before_serving(&self) -> BoxFuture<'_, ()> {
-        Box::pin(self.lease.wait_until_renewed())
+        Box::pin(self.shared.lease.wait_until_renewed())
     }
 
     fn wait_before_request(&self) -> BoxFuture<'_, ()> {
-        Box::pin(self.lease.wait_for_validity())
+        Box::pin(self.shared.lease.wait_for_validity())
     }
 
     fn wait_before_reply(&self) -> BoxFuture<'_, ()> {
-        Box::pin(self.handler.wait_for_query_log())
+        Box::pin(self.shared.handler.wait_for_query_log())
     }
 
     fn get_slow_lane_runtime(&self) -> Handle {
-        self.workers.get_slow_lane_runtime()
+        self.shared.workers.get_slow_lane_runtime()
     }
 }

@@ -24,6 +24,7 @@ const LEAF_OVERHEAD_BYTES: usize = 34;
 /// Writes the reply to `request`, unless its evaluation is unfinished at `deadline`.
 pub(crate) fn answer_lane(
     prover: &LinkProver,
+    coordinator_key: PublicKey,
     request: &LaneRequest<'_>,
     deadline: Instant,
     reply: &mut Vec<u8>,
@@ -37,7 +38,7 @@ pub(crate) fn answer_lane(
     }
     let query_buffer = prover.handler.query_buffer.as_ref();
     let state = prover.state.borrow().clone().ok_or(MissingReason::UnknownVersion);
-    let state = prover.lease.require_validity().and(state);
+    let state = prover.authorize_coordinator(coordinator_key).and(state);
     let version = prover.handler.served.read().require_version(request.version).cloned();
     let (version, state) =
         version.and_then(|version| Ok((version, state?))).inspect_err(|&reason| {

@@ -18,7 +18,7 @@ use vfq_catalog::disclosure::to_row_scan;
 use vfq_core::encoding::encode;
 use vfq_core::hash::hash_value;
 use vfq_core::ids::AttributeId;
-use vfq_core::keys::Signed;
+use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::level::Level;
 use vfq_core::root::{OwnerRoot, RowCommitment};
 use vfq_core::row_scan::{CellCodec, Partition, RowGrouping, RowScan};
@@ -64,6 +64,7 @@ impl RowProofService {
     /// Returns the encoded [`ProvedCells`] for `task`, or `None` if its analyst has filled `queue`.
     async fn answer_task(
         &self,
+        coordinator_key: PublicKey,
         task: &RowProofTask,
         queue: &FairQueue,
     ) -> Result<Option<Bytes>, MissingReason> {
@@ -75,7 +76,7 @@ impl RowProofService {
         if self.context.withholds_row_proof(task.analyst) {
             return std::future::pending().await;
         }
-        let result = self.prove_within_limits(task, &scans, root, queue).await;
+        let result = self.prove_within_limits(coordinator_key, task, &scans, root, queue).await;
         if let Some(query_buffer) =
             self.context.handler.query_buffer.as_ref().filter(|_| result != Ok(None))
         {
@@ -94,6 +95,7 @@ impl RowProofService {
 
     async fn prove_within_limits(
         &self,
+        coordinator_key: PublicKey,
         task: &RowProofTask,
         scans: &Arc<[RowScan]>,
         root: Option<Signed<OwnerRoot>>,
@@ -102,7 +104,7 @@ impl RowProofService {
         let (context, limits) = (&self.context, &self.context.link_prover);
         limits.lease.wait_for_validity().await;
         let state = context.coordinators.wait_for_state(|_| true).await;
-        limits.lease.require_validity()?;
+        limits.authorize_coordinator(coordinator_key)?;
         if context.handler.served.read().has_lost_rows {
             return Err(MissingReason::DataLost);
         }

@@ -132,7 +132,11 @@ impl Subscription<'_> {
     ) -> Result<(), TaskReport> {
         let mut reply = self
             .service
-            .answer_task(task, &self.queues[task.priority as usize])
+            .answer_task(
+                self.link.endpoint().public_key,
+                task,
+                &self.queues[task.priority as usize],
+            )
             .await
             .map_err(TaskReport::Missing)?
             .ok_or(TaskReport::Busy)?;

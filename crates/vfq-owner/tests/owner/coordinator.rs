@@ -62,6 +62,7 @@ pub struct Coordinators {
 }
 
 struct OwnerConnection {
+    coordinator_index: usize,
     is_serving: AtomicBool,
     requests: mpsc::UnboundedSender<(Vec<u8>, oneshot::Sender<ProofResult>)>,
 }
@@ -94,10 +95,27 @@ impl Coordinators {
         output
     }
 
+    /// Changes the registry without a notice, so that owners learn of it from their next renewal.
+    pub fn update_registry_silently(&self, update: impl FnOnce(&mut TestRegistry)) {
+        update(&mut self.registry.lock());
+    }
+
     /// Asks the newest serving connection.
     pub async fn request_proof(&self, version: u64, scan: &[u8]) -> ProofResult {
+        self.request_proof_through(&[0, 1], version, scan).await
+    }
+
+    /// Asks the newest serving connection of the coordinators with `indexes`.
+    pub async fn request_proof_through(
+        &self,
+        indexes: &[usize],
+        version: u64,
+        scan: &[u8],
+    ) -> ProofResult {
         let is_usable = |connection: &&Arc<OwnerConnection>| {
-            connection.is_serving.load(Ordering::Relaxed) && !connection.requests.is_closed()
+            indexes.contains(&connection.coordinator_index)
+                && connection.is_serving.load(Ordering::Relaxed)
+                && !connection.requests.is_closed()
         };
         let connection = self.connections.lock().iter().rfind(is_usable).cloned();
         let (sender, receiver) = oneshot::channel();
@@ -160,7 +178,11 @@ impl Coordinators {
     ) -> Result<(), FrameError> {
         let (mut reader, mut writer) = connection.into_split();
         let (sender, mut requests) = mpsc::unbounded_channel();
-        let connection = Arc::new(OwnerConnection { is_serving: false.into(), requests: sender });
+        let connection = Arc::new(OwnerConnection {
+            coordinator_index: index,
+            is_serving: false.into(),
+            requests: sender,
+        });
         self.connections.lock().push(connection.clone());
         let mut notices = self.notices.subscribe();
         let mut assembler = RequestAssembler::default();

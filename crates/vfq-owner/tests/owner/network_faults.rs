@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use vfq_core::assignment::select_coordinators;
 use vfq_core::encoding::encode;
+use vfq_core::entry::Write;
+use vfq_core::keys::Signed;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
 use vfq_core::scan::Scan;
@@ -187,6 +189,29 @@ async fn request_waits_for_the_renewal_of_an_expired_lease() {
     if start_time.elapsed() < Duration::from_secs(3) {
         assert_eq!((tree_proof.err(), row_proof.err()), (None, None));
     }
+}
+
+#[tokio::test]
+async fn renewal_that_revokes_a_coordinator_refuses_its_waiting_request() {
+    let mut network = Network::start();
+    // The link usually closes while a reply waits for the query log.
+    network.config.limits.query_log_bytes = 0;
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let (version, catalog) = (network.get_root().version, network.get_catalog());
+    let node_keys =
+        network.coordinators.update_registry(|registry| std::mem::take(&mut registry.node_keys));
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    network.coordinators.update_registry_silently(|registry| {
+        registry.node_keys = node_keys;
+        let member = catalog.coordinators().next().unwrap().member;
+        let mut enrollment = registry.state().get_member(member).unwrap().enrollment.body.clone();
+        (enrollment.is_revoked, enrollment.sequence) = (true, enrollment.sequence + 1);
+        let enrollment = Signed::sign(enrollment, catalog.network(), &derive_key("steward", 0));
+        registry.submit(&Write::EnrollMember(enrollment)).unwrap();
+    });
+    let scan = encode(&Scan { view: SEX_VIEW, filter: Predicate::TRUE, groups: Vec::new() });
+    let result = network.coordinators.request_proof_through(&[0], version, &scan).await;
+    assert_eq!(result.err(), Some(MissingReason::Offline));
 }
 
 #[tokio::test]
