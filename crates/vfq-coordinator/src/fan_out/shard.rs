@@ -248,6 +248,10 @@ impl Service for OwnerService {
     }
 
     fn handle_owner_message(&mut self, message: OwnerMessage) -> Result<(), FrameError> {
+        // A result that a replaced key has signed would list an honest owner as `invalid_proof`.
+        if !self.handler.is_enrolled() {
+            return Err(FrameError::ProtocolViolation("the owner's key is no longer enrolled"));
+        }
         let shard = &mut *self.shard.borrow_mut();
         let now = shard.read_clock();
         match message {

@@ -140,3 +140,22 @@ async fn does_not_deny_an_unknown_key_while_its_state_is_stale() {
     let result = host.connect("analyst", 9).call(build_sync(SyncScope::Full)).await;
     assert_eq!(result.unwrap_err(), LinkError::Refused(Refusal::NotReady));
 }
+
+/// A result that the replaced key has signed would list an honest owner as `invalid_proof`.
+#[tokio::test]
+async fn forwards_no_reply_of_a_replaced_owner_key() {
+    let (network, host, coordinator) = start_network(1).await;
+    let _owner_links = host.connect_owners(&coordinator, 1).await;
+    let link = host.connect("analyst", 0);
+    let state = network.registry.lock().log.state().clone();
+    let owner = state.get_owner(OwnerId(0)).unwrap().enrollment.body.clone();
+    let public_key = derive_key("rotated", 0).public_key();
+    let owner = OwnerEnrollment { sequence: 1, public_key, ..owner };
+    let rotation = Signed::sign(owner, state.network(), &derive_key("steward", 0));
+    host.connect("steward", 0).submit(Write::EnrollOwner(rotation)).await.unwrap();
+    let new_link = host.connect("rotated", 0);
+    wait_until(|| *new_link.watch_status().borrow() == LinkStatus::Connected).await;
+
+    let result = collect_outcomes(&link, build_request(b"scan", [0], 0)).await;
+    assert!(!result.as_ref().is_ok_and(|outcomes| outcomes[&0].is_ok()), "{result:?}");
+}
