@@ -54,6 +54,9 @@ pub struct CoordinatorOptions {
     pub registry_key_set: Option<RegistryKeySet>,
     /// The file in which to keep the state for a disaster recovery.
     pub state_file: Option<PathBuf>,
+    /// Treats the log as incomplete until its epoch is later than that of `state_file`, which must
+    /// be readable.
+    pub awaits_epoch: bool,
     /// The source of injected faults.
     #[cfg(feature = "simulation")]
     pub fault_hook: Option<Arc<dyn FaultHook>>,
@@ -74,6 +77,9 @@ pub enum CoordinatorError {
     /// The operating system refused a thread or its event queue.
     #[error("cannot start a shard thread: {0}")]
     Thread(io::Error),
+    /// [`CoordinatorOptions::awaits_epoch`] is set without a valid state file.
+    #[error("--await-epoch needs a valid state file; start without it after `vfq steward recover`")]
+    NoStateFile,
 }
 
 /// A snapshot of a coordinator's condition.
@@ -108,7 +114,14 @@ impl Coordinator {
         }
         let key = read_secret_key(&config.secret_key_file)?;
         let trust: Trust = read_toml(&config.trust_file)?;
-        let state_file = options.state_file.map(|path| Arc::new(StateFile::open(path, &trust)));
+        let state_file = options
+            .state_file
+            .map(|path| Arc::new(StateFile::open(path, &trust, options.awaits_epoch)));
+        if options.awaits_epoch
+            && state_file.as_ref().and_then(|file| file.get_previous_state()).is_none()
+        {
+            return Err(CoordinatorError::NoStateFile);
+        }
         let (mirror, round_events) = Mirror::new();
         let accounts = Accounts::new(mirror.clone(), trust.steward_key);
         let (local_address, listener) = options
@@ -176,6 +189,11 @@ impl Coordinator {
     /// Returns the time since the latest checkpoint arrived, or since the coordinator started.
     pub fn get_checkpoint_age(&self) -> Duration {
         self.backend.mirror.get_age()
+    }
+
+    /// Returns why its state file makes it refuse queries and roots, if it does.
+    pub fn get_refusal_reason(&self) -> Option<&'static str> {
+        self.backend.state_file.as_ref()?.get_refusal_reason()
     }
 
     /// Returns whether it has admitted connections for [`limits::WARM_UP_TIME`].

@@ -34,9 +34,14 @@ const RECEIPT_DELAY_LIMIT: Duration = Duration::from_millis(300);
 type RequestResult = Result<Response, RequestError>;
 
 impl Backend {
-    async fn submit_write(&self, request: Request) -> RequestResult {
+    async fn submit_write(&self, request: Request, sender: Principal) -> RequestResult {
+        // `steward recover` could undo these writes. It and revocations bypass the coordinators.
         if let (Request::Submit(write), Some(state_file)) = (&request, &self.state_file)
-            && matches!(**write, Write::UpdateRoot(_))
+            && matches!(
+                (&**write, sender),
+                (Write::UpdateRoot(_) | Write::AnnounceAttribute(_), _)
+                    | (Write::Request(_), Principal::Steward)
+            )
         {
             state_file.require_complete_log().await?;
         }
@@ -152,12 +157,12 @@ impl PeerHandler {
             (Request::ProveConsistency { old_size, new_size }, _) => {
                 Response::Consistency(backend.prove_consistency(old_size, new_size).await?)
             }
-            (request @ Request::Submit(_), _) => backend.submit_write(request).await?,
-            (request @ Request::SubmitWithEvidence(..), _) => {
+            (request @ Request::Submit(_), sender) => backend.submit_write(request, sender).await?,
+            (request @ Request::SubmitWithEvidence(..), sender) => {
                 let _guard = evidence_lock.try_lock().map_err(|_| {
                     RequestError::Overloaded("earlier evidence is still being verified".into())
                 })?;
-                backend.submit_write(request).await?
+                backend.submit_write(request, sender).await?
             }
             (Request::Prove(request), Principal::Analyst(analyst)) => {
                 self.require_recent_checkpoint().await?;

@@ -23,8 +23,8 @@ use crate::limits::SYNC_TIMEOUT;
 const STATE_FORMAT: FileFormat = FileFormat { magic: b"vfq-coordinator-state\n", version: 1 };
 /// The shortest interval between two writes, or two comparisons with the log.
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval between two writes of a large state, for each of its bytes.
-const INTERVAL_PER_BYTE: Duration = Duration::from_micros(1);
+/// The interval between two writes of a large state, for each of its bytes: 100 kB/s.
+const INTERVAL_PER_BYTE: Duration = Duration::from_micros(10);
 /// The delay after a failed write.
 const FAILURE_DELAY: Duration = Duration::from_secs(60);
 
@@ -34,11 +34,13 @@ pub struct StateFile {
     previous_state: Mutex<Option<Box<StateUpdate>>>,
     /// Whether the log provably lacks `previous_state`, or `None` until the first comparison ends.
     is_lost: watch::Sender<Option<bool>>,
+    /// Whether only a later epoch supersedes `previous_state`.
+    awaits_epoch: bool,
 }
 
 impl StateFile {
     /// Ignores a file that is unreadable, or that is not of the network of `trust`.
-    pub fn open(path: PathBuf, trust: &Trust) -> Self {
+    pub fn open(path: PathBuf, trust: &Trust, awaits_epoch: bool) -> Self {
         // An end index holds for one history, and the file can be of the other.
         let trust = Trust { key_set_end_indexes: Vec::new(), ..trust.clone() };
         let result = STATE_FORMAT.read::<Box<StateUpdate>>(&path).inspect_err(|error| {
@@ -49,7 +51,7 @@ impl StateFile {
         let previous_state = (result.ok())
             .filter(|state| VerifiedCheckpoint::verify(&trust, &state.checkpoint.signed).is_ok());
         let is_lost = watch::Sender::new(previous_state.is_none().then_some(false));
-        Self { path, previous_state: Mutex::new(previous_state), is_lost }
+        Self { path, previous_state: Mutex::new(previous_state), is_lost, awaits_epoch }
     }
 
     pub fn get_previous_state(&self) -> Option<Box<StateUpdate>> {
@@ -60,12 +62,21 @@ impl StateFile {
     /// restored owner could get other rows confirmed at the indexes of its lost ones.
     pub async fn require_complete_log(&self) -> Result<(), RequestError> {
         let _ = timeout(SYNC_TIMEOUT, self.is_lost.subscribe().wait_for(Option::is_some)).await;
+        self.get_refusal_reason()
+            .map_or(Ok(()), |reason| Err(RequestError::Unavailable(reason.into())))
+    }
+
+    /// Returns why [`Self::require_complete_log`] does not succeed at once.
+    pub fn get_refusal_reason(&self) -> Option<&'static str> {
         let reason = match *self.is_lost.borrow() {
-            Some(false) => return Ok(()),
+            Some(false) => return None,
+            Some(true) if self.awaits_epoch => {
+                "the coordinator runs with --await-epoch; the steward must run `vfq steward recover`"
+            }
             Some(true) => "the log has lost writes; the steward must run `vfq steward recover`",
             None => "the coordinator has yet to compare its state file with the log",
         };
-        Err(RequestError::Unavailable(reason.into()))
+        Some(reason)
     }
 
     /// Writes the mirror's state after each change, until the future is dropped.
@@ -86,7 +97,7 @@ impl StateFile {
             match result {
                 Ok(byte_count) => {
                     stored_size = size;
-                    sleep(MIN_INTERVAL.max(INTERVAL_PER_BYTE * byte_count as u32)).await;
+                    sleep(compute_write_interval(byte_count)).await;
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot store the state for `vfq steward recover`");
@@ -115,6 +126,8 @@ impl StateFile {
         let (size, mut is_lost) = (checkpoint.body.size, false);
         loop {
             match is_superseded(backend, checkpoint).await {
+                // A file that precedes every lost write is a prefix of the shortened log.
+                _ if self.awaits_epoch && !has_later_epoch(backend, checkpoint) => is_lost = true,
                 Some(true) => return,
                 Some(false) if !is_lost => {
                     tracing::error!(
@@ -128,6 +141,15 @@ impl StateFile {
             sleep(MIN_INTERVAL).await;
         }
     }
+}
+
+fn compute_write_interval(byte_count: usize) -> Duration {
+    MIN_INTERVAL.max(INTERVAL_PER_BYTE * byte_count as u32)
+}
+
+fn has_later_epoch(backend: &Backend, checkpoint: &SignedCheckpoint) -> bool {
+    let latest = backend.mirror.get_latest();
+    latest.is_some_and(|sealed| sealed.checkpoint.signed.epoch_number() > checkpoint.epoch_number())
 }
 
 /// Returns whether the mirror extends `checkpoint` or has a later epoch, or `None` without a proof.
@@ -144,4 +166,17 @@ async fn is_superseded(backend: &Backend, checkpoint: &SignedCheckpoint) -> Opti
     verify_consistency::<LogHasher>(old.size, &prefix.root, new.size, &new.root, &prefix.proof)
         .ok()?;
     Some(prefix.root == old.root)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writes_less_than_10_gb_a_day() {
+        for byte_count in [10_000, 200_000, 5_000_000] {
+            let write_count = 86_400.0 / compute_write_interval(byte_count).as_secs_f64();
+            assert!(write_count * (byte_count as f64) < 10e9, "{byte_count} bytes");
+        }
+    }
 }

@@ -16,21 +16,26 @@ pub enum CoordinatorCommand {
         /// The coordinator's configuration file
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// After a disaster: offer the state file to `vfq steward recover`, and serve no query until then
+        #[arg(long)]
+        await_epoch: bool,
     },
 }
 
 impl CoordinatorCommand {
     pub fn run(self) -> CommandResult {
-        let Self::Run { config } = self;
+        let Self::Run { config, await_epoch } = self;
         let config = CoordinatorConfig::load(&config).map_err(Failure::usage)?;
-        block_on(run_coordinator(config))
+        block_on(run_coordinator(config, await_epoch))
     }
 }
 
-async fn run_coordinator(config: CoordinatorConfig) -> CommandResult {
+async fn run_coordinator(config: CoordinatorConfig, mut awaits_epoch: bool) -> CommandResult {
     let monitoring = Monitoring::bind(config.metrics_listen_address.as_deref()).await?;
     let mut key_set = None;
-    while serve_epoch(config.clone(), &mut key_set, &monitoring).await? {}
+    while serve_epoch(config.clone(), &mut key_set, awaits_epoch, &monitoring).await? {
+        awaits_epoch = false;
+    }
     Ok(())
 }
 
@@ -39,16 +44,20 @@ async fn run_coordinator(config: CoordinatorConfig) -> CommandResult {
 async fn serve_epoch(
     config: CoordinatorConfig,
     key_set: &mut Option<RegistryKeySet>,
+    awaits_epoch: bool,
     monitoring: &Monitoring,
 ) -> CommandResult<bool> {
     let options = CoordinatorOptions {
         registry_key_set: key_set.take(),
         state_file: Some(config.secret_key_file.with_extension("state")),
+        awaits_epoch,
         ..Default::default()
     };
     let result = Coordinator::start(config, options).await;
     let coordinator = result.map_err(|error| match error {
-        CoordinatorError::File(_) | CoordinatorError::NoRegistryNodes => Failure::usage(error),
+        CoordinatorError::File(_)
+        | CoordinatorError::NoRegistryNodes
+        | CoordinatorError::NoStateFile => Failure::usage(error),
         CoordinatorError::Listen(..) | CoordinatorError::Thread(_) => error.into(),
     })?;
     tracing::info!(address = %coordinator.local_address(), "coordinator is listening");

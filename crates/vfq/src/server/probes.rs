@@ -82,6 +82,9 @@ impl Probe for Registry {
 impl Probe for Coordinator {
     fn check_readiness(&self) -> anyhow::Result<()> {
         check_checkpoint(self.get_status().checkpoint_size, self.get_checkpoint_age())?;
+        if let Some(reason) = self.get_refusal_reason() {
+            anyhow::bail!(reason);
+        }
         ensure!(self.is_warmed_up(), "owners may still be reconnecting");
         Ok(())
     }

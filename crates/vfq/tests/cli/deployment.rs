@@ -161,10 +161,15 @@ impl Deployment {
     }
 
     pub fn start_server(&mut self, name: &str) {
+        self.start_server_with(name, &[]);
+    }
+
+    pub fn start_server_with(&mut self, name: &str, flags: &[&str]) {
         let (role, config_file) = (self.parties[name].0, self.get_config_file(name));
         let log_path = self.get_path(&format!("{name}.log"));
         let log = File::options().create(true).append(true).open(log_path).unwrap();
         let mut command = self.build_command(&format!("{role} run --config {config_file}"));
+        command.args(flags);
         let previous = self.servers.insert(name.to_owned(), command.stderr(log).spawn().unwrap());
         assert!(previous.is_none(), "{name} is already running");
     }

@@ -54,6 +54,12 @@ fn start_with_restored_nodes(write_lost: impl FnOnce(&mut Deployment)) -> Deploy
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
     fs::copy(deployment.get_path("steward/network.vfq"), deployment.get_path("backup.vfq"))
         .unwrap();
+    lose_node_writes(&mut deployment, write_lost);
+    deployment
+}
+
+/// Stops r2, and restores r0 and r1 from backups that precede `write_lost`.
+fn lose_node_writes(deployment: &mut Deployment, write_lost: impl FnOnce(&mut Deployment)) {
     deployment.wait_until_all_nodes_are_current();
     for name in ["r0", "r1"] {
         deployment.kill_server(name);
@@ -62,15 +68,14 @@ fn start_with_restored_nodes(write_lost: impl FnOnce(&mut Deployment)) -> Deploy
         deployment.start_server(name);
         deployment.wait_until_ready(name);
     }
-    write_lost(&mut deployment);
+    write_lost(deployment);
     NODES.iter().for_each(|name| deployment.kill_server(name));
     for name in ["r0", "r1"] {
-        restore_node_data(&deployment, &format!("{name}.backup"), name);
+        restore_node_data(deployment, &format!("{name}.backup"), name);
         deployment.start_server(name);
     }
     deployment.repeat_command("registry recover --config r0/registry.toml --missing 2");
     deployment.wait_until_ready("r0");
-    deployment
 }
 
 /// Replaces r2 after [`start_with_restored_nodes`].
@@ -612,6 +617,98 @@ fn retirement_on_a_shortened_log_keeps_the_saved_reset() {
     assert_ne!(list_values(&deployment, "owners", "reset_count"), [json!(0)]);
 }
 
+/// Waits until each coordinator reports that it is not ready before `steward recover`.
+fn wait_until_recovery_is_required(deployment: &Deployment) {
+    for name in COORDINATORS {
+        wait_until("the readiness probe names `steward recover`", || {
+            let command = format!("ready --timeout 0 --config {name}/coordinator.toml");
+            let output = deployment.run_command(&command);
+            output.exit_code == Some(5) && output.stderr.contains("vfq steward recover")
+        });
+    }
+}
+
+#[test]
+fn restarted_coordinators_relay_no_announcement_or_steward_action_before_the_restoration() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.enroll_party("owner", "other");
+    deployment.ingest_text("clinic", "age\n1\n2\n");
+    deployment.kill_server("clinic");
+    lose_node_writes(&mut deployment, |deployment| {
+        deployment.join_and_start(&["other"]);
+        deployment.ingest_text("other", "age\n1\n");
+        deployment.kill_server("other");
+        kill_coordinators_after_store(deployment, 1, false);
+    });
+    start_coordinators(&mut deployment);
+    deployment.start_server("clinic");
+    let list_catalog = || {
+        [("view list", "view_id"), ("attributes", "name")]
+            .map(|(command, member)| list_values(&deployment, command, member))
+    };
+    let expected = list_catalog();
+    let commands = [
+        "owner announce --config clinic/owner.toml flag --type boolean --timeout 5".to_owned(),
+        format!("view retire {STEWARD} 0"),
+    ];
+    for command in &commands {
+        wait_until("the refusal names `steward recover`", || {
+            let output = deployment.run_command(command);
+            assert!(list_catalog() == expected, "`{command}` has changed the catalog");
+            output.stderr.contains("vfq steward recover")
+        });
+    }
+    deployment.repeat_command(&format!("steward revoke {STEWARD} c1"));
+    deployment.kill_server("c1");
+    deployment.recover_network();
+    commands.iter().for_each(|command| drop(deployment.repeat_command(command)));
+}
+
+/// Returns a network whose log has lost the revocation of bob, and whose coordinators were
+/// stopped before it.
+fn start_with_stale_state_files() -> Deployment {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.enroll_party("analyst", "bob");
+    deployment.ingest_text("clinic", "age\n1\n");
+    kill_coordinators_after_store(&mut deployment, 1, false);
+    lose_node_writes(&mut deployment, |deployment| {
+        deployment.repeat_command(&format!("steward revoke {STEWARD} bob"));
+    });
+    deployment
+}
+
+#[test]
+fn coordinators_that_await_an_epoch_serve_no_revoked_analyst() {
+    let mut deployment = start_with_stale_state_files();
+    COORDINATORS.iter().for_each(|name| deployment.start_server_with(name, &["--await-epoch"]));
+    wait_until_recovery_is_required(&deployment);
+    let command = "query --config bob/analyst.toml --min-coverage 0 --timeout 5";
+    assert_eq!(deployment.run_with(command, &[SQL]).exit_code, Some(5));
+    deployment.recover_network();
+    COORDINATORS.iter().for_each(|name| deployment.wait_until_ready(name));
+    assert_eq!(deployment.query_rows("", SQL), json!([[1]]));
+
+    erase_coordinators(&mut deployment);
+    let output =
+        deployment.run_command("coordinator run --config c0/coordinator.toml --await-epoch");
+    output.assert_failure(2, "needs a valid state file");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stale coordinator serves a revoked analyst")]
+fn known_issue_stale_coordinator_serves_no_analyst_whose_revocation_is_lost() {
+    let mut deployment = start_with_stale_state_files();
+    start_coordinators(&mut deployment);
+    let mut exit_code = None;
+    wait_until("the coordinators answer", || {
+        exit_code = deployment
+            .run_with("query --config bob/analyst.toml --min-coverage 0", &[SQL])
+            .exit_code;
+        matches!(exit_code, Some(0 | 1))
+    });
+    assert!(exit_code != Some(0), "known issue: a stale coordinator serves a revoked analyst");
+}
+
 #[test]
 fn restarted_coordinators_confirm_no_load_before_the_restoration() {
     let mut deployment = start_with_restored_nodes(|deployment| {
@@ -620,7 +717,8 @@ fn restarted_coordinators_confirm_no_load_before_the_restoration() {
         fs::remove_dir_all(deployment.get_path("clinic/data")).unwrap();
         kill_coordinators_after_store(deployment, 1, false);
     });
-    deployment.join_and_start(&COORDINATORS);
+    start_coordinators(&mut deployment);
+    wait_until_recovery_is_required(&deployment);
     assert_ne!(load_row_after_start(&mut deployment), Some(0));
     let command = "query --config alice/analyst.toml --min-coverage 0 --timeout 5";
     assert_ne!(deployment.run_with(command, &[SQL]).exit_code, Some(0));
