@@ -179,6 +179,11 @@ impl Deployment {
         assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
     }
 
+    pub fn resume_server(&self, name: &str) {
+        let command = format!("kill -CONT {}", self.servers[name].id());
+        assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
+    }
+
     pub fn kill_server(&mut self, name: &str) {
         let mut server = self.servers.remove(name).unwrap();
         server.kill().and_then(|()| server.wait()).unwrap();

@@ -633,7 +633,7 @@ fn restarted_coordinators_relay_no_announcement_or_steward_action_before_the_res
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
     deployment.enroll_party("owner", "other");
     deployment.ingest_text("clinic", "age\n1\n2\n");
-    deployment.kill_server("clinic");
+    deployment.pause_server("clinic");
     lose_node_writes(&mut deployment, |deployment| {
         deployment.join_and_start(&["other"]);
         deployment.ingest_text("other", "age\n1\n");
@@ -641,7 +641,7 @@ fn restarted_coordinators_relay_no_announcement_or_steward_action_before_the_res
         kill_coordinators_after_store(deployment, 1, false);
     });
     start_coordinators(&mut deployment);
-    deployment.start_server("clinic");
+    deployment.resume_server("clinic");
     let list_catalog = || {
         [("view list", "view_id"), ("attributes", "name")]
             .map(|(command, member)| list_values(&deployment, command, member))
@@ -651,11 +651,11 @@ fn restarted_coordinators_relay_no_announcement_or_steward_action_before_the_res
         "owner announce --config clinic/owner.toml flag --type boolean --timeout 5".to_owned(),
         format!("view retire {STEWARD} 0"),
     ];
-    for command in &commands {
+    for (command, refusal) in commands.iter().zip(["cannot announce flag", "no receipt"]) {
         wait_until("the refusal names `steward recover`", || {
             let output = deployment.run_command(command);
             assert!(list_catalog() == expected, "`{command}` has changed the catalog");
-            output.stderr.contains("vfq steward recover")
+            output.stderr.contains(refusal) && output.stderr.contains("vfq steward recover")
         });
     }
     deployment.repeat_command(&format!("steward revoke {STEWARD} c1"));
