@@ -13,3 +13,4 @@
 - **Cost:** A job without a mapping whose `date` or `amount` is meant to be dropped needs `--map`.
 - **Open:** `ICD` or `Gender` is still only noted (`known_issue_refuses_to_drop_a_column_without_a_mapping`). Values do not decide
   either: the claim identifier `K701` is a valid diagnosis code, and any small count is a valid age.
+- **Also undone:** Ignoring final digits, for `DiagnosisCode1`. It took `flag_1` for `flag_0`, in `history/announce_during_outage`.

@@ -267,8 +267,7 @@ pub(crate) fn is_similar_name(left: &str, right: &str) -> bool {
 
 /// Whether one name is the other with further words before or after it, as `patient_age` is.
 fn is_related_name(left: &str, right: &str) -> bool {
-    let [left, right] = [left, right]
-        .map(|name| format!("_{}_", name.trim_end_matches(char::is_numeric).to_snake_case()));
+    let [left, right] = [left, right].map(|name| format!("_{}_", name.to_snake_case()));
     left.contains(&right) || right.contains(&left)
 }
 
@@ -286,4 +285,15 @@ pub(crate) fn normalize_name(name: &str) -> impl Iterator<Item = char> {
     name.chars()
         .filter(|&character| !character.is_whitespace() && !matches!(character, '_' | '-'))
         .flat_map(char::to_lowercase)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_with_different_numbers_are_not_related() {
+        assert!(!is_related_name("flag_1", "flag_0"));
+        assert!(is_related_name("flag_1", "flag"));
+    }
 }

@@ -61,7 +61,6 @@ fn refuses_to_drop_a_column_whose_name_resembles_an_attribute() {
     for (name, attribute) in [
         ("diagnosis", "diagnosis_code"),
         ("Primary Diagnosis Code", "diagnosis_code"),
-        ("DiagnosisCode1", "diagnosis_code"),
         ("patientAge", "age"),
         ("AMOUNT", "dispense_amount"),
     ] {
