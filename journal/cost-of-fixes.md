@@ -65,3 +65,10 @@ The same command, at a later commit:
 | p50 | 138 to 140 ms | 153 to 154 ms |
 | p99 | 382 to 401 ms | 416 to 450 ms |
 | Processor time of a run, with its start | 1,266 to 1,395 s | 1,453 to 1,472 s |
+
+| | `d04b6dd` | `1427fc7` |
+| --- | --- | --- |
+| Answered, of 3,519 in each run | All | All |
+| p50 | 138 to 141 ms | 156 to 159 ms |
+| p99 | 387 to 409 ms | 438 to 449 ms |
+| Processor time of a run, with its start | 1,269 to 1,405 s | 1,466 to 1,486 s |
