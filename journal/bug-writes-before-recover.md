@@ -8,4 +8,5 @@
   Challenges, their answers and fraud reports still pass, because a refused answer could suspend an honest owner.
 - **Test:** `restarted_coordinators_relay_no_announcement_or_steward_action_before_the_restoration`
 - **Cost:** After a loss, announcements, view changes and resets wait for `steward recover`.
-- **Not done:** `Backfill::build` is unchanged. Only this way to its out-of-range slice is closed.
+- **Not done:** `Backfill::build` is unchanged. Only this way to its out-of-range slice is closed
+  ([fixed later](bug-removed-announcement-stops-owner.md)).

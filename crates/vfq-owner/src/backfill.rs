@@ -55,10 +55,14 @@ impl Backfill {
         attribute_count: u32,
     ) -> Result<Self, OwnerError> {
         let declined_views = list_declined_views(context, state);
+        // A recovery can remove an announcement while this job is queued. The publisher then
+        // discards the result.
+        let announced = &state.record().attributes;
+        let attributes = &announced[..announced.len().min(attribute_count as usize)];
         let views = state.catalog().views().iter().map(|record| &record.view).filter(|view| {
             existing.get(view.id).is_none()
                 && !declined_views.contains(&view.id)
-                && holds_attributes(&state.record().attributes[..attribute_count as usize], view)
+                && holds_attributes(attributes, view)
         });
         let rows = context.access_rows(|store| store.select_rows(0..row_count));
         let trees = context

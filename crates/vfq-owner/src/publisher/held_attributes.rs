@@ -80,7 +80,11 @@ impl Publisher {
         let (context, schema) = (&self.context, state.catalog().attributes());
         let job_state = state.clone();
         let job = context.run_job(Queue::Disk, move |context| {
-            Ok(context.access_rows(|store| store.record_attributes(&job_state))?)
+            context.access_rows(|store| {
+                // A recovery can remove an announcement that loads are waiting for.
+                store.limit_required_attributes(job_state.record().attributes.len() as u32);
+                Ok(store.record_attributes(&job_state)?)
+            })
         });
         for UnloggedAttribute { id, definition, has_values } in job.await? {
             let Some(definition) = definition else {

@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::entry::{RootUpdate, Write};
 use vfq_core::format_version::FormatVersion;
+use vfq_core::ids::AttributeId;
 use vfq_core::keys::Signable;
 use vfq_core::state::{NextRoot, OwnerRecord, OwnerStatus, RootState};
 use vfq_net::limits::EVIDENCE_BYTE_TIME;
@@ -68,6 +69,8 @@ pub struct Publisher {
     head: Option<Head>,
     /// The rows that a checkpoint has included. After a disaster or a reset, the log has fewer.
     confirmed_row_count: u64,
+    /// The announced attributes in the state from which `head` and its backfill continue.
+    attribute_ids: Vec<AttributeId>,
     restart: Restart,
     /// No version is created before this time.
     earliest_version_time: Instant,
@@ -105,6 +108,7 @@ impl Publisher {
             context,
             head: None,
             confirmed_row_count: 0,
+            attribute_ids: Vec::new(),
             restart: Restart::Pending,
             earliest_version_time: Instant::now(),
             last_backfill_time: None,
@@ -135,6 +139,7 @@ impl Publisher {
         if is_state_current {
             self.next_root = next_root;
         }
+        self.check_announcements(record);
         let Some(row_count) = self.reconcile_rows(state).await? else {
             self.discard_head();
             return Ok(None);
@@ -302,6 +307,15 @@ impl Publisher {
             self.delay_next_version(TAKEOVER_DELAY);
         }
         self.discard_head();
+    }
+
+    /// Discards the head if a recovery has removed an announcement that it can depend on.
+    fn check_announcements(&mut self, record: &OwnerRecord) {
+        let ids = Vec::from_iter(record.attributes.iter().map(|announced| announced.attribute));
+        if !ids.starts_with(&self.attribute_ids) {
+            self.discard_head();
+        }
+        self.attribute_ids = ids;
     }
 
     /// Stops serving. The next version will be built from the rows alone.

@@ -268,6 +268,12 @@ impl RowStore {
         self.abort_load();
     }
 
+    /// Makes loads wait for no more than `attribute_count` attributes.
+    pub fn limit_required_attributes(&mut self, attribute_count: u32) {
+        let required_count = &mut self.min_schema_version.attribute_count;
+        *required_count = attribute_count.min(*required_count);
+    }
+
     /// Returns the version that the logged root must have before a load begins. Missing rows can be
     /// reloaded under any root since the last reset.
     pub fn get_min_schema_version(&self) -> SchemaVersion {
@@ -469,12 +475,14 @@ impl RowStore {
                 self.discard_loads(self.index.unverified_replacements.iter().copied().collect())?;
                 continue;
             }
-            if self.index.unconfirmed.range(..logged_row_count).next().is_none() {
+            let Some(&last_row) = self.index.unconfirmed.range(..logged_row_count).next_back()
+            else {
                 break Some(RowLoss::Diverged { logged_row_count });
-            }
-            // A load that may be confirmed is discarded only if no other explains the mismatch.
+            };
+            // If no replacement explains the mismatch, the last load is wrong or follows a wrong
+            // one. Each load before it may still be the only copy of committed rows.
             self.discard_loads(match self.list_discardable_loads(logged_row_count).is_empty() {
-                true => self.index.unconfirmed.iter().copied().collect(),
+                true => self.index.unconfirmed.range(last_row..).copied().collect(),
                 false => self.list_discardable_loads(u64::MAX),
             })?;
         };

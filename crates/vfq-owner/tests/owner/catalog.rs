@@ -13,10 +13,12 @@ use vfq_core::value_set::ValueSet;
 use vfq_core::view::{View, ViewDefinition};
 use vfq_net::proofs::MissingReason;
 use vfq_owner::{Availability, Interceptor, OwnerHandle, OwnerOptions, WorkerPool};
-use vfq_replica::testing::derive_key;
+use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_rows::{Column, RowBatch};
 
+use crate::coordinator::WriteHandling;
 use crate::harness::*;
+use crate::restore::define_integer;
 
 /// Records the view, first row and columns of each batch that a builder receives.
 #[derive(Default)]
@@ -251,4 +253,60 @@ async fn publisher_that_awaits_a_merge_does_not_block_a_queued_backfill() {
         drop(gate_sender);
     };
     tokio::join!(load_batches, release_permit);
+}
+
+/// Announces an attribute, and returns the action with which a recovery replaces it.
+async fn announce_replaceable_attribute(network: &Network, owner: &OwnerHandle) -> Action {
+    let announce = |registry: &mut TestRegistry| {
+        registry.announce_attribute(OWNER, define_integer("weight")).unwrap();
+    };
+    network.coordinators.update_registry(announce);
+    wait_until(|| owner.get_state().unwrap().record().attributes.len() == 1).await;
+    let id = network.get_record().attributes[0].attribute;
+    Action::RestoreAttribute(id, define_integer("height"))
+}
+
+#[tokio::test]
+async fn owner_replaces_a_root_whose_announcement_a_recovery_has_removed() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    let version = network.get_root().version;
+    let version_count = owner.get_status().retained_version_count;
+    network.set_write_handling(WriteHandling::Drop);
+    let replacement = announce_replaceable_attribute(&network, &owner).await;
+    wait_until(|| owner.get_status().retained_version_count > version_count).await;
+    network.submit_action(replacement);
+    network.set_write_handling(WriteHandling::Forward);
+    wait_until(|| owner.get_state().unwrap().record().attributes.is_empty()).await;
+    // A load that began before the replacement of the root would wait for the announcement.
+    wait_until(|| network.get_root().version > version).await;
+    load_batch(&owner, &batches[1]).await.unwrap();
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn queued_backfill_survives_the_removal_of_its_announcement() {
+    let (networks, workers) = ([Network::start(), Network::start()], Some(WorkerPool::new(1)));
+    let (gate_sender, receiver) = mpsc::channel();
+    let gate = Arc::new(BuildGate(Mutex::new(receiver), |view| view.id == ViewId(3)));
+    let options = || OwnerOptions { workers: workers.clone(), ..build_options() };
+    let (owner, batches) = (networks[0].start_owner_with(options()).await, generate_batches::<3>());
+    load_batch(&owner, &batches[0]).await.unwrap();
+    // Another owner's build holds the only background permit.
+    let gated_options = OwnerOptions { interceptor: Some(gate.clone()), ..options() };
+    let gated_owner = networks[1].start_owner_with(gated_options).await;
+    load_batch(&gated_owner, &generate_batch(100)).await.unwrap();
+    networks[1].declare_view(define_view(&[AGE]));
+    wait_until(|| gate.0.is_locked()).await;
+
+    let replacement = announce_replaceable_attribute(&networks[0], &owner).await;
+    // The publisher has queued the backfill once it has published this load.
+    load_batch(&owner, &batches[1]).await.unwrap();
+    let view = networks[0].declare_view(define_view(&[AGE]));
+    networks[0].submit_action(replacement);
+    wait_until(|| owner.get_state().unwrap().record().attributes.is_empty()).await;
+    drop(gate_sender);
+    load_batch(&owner, &batches[2]).await.unwrap();
+    networks[0].wait_for_view(&view).await;
+    networks[0].assert_committed_rows(&batches).await;
 }

@@ -255,6 +255,27 @@ async fn reload_succeeds_after_the_discard_of_a_load_that_was_never_published() 
 }
 
 #[tokio::test]
+async fn mismatch_of_the_last_load_of_a_backup_keeps_the_unconfirmed_load_before_it() {
+    let (network, batches) = (Network::start(), generate_batches::<3>());
+    network.start_loaded_owner(&batches).await.shutdown().await;
+    let other_network = Network::start();
+    let owner = other_network.start_loaded_owner(&batches[..1]).await;
+    owner.set_availability(Availability::Offline);
+    for batch in [batches[1].clone(), generate_batch(301)] {
+        let row_count = owner.get_status().stored_row_count + batch.row_count as u64;
+        load_batch_until(&owner, &batch, || owner.get_status().stored_row_count == row_count).await;
+    }
+    restore_rows(&network, &fs::read(other_network.get_path("rows")).unwrap());
+
+    let owner = network.start_owner().await;
+    let loss = RowLoss::Missing { missing_rows: 300..600, logged_row_count: 600 };
+    let error = await_with_timeout(owner.wait_until_ready()).await.err();
+    assert_eq!(error, Some(OwnerError::RowsLost(loss)));
+    load_batch(&owner, &batches[2]).await.unwrap();
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
 async fn reset_keeps_the_unconfirmed_load_of_a_backup_whose_file_was_reloaded() {
     let (network, batches) = (Network::start(), generate_batches::<4>());
     restore_rows(&network, &back_up_unconfirmed_load(&network, &batches).await);
