@@ -53,6 +53,8 @@ struct Summary {
     audit_count: u64,
     violation_count: u64,
     unfinished_count: u64,
+    /// The owners that were not audited because of their status.
+    excluded_count: u64,
     downloaded_bytes: u64,
 }
 
@@ -179,6 +181,7 @@ impl AuditCommand {
             outcome,
             Unreachable | MissingResults(_) | Checked(Finding::Withheld(Err(_)))
         ));
+        summary.excluded_count += u64::from(matches!(outcome, Excluded(_)));
         let line = describe_outcome(session, outcome, &self.evidence_directory)?;
         let is_routine =
             matches!(outcome, Checked(Finding::Proved) | PartlyAnswered(_) | Excluded(_));
@@ -191,13 +194,13 @@ impl AuditCommand {
 
 impl Summary {
     fn report(&self, is_finite: bool) -> CommandResult {
-        let Self { audit_count, violation_count, unfinished_count, downloaded_bytes } = self;
+        let Self { audit_count, violation_count, unfinished_count, downloaded_bytes, .. } = self;
         let megabytes = *downloaded_bytes as f64 / 1e6;
         writeln!(
             stdout(),
             "audits: {audit_count}, violations: {violation_count}, unfinished: {unfinished_count}, downloaded: {megabytes:.1} MB"
         )?;
-        if is_finite && *audit_count > 0 && unfinished_count == audit_count {
+        if is_finite && *audit_count > 0 && unfinished_count + self.excluded_count == *audit_count {
             let error = anyhow!("none of {audit_count} audits finished");
             return Err(Failure::new(FailureKind::Unavailable, error));
         }

@@ -14,7 +14,7 @@ use vfq_core::keys::Signed;
 use vfq_core::predicate::Predicate;
 use vfq_core::state::OwnerStatus;
 use vfq_files::write_secret_key;
-use vfq_owner::DisclosurePolicy;
+use vfq_owner::{Availability, DisclosurePolicy};
 use vfq_replica::testing::derive_key;
 
 use crate::network::{CODE_SQL, Network, OWNER, wait_for};
@@ -140,6 +140,17 @@ async fn audit_does_not_pass_an_owner_with_invalid_results() {
     network.corrupt_owner(AlteredResults(|_, cells| *cells = vec![u8::MAX])).await;
     let output = run_command(&network, "audit --config analyst.toml --once", 5).await;
     assert!(output.contains("owner 0: no valid result arrived for"), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn excluded_owner_does_not_count_as_a_finished_audit() {
+    let mut network = Network::start(2).await;
+    let audit = "audit --config analyst.toml --once";
+    network.corrupt_owner(Forger::change_sex(None)).await;
+    run_command(&network, audit, 4).await;
+    run_command(&network, audit, 0).await;
+    network.owners[1].set_availability(Availability::Offline);
+    assert!(run_command(&network, audit, 5).await.contains("none of 2 audits finished"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
