@@ -47,7 +47,8 @@ pub enum OwnerError {
          replacements were discarded; load the committed files again, in their original order and \
          with their original options and release of vfq. An uncommitted load from a backup or an \
          earlier release is kept unless its file was among them, without --load-id; if vfq owner \
-         loads lists a wrong one, remove it with vfq owner discard. {GROWN_FILE_HINT}"
+         loads lists a wrong one, remove it with vfq owner discard. If a file was taken back since \
+         the backup, start from an empty data directory instead. {GROWN_FILE_HINT}"
     )]
     LoadDiscarded,
     #[error("the load was interrupted and stored nothing; repeat it")]

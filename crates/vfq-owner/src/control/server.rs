@@ -141,7 +141,11 @@ async fn handle_request(
     version: ClientVersion,
     request: Request,
 ) -> Result<Vec<u8>, OwnerError> {
-    version.check_request(&request, context.progress.borrow().row_loss.as_ref())?;
+    let result = version.check_request(&request, context.progress.borrow().row_loss.as_ref());
+    // The watcher of an earlier release only refers to the status, and waits indefinitely.
+    result.inspect_err(|_| {
+        context.report_error("refused an earlier release of vfq; restart any vfq owner watch");
+    })?;
     Ok(match request {
         Request::GetStatus => version.encode_status(&get_status(context)),
         Request::Announce(attribute) => {

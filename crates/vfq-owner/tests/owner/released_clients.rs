@@ -145,3 +145,13 @@ async fn earlier_release_adds_no_row_that_the_logged_root_lacks() {
     await_with_timeout(load).await.unwrap();
     network.assert_committed_rows(&[grown]).await;
 }
+
+#[tokio::test]
+async fn status_names_a_released_watcher_that_the_owner_refuses() {
+    let network = Network::start();
+    let owner = network.start_loaded_owner(&[]).await;
+    let mut client = ReleasedClient::connect(&network, 4).await;
+    assert!(client.send_request::<StatusV3>(Request::GetStatus).await.is_err());
+    let error = owner.get_status().last_error.unwrap_or_default();
+    assert!(error.contains("restart any vfq owner watch"), "{error}");
+}

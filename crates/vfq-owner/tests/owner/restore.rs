@@ -159,6 +159,25 @@ async fn backup_from_before_a_reset_does_not_publish_removed_rows() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a reset publishes the removed rows of a backup")]
+async fn known_issue_short_backup_from_before_a_reset_does_not_publish_removed_rows() {
+    let (network, batches) = (Network::start(), generate_batches::<3>());
+    network.start_loaded_owner(&batches[..2]).await.shutdown().await;
+    let backup = fs::read(network.get_path("rows")).unwrap();
+    restore_rows(&network, &[]);
+    network.submit_action(Action::ResetOwner(OWNER));
+    network.start_loaded_owner(&[batches[0].clone(), batches[2].clone()]).await.shutdown().await;
+
+    restore_rows(&network, &backup);
+    let owner = network.start_owner().await;
+    let error = await_with_timeout(owner.wait_until_ready()).await.err();
+    assert!(
+        error == Some(OwnerError::RowsLost(RowLoss::Diverged { logged_row_count: 400 })),
+        "known issue: a reset publishes the removed rows of a backup that seems only to lack rows"
+    );
+}
+
+#[tokio::test]
 async fn short_load_in_a_gap_is_discarded_once_the_right_one_does_not_fit() {
     let (network, batches) = (Network::start(), generate_batches::<2>());
     network.start_loaded_owner(&batches).await.shutdown().await;
