@@ -3,8 +3,10 @@
 mod attributes;
 mod bench;
 mod cluster;
+mod coordinator_state;
 mod deployment;
 mod differential;
+mod disaster;
 mod epochs;
 mod examples;
 mod fixture;
@@ -20,5 +22,6 @@ mod row_commitment;
 mod servers;
 mod steward;
 mod steward_backups;
+mod steward_state;
 mod upgrade;
 mod views;
