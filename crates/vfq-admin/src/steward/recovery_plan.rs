@@ -478,47 +478,46 @@ mod tests {
         }
     }
 
-    #[test]
-    fn restores_the_exclusion_of_an_owner_whose_root_exceeds_a_lost_one() {
+    const LOST_ROOT: Hash = Hash([1; 32]);
+
+    fn build_exclusion(row_count: u64, row_log_root: Hash) -> RootState {
+        RootState::Incomplete { is_reset: false, row_count, row_log_root }
+    }
+
+    /// Publishes roots with `row_counts`, after which the owner is excluded until it has 300 rows.
+    /// Returns its restored record and the report, for a log that ends at each of those roots.
+    fn restore_exclusion(row_counts: [u64; 2]) -> [(OwnerRecord, String); 2] {
         let (mut registry, owner) = (TestRegistry::new(1), OwnerId(0));
-        let survivors = [100, 350].map(|row_count| {
+        let survivors = row_counts.map(|row_count| {
             registry.publish_root(owner, row_count, [Hash::ZERO; _]).unwrap();
             registry.state().clone()
         });
-        let (key, row_log_root) = (derive_key("steward", 0), Hash([1; 32]));
-        let build_exclusion = |row_count, row_log_root| RootState::Incomplete {
-            is_reset: false,
-            row_count,
-            row_log_root,
-        };
+        let key = derive_key("steward", 0);
         let mut lost = registry.state().get_owner(owner).unwrap().clone();
-        lost.root_state = build_exclusion(300, row_log_root);
-        let expected = [(350, RESET_REQUIRED_ROOT), (300, row_log_root)];
-        for (survivor, (expected_row_count, expected_root)) in survivors.into_iter().zip(expected) {
+        lost.root_state = build_exclusion(300, LOST_ROOT);
+        survivors.map(|survivor| {
             let mut plan = RecoveryPlan::new(survivor, &key);
             plan.restore_owner(registry.state(), &lost);
-            let root_state = plan.state.get_owner(owner).unwrap().root_state;
-            assert_eq!(root_state, build_exclusion(expected_row_count, expected_root));
-            assert_eq!(plan.report.contains("until it is reset"), expected_row_count == 350);
-        }
+            (plan.state.get_owner(owner).unwrap().clone(), plan.report)
+        })
+    }
+
+    #[test]
+    fn restores_the_exclusion_of_an_owner_whose_root_exceeds_a_lost_one() {
+        let results = restore_exclusion([100, 350])
+            .map(|(record, report)| (record.root_state, report.contains("until it is reset")));
+        let expected = [
+            (build_exclusion(350, RESET_REQUIRED_ROOT), true),
+            (build_exclusion(300, LOST_ROOT), false),
+        ];
+        assert_eq!(results, expected);
     }
 
     #[test]
     fn requires_a_reset_if_the_smaller_root_of_an_excluded_owner_is_lost() {
-        let (mut registry, owner) = (TestRegistry::new(1), OwnerId(0));
-        let survivors = [100, 150].map(|row_count| {
-            registry.publish_root(owner, row_count, [Hash::ZERO; _]).unwrap();
-            registry.state().clone()
-        });
-        let (key, row_log_root) = (derive_key("steward", 0), Hash([1; 32]));
-        let mut lost = registry.state().get_owner(owner).unwrap().clone();
-        lost.root_state = RootState::Incomplete { is_reset: false, row_count: 300, row_log_root };
-        let roots = survivors.map(|survivor| {
-            let mut plan = RecoveryPlan::new(survivor, &key);
-            plan.restore_owner(registry.state(), &lost);
-            plan.state.get_owner(owner).unwrap().get_confirmed_row_log_root()
-        });
-        assert_eq!(roots, [RESET_REQUIRED_ROOT, row_log_root]);
+        let roots =
+            restore_exclusion([100, 150]).map(|(record, _)| record.get_confirmed_row_log_root());
+        assert_eq!(roots, [RESET_REQUIRED_ROOT, LOST_ROOT]);
     }
 
     #[test]
