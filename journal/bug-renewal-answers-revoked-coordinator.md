@@ -6,6 +6,7 @@
   revoked a coordinator also released its waiting requests, before its link closed.
 - **Fix:** Tree proofs, lanes and row proofs need a valid lease and their own coordinator's key in the installed state. A fresh state
   renews the lease only once the installed state is as new or lists the same coordinators.
-- **Test:** `renewal_that_revokes_a_coordinator_refuses_its_waiting_request` races with the closing link, and failed in 1 of 3 runs
-  without the check. On real processes, proofs reached the revoked coordinator in 3 of 4 runs before, and in none of 8 after.
+- **Test:** `renewal_that_revokes_a_coordinator_refuses_its_waiting_request` failed in 5 of 5 runs without the check. Its first
+  version raced with the closing link and failed in 1 of 3, so it now also revokes every coordinator, after which the links stay open.
+  On real processes, proofs reached the revoked coordinator in 3 of 4 runs before, and in none of 8 after.
 - **Cost:** One search of the coordinator list for each request, not measured.

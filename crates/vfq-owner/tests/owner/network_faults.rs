@@ -2,8 +2,9 @@
 
 use std::net::TcpListener;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use vfq_core::assignment::select_coordinators;
 use vfq_core::encoding::encode;
 use vfq_core::entry::Write;
@@ -15,7 +16,7 @@ use vfq_net::proofs::MissingReason;
 use vfq_net::row_proofs::TaskReport;
 use vfq_net::{Endpoint, Listener};
 use vfq_owner::{Availability, ControlClient, LoadId, OwnerError, OwnerOptions};
-use vfq_replica::testing::derive_key;
+use vfq_replica::testing::{TestRegistry, derive_key};
 
 use crate::coordinator::WriteHandling::{self, *};
 use crate::coordinator::{ANALYST, serve_without_registry};
@@ -165,53 +166,79 @@ async fn answers_nothing_after_ten_seconds_without_a_fresh_checkpoint() {
     network.request_proof(version, &scan).await.unwrap();
 }
 
-/// After a pause of the owner, the renewal comes some milliseconds after the waiting requests.
-#[tokio::test]
-async fn request_waits_for_the_renewal_of_an_expired_lease() {
-    let network = Network::start();
-    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+/// Lets the owner's lease expire, and requests a tree proof through coordinator 0 and a row proof.
+/// Then the registry gets `change` and seals nonces again. Returns each failure with its delay.
+async fn request_proofs_before_a_renewal(
+    network: &Network,
+    change: impl FnOnce(&mut TestRegistry),
+) -> [Option<(TaskReport, Duration)>; 2] {
     let version = network.get_root().version;
     let node_keys =
         network.coordinators.update_registry(|registry| std::mem::take(&mut registry.node_keys));
     tokio::time::sleep(Duration::from_secs(10)).await;
     let scan = encode(&Scan { view: SEX_VIEW, filter: Predicate::TRUE, groups: Vec::new() });
     let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
-    let start_time = std::time::Instant::now();
-    let (tree_proof, row_proof, ()) = tokio::join!(
-        network.coordinators.request_proof(version, &scan),
-        network.request_row_proof(ANALYST, version, &scans),
+    let start_time = Instant::now();
+    let add_delay = |failure: Option<_>| failure.map(|report| (report, start_time.elapsed()));
+    let (tree_failure, row_failure, ()) = tokio::join!(
+        (network.coordinators.request_proof_through(&[0], version, &scan))
+            .map(|result| add_delay(result.err().map(TaskReport::Missing))),
+        network.request_row_proof(ANALYST, version, &scans).map(|result| add_delay(result.err())),
         async {
             tokio::time::sleep(Duration::from_millis(100)).await;
-            network.coordinators.update_registry(|registry| registry.node_keys = node_keys);
+            network.coordinators.update_registry_silently(|registry| {
+                registry.node_keys = node_keys;
+                change(registry);
+            });
         }
     );
-    // On a loaded machine, the renewal can take longer than requests wait for it.
-    if start_time.elapsed() < Duration::from_secs(3) {
-        assert_eq!((tree_proof.err(), row_proof.err()), (None, None));
+    [tree_failure, row_failure]
+}
+
+/// After a pause of the owner, the renewal comes some milliseconds after the waiting requests.
+#[tokio::test]
+async fn request_waits_for_the_renewal_of_an_expired_lease() {
+    // On a loaded machine, the renewal can take longer than the 3 s for which requests wait.
+    for _ in 0..5 {
+        let network = Network::start();
+        let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+        let failures = request_proofs_before_a_renewal(&network, |_| {}).await;
+        if failures == [None, None] {
+            return;
+        }
+        assert!(failures.iter().flatten().all(|(_, delay)| delay.as_secs() >= 3), "{failures:?}");
     }
+    panic!("no renewal has released the waiting requests");
 }
 
 #[tokio::test]
 async fn renewal_that_revokes_a_coordinator_refuses_its_waiting_request() {
-    let mut network = Network::start();
-    // The link usually closes while a reply waits for the query log.
-    network.config.limits.query_log_bytes = 0;
-    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
-    let (version, catalog) = (network.get_root().version, network.get_catalog());
-    let node_keys =
-        network.coordinators.update_registry(|registry| std::mem::take(&mut registry.node_keys));
-    tokio::time::sleep(Duration::from_secs(10)).await;
-    network.coordinators.update_registry_silently(|registry| {
-        registry.node_keys = node_keys;
-        let member = catalog.coordinators().next().unwrap().member;
-        let mut enrollment = registry.state().get_member(member).unwrap().enrollment.body.clone();
-        (enrollment.is_revoked, enrollment.sequence) = (true, enrollment.sequence + 1);
-        let enrollment = Signed::sign(enrollment, catalog.network(), &derive_key("steward", 0));
-        registry.submit(&Write::EnrollMember(enrollment)).unwrap();
-    });
-    let scan = encode(&Scan { view: SEX_VIEW, filter: Predicate::TRUE, groups: Vec::new() });
-    let result = network.coordinators.request_proof_through(&[0], version, &scan).await;
-    assert_eq!(result.err(), Some(MissingReason::Offline));
+    let run_case = async |revoked_count: usize| {
+        let mut network = Network::start();
+        // The link usually closes while a reply waits for the query log.
+        network.config.limits.query_log_bytes = 0;
+        let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+        let catalog = network.get_catalog();
+        let revoke_coordinators = |registry: &mut TestRegistry| {
+            for coordinator in catalog.coordinators().take(revoked_count) {
+                let member = registry.state().get_member(coordinator.member).unwrap();
+                let mut body = member.enrollment.body.clone();
+                (body.is_revoked, body.sequence) = (true, body.sequence + 1);
+                let enrollment = Signed::sign(body, catalog.network(), &derive_key("steward", 0));
+                registry.submit(&Write::EnrollMember(enrollment)).unwrap();
+            }
+        };
+        let failures = request_proofs_before_a_renewal(&network, revoke_coordinators).await;
+        let is_refused = failures.map(|failure| {
+            matches!(failure, Some((TaskReport::Missing(MissingReason::Offline), _)))
+        });
+        (is_refused, owner.get_status().coordinators.len())
+    };
+    let (([is_tree_proof_refused, _], _), without_coordinators) =
+        tokio::join!(run_case(1), run_case(2));
+    // An owner keeps its links if no coordinator is left, so no closing link can hide a proof.
+    assert_eq!(without_coordinators, ([true, true], 2));
+    assert!(is_tree_proof_refused);
 }
 
 #[tokio::test]
