@@ -12,7 +12,7 @@ use vfq_core::encoding::encode;
 use vfq_core::ids::OwnerId;
 use vfq_core::round::{Lane, LogProof};
 use vfq_net::proofs::{Outcome, ProofChunk, ProofTarget, ProveRequest};
-use vfq_net::protocol::{Request, Response};
+use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_sql::MAX_ANSWER_BYTES;
 use vfq_verify::answer::{AnswerVerifier, ReportedReason};
 use vfq_verify::proof::ProofError;
@@ -57,6 +57,8 @@ pub(super) struct FetchOutcome {
     pub evaluating_owner: Option<OwnerId>,
     /// The checkpoint that extends those of the round and of all its results.
     pub result_checkpoint: Option<VerifiedCheckpoint>,
+    /// The address and the reason of the last coordinator that has reported itself unavailable.
+    pub last_refusal: Option<String>,
 }
 
 /// Requests everything that `verifier` lacks, and reports a reason for each that stays missing.
@@ -94,6 +96,7 @@ pub(super) async fn fetch_contributions(
         sources: views.chain(lanes.into_iter().map(Source::Lane)).collect(),
         table: &table,
         fork: None,
+        last_refusal: None,
         links: CheckpointLinks::default(),
         verifier,
         known,
@@ -117,7 +120,14 @@ pub(super) async fn fetch_contributions(
     let checkpoints =
         fetch.list_lanes().flat_map(|lane| lane.verifier.list_checkpoints()).collect();
     let result_checkpoint = fetch.links.verify_history(synchronizer, checkpoints).await?;
-    Ok(FetchOutcome { has_lost_results, late_owners, evaluating_owner, result_checkpoint })
+    let last_refusal = fetch.last_refusal;
+    Ok(FetchOutcome {
+        has_lost_results,
+        late_owners,
+        evaluating_owner,
+        result_checkpoint,
+        last_refusal,
+    })
 }
 
 /// What one scan of the scatter stands for.
@@ -178,6 +188,7 @@ struct Fetch<'a> {
     /// Indexed like the scans of `scatter`.
     sources: Vec<Source>,
     fork: Option<Box<ForkEvidence>>,
+    last_refusal: Option<String>,
     links: CheckpointLinks,
     verifier: &'a mut AnswerVerifier,
     known: &'a KnownProofs,
@@ -298,8 +309,16 @@ impl Fetch<'_> {
         }
     }
 
-    fn handle_reply(&mut self, (request, mut result): Reply) {
+    fn handle_reply(&mut self, (request, result): Reply) {
         let (now, share) = (self.start.elapsed(), self.scatter.get_request(request));
+        if let Err(Some(RequestError::Unavailable(reason))) = &result {
+            let address = &self.table.peers[usize::from(share.coordinator)].link.endpoint().address;
+            self.last_refusal = Some(format!("coordinator {address}: {reason}"));
+        }
+        let mut result = result.map_err(|error| match error {
+            Some(RequestError::Overloaded(_)) => ReportedReason::Overloaded,
+            _ => ReportedReason::Unreachable,
+        });
         if let Source::Lane(lane) = &self.sources[share.scan_index] {
             let checkpoint = lane.verifier.round_checkpoint();
             result = result.map(|(response, size)| (response.expand_log_proof(checkpoint), size));

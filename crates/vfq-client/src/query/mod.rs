@@ -261,8 +261,13 @@ impl Session {
             let round = round_context.as_ref().map(|round_context| &round_context.round);
             let fetch = fetch_contributions(self, &mut verifier, round, &known, limits, stats);
             let (outcome, ()) = tokio::try_join!(fetch, adoption)?;
-            let FetchOutcome { has_lost_results, late_owners, evaluating_owner, result_checkpoint } =
-                outcome;
+            let FetchOutcome {
+                has_lost_results,
+                late_owners,
+                evaluating_owner,
+                result_checkpoint,
+                last_refusal,
+            } = outcome;
             drop((reservation, fetch_permit.take()));
             if let Some(checkpoint) = &result_checkpoint {
                 synchronizer.note_checkpoint(checkpoint, Some(snapshot.state.checkpoint())).await?;
@@ -297,7 +302,7 @@ impl Session {
                      fewer groups or FILTER clauses, or add the condition owner_id <> {owner}"
                 )));
             }
-            let failure = find_coordinator_failure(&verifier, &late_owners);
+            let failure = find_coordinator_failure(&verifier, &late_owners, last_refusal);
             let is_coverage_met = verifier.is_coverage_met(|_| false);
             let mut refetch_delay = None;
             if has_lost_results
@@ -347,6 +352,7 @@ fn is_transient(reason: ReportedReason) -> bool {
 fn find_coordinator_failure(
     verifier: &AnswerVerifier,
     late_owners: &BTreeSet<OwnerId>,
+    last_refusal: Option<String>,
 ) -> Option<QueryError> {
     let reasons = verifier.list_slots().flat_map(|slots| slots.list_missing());
     let failures = reasons.filter(|(_, reason)| reason.is_coordinator_failure());
@@ -357,10 +363,9 @@ fn find_coordinator_failure(
     {
         return None;
     }
-    let message = format!(
-        "too few coordinators served the query (for owner {owner}: {})",
-        ExclusionReason::Reported(reason)
-    );
+    let cause = (last_refusal.filter(|_| reason == ReportedReason::Unreachable))
+        .unwrap_or_else(|| format!("for owner {owner}: {}", ExclusionReason::Reported(reason)));
+    let message = format!("too few coordinators served the query ({cause})");
     Some(match reason {
         ReportedReason::Overloaded => QueryError::Overloaded(message),
         _ => QueryError::Unavailable(message),

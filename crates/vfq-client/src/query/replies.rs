@@ -9,8 +9,8 @@ use vfq_verify::answer::ReportedReason;
 
 use super::scatter::RequestId;
 
-/// A response with its size in bytes, or the reason that the request will yield no more.
-pub(super) type Reply = (RequestId, Result<(Response, usize), ReportedReason>);
+/// A response with its size in bytes, or the end of the request with the coordinator's error, if any.
+pub(super) type Reply = (RequestId, Result<(Response, usize), Option<RequestError>>);
 
 /// Yields the responses of request `id` up to a total of `max_bytes`, and then one error.
 pub(super) fn read_replies(
@@ -21,17 +21,15 @@ pub(super) fn read_replies(
     let read_reply = move |open: Option<ResponseStream>| async move {
         let mut responses = open?;
         let earlier_bytes = responses.received_bytes();
-        let reason = match responses.next().await {
+        let error = match responses.next().await {
             Some(Ok(response)) if responses.received_bytes() <= max_bytes => {
                 let size_bytes = responses.received_bytes() - earlier_bytes;
                 return Some(((id, Ok((response, size_bytes))), Some(responses)));
             }
-            Some(Err(LinkError::Request(RequestError::Overloaded(_)))) => {
-                ReportedReason::Overloaded
-            }
-            _ => ReportedReason::Unreachable,
+            Some(Err(LinkError::Request(error))) => Some(error),
+            _ => None,
         };
-        Some(((id, Err(reason)), None))
+        Some(((id, Err(error)), None))
     };
     stream::unfold(Some(responses), read_reply).boxed()
 }
