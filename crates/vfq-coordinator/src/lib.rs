@@ -54,8 +54,8 @@ pub struct CoordinatorOptions {
     pub registry_key_set: Option<RegistryKeySet>,
     /// The file in which to keep the state for a disaster recovery.
     pub state_file: Option<PathBuf>,
-    /// Treats the log as incomplete until its epoch is later than that of `state_file`, which must
-    /// be readable.
+    /// Treats the log as incomplete until its epoch is later than that of the first fresh
+    /// checkpoint, and than that of `state_file`, which must be readable.
     pub awaits_epoch: bool,
     /// The source of injected faults.
     #[cfg(feature = "simulation")]
@@ -189,6 +189,11 @@ impl Coordinator {
     /// Returns the time since the latest checkpoint arrived, or since the coordinator started.
     pub fn get_checkpoint_age(&self) -> Duration {
         self.backend.mirror.get_age()
+    }
+
+    /// Returns whether a checkpoint has sealed one of its nonces. Earlier ones can be of any age.
+    pub fn has_seen_fresh_checkpoint(&self) -> bool {
+        self.backend.mirror.get_max_lag() < Duration::MAX
     }
 
     /// Returns why its state file makes it refuse queries and roots, if it does.

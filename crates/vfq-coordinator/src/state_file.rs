@@ -34,7 +34,7 @@ pub struct StateFile {
     previous_state: Mutex<Option<Box<StateUpdate>>>,
     /// Whether the log provably lacks `previous_state`, or `None` until the first comparison ends.
     is_lost: watch::Sender<Option<bool>>,
-    /// Whether only a later epoch supersedes `previous_state`.
+    /// Whether only an epoch that begins during this run supersedes `previous_state`.
     awaits_epoch: bool,
 }
 
@@ -71,7 +71,8 @@ impl StateFile {
         let reason = match *self.is_lost.borrow() {
             Some(false) => return None,
             Some(true) if self.awaits_epoch => {
-                "the coordinator runs with --await-epoch; the steward must run `vfq steward recover`"
+                "the coordinator runs with --await-epoch; the steward must run `vfq steward recover`, \
+                 and if that has ended, restart the coordinator without the option"
             }
             Some(true) => "the log has lost writes; the steward must run `vfq steward recover`",
             None => "the coordinator has yet to compare its state file with the log",
@@ -124,10 +125,14 @@ impl StateFile {
 
     async fn wait_until_superseded(&self, backend: &Backend, checkpoint: &SignedCheckpoint) {
         let (size, mut is_lost) = (checkpoint.body.size, false);
+        // The file can precede an earlier recovery, whose epoch the shortened log still has.
+        let first_epoch_number = get_epoch_number(backend).max(Some(checkpoint.epoch_number()));
         loop {
             match is_superseded(backend, checkpoint).await {
                 // A file that precedes every lost write is a prefix of the shortened log.
-                _ if self.awaits_epoch && !has_later_epoch(backend, checkpoint) => is_lost = true,
+                _ if self.awaits_epoch && get_epoch_number(backend) <= first_epoch_number => {
+                    is_lost = true
+                }
                 Some(true) => return,
                 Some(false) if !is_lost => {
                     tracing::error!(
@@ -147,9 +152,8 @@ fn compute_write_interval(byte_count: usize) -> Duration {
     MIN_INTERVAL.max(INTERVAL_PER_BYTE * byte_count as u32)
 }
 
-fn has_later_epoch(backend: &Backend, checkpoint: &SignedCheckpoint) -> bool {
-    let latest = backend.mirror.get_latest();
-    latest.is_some_and(|sealed| sealed.checkpoint.signed.epoch_number() > checkpoint.epoch_number())
+fn get_epoch_number(backend: &Backend) -> Option<u32> {
+    backend.mirror.get_latest().map(|sealed| sealed.checkpoint.signed.epoch_number())
 }
 
 /// Returns whether the mirror extends `checkpoint` or has a later epoch, or `None` without a proof.

@@ -33,24 +33,23 @@ impl CoordinatorCommand {
 async fn run_coordinator(config: CoordinatorConfig, mut awaits_epoch: bool) -> CommandResult {
     let monitoring = Monitoring::bind(config.metrics_listen_address.as_deref()).await?;
     let mut key_set = None;
-    while serve_epoch(config.clone(), &mut key_set, awaits_epoch, &monitoring).await? {
-        awaits_epoch = false;
-    }
+    while serve_epoch(config.clone(), &mut key_set, &mut awaits_epoch, &monitoring).await? {}
     Ok(())
 }
 
 /// Returns whether a new epoch, and not a signal, has stopped the coordinator. `key_set` carries the
-/// registry's keys into that epoch, because those of `config` may all be replaced.
+/// registry's keys into that epoch, because those of `config` may all be replaced. `awaits_epoch` is
+/// cleared if that epoch is the awaited one.
 async fn serve_epoch(
     config: CoordinatorConfig,
     key_set: &mut Option<RegistryKeySet>,
-    awaits_epoch: bool,
+    awaits_epoch: &mut bool,
     monitoring: &Monitoring,
 ) -> CommandResult<bool> {
     let options = CoordinatorOptions {
         registry_key_set: key_set.take(),
         state_file: Some(config.secret_key_file.with_extension("state")),
-        awaits_epoch,
+        awaits_epoch: *awaits_epoch,
         ..Default::default()
     };
     let result = Coordinator::start(config, options).await;
@@ -61,7 +60,11 @@ async fn serve_epoch(
         CoordinatorError::Listen(..) | CoordinatorError::Thread(_) => error.into(),
     })?;
     tracing::info!(address = %coordinator.local_address(), "coordinator is listening");
-    let new_epoch = async { *key_set = Some(coordinator.wait_for_new_epoch().await) };
+    let new_epoch = async {
+        *key_set = Some(coordinator.wait_for_new_epoch().await);
+        // A stale node can have led the mirror into a history that an earlier recovery abandoned.
+        *awaits_epoch &= !coordinator.has_seen_fresh_checkpoint();
+    };
     let has_new_epoch = monitoring.serve_until_new_epoch(&coordinator, new_epoch).await?;
     if !has_new_epoch {
         coordinator.drain_requests().await;

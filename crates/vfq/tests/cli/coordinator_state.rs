@@ -8,10 +8,11 @@ use vfq_core::state::RegistryState;
 use vfq_core::sync::StateUpdate;
 use vfq_files::FileFormat;
 
-use crate::deployment::{COORDINATORS, Deployment, STEWARD};
+use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
 use crate::disaster::{
     SQL, erase_coordinators, extend_log, get_state_path, list_values, load_row_after_start,
-    lose_node_writes, restart_coordinators, start_with_lagging_node, start_with_restored_nodes,
+    lose_node_writes, restart_coordinators, restore_two_nodes, start_with_lagging_node,
+    start_with_restored_nodes,
 };
 use crate::harness::wait_until;
 
@@ -130,39 +131,106 @@ fn restarted_coordinators_relay_no_announcement_or_steward_action_before_the_res
 }
 
 /// Returns a network whose log has lost the revocation of bob, and whose coordinators were
-/// stopped before it.
-fn start_with_stale_state_files() -> Deployment {
+/// stopped before it and before `write_kept`.
+fn start_with_stale_state_files(write_kept: impl FnOnce(&mut Deployment)) -> Deployment {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
     deployment.enroll_party("analyst", "bob");
     deployment.ingest_text("clinic", "age\n1\n");
     kill_coordinators_after_store(&mut deployment, 1, false);
+    write_kept(&mut deployment);
     lose_node_writes(&mut deployment, |deployment| {
         deployment.repeat_command(&format!("steward revoke {STEWARD} bob"));
     });
     deployment
 }
 
+/// Repeats the query `sql` of bob until its error names `--await-epoch`. None may get an answer.
+fn wait_until_query_names_the_option(deployment: &Deployment, sql: &str) {
+    wait_until("the query's error names --await-epoch", || {
+        let output =
+            deployment.run_with("query --config bob/analyst.toml --min-coverage 0", &[sql]);
+        output.assert_exit_code(5).stderr.contains("--await-epoch")
+    });
+}
+
 #[test]
 fn coordinators_that_await_an_epoch_serve_no_revoked_analyst() {
-    let mut deployment = start_with_stale_state_files();
+    let mut deployment = start_with_stale_state_files(|_| {});
     COORDINATORS.iter().for_each(|name| deployment.start_server_with(name, &["--await-epoch"]));
     wait_until_recovery_is_required(&deployment);
-    let command = "query --config bob/analyst.toml --min-coverage 0 --timeout 5";
-    assert_eq!(deployment.run_with(command, &[SQL]).exit_code, Some(5));
+    // A view answers the first statement, and a round the second.
+    for sql in [SQL, "SELECT SUM(age) FROM records WHERE dispense_amount > 3"] {
+        wait_until_query_names_the_option(&deployment, sql);
+    }
     deployment.recover_network();
     COORDINATORS.iter().for_each(|name| deployment.wait_until_ready(name));
     assert_eq!(deployment.query_rows("", SQL), json!([[1]]));
 
     erase_coordinators(&mut deployment);
-    let output =
-        deployment.run_command("coordinator run --config c0/coordinator.toml --await-epoch");
-    output.assert_failure(2, "needs a valid state file");
+    fs::write(get_state_path(&deployment, "c1"), "damaged").unwrap();
+    for name in COORDINATORS {
+        let command = format!("coordinator run --config {name}/coordinator.toml --await-epoch");
+        deployment.run_command(&command).assert_failure(2, "needs a valid state file");
+    }
+}
+
+#[test]
+fn coordinators_take_no_earlier_recovery_for_the_awaited_epoch() {
+    let mut deployment = start_with_stale_state_files(|deployment| {
+        deployment.recover_network();
+        deployment.join_network("bob").assert_success();
+    });
+    COORDINATORS.iter().for_each(|name| deployment.start_server_with(name, &["--await-epoch"]));
+    wait_until_query_names_the_option(&deployment, SQL);
+    wait_until_recovery_is_required(&deployment);
+
+    // c1 misses the recovery, so it cannot tell the new epoch from an earlier one.
+    deployment.kill_server("c1");
+    deployment.recover_network();
+    deployment.wait_until_ready("c0");
+    deployment.start_server_with("c1", &["--await-epoch"]);
+    wait_until("the readiness probe names the restart", || {
+        let output = deployment.run_command("ready --timeout 0 --config c1/coordinator.toml");
+        output.assert_exit_code(5).stderr.contains("restart the coordinator without the option")
+    });
+    deployment.kill_server("c1");
+    deployment.start_server("c1");
+    deployment.wait_until_ready("c1");
+    assert_eq!(deployment.query_rows("", SQL), json!([[1]]));
+    let output = deployment.run_with("query --config bob/analyst.toml --min-coverage 0", &[SQL]);
+    output.assert_failure(1, "not enrolled");
+}
+
+#[test]
+fn coordinator_awaits_an_epoch_after_it_has_followed_an_abandoned_history() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.enroll_party("analyst", "bob");
+    deployment.ingest_text("clinic", "age\n1\n");
+    kill_coordinators_after_store(&mut deployment, 1, false);
+    restore_two_nodes(&mut deployment, |deployment| {
+        deployment.enroll_party("analyst", "carol");
+        deployment.wait_until_all_nodes_are_current();
+        deployment.pause_server("r2");
+    });
+    deployment.recover_network();
+    deployment.join_network("bob").assert_success();
+    // Only r2 is reachable at first, and it has the history that the epoch has abandoned.
+    NODES[..2].iter().for_each(|name| deployment.pause_server(name));
+    deployment.resume_server("r2");
+    deployment.start_server_with("c0", &["--await-epoch"]);
+    wait_until("c0 follows r2", || {
+        let output = deployment.run_command("ready --timeout 0 --config c0/coordinator.toml");
+        ["has yet to compare", "checkpoint arrived"].iter().any(|text| output.stderr.contains(text))
+    });
+    deployment.kill_server("r2");
+    NODES[..2].iter().for_each(|name| deployment.resume_server(name));
+    wait_until_query_names_the_option(&deployment, SQL);
 }
 
 #[test]
 #[should_panic(expected = "known issue: a stale coordinator serves a revoked analyst")]
 fn known_issue_stale_coordinator_serves_no_analyst_whose_revocation_is_lost() {
-    let mut deployment = start_with_stale_state_files();
+    let mut deployment = start_with_stale_state_files(|_| {});
     start_coordinators(&mut deployment);
     let mut exit_code = None;
     wait_until("the coordinators answer", || {

@@ -54,6 +54,14 @@ pub fn start_with_restored_nodes(write_lost: impl FnOnce(&mut Deployment)) -> De
 
 /// Stops r2, and restores r0 and r1 from backups that precede `write_lost`.
 pub fn lose_node_writes(deployment: &mut Deployment, write_lost: impl FnOnce(&mut Deployment)) {
+    restore_two_nodes(deployment, |deployment| {
+        write_lost(deployment);
+        deployment.kill_server("r2");
+    });
+}
+
+/// Restores r0 and r1 from backups that precede `write_lost`, which must stop or pause r2.
+pub fn restore_two_nodes(deployment: &mut Deployment, write_lost: impl FnOnce(&mut Deployment)) {
     deployment.wait_until_all_nodes_are_current();
     for name in ["r0", "r1"] {
         deployment.kill_server(name);
@@ -63,7 +71,7 @@ pub fn lose_node_writes(deployment: &mut Deployment, write_lost: impl FnOnce(&mu
         deployment.wait_until_ready(name);
     }
     write_lost(deployment);
-    NODES.iter().for_each(|name| deployment.kill_server(name));
+    NODES[..2].iter().for_each(|name| deployment.kill_server(name));
     for name in ["r0", "r1"] {
         restore_node_data(deployment, &format!("{name}.backup"), name);
         deployment.start_server(name);
@@ -119,4 +127,3 @@ pub fn load_row_after_start(deployment: &mut Deployment) -> Option<i32> {
         .run_command("owner ingest --config clinic/owner.toml --timeout 15 late.csv")
         .exit_code
 }
-
