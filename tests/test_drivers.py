@@ -94,9 +94,30 @@ def test_odbc_compares_two_parameters_as_numbers(odbc_cursor):
         assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + test, values) == [(5,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="psqlODBC sends untyped numbers")
-def test_known_issue_odbc_compares_a_number_with_a_quoted_number(odbc_cursor):
-    assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + "? < '10'", [9]) == [(5,)]
+def test_odbc_compares_a_number_with_a_quoted_number(odbc_cursor):
+    for test, value in [
+        ("? < '10'", 9),
+        ("'10' > ?", 9),
+        ("NOT ? >= '10'", 9),
+        ("? = '1.0'", 1),
+        ("? = '19.99'", 19.99),
+        ("TRUE HAVING ? BETWEEN '1' AND '10'", 9),
+        ("TRUE HAVING '1.0' BETWEEN ? AND '1.0'", 1.5e-7),
+        ("TRUE HAVING '1.0' <= ?", 1),
+    ]:
+        with pytest.raises(pyodbc.Error, match="differently as numbers and as text"):
+            fetch_rows(odbc_cursor, COUNT_AT_CLINIC + test, [value])
+    for test, value in [
+        ("? < 10", 9),
+        ("? < '2'", 1),
+        ("? <> '10'", 9),
+        ("? <= '1.0'", 1),
+        ("TRUE HAVING '1.0' BETWEEN ? AND '2'", 1),
+        ("? = '10'", "10"),
+        ("? = 'all'", "all"),
+        ("?::TEXT > '10'", "9"),
+    ]:
+        assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + test, [value]) == [(5,)], test
 
 
 @pytest.mark.xfail(strict=True, raises=pyodbc.Error, reason="the cast is no literal")

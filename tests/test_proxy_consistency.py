@@ -468,6 +468,12 @@ def test_parameter_has_the_type_of_the_literal_that_it_is_compared_with(proxy):
         assert [fetch_asyncpg_value(proxy, sql, value) for value in values] == [5, 0]
 
 
+def test_text_parameter_is_compared_with_a_quoted_number_as_text(proxy, connection):
+    sql = f"SELECT COUNT(*) {AT_CLINIC} AND $1 > '10'"
+    assert fetch_asyncpg_value(proxy, sql, "9") == 5
+    assert connection.execute(sql.replace("$1", "%s"), ["9"]).fetchall() == [(5,)]
+
+
 def test_sum_of_two_ages_by_day_is_refused(connection):
     sql = f"SELECT service_date, AVG(age) {AT_CLINIC} AND age BETWEEN 40 AND %s GROUP BY 1"
     connection.execute(sql, [42])

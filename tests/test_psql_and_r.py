@@ -2,6 +2,7 @@
 
 import os
 
+import pytest
 from harness import ALL_TYPES, BY_SEX, BY_WARD, FORMULA, OFFLINE_ID, QUOTED_TEXT, run_program
 
 
@@ -64,6 +65,19 @@ def test_r_gets_typed_data_frames(proxy):
         str(OFFLINE_ID),
         "1",
     ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RPostgreSQL sends numbers as text")
+def test_known_issue_r_compares_a_number_with_a_quoted_number(proxy):
+    script = f"""
+        library(DBI)
+        connection <- dbConnect(
+            RPostgreSQL::PostgreSQL(), host = "127.0.0.1", port = {proxy.postgres_port})
+        sql <- "SELECT COUNT(*) AS n FROM records WHERE $1 < '10'"
+        cat(dbGetQuery(connection, sql, params = list(9))$n)
+    """
+    result = run_program("Rscript", "-", input=script, env=os.environ | {"PGPASSWORD": proxy.token})
+    assert "differently as numbers and as text" in result.stdout + result.stderr
 
 
 def test_r_gets_a_numerator_and_its_denominator_from_the_same_owners(proxy):

@@ -12,7 +12,8 @@ use vfq_report::Report;
 use vfq_sql::split_statements;
 
 use super::PostgresServer;
-use super::command::{Command, SessionCommand};
+use super::catalog::CatalogQuery;
+use super::command::{Command, SessionCommand, ShowTarget};
 use super::error::{PostgresError, SqlState};
 use super::extended::{Portal, PreparedStatement};
 use super::group::{PendingResult, report_split_group};
@@ -38,6 +39,8 @@ pub(super) struct Connection<'a> {
     pub has_deferred_queries: bool,
     /// JDBC's queue of the statements that it has described since its last `Execute` or `Sync`.
     pub described_statements: VecDeque<Weak<PreparedStatement>>,
+    /// Whether the client has sent the catalog query with which psqlODBC opens every connection.
+    pub is_odbc: bool,
     /// A transaction has no effect and so cannot fail, but drivers track it.
     transaction_status: TransactionStatus,
 }
@@ -56,6 +59,7 @@ impl<'a> Connection<'a> {
             pending_results: VecDeque::new(),
             has_deferred_queries: false,
             described_statements: VecDeque::new(),
+            is_odbc: false,
             transaction_status: TransactionStatus::Idle,
         }
     }
@@ -206,7 +210,10 @@ impl<'a> Connection<'a> {
                     let result = self.take_result(&script[span.clone()])?;
                     self.queue_result(result)?;
                 }
-                Command::Show(target) => self.queue_result(self.show_target(target)?)?,
+                Command::Show(target) => {
+                    self.is_odbc |= *target == ShowTarget::Catalog(CatalogQuery::LargeObjectType);
+                    self.queue_result(self.show_target(target)?)?;
+                }
                 Command::Copy(inner) => self.copy_statement(script, span.start, inner).await?,
                 Command::Session(command) => self.apply_command(command)?,
             }

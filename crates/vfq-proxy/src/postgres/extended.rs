@@ -15,7 +15,7 @@ use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as R
 use vfq_core::table::{Cell, CellType};
 use vfq_sql::{
     BoundSql, MAX_LITERALS, Parameter, PlaceholderComparison, StatementTypes, Template,
-    describe_query, split_statements,
+    TextComparison, describe_query, split_statements,
 };
 
 use super::catalog::CatalogQuery;
@@ -49,6 +49,8 @@ pub(super) struct PreparedStatement {
     /// The parameter types as the client sent them.
     declared_oids: Vec<u32>,
     comparisons: Vec<PlaceholderComparison>,
+    /// Empty unless the client sends a number and a text as the same bytes.
+    text_comparisons: Vec<TextComparison>,
     columns: Vec<Column>,
     /// Whether the client would decode the rows with another statement's columns.
     is_misdescribed: AtomicBool,
@@ -97,6 +99,20 @@ impl PreparedStatement {
                 let message = format!(
                     "parameters ${left} and ${right} compare differently as numbers and as text, \
                      and need a type: compare numbers in the client, or cast one to TEXT"
+                );
+                return Err(PostgresError::new(SqlState::InvalidValue, message));
+            }
+        }
+        for TextComparison { name, text, orderings } in &self.text_comparisons {
+            let literal = Parameter::Text(text.clone());
+            if let Some(number) = parse_parameter_number(name)
+                && is_untyped(number - 1)
+                && is_ambiguous_comparison(&values[number - 1], &literal, orderings)
+            {
+                let message = format!(
+                    "parameter ${number} and '{text:.80}' compare differently as numbers and as \
+                     text, and the driver sends no type: omit the quotes, or cast the parameter \
+                     to TEXT"
                 );
                 return Err(PostgresError::new(SqlState::InvalidValue, message));
             }
@@ -178,6 +194,7 @@ impl Connection<'_> {
             parameter_types,
             declared_oids,
             comparisons: description.comparisons,
+            text_comparisons: if self.is_odbc { description.text_comparisons } else { Vec::new() },
             columns,
             is_misdescribed: AtomicBool::new(false),
         }))

@@ -6,6 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::identity;
 
 use sqlparser::ast::{self, BinaryOperator, Expr};
 use vfq_core::query::Term;
@@ -30,6 +31,8 @@ pub struct StatementTypes {
     pub uncast_names: BTreeSet<String>,
     /// The comparisons of two placeholders without a cast, which give neither a type.
     pub comparisons: Vec<PlaceholderComparison>,
+    /// The comparisons of a placeholder without a cast and a text literal.
+    pub text_comparisons: Vec<TextComparison>,
 }
 
 /// A comparison such as `$1 < $2`.
@@ -39,6 +42,17 @@ pub struct PlaceholderComparison {
     pub names: [String; 2],
     /// The orderings for which the comparison is true.
     pub orderings: &'static [Ordering],
+}
+
+/// A comparison such as `$1 < '10'`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TextComparison {
+    /// The name of the placeholder.
+    pub name: String,
+    /// The value of the literal.
+    pub text: String,
+    /// The orderings of the placeholder relative to the literal for which the comparison is true.
+    pub orderings: Vec<Ordering>,
 }
 
 /// What a placeholder stands for.
@@ -60,6 +74,7 @@ pub(super) struct ParameterTypes {
     pub has_unconstrained_numeric: Cell<bool>,
     pub uncast_names: RefCell<BTreeSet<String>>,
     pub comparisons: RefCell<Vec<PlaceholderComparison>>,
+    pub text_comparisons: RefCell<Vec<TextComparison>>,
 }
 
 impl ParameterTypes {
@@ -136,6 +151,14 @@ impl Scope<'_> {
             if is_placeholder(subject) { (other, subject) } else { (subject, other) };
         let Some(name) = find_placeholder(value) else { return Ok(false) };
         if let Some(literal) = Literal::parse(operand)? {
+            if let (Test::Compare(orderings, _), Literal::Text(text), Some(name)) =
+                (test, &literal, find_uncast_placeholder(value))
+            {
+                let orient = if is_placeholder(subject) { identity } else { Ordering::reverse };
+                let orderings = orderings.iter().copied().map(orient).collect();
+                let comparison = TextComparison { name, text: text.clone(), orderings };
+                types.text_comparisons.borrow_mut().push(comparison);
+            }
             // Any other use of the placeholder takes precedence.
             if !types.types.borrow().contains_key(name)
                 && let Some((constant, cell_type)) = literal.to_value()

@@ -32,7 +32,7 @@ use vfq_core::schema::Attribute;
 use vfq_core::table::CellType;
 
 use self::description::ParameterTypes;
-pub use self::description::{ParameterType, PlaceholderComparison, StatementTypes};
+pub use self::description::{ParameterType, PlaceholderComparison, StatementTypes, TextComparison};
 pub use self::error::SqlError;
 use self::error::{Diagnostic, Translation};
 pub use self::literal::has_abbreviated_year;
@@ -99,6 +99,7 @@ pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes,
         let columns = translate_sql(sql, names)?.list_columns(schema);
         let has_cast = types.has_unconstrained_numeric.get();
         let (uncast_names, comparisons) = (types.uncast_names.take(), types.comparisons.take());
+        let text_comparisons = types.text_comparisons.take();
         let parameter_types = types.into_map();
         let has_variable_scale = has_cast && !parameter_types.is_empty();
         Ok(StatementTypes {
@@ -107,6 +108,7 @@ pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes,
             has_variable_scale,
             uncast_names,
             comparisons,
+            text_comparisons,
         })
     };
     let description = describe(0)?;
