@@ -120,9 +120,19 @@ def test_odbc_compares_a_number_with_a_quoted_number(odbc_cursor):
         assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + test, [value]) == [(5,)], test
 
 
-@pytest.mark.xfail(strict=True, raises=pyodbc.Error, reason="the cast is no literal")
-def test_known_issue_optional_filter_takes_a_cast_number(odbc_cursor):
+def test_optional_filter_takes_a_cast_number(odbc_cursor):
     assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + "?::INTEGER IS NOT NULL", [9]) == [(5,)]
+    for test, value, expected in [
+        ("?::INTEGER IS NULL OR cost = ?::INTEGER", -1, 1),
+        ("CAST(? AS SMALLINT) IS NULL OR cost = ?", -1, 1),
+        ("?::NUMERIC IS NULL OR dispense_amount = ?", Decimal("-12345.67"), 1),
+        ("?::DOUBLE PRECISION IS NULL OR dispense_amount > ?", 0.15, 1),
+        ("?::BOOLEAN IS NULL OR urgent = ?::BOOLEAN", True, 2),
+        ("?::DATE IS NULL OR service_date = ?", date(1999, 12, 31), 2),
+    ]:
+        sql = f"{COUNT_AT_CLINIC}({test})"
+        rows = [fetch_rows(odbc_cursor, sql, [bound] * 2) for bound in [value, None]]
+        assert rows == [[(expected,)], [(5,)]], test
 
 
 def test_adbc_gets_typed_rows(adbc_cursor):

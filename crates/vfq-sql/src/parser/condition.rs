@@ -12,7 +12,7 @@ use vfq_core::value_set::ValueSet;
 
 use super::call::Call;
 use super::error::{Diagnostic, Translation};
-use super::literal::Literal;
+use super::literal::{Literal, parse_number_cast};
 use super::scalar::{Scope, strip_parentheses};
 use super::value_test::Subject;
 
@@ -182,7 +182,7 @@ pub(super) trait ConditionScope {
                 }
             }
             Expr::IsNull(subject) | Expr::IsNotNull(subject)
-                if let Some(literal) = Literal::parse_operand(subject)? =>
+                if let Some(literal) = self.names().parse_null_test_subject(subject)? =>
             {
                 let value = (literal == Literal::Null) == matches!(syntax, Expr::IsNull(_));
                 Ok(self.translate_constant(value == truth))
@@ -215,6 +215,14 @@ impl Scope<'_> {
     /// Returns the rows for which `syntax` is TRUE.
     pub fn translate_filter(&self, syntax: &Expr) -> Translation<Predicate<QueryColumn>> {
         self.normalize_filter(&self.translate_condition(syntax, true)?)
+    }
+
+    /// Returns a literal that is NULL exactly if `syntax` is, or `None` if `syntax` is no literal.
+    fn parse_null_test_subject(&self, syntax: &Expr) -> Translation<Option<Literal>> {
+        match Literal::parse_operand(syntax)? {
+            None if !self.is_legacy => parse_number_cast(syntax),
+            literal => Ok(literal),
+        }
     }
 
     /// Gives each set its canonical form, so that equivalent conditions have equal scans.

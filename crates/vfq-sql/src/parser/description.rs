@@ -8,13 +8,14 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::identity;
 
-use sqlparser::ast::{self, BinaryOperator, Expr};
+use sqlparser::ast::{self, BinaryOperator, DataType, Expr};
 use vfq_core::query::Term;
 use vfq_core::table::{CellType, ResultColumn};
 
 use super::condition::Test;
 use super::error::Translation;
-use super::literal::Literal;
+use super::formula::parse_number_type;
+use super::literal::{Literal, split_cast};
 use super::scalar::{Scope, strip_parentheses};
 
 /// The types in a statement that may have placeholders.
@@ -110,6 +111,23 @@ impl ParameterTypes {
         )
     }
 
+    /// Gives a cast placeholder the type of its cast. Any other use of it takes precedence.
+    fn record_cast_type(&self, syntax: &Expr) {
+        let Some((_, operand, data_type)) = split_cast(syntax) else { return };
+        let cell_type = match data_type {
+            DataType::Boolean => CellType::Boolean,
+            DataType::Date => CellType::Date,
+            DataType::SmallInt(None) => CellType::Integer,
+            _ if let Some((cell_type, _)) = parse_number_type(data_type) => cell_type,
+            _ => return,
+        };
+        if find_uncast_placeholder(operand)
+            .is_some_and(|name| !self.types.borrow().contains_key(&name))
+        {
+            self.record_value(syntax, cell_type);
+        }
+    }
+
     /// Records that `syntax` is a list, and returns true, if it is a placeholder.
     pub fn record_list(&self, syntax: &Expr) -> bool {
         self.update_type(syntax, |known| known.is_list = true)
@@ -139,6 +157,7 @@ impl Scope<'_> {
         let Some(types) = self.parameter_types else { return Ok(false) };
         let is_placeholder = |syntax| find_placeholder(syntax).is_some();
         let (Test::Compare(_, other) | Test::Like(other, _)) = test else {
+            types.record_cast_type(subject);
             return Ok(is_placeholder(subject));
         };
         if let (Test::Compare(orderings, _), [Some(left), Some(right)]) =

@@ -269,7 +269,7 @@ impl GroupScope<'_> {
 }
 
 /// Returns the type of a cast to `data_type`, and its greatest stored integer.
-fn parse_number_type(data_type: &DataType) -> Option<(CellType, i128)> {
+pub(super) fn parse_number_type(data_type: &DataType) -> Option<(CellType, i128)> {
     use DataType::{BigInt, Decimal, Double, DoublePrecision, Float8, Int, Integer, Numeric};
     let (precision, scale) = match *data_type {
         Double(ExactNumberInfo::None) | DoublePrecision | Float8 => {

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use chrono::NaiveDate;
 use rust_decimal::Decimal;
+use rust_decimal::RoundingStrategy::MidpointAwayFromZero;
 use sqlparser::ast::{self, BinaryOperator, CastKind, DataType, Expr, TypedString, UnaryOperator};
 use vfq_core::schema::ValueType;
 use vfq_core::table::CellType;
@@ -11,6 +12,7 @@ use vfq_core::value::{Value, encode_date};
 
 use super::date::Interval;
 use super::error::{Diagnostic, Translation};
+use super::formula::parse_number_type;
 use super::scalar::strip_parentheses;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -99,29 +101,19 @@ impl Literal {
         })
     }
 
-    /// Like [`Literal::parse`], but also accepts NULL or a whole number with a cast to a type that
-    /// holds it, as drivers write parameters. In a formula, such a cast is an operation instead.
+    /// Like [`Literal::parse`], but also accepts NULL, a boolean or a whole number with a cast to a
+    /// type that holds it, as drivers write parameters. In a formula, a cast is an operation instead.
     pub fn parse_operand(syntax: &Expr) -> Translation<Option<Self>> {
-        let mut unsigned = strip_parentheses(syntax);
-        let mut sign = Decimal::ONE;
-        // `-1::INTEGER` negates the cast.
-        if let Expr::UnaryOp { op: UnaryOperator::Minus, expr } = unsigned {
-            (unsigned, sign) = (expr, Decimal::NEGATIVE_ONE);
-        }
-        let Expr::Cast {
-            kind: CastKind::Cast | CastKind::DoubleColon,
-            expr,
-            data_type,
-            format: None,
-        } = unsigned
-        else {
-            return Self::parse(syntax);
-        };
+        let Some((sign, expr, data_type)) = split_cast(syntax) else { return Self::parse(syntax) };
         let max: Decimal = match data_type {
             DataType::Date | DataType::Text | DataType::Varchar(None)
                 if Self::parse(expr)? == Some(Self::Null) =>
             {
                 return Ok(Some(Self::Null));
+            }
+            DataType::Boolean if sign.is_sign_positive() => {
+                let literal = Self::parse(expr)?;
+                return Ok(literal.filter(|value| matches!(value, Self::Null | Self::Boolean(_))));
             }
             DataType::SmallInt(None) => i16::MAX.into(),
             DataType::Int(None) | DataType::Integer(None) => i32::MAX.into(),
@@ -212,6 +204,37 @@ impl Literal {
         };
         Ok(value.successor().map(|end| Position { start: value, end }))
     }
+}
+
+/// Returns the sign, the operand and the type of the cast `syntax`. `-1::INTEGER` negates the cast.
+pub(super) fn split_cast(syntax: &Expr) -> Option<(Decimal, &Expr, &DataType)> {
+    let (sign, unsigned) = match strip_parentheses(syntax) {
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => (Decimal::NEGATIVE_ONE, &**expr),
+        other => (Decimal::ONE, other),
+    };
+    match unsigned {
+        Expr::Cast {
+            kind: CastKind::Cast | CastKind::DoubleColon,
+            expr,
+            data_type,
+            format: None,
+        } => Some((sign, expr, data_type)),
+        _ => None,
+    }
+}
+
+/// Returns the operand of `syntax` if that is a cast of NULL or of a number to a number type that
+/// holds it. The cast may round the number, so only a test for NULL can use the result.
+pub(super) fn parse_number_cast(syntax: &Expr) -> Translation<Option<Literal>> {
+    let Some((_, operand, data_type)) = split_cast(syntax) else { return Ok(None) };
+    let Some((cell_type, max)) = parse_number_type(data_type) else { return Ok(None) };
+    Ok(Literal::parse(operand)?.filter(|literal| match literal {
+        Literal::Number(number) => cell_type.exact_scale().is_none_or(|scale| {
+            let rounded = number.round_dp_with_strategy(scale.into(), MidpointAwayFromZero);
+            rounded.trunc().mantissa().abs() <= max / 10i128.pow(scale.into())
+        }),
+        other => *other == Literal::Null,
+    }))
 }
 
 /// Returns `number * 10^scale`, saturating far outside every attribute's range.

@@ -68,6 +68,28 @@ fn equivalent_conditions_have_one_canonical_form() {
 }
 
 #[test]
+fn cast_literal_is_tested_for_null_only_if_its_type_holds_it() {
+    for (subject, expected) in [
+        ("NULL::DOUBLE", Some("TRUE")),
+        ("NULL::BOOLEAN", Some("TRUE")),
+        ("FALSE::BOOLEAN", Some("FALSE")),
+        ("-1e20::DOUBLE", Some("FALSE")),
+        ("1.5::INTEGER", Some("FALSE")),
+        ("-9.994::DECIMAL(3, 2)", Some("FALSE")),
+        ("0.5::DECIMAL(38, 38)", Some("FALSE")),
+        ("9.995::DECIMAL(3, 2)", None),
+        ("2147483647.5::INTEGER", None),
+        ("'a'::NUMERIC", None),
+        ("'a'::BOOLEAN", None),
+        ("-TRUE::BOOLEAN", None),
+        ("age::DOUBLE", None),
+    ] {
+        let expected = expected.map(|condition| parse_condition(condition).unwrap());
+        assert_eq!(parse_condition(&format!("{subject} IS NULL")).ok(), expected, "{subject}");
+    }
+}
+
+#[test]
 fn errors_name_the_construct_and_point_at_it() {
     // `^` marks the expected start of the error's span.
     for (marked_sql, expected_text) in [
