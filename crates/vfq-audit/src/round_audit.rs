@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use futures::stream;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{Instant, sleep};
 use vfq_client::{AuditedRound, QueryError};
@@ -13,6 +16,7 @@ use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::fraud::{Claim, Contradiction, FraudProof};
 use vfq_verify::round::VerifiedResult;
 
+use crate::sample_schedule::choose_burst_round;
 use crate::{AuditOutcome, AuditReport, Auditor, ROUND_SAMPLE_INTERVAL};
 
 /// The most owners whose results one sample compares.
@@ -27,24 +31,33 @@ impl Auditor {
     /// analysts different results. Then one of them proves its first result, if `cpu_percent` allows.
     pub async fn audit_next_round(&self) -> Result<Option<AuditReport>, QueryError> {
         self.throttle.wait_for_sample().await;
-        let Some(audited) = self.wait_for_foreign_round().await? else { return Ok(None) };
+        let Some(audited) = self.wait_for_foreign_round(0).await? else { return Ok(None) };
         self.audit_round(audited).await
     }
 
-    /// Returns the first round of another analyst after this call, however long that takes.
+    /// Returns one of the first rounds of other analysts after this call, however long that takes.
     pub(crate) async fn select_sampled_round(&self) -> Result<AuditedRound, QueryError> {
         self.throttle.wait_for_sample().await;
-        loop {
+        let start_time = Instant::now();
+        let first = loop {
             if !self.session.is_auditor() {
                 sleep(ROUND_SAMPLE_INTERVAL).await;
                 continue;
             }
             // An older state would select the first round after a periodic sync or an own round.
             self.session.sync().await?;
-            if let Some(audited) = self.wait_for_foreign_round().await? {
-                return Ok(audited);
+            if let Some(audited) = self.wait_for_foreign_round(0).await? {
+                break audited;
             }
-        }
+        };
+        let later = stream::try_unfold(first.round.id(), move |previous| async move {
+            let next = self.wait_for_foreign_round(previous.checkpoint_size() + 1).await?;
+            Ok(next.map(|audited| {
+                let id = audited.round.id();
+                (audited, id)
+            }))
+        });
+        choose_burst_round(StdRng::from_os_rng(), start_time.elapsed(), first, later).await
     }
 
     pub(crate) async fn audit_round(
@@ -96,10 +109,13 @@ impl Auditor {
         Ok(Some(report))
     }
 
-    /// Returns the next round that has other analysts' scans, with only those.
-    async fn wait_for_foreign_round(&self) -> Result<Option<AuditedRound>, QueryError> {
+    /// Returns the next round that has other analysts' scans, with only those. Its checkpoint has at
+    /// least `min_size` entries.
+    async fn wait_for_foreign_round(
+        &self,
+        mut min_size: u64,
+    ) -> Result<Option<AuditedRound>, QueryError> {
         let deadline = Instant::now() + ROUND_SAMPLE_INTERVAL;
-        let mut min_size = 0;
         while Instant::now() < deadline {
             // A round before the session's state would cost a download of the whole state.
             let size = self.session.get_recent_state().await?.tree_size().max(min_size);
