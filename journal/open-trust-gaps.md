@@ -34,6 +34,19 @@ for good. A higher limit only moves the boundary, and [a proof in several writes
 A complete fix is possible, and was not built: the leader would verify an answer as a stream, and keep its progress through a change
 of leader.
 
+Two smaller changes were tried for two sums by sex over 20,000 codes at 50 million rows, whose bound is 379 MiB. Neither was kept.
+
+| Change | Result |
+| --- | --- |
+| Prove half of the code list | An honest owner's real proof of the half is rejected, because its cells are not the claimed ones. The owner would be excluded for good |
+| Raise the limit to 384 MiB | The known issue's test passes, with a proving time of 8,378 s. But the transport admits 68 MiB of evidence, and a leader holds it in memory, so every registry node would need the higher limit first. The bound for 32,000 codes is 1,282 MiB |
+
+The bound is loose for the rows that were measured. For a segment of 4,194,304 rows it is 31.4 MiB. A real proof had 1.7 MiB with 100,000
+possible codes, and 3.2 MiB with 9 million, which projects to 21 and 39 MiB at 50 million rows. But the registry cannot see the rows, so
+a lower bound needs an argument for all of them, and an error in it lets any analyst exclude an honest owner. None was found. The bound
+also determines the proving time that the leader recomputes, so clients and leaders of different releases would disagree on challenges.
+At 200 million rows, the bound exceeds the limit for 100 codes (183 MiB).
+
 ## One coordinator can hide owners while the other is late
 
 A false `offline` beside a late coordinator gives the client the same messages as a true one beside a paused coordinator. The second
