@@ -17,6 +17,11 @@ const CURRENCY_SYMBOLS: [char; 3] = ['$', '€', '£'];
 const FLOAT_NOISE_DIGITS: u32 = 7;
 const MAX_SCALE: i64 = Decimal::MAX_SCALE as i64;
 
+/// Whether `text` is like `40,-`, whose dash can be a sign or stand for no cents.
+pub(crate) fn has_ambiguous_dash(text: &str) -> bool {
+    remove_currency_symbol(text).strip_suffix('-').is_some_and(|text| text.ends_with(['.', ',']))
+}
+
 /// Parses `text` and returns it multiplied by `10^scale`, saturating outside every range.
 pub(crate) fn parse_number(
     text: &str,
@@ -24,8 +29,7 @@ pub(crate) fn parse_number(
     notation: Option<Notation>,
     rounding: Option<Rounding>,
 ) -> Result<(i64, Option<Conversion>), ValueError> {
-    if remove_currency_symbol(text).strip_suffix('-').is_some_and(|text| text.ends_with(['.', ',']))
-    {
+    if has_ambiguous_dash(text) {
         return Err(ValueError::AmbiguousDash);
     }
     let written = interpret_number(text)

@@ -18,7 +18,7 @@ use crate::key_text::{canonicalize_time, is_unformatted_range};
 use crate::mapping::MappedColumn;
 use crate::notation::Notation;
 use crate::notice::Conversion;
-use crate::number::{interpret_number, is_scientific_integer, parse_number};
+use crate::number::{has_ambiguous_dash, interpret_number, is_scientific_integer, parse_number};
 use crate::options::{Delimiter, IngestOptions, Rounding, SentinelDates, select_settings};
 use crate::time_zone::{SiteZone, convert_timestamp, get_local_date};
 
@@ -90,8 +90,10 @@ impl ValueParser {
                     .is_some_and(|(separator, delimiter)| separator.is_unusual_with(delimiter)),
         };
         for (text, value) in replacements {
-            // A declared time of day does not stand for its whole date.
-            if canonicalize_time(&text, parser.date_format.as_deref(), 0).is_empty() {
+            // A declared time of day does not stand for its whole date, nor `$-` for every zero.
+            if text.contains(char::is_numeric)
+                && canonicalize_time(&text, parser.date_format.as_deref(), 0).is_empty()
+            {
                 let is_padded = parser.value_type != ValueType::Date
                     && matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..]);
                 let meaning = parser.interpret_field(&Field::Text(text.into()));
@@ -185,10 +187,14 @@ impl ValueParser {
 
     fn find_typed_replacement(&self, field: &Field<'_>) -> Option<&Option<String>> {
         let replacements = Some(&self.typed_replacements).filter(|entries| !entries.is_empty())?;
-        replacements.get(&self.interpret_field(field)?)
+        let meaning = self.interpret_field(field)?;
+        // A month is stored as its first day, so a declaration of that day covers it.
+        let first_day = (self.value_type == ValueType::Date).then(|| meaning.floor());
+        replacements.get(&meaning).or_else(|| replacements.get(&first_day?))
     }
 
-    /// Returns the number or the encoded date that `field` means, whatever its spelling.
+    /// Returns the number or the encoded date that `field` means, whatever its spelling. A month is
+    /// half a day after its first date, so that it equals no date.
     fn interpret_field(&self, field: &Field<'_>) -> Option<Decimal> {
         let text = field.to_string();
         let text = remove_formula(text.trim());
@@ -201,7 +207,11 @@ impl ValueParser {
                     .or_else(|_| parse_date(text, None))
                     .ok()?,
             };
-            return Some(encode_date(parsed.date).into());
+            let tenths = if parsed.precision == Precision::Month { 5 } else { 0 };
+            return Some(Decimal::from(encode_date(parsed.date)) + Decimal::new(tenths, 1));
+        }
+        if has_ambiguous_dash(text) {
+            return None;
         }
         let numbers = interpret_number(text);
         let notation = if is_text { self.notation } else { Some(Notation::American) };
@@ -314,7 +324,15 @@ impl ValueParser {
         };
         let Some(zone) = &self.zone else { return parse_written() };
         let keeps_sentinels = self.sentinel_dates == Some(SentinelDates::Keep);
-        if let Some(parsed) = text.parse().ok().and_then(|time| get_local_date(time, &zone.zone)) {
+        let contradicts_format = || {
+            let declared = format.and_then(|_| parse_written().ok());
+            declared.is_some_and(|declared| {
+                parse_date(text, None).is_ok_and(|written| written.date != declared.date)
+            })
+        };
+        if let Some(parsed) = text.parse().ok().and_then(|time| get_local_date(time, &zone.zone))
+            && !contradicts_format()
+        {
             let is_sentinel =
                 |written: &ParsedDate| !keeps_sentinels && is_sentinel_date(written.date, true);
             return Ok(parse_date(text, None).ok().filter(is_sentinel).unwrap_or(parsed));

@@ -11,6 +11,12 @@ fn convert_timestamp(text: &str, format: Option<&str>) -> String {
 }
 
 #[test]
+fn declared_format_decides_a_timestamp_that_resembles_iso() {
+    let format = Some("%Y-%d-%m %H:%M:%S%:z");
+    assert_eq!(convert_timestamp("2024-03-04 02:00:00+02:00", format), "2024-04-02");
+}
+
+#[test]
 fn converts_every_spelling_of_a_zone() {
     for text in [
         "2026-03-01 03:00:00 UTC",

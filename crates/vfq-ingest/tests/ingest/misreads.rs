@@ -139,6 +139,21 @@ fn declared_number_or_date_matches_in_any_spelling() {
 }
 
 #[test]
+fn declared_text_replaces_no_field_with_another_meaning() {
+    let input = "sex;dispense_amount\nF;40,-\nM;-40,00\n";
+    let rows = load_values(input, "--value dispense_amount=40,-=40").unwrap();
+    assert_eq!(rows, ["40.00|F", "-40.00|M"]);
+    assert!(load_values(input, "--null dispense_amount=-40").is_err());
+    let rows = load_values("sex,dispense_amount\nF,$-\nM,$0.00\n", "--null dispense_amount=$-");
+    assert_eq!(rows.unwrap(), ["F", "0.00|M"]);
+    let input = "service_date\n03/2024\n2024-03-01\n";
+    let rows = load_values(input, "--value service_date=2024-03=2024-03-15");
+    assert_eq!(rows.unwrap(), ["2024-03-15", "2024-03-01"]);
+    let rows = load_values(input, "--value service_date=2024-03-01=2024-03-15");
+    assert_eq!(rows.unwrap(), ["2024-03-15"; 2]);
+}
+
+#[test]
 fn declared_number_with_leading_zeros_does_not_decide_about_the_plain_number() {
     let input = "sex,age\nF,000\nM,0\n";
     assert!(load_values(input, "--null age=000").unwrap_err().contains("leading zeros"));
