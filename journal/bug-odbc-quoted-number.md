@@ -9,5 +9,5 @@
 - **Tests:** `test_odbc_compares_a_number_with_a_quoted_number` failed before.
   `test_text_parameter_is_compared_with_a_quoted_number_as_text` covers psycopg and asyncpg.
 - **Cost:** Through psqlODBC, such a comparison of a real string needs a cast to `TEXT`.
-- **Open:** RPostgreSQL also sends 9 and `"9"` as the same bytes, so one of the two must be wrong or refused. Its texts keep working
-  (`test_known_issue_r_compares_a_number_with_a_quoted_number`).
+- **Also:** RPostgreSQL sends 9 and `"9"` as the same bytes too. The same refusal, with the same cost, applies to a statement that declares
+  no parameter types, except in asyncpg. `test_r_compares_a_number_with_a_quoted_number` failed before.

@@ -2,7 +2,6 @@
 
 import os
 
-import pytest
 from harness import ALL_TYPES, BY_SEX, BY_WARD, FORMULA, OFFLINE_ID, QUOTED_TEXT, run_program
 
 
@@ -67,8 +66,7 @@ def test_r_gets_typed_data_frames(proxy):
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RPostgreSQL sends numbers as text")
-def test_known_issue_r_compares_a_number_with_a_quoted_number(proxy):
+def test_r_compares_a_number_with_a_quoted_number(proxy):
     script = f"""
         library(DBI)
         connection <- dbConnect(

@@ -186,6 +186,9 @@ impl Connection<'_> {
             choose_parameter_type(number, oid, &description, self.login.is_asyncpg)
         });
         let parameter_types = parameter_types.collect::<Result<_, _>>()?;
+        // RPostgreSQL declares no types. Neither does asyncpg, but it rejects a number for a text.
+        let sends_untyped_numbers =
+            self.is_odbc || declared_oids.is_empty() && !self.login.is_asyncpg;
         Ok(Arc::new(PreparedStatement {
             source,
             offset,
@@ -194,7 +197,11 @@ impl Connection<'_> {
             parameter_types,
             declared_oids,
             comparisons: description.comparisons,
-            text_comparisons: if self.is_odbc { description.text_comparisons } else { Vec::new() },
+            text_comparisons: if sends_untyped_numbers {
+                description.text_comparisons
+            } else {
+                Vec::new()
+            },
             columns,
             is_misdescribed: AtomicBool::new(false),
         }))
