@@ -11,6 +11,15 @@
 - **Tests:** `refuses_to_drop_a_column_whose_name_resembles_an_attribute` and
   `drops_a_column_that_resembles_no_attribute_without_a_column`.
 - **Cost:** A job without a mapping whose `date` or `amount` is meant to be dropped needs `--map`.
-- **Open:** `ICD` or `Gender` is still only noted (`known_issue_refuses_to_drop_a_column_without_a_mapping`). Values do not decide
-  either: the claim identifier `K701` is a valid diagnosis code, and any small count is a valid age.
-- **Also undone:** Ignoring final digits, for `DiagnosisCode1`. It took `flag_1` for `flag_0`, in `history/announce_during_outage`.
+- **Also undone:** Ignoring final digits in both names, for `DiagnosisCode1`. It took `flag_1` for `flag_0`, in
+  `history/announce_during_outage`.
+- **Second fix:** A column's final number is ignored only if the attribute's name has none. A sample of each unmapped column is also
+  parsed as each base code or category that has no column. It is refused if most distinct values are valid, and either one is
+  distinctive (`E11.9`, but not the claim identifier `K701`) or the name has a word such as `ICD`. Requiring all values to be valid
+  would let one `999` hide the column.
+- **Its tests:** `refuses_to_drop_a_column_whose_values_are_those_of_an_attribute` and
+  `drops_identifiers_and_flags_that_are_valid_values_of_an_attribute`.
+- **Its cost:** Such a file needs `--map`, also to restore rows that an earlier release stored from it.
+- **Open:** Dates, numbers and undotted diagnoses under another name are still only noted
+  (`known_issue_refuses_to_drop_a_column_without_a_mapping`). Their values cannot decide: a date of birth is a valid date of service,
+  any small count is a valid age, and `P001` is a valid diagnosis code.

@@ -6,6 +6,7 @@
 //! column and cause. Callers must discard earlier batches when a later one fails.
 
 mod column;
+mod column_samples;
 mod date;
 mod error;
 mod field;

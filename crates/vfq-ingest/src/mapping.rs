@@ -137,7 +137,7 @@ impl Mapping {
     /// Without a mapping, rejects an unmapped column whose name is related to exactly one
     /// attribute, if that has no column. Stored rows cannot gain its values later.
     fn check_unmapped_names(&self, names: &[String]) -> Result<(), ColumnError> {
-        if self.is_explicit || !self.required_attributes.is_empty() {
+        if !self.is_detected() {
             return Ok(());
         }
         let unmapped_names = self.list_unmapped_names(names);
@@ -146,16 +146,32 @@ impl Mapping {
             if let [column] = Vec::from_iter(related)[..]
                 && find_matches(names, &column.name).is_empty()
             {
-                let is_mapped =
-                    |name: &&String| !name.is_empty() && !unmapped_names.contains(&name.as_str());
-                return Err(ColumnError::PossibleAttribute {
-                    column: name.into(),
-                    attribute: column.name.clone(),
-                    mapped_names: names.iter().filter(is_mapped).cloned().collect(),
-                });
+                return Err(self.report_possible_attribute(name, column, names));
             }
         }
         Ok(())
+    }
+
+    /// Whether neither `--map` nor a saved mapping says which columns to store.
+    pub fn is_detected(&self) -> bool {
+        !self.is_explicit && self.required_attributes.is_empty()
+    }
+
+    /// Reports that `name`, an unmapped one of `names`, may be the missing `column`.
+    pub fn report_possible_attribute(
+        &self,
+        name: &str,
+        column: &MappedColumn,
+        names: &[String],
+    ) -> ColumnError {
+        let unmapped_names = self.list_unmapped_names(names);
+        let is_mapped =
+            |name: &&String| !name.is_empty() && !unmapped_names.contains(&name.as_str());
+        ColumnError::PossibleAttribute {
+            column: name.into(),
+            attribute: column.name.clone(),
+            mapped_names: names.iter().filter(is_mapped).cloned().collect(),
+        }
     }
 
     /// Returns the columns that match none of `names`.
@@ -200,6 +216,11 @@ impl Mapping {
     /// Whether the column called `name` can belong to the declared key.
     pub fn is_key_column(&self, name: &str) -> bool {
         self.id_columns.iter().any(|id_column| is_similar_name(id_column, name))
+    }
+
+    /// Whether the column called `name` is the whole key, and so an identifier.
+    pub fn is_only_key_column(&self, name: &str) -> bool {
+        self.id_columns.len() == 1 && self.is_key_column(name)
     }
 
     /// Returns the index and the hasher of each column that fingerprints or keys cover. Unnamed
@@ -265,9 +286,14 @@ pub(crate) fn is_similar_name(left: &str, right: &str) -> bool {
         && normalize_name(left).eq(normalize_name(right))
 }
 
-/// Whether one name is the other with further words before or after it, as `patient_age` is.
-fn is_related_name(left: &str, right: &str) -> bool {
-    let [left, right] = [left, right].map(|name| format!("_{}_", name.to_snake_case()));
+/// Whether one name is the other with further words before or after it, as `patient_age` is. A number
+/// at the end of `column`, as in `DiagnosisCode1`, is ignored unless `attribute` has a number too.
+fn is_related_name(column: &str, attribute: &str) -> bool {
+    let column = match attribute.contains(char::is_numeric) {
+        true => column,
+        false => column.trim_end_matches(char::is_numeric),
+    };
+    let [left, right] = [column, attribute].map(|name| format!("_{}_", name.to_snake_case()));
     left.contains(&right) || right.contains(&left)
 }
 
@@ -294,6 +320,7 @@ mod tests {
     #[test]
     fn names_with_different_numbers_are_not_related() {
         assert!(!is_related_name("flag_1", "flag_0"));
+        assert!(!is_related_name("x2", "x1"));
         assert!(is_related_name("flag_1", "flag"));
     }
 }

@@ -11,6 +11,7 @@ use vfq_core::value::Value;
 use vfq_rows::RowBatch;
 
 use crate::column::ColumnReader;
+use crate::column_samples::ColumnSamples;
 use crate::error::{IngestError, Position};
 use crate::fingerprint::{
     FieldSums, FingerprintKey, KeyAttributes, KeyEncoding, SourceBatch, hash_names,
@@ -53,6 +54,7 @@ pub struct RowReader<'a> {
     filled_attributes: BTreeSet<AttributeId>,
     /// The least and the greatest sum of a row's unmapped fields, and the number of rows.
     unmapped_sums: (u64, u64, usize),
+    samples: ColumnSamples,
     shapes: ShapeChecker,
     totals: TotalsChecker,
     /// Until a declared footer has been checked, whether it may have a valid record.
@@ -241,6 +243,7 @@ impl<'a> RowReader<'a> {
             shift_indexes: BTreeSet::new(),
             filled_attributes: BTreeSet::new(),
             unmapped_sums: (u64::MAX, 0, 0),
+            samples: ColumnSamples::default(),
             shapes: ShapeChecker::new(
                 columns.iter().map(FieldRole::of_column),
                 options.footer_lines == Some(0),
@@ -299,6 +302,7 @@ impl<'a> RowReader<'a> {
         if batch.row_count == 0 {
             self.totals.check_last_row(&self.columns)?;
             self.shapes.check_outer_rows()?;
+            self.samples.check_columns(&self.mapping, self.source.column_names())?;
             self.check_declared_footer()?;
             return Ok(None);
         }
@@ -409,6 +413,7 @@ impl<'a> RowReader<'a> {
             for chunk in chunks {
                 sums.extend(chunk.sums);
                 self.notices.merge(chunk.notices);
+                self.samples.merge(&chunk.samples);
                 self.totals.check_labels(chunk.labeled_rows, chunk.positions.last().copied())?;
                 for index in 0..=chunk.shapes.len() {
                     if chunk.header_indexes.binary_search(&index).is_ok() {

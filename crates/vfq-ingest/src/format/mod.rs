@@ -19,6 +19,7 @@ pub use self::parquet::set_decoder_panic_handler;
 use self::parquet::{ParquetInput, ParquetSource};
 use self::text::TextReader;
 use crate::IngestOptions;
+use crate::column_samples::ColumnSamples;
 use crate::error::{IngestError, Position};
 use crate::field::{FieldColumn, FieldDecoder};
 use crate::fingerprint::FieldSums;
@@ -78,6 +79,7 @@ pub(crate) struct FieldChunk {
     pub header_indexes: Vec<usize>,
     pub labeled_rows: Vec<LabeledRow>,
     pub notices: Notices,
+    pub samples: ColumnSamples,
     /// The malformed row that follows the records, if any.
     pub error: Option<IngestError>,
 }

@@ -283,6 +283,10 @@ impl ChunkBuilder {
             }
         }
         self.chunk.positions.push(position);
+        let unmapped_fields = (layout.hashers.iter())
+            .filter(|(_, hasher)| hasher.column_use == ColumnUse::Unmapped)
+            .map(|&(index, _)| (layout.names[index].as_str(), get_text(&spans[index])));
+        self.chunk.samples.add_row(position, unmapped_fields);
         if !roles.is_empty() {
             let column_bits = &layout.column_bits[..roles.len()];
             self.chunk.shapes.push(RowShape::new(column_bits, |index| get_text(&spans[index])));

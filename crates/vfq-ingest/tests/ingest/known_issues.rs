@@ -39,6 +39,6 @@ fn known_issue_refuses_a_utc_text_without_a_time_zone() {
 #[test]
 #[should_panic(expected = "known issue: an unmapped column is only noted")]
 fn known_issue_refuses_to_drop_a_column_without_a_mapping() {
-    let result = load_values("service_date,ICD\n2026-03-01,E11.9\n", "");
+    let result = load_values("DOS,diagnosis_code\n2026-03-01,E11.9\n", "");
     assert!(result.is_err(), "known issue: an unmapped column is only noted");
 }

@@ -1,9 +1,11 @@
 //! Saved mappings.
 
+use parquet::data_type::{ByteArrayType, Int32Type};
 use vfq_files::fixtures::get_fixture_path;
 use vfq_files::{read_toml, write_toml};
 use vfq_ingest::IngestOptions;
 
+use crate::parquet::{create_writer, write_column};
 use crate::support::*;
 
 const RELEASED_FLAGS: &str = "--map age=Years --map sex=Gender --id-column Claim --id-column Line \
@@ -61,6 +63,8 @@ fn refuses_to_drop_a_column_whose_name_resembles_an_attribute() {
     for (name, attribute) in [
         ("diagnosis", "diagnosis_code"),
         ("Primary Diagnosis Code", "diagnosis_code"),
+        ("DiagnosisCode1", "diagnosis_code"),
+        ("diagnosis2", "diagnosis_code"),
         ("patientAge", "age"),
         ("AMOUNT", "dispense_amount"),
     ] {
@@ -85,4 +89,70 @@ fn drops_a_column_that_resembles_no_attribute_without_a_column() {
         let rows = load_values(format!("service_date,{name}\n2026-03-01,40\n"), "");
         assert_eq!(rows.unwrap(), ["2026-03-01"], "{name}");
     }
+}
+
+/// Returns a CSV, a JSON Lines and a Parquet file with ages, and with `fields` in the column `name`.
+fn encode_files(name: &str, fields: &[&str]) -> [Vec<u8>; 3] {
+    let rows = String::from_iter(fields.iter().map(|field| format!("40,{field}\n")));
+    let objects = fields.iter().map(|field| format!("{{\"age\":40,{name:?}:{field:?}}}\n"));
+    let mut writer =
+        create_writer(&format!("optional int32 age; optional binary {name} (STRING);"));
+    let mut group = writer.next_row_group().unwrap();
+    write_column::<Int32Type>(&mut group, fields.iter().map(|_| Some(40)));
+    write_column::<ByteArrayType>(&mut group, fields.iter().map(|&field| Some(field.into())));
+    group.close().unwrap();
+    [
+        format!("age,{name}\n{rows}").into(),
+        String::from_iter(objects).into(),
+        writer.into_inner().unwrap(),
+    ]
+}
+
+#[test]
+fn refuses_to_drop_a_column_whose_values_are_those_of_an_attribute() {
+    let sorted_fields = [["F"; 2_000], ["M"; 2_000]].concat();
+    for (name, fields, attribute) in [
+        ("code", &["I10", "E11.9"][..], "diagnosis_code"),
+        ("code", &["I10", "", "N/A", "NULL", "999", "e11.9"], "diagnosis_code"),
+        ("ICD", &["E119"], "diagnosis_code"),
+        ("PrimaryDx1", &["I10", "E119"], "diagnosis_code"),
+        ("code", &["A10BA02"], "drug_code"),
+        ("atc3", &["A10B"], "drug_code"),
+        ("Gender", &["female"], "sex"),
+        ("Geschlecht", &sorted_fields, "sex"),
+        ("class", &["Inpatient", "Outpatient"], "care_setting"),
+        ("insurance", &["Medicare", "Self Pay"], "payer"),
+    ] {
+        for input in encode_files(name, fields) {
+            let cause = format!("column {name:?} may hold {attribute}");
+            assert_error(&input, &[&cause, "including [\"age\"]"]);
+            assert_eq!(load_values(&input, "--map age=age").unwrap().len(), fields.len());
+            let mut saved_options = IngestOptions::default();
+            saved_options.required_attributes.insert("age".into());
+            assert_eq!(load(&input, &saved_options).unwrap().0.len(), fields.len());
+        }
+    }
+    let input = "visit,code,age\n1,E11.9,40\n";
+    let message = load_values(input, "--id-column visit --id-column code").unwrap_err();
+    assert!(message.contains("may hold diagnosis_code"), "{message}");
+}
+
+#[test]
+fn drops_identifiers_and_flags_that_are_valid_values_of_an_attribute() {
+    for (name, fields) in [
+        ("patient", &["P001", "P002"][..]),
+        ("code", &["A123", "B45", "K701"]),
+        ("grade", &["A", "B", "C"]),
+        ("married", &["M", "U"]),
+        ("weekday", &["M", "T", "W", "R", "F"]),
+        ("reason", &["other"]),
+        ("version", &["v9.2", "v9.3", "v10.1"]),
+        ("icd_version", &["9", "10"]),
+    ] {
+        for input in encode_files(name, fields) {
+            assert_eq!(load_values(input, "").unwrap().len(), fields.len(), "{name}");
+        }
+    }
+    assert_rows("diagnosis_code,dx2\nI10,E11.9\n", &["I10"]);
+    assert_eq!(load_values("line,age\nK70.1,40\n", "--id-column line").unwrap(), ["40"]);
 }

@@ -111,6 +111,11 @@ impl RecordFilter {
                 }
             }));
         }
+        for row_index in (0..record_count).filter(|&row_index| !is_removed[row_index]) {
+            let unmapped_fields = (chunk.columns.len()..columns.len())
+                .map(|index| (self.names[index].as_str(), get_text(index, row_index)));
+            chunk.samples.add_row(chunk.positions[row_index], unmapped_fields);
+        }
         if is_removed.contains(&true) {
             remove_items(&mut chunk.positions, &is_removed);
             remove_items(&mut chunk.shapes, &is_removed);
