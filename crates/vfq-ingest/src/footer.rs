@@ -11,9 +11,11 @@ use crate::value::is_null_marker;
 const FIRST_UNMAPPED_BIT: u64 = 1 << 32;
 /// After this many records with a date, a code or a category, a last row without one is doubtful.
 const MIN_CONCLUSIVE_ROW_COUNT: u64 = 8;
+/// The most possible headings that are compared with each row.
+const MAX_HEADING_COUNT: usize = 256;
 
 /// One bit for each column of a row.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct RowShape {
     pub filled: u64,
     with_digit: u64,
@@ -37,8 +39,8 @@ pub(crate) struct ShapeChecker {
     later_pattern: Option<RowShape>,
     /// The first of the latest rows that may be a footer, and what they have in common.
     footer: Option<(Position, RowShape)>,
-    /// The first row without a mapped field that shares none of `field_kinds`.
-    heading: Option<(Position, RowShape)>,
+    /// The rows without a mapped field that share none of `field_kinds`: the first of each shape.
+    headings: Vec<(Position, RowShape)>,
     /// The union of [`RowShape::list_field_kinds`] over the rows with a mapped field.
     field_kinds: Option<[u64; 3]>,
     /// The number of rows without any of `dimensions`.
@@ -84,6 +86,11 @@ impl RowShape {
         self.filled & (FIRST_UNMAPPED_BIT - 1) != 0
     }
 
+    /// Whether this row has a digit in an unmapped column in which all rows of `pattern` have one.
+    fn has_identifier(self, pattern: Self) -> bool {
+        self.with_digit & pattern.with_digit >= FIRST_UNMAPPED_BIT
+    }
+
     /// Whether this row has one field, and `record` has several.
     fn has_one_field(self, record: Self) -> bool {
         self.filled.count_ones() == 1 && record.filled.count_ones() > 1
@@ -111,7 +118,7 @@ impl ShapeChecker {
             last_row: None,
             later_pattern: None,
             footer: None,
-            heading: None,
+            headings: Vec::new(),
             field_kinds: None,
             sparse_row_count: 0,
         }
@@ -123,12 +130,15 @@ impl ShapeChecker {
         if row.has_mapped_field() {
             let kinds = self.field_kinds.get_or_insert_default().iter_mut();
             kinds.zip(row.list_field_kinds()).for_each(|(columns, own)| *columns |= own);
-        } else if row.filled != 0 {
-            self.heading.get_or_insert((position, row));
+        } else if row.filled != 0
+            && self.headings.len() < MAX_HEADING_COUNT
+            && self.headings.iter().all(|&(_, heading)| heading != row)
+        {
+            self.headings.push((position, row));
         }
-        self.heading.take_if(|(_, heading)| {
+        self.headings.retain(|(_, heading)| {
             let mut kinds = self.field_kinds.into_iter().flatten().zip(heading.list_field_kinds());
-            kinds.any(|(columns, own)| columns & own != 0)
+            kinds.all(|(columns, own)| columns & own == 0)
         });
         let Some((_, first_row)) = self.first_row else {
             self.first_row = Some((position, row));
@@ -212,7 +222,7 @@ impl ShapeChecker {
             return Err(IngestError::PossibleFooter { position });
         }
         let header = self.first_row.filter(|&(_, row)| self.may_be_header(row));
-        let heading = self.heading.filter(|_| self.field_kinds.is_some());
+        let heading = self.headings.first().copied().filter(|_| self.field_kinds.is_some());
         header
             .or(heading)
             .map_or(Ok(()), |(position, _)| Err(IngestError::UnlikeRecords { position }))
@@ -227,8 +237,7 @@ impl ShapeChecker {
                     && self.sparse_row_count == 1
                     && self.record_count > MIN_CONCLUSIVE_ROW_COUNT
                     && pattern.filled & !first_row.filled & !self.dimensions != 0
-                    && !(first_row.has_mapped_field()
-                        && first_row.with_digit & pattern.with_digit >= FIRST_UNMAPPED_BIT)
+                    && !(first_row.has_mapped_field() && first_row.has_identifier(pattern))
         })
     }
 
@@ -241,9 +250,8 @@ impl ShapeChecker {
 
     fn may_be_footer(&self, row: RowShape, pattern: RowShape) -> bool {
         let missing = (pattern.filled | self.used_dimensions.unwrap_or(0)) & !row.filled;
-        let has_identifier = row.with_digit & pattern.with_digit >= FIRST_UNMAPPED_BIT;
         let is_sparse = missing.count_ones() >= 2
-            || self.record_count >= MIN_CONCLUSIVE_ROW_COUNT && !has_identifier;
+            || self.record_count >= MIN_CONCLUSIVE_ROW_COUNT && !row.has_identifier(pattern);
         self.has_label(row, pattern)
             || self.lacks_dimensions(row) && is_sparse
             || row.filled & self.dimensions == 0

@@ -57,6 +57,14 @@ fn refuses_headings_and_page_numbers() {
 }
 
 #[test]
+fn refuses_a_heading_after_a_record_without_a_mapped_field() {
+    assert_refused_until_kept(format!("K7,,,\nWard 1,,,\n{}", format_group(2)), 3);
+    let input = "claim,note,age\nK1,,5\n,recheck,\nPage 2,,\nK2,recheck,6\nK3,,7\n";
+    assert_error(input, &["line 4", "may be a header"]);
+    assert_eq!(load_values(input.replace("Page 2", "K4"), "").unwrap().len(), 5);
+}
+
+#[test]
 fn loads_sparse_records_and_coincidental_sums() {
     let group = format_group(12);
     for rows in [
