@@ -266,3 +266,13 @@ fn refuses_a_field_that_may_have_shifted_into_an_unnamed_column() {
         assert_eq!(rows.unwrap().len(), 2, "{remark}");
     }
 }
+
+#[test]
+fn refuses_an_unnamed_column_that_every_row_fills_until_it_is_named() {
+    // These are amounts with a decimal comma, or whole amounts and another column.
+    let rows = "2025-03-01,12,50\n2025-03-02,7,25\n";
+    let expected_parts = ["line 2, column 3", "has no name", "name the column in the header"];
+    assert_error(format!("service_date,dispense_amount,\n{rows}"), &expected_parts);
+    let expected_rows = ["2025-03-01|12.00", "2025-03-02|7.00"];
+    assert_rows(format!("service_date,dispense_amount,bed\n{rows}"), &expected_rows);
+}
