@@ -2,6 +2,7 @@
 
 mod changed_options;
 mod csv;
+mod damaged_parquet;
 mod dates;
 mod fingerprints;
 mod footers;

@@ -8,6 +8,7 @@ mod pages;
 mod panics;
 mod records;
 mod values;
+mod zeros;
 
 use jiff::tz::TimeZone;
 use parquet::basic::{LogicalType, Type};
@@ -25,6 +26,7 @@ use self::panics::catch_decoder_panic;
 pub use self::panics::set_decoder_panic_handler;
 use self::records::RecordFilter;
 use self::values::{ValueRequest, check_row_count};
+use self::zeros::ZeroChecker;
 use super::{FieldChunk, FieldSource};
 use crate::error::{IngestError, Position};
 use crate::field::{FieldColumn, FieldDecoder};
@@ -175,13 +177,17 @@ impl ParquetSource {
 
     fn open_next_group(&mut self) -> Result<(), ParquetError> {
         let group = self.file.get_row_group(self.next_group_index)?;
-        let mapped = self.columns.iter().map(|(index, _, column_type)| (index, column_type));
-        let hashed = self.hashed_columns.iter().map(|(index, _, column_type)| (index, column_type));
-        let readers = mapped.chain(hashed).map(|(index, column_type)| {
+        let metadata = self.file.metadata().file_metadata();
+        let mapped = self.columns.iter().map(|(index, _, column_type)| {
+            (index, column_type, ZeroChecker::new(metadata, group.metadata().column(*index)))
+        });
+        let hashed = (self.hashed_columns.iter())
+            .map(|(index, _, column_type)| (index, column_type, ZeroChecker::default()));
+        let readers = mapped.chain(hashed).map(|(index, column_type, zeros)| {
             let descriptor = group.metadata().column(*index).column_descr_ptr();
             group
                 .get_column_page_reader(*index)
-                .map(|pages| PageDecoder::new(pages, descriptor, column_type.clone()))
+                .map(|pages| PageDecoder::new(pages, descriptor, column_type.clone(), zeros))
         });
         self.readers = readers.collect::<Result<_, _>>()?;
         let readers = self.list_columns.iter().map(|&(index, ..)| group.get_column_reader(index));

@@ -17,12 +17,14 @@ use parquet::schema::types::{ColumnDescPtr, ColumnDescriptor, Type, TypePtr};
 
 use super::column_type::ColumnType;
 use super::values::ValueRequest;
+use super::zeros::ZeroChecker;
 use crate::field::{EncodedFields, FieldColumn};
 
 pub struct PageDecoder {
     pages: Box<dyn PageReader>,
     descriptor: ColumnDescPtr,
     column_type: ColumnType,
+    zeros: ZeroChecker,
     /// The entries followed by NULL, and the page that stands in for them.
     dictionary: Option<(Arc<EncodedFields>, Page)>,
     page: Option<OpenPage>,
@@ -42,14 +44,30 @@ impl PageDecoder {
         pages: Box<dyn PageReader>,
         descriptor: ColumnDescPtr,
         column_type: ColumnType,
+        zeros: ZeroChecker,
     ) -> Self {
-        Self { pages, descriptor, column_type, dictionary: None, page: None, unread_row_count: 0 }
+        Self {
+            pages,
+            descriptor,
+            column_type,
+            zeros,
+            dictionary: None,
+            page: None,
+            unread_row_count: 0,
+        }
     }
 
     /// Advances to a page with unread rows, and returns their number.
     pub fn fill_page(&mut self) -> Result<usize> {
         while self.unread_row_count == 0 {
             match self.pages.get_next_page()?.ok_or_else(|| report_damage("a column ends early"))? {
+                page if self.zeros.is_damaged(&page) => {
+                    return Err(report_damage(&format!(
+                        "column {} has a block of zero bytes, which may have replaced values in a \
+                         crash; export the file again",
+                        self.descriptor.path()
+                    )));
+                }
                 Page::DictionaryPage { buf, num_values, .. } => {
                     self.set_dictionary(buf, num_values)?
                 }
