@@ -1,6 +1,6 @@
 # A heading after a sparse record was stored
 
-- **Found by:** A model's review of the shape checks.
+- **Found by:** A model's reading of the shape checks.
 - **Symptom:** `Ward 1,,,` was stored as a record of NULLs if it followed `K7,,,`, and both preceded the first full record.
 - **Cause:** `ShapeChecker` held one possible heading. It ignored others until a later record showed that this one was a record too.
 - **Fix:** It holds the first row of each shape, up to 256 at a time.

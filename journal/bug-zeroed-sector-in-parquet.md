@@ -1,6 +1,6 @@
 # A zeroed sector in a Parquet file gave wrong values
 
-- **Found by:** A model tester of the fixes to ingest saw it once. Zeroing sampled blocks of 512 and 4,096 bytes, in 18 files from PyArrow
+- **Found by:** A model tester saw it once. Zeroing sampled blocks of 512 and 4,096 bytes, in 18 files from PyArrow
   and DuckDB, reproduced it.
 - **Symptom:** Amounts became 0, and dates and codes became their column's first value, with exit code 0. With PyArrow's defaults, 5
   of 150 zeroed sectors were misread. None was in a file with page checksums.
@@ -14,4 +14,5 @@
 - **Test:** `tests/ingest/damaged_parquet.rs`.
 - **Cost:** None that was observed.
 - **Open:** `known_issue_refuses_a_zeroed_sector_in_a_parquet_page_without_a_checksum`. No reader can fix it: the damaged file has the bytes
-  that its writer would produce for a column with those zeros.
+  that its writer would produce for a column with those zeros. Unmapped columns, other writers' indexes, other encodings and plain decimals
+  that are stored as bytes are not checked either.
