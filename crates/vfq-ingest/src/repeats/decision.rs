@@ -72,8 +72,12 @@ impl Matches<'_> {
             || self.file.columns.key.is_some()
                 && self.match_summaries.contains_key(&MatchKind::SameRecord);
         let (mut omitted, mut notices) = (BTreeMap::new(), Vec::new());
+        // No other action skips the identical rows and adds those with `UnknownFields`.
+        let has_uncertain_columns = self.match_summaries.contains_key(&MatchKind::Identical)
+            && declarations.options.repeated_rows == Some(RepeatedRows::SkipIdentical);
         for (&kind, &match_summary) in &self.match_summaries {
             match decide_omission(kind, declarations, has_identical_rows) {
+                Err(_) if kind == MatchKind::UnknownFields && has_uncertain_columns => {}
                 Ok(is_omitted) => {
                     omitted.extend(is_omitted.then_some((kind, match_summary)));
                     let notice = describe_decision(kind, is_omitted);
@@ -110,18 +114,19 @@ impl Matches<'_> {
             notices,
             omitted_pairs: Vec::new(),
         };
-        let kind = MatchKind::RespelledFields;
-        if let Some(&summary) = self.match_summaries.get(&kind)
-            && !omitted.contains_key(&kind)
-            && declarations.options.repeated_rows != Some(RepeatedRows::Keep)
-        {
-            let rows = self.file.prefix_row_count..self.file.row_count;
-            let row_indexes = rows.filter(|&row| self.kinds[row] == Some(kind)).collect();
-            let (cause, rows) = (
-                Uncertainty::RespelledFields,
-                MatchedRows { row_indexes, pairs: Vec::new(), summary },
-            );
-            selection.decide_uncertain_rows(history, index, declarations, cause, rows).await?;
+        for (kind, cause) in [
+            (MatchKind::RespelledFields, Uncertainty::RespelledFields),
+            (MatchKind::UnknownFields, Uncertainty::ChangedColumns),
+        ] {
+            if let Some(&summary) = self.match_summaries.get(&kind)
+                && !omitted.contains_key(&kind)
+                && declarations.options.repeated_rows != Some(RepeatedRows::Keep)
+            {
+                let rows = self.file.prefix_row_count..self.file.row_count;
+                let row_indexes = rows.filter(|&row| self.kinds[row] == Some(kind)).collect();
+                let rows = MatchedRows { row_indexes, pairs: Vec::new(), summary };
+                selection.decide_uncertain_rows(history, index, declarations, cause, rows).await?;
+            }
         }
         Ok(selection)
     }

@@ -167,6 +167,11 @@ pub enum Uncertainty {
          only gained or lost their Z, these rows are new records"
     )]
     RespelledTimestamps,
+    #[error(
+        "have the values of stored rows, but their other columns cannot be compared, because a \
+         column was added, removed or renamed, or release 0.1.0 did not record its columns"
+    )]
+    ChangedColumns,
 }
 
 impl fmt::Display for Evidence {

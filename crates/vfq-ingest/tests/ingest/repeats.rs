@@ -166,3 +166,30 @@ fn null_in_every_row_of_a_file_differs_from_a_stored_value() {
         assert_eq!(owner.load_file(input, "--repeated-rows skip-equal"), Ok(1), "{input}");
     }
 }
+
+#[test]
+fn exact_match_does_not_make_changed_columns_comparable() {
+    let flags = "--repeated-rows skip-identical";
+    let format_file = |name: &str, rows: &str| match name {
+        "" => format!("patient,age\n{}", rows.replace(",other", "").replace(",\n", "\n")),
+        _ => format!("patient,age,{name}\n{rows}"),
+    };
+    for (earlier_name, name) in [("", "note"), ("note", ""), ("note", "remark"), ("payer", "")] {
+        let earlier = format_file(earlier_name, "A,30,other\nB,40,\nC,50,other\n");
+        let input = format_file(name, "B,40,\nC,50,other\nD,60,other\n");
+        for (action, added_count) in [("skip", 1), ("keep", 2)] {
+            let mut owner = MemoryOwner::with_file(&earlier, flags);
+            owner.assert_refusal(&input, flags, &["1 of its rows, from line 3", "other columns"]);
+            let flags = owner.add_code(&input, flags, action);
+            assert_eq!(owner.load_file(&input, &flags), Ok(added_count));
+        }
+    }
+}
+
+#[test]
+fn json_without_a_mapped_key_has_comparable_columns() {
+    let earlier = r#"{"id":"A","age":30,"sex":"F"} {"id":"B","age":40} {"id":"C","age":50} "#;
+    let mut owner = MemoryOwner::with_file(earlier.replace(' ', "\n"), "");
+    let input = r#"{"id":"B","age":40} {"id":"D","age":50} "#.replace(' ', "\n");
+    assert_eq!(owner.load_file(input, "--repeated-rows skip-identical"), Ok(1));
+}

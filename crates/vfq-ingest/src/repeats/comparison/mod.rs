@@ -67,7 +67,8 @@ pub struct Comparison<'a> {
     method: Method,
     /// The attributes that have values on both sides.
     shared_attributes: BTreeSet<AttributeId>,
-    /// Whether unequal fingerprints show that rows differ, and not just that columns do.
+    /// Whether unequal fingerprints show that rows differ, and not just that columns do. An exact
+    /// match is no evidence of that, because an empty field hashes like a missing column.
     has_same_columns: bool,
     /// If keys are respelled, the encoding of the comparison that finds them as they are written.
     written_encoding: Option<KeyEncoding>,
@@ -242,7 +243,6 @@ impl<'a> Comparison<'a> {
                 return Some((index, MatchKind::RespelledFields, row.row_index));
             }
             let row = row?;
-            self.has_same_columns |= requires_detail;
             let kind = match self.method {
                 Method::Keys(_) | Method::LegacyKeys => compare_record(&row, detail_hash),
                 Method::Fields => MatchKind::SameFields,
@@ -283,7 +283,7 @@ impl<'a> Comparison<'a> {
             layout,
             method,
             shared_attributes: attributes & &layout.attributes,
-            has_same_columns: layout.attributes.is_subset(&file.columns.mapped_attributes)
+            has_same_columns: layout.attributes.is_subset(&file.columns.stated_attributes)
                 && layout.get_field_names_hash() == Some(*unmapped_names_hash),
             has_respelled_rows: false,
             written_encoding: None,
