@@ -74,6 +74,8 @@ pub struct FileColumns {
     /// The attributes whose column has a value, valid or not.
     pub(crate) filled_attributes: BTreeSet<AttributeId>,
     pub(crate) unmapped_names_hash: u64,
+    /// Whether an unmapped column is an unnamed index of pandas, which can hold row numbers.
+    pub(crate) has_pandas_index: bool,
     /// Whether there are unmapped columns that are not known to be equal in all rows.
     pub(crate) has_varying_fields: bool,
     pub(crate) key: Option<KeyColumns>,
@@ -161,6 +163,9 @@ impl<'a> RowReader<'a> {
                 .list_present_columns()
                 .map(|column| column.attribute_id)
                 .collect(),
+            has_pandas_index: unmapped_names
+                .iter()
+                .any(|name| name.starts_with("__index_level_") || name.starts_with("Unnamed: 0")),
             stated_attributes: self.columns.iter().map(|column| column.attribute_id).collect(),
             filled_attributes: self.filled_attributes.clone(),
             has_varying_fields: !unmapped_names.is_empty() && (min_sum < max_sum || row_count == 1),

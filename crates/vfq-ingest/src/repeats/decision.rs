@@ -72,8 +72,10 @@ impl Matches<'_> {
             || self.file.columns.key.is_some()
                 && self.match_summaries.contains_key(&MatchKind::SameRecord);
         let (mut omitted, mut notices) = (BTreeMap::new(), Vec::new());
+        let has_pandas_index = self.file.columns.has_pandas_index;
         // No other action skips the identical rows and adds those with `UnknownFields`.
-        let has_uncertain_columns = self.match_summaries.contains_key(&MatchKind::Identical)
+        let has_uncertain_columns = (has_pandas_index
+            || self.match_summaries.contains_key(&MatchKind::Identical))
             && declarations.options.repeated_rows == Some(RepeatedRows::SkipIdentical);
         for (&kind, &match_summary) in &self.match_summaries {
             match decide_omission(kind, declarations, has_identical_rows) {
@@ -114,9 +116,11 @@ impl Matches<'_> {
             notices,
             omitted_pairs: Vec::new(),
         };
+        let unknown_cause =
+            if has_pandas_index { Uncertainty::PandasIndex } else { Uncertainty::ChangedColumns };
         for (kind, cause) in [
             (MatchKind::RespelledFields, Uncertainty::RespelledFields),
-            (MatchKind::UnknownFields, Uncertainty::ChangedColumns),
+            (MatchKind::UnknownFields, unknown_cause),
         ] {
             if let Some(&summary) = self.match_summaries.get(&kind)
                 && !omitted.contains_key(&kind)

@@ -172,6 +172,12 @@ pub enum Uncertainty {
          column was added, removed or renamed, or release 0.1.0 did not record its columns"
     )]
     ChangedColumns,
+    #[error(
+        "have the values of stored rows, and may differ from them only in an index of pandas \
+         (__index_level_0__ or Unnamed: 0). Export later files with index=False or, if the index \
+         identifies records, give it a name"
+    )]
+    PandasIndex,
 }
 
 impl fmt::Display for Evidence {

@@ -193,3 +193,20 @@ fn json_without_a_mapped_key_has_comparable_columns() {
     let input = r#"{"id":"B","age":40} {"id":"D","age":50} "#.replace(' ', "\n");
     assert_eq!(owner.load_file(input, "--repeated-rows skip-identical"), Ok(1));
 }
+
+#[test]
+fn row_that_may_differ_only_in_a_pandas_index_is_uncertain() {
+    let flags = "--repeated-rows skip-identical";
+    for name in ["__index_level_0__", "Unnamed: 0"] {
+        let earlier = format!("{name},patient,age\n0,A,30\n2,B,40\n");
+        let input = format!("{name},patient,age\n0,B,40\n3,C,50\n");
+        for (action, added_count) in [("skip", 1), ("keep", 2)] {
+            let mut owner = MemoryOwner::with_file(&earlier, flags);
+            owner.assert_refusal(&input, flags, &["1 of its rows, from line 2", "index of pandas"]);
+            let flags = owner.add_code(&input, flags, action);
+            assert_eq!(owner.load_file(&input, &flags), Ok(added_count));
+        }
+        let input = format!("{name},patient,age\n2,B,40\n3,C,40\n");
+        assert_eq!(MemoryOwner::with_file(&earlier, flags).load_file(input, flags), Ok(1));
+    }
+}

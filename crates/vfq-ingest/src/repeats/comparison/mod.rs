@@ -67,8 +67,8 @@ pub struct Comparison<'a> {
     method: Method,
     /// The attributes that have values on both sides.
     shared_attributes: BTreeSet<AttributeId>,
-    /// Whether unequal fingerprints show that rows differ, and not just that columns do. An exact
-    /// match is no evidence of that, because an empty field hashes like a missing column.
+    /// Whether unequal fingerprints show that rows differ, and not just that columns or row numbers do.
+    /// An exact match is no evidence of that, because an empty field hashes like a missing column.
     has_same_columns: bool,
     /// If keys are respelled, the encoding of the comparison that finds them as they are written.
     written_encoding: Option<KeyEncoding>,
@@ -284,7 +284,8 @@ impl<'a> Comparison<'a> {
             method,
             shared_attributes: attributes & &layout.attributes,
             has_same_columns: layout.attributes.is_subset(&file.columns.stated_attributes)
-                && layout.get_field_names_hash() == Some(*unmapped_names_hash),
+                && layout.get_field_names_hash() == Some(*unmapped_names_hash)
+                && !file.columns.has_pandas_index,
             has_respelled_rows: false,
             written_encoding: None,
             legacy_pair_count: 0,
