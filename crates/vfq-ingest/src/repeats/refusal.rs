@@ -146,7 +146,8 @@ pub enum Refusal {
 pub enum Uncertainty {
     #[error(
         "differ from stored rows only in the spelling of an unmapped number or boolean, as 12.50 \
-         does from 12.5"
+         does from 12.5, or in the row names of an unnamed first column. Name that column if it \
+         identifies records, and otherwise remove it"
     )]
     RespelledFields,
     #[error(
