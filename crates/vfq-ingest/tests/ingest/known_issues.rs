@@ -57,3 +57,13 @@ fn known_issue_prefix_must_have_the_same_row_names() {
     let result = MemoryOwner::with_file(",age\nV1,30\n", "").load_file(",age\nV2,30\nV3,40\n", "");
     assert_ne!(result, Ok(1), "known issue: a prefix ignores row names");
 }
+
+#[test]
+#[should_panic(expected = "known issue: texts that --value merges are identical")]
+fn known_issue_compares_texts_that_have_the_same_value() {
+    let flags = "--value payer=Aetna=commercial --value payer=Cigna=commercial \
+        --repeated-rows skip-identical";
+    let mut owner = MemoryOwner::with_file("patient,payer\nP1,Aetna\nP2,Aetna\n", flags);
+    let result = owner.load_file("patient,payer\nP2,Cigna\n", flags);
+    assert_ne!(result, Ok(0), "known issue: texts that --value merges are identical");
+}

@@ -247,3 +247,11 @@ fn row_names_neither_hide_nor_suggest_corrections() {
     assert_eq!(owner.load_file(format_rows(1_000..2_000, 40), ""), Ok(1_001));
     owner.assert_refusal(",service_date,age,id\nW30,2026-03-02,31,K30\n", "", &["corrections"]);
 }
+
+#[test]
+fn refuses_a_correction_of_a_text_that_has_a_declared_value() {
+    let flags = "--value payer=Aetna=commercial --value payer=Cigna=commercial";
+    let format_file = |payer| format!("patient,service_date,payer\nP1,2026-03-02,{payer}\n");
+    let mut owner = MemoryOwner::with_file(format_file("Aetna"), flags);
+    owner.assert_refusal(format_file("medicare"), flags, &["may be corrections"]);
+}
