@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use vfq_core::encoding::encode;
 
 use crate::time_spelling::{SpellingConflict, TimeSpelling};
+use crate::time_zone::has_detached_zone;
 use crate::{
     DateOrder, DecimalSeparator, IngestOptions, Int96Zone, Replacement, Rounding, SentinelDates,
     Setting,
@@ -40,6 +41,11 @@ pub(crate) struct ValueOptions {
 }
 
 impl Reading {
+    /// Whether any column has a mapped time that is hashed as text. `b899c76` did not record that.
+    pub fn has_text_time(&self) -> bool {
+        self.time_spellings.iter().any(TimeSpelling::has_text_time)
+    }
+
     /// Returns the worst conflict with the `spellings` of a file that was read with `options`.
     pub fn find_conflict<'a>(
         &self,
@@ -177,6 +183,11 @@ impl ValueOptions {
     /// Returns what a load of an earlier release may have had, if the job has since gained its zone.
     pub fn without_time_zone(&self) -> Self {
         Self { time_zone: None, ..self.clone() }
+    }
+
+    /// Whether `b899c76` stored the written date with these options, because it missed the zone.
+    pub fn has_detached_zone(&self) -> bool {
+        self.has_local_zone() && self.date_format.as_deref().is_some_and(has_detached_zone)
     }
 
     /// Like [`Self::without_time_zone`], if the job has gained its `--null` entries.

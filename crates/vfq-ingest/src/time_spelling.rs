@@ -54,6 +54,11 @@ pub(crate) struct SpellingRecorder {
 }
 
 impl TimeSpelling {
+    /// Whether the column has a mapped time that is hashed as text.
+    pub fn has_text_time(&self) -> bool {
+        self.kinds & TEXT_KINDS != 0
+    }
+
     /// Compares columns of two files, which were read with `options`.
     pub fn find_conflict(
         self,

@@ -1,7 +1,9 @@
 //! Gives a timestamp that names its own zone the date of the site's zone.
 
+use std::fmt::Write;
+
 use chrono::format::{Fixed, Item, Parsed, StrftimeItems};
-use chrono::{NaiveDate, NaiveTime, Timelike};
+use chrono::{DateTime, NaiveDate, NaiveTime, Timelike};
 use jiff::Timestamp;
 use jiff::tz::{Offset, TimeZone};
 
@@ -95,6 +97,18 @@ fn find_zone_field<'a>(text: &'a str, format: &str) -> Option<&'a str> {
     let index = items.clone().position(|item| item == Item::Fixed(Fixed::TimezoneName))?;
     let field = chrono::format::parse_and_remainder(&mut Parsed::new(), text, items.take(index));
     field.ok().filter(|field| !field.is_empty())
+}
+
+/// Whether the strftime `format` has no offset, and names a zone elsewhere than directly after its time.
+pub(crate) fn has_detached_zone(format: &str) -> bool {
+    let has_zone_name = |text: &str| UTC_NAMES.iter().any(|name| text.contains(name));
+    let mut sample = String::new();
+    write!(sample, "{}", DateTime::UNIX_EPOCH.format(format)).is_ok()
+        && has_zone_name(&sample)
+        && parse_format_fields(&sample, Some(format)).offset().is_none()
+        && !split_time(&sample)
+            .and_then(|(_, suffix)| suffix.split(char::is_numeric).next())
+            .is_some_and(has_zone_name)
 }
 
 /// Finds the first time of day such as `3:04:05 PM` in `text`, and returns it with what follows it.

@@ -16,7 +16,7 @@ use super::new_file::{NewFile, read_new_file};
 use super::prefix::{Prefix, has_unhashed_time};
 use super::selection::{MatchedRows, Selection};
 use super::{Declarations, EarlierLoad, FileLoad, History, LoadError, Refusal, Uncertainty};
-use crate::reading::ValueOptions;
+use crate::reading::{Reading, ValueOptions};
 use crate::row_hash::hash_rows;
 use crate::{FileColumns, IngestOptions, RepeatedRows};
 
@@ -81,16 +81,20 @@ pub async fn list_earlier_readings<H: History>(
     }
     let candidates = index.list_value_options(source).into_iter().flat_map(|recorded| {
         let candidates = recorded.map_or(&guesses[..], std::slice::from_ref);
-        candidates.iter().map(move |earlier| (recorded, earlier))
+        let unconverted = (recorded.filter(|recorded| recorded.has_detached_zone()))
+            .map(|earlier| (recorded, earlier.without_time_zone(), true));
+        candidates.iter().map(move |earlier| (recorded, earlier.clone(), false)).chain(unconverted)
     });
-    for (recorded, earlier) in candidates {
+    for (recorded, earlier, ignores_zone) in candidates {
         let fallbacks = earlier.list_fallbacks(current).into_iter();
         let fallbacks = Vec::from_iter(fallbacks.take_while(|fallback| fallback != current));
         if fallbacks.is_empty() {
             continue;
         }
-        let has_options =
-            |load: &EarlierLoad| load.get_reading().map(|own| &own.options) == recorded;
+        let has_options = |load: &EarlierLoad| {
+            load.get_reading().map(|own| &own.options) == recorded
+                && !(ignores_zone && load.get_reading().is_some_and(Reading::has_text_time))
+        };
         let loads = find_loads(history, source, has_options).await?;
         let has_conflict = |load: &EarlierLoad| load.find_conflict(&columns.reading).is_some();
         let conflicting_loads = find_loads(history, source, has_conflict).await?;

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use parquet::data_type::{Int32Type, Int64Type};
+use vfq_ingest::repeats::FileProfile;
 
 use crate::fingerprints::write_field;
 use crate::owner::MemoryOwner;
@@ -104,6 +105,48 @@ fn earlier_zone_applies_although_the_file_needs_a_new_option() {
     owner.assert_refusal(input, &format!("{ZONE} --null age=?"), CHANGED_OPTIONS);
     let field = "int64 service_date (TIMESTAMP(MILLIS,true))";
     owner.assert_refusal(write_field::<Int64Type>(field, 1_738_369_800_000), ZONE, CHANGED_OPTIONS);
+}
+
+#[test]
+fn row_matches_although_an_earlier_release_ignored_its_zone() {
+    // The profiles and hashes that commit b899c76 stored, with the written dates, for days 3 and 4.
+    let loads = [
+        (
+            SKIP,
+            "Mar DD 02:30:00 2025 UTC",
+            "%b%t%d%t%T%t%Y%t%Z",
+            "7666712d736f757263650600000200050400029185ecd5e2e2b680e401a990e39db7b5b187b901000101\
+            13416d65726963612f4c6f735f416e67656c657300011225622574256425742554257425592574255a00\
+            00000001000000dfe969159069b2c9719ac791f46350da38b810d8883b68e66db1f875ac50535b",
+            [10139687712668628319, 11804980558306340480],
+        ),
+        (
+            DATE_KEY,
+            "UTC 2025-03-DD 02:30",
+            "%Z%t%F%t%R",
+            "7666712d736f7572636506000002000501a799eea3e4a681ab77029185ecd5e2e2b680e401ea9abd9bd6\
+            c7e1e5bb0100010113416d65726963612f4c6f735f416e67656c657300010a255a257425462574255200\
+            000000010001a5cde9b6fab784c6b80101000fae48c1005e02b97252eba200e3997e09b000d8ae455aea\
+            91a2acd66fe8e43b",
+            [17342364391804289025, 3210964453357700171],
+        ),
+    ];
+    for (mode, time, format, summary, hashes) in loads {
+        let format_days = |days: Range<usize>| {
+            let rows = days
+                .map(|day| format!("{};{}\n", day + 3, time.replace("DD", &format!("{day:02}"))));
+            format!("age;service_date\n{}", String::from_iter(rows))
+        };
+        let flags = format!("{mode} --date-format {format}");
+        let mut owner = MemoryOwner::with_file(format_days(3..5), &flags);
+        let profile = FileProfile::decode(&hex::decode(summary).unwrap()).unwrap();
+        (owner.loads[0].0.profile, owner.batches[0].2) = (Some(profile), hashes.into());
+        let flags = format!("{flags} {ZONE}");
+        owner.assert_refusal(format_days(4..7), &flags, CHANGED_OPTIONS);
+        let skip_flags = format!("{flags} --changed-rows skip");
+        assert_eq!(owner.load_file(format_days(4..7), &skip_flags), Ok(2));
+        assert_eq!(owner.load_file(format_days(5..9), &flags), Ok(2));
+    }
 }
 
 #[test]
