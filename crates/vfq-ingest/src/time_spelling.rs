@@ -122,7 +122,9 @@ impl SpellingRecorder {
 
     /// Adds the `field` of a mapped date that has a time of day and is hashed as text.
     pub fn add_date_text(&self, field: &[u8]) {
-        if has_iso_date(field) || !has_nonzero_digit(field) {
+        let is_iso_time =
+            has_iso_date(field) && matches!(field[11..], [_, b':', ..] | [_, _, b':', ..]);
+        if is_iso_time || !has_nonzero_digit(field) {
             return self.add_text(field, false);
         }
         let kind = match memchr::memchr_iter(b':', field).count() {

@@ -443,17 +443,14 @@ fn known_issue_export_that_omits_zero_seconds_needs_no_code() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a time without colons adds its row again")]
-fn known_issue_time_matches_after_it_loses_its_colons() {
-    let mut owner = MemoryOwner::with_file(format_hours(12..84, "Z"), SKIP);
-    let input = format_hours(36..108, "+0000").replace(':', "");
-    let mut flags = format!("{SKIP} {ZONE} --date-format %FT%H%M%S%z");
-    let result = owner.load_file(&input, &flags).or_else(|_| {
-        flags = owner.add_code(&input, &flags, "skip");
-        owner.load_file(&input, &flags)
-    });
-    assert!(
-        matches!(result, Ok(24) | Err(_)),
-        "known issue: a time without colons adds its row again"
-    );
+fn time_matches_after_it_loses_its_colons() {
+    for (zone, code_count) in [("", 1), (ZONE, 2)] {
+        let mut owner = MemoryOwner::with_file(format_hours(12..84, "Z"), SKIP);
+        let input = format_hours(36..108, "+0000").replace(':', "");
+        let mut flags = format!("{SKIP} {zone} --date-format %FT%H%M%S%z");
+        for _ in 0..code_count {
+            flags = owner.add_code(&input, &flags, "skip");
+        }
+        assert_eq!(owner.load_file(&input, &flags), Ok(24));
+    }
 }
