@@ -12,6 +12,5 @@ Model testers of the fixes to ingest found these. No stored hash or format has c
 
 - **Cost:** After such a change, a new record with the values of a stored row that the file lacks needs a code, and each load makes more passes
   (not measured). Restoring a load that an earlier release doubled in this way needs the code that adds rows.
-- **Open:** A change that keeps the kind (`known_issue_mapped_non_iso_time_matches_without_its_leading_zeros`) needs hashes by value, and so a third
-  fingerprint version. A local midnight has no kind (`known_issue_mapped_midnight_matches_after_it_gains_its_z`). Neither fix was tried.
-  Loads of `b899c76` lack the new kinds.
+- **Open:** Loads of `b899c76` lack the new kinds.
+- **Since then:** [Leading zeros](bug-leading-zeros-double-rows.md) and [local midnights](bug-midnight-with-z-doubles-rows.md) are found too.

@@ -18,14 +18,15 @@ use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 use crate::error::Position;
 use crate::field::Field;
 use crate::key_text::{
-    SPELLING_COUNT, canonicalize_content, canonicalize_text, canonicalize_time, count_shift_days,
-    has_zone, is_unformatted_range, simplify_literal, visit_spellings,
+    PADDING_COUNT, SPELLING_COUNT, canonicalize_content, canonicalize_text, canonicalize_time,
+    count_shift_days, has_zone, is_unformatted_range, simplify_literal, visit_paddings,
+    visit_spellings,
 };
 use crate::mapping::normalize_name;
 use crate::notation::Notation;
 use crate::number::is_scientific_integer;
 use crate::row_hash::hash_rows;
-use crate::time_spelling::SpellingRecorder;
+use crate::time_spelling::{SpellingRecorder, has_iso_time};
 use crate::time_zone::SiteZone;
 use crate::value::is_null_marker;
 
@@ -65,6 +66,8 @@ pub struct SourceBatch {
     /// The bits under [`SPELLING_MASK`] that each row's name inverts in its stored field hash. Empty
     /// if no row has a name.
     pub(crate) row_name_hashes: Vec<u64>,
+    /// For each of [`visit_paddings`] that changes any row, what `field_hashes` would be with it.
+    pub(crate) padded_field_hashes: BTreeMap<usize, Vec<u64>>,
     /// `fingerprints` and `field_hashes` in [`FingerprintVersion::V1`], unless they are the same.
     pub(crate) hashes_v1: Option<[Vec<u64>; 2]>,
     /// What `hashes_v1` would be if the file had canonical JSON and Parquet timestamps in
@@ -141,6 +144,9 @@ pub(crate) struct FieldSums {
     unmapped_v1: u64,
     /// What `unmapped` would gain with [`simplify_literal`].
     literal_terms: u64,
+    /// What `unmapped` would gain if the mapped times that it covers as text had each of
+    /// [`visit_paddings`].
+    padding_terms: [u64; PADDING_COUNT],
     /// The sum for [`SourceBatch::respelled_hashes_v1`].
     respelled_v1: u64,
     /// The result of [`crate::row_names::hash_row_name`].
@@ -291,16 +297,16 @@ impl FingerprintKey {
         sums: &[FieldSums],
         key_attributes: Option<&KeyAttributes>,
     ) -> SourceBatch {
-        let [fingerprints, mut field_hashes] = self.hash_fields(&rows, sums, |sums| sums.unmapped);
-        if sums.iter().any(|sums| sums.literal_terms != 0) {
-            let rows = (&mut field_hashes, sums, hash_rows(&rows, &[SERVICE_DATE].into()));
-            let rows = rows.into_par_iter().filter(|(_, sums, _)| sums.literal_terms != 0);
-            rows.for_each(|(hash, sums, date_hash)| {
-                let simplified_sum = sums.unmapped.wrapping_add(sums.literal_terms);
-                *hash =
-                    self.hash_words([date_hash, simplified_sum]) ^ (*hash & SPELLING_MASK).max(1);
-            });
-        }
+        let [fingerprints, field_hashes] = self.hash_contents(&rows, sums, |sums| sums.unmapped);
+        let padded_field_hashes = (0..PADDING_COUNT)
+            .filter(|&index| sums.iter().any(|sums| sums.padding_terms[index] != 0))
+            .map(|index| {
+                let get_sum =
+                    |sums: &FieldSums| sums.unmapped.wrapping_add(sums.padding_terms[index]);
+                let [_, field_hashes] = self.hash_contents(&rows, sums, get_sum);
+                (index, field_hashes)
+            })
+            .collect();
         let hashes_v1 = (sums.iter().any(|sums| sums.unmapped_v1 != sums.unmapped))
             .then(|| self.hash_fields(&rows, sums, |sums| sums.unmapped_v1));
         let respelled_hashes_v1 = (sums.iter().any(|sums| sums.respelled_v1 != sums.unmapped_v1))
@@ -311,6 +317,7 @@ impl FingerprintKey {
             positions,
             fingerprints,
             field_hashes,
+            padded_field_hashes,
             hashes_v1,
             respelled_hashes_v1,
             ..SourceBatch::default()
@@ -399,6 +406,26 @@ impl FingerprintKey {
             .then(|| [false, true].map(hash_keys))
     }
 
+    /// Like [`Self::hash_fields`], with the bits under [`SPELLING_MASK`] of [`FingerprintVersion::V2`].
+    fn hash_contents(
+        &self,
+        rows: &RowBatch,
+        sums: &[FieldSums],
+        get_sum: impl Fn(&FieldSums) -> u64 + Sync,
+    ) -> [Vec<u64>; 2] {
+        let [fingerprints, mut field_hashes] = self.hash_fields(rows, sums, &get_sum);
+        if sums.iter().any(|sums| sums.literal_terms != 0) {
+            let rows = (&mut field_hashes, sums, hash_rows(rows, &[SERVICE_DATE].into()));
+            let rows = rows.into_par_iter().filter(|(_, sums, _)| sums.literal_terms != 0);
+            rows.for_each(|(hash, sums, date_hash)| {
+                let simplified_sum = get_sum(sums).wrapping_add(sums.literal_terms);
+                *hash =
+                    self.hash_words([date_hash, simplified_sum]) ^ (*hash & SPELLING_MASK).max(1);
+            });
+        }
+        [fingerprints, field_hashes]
+    }
+
     /// Returns the fingerprints and the field hashes of `rows`, with the sums that `get_sum` selects.
     fn hash_fields(
         &self,
@@ -482,11 +509,18 @@ impl FieldHasher {
             let change = self.hash_field(&literal).wrapping_sub(term);
             sums.literal_terms = sums.literal_terms.wrapping_add(change);
         }
-        sums.unmapped = sums.unmapped.wrapping_add(match term {
+        let value_term = match term {
             0 => 0,
             _ if self.has_binary_values => self.hash_value(decode_field().as_ref(), None),
             _ => self.hash_value(content, Some(term)),
-        });
+        };
+        sums.unmapped = sums.unmapped.wrapping_add(value_term);
+        if self.is_date && term != 0 && value_term == term && !has_iso_time(content) {
+            visit_paddings(content, |index, text| {
+                let sum = &mut sums.padding_terms[index];
+                *sum = sum.wrapping_add(self.hash_field(text).wrapping_sub(term));
+            });
+        }
         if let Some(column) = &self.key_column {
             let written_term = sums.key_by_spelling.sum.wrapping_sub(earlier_sum);
             self.add_key_value(sums, column, decode_field().as_ref(), written_term);

@@ -18,6 +18,8 @@ const UUID_GROUP_SIZES: [usize; 5] = [8, 4, 4, 4, 12];
 const TIME_SUFFIXES: [&str; 4] = ["", ".000", "Z", ".000Z"];
 /// Each time suffix and whole minutes with two separators, and two spellings of other texts.
 pub(crate) const SPELLING_COUNT: usize = 2 * (TIME_SUFFIXES.len() + 1) + 2;
+/// The date and the hour of a timestamp, each with and without leading zeros.
+pub(crate) const PADDING_COUNT: usize = 4;
 
 /// Returns the canonical text of an unmapped `field`. Only UUIDs and ISO timestamps change.
 #[inline]
@@ -183,6 +185,31 @@ pub(crate) fn visit_spellings(
         let escaped = String::from_iter(text.encode_utf16().map(escape_unit));
         visit(SPELLING_COUNT - 2, escaped.as_bytes());
         visit(SPELLING_COUNT - 1, escaped.replace('/', "\\/").as_bytes());
+    }
+}
+
+/// Passes the timestamp `field` to `visit` in each combination of leading zeros, with an index below
+/// [`PADDING_COUNT`]. Only numbers of one or two digits before the first colon change.
+pub(crate) fn visit_paddings(field: &[u8], mut visit: impl FnMut(usize, &[u8])) {
+    let Some(hour_end) = memchr::memchr(b':', field) else { return };
+    let (start, suffix) = field.split_at(hour_end);
+    let mut spelling = Vec::with_capacity(2 * field.len());
+    for index in 0..PADDING_COUNT {
+        let mut parts = start
+            .chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit())
+            .peekable();
+        spelling.clear();
+        while let Some(part) = parts.next() {
+            let is_hour = parts.peek().is_none();
+            let is_padded = index >> usize::from(is_hour) & 1 == 1;
+            match *part {
+                [digit @ b'0'..=b'9'] if is_padded => spelling.extend([b'0', digit]),
+                [b'0', digit] if !is_padded => spelling.push(digit),
+                _ => spelling.extend(part),
+            }
+        }
+        spelling.extend(suffix);
+        visit(index, &spelling);
     }
 }
 

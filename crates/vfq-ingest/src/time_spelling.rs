@@ -122,9 +122,7 @@ impl SpellingRecorder {
 
     /// Adds the `field` of a mapped date that has a time of day and is hashed as text.
     pub fn add_date_text(&self, field: &[u8]) {
-        let is_iso_time =
-            has_iso_date(field) && matches!(field[11..], [_, b':', ..] | [_, _, b':', ..]);
-        if is_iso_time || !has_nonzero_digit(field) {
+        if has_iso_time(field) || !has_nonzero_digit(field) {
             return self.add_text(field, false);
         }
         let kind = match memchr::memchr_iter(b':', field).count() {
@@ -170,6 +168,11 @@ impl SpellingRecorder {
             self.kinds.fetch_or(kinds, Ordering::Relaxed);
         }
     }
+}
+
+/// Whether `field` has an ISO date, followed by a time with a colon.
+pub(crate) fn has_iso_time(field: &[u8]) -> bool {
+    has_iso_date(field) && matches!(field["2024-12-31T".len()..], [_, b':', ..] | [_, _, b':', ..])
 }
 
 fn has_iso_date(field: &[u8]) -> bool {

@@ -9,7 +9,8 @@ use super::index::{HistoryIndex, Scope};
 use super::new_file::NewFile;
 use super::profile::{Layout, StoredHash};
 use super::{EarlierLoad, Evidence, FileLoad, LoadError, Refusal};
-use crate::fingerprint::SPELLING_MASK;
+use crate::fingerprint::{FingerprintVersion, SPELLING_MASK};
+use crate::key_text::PADDING_COUNT;
 use crate::row_hash::hash_rows;
 use crate::{Position, SourceBatch};
 
@@ -46,9 +47,17 @@ pub async fn check_overlap<L: FileLoad>(
             layout.has_unmapped_columns(&file.columns)
                 && earlier.find_conflict(&file.columns.reading).is_none()
         };
-        let (comparable, other) = candidates.partition(has_comparable_fields);
-        for (candidates, field_mask) in [(comparable, !SPELLING_MASK), (other, 0)] {
-            let overlap = find_equal_load(load, file, layout, candidates, field_mask).await?;
+        let (comparable, other): (Vec<_>, _) = candidates.partition(has_comparable_fields);
+        let has_paddings = file.columns.reading.has_text_time()
+            && layout.get_fingerprint_version() == FingerprintVersion::V2;
+        let paddings = (0..PADDING_COUNT)
+            .filter(|_| has_paddings)
+            .map(|index| (&comparable, !SPELLING_MASK, Some(index)));
+        for (candidates, field_mask, padding_index) in
+            [(&comparable, !SPELLING_MASK, None), (&other, 0, None)].into_iter().chain(paddings)
+        {
+            let overlap =
+                find_equal_load(load, file, layout, candidates, field_mask, padding_index).await?;
             if let Some((earlier, row_count)) = overlap {
                 let (latest_stored_row, file_name) = (earlier.rows.start, earlier.name);
                 let evidence = Evidence { row_count, first_position, latest_stored_row, file_name };
@@ -81,13 +90,14 @@ async fn read_first_new_row<L: FileLoad>(
 }
 
 /// Returns the first of `candidates`, which have `layout`, that overlaps `file`, and the number of
-/// equal rows. Field hashes are compared under `field_mask`.
+/// equal rows. Field hashes are compared under `field_mask`, in any padding with `padding_index`.
 async fn find_equal_load<L: FileLoad>(
     load: &mut L,
     file: &NewFile,
     layout: &Layout,
-    candidates: Vec<EarlierLoad>,
+    candidates: &[EarlierLoad],
     field_mask: u64,
+    padding_index: Option<usize>,
 ) -> Result<Option<(EarlierLoad, usize)>, L::Error> {
     if candidates.is_empty() {
         return Ok(None);
@@ -98,7 +108,9 @@ async fn find_equal_load<L: FileLoad>(
     };
     let (mut file_hashes, version) = (Vec::new(), layout.get_fingerprint_version());
     let scanning = load.scan_file(|batch| {
-        file_hashes.extend(hash_with_fields(&batch.rows, batch.get_field_hashes(version)));
+        let padded = padding_index.and_then(|index| batch.padded_field_hashes.get(&index));
+        let field_hashes = padded.map_or(batch.get_field_hashes(version), Vec::as_slice);
+        file_hashes.extend(hash_with_fields(&batch.rows, field_hashes));
     });
     scanning.await?;
     let (new_hashes, schema) = (&file_hashes[file.prefix_row_count..], load.attributes().to_vec());
@@ -136,7 +148,7 @@ async fn find_equal_load<L: FileLoad>(
         {
             let equal_count = count_equal_rows(earlier.rows.start, row_count).await?;
             if equal_count >= min_equal_count {
-                return Ok(Some((earlier, equal_count)));
+                return Ok(Some((earlier.clone(), equal_count)));
             }
         }
     }

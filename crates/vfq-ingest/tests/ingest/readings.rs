@@ -320,10 +320,49 @@ fn mapped_time_matches_in_a_non_iso_spelling_without_a_key() {
 }
 
 #[test]
+fn mapped_non_iso_time_matches_without_its_leading_zeros() {
+    let flags = format!("{SKIP} --date-order month-first");
+    let times = ["03/04/2025 09:05", "3/4/2025 9:05", "03/04/2025 9:05", "3/4/2025 09:05"];
+    for earlier in times {
+        for time in times {
+            let mut owner = MemoryOwner::with_file(format_row("service_date", earlier), &flags);
+            assert_eq!(owner.load_file(format_row("service_date", time), &flags), Ok(0));
+            let input = format!("age;service_date\n7;3/4/2025 9:50\n7;{time}\n7;{time}\n");
+            assert_eq!(owner.load_file(input, &flags), Ok(2));
+        }
+    }
+}
+
+#[test]
+fn named_row_matches_although_its_time_lost_its_leading_zeros() {
+    let mut owner = MemoryOwner::with_file(",service_date\nA7,03/21/2025 09:30\n", SKIP);
+    assert_eq!(owner.load_file(",service_date\nA7,3/21/2025 9:30\n", SKIP), Ok(0));
+}
+
+#[test]
+fn respelled_number_is_uncertain_although_its_time_lost_its_leading_zeros() {
+    let mut owner = MemoryOwner::with_file("service_date,fee\n03/21/2025 09:30,12.50\n", SKIP);
+    let input = "service_date,fee\n3/21/2025 9:30,12.5\n";
+    owner.assert_refusal(input, SKIP, &["only in the spelling"]);
+}
+
+#[test]
+fn keep_adds_no_grown_file_whose_times_lost_their_leading_zeros() {
+    let (earlier, flags) =
+        ("service_date\n03/21/2025 09:30\n03/22/2025 10:30\n", "--repeated-rows keep");
+    let input = "service_date\n3/21/2025 9:30\n3/22/2025 10:30\n3/23/2025 8:30\n";
+    MemoryOwner::with_file(earlier, flags).assert_refusal(
+        input,
+        flags,
+        &["versions of one export"],
+    );
+}
+
+#[test]
 #[should_panic(expected = "known issue: without a key, a mapped non-ISO time is compared as text")]
-fn known_issue_mapped_non_iso_time_matches_without_its_leading_zeros() {
+fn known_issue_mapped_non_iso_time_matches_with_other_separators() {
     let [earlier, input] =
-        ["03/21/2025 09:30", "3/21/2025 9:30"].map(|time| format_row("service_date", time));
+        ["03-21-2025 09:30", "03/21/2025 09:30"].map(|time| format_row("service_date", time));
     let result = MemoryOwner::with_file(earlier, SKIP).load_file(input, SKIP);
     assert_ne!(
         result,

@@ -4,6 +4,7 @@ mod fetch;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::iter::once;
 
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
@@ -203,9 +204,16 @@ impl<'a> Comparison<'a> {
         let detail_hashes =
             compute_details(batch.get_fingerprints(version), batch.get_field_hashes(version));
         let requires_detail = (pass, self.method) == (Pass::Exact, Method::Values);
-        let canonical_details = (batch.respelled_hashes_v1.as_ref())
-            .filter(|_| requires_detail && version == FingerprintVersion::V1)
-            .map(|[fingerprints, field_hashes]| compute_details(fingerprints, field_hashes));
+        // The details of the same rows in other spellings.
+        let other_details: Vec<_> = match version {
+            _ if !requires_detail => Vec::new(),
+            FingerprintVersion::V1 => (batch.respelled_hashes_v1.iter())
+                .map(|[fingerprints, field_hashes]| compute_details(fingerprints, field_hashes))
+                .collect(),
+            FingerprintVersion::V2 => (batch.padded_field_hashes.values())
+                .map(|field_hashes| compute_details(&batch.fingerprints, field_hashes))
+                .collect(),
+        };
         let start_indexes = self.stored_rows.find_start_indexes(&lookup_hashes);
         if (pass, self.method) == (Pass::Exact, Method::Fields) {
             // A stored row that the file also has unchanged is not corrected by it.
@@ -225,25 +233,26 @@ impl<'a> Comparison<'a> {
             && matches!(self.layout.stored_hash, StoredHash::Key { .. });
         let match_row = |&index: &usize| {
             let (lookup_hash, detail_hash) = (lookup_hashes[index], detail_hashes[index]);
-            let required_detail = requires_detail.then_some(detail_hash);
-            let mut take_row =
-                |detail| self.stored_rows.take_row(start_indexes[index], lookup_hash, detail);
-            let row = take_row(required_detail)
-                .or_else(|| take_row(Some(canonical_details.as_ref()?[index])));
+            let start_index = start_indexes[index];
+            let mut details =
+                once(detail_hash).chain(other_details.iter().map(|details| details[index]));
+            let row = details.clone().find_map(|detail| {
+                self.stored_rows.take_row(
+                    start_index,
+                    lookup_hash,
+                    requires_detail.then_some(detail),
+                )
+            });
             if row.is_none() && requires_detail && version == FingerprintVersion::V2 {
                 if is_verbatim {
-                    self.has_respelled_rows |= self.stored_rows.has_respelled_row(
-                        start_indexes[index],
-                        lookup_hash,
-                        detail_hash,
-                    );
+                    self.has_respelled_rows |= details.any(|detail| {
+                        self.stored_rows.has_respelled_row(start_index, lookup_hash, detail)
+                    });
                     return None;
                 }
-                let row = self.stored_rows.take_respelled_row(
-                    start_indexes[index],
-                    lookup_hash,
-                    detail_hash,
-                )?;
+                let row = details.find_map(|detail| {
+                    self.stored_rows.take_respelled_row(start_index, lookup_hash, detail)
+                })?;
                 return Some((index, MatchKind::RespelledFields, row.row_index));
             }
             let row = row?;
