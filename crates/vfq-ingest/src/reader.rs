@@ -24,6 +24,7 @@ use crate::notice::{Notice, Notices};
 use crate::options::TotalsRows;
 use crate::reading::{Reading, ValueOptions};
 use crate::row_hash::mix_bits;
+use crate::time_spelling::TimeSpelling;
 use crate::totals::{FieldRole, LabelKind, LabeledRow, TotalsChecker};
 use crate::value::ValueParser;
 use crate::{Delimiter, IngestOptions};
@@ -83,6 +84,8 @@ pub struct FileColumns {
     pub(crate) has_varying_fields: bool,
     pub(crate) key: Option<KeyColumns>,
     pub(crate) reading: Reading,
+    /// The mapped dates that identify records and have a written midnight.
+    pub(crate) midnight_columns: BTreeSet<TimeSpelling>,
 }
 
 /// Hashes of the columns of a declared key.
@@ -175,6 +178,7 @@ impl<'a> RowReader<'a> {
             has_varying_fields: !unmapped_names.is_empty() && (min_sum < max_sum || row_count == 1),
             unmapped_names_hash: hash_names(unmapped_names),
             key,
+            midnight_columns: self.mapping.time_spellings.list_midnight_columns(),
             reading: Reading {
                 options: self
                     .value_options

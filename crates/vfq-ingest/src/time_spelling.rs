@@ -2,7 +2,7 @@
 //! their kinds are comparable.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
@@ -43,12 +43,20 @@ pub(crate) enum SpellingConflict {
 
 /// Collects the [`TimeSpelling`] of each column of one file. Clones share their state.
 #[derive(Clone, Default)]
-pub(crate) struct SpellingCollector(Arc<Mutex<BTreeMap<u64, Arc<AtomicU8>>>>);
+pub(crate) struct SpellingCollector(Arc<Mutex<BTreeMap<u64, Arc<ColumnState>>>>);
+
+/// What the fields of one column have had so far.
+#[derive(Default)]
+struct ColumnState {
+    kinds: AtomicU8,
+    /// Whether a mapped date is hashed by value and written with the time 00:00.
+    has_midnight: AtomicBool,
+}
 
 /// Adds the fields of one column to a [`SpellingCollector`].
 #[derive(Clone)]
 pub(crate) struct SpellingRecorder {
-    kinds: Arc<AtomicU8>,
+    state: Arc<ColumnState>,
     /// Whether the column's type has local times, although their text ends with `Z`.
     pub has_local_type: bool,
 }
@@ -57,6 +65,13 @@ impl TimeSpelling {
     /// Whether the column has a mapped time that is hashed as text.
     pub fn has_text_time(&self) -> bool {
         self.kinds & TEXT_KINDS != 0
+    }
+
+    /// Whether this column has times in UTC either here or in `others`, and no kind on the other side.
+    pub fn has_unpaired_utc_time(self, others: &BTreeSet<Self>) -> bool {
+        let other = others.iter().find(|other| other.name_hash == self.name_hash);
+        let other_kinds = other.map_or(0, |other| other.kinds);
+        self.kinds.min(other_kinds) == 0 && (self.kinds | other_kinds) & UTC != 0
     }
 
     /// Compares columns of two files, which were read with `options`.
@@ -88,19 +103,29 @@ impl SpellingCollector {
     pub fn create_recorder(&self, name_hash: u64) -> SpellingRecorder {
         let mut columns = self.0.lock().expect("no thread panics with the lock");
         SpellingRecorder {
-            kinds: columns.entry(name_hash).or_default().clone(),
+            state: columns.entry(name_hash).or_default().clone(),
             has_local_type: false,
         }
     }
 
     /// Returns the columns that have a timestamp so far.
     pub fn list_spellings(&self) -> BTreeSet<TimeSpelling> {
+        self.select_columns(|state| state.kinds.load(Ordering::Relaxed) != 0)
+    }
+
+    /// Returns the mapped dates that have a written midnight so far, even if they have no kind.
+    pub fn list_midnight_columns(&self) -> BTreeSet<TimeSpelling> {
+        self.select_columns(|state| state.has_midnight.load(Ordering::Relaxed))
+    }
+
+    fn select_columns(&self, predicate: impl Fn(&ColumnState) -> bool) -> BTreeSet<TimeSpelling> {
         let columns = self.0.lock().expect("no thread panics with the lock");
-        let spellings = columns.iter().map(|(&name_hash, kinds)| TimeSpelling {
+        let columns = columns.iter().filter(|(_, state)| predicate(state));
+        let spellings = columns.map(|(&name_hash, state)| TimeSpelling {
             name_hash,
-            kinds: kinds.load(Ordering::Relaxed),
+            kinds: state.kinds.load(Ordering::Relaxed),
         });
-        spellings.filter(|spelling| spelling.kinds != 0).collect()
+        spellings.collect()
     }
 }
 
@@ -136,7 +161,11 @@ impl SpellingRecorder {
 
     /// Adds the `field` of a mapped date that is hashed by value, as a bare date if `is_bare_date`.
     pub fn add_date_value(&self, field: &[u8], is_bare_date: bool) {
-        self.add_kinds(match self.classify_time(field) {
+        let time = self.classify_time(field);
+        if matches!(time, Some((_, true))) && !self.state.has_midnight.load(Ordering::Relaxed) {
+            self.state.has_midnight.store(true, Ordering::Relaxed);
+        }
+        self.add_kinds(match time {
             Some((kind @ (UTC | OFFSET), _)) if is_bare_date => kind | ZONED_MIDNIGHT,
             Some((kind, _)) if !is_bare_date => kind,
             _ => 0,
@@ -164,8 +193,8 @@ impl SpellingRecorder {
 
     fn add_kinds(&self, kinds: u8) {
         // A write for every field would move the cache line between threads.
-        if kinds & !self.kinds.load(Ordering::Relaxed) != 0 {
-            self.kinds.fetch_or(kinds, Ordering::Relaxed);
+        if kinds & !self.state.kinds.load(Ordering::Relaxed) != 0 {
+            self.state.kinds.fetch_or(kinds, Ordering::Relaxed);
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Compares a file with the loads that had another kind of timestamp. Their hashes prove nothing, so
 //! the user decides about each match.
 
+use rustc_hash::FxHashSet;
+
 use super::comparison::{Comparison, Pass};
 use super::index::HistoryIndex;
 use super::new_file::read_new_file;
@@ -8,6 +10,7 @@ use super::prefix::Prefix;
 use super::readings::{EarlierReading, find_exact_matches, find_loads, match_selected_rows};
 use super::selection::{MatchedRows, Selection};
 use super::{Declarations, EarlierLoad, FileLoad, LoadError, Uncertainty};
+use crate::reading::Reading;
 use crate::time_spelling::SpellingConflict;
 use crate::{FileColumns, IngestOptions};
 
@@ -23,8 +26,20 @@ pub async fn check_time_spellings<L: FileLoad>(
 ) -> Result<(), LoadError<L::Error>> {
     let (options, own) = (declarations.options, &columns.reading);
     let source = options.get_source();
-    if (index.list_value_options(source).into_iter().flatten())
-        .all(|recorded| own.find_conflict(index.list_time_spellings(source), recorded).is_none())
+    // A midnight without an offset has no kind, and so no conflict, but a `Z` can move its date.
+    let has_unpaired_midnight = |earlier: &EarlierLoad| {
+        earlier.get_reading().is_some_and(|Reading { time_spellings, .. }| {
+            columns.midnight_columns.iter().any(|own| own.has_unpaired_utc_time(time_spellings))
+        })
+    };
+    let mut utc_loads = match own.options.has_local_zone() && !columns.midnight_columns.is_empty() {
+        true => find_loads(load, source, has_unpaired_midnight).await?,
+        false => FxHashSet::default(),
+    };
+    if utc_loads.is_empty()
+        && (index.list_value_options(source).into_iter().flatten()).all(|recorded| {
+            own.find_conflict(index.list_time_spellings(source), recorded).is_none()
+        })
     {
         return Ok(());
     }
@@ -32,17 +47,18 @@ pub async fn check_time_spellings<L: FileLoad>(
     let has_other_zone =
         |earlier: &EarlierLoad| earlier.find_conflict(own) == Some(SpellingConflict::FalseMatch);
     let zone_loads = find_loads(load, source, has_other_zone).await?;
+    utc_loads.extend(&zone_loads);
 
     // The rows that are repeats if the times without an offset are in UTC.
     let (mut utc_rows, mut is_shifted) = (Vec::new(), vec![false; selection.is_omitted.len()]);
-    if own.options.has_local_zone() && !zone_loads.is_empty() {
+    if own.options.has_local_zone() && !utc_loads.is_empty() {
         // Such a time is stored with its written date, and with its local date if it has a `Z`.
         for options in [
             IngestOptions { time_zone: Some("UTC".into()), ..options.clone() },
             IngestOptions { assumes_utc: true, ..options.clone() },
         ] {
             let reading = EarlierReading {
-                loads: zone_loads.clone(),
+                loads: utc_loads.clone(),
                 fallbacks: vec![options],
                 has_other_timestamps: false,
             };

@@ -298,13 +298,34 @@ fn mapped_utc_time_matches_after_it_gains_or_loses_its_z() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a midnight that gains its Z has another date")]
-fn known_issue_mapped_midnight_matches_after_it_gains_its_z() {
+fn mapped_midnight_matches_after_it_gains_its_z() {
+    let format_days = |days: Range<usize>, suffix: &str| {
+        let rows = days.map(|day| format!("P{day},2025-03-{day:02}T00:00:00{suffix}\n"));
+        format!("patient,service_date\n{}", String::from_iter(rows))
+    };
+    for flags in list_job_flags().map(|flags| format!("{flags} --changed-rows skip")) {
+        for [earlier_suffix, suffix] in [["", "Z"], ["Z", ""]] {
+            let mut owner = MemoryOwner::with_file(format_days(1..10, earlier_suffix), &flags);
+            let input = format_days(5..12, suffix);
+            // A key finds the dates that a zone has shifted without a code.
+            let flags = match flags.contains(SKIP) || suffix.is_empty() {
+                true => owner.add_code(&input, &flags, "skip"),
+                false => flags.clone(),
+            };
+            assert_eq!(owner.load_file(input, &flags), Ok(2), "{flags}, {suffix:?}");
+            assert_eq!(owner.load_file(format_days(10..15, suffix), &flags), Ok(3));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a bare date is not read as a midnight in UTC")]
+fn known_issue_utc_midnight_matches_its_bare_date() {
     let flags = format!("{SKIP} {ZONE}");
     let [earlier, input] =
-        ["", "Z"].map(|suffix| format_row("service_date", &format!("2025-03-01T00:00:00{suffix}")));
+        ["2025-03-01T00:00:00Z", "2025-03-01"].map(|date| format_row("service_date", date));
     let result = MemoryOwner::with_file(earlier, &flags).load_file(input, &flags);
-    assert_ne!(result, Ok(1), "known issue: a midnight that gains its Z has another date");
+    assert_ne!(result, Ok(1), "known issue: a bare date is not read as a midnight in UTC");
 }
 
 #[test]
