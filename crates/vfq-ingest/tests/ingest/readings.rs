@@ -25,6 +25,12 @@ fn format_row(column: &str, value: &str) -> String {
     format!("age;{column}\n7;{value}\n")
 }
 
+/// Returns the result of loading a stored row again, with the second of its date's `spellings`.
+fn load_respelled_row(spellings: [&str; 2], flags: &str) -> Result<u64, String> {
+    let [earlier, input] = spellings.map(|time| format_row("service_date", time));
+    MemoryOwner::with_file(earlier, flags).load_file(input, flags)
+}
+
 /// Asserts that a row is refused, until a code skips it, if its date changes between `spellings`.
 #[track_caller]
 fn assert_uncertain_repeat(spellings: [&str; 2], flags: &str) {
@@ -321,10 +327,8 @@ fn mapped_midnight_matches_after_it_gains_its_z() {
 #[test]
 #[should_panic(expected = "known issue: a bare date is not read as a midnight in UTC")]
 fn known_issue_utc_midnight_matches_its_bare_date() {
-    let flags = format!("{SKIP} {ZONE}");
-    let [earlier, input] =
-        ["2025-03-01T00:00:00Z", "2025-03-01"].map(|date| format_row("service_date", date));
-    let result = MemoryOwner::with_file(earlier, &flags).load_file(input, &flags);
+    let result =
+        load_respelled_row(["2025-03-01T00:00:00Z", "2025-03-01"], &format!("{SKIP} {ZONE}"));
     assert_ne!(result, Ok(1), "known issue: a bare date is not read as a midnight in UTC");
 }
 
@@ -382,14 +386,26 @@ fn keep_adds_no_grown_file_whose_times_lost_their_leading_zeros() {
 #[test]
 #[should_panic(expected = "known issue: without a key, a mapped non-ISO time is compared as text")]
 fn known_issue_mapped_non_iso_time_matches_with_other_separators() {
-    let [earlier, input] =
-        ["03-21-2025 09:30", "03/21/2025 09:30"].map(|time| format_row("service_date", time));
-    let result = MemoryOwner::with_file(earlier, SKIP).load_file(input, SKIP);
+    let result = load_respelled_row(["03-21-2025 09:30", "03/21/2025 09:30"], SKIP);
     assert_ne!(
         result,
         Ok(1),
         "known issue: without a key, a mapped non-ISO time is compared as text"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the name of a zone is hashed as text")]
+fn known_issue_time_matches_after_it_loses_its_zone_name() {
+    let result = load_respelled_row(["2025-03-21 09:30:00 PDT", "2025-03-21 09:30:00"], DATE_KEY);
+    assert_ne!(result, Ok(1), "known issue: the name of a zone is hashed as text");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a truncated time is another key")]
+fn known_issue_key_matches_after_its_time_loses_its_seconds() {
+    let result = load_respelled_row(["03/21/2025 09:30:15", "03/21/2025 09:30"], DATE_KEY);
+    assert_ne!(result, Ok(1), "known issue: a truncated time is another key");
 }
 
 #[test]
