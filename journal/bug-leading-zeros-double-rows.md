@@ -7,6 +7,7 @@
   of `b899c76` too. `keep` seeks versions of the export in the same four spellings.
 - **Tests:** `mapped_non_iso_time_matches_without_its_leading_zeros`, `respelled_number_is_uncertain_although_its_time_lost_its_leading_zeros`,
   `keep_adds_no_grown_file_whose_times_lost_their_leading_zeros`.
-- **Cost:** Four more hashes for each such field. COST
+- **Cost:** Four more hashes for each such field. For a million such rows in test builds, two runs each on shared cores, a first load took
+  2.2 and 2.4 s of CPU instead of 1.1 s, and one that repeats half of them 14 and 17 s instead of 8 and 10 s.
 - **Open:** Other changes that keep the kind (`known_issue_mapped_non_iso_time_matches_with_other_separators`). Each further property
   multiplies the spellings, so only hashes by value can cover all, and those need a third fingerprint version.

@@ -11,5 +11,5 @@
   `skip_code_stays_valid_for_a_cumulative_file_in_descending_order`, `exact_match_is_certain_although_its_load_can_miss_matches`,
   `stored_row_matches_once_after_a_change_of_both_zone_and_spelling`.
 - **Cost:** A file with repeats takes about three more passes for each such comparison, if its source has loads with incomparable timestamps.
-- **Open, not attempted:** An unchanged export needs a keep code if its kinds of timestamp vary between files that share a day
+- **Open, after [a failed attempt](bug-open-changed-timestamps.md):** An unchanged export needs a keep code if its kinds of timestamp vary between files that share a day
   (`known_issue_export_that_omits_zero_seconds_needs_no_code`).

@@ -7,4 +7,4 @@
 - **Test:** `released_key_matches_after_the_job_gains_a_null`.
 - **Cost:** Every upgraded job with `--null` pays for that reading: 8.8 s instead of 5.7 s for a million rows (one run each on 5 shared cores).
 - **Open:** Other changes (`known_issue_released_key_matches_after_a_change_of_an_option`). A guess of the other date order would match
-  3 April with 4 March in every daily job that never changed.
+  3 April with 4 March in every daily job that never changed, as [an attempt](bug-open-changed-timestamps.md) confirmed.

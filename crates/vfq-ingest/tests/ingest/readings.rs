@@ -409,6 +409,23 @@ fn known_issue_key_matches_after_its_time_loses_its_seconds() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a time without an offset is compared as UTC")]
+fn known_issue_local_time_matches_its_instant_without_a_time_zone() {
+    let result = load_respelled_row(["2025-03-21 09:30:00", "2025-03-21T16:30:00Z"], SKIP);
+    assert_ne!(result, Ok(1), "known issue: a time without an offset is compared as UTC");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a key's hash depends on the text after its time")]
+fn known_issue_key_matches_after_its_year_moves_before_its_time() {
+    let earlier = format_row("service_date", "Mar 21 16:30:00 UTC 2025");
+    let flags = format!("{DATE_KEY} --date-format %b%t%d%t%T%t%Z%t%Y");
+    let result = MemoryOwner::with_file(earlier, &flags)
+        .load_file(format_row("service_date", "2025-03-21T16:30:00Z"), DATE_KEY);
+    assert_ne!(result, Ok(1), "known issue: a key's hash depends on the text after its time");
+}
+
+#[test]
 fn respelled_time_matches_under_the_earlier_time_zone() {
     let mut owner = MemoryOwner::with_file(format_instants(0..20), SKIP);
     let input = format_instants(10..30).replace("T00:30:00Z", "_0030+0000");
