@@ -307,7 +307,9 @@ impl FingerprintKey {
                 (index, field_hashes)
             })
             .collect();
-        let hashes_v1 = (sums.iter().any(|sums| sums.unmapped_v1 != sums.unmapped))
+        let differs_in_v1 =
+            |sums: &FieldSums| sums.unmapped_v1 != sums.unmapped || sums.literal_terms != 0;
+        let hashes_v1 = (sums.iter().any(differs_in_v1))
             .then(|| self.hash_fields(&rows, sums, |sums| sums.unmapped_v1));
         let respelled_hashes_v1 = (sums.iter().any(|sums| sums.respelled_v1 != sums.unmapped_v1))
             .then(|| self.hash_fields(&rows, sums, |sums| sums.respelled_v1));

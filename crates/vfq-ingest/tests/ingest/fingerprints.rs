@@ -342,6 +342,21 @@ fn rows_of_released_loads_still_match() {
 }
 
 #[test]
+fn released_rows_with_a_boolean_or_a_decimal_still_match() {
+    let format_rows = |rows: &[&str]| format!("note,service_date,age\n{}\n", rows.join("\n"));
+    let rows = ["true,2025-03-04,1", "12.50,2025-03-04,2", "F,2025-03-05,3"];
+    // A batch always has the released hashes if a row, such as this UUID, now hashes differently.
+    let input = format_rows(&rows) + "123E4567-E89B-12D3-A456-426614174000,2025-03-05,4\n";
+    let batch = open_reader(input.as_bytes(), &parse_options("")).unwrap().next().unwrap();
+    let hashes = serde_json::to_value(batch.unwrap()).unwrap()["hashes_v1"][1].take();
+    let mut owner = create_released_owner();
+    owner.batches[0].2 = serde_json::from_value::<Vec<u64>>(hashes).unwrap()[..3].into();
+    owner.assert_refusal(format_rows(&["true,2025-03-04,9"]), "", &["may be corrections"]);
+    let overlap = format_rows(&[rows[1], rows[2], "true,2025-03-06,4"]);
+    assert_eq!(owner.load_file(overlap, "--repeated-rows skip-identical"), Ok(1));
+}
+
+#[test]
 #[should_panic(expected = "known issue: a released fingerprint omits a time without a colon")]
 fn known_issue_released_row_differs_from_one_with_another_time() {
     let evening = RELEASED_RECORDS[1].replace("0800", "2000");
