@@ -59,9 +59,10 @@ impl ClientVersion {
 
     pub fn convert_load(self, load: LoadDescription) -> VersionedLoad {
         match self {
-            Self::V3 => VersionedLoad::V3(load.stored, load.name, load.summary.into()),
+            Self::V3 => VersionedLoad::V3(load.stored, load.name, filter_summary(load.summary, 4)),
             Self::V4 => {
-                VersionedLoad::V4(load.stored, load.name, load.summary.into(), load.history_digest)
+                let summary = filter_summary(load.summary, 5);
+                VersionedLoad::V4(load.stored, load.name, summary, load.history_digest)
             }
             Self::Current => VersionedLoad::Current(load),
         }
@@ -95,6 +96,16 @@ impl ClientVersion {
             publication.receipt.checkpoint.key_set.body.epoch = Default::default();
         }
         encode_success(publication)
+    }
+}
+
+/// Omits a file's profile above `max_version`, on which an earlier release would fail. It then
+/// compares no rows with that load, and the logged root still decides whether its own are right.
+fn filter_summary(summary: Vec<u8>, max_version: u16) -> ByteBuf {
+    let version = summary.strip_prefix(b"vfq-source").and_then(<[u8]>::first_chunk);
+    match version.is_some_and(|&version| u16::from_le_bytes(version) > max_version) {
+        true => ByteBuf::new(),
+        false => summary.into(),
     }
 }
 

@@ -13,6 +13,7 @@ use tokio_util::codec::{Framed, LengthDelimitedCodec};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::Action;
 use vfq_core::schema::Attribute;
+use vfq_files::FileFormat;
 use vfq_owner::{LoadId, OwnerError, OwnerHandle, Publication, RowLoss, StoredLoad};
 use vfq_rows::RowBatch;
 
@@ -154,4 +155,26 @@ async fn status_names_a_released_watcher_that_the_owner_refuses() {
     assert!(client.send_request::<StatusV3>(Request::GetStatus).await.is_err());
     let error = owner.get_status().last_error.unwrap_or_default();
     assert!(error.contains("restart any vfq owner watch"), "{error}");
+}
+
+#[tokio::test]
+async fn earlier_release_gets_only_the_summaries_that_it_can_read() {
+    let (network, batches) = (Network::start(), generate_batches::<4>());
+    let _owner = start_owner_without_rows(&network, &batches).await;
+    let mut client = ReleasedClient::connect(&network, 4).await;
+    let summaries =
+        [4, 5, 6].map(|version| FileFormat { magic: b"vfq-source", version }.encode(&()));
+    for (batch, summary) in batches.iter().zip(&summaries) {
+        let begin = Request::BeginLoad(LoadId::generate(), "file");
+        client.send_request::<LoadStart>(begin).await.unwrap();
+        client.send_request::<()>(Request::AppendRows(batch.clone(), Vec::new())).await.unwrap();
+        client.send_request::<StoredLoad>(Request::CommitLoad(summary.clone())).await.unwrap();
+    }
+    let loads: Vec<(LoadV3, u64)> = client.send_request(Request::ListLoads(0)).await.unwrap();
+    let listed = Vec::from_iter(loads.iter().map(|((.., summary), _)| &summary[..]));
+    assert_eq!(listed, [&summaries[0], &summaries[1], &[][..]]);
+    client.version = 3;
+    let loads: Vec<LoadV3> = client.send_request(Request::ListLoads(0)).await.unwrap();
+    let listed = Vec::from_iter(loads.iter().map(|(.., summary)| &summary[..]));
+    assert_eq!(listed, [&summaries[0], &[][..], &[]]);
 }
