@@ -22,3 +22,7 @@ The same tester found that `watch` retried a refused file after another had beco
 file of a named source is now checked, for the rows that it would add
 (`refuses_a_later_file_of_a_source_that_repeats_records_without_a_source`). That costs one more comparison for each file of an owner
 that also has loads without a source.
+
+**Open:** A file whose matching keys mostly have other values is added. It can equally be a file of corrections or another table with
+the same numbering, and refusing it was the first fix above, which refused ordinary second tables
+(`known_issue_refuses_a_file_of_corrections_under_a_new_source`).

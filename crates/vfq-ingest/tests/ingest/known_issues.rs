@@ -67,3 +67,12 @@ fn known_issue_compares_texts_that_have_the_same_value() {
     let result = owner.load_file("patient,payer\nP2,Cigna\n", flags);
     assert_ne!(result, Ok(0), "known issue: texts that --value merges are identical");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a correction under a new source counts twice")]
+fn known_issue_refuses_a_file_of_corrections_under_a_new_source() {
+    let key = "--id-column claim_id";
+    let mut owner = MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), key);
+    let result = owner.load_file(format_claims("K2,02,25"), &format!("{key} --source north"));
+    assert_ne!(result, Ok(1), "known issue: a correction under a new source counts twice");
+}
