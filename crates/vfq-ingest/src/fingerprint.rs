@@ -22,6 +22,7 @@ use crate::key_text::{
     count_shift_days, has_zone, is_unformatted_range, simplify_literal, visit_paddings,
     visit_spellings,
 };
+use crate::legacy_fingerprint::{LegacySums, is_identifier_name};
 use crate::mapping::normalize_name;
 use crate::notation::Notation;
 use crate::number::is_scientific_integer;
@@ -84,6 +85,9 @@ pub struct SourceBatch {
     pub(crate) shifted_key_hashes: BTreeMap<usize, [Vec<u64>; 2]>,
     /// The hash that release 0.1.0 computed from the same columns as `key_hashes`.
     pub identifier_hashes: Vec<u64>,
+    /// The sums of each row as it is written and, if there are `respelled_hashes_v1`, as it is
+    /// respelled for those. Empty if no row has a fingerprint.
+    pub(crate) legacy_sums: Vec<Vec<LegacySums>>,
 }
 
 /// The part of a row's unmapped fields that its fingerprint covers.
@@ -159,6 +163,8 @@ pub(crate) struct FieldSums {
     zoned_dates: [Option<ZonedDate>; MAX_SHIFTED_DATE_COUNT],
     /// All fields of the key, as release 0.1.0 hashed them.
     identifiers: u64,
+    /// The terms of `unmapped_v1` and of `respelled_v1` for [`LegacySums::identifiers`].
+    inferred_identifiers: [u64; 2],
     /// Whether a field of the key is not NULL.
     pub has_key: bool,
     /// Whether a field of the key is like `1.23457E+11`.
@@ -178,6 +184,8 @@ pub(crate) struct FieldHasher {
     pub has_time_format: bool,
     /// Whether the column is mapped to a date, even if `column_use` has been changed since.
     is_date: bool,
+    /// Whether [`LegacySums::identifiers`] covers the column.
+    is_inferred_identifier: bool,
     /// Whether the fields are the bytes of timestamps, which other formats have as text.
     pub has_binary_values: bool,
     /// The zone to which the timestamps of a mapped date are converted.
@@ -324,6 +332,15 @@ impl FingerprintKey {
             respelled_hashes_v1,
             ..SourceBatch::default()
         };
+        if sums.iter().any(|sums| sums.unmapped_v1 != 0) {
+            for index in 0..=usize::from(batch.respelled_hashes_v1.is_some()) {
+                let legacy_sums = sums.iter().map(|sums| LegacySums {
+                    fields: [sums.unmapped_v1, sums.respelled_v1][index],
+                    identifiers: sums.inferred_identifiers[index],
+                });
+                batch.legacy_sums.push(legacy_sums.collect());
+            }
+        }
         if let Some(attributes) = key_attributes {
             for (subset_index, subset) in attributes.list_subsets().enumerate() {
                 let hash_key = |value_hash, key: KeySum| {
@@ -464,6 +481,8 @@ impl FieldHasher {
             is_key,
             has_time_format: false,
             is_date: column_use == ColumnUse::Date,
+            is_inferred_identifier: column_use == ColumnUse::Unmapped
+                && is_identifier_name(column_name),
             has_binary_values: false,
             zone: None,
             key_column: None,
@@ -498,12 +517,18 @@ impl FieldHasher {
             _ if content.is_empty() || !is_timed_date && !self.is_unmapped(content) => 0,
             _ => self.hash_field(content),
         };
-        sums.respelled_v1 = sums.respelled_v1.wrapping_add(match term_v1 {
+        let respelled_term = match term_v1 {
             0 => 0,
             _ if respelled_field == field => term_v1,
             _ if respelled_field.is_empty() => 0,
             _ => self.hash_field(respelled_field),
-        });
+        };
+        sums.respelled_v1 = sums.respelled_v1.wrapping_add(respelled_term);
+        if self.is_inferred_identifier {
+            let [written, respelled] = sums.inferred_identifiers;
+            sums.inferred_identifiers =
+                [written.wrapping_add(term_v1), respelled.wrapping_add(respelled_term)];
+        }
         if term != 0
             && !self.has_binary_values
             && let Some(literal) = simplify_literal(content)

@@ -14,6 +14,7 @@ mod fingerprint;
 mod footer;
 mod format;
 mod key_text;
+mod legacy_fingerprint;
 mod mapping;
 mod notation;
 mod notice;

@@ -18,6 +18,7 @@ use crate::fingerprint::{
 };
 use crate::footer::{RowShape, ShapeChecker};
 use crate::format::{FieldChunk, FieldSource, open_file, open_stream};
+use crate::legacy_fingerprint::is_identifier_name;
 use crate::mapping::{MappedColumn, Mapping, is_similar_name};
 use crate::notation::Notation;
 use crate::notice::{Notice, Notices};
@@ -82,6 +83,8 @@ pub struct FileColumns {
     pub(crate) has_row_names: bool,
     /// Whether there are unmapped columns that are not known to be equal in all rows.
     pub(crate) has_varying_fields: bool,
+    /// Covers the names of the columns that release 0.1.0 would infer to be identifiers.
+    pub(crate) identifier_names_hash: u64,
     pub(crate) key: Option<KeyColumns>,
     pub(crate) reading: Reading,
     /// The mapped dates that identify records and have a written midnight.
@@ -176,6 +179,9 @@ impl<'a> RowReader<'a> {
             stated_attributes: self.columns.iter().map(|column| column.attribute_id).collect(),
             filled_attributes: self.filled_attributes.clone(),
             has_varying_fields: !unmapped_names.is_empty() && (min_sum < max_sum || row_count == 1),
+            identifier_names_hash: hash_names(
+                unmapped_names.iter().filter(|name| is_identifier_name(name)),
+            ),
             unmapped_names_hash: hash_names(unmapped_names),
             key,
             midnight_columns: self.mapping.time_spellings.list_midnight_columns(),

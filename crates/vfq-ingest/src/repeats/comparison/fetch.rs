@@ -71,6 +71,7 @@ impl Comparison<'_> {
             });
             scanning.await?;
         }
+        self.prepare_legacy_rows(&mut rows);
         self.stored_rows = StoredRows::new(rows);
         Ok(())
     }
@@ -151,9 +152,9 @@ impl Comparison<'_> {
         first_row: u32,
         schema: &[(AttributeId, Attribute)],
     ) -> Vec<StoredRow> {
-        let stored_values_hashes = match self.method {
-            Method::LegacyKeys => hash_rows(&batch, &self.layout.attributes),
-            _ => vec![0; batch.row_count],
+        let stored_values_hashes = match self.layout.is_legacy() {
+            true => hash_rows(&batch, &self.layout.attributes),
+            false => vec![0; batch.row_count],
         };
         self.layout.normalize_rows(&mut batch, schema);
         let lookup_hashes = match self.method {

@@ -1,11 +1,13 @@
 //! Matches the rows of a file with the stored rows of one layout. It states facts, and decides nothing.
 
 mod fetch;
+mod legacy;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::iter::once;
 
+use rustc_hash::FxHashMap;
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
 use vfq_rows::RowBatch;
@@ -15,7 +17,7 @@ use super::new_file::NewFile;
 use super::profile::{Layout, StoredHash};
 use super::stored_rows::{StoredRow, StoredRows, take_first_row};
 use super::{FileLoad, LoadError};
-use crate::fingerprint::{FingerprintVersion, IDENTIFIER_MASK, KeyEncoding, SPELLING_MASK};
+use crate::fingerprint::{FingerprintVersion, KeyEncoding, SPELLING_MASK};
 use crate::row_hash::{hash_rows, list_dates};
 use crate::{FingerprintKey, SourceBatch};
 
@@ -74,6 +76,8 @@ pub struct Comparison<'a> {
     /// If keys are respelled, the encoding of the comparison that finds them as they are written.
     written_encoding: Option<KeyEncoding>,
     legacy_pair_count: usize,
+    /// For a lookup hash, the hashes of the other spellings in which release 0.1.0 stored its values.
+    unnormalized_hashes: FxHashMap<u64, Vec<u64>>,
     pub stored_rows: StoredRows,
 }
 
@@ -207,6 +211,7 @@ impl<'a> Comparison<'a> {
         // The details of the same rows in other spellings.
         let other_details: Vec<_> = match version {
             _ if !requires_detail => Vec::new(),
+            _ if self.layout.is_legacy() => self.list_legacy_details(batch, &lookup_hashes),
             FingerprintVersion::V1 => (batch.respelled_hashes_v1.iter())
                 .map(|[fingerprints, field_hashes]| compute_details(fingerprints, field_hashes))
                 .collect(),
@@ -227,8 +232,8 @@ impl<'a> Comparison<'a> {
             return Vec::new();
         }
         // Identical rows have the same key, but 16 bits of a fingerprint are too few to decide.
-        let implies_key =
-            self.file.columns.key.is_some() && self.get_fingerprint_mask() == u64::MAX;
+        let implies_key = self.file.columns.key.is_some()
+            && !matches!(self.layout.stored_hash, StoredHash::LegacyIdentifiers { .. });
         let has_other_key = self.file.columns.key.is_some()
             && matches!(self.layout.stored_hash, StoredHash::Key { .. });
         let match_row = |&index: &usize| {
@@ -301,6 +306,7 @@ impl<'a> Comparison<'a> {
             has_respelled_rows: false,
             written_encoding: None,
             legacy_pair_count: 0,
+            unnormalized_hashes: FxHashMap::default(),
             stored_rows: StoredRows::new(Vec::new()),
         }
     }
@@ -365,13 +371,6 @@ impl<'a> Comparison<'a> {
                 let hashes = hash_rows(rows, &rows.columns.keys().copied().collect()).into_iter();
                 hashes.zip(row_hashes).map(|(hash, row_hash)| hash ^ row_hash & mask).collect()
             }
-        }
-    }
-
-    fn get_fingerprint_mask(&self) -> u64 {
-        match self.layout.stored_hash {
-            StoredHash::LegacyIdentifiers { .. } => !IDENTIFIER_MASK,
-            _ => u64::MAX,
         }
     }
 
