@@ -37,7 +37,7 @@ pub use error::{ColumnError, FieldError, IngestError, Position, ValueError};
 pub use fingerprint::{FingerprintKey, SourceBatch};
 pub use format::set_decoder_panic_handler;
 pub use options::{
-    ChangedRows, DateOrder, DecimalSeparator, Delimiter, IngestOptions, Int96Zone, OptionError,
-    Quotes, RepeatedRows, Replacement, Rounding, SentinelDates, Setting, TotalsRows,
+    ChangedRows, DateOrder, DecimalSeparator, Delimiter, EarlierRelease, IngestOptions, Int96Zone,
+    OptionError, Quotes, RepeatedRows, Replacement, Rounding, SentinelDates, Setting, TotalsRows,
 };
 pub use reader::{FileColumns, RowReader};

@@ -44,6 +44,17 @@ impl Notices {
         other.0.into_iter().for_each(|(notice, row_count)| self.add_rows(notice, row_count));
     }
 
+    /// Whether any field was stored as NULL or as a declared value instead of its own.
+    pub fn has_replaced_fields(&self) -> bool {
+        use Conversion::{NullMarker, Replacement, SentinelDate};
+        self.0.keys().any(|notice| {
+            matches!(
+                notice,
+                Notice::Converted { conversion: NullMarker | Replacement | SentinelDate, .. }
+            )
+        })
+    }
+
     pub fn format_messages(&self) -> impl Iterator<Item = String> {
         self.0.iter().map(|(notice, row_count)| format!("{notice}: {row_count}"))
     }

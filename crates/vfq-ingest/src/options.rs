@@ -113,6 +113,20 @@ pub struct IngestOptions {
     #[arg(skip)]
     #[serde(skip)]
     pub assumes_utc: bool,
+    /// While a file is compared with the loads of an earlier release, that release.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub earlier_release: Option<EarlierRelease>,
+}
+
+/// A release that recorded no options, and stored values which are now invalid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EarlierRelease {
+    /// Release 0.1.0, which stored every date, and any text as a code.
+    Legacy,
+    /// The release with profiles of version 5, which stored epochs in announced dates, and ATC codes
+    /// as diagnoses.
+    SpelledKeys,
 }
 
 /// An option for one attribute. Parses from `ATTRIBUTE=VALUE`.
@@ -282,6 +296,7 @@ impl IngestOptions {
             required_attributes: &defaults.required_attributes | &self.required_attributes,
             fallback_options: self.fallback_options,
             assumes_utc: self.assumes_utc,
+            earlier_release: self.earlier_release,
         }
     }
 

@@ -85,6 +85,8 @@ pub struct FileColumns {
     pub(crate) has_varying_fields: bool,
     /// Covers the names of the columns that release 0.1.0 would infer to be identifiers.
     pub(crate) identifier_names_hash: u64,
+    /// See [`Notices::has_replaced_fields`].
+    pub(crate) has_replaced_fields: bool,
     pub(crate) key: Option<KeyColumns>,
     pub(crate) reading: Reading,
     /// The mapped dates that identify records and have a written midnight.
@@ -179,6 +181,7 @@ impl<'a> RowReader<'a> {
             stated_attributes: self.columns.iter().map(|column| column.attribute_id).collect(),
             filled_attributes: self.filled_attributes.clone(),
             has_varying_fields: !unmapped_names.is_empty() && (min_sum < max_sum || row_count == 1),
+            has_replaced_fields: self.notices.has_replaced_fields(),
             identifier_names_hash: hash_names(
                 unmapped_names.iter().filter(|name| is_identifier_name(name)),
             ),

@@ -1,5 +1,7 @@
 //! Converts one field to a value of its attribute's type. Every file format takes this path.
 
+mod released;
+
 use std::collections::HashMap;
 
 use rust_decimal::Decimal;
@@ -19,7 +21,9 @@ use crate::mapping::MappedColumn;
 use crate::notation::Notation;
 use crate::notice::Conversion;
 use crate::number::{has_ambiguous_dash, interpret_number, is_scientific_integer, parse_number};
-use crate::options::{Delimiter, IngestOptions, Rounding, SentinelDates, select_settings};
+use crate::options::{
+    Delimiter, EarlierRelease, IngestOptions, Rounding, SentinelDates, select_settings,
+};
 use crate::time_zone::{SiteZone, convert_timestamp, get_local_date};
 
 /// How databases, spreadsheets, R, SAS, SPSS and Python write NULL. Case is ignored.
@@ -49,6 +53,7 @@ pub(crate) struct ValueParser {
     is_notation_doubtful: bool,
     /// The parser for [`IngestOptions::fallback_options`].
     fallback: Option<Box<Self>>,
+    earlier_release: Option<EarlierRelease>,
 }
 
 impl ValueParser {
@@ -75,6 +80,7 @@ impl ValueParser {
             date_format: options.date_format.clone(),
             fallback: (options.fallback_options.as_ref())
                 .map(|options| Self::new(column, options, zone.clone(), delimiter).into()),
+            earlier_release: options.earlier_release,
             zone,
             sentinel_dates: options.sentinel_dates,
             is_service_date: *attribute_id == SERVICE_DATE,
@@ -119,6 +125,7 @@ impl ValueParser {
             && self.date_format.is_none()
             && self.zone.is_none()
             && self.replacements.is_empty()
+            && self.earlier_release.is_none()
     }
 
     /// Sets the column's notation from the first of `texts` that is valid in only one.
@@ -145,6 +152,11 @@ impl ValueParser {
 
     /// Converts `field`. The column's notation and date format apply only to untyped text.
     pub fn parse_field(&self, field: &Field<'_>) -> Result<ParsedValue, ValueError> {
+        if let Some(release) = self.earlier_release
+            && let Some(value) = self.parse_as_release(field, release)
+        {
+            return Ok((value, None));
+        }
         self.parse_without_fallback(field)
             .or_else(|error| self.fallback.as_ref().ok_or(error)?.parse_field(field))
     }

@@ -18,6 +18,7 @@ mod prefix;
 mod profile;
 mod readings;
 mod refusal;
+mod released_readings;
 mod selection;
 mod sources;
 mod stored_rows;

@@ -14,6 +14,7 @@ use super::index::HistoryIndex;
 use super::matches::MatchSummary;
 use super::new_file::{NewFile, read_new_file};
 use super::prefix::{Prefix, has_unhashed_time};
+use super::released_readings::list_released_readings;
 use super::selection::{MatchedRows, Selection};
 use super::{Declarations, EarlierLoad, FileLoad, History, LoadError, Refusal, Uncertainty};
 use crate::reading::{Reading, ValueOptions};
@@ -28,6 +29,8 @@ pub struct EarlierReading {
     pub fallbacks: Vec<IngestOptions>,
     /// Whether a record can have other hashes even with those options, because its timestamps differ.
     pub has_other_timestamps: bool,
+    /// Whether it can have other hashes because the loads did not record their columns.
+    pub has_unknown_columns: bool,
 }
 
 /// Rows of the file that match stored rows in an [`EarlierReading`].
@@ -113,9 +116,15 @@ pub async fn list_earlier_readings<H: History>(
             };
             let fallbacks = fallbacks.iter().cloned().map(override_options).collect();
             let has_other_timestamps = !conflicting_loads.is_disjoint(&loads);
-            readings.push(EarlierReading { loads, fallbacks, has_other_timestamps });
+            readings.push(EarlierReading {
+                loads,
+                fallbacks,
+                has_other_timestamps,
+                has_unknown_columns: false,
+            });
         }
     }
+    readings.extend(list_released_readings(history, index, options, columns, source).await?);
     readings.retain(|reading| !reading.loads.is_empty());
     Ok(readings)
 }
@@ -157,9 +166,9 @@ impl EarlierReading {
         is_omitted: &[bool],
     ) -> Result<Option<EarlierMatches>, LoadError<L::Error>> {
         let (source, current) = (declarations.options.get_source(), &columns.reading.options);
-        let is_other_load = |earlier: &EarlierLoad| {
-            self.has_other_timestamps && !self.loads.contains(&earlier.rows.start)
-        };
+        let has_other_hashes = self.has_other_timestamps || self.has_unknown_columns;
+        let is_other_load =
+            |earlier: &EarlierLoad| has_other_hashes && !self.loads.contains(&earlier.rows.start);
         let has_other_match =
             find_exact_matches(load, index, declarations, is_omitted, is_other_load).await?;
         let is_changed = self.find_changed_rows(load, declarations, columns).await?;
@@ -193,7 +202,7 @@ impl EarlierReading {
         let has_other_order = file.columns.reading.options.has_other_date_order(current);
         let mut cause = (has_other_order && file.prefix_row_count == 0)
             .then_some(Uncertainty::ChangedDateOrder);
-        let compares_values = ignores_fields || self.has_other_timestamps;
+        let compares_values = ignores_fields || has_other_hashes;
         for pass in [Pass::Exact].into_iter().chain(compares_values.then_some(Pass::Remaining)) {
             if pass == Pass::Remaining {
                 comparisons.retain_mut(Comparison::prepare_remaining_pass);
@@ -209,7 +218,10 @@ impl EarlierReading {
                 is_matched[row] = true;
             }
             if pass == Pass::Remaining && !ignores_fields && selected.is_some() {
-                cause.get_or_insert(Uncertainty::RespelledTimestamps);
+                cause.get_or_insert(match self.has_unknown_columns {
+                    true => Uncertainty::ChangedColumns,
+                    false => Uncertainty::RespelledTimestamps,
+                });
             }
             rows.extend(selected);
         }

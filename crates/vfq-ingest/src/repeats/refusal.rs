@@ -127,9 +127,9 @@ pub enum Refusal {
     PossibleVersion(Evidence),
     #[error(
         "{0} are records that were stored with other values, because an option such as \
-         --time-zone, --date-order, --round or --value has changed. {RESET_HINT}. To keep the \
-         stored values and add only the new records, pass --changed-rows skip. If they are \
-         different records, pass --source NAME"
+         --time-zone, --date-order, --round or --value has changed, or an earlier release stored a \
+         text that is now NULL. {RESET_HINT}. To keep the stored values and add only the new \
+         records, pass --changed-rows skip. If they are different records, pass --source NAME"
     )]
     ChangedOptions(Evidence),
     #[error(

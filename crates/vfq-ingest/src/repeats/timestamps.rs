@@ -61,6 +61,7 @@ pub async fn check_time_spellings<L: FileLoad>(
                 loads: utc_loads.clone(),
                 fallbacks: vec![options],
                 has_other_timestamps: false,
+                has_unknown_columns: false,
             };
             let matches =
                 reading.match_rows(load, index, declarations, columns, &selection.is_omitted);

@@ -18,6 +18,7 @@ mod ordinary_files;
 mod owner;
 mod parquet;
 mod readings;
+mod released_fingerprints;
 mod released_loads;
 mod repeats;
 mod reports;

@@ -1,0 +1,123 @@
+//! Files without a key that overlap the loads of earlier releases.
+
+use vfq_core::ids::AttributeId;
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_files::FileFormat;
+use vfq_ingest::repeats::FileProfile;
+use vfq_ingest::{EarlierRelease, FingerprintKey, IngestOptions, RowReader};
+
+use crate::owner::MemoryOwner;
+use crate::released_loads::{open_owner, read_file};
+use crate::support::*;
+
+const ACTION: &str = "--repeated-rows skip-identical";
+const VISITS_HEADER: &str = "patient,service_date,diagnosis_code,years\n";
+const INVALID_HEADER: &str = "claim_id,service_date,diagnosis_code,drug_code,years\n";
+
+/// Returns a file in which the rows with `numbers` differ only in their unmapped name.
+fn format_names(numbers: std::ops::Range<usize>) -> String {
+    let rows = numbers.map(|number| format!("N{number},2026-04-01\n"));
+    format!("name,service_date\n{}", String::from_iter(rows))
+}
+
+/// Returns an owner on which release 0.1.0 has loaded `input` with an unknown `--id-column`.
+fn create_owner_with_unknown_identifiers(input: &str) -> MemoryOwner {
+    let mut owner = MemoryOwner::with_file(input, "");
+    let batch = open_reader(input.as_bytes(), &parse_options("")).unwrap().next().unwrap().unwrap();
+    let attributes = Vec::from_iter(batch.rows.columns.keys().copied());
+    let counts = [batch.rows.row_count as u64, 0];
+    let profile = (attributes, counts, None::<[i64; 2]>, [true; 2], Some([1_u64; 2]), [0_u64; 3]);
+    let summary = FileFormat { magic: b"vfq-source", version: 4 }.encode(&profile);
+    owner.loads[0].0.profile = Some(FileProfile::decode(&summary).unwrap());
+    owner.batches[0].2 = Vec::from_iter(batch.fingerprints.iter().map(|hash| hash >> 48 << 48));
+    owner
+}
+
+#[test]
+fn other_patients_are_not_identical_to_a_released_row() {
+    // Several of these share 16 bits of their fingerprint with the stored row of Bob.
+    let rows = (0..300_000).map(|number| format!("P{number},2026-04-01,E119,50\n"));
+    let input = format!("{VISITS_HEADER}{}Ann,2026-04-01,I10X,40\n", String::from_iter(rows));
+    for flags in [ACTION.into(), format!("{ACTION} --id-column patient --id-column years")] {
+        let mut owner = open_owner();
+        let flags = owner.add_code(&input, &flags, "keep");
+        assert_eq!(owner.load_file(&input, &flags), Ok(300_000), "{flags}");
+    }
+}
+
+#[test]
+fn sixteen_bits_decide_only_among_few_released_rows() {
+    let mut owner = create_owner_with_unknown_identifiers(&format_names(0..16));
+    assert_eq!(owner.load_file(format_names(1..16), ACTION), Ok(0));
+    let mut owner = create_owner_with_unknown_identifiers(&format_names(0..2000));
+    let input = format_names(2000..4000);
+    owner.assert_refusal(&input, ACTION, &["2000 of its rows", "cannot be compared"]);
+    assert_eq!(owner.load_file(input, "--repeated-rows keep"), Ok(2000));
+}
+
+#[test]
+#[should_panic(expected = "known issue: 16 bits of a fingerprint match by chance")]
+fn known_issue_row_with_a_released_identifier_is_never_identical_by_chance() {
+    let rows = (51..300_000).map(|years| format!("Bob,2026-04-01,E119,{years}\n"));
+    let result =
+        open_owner().load_file(VISITS_HEADER.to_owned() + &String::from_iter(rows), ACTION);
+    assert_ne!(result, Ok(299_948), "known issue: 16 bits of a fingerprint match by chance");
+}
+
+#[test]
+fn row_with_a_normalized_code_is_identical_to_its_released_row() {
+    let rows = "Bob,2026-04-01,E119,50\nCy,2026-04-01,I10X,40\nAnn,2026-04-01,I10X,40\n";
+    assert_eq!(open_owner().load_file([VISITS_HEADER, rows].concat(), ACTION), Ok(1));
+}
+
+#[test]
+fn finds_released_rows_whose_texts_the_job_has_to_replace() {
+    let stored_row = read_file("invalid.csv").lines().nth(1).unwrap().to_owned();
+    let input = format!("{INVALID_HEADER}{}\n{stored_row}\n", stored_row.replace("J1", "J3"));
+    for replacements in [
+        "--null service_date=1900-01-01 --null drug_code=314076",
+        "--sentinel-dates null --value drug_code=314076=C09AA03",
+    ] {
+        let (mut owner, flags) = (open_owner(), format!("{ACTION} {replacements}"));
+        owner.assert_refusal(&input, &flags, &["1 of its rows, from line 3", "--changed-rows"]);
+        assert_eq!(owner.load_file(&input, &format!("{flags} --changed-rows skip")), Ok(1));
+    }
+}
+
+#[test]
+fn replaced_row_with_other_columns_is_uncertain() {
+    let input = INVALID_HEADER.replace('\n', ",note\n") + "J1,1900-01-01,None,314076,60,paid\n";
+    let flags = format!("{ACTION} --sentinel-dates null --null drug_code=314076");
+    for (action, expected) in [("skip", 0), ("keep", 1)] {
+        let mut owner = open_owner();
+        let flags = owner.add_code(&input, &flags, action);
+        assert_eq!(owner.load_file(&input, &flags), Ok(expected));
+    }
+}
+
+#[test]
+fn finds_a_drug_that_version_5_stored_as_a_diagnosis() {
+    let header = "name,service_date,diagnosis_code\n";
+    let mut owner = MemoryOwner::with_file([header, "Ann,2026-04-01,A10.BA02\n"].concat(), "");
+    let profile = owner.loads[0].0.profile.as_mut().unwrap();
+    let summary = FileFormat { magic: b"vfq-source", version: 5 }.encode(profile);
+    *profile = FileProfile::decode(&summary).unwrap();
+    let input = [header, "Bob,2026-04-01,A10BA02\nAnn,2026-04-01,A10BA02\n"].concat();
+    let flags = format!("{ACTION} --null diagnosis_code=A10BA02");
+    owner.assert_refusal(&input, &flags, &["1 of its rows, from line 3", "--changed-rows"]);
+    assert_eq!(owner.load_file(input, &format!("{flags} --changed-rows skip")), Ok(1));
+}
+
+#[test]
+fn version_5_read_only_an_epoch_in_an_announced_date_as_written() {
+    let attributes = [(AttributeId(20), Attribute::new("birth_date", ValueType::Date))];
+    let options = IngestOptions {
+        earlier_release: Some(EarlierRelease::SpelledKeys),
+        ..parse_options("--null birth_date=1970-01-01 --sentinel-dates null")
+    };
+    let input = "birth_date\n1970-01-01\n1900-01-01\n".as_bytes();
+    let reader = RowReader::from_stream(input, &attributes, &options, FingerprintKey([7; _]));
+    let rows = reader.unwrap().next().unwrap().unwrap().rows;
+    let values = [0, 1].map(|index| rows.columns[&AttributeId(20)].get_value(index).as_integer());
+    assert_eq!(values, [Some(0), None]);
+}
