@@ -11,6 +11,7 @@ use crate::released_loads::{open_owner, read_file};
 use crate::support::*;
 
 const ACTION: &str = "--repeated-rows skip-identical";
+const DRUG_VALUE: &str = "--value drug_code=314076=C09AA03";
 const VISITS_HEADER: &str = "patient,service_date,diagnosis_code,years\n";
 const INVALID_HEADER: &str = "claim_id,service_date,diagnosis_code,drug_code,years\n";
 
@@ -52,6 +53,7 @@ fn sixteen_bits_decide_only_among_few_released_rows() {
     let mut owner = create_owner_with_unknown_identifiers(&format_names(0..2000));
     let input = format_names(2000..4000);
     owner.assert_refusal(&input, ACTION, &["2000 of its rows", "cannot be compared"]);
+    owner.has_load_id = true;
     assert_eq!(owner.load_file(input, "--repeated-rows keep"), Ok(2000));
 }
 
@@ -74,11 +76,8 @@ fn row_with_a_normalized_code_is_identical_to_its_released_row() {
 fn finds_released_rows_whose_texts_the_job_has_to_replace() {
     let stored_row = read_file("invalid.csv").lines().nth(1).unwrap().to_owned();
     let input = format!("{INVALID_HEADER}{}\n{stored_row}\n", stored_row.replace("J1", "J3"));
-    for replacements in [
-        "--null service_date=1900-01-01 --null drug_code=314076",
-        "--sentinel-dates null --value drug_code=314076=C09AA03",
-    ] {
-        let (mut owner, flags) = (open_owner(), format!("{ACTION} {replacements}"));
+    for dates in ["--null service_date=1900-01-01", "--sentinel-dates null"] {
+        let (mut owner, flags) = (open_owner(), format!("{ACTION} {DRUG_VALUE} {dates}"));
         owner.assert_refusal(&input, &flags, &["1 of its rows, from line 3", "--changed-rows"]);
         assert_eq!(owner.load_file(&input, &format!("{flags} --changed-rows skip")), Ok(1));
     }
@@ -87,7 +86,7 @@ fn finds_released_rows_whose_texts_the_job_has_to_replace() {
 #[test]
 fn replaced_row_with_other_columns_is_uncertain() {
     let input = INVALID_HEADER.replace('\n', ",note\n") + "J1,1900-01-01,None,314076,60,paid\n";
-    let flags = format!("{ACTION} --sentinel-dates null --null drug_code=314076");
+    let flags = format!("{ACTION} {DRUG_VALUE} --sentinel-dates null");
     for (action, expected) in [("skip", 0), ("keep", 1)] {
         let mut owner = open_owner();
         let flags = owner.add_code(&input, &flags, action);
