@@ -115,6 +115,7 @@ impl Matches<'_> {
             repeated: omitted.values().copied().reduce(MatchSummary::merge),
             notices,
             omitted_pairs: Vec::new(),
+            has_incomparable_repeats: false,
         };
         let unknown_cause =
             if has_pandas_index { Uncertainty::PandasIndex } else { Uncertainty::ChangedColumns };
@@ -132,6 +133,10 @@ impl Matches<'_> {
                 selection.decide_uncertain_rows(history, index, declarations, cause, rows).await?;
             }
         }
+        let mut rows =
+            self.kinds.iter().zip(&selection.is_omitted).skip(self.file.prefix_row_count);
+        selection.has_incomparable_repeats =
+            rows.any(|(&kind, &is_omitted)| is_omitted && kind == Some(MatchKind::UnknownFields));
         Ok(selection)
     }
 }

@@ -50,6 +50,10 @@ pub async fn check_earlier_options<L: FileLoad>(
 ) -> Result<(), LoadError<L::Error>> {
     let source = declarations.options.get_source();
     for reading in list_earlier_readings(load, index, declarations, columns, source).await? {
+        // Otherwise, new rows without a date would be uncertain in every later file.
+        if reading.has_unknown_columns && !selection.has_incomparable_repeats {
+            continue;
+        }
         let matches = reading.match_rows(load, index, declarations, columns, &selection.is_omitted);
         let Some(EarlierMatches { rows, cause }) = matches.await? else { continue };
         if let Some(cause) = cause {

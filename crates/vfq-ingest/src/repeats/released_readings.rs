@@ -5,7 +5,7 @@ use super::index::HistoryIndex;
 use super::readings::{EarlierReading, find_loads};
 use super::{EarlierLoad, History};
 use crate::options::EarlierRelease;
-use crate::{FileColumns, IngestOptions, RepeatedRows};
+use crate::{FileColumns, IngestOptions};
 
 /// Returns the readings of the loads of `source` that recorded no options.
 pub async fn list_released_readings<H: History>(
@@ -33,8 +33,7 @@ pub async fn list_released_readings<H: History>(
             earlier.fallback_options = Some(options.clone().into());
         }
         // Exact matches have their own reading, so that no `--uncertain-rows` code covers them.
-        let checks_values = is_legacy && options.repeated_rows != Some(RepeatedRows::Keep);
-        for has_unknown_columns in [false].into_iter().chain(checks_values.then_some(true)) {
+        for has_unknown_columns in [false].into_iter().chain(is_legacy.then_some(true)) {
             readings.push(EarlierReading {
                 loads: loads.clone(),
                 fallbacks: vec![earlier.clone()],

@@ -20,6 +20,8 @@ pub struct Selection {
     pub notices: Vec<String>,
     /// The [`MatchedRows::pairs`] of all calls of [`Self::omit_rows`].
     pub omitted_pairs: Vec<(usize, u32)>,
+    /// Whether the user has declared that rows are repeats although their columns cannot be compared.
+    pub has_incomparable_repeats: bool,
 }
 
 /// Rows of the file that match stored rows.
