@@ -130,6 +130,13 @@ pub(crate) fn has_time_of_day(format: &str) -> bool {
     })
 }
 
+/// Whether the strftime `format` starts with the year and the day, and so contradicts ISO 8601.
+pub(crate) fn has_day_after_year(format: &str) -> bool {
+    let mut numbers = StrftimeItems::new(format).filter(|item| matches!(item, Item::Numeric(..)));
+    matches!(numbers.next(), Some(Item::Numeric(Numeric::Year, _)))
+        && matches!(numbers.next(), Some(Item::Numeric(Numeric::Day, _)))
+}
+
 /// Whether `text` is too short for numbers that `format` does not separate, as `10225` is for `%m%d%y`.
 fn lacks_digits(mut text: &str, format: &str) -> bool {
     use Numeric::*;

@@ -142,11 +142,14 @@ impl Mapping {
         }
         let unmapped_names = self.list_unmapped_names(names);
         for &name in unmapped_names.iter().filter(|name| !self.is_key_column(name)) {
-            let related = self.columns.iter().filter(|column| is_related_name(name, &column.name));
-            if let [column] = Vec::from_iter(related)[..]
-                && find_matches(names, &column.name).is_empty()
-            {
-                return Err(self.report_possible_attribute(name, column, names));
+            // Without its number, a name can be related to several attributes instead of one.
+            for is_related in [contains_words, is_related_name] {
+                let related = self.columns.iter().filter(|column| is_related(name, &column.name));
+                if let [column] = Vec::from_iter(related)[..]
+                    && find_matches(names, &column.name).is_empty()
+                {
+                    return Err(self.report_possible_attribute(name, column, names));
+                }
             }
         }
         Ok(())
@@ -286,13 +289,18 @@ pub(crate) fn is_similar_name(left: &str, right: &str) -> bool {
         && normalize_name(left).eq(normalize_name(right))
 }
 
-/// Whether one name is the other with further words before or after it, as `patient_age` is. A number
-/// at the end of `column`, as in `DiagnosisCode1`, is ignored unless `attribute` has a number too.
+/// Like [`contains_words`], but a number at the end of `column`, as in `DiagnosisCode1`, is ignored
+/// unless `attribute` has a number too.
 fn is_related_name(column: &str, attribute: &str) -> bool {
     let column = match attribute.contains(char::is_numeric) {
         true => column,
         false => column.trim_end_matches(char::is_numeric),
     };
+    contains_words(column, attribute)
+}
+
+/// Whether one name is the other with further words before or after it, as `patient_age` is.
+fn contains_words(column: &str, attribute: &str) -> bool {
     let [left, right] = [column, attribute].map(|name| format!("_{}_", name.to_snake_case()));
     left.contains(&right) || right.contains(&left)
 }

@@ -11,8 +11,8 @@ use vfq_core::schema::{CodeSystem, ValueType};
 use vfq_core::value::{MAX_TEXT_BYTES, Value, encode_date};
 
 use crate::date::{
-    ParsedDate, Precision, interpret_date, is_sentinel_date, is_sentinel_text, parse_date,
-    parse_date_with_format,
+    ParsedDate, Precision, has_day_after_year, interpret_date, is_sentinel_date, is_sentinel_text,
+    parse_date, parse_date_with_format,
 };
 use crate::error::ValueError;
 use crate::field::Field;
@@ -41,8 +41,9 @@ pub(crate) struct ValueParser {
     /// The declared value of each text. An empty value is NULL.
     replacements: HashMap<String, String>,
     /// The same for each text that is a number or a date, by [`Self::interpret_field`]. A number
-    /// with leading zeros has `None`, since it may be meant to differ from the plain one.
-    typed_replacements: HashMap<Decimal, Option<String>>,
+    /// with leading zeros has `None`, since it may be meant to differ from the plain one. The flag
+    /// says whether the text has digits, so that `$-` does not stand for every zero.
+    typed_replacements: HashMap<(Decimal, bool), Option<String>>,
     rounding: Option<Rounding>,
     date_format: Option<String>,
     zone: Option<SiteZone>,
@@ -96,15 +97,14 @@ impl ValueParser {
                     .is_some_and(|(separator, delimiter)| separator.is_unusual_with(delimiter)),
         };
         for (text, value) in replacements {
-            // A declared time of day does not stand for its whole date, nor `$-` for every zero.
-            if text.contains(char::is_numeric)
-                && canonicalize_time(&text, parser.date_format.as_deref(), 0).is_empty()
-            {
+            // A declared time of day does not stand for its whole date.
+            if canonicalize_time(&text, parser.date_format.as_deref(), 0).is_empty() {
+                let has_digits = text.contains(char::is_numeric);
                 let is_padded = parser.value_type != ValueType::Date
                     && matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..]);
                 let meaning = parser.interpret_field(&Field::Text(text.into()));
                 let value = (!is_padded).then_some(value);
-                parser.typed_replacements.extend(meaning.zip(Some(value)));
+                parser.typed_replacements.extend(meaning.map(|key| ((key, has_digits), value)));
             }
         }
         parser
@@ -200,9 +200,10 @@ impl ValueParser {
     fn find_typed_replacement(&self, field: &Field<'_>) -> Option<&Option<String>> {
         let replacements = Some(&self.typed_replacements).filter(|entries| !entries.is_empty())?;
         let meaning = self.interpret_field(field)?;
-        // A month is stored as its first day, so a declaration of that day covers it.
-        let first_day = (self.value_type == ValueType::Date).then(|| meaning.floor());
-        replacements.get(&meaning).or_else(|| replacements.get(&first_day?))
+        let has_digits = field.to_string().contains(char::is_numeric);
+        // A month is stored as its first day and `$-` as 0, so a declaration of those covers them.
+        let stored = if self.value_type == ValueType::Date { meaning.floor() } else { meaning };
+        replacements.get(&(meaning, has_digits)).or_else(|| replacements.get(&(stored, true)))
     }
 
     /// Returns the number or the encoded date that `field` means, whatever its spelling. A month is
@@ -336,14 +337,8 @@ impl ValueParser {
         };
         let Some(zone) = &self.zone else { return parse_written() };
         let keeps_sentinels = self.sentinel_dates == Some(SentinelDates::Keep);
-        let contradicts_format = || {
-            let declared = format.and_then(|_| parse_written().ok());
-            declared.is_some_and(|declared| {
-                parse_date(text, None).is_ok_and(|written| written.date != declared.date)
-            })
-        };
         if let Some(parsed) = text.parse().ok().and_then(|time| get_local_date(time, &zone.zone))
-            && !contradicts_format()
+            && !format.is_some_and(has_day_after_year)
         {
             let is_sentinel =
                 |written: &ParsedDate| !keeps_sentinels && is_sentinel_date(written.date, true);

@@ -14,6 +14,7 @@ fn convert_timestamp(text: &str, format: Option<&str>) -> String {
 fn declared_format_decides_a_timestamp_that_resembles_iso() {
     let format = Some("%Y-%d-%m %H:%M:%S%:z");
     assert_eq!(convert_timestamp("2024-03-04 02:00:00+02:00", format), "2024-04-02");
+    assert!(convert_timestamp("2024-03-04 12:00:00Z", format).contains("format"));
 }
 
 #[test]

@@ -76,3 +76,20 @@ fn known_issue_refuses_a_file_of_corrections_under_a_new_source() {
     let result = owner.load_file(format_claims("K2,02,25"), &format!("{key} --source north"));
     assert_ne!(result, Ok(1), "known issue: a correction under a new source counts twice");
 }
+
+#[test]
+#[should_panic(expected = "known issue: codes in a JSON object are only noted")]
+fn known_issue_refuses_to_drop_codes_in_a_json_object() {
+    let result = load_values(r#"{"service_date":"2026-03-01","dx":{"code":"E11.9"}}"#, "");
+    assert!(result.is_err(), "known issue: codes in a JSON object are only noted");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a record with a misread date is added again")]
+fn known_issue_finds_a_record_whose_date_an_earlier_release_misread() {
+    let flags = "--value service_date=2024-03=2024-03-15 --id-column rx --id-column service_date";
+    // Commit b899c76 stored this row for the date 2024-03-01 too.
+    let mut owner = MemoryOwner::with_file("rx,service_date\n1,2024-03\n", flags);
+    let result = owner.load_file("rx,service_date\n1,2024-03-01\n", flags);
+    assert_ne!(result, Ok(1), "known issue: a record with a misread date is added again");
+}

@@ -156,3 +156,14 @@ fn drops_identifiers_and_flags_that_are_valid_values_of_an_attribute() {
     assert_rows("diagnosis_code,dx2\nI10,E11.9\n", &["I10"]);
     assert_eq!(load_values("line,age\nK70.1,40\n", "--id-column line").unwrap(), ["40"]);
 }
+
+#[test]
+fn refuses_a_numbered_column_beside_another_attribute_with_that_word() {
+    let mut attributes = list_attributes();
+    attributes.last_mut().unwrap().1.name = "age_group".into();
+    let (input, key) =
+        (&b"sex,age_1,age_group\nF,40,adult\n"[..], vfq_ingest::FingerprintKey([7; _]));
+    let result = vfq_ingest::RowReader::from_stream(input, &attributes, &parse_options(""), key);
+    let message = result.err().unwrap().to_string();
+    assert!(message.contains("column \"age_1\" may hold age"), "{message}");
+}

@@ -144,7 +144,7 @@ fn declared_text_replaces_no_field_with_another_meaning() {
     let rows = load_values(input, "--value dispense_amount=40,-=40").unwrap();
     assert_eq!(rows, ["40.00|F", "-40.00|M"]);
     assert!(load_values(input, "--null dispense_amount=-40").is_err());
-    let rows = load_values("sex,dispense_amount\nF,$-\nM,$0.00\n", "--null dispense_amount=$-");
+    let rows = load_values("sex,dispense_amount\nF,$ -\nM,$0.00\n", "--null dispense_amount=$-");
     assert_eq!(rows.unwrap(), ["F", "0.00|M"]);
     let input = "service_date\n03/2024\n2024-03-01\n";
     let rows = load_values(input, "--value service_date=2024-03=2024-03-15");

@@ -86,6 +86,20 @@ fn quota_bounds_the_challenges_and_bytes_of_one_analyst_only() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the quota lasts for the proving time")]
+fn known_issue_answered_challenge_frees_its_quota_after_a_minute() {
+    let mut registry = TestRegistry::new(2);
+    let (encrypted_task, base) = (vec![0; 32 << 10].into(), registry.build_challenge(OWNER));
+    let request = ChallengeRequest { encrypted_task, proving_time_ms: 300_000, ..base };
+    let index = registry.submit(&sign_challenge(&registry, 0, request)).unwrap().index;
+    registry.submit_with_retry(sign_answer(&registry, index, Hash::ZERO));
+    registry.advance_clock(61_000);
+    let result =
+        registry.submit(&sign_challenge(&registry, 0, registry.build_challenge(OwnerId(1))));
+    assert!(result.is_ok(), "known issue: the quota lasts for the proving time");
+}
+
+#[test]
 fn challenge_ends_once_a_reset_or_a_new_key_makes_it_unanswerable() {
     let mut registry = TestRegistry::new(1);
     let request = registry.build_challenge(OWNER);
