@@ -43,7 +43,11 @@ pub fn verify_detached_evidence(
 ) -> Result<(), Rejection> {
     // Evidence costs much more to verify than the signature and the admission rules.
     authenticate_write(state, write)?;
-    state.clone().apply_write(write)?;
+    let is_logged = state.clone().apply_write(write)?.leaves.is_empty();
+    // A retry only gets the receipt of the write whose evidence was verified.
+    if is_logged && write.needs_detached_evidence() {
+        return Ok(());
+    }
     let catalog = state.catalog();
     match write {
         Write::Request(Signed {

@@ -17,9 +17,7 @@ use vfq_core::keys::SignatureBatch;
 use vfq_core::state::Principal;
 use vfq_net::limits::MAX_EVIDENCE_BYTES;
 use vfq_net::protocol::RequestError;
-use vfq_replica::{
-    Rejection, Replica, authenticate_write, verify_detached_evidence, verify_evidence,
-};
+use vfq_replica::{Rejection, Replica, authenticate_write, verify_evidence};
 
 use super::driver::{DriverHandle, Input};
 use super::state_size::{MAX_PENDING_GROWTH_BYTES, build_size_check, get_size_limit};
@@ -60,7 +58,7 @@ pub(super) struct Authenticator {
     free_growth_bytes: Arc<Semaphore>,
     /// The quota for detached evidence that is not yet verified.
     free_evidence_bytes: Arc<Semaphore>,
-    /// Held while one thread verifies the client's detached evidence.
+    /// Held from the verification of the client's detached evidence until its write has an outcome.
     evidence_lock: Arc<Mutex<()>>,
 }
 
@@ -117,23 +115,19 @@ impl Authenticator {
         }
     }
 
-    /// This can take a second, so it does not pass through the queue of all writes.
-    pub async fn verify_detached_evidence(
+    /// Waits for the turn of `write` and its `evidence`, which lasts until the guard is dropped.
+    /// Verification can take minutes, so it does not pass through the queue of all writes.
+    pub async fn acquire_evidence_lock(
         &self,
-        state: Replica,
-        write: Write,
-        evidence: Bytes,
-    ) -> Result<(), RequestError> {
-        let size_bytes = (evidence.len() + count_encoded_bytes(&write)) as u32;
-        let _permit = self.free_evidence_bytes.try_acquire_many(size_bytes).map_err(|_| {
-            RequestError::Overloaded("too much of this key's evidence is queued".into())
-        })?;
-        let guard = self.evidence_lock.clone().lock_owned().await;
-        let verification = tokio::task::spawn_blocking(move || {
-            let _guard = guard;
-            verify_detached_evidence(&state, &write, &evidence).map_err(RequestError::Rejected)
-        });
-        verification.await.map_err(|error| RequestError::Unavailable(error.to_string()))?
+        write: &Write,
+        evidence: &[u8],
+    ) -> Result<impl Send + use<>, RequestError> {
+        let size_bytes = (evidence.len() + count_encoded_bytes(write)) as u32;
+        let permit =
+            self.free_evidence_bytes.clone().try_acquire_many_owned(size_bytes).map_err(|_| {
+                RequestError::Overloaded("too much of this key's evidence is queued".into())
+            })?;
+        Ok((permit, self.evidence_lock.clone().lock_owned().await))
     }
 
     pub fn queue_write(

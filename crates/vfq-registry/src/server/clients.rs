@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use metrics::{counter, histogram};
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, SecretKey};
@@ -19,6 +19,7 @@ use vfq_core::state::Principal;
 use vfq_core::sync::PrefixProof;
 use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::{Connection, Listener, Refusal, Responder, serve_requests};
+use vfq_replica::verify_detached_evidence;
 
 use super::authentication::Authenticator;
 use super::driver::{DriverHandle, Input};
@@ -91,7 +92,7 @@ async fn serve_client(
         Request::Submit(write) if write.needs_detached_evidence() => {
             ready(Err(RequestError::Invalid("the write needs detached evidence".into()))).boxed()
         }
-        Request::Submit(write) => submit_write(&driver, &authenticator, *write),
+        Request::Submit(write) => submit_write(get_leader_log(&driver), &authenticator, *write),
         Request::SubmitWithEvidence(write, evidence) => {
             submit_with_evidence(&driver, &authenticator, *write, evidence).boxed()
         }
@@ -116,15 +117,13 @@ async fn serve_client(
 
 /// Queues `write` before it returns, so the writes of one connection are applied in order.
 fn submit_write<'a>(
-    driver: &'a DriverHandle,
+    leader_log: Result<Arc<SealedLog>, RequestError>,
     authenticator: &Authenticator,
     write: Write,
 ) -> BoxFuture<'a, RequestResult> {
     let (reply, outcome) = oneshot::channel();
-    let queue_result = check_leadership(driver).and_then(|()| {
-        let log = driver.get_latest_log().ok_or_else(build_out_of_service_error)?;
-        authenticator.queue_write(&log.sealed.state, write, reply)
-    });
+    let queue_result =
+        leader_log.and_then(|log| authenticator.queue_write(&log.sealed.state, write, reply));
     let start_time = Instant::now();
     let result = async move {
         queue_result?;
@@ -139,6 +138,8 @@ fn submit_write<'a>(
     }))
 }
 
+/// A cancellation ends only the wait for the lock. Otherwise, a write whose verification takes
+/// longer than its client's timeout would be verified again and again, and never be logged.
 async fn submit_with_evidence(
     driver: &DriverHandle,
     authenticator: &Authenticator,
@@ -146,10 +147,26 @@ async fn submit_with_evidence(
     evidence: Bytes,
 ) -> RequestResult {
     check_leadership(driver)?;
-    let state =
-        driver.get_latest_log().ok_or_else(build_out_of_service_error)?.sealed.state.clone();
-    authenticator.verify_detached_evidence(state, write.clone(), evidence).await?;
-    submit_write(driver, authenticator, write).await
+    let guard = authenticator.acquire_evidence_lock(&write, &evidence).await?;
+    // This log has the write that last held the lock, of which `write` can be a retry.
+    let log = get_leader_log(driver)?;
+    let (state, authenticator) = (log.sealed.state.clone(), authenticator.clone());
+    let convert_error = |error: JoinError| RequestError::Unavailable(error.to_string());
+    // The task must not own a `DriverHandle`, which would keep the node from stopping.
+    let submission = tokio::spawn(async move {
+        let _guard = guard;
+        let verification = tokio::task::spawn_blocking(move || {
+            verify_detached_evidence(&state, &write, &evidence).map(|()| write)
+        });
+        let write = verification.await.map_err(convert_error)?.map_err(RequestError::Rejected)?;
+        submit_write(Ok(log), &authenticator, write).await
+    });
+    submission.await.map_err(convert_error)?
+}
+
+fn get_leader_log(driver: &DriverHandle) -> Result<Arc<SealedLog>, RequestError> {
+    check_leadership(driver)?;
+    driver.get_latest_log().ok_or_else(build_out_of_service_error)
 }
 
 /// Spares a follower the signature check of a write that it would redirect.
