@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::entry::{Action, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
@@ -18,6 +19,7 @@ use vfq_core::round::LogOrder;
 use vfq_files::{read_secret_key, read_toml};
 use vfq_net::limits::EVIDENCE_BYTE_TIME;
 use vfq_net::{Link, LinkOptions};
+use vfq_replica::REQUEST_LIFETIME_MS;
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 
 use crate::backlog::Backlog;
@@ -35,6 +37,8 @@ use crate::{ClientConfig, QueryError};
 const MAX_INITIAL_AGE: Duration = Duration::from_secs(5);
 /// The time without a receipt after which a write is also sent to another coordinator.
 const SUBMIT_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The factor by which an upload, which shares its link with hedged copies, may exceed its estimate.
+const MAX_UPLOAD_SLOWDOWN: u32 = 16;
 /// The most queries that continue after their checkpoints have expired. If all did, all would
 /// expire again.
 const MAX_CONCURRENT_REFETCHES: usize = 12;
@@ -302,10 +306,13 @@ async fn submit_write(
 ) -> Result<VerifiedReceipt, QueryError> {
     synchronizer.check_history()?;
     let table = synchronizer.coordinators.get_table();
-    let upload_time = EVIDENCE_BYTE_TIME * evidence.len() as u32;
+    let upload_time = EVIDENCE_BYTE_TIME * (count_encoded_bytes(write) + evidence.len()) as u32;
+    // The registry rejects a request that arrives later.
+    let max_upload_time =
+        Duration::from_millis(REQUEST_LIFETIME_MS).min(MAX_UPLOAD_SLOWDOWN * upload_time);
     let timeouts = Timeouts {
         hedge_delay: SUBMIT_HEDGE_DELAY + upload_time,
-        total: synchronizer.timeout + 2 * upload_time,
+        total: synchronizer.timeout + 2 * max_upload_time,
         is_exhaustive: false,
     };
     let attempt = |link: Link| async move {

@@ -24,7 +24,7 @@ use vfq_verify::fraud::{AnswerEvidence, ChallengeTask};
 use vfq_verify::row_proof::RowProof;
 
 use crate::context::Context;
-use crate::coordinators::sleep_before_retry;
+use crate::coordinators::{UploadTime, sleep_before_retry};
 use crate::error::OwnerError;
 use crate::segments::SegmentStore;
 use crate::workers::Queue;
@@ -107,7 +107,10 @@ async fn answer_challenge(context: &Arc<Context>, state: &OwnerState, challenge:
     let answer =
         ChallengeAnswer { owner, public_key: key.public_key(), challenge_index, claim_digest };
     let write = Write::AnswerChallenge(Signed::sign(answer, state.catalog().network(), key));
-    while let Err(error) = context.coordinators.submit_with_evidence(&write, &evidence).await {
+    let mut upload_time = UploadTime::new(evidence.len());
+    while let Err(error) =
+        context.coordinators.submit_large_write(&write, &evidence, &mut upload_time).await
+    {
         report_error(error.to_string());
         sleep_before_retry().await;
     }

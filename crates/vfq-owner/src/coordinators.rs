@@ -11,7 +11,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::error::Elapsed;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use vfq_core::assignment::select_coordinators;
 use vfq_core::entry::Write;
@@ -33,6 +33,8 @@ use crate::status::CoordinatorStatus;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time after which an unanswered write is also sent through the next coordinator.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The greatest factor by which slow attempts lengthen an [`UploadTime`].
+const MAX_UPLOAD_SLOWDOWN: u32 = 64;
 /// The mean delay before a failed request is repeated.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The shortest time between two syncs on one connection, however many notices arrive.
@@ -75,6 +77,20 @@ impl CallError {
             Self::Link(LinkError::Request(RequestError::Rejected(rejection))) => Some(rejection),
             _ => None,
         }
+    }
+}
+
+/// The time that is allowed for uploading one write. It doubles after each slow attempt.
+pub struct UploadTime {
+    current: Duration,
+    max: Duration,
+}
+
+impl UploadTime {
+    /// Returns the time for the first attempt to upload `size_bytes`.
+    pub fn new(size_bytes: usize) -> Self {
+        let current = EVIDENCE_BYTE_TIME * size_bytes as u32;
+        Self { current, max: current * MAX_UPLOAD_SLOWDOWN }
     }
 }
 
@@ -293,27 +309,34 @@ impl Coordinators {
     /// Sends `write` through one coordinator after the other until one returns a valid receipt. The
     /// error is a rejection only if every coordinator reports one.
     pub async fn submit_write(&self, write: &Write) -> Result<Receipt, CallError> {
-        self.submit_with_evidence(write, &Bytes::new()).await
+        self.submit_within(write, &Bytes::new(), Duration::ZERO).await
     }
 
-    /// Like [`Self::submit_write`], with the detached `evidence` of `write`.
-    pub async fn submit_with_evidence(
+    /// Like [`Self::submit_write`], with the detached `evidence` of `write`, which can be empty. The
+    /// caller passes the same `upload_time` to each retry.
+    pub async fn submit_large_write(
         &self,
         write: &Write,
         evidence: &Bytes,
+        upload_time: &mut UploadTime,
     ) -> Result<Receipt, CallError> {
-        let upload_time = EVIDENCE_BYTE_TIME * evidence.len() as u32;
-        self.submit_within(write, evidence.clone(), upload_time).await
+        let start_time = Instant::now();
+        let result = self.submit_within(write, evidence, upload_time.current).await;
+        // The error does not show a slow upload: it can be that of the other coordinator, or of a
+        // connection that the hedged copy has starved.
+        if start_time.elapsed() >= REQUEST_TIMEOUT + upload_time.current {
+            upload_time.current = upload_time.max.min(2 * upload_time.current);
+        }
+        result
     }
 
-    /// Like [`Self::submit_with_evidence`], for a request that should take `upload_time` to send.
-    pub async fn submit_within(
+    /// Submits a request that should take `upload_time` to send.
+    async fn submit_within(
         &self,
         write: &Write,
-        evidence: Bytes,
+        evidence: &Bytes,
         upload_time: Duration,
     ) -> Result<Receipt, CallError> {
-        let evidence = &evidence;
         let submit_through = move |link: Link| async move {
             let submission = link.submit_with_evidence(write.clone(), evidence.clone());
             let receipt = timeout(REQUEST_TIMEOUT + 4 * upload_time, submission).await??;

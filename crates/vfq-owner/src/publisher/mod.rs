@@ -25,7 +25,6 @@ use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::AttributeId;
 use vfq_core::keys::Signable;
 use vfq_core::state::{NextRoot, OwnerRecord, OwnerStatus, RootState};
-use vfq_net::limits::EVIDENCE_BYTE_TIME;
 use vfq_tree::ViewMap;
 use vfq_verify::VerifiedOwnerState;
 
@@ -37,7 +36,7 @@ use self::snapshots::SnapshotSchedule;
 use self::throttle::VersionThrottle;
 use crate::backfill::{Backfill, find_pending_age, run_backfill, schedule_backfill};
 use crate::context::Context;
-use crate::coordinators::{CallError, sleep_before_retry};
+use crate::coordinators::{UploadTime, sleep_before_retry};
 use crate::error::OwnerError;
 use crate::status::Publication;
 use crate::storage::row_store::RowStore;
@@ -53,8 +52,6 @@ const REJECTION_DELAY: Duration = Duration::from_secs(2);
 const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 /// The delay before the owner seeks a merge again, after it has found none that makes room.
 const MERGE_SEARCH_DELAY: Duration = Duration::from_secs(5);
-/// The greatest factor by which timeouts lengthen the time that is allowed for uploading a root.
-const MAX_UPLOAD_SLOWDOWN: u32 = 64;
 /// The longest time for which a challenge delays new roots, which would invalidate its answer.
 const CHALLENGE_DELAY: Duration = Duration::from_secs(2);
 /// The time for which a restarted owner waits for the receipt of its logged root, before it
@@ -526,19 +523,17 @@ impl Publisher {
 /// verified state can make the publisher abandon the root.
 async fn submit_root(context: Arc<Context>, update: RootUpdate) -> Publication {
     let write = Write::UpdateRoot(Box::new(update.clone()));
-    let mut upload_time = EVIDENCE_BYTE_TIME * update.row_transition.proof.len() as u32;
-    let max_upload_time = upload_time * MAX_UPLOAD_SLOWDOWN;
+    let (evidence, mut upload_time) =
+        (Bytes::new(), UploadTime::new(update.row_transition.proof.len()));
     loop {
-        let submission = context.coordinators.submit_within(&write, Bytes::new(), upload_time);
+        let submission =
+            context.coordinators.submit_large_write(&write, &evidence, &mut upload_time);
         let error = match submission.await {
             Ok(receipt) => return Publication { update, receipt },
             Err(error) => error,
         };
         let version = update.root.body.version;
         context.report_error(format_args!("cannot publish version {version}: {error}"));
-        if let CallError::Timeout = error {
-            upload_time = max_upload_time.min(2 * upload_time);
-        }
         if error.as_rejection().is_some() {
             context.set_publication_error(Some(error.to_string()));
             sleep(REJECTION_DELAY).await;

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use tokio::time::timeout;
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX};
 use vfq_core::encoding::encode;
-use vfq_core::entry::Action;
+use vfq_core::entry::{Action, ChallengeRequest};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::ViewId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::RowScan;
+use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::scan::{Grouping, Scan};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
@@ -21,6 +21,8 @@ use vfq_core::view::{View, ViewDefinition};
 use vfq_net::proofs::MissingReason;
 use vfq_owner::{Finding, Interceptor, LoggedQuery, OwnerOptions, audit_owner, read_query_log};
 use vfq_rows::{Column, RowBatch};
+use vfq_verify::build_root_context;
+use vfq_verify::fraud::ChallengeTask;
 
 use crate::coordinator::ANALYST;
 use crate::harness::*;
@@ -69,6 +71,34 @@ async fn answers_challenges_of_version_1_and_withdraws_only_declined_views() {
         wait_until(|| network.get_record().challenges.get_open_v1().is_none()).await;
     }
     assert_eq!(network.get_record().withdrawn_views, [ViewId(2)]);
+}
+
+#[tokio::test]
+async fn answers_a_challenge_whose_upload_takes_longer_than_the_first_timeout() {
+    let network = Network::start();
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let root = network.get_root();
+    // The answer has the scan, whose 3,000 codes add 2.4 s to the first timeout of 5 s.
+    let codes = ValueSet::from_iter(
+        (0..3_000).map(|index| Value::from(format!("absent{index:04}").as_str())),
+    );
+    let filter = Predicate::in_set(DIAGNOSIS_CODE, codes);
+    let task = ChallengeTask {
+        salt: [0; 32],
+        context: build_root_context(network.get_catalog().network(), &root).unwrap(),
+        commitment: root.row_commitment.unwrap(),
+        scan: RowScan { filter, groups: Vec::new(), measures: Vec::new() },
+    };
+    let request = network.coordinators.read_registry(|registry| registry.build_challenge(OWNER));
+    let encrypted_task = request.owner_key.encrypt_bytes(&encode(&(&task, 1u8))).unwrap().into();
+    let claim_digest = task.hash_cells(&Cells::new());
+    *network.coordinators.evidence_delay.lock() = Duration::from_secs(8);
+    network.submit_action(Action::Challenge(ChallengeRequest {
+        encrypted_task,
+        claim_digest,
+        ..request
+    }));
+    wait_until(|| network.get_record().challenges.list_open().count() == 0).await;
 }
 
 #[tokio::test]

@@ -68,13 +68,24 @@ async fn owner_receives_a_state_that_takes_longer_than_the_request_timeout() {
     wait_until(|| owner.get_state().is_some()).await;
 }
 
-#[tokio::test]
-async fn owner_publishes_a_merge_whose_upload_takes_longer_than_the_request_timeout() {
+async fn publish_delayed_merge(receipt_delay: Duration, write_handling: [WriteHandling; 2]) {
     let network = Network::start();
     let batches = [10_000, 10_001, 10].map(generate_batch);
     network.start_loaded_owner(&batches[..2]).await.shutdown().await;
     // The first version after a start waits for the merge.
     let owner = network.start_loaded_owner(&[]).await;
-    *network.coordinators.receipt_delay.lock() = Duration::from_millis(5_200);
+    *network.coordinators.receipt_delay.lock() = receipt_delay;
+    *network.coordinators.write_handling.lock() = write_handling;
     assert_eq!(count_segments(&load_batch(&owner, &batches[2]).await.unwrap()), 2);
+}
+
+#[tokio::test]
+async fn owner_publishes_a_merge_whose_upload_takes_longer_than_the_request_timeout() {
+    publish_delayed_merge(Duration::from_millis(5_200), [WriteHandling::Forward; 2]).await;
+}
+
+#[tokio::test]
+async fn timeout_of_a_merge_grows_although_the_other_coordinator_fails_first() {
+    let write_handling = [WriteHandling::Forward, WriteHandling::Drop];
+    publish_delayed_merge(Duration::from_secs(7), write_handling).await;
 }

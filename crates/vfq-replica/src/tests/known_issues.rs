@@ -36,3 +36,18 @@ fn known_issue_first_commitment_must_hold_the_rows_of_the_row_log() {
         "known issue: the first row commitment can hold other rows"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a request expires while its evidence is in transit")]
+fn known_issue_fraud_report_outlives_the_upload_of_its_evidence() {
+    let mut registry = TestRegistry::new(1);
+    let subject = registry.build_challenge(OWNER).subject;
+    let report = registry.sign_action("analyst", Action::ReportDetachedFraud(subject));
+    registry.clone().submit(&report).unwrap();
+    // The upload of 8 MB at 1 Mbit/s.
+    registry.advance_clock(64_000);
+    assert!(
+        registry.submit(&report).is_ok(),
+        "known issue: a request expires while its evidence is in transit"
+    );
+}

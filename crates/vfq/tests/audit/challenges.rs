@@ -5,13 +5,16 @@ use std::time::Duration;
 use futures::future::join_all;
 use vfq_client::{
     AnswerStats, ExclusionReason, Finding, FraudReport, PROVE_ALL, QueryError, QueryOptions,
+    SessionOptions,
 };
-use vfq_core::encoding::encode;
+use vfq_core::encoding::{count_encoded_bytes, encode};
 use vfq_core::entry::{Action, ChallengeAnswer, ChallengeRequest, MAX_WRITE_BYTES, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
 use vfq_core::state::{OwnerRecord, OwnerStatus};
+use vfq_net::protocol::Request;
+use vfq_net::{Link, LinkShape};
 use vfq_owner::{Availability, CHALLENGER, LoggedQuery, OwnerConfig, read_query_log};
 use vfq_replica::Rejection;
 use vfq_replica::testing::derive_key;
@@ -21,7 +24,9 @@ use vfq_verify::fraud::{
 use vfq_verify::row_proof::RowProof;
 
 use crate::commands::{parse_report, run_command};
-use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL, OWNER, ROW_COUNT, query_unproved};
+use crate::network::{
+    CODE_SQL, Network, ON_DEMAND_SQL, OWNER, ROW_COUNT, query_unproved, wait_for,
+};
 use crate::owners::{Forger, ProofWithholdingOwner, SlowFirstChallenge};
 
 fn is_overdue(record: &OwnerRecord) -> bool {
@@ -78,6 +83,14 @@ async fn false_claim_is_challenged_after_a_query_times_out_and_has_no_answer() {
 
 /// Makes the owner lie. Returns a fraud proof that exceeds a write, and the true proof of its claim.
 async fn build_large_fraud(network: &mut Network) -> (FraudProof, RowProof) {
+    let (proof, true_proof) = build_fraud(network, 100).await;
+    let size_bytes = count_encoded_bytes(&proof.contradiction);
+    assert!(size_bytes > MAX_WRITE_BYTES, "{size_bytes} bytes");
+    (proof, true_proof)
+}
+
+/// Like [`build_large_fraud`], with a proof whose size grows with `scan_count`.
+async fn build_fraud(network: &mut Network, scan_count: usize) -> (FraudProof, RowProof) {
     network.corrupt_owner(Forger::recode_rows(1)).await;
     let claim = network.get_claim(CODE_SQL).await;
     let true_proof = network.prove_claim(&claim).await;
@@ -86,10 +99,9 @@ async fn build_large_fraud(network: &mut Network) -> (FraudProof, RowProof) {
             "SELECT service_date, diagnosis_code, SUM(dispense_amount) FROM records GROUP BY 1, 2",
         )
         .await;
-    let mut scans = vec![detailed.scan().clone(); 100];
+    let mut scans = vec![detailed.scan().clone(); scan_count];
     scans.push(claim.scan().clone());
     let large_proof = network.prove_scans(&claim, &scans).await;
-    assert!(large_proof.size_bytes() > MAX_WRITE_BYTES, "{} bytes", large_proof.size_bytes());
     let contradiction = Contradiction::RowProof(scans, large_proof);
     (FraudProof { claim, contradiction }, true_proof)
 }
@@ -146,6 +158,37 @@ async fn contradiction_above_the_write_limit_excludes_the_owner_whatever_it_answ
     }
     network.session.submit(write).await.unwrap_err();
     network.wait_for_record(is_overdue).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn analyst_reports_fraud_whose_upload_takes_longer_than_the_request_timeout() {
+    let mut network = Network::start(1).await;
+    let (proof, _) = build_fraud(&mut network, 40).await;
+    // The upload takes 6 s.
+    let bits_per_second = 8 * count_encoded_bytes(&proof) as u64 / 6;
+    let link_shape = Some(LinkShape::new(Duration::ZERO, Some(bits_per_second), None));
+    let options = SessionOptions { link_shape, ..Network::build_options() };
+    network.connect_analyst(1, options).await.report_fraud(&proof).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_is_logged_although_its_request_is_cancelled_during_verification() {
+    let network = Network::start(1).await;
+    let claim = network.get_claim(CODE_SQL).await;
+    let evidence = ChallengeEvidence { claim, salt: [7; 32], contradiction: None };
+    let (state, owner_key) = (network.session.state(), derive_key("owner", 0).public_key());
+    let request = evidence.derive_request(network.session.trust(), state.catalog(), owner_key);
+    let action = Action::Challenge(request.unwrap());
+    let write = Write::sign_request(action, state.catalog(), &derive_key("analyst", 0));
+    let endpoint = network.registry_endpoint.clone();
+    let link = Link::new(endpoint, derive_key("coordinator", 0), Default::default());
+    wait_for(link.wait_until_connected()).await;
+    let request = Request::SubmitWithEvidence(write.clone().into(), encode(&evidence).into());
+    drop(link.send_request(request));
+    network.wait_for_record(|record| !record.challenges.as_slice().is_empty()).await;
+
+    // A retry gets the receipt without a second verification.
+    network.session.submit_with_evidence(write, vec![0].into()).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
