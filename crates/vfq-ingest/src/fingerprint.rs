@@ -64,9 +64,6 @@ pub struct SourceBatch {
     pub fingerprints: Vec<u64>,
     /// Like `fingerprints`, but of the row's values these cover only its `service_date`.
     pub field_hashes: Vec<u64>,
-    /// The bits under [`SPELLING_MASK`] that each row's name inverts in its stored field hash. Empty
-    /// if no row has a name.
-    pub(crate) row_name_hashes: Vec<u64>,
     /// For each of [`visit_paddings`] that changes any row, what `field_hashes` would be with it.
     pub(crate) padded_field_hashes: BTreeMap<usize, Vec<u64>>,
     /// `fingerprints` and `field_hashes` in [`FingerprintVersion::V1`], unless they are the same.
@@ -153,8 +150,6 @@ pub(crate) struct FieldSums {
     padding_terms: [u64; PADDING_COUNT],
     /// The sum for [`SourceBatch::respelled_hashes_v1`].
     respelled_v1: u64,
-    /// The result of [`crate::row_names::hash_row_name`].
-    pub row_name: u64,
     key_by_value: KeySum,
     key_by_spelling: KeySum,
     /// What `key_by_spelling` would gain if its fields were hashed in each of [`visit_spellings`].
@@ -322,7 +317,6 @@ impl FingerprintKey {
         let respelled_hashes_v1 = (sums.iter().any(|sums| sums.respelled_v1 != sums.unmapped_v1))
             .then(|| self.hash_fields(&rows, sums, |sums| sums.respelled_v1));
         let mut batch = SourceBatch {
-            row_name_hashes: self.hash_row_names(&rows, sums),
             rows,
             positions,
             fingerprints,

@@ -24,7 +24,6 @@ mod reader;
 mod reading;
 pub mod repeats;
 mod row_hash;
-mod row_names;
 mod selection;
 mod subtotals;
 mod time_spelling;

@@ -50,7 +50,6 @@ pub struct RowReader<'a> {
     key: FingerprintKey,
     /// The mapped part of the key, if one is declared.
     key_attributes: Option<KeyAttributes>,
-    has_row_names: bool,
     has_noncanonical_key: bool,
     spelling_indexes: BTreeSet<usize>,
     shift_indexes: BTreeSet<usize>,
@@ -79,8 +78,6 @@ pub struct FileColumns {
     pub(crate) unmapped_names_hash: u64,
     /// Whether an unmapped column is an unnamed index of pandas, which can hold row numbers.
     pub(crate) has_pandas_index: bool,
-    /// Whether any row has a name: see [`crate::row_names`].
-    pub(crate) has_row_names: bool,
     /// Whether there are unmapped columns that are not known to be equal in all rows.
     pub(crate) has_varying_fields: bool,
     /// Covers the names of the columns that release 0.1.0 would infer to be identifiers.
@@ -177,7 +174,6 @@ impl<'a> RowReader<'a> {
             has_pandas_index: unmapped_names
                 .iter()
                 .any(|name| name.starts_with("__index_level_") || name.starts_with("Unnamed: 0")),
-            has_row_names: self.has_row_names,
             stated_attributes: self.columns.iter().map(|column| column.attribute_id).collect(),
             filled_attributes: self.filled_attributes.clone(),
             has_varying_fields: !unmapped_names.is_empty() && (min_sum < max_sum || row_count == 1),
@@ -260,7 +256,6 @@ impl<'a> RowReader<'a> {
         Ok(Self {
             key_attributes: (!options.id_columns.is_empty())
                 .then(|| mapping.list_key_attributes(source.column_names())),
-            has_row_names: false,
             has_noncanonical_key: false,
             spelling_indexes: BTreeSet::new(),
             shift_indexes: BTreeSet::new(),
@@ -336,7 +331,6 @@ impl<'a> RowReader<'a> {
         self.check_keys(&sums, &positions)?;
         let batch =
             self.key.fingerprint_rows(batch, positions, &sums, self.key_attributes.as_ref());
-        self.has_row_names |= !batch.row_name_hashes.is_empty();
         self.has_noncanonical_key |= batch.has_noncanonical_key();
         self.spelling_indexes.extend(batch.respelled_key_hashes.keys());
         self.shift_indexes.extend(batch.shifted_key_hashes.keys());

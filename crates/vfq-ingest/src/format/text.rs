@@ -16,7 +16,6 @@ use crate::footer::RowShape;
 use crate::mapping::{MappedColumn, Mapping};
 use crate::notice::Notice;
 use crate::options::{IngestOptions, TotalsRows};
-use crate::row_names::hash_row_name;
 use crate::totals::{FieldRole, LabeledRow, find_label};
 
 const BLOCK_SIZE_BYTES: usize = 64 << 10;
@@ -293,8 +292,6 @@ impl ChunkBuilder {
             self.chunk.shapes.push(RowShape::new(column_bits, |index| get_text(&spans[index])));
         }
         let sums = self.chunk.sums.push_mut(FieldSums::default());
-        let unnamed_fields = layout.names.iter().zip(spans).take_while(|(name, _)| name.is_empty());
-        sums.row_name = hash_row_name(unnamed_fields.map(|(_, span)| get_text(span)));
         for &(index, ref hasher) in &layout.hashers {
             let content = decode_text(&spans[index]);
             hasher.add_field(sums, get_text(&spans[index]), &content, &content, || &content);

@@ -270,13 +270,12 @@ pub async fn check_reused_load_id<L: FileLoad>(
         let hashes = hash_rows(rows, &attributes).into_iter().zip(stored_hashes);
         *sum = hashes.map(|(hash, stored)| mix_bits(hash ^ stored)).fold(*sum, u64::wrapping_add);
     };
-    let (mut digests, mut file_sums, mut stored_sum) = (RowDigests::default(), [0; 2], 0);
+    let (mut digests, mut file_sum, mut stored_sum) = (RowDigests::default(), 0, 0);
     let version =
         earlier.profile.as_ref().map_or(FingerprintVersion::V2, |file| file.fingerprint_version);
     let scanning = load.scan_file(|batch| {
         digests.add_batch_in_version(batch, version, |_| {});
-        add_rows(&mut file_sums[0], &batch.rows, get_stored_hashes(batch, version));
-        add_rows(&mut file_sums[1], &batch.rows, &compute_new_hashes(batch));
+        add_rows(&mut file_sum, &batch.rows, get_stored_hashes(batch, version));
     });
     scanning.await?;
     // The fingerprints of release 0.1.0 cannot be computed again.
@@ -288,7 +287,7 @@ pub async fn check_reused_load_id<L: FileLoad>(
     }
     let add_stored_rows = |rows, hashes: Vec<u64>| add_rows(&mut stored_sum, &rows, &hashes);
     load.scan_rows(earlier.rows, &attributes, add_stored_rows).await?;
-    if !file_sums.contains(&stored_sum) {
+    if file_sum != stored_sum {
         return Err(LoadError::Refused(Refusal::ReusedLoadId(earlier.name).into()));
     }
     Ok(())
@@ -359,24 +358,14 @@ async fn run_with_index<H: History, T>(
     }
 }
 
-/// Returns the hash that a load with fingerprints of `version` stores with each row of `batch`,
-/// apart from its row name.
+/// Returns the hash that a load with fingerprints of `version` stores with each row of `batch`.
 fn get_stored_hashes(batch: &SourceBatch, version: FingerprintVersion) -> &[u64] {
     if batch.key_hashes.is_empty() { batch.get_field_hashes(version) } else { &batch.key_hashes }
 }
 
-/// Returns the hash that a new load stores with each row of `batch`.
-fn compute_new_hashes(batch: &SourceBatch) -> Vec<u64> {
-    let mut hashes = get_stored_hashes(batch, FingerprintVersion::V2).to_vec();
-    if batch.key_hashes.is_empty() {
-        batch.add_row_names(&mut hashes);
-    }
-    hashes
-}
-
 /// Returns the other rows of `batch`, and the hash to store with each.
 fn remove_rows(batch: SourceBatch, is_omitted: &[bool]) -> (RowBatch, Vec<u64>) {
-    let mut hashes = compute_new_hashes(&batch);
+    let mut hashes = get_stored_hashes(&batch, FingerprintVersion::V2).to_vec();
     let mut rows = batch.rows;
     if is_omitted.contains(&true) {
         remove_items(&mut hashes, is_omitted);

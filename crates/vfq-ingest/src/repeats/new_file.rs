@@ -84,16 +84,7 @@ pub async fn read_new_file<L: FileLoad>(
         row_count += batch.rows.row_count;
     });
     let columns = scanning.await?;
-    let mut prefix = finder.finish(load).await?.filter(is_usable);
-    // Digests omit row names. With these actions, the comparison of each row can replace them.
-    if let Some(earlier) = &prefix
-        && earlier.profile.layout.has_row_names(&columns)
-        && let Some(RepeatedRows::Skip | RepeatedRows::SkipIdentical) =
-            declarations.options.repeated_rows
-        && !earlier.is_byte_prefix(load).await?
-    {
-        prefix = None;
-    }
+    let prefix = finder.finish(load).await?.filter(is_usable);
     let prefix_row_count = prefix.as_ref().map_or(0, |prefix| prefix.row_count() as usize);
     let may_lack_rows = prefix.as_ref().is_some_and(|prefix| prefix.load.may_lack_rows);
     end_by_date.retain(|_, end| may_lack_rows || *end > prefix_row_count);

@@ -44,7 +44,7 @@ pub async fn check_overlap<L: FileLoad>(
             (earlier.profile.as_ref()?.layout == *layout).then_some(earlier)
         });
         let has_comparable_fields = |earlier: &EarlierLoad| {
-            layout.has_unmapped_columns(&file.columns)
+            layout.get_field_names_hash() == Some(file.columns.unmapped_names_hash)
                 && earlier.find_conflict(&file.columns.reading).is_none()
         };
         let (comparable, other): (Vec<_>, _) = candidates.partition(has_comparable_fields);

@@ -61,7 +61,6 @@ pub(super) enum StoredHash {
     LegacyIdentifiers {
         names_hash: u64,
     },
-    /// `names_hash` is inverted if the field hashes include [`SourceBatch::row_name_hashes`].
     Fields {
         names_hash: u64,
     },
@@ -101,9 +100,6 @@ impl FileProfile {
         let stored_hash = match &columns.key {
             Some(key) => {
                 StoredHash::Key { names_hash: key.compute_names_hash(KeyEncoding::default()) }
-            }
-            None if columns.has_row_names => {
-                StoredHash::Fields { names_hash: !columns.unmapped_names_hash }
             }
             None => StoredHash::Fields { names_hash: columns.unmapped_names_hash },
         };
@@ -188,17 +184,6 @@ impl Layout {
             }
             _ => None,
         }
-    }
-
-    /// Whether the rows are stored with field hashes of the unmapped columns of `columns`.
-    pub fn has_unmapped_columns(&self, columns: &FileColumns) -> bool {
-        self.get_field_names_hash() == Some(columns.unmapped_names_hash)
-            || self.has_row_names(columns)
-    }
-
-    /// Like [`Self::has_unmapped_columns`], if those hashes also cover row names.
-    pub fn has_row_names(&self, columns: &FileColumns) -> bool {
-        self.get_field_names_hash() == Some(!columns.unmapped_names_hash)
     }
 
     /// Returns the version of the fingerprints or field hashes that are stored with the rows.

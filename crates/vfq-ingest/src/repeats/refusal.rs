@@ -146,8 +146,7 @@ pub enum Refusal {
 pub enum Uncertainty {
     #[error(
         "differ from stored rows only in the spelling of an unmapped number or boolean, as 12.50 \
-         does from 12.5, or in the row names of an unnamed first column. Name that column if it \
-         identifies records, and otherwise remove it"
+         does from 12.5"
     )]
     RespelledFields,
     #[error(

@@ -45,17 +45,10 @@ fn known_issue_refuses_to_drop_a_column_without_a_mapping() {
 
 #[test]
 #[should_panic(expected = "known issue: identifiers in an unnamed column are ignored")]
-fn known_issue_compares_integer_identifiers_in_an_unnamed_column() {
-    let mut owner = MemoryOwner::with_file(",age\n7001,30\n7002,40\n", "");
-    let result = owner.load_file(",age\n7003,40\n", "--repeated-rows skip-identical");
+fn known_issue_compares_identifiers_in_an_unnamed_column() {
+    let mut owner = MemoryOwner::with_file(",age\nV1,30\nV2,40\n", "");
+    let result = owner.load_file(",age\nV3,40\n", "--repeated-rows skip-identical");
     assert_ne!(result, Ok(0), "known issue: identifiers in an unnamed column are ignored");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a prefix ignores row names")]
-fn known_issue_prefix_must_have_the_same_row_names() {
-    let result = MemoryOwner::with_file(",age\nV1,30\n", "").load_file(",age\nV2,30\nV3,40\n", "");
-    assert_ne!(result, Ok(1), "known issue: a prefix ignores row names");
 }
 
 #[test]

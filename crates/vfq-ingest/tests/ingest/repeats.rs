@@ -211,41 +211,37 @@ fn row_that_may_differ_only_in_a_pandas_index_is_uncertain() {
     }
 }
 
-#[test]
-fn row_that_differs_only_in_its_row_name_is_uncertain() {
-    let flags = "--repeated-rows skip-identical";
-    for header in [",service_date,dispense_amount", ",service_date,room"] {
-        let format_file = |rows| format_claims(rows).replace(format_claims("").trim(), header);
-        let earlier = format_file("V1,02,10 V2,02,20");
-        // The second file starts with the rows of `earlier`, apart from their names.
-        for (rows, kept_count) in [("V2,02,20 V3,02,10 V4,03,5", 2), ("V1,02,10 V3,02,20", 1)] {
-            for (action, added_count) in [("skip", kept_count - 1), ("keep", kept_count)] {
-                let (mut owner, input) = (MemoryOwner::with_file(&earlier, ""), format_file(rows));
-                owner.assert_refusal(&input, flags, &["1 of its rows, from line 3", "row names"]);
-                let flags = owner.add_code(&input, flags, action);
-                assert_eq!(owner.load_file(&input, &flags), Ok(added_count));
-            }
-        }
-        let load_rows =
-            |rows| MemoryOwner::with_file(&earlier, "").load_file(format_file(rows), flags);
-        assert_eq!(load_rows("V2,02,20 V3,02,11"), Ok(1));
-        assert_eq!(load_rows("V1,02,10 V2,02,20 V3,02,20"), Ok(1));
-        let mut owner = MemoryOwner::with_file(format_file("1,02,10 2,02,20"), "");
-        assert_eq!(owner.load_file(format_file("1,02,20 2,03,5"), flags), Ok(1));
-        // Earlier releases stored the same hashes for rows with names as for those with numbers.
-        assert_eq!(owner.load_file(format_file("V2,02,20 V4,04,5"), flags), Ok(1));
-    }
+/// Like [`format_claims`], with the row names that R gives after `rbind(split(...))`.
+fn format_named_claims(rows: &str) -> String {
+    let rows = rows
+        .split(' ')
+        .enumerate()
+        .map(|(index, row)| format!("east.{index},{}\n", row.replacen(',', ",2026-03-", 1)));
+    format!(",{}{}", format_claims(""), String::from_iter(rows))
 }
 
 #[test]
-fn row_names_neither_hide_nor_suggest_corrections() {
-    let format_rows = |names: std::ops::Range<u32>, age| {
-        let rows = names.map(|name| format!("V{name},2026-03-02,{age},\n"));
-        format!(",service_date,age,id\n{}W{age},2026-03-02,{age},K{age}\n", String::from_iter(rows))
+fn shifted_row_name_does_not_hide_a_correction() {
+    let mut owner = MemoryOwner::with_file(format_named_claims("K1,02,10 K2,02,20"), "");
+    owner.assert_refusal(format_named_claims("K2,02,25"), "", &["corrections"]);
+}
+
+#[test]
+fn shifted_row_names_do_not_hide_identical_rows() {
+    let mut owner = MemoryOwner::with_file(format_named_claims("K1,02,10 K2,02,20"), "");
+    let input = format_named_claims("K2,02,20 K3,02,10");
+    owner.assert_refusal(&input, "--repeated-rows skip", &["from line 3", "skip-identical"]);
+    assert_eq!(owner.load_file(&input, "--repeated-rows skip-identical"), Ok(1));
+}
+
+#[test]
+fn distinct_row_names_do_not_suggest_corrections() {
+    let format_rows = |indexes: std::ops::Range<u32>| {
+        let rows = indexes.map(|index| format!("V{index},2026-03-02,{index},east\n"));
+        format!(",service_date,dispense_amount,room\n{}", String::from_iter(rows))
     };
-    let mut owner = MemoryOwner::with_file(format_rows(0..1_000, 30), "");
-    assert_eq!(owner.load_file(format_rows(1_000..2_000, 40), ""), Ok(1_001));
-    owner.assert_refusal(",service_date,age,id\nW30,2026-03-02,31,K30\n", "", &["corrections"]);
+    let mut owner = MemoryOwner::with_file(format_rows(0..1_000), "");
+    assert_eq!(owner.load_file(format_rows(1_000..2_000), ""), Ok(1_000));
 }
 
 #[test]

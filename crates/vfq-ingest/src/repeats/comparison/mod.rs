@@ -17,9 +17,9 @@ use super::new_file::NewFile;
 use super::profile::{Layout, StoredHash};
 use super::stored_rows::{StoredRow, StoredRows, take_first_row};
 use super::{FileLoad, LoadError};
-use crate::fingerprint::{FingerprintVersion, KeyEncoding, SPELLING_MASK};
+use crate::fingerprint::{FingerprintVersion, KeyEncoding};
 use crate::row_hash::{hash_rows, list_dates};
-use crate::{FingerprintKey, SourceBatch};
+use crate::{FileColumns, FingerprintKey, SourceBatch};
 
 /// The most pairs of a key and a stored row of release 0.1.0 that one comparison hashes.
 const MAX_LEGACY_PAIR_COUNT: usize = 1 << 30;
@@ -198,11 +198,7 @@ impl<'a> Comparison<'a> {
         let lookup_hashes = self.compute_lookup_hashes(batch);
         let compute_details = |fingerprints: &[u64], field_hashes: &[u64]| {
             let hashes = if self.layout.is_legacy() { fingerprints } else { field_hashes };
-            let mut details = self.compute_detail_hashes(&batch.rows, hashes);
-            if self.method == Method::Values && self.layout.has_row_names(&self.file.columns) {
-                batch.add_row_names(&mut details);
-            }
-            details
+            self.compute_detail_hashes(&batch.rows, hashes)
         };
         let version = self.layout.get_fingerprint_version();
         let detail_hashes =
@@ -278,11 +274,12 @@ impl<'a> Comparison<'a> {
     }
 
     fn new(file: &'a NewFile, layout: &'a Layout) -> Self {
+        let FileColumns { key, unmapped_names_hash, .. } = &file.columns;
         let attributes = match file.compares_empty_columns {
             true => &file.columns.stated_attributes,
             false => &file.columns.filled_attributes,
         };
-        let method = match (layout.stored_hash, &file.columns.key) {
+        let method = match (layout.stored_hash, key) {
             (StoredHash::Key { names_hash }, Some(key))
                 if let Some(encoding) = key.find_encoding(names_hash) =>
             {
@@ -301,7 +298,7 @@ impl<'a> Comparison<'a> {
             method,
             shared_attributes: attributes & &layout.attributes,
             has_same_columns: layout.attributes.is_subset(&file.columns.stated_attributes)
-                && layout.has_unmapped_columns(&file.columns)
+                && layout.get_field_names_hash() == Some(*unmapped_names_hash)
                 && !file.columns.has_pandas_index,
             has_respelled_rows: false,
             written_encoding: None,
@@ -344,12 +341,6 @@ impl<'a> Comparison<'a> {
     fn compute_lookup_hashes(&self, batch: &SourceBatch) -> Vec<u64> {
         match self.method {
             Method::Keys(encoding) => batch.get_key_hashes(encoding).into(),
-            Method::Fields if self.layout.has_row_names(&self.file.columns) => {
-                let mut hashes = batch.field_hashes.clone();
-                batch.add_row_names(&mut hashes);
-                // The 16 bits of a name alone would match unrelated rows.
-                hashes.into_iter().map(|hash| if hash > SPELLING_MASK { hash } else { 0 }).collect()
-            }
             Method::Fields => batch.get_field_hashes(self.layout.get_fingerprint_version()).into(),
             Method::LegacyKeys => (hash_rows(&batch.rows, &self.layout.attributes).into_iter())
                 .zip(&batch.identifier_hashes)
