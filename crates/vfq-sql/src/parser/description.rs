@@ -172,6 +172,7 @@ impl Scope<'_> {
         if let Some(literal) = Literal::parse(operand)? {
             if let (Test::Compare(orderings, _), Literal::Text(text), Some(name)) =
                 (test, &literal, find_uncast_placeholder(value))
+                && !matches!(strip_parentheses(operand), Expr::Cast { .. })
             {
                 let orient = if is_placeholder(subject) { identity } else { Ordering::reverse };
                 let orderings = orderings.iter().copied().map(orient).collect();

@@ -124,3 +124,13 @@ fn describes_placeholders_in_a_rate_and_as_a_default() {
         assert!(describe(outputs).unwrap_err().message.contains("cast"), "{outputs}");
     }
 }
+
+#[test]
+fn literal_with_a_cast_makes_no_comparison_ambiguous() {
+    for (literal, expected_count) in [("('10')", 1), ("'10'::TEXT", 0), ("(CAST('10' AS TEXT))", 0)]
+    {
+        let sql = format!("SELECT COUNT(*) FROM records WHERE $1 > {literal}");
+        let description = describe_query(&sql, &build_base_schema()).unwrap();
+        assert_eq!(description.text_comparisons.len(), expected_count, "{literal}");
+    }
+}
