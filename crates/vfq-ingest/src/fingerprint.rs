@@ -18,9 +18,9 @@ use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 use crate::error::Position;
 use crate::field::Field;
 use crate::key_text::{
-    PADDING_COUNT, SPELLING_COUNT, canonicalize_content, canonicalize_text, canonicalize_time,
-    count_shift_days, has_zone, is_unformatted_range, simplify_literal, visit_paddings,
-    visit_spellings,
+    PADDING_COUNT, SPELLING_COUNT, UNTIMED_INDEX, WHITESPACE_INDEX, canonicalize_content,
+    canonicalize_text, canonicalize_time, count_shift_days, expand_timestamp, has_zone,
+    is_unformatted_range, parse_basic_timestamp, simplify_literal, visit_paddings, visit_spellings,
 };
 use crate::legacy_fingerprint::{LegacySums, is_identifier_name};
 use crate::mapping::normalize_name;
@@ -45,7 +45,8 @@ pub(crate) const MAX_SHIFTED_DATE_COUNT: usize = 2;
 
 /// The numbers of days by which another time zone can shift the date of a timestamp.
 const DATE_SHIFTS: [i64; 4] = [0, -1, 1, 0];
-/// The index in [`DATE_SHIFTS`] for the hash that a possible time range has without `--date-format`.
+/// The index in [`DATE_SHIFTS`] for the hash that a possible time range has without `--date-format`,
+/// or that a timestamp has without [`expand_timestamp`].
 const UNFORMATTED_INDEX: usize = 3;
 
 /// An owner's secret for fingerprints.
@@ -64,7 +65,7 @@ pub struct SourceBatch {
     pub fingerprints: Vec<u64>,
     /// Like `fingerprints`, but of the row's values these cover only its `service_date`.
     pub field_hashes: Vec<u64>,
-    /// For each of [`visit_paddings`] that changes any row, what `field_hashes` would be with it.
+    /// For each index below [`PADDING_COUNT`] that changes any row, what `field_hashes` would be with it.
     pub(crate) padded_field_hashes: BTreeMap<usize, Vec<u64>>,
     /// `fingerprints` and `field_hashes` in [`FingerprintVersion::V1`], unless they are the same.
     pub(crate) hashes_v1: Option<[Vec<u64>; 2]>,
@@ -146,8 +147,10 @@ pub(crate) struct FieldSums {
     /// What `unmapped` would gain with [`simplify_literal`].
     literal_terms: u64,
     /// What `unmapped` would gain if the mapped times that it covers as text had each of
-    /// [`visit_paddings`].
+    /// [`visit_paddings`], and with [`UNTIMED_INDEX`] and [`WHITESPACE_INDEX`].
     padding_terms: [u64; PADDING_COUNT],
+    /// What `literal_terms` would gain with [`WHITESPACE_INDEX`].
+    whitespace_literal_terms: u64,
     /// The sum for [`SourceBatch::respelled_hashes_v1`].
     respelled_v1: u64,
     key_by_value: KeySum,
@@ -300,13 +303,20 @@ impl FingerprintKey {
         sums: &[FieldSums],
         key_attributes: Option<&KeyAttributes>,
     ) -> SourceBatch {
-        let [fingerprints, field_hashes] = self.hash_contents(&rows, sums, |sums| sums.unmapped);
+        let [fingerprints, field_hashes] =
+            self.hash_contents(&rows, sums, |sums| sums.unmapped, |sums| sums.literal_terms);
         let padded_field_hashes = (0..PADDING_COUNT)
             .filter(|&index| sums.iter().any(|sums| sums.padding_terms[index] != 0))
             .map(|index| {
                 let get_sum =
                     |sums: &FieldSums| sums.unmapped.wrapping_add(sums.padding_terms[index]);
-                let [_, field_hashes] = self.hash_contents(&rows, sums, get_sum);
+                let get_literal_terms = |sums: &FieldSums| match index {
+                    WHITESPACE_INDEX => {
+                        sums.literal_terms.wrapping_add(sums.whitespace_literal_terms)
+                    }
+                    _ => sums.literal_terms,
+                };
+                let [_, field_hashes] = self.hash_contents(&rows, sums, get_sum, get_literal_terms);
                 (index, field_hashes)
             })
             .collect();
@@ -425,13 +435,14 @@ impl FingerprintKey {
         rows: &RowBatch,
         sums: &[FieldSums],
         get_sum: impl Fn(&FieldSums) -> u64 + Sync,
+        get_literal_terms: impl Fn(&FieldSums) -> u64 + Sync,
     ) -> [Vec<u64>; 2] {
         let [fingerprints, mut field_hashes] = self.hash_fields(rows, sums, &get_sum);
-        if sums.iter().any(|sums| sums.literal_terms != 0) {
+        if sums.iter().any(|sums| get_literal_terms(sums) != 0) {
             let rows = (&mut field_hashes, sums, hash_rows(rows, &[SERVICE_DATE].into()));
-            let rows = rows.into_par_iter().filter(|(_, sums, _)| sums.literal_terms != 0);
+            let rows = rows.into_par_iter().filter(|(_, sums, _)| get_literal_terms(sums) != 0);
             rows.for_each(|(hash, sums, date_hash)| {
-                let simplified_sum = get_sum(sums).wrapping_add(sums.literal_terms);
+                let simplified_sum = get_sum(sums).wrapping_add(get_literal_terms(sums));
                 *hash =
                     self.hash_words([date_hash, simplified_sum]) ^ (*hash & SPELLING_MASK).max(1);
             });
@@ -542,10 +553,46 @@ impl FieldHasher {
                 *sum = sum.wrapping_add(self.hash_field(text).wrapping_sub(term));
             });
         }
+        if term == 0 && self.column_use == ColumnUse::Date && self.zone.is_some() {
+            self.add_basic_timestamp(sums, content);
+        }
         if let Some(column) = &self.key_column {
             let written_term = sums.key_by_spelling.sum.wrapping_sub(earlier_sum);
             self.add_key_value(sums, column, decode_field().as_ref(), written_term);
         }
+    }
+
+    /// Adds the instant of the mapped date `field` if it is a basic-format timestamp. Even a midnight
+    /// has a term, or it would match every later time of its date through [`UNTIMED_INDEX`].
+    fn add_basic_timestamp(&self, sums: &mut FieldSums, field: &[u8]) {
+        let Some(instant) = trim_key(field).and_then(parse_basic_timestamp) else { return };
+        let term = self.hash_field(instant.strftime("%Y%m%dT%H%M%S%.fZ").to_string().as_bytes());
+        sums.unmapped = sums.unmapped.wrapping_add(term);
+        sums.padding_terms[UNTIMED_INDEX] = sums.padding_terms[UNTIMED_INDEX].wrapping_sub(term);
+        if let Some(recorder) =
+            self.spelling_recorder.as_ref().filter(|_| self.key_column.is_none())
+        {
+            recorder.add_date_text(field);
+        }
+    }
+
+    /// Records that another file format has `variant` for the unmapped field with `content`. CSV
+    /// fields are hashed without the whitespace around them, and others with it.
+    pub fn add_whitespace_variant(&self, sums: &mut FieldSums, content: &[u8], variant: &[u8]) {
+        if self.column_use != ColumnUse::Unmapped || self.is_date {
+            return;
+        }
+        let hash_text = |text: &[u8]| if text.is_empty() { 0 } else { self.hash_field(text) };
+        let compute_change =
+            |hash: &dyn Fn(&[u8]) -> u64| hash(variant).wrapping_sub(hash(content));
+        let change = compute_change(&|text| hash_text(&canonicalize_content(text)));
+        let sum = &mut sums.padding_terms[WHITESPACE_INDEX];
+        *sum = sum.wrapping_add(change);
+        let literal_change = compute_change(&|text| {
+            simplify_literal(text)
+                .map_or(0, |literal| hash_text(&literal).wrapping_sub(hash_text(text)))
+        });
+        sums.whitespace_literal_terms = sums.whitespace_literal_terms.wrapping_add(literal_change);
     }
 
     /// Hashes the canonical spelling of the non-empty `text`, whose own hash may be known.
@@ -634,8 +681,19 @@ impl FieldHasher {
                         canonicalize_time(&text, format, shift_days.unwrap_or(0) - date_shift);
                     if time.is_empty() { 0 } else { self.hash_field(time.as_bytes()) }
                 };
-                match column.date_index.filter(|_| has_zone(&text, format)) {
-                    Some(index) => {
+                match column.date_index {
+                    Some(index) if let Some(expanded) = expand_timestamp(&text, format) => {
+                        let partial_term = hash_time(0);
+                        let [term, earlier, later] =
+                            self.hash_expanded_time(key, &expanded, partial_term);
+                        sums.zoned_dates[index] = Some(ZonedDate {
+                            value_terms: [term, earlier, later, partial_term]
+                                .map(|other| other.wrapping_sub(term)),
+                            has_written_term: written_term != 0,
+                        });
+                        term
+                    }
+                    Some(index) if has_zone(&text, format) => {
                         let [term, earlier, later] =
                             [0, 1, 2].map(|index| hash_time(DATE_SHIFTS[index]));
                         let mut terms = [term, earlier, later, term];
@@ -649,7 +707,7 @@ impl FieldHasher {
                         });
                         terms[0]
                     }
-                    None => hash_time(0),
+                    _ => hash_time(0),
                 }
             }
         };
@@ -679,6 +737,28 @@ impl FieldHasher {
         }
         sums.has_key = true;
         sums.has_rounded_key |= is_scientific_integer(key) || is_rounded_float(field);
+    }
+
+    /// Returns the terms of the first three [`DATE_SHIFTS`] for a `key` that [`expand_timestamp`] turns
+    /// into `expanded`, and that `1427fc7` hashed as `partial_term`.
+    fn hash_expanded_time(&self, key: &[u8], expanded: &str, partial_term: u64) -> [u64; 3] {
+        let zone = self.zone.as_ref();
+        let shift_days = zone.and_then(|zone| count_shift_days(expanded, None, None, zone));
+        let times = [0, 1, 2].map(|index| {
+            canonicalize_time(expanded, None, shift_days.unwrap_or(0) - DATE_SHIFTS[index])
+        });
+        let hash_time =
+            |time: &str| if time.is_empty() { 0 } else { self.hash_field(time.as_bytes()) };
+        // Other keys of the date are also looked up with `partial_term`, so a time that could have
+        // that term gets a suffix. With a colon in the offset, that offset was taken for the time.
+        let has_colon = key.contains(&b':');
+        let needs_suffix = has_colon || hash_time(&times[0]) == partial_term;
+        if let Some(recorder) =
+            self.spelling_recorder.as_ref().filter(|_| needs_suffix && !has_colon)
+        {
+            recorder.add_date_text(key);
+        }
+        times.map(|time| hash_time(&if needs_suffix { time + "*" } else { time }))
     }
 
     /// Leading zeros are ignored, since spreadsheets and typed formats remove them.

@@ -157,9 +157,14 @@ impl ObjectParser {
             spans.clear();
             spans.extend(members.iter().map(|(_, value)| locate_value(text, value.get())));
             let get_text = |span: &_| remove_quotes(get_span(&block.bytes, span));
-            chunk.push_row(line, layout, &spans, get_text, |span| {
-                decode_text(get_span(&block.bytes, span))
-            });
+            chunk.push_row(
+                line,
+                layout,
+                &spans,
+                get_text,
+                |_| None,
+                |span| decode_text(get_span(&block.bytes, span)),
+            );
         }
         Ok(())
     }
@@ -294,6 +299,12 @@ pub(super) fn canonicalize_json(text: &[u8]) -> Cow<'_, [u8]> {
         && serde_json::from_slice(text)
             .is_ok_and(|value| write_canonical_json(value, 0, &mut output).is_ok());
     if is_json { output.into() } else { text.into() }
+}
+
+/// Returns the content that `text` has in a CSV file, if whitespace surrounds it.
+#[inline]
+pub(super) fn trim_content(text: &[u8]) -> Option<Cow<'_, [u8]>> {
+    Some(text.trim_ascii()).filter(|trimmed| trimmed.len() < text.len()).map(canonicalize_json)
 }
 
 /// Appends `value`, which has `depth` parents, with sorted members and without optional escapes or

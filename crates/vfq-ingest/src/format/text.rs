@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::FieldChunk;
+use super::json_lines::trim_content;
 use crate::error::{IngestError, Position};
 use crate::field::{EncodedFields, FieldColumn};
 use crate::fingerprint::{ColumnUse, FieldHasher, FieldSums};
@@ -254,7 +255,8 @@ impl ChunkBuilder {
 
     /// Adds the row on `line` as a record, unless it is blank or has a totals label. `spans` locates
     /// its fields in the buffer of [`Self::finish`], and `get_text` returns the text of a span.
-    /// `decode_text` returns it without escapes.
+    /// `decode_text` returns it without escapes. `get_padded_field` returns the field at an index
+    /// with its whitespace, if its span omits any.
     #[inline]
     pub fn push_row<'a>(
         &mut self,
@@ -262,6 +264,7 @@ impl ChunkBuilder {
         layout: &RowLayout,
         spans: &[Range<u32>],
         get_text: impl Fn(&Range<u32>) -> &'a [u8],
+        get_padded_field: impl Fn(usize) -> Option<&'a [u8]>,
         decode_text: impl Fn(&Range<u32>) -> Cow<'a, [u8]>,
     ) {
         if layout.has_unmapped_columns && spans.iter().all(|span| get_text(span).is_empty()) {
@@ -295,6 +298,11 @@ impl ChunkBuilder {
         for &(index, ref hasher) in &layout.hashers {
             let content = decode_text(&spans[index]);
             hasher.add_field(sums, get_text(&spans[index]), &content, &content, || &content);
+            if let Some(variant) =
+                get_padded_field(index).map(Cow::from).or_else(|| trim_content(&content))
+            {
+                hasher.add_whitespace_variant(sums, &content, &variant);
+            }
         }
         for (column, field_index) in self.columns.iter_mut().zip(&layout.field_indexes) {
             column.push(field_index.map_or(0..0, |index| spans[index].clone()));

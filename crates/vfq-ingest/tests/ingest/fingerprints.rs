@@ -482,3 +482,34 @@ fn known_issue_codes_with_more_trailing_zeros_never_collide() {
     let result = owner.load_file("age,patient,code\n7,P83208,1.500\n", SKIP);
     assert_ne!(result, Ok(0), "known issue: only 16 bits of a hash cover the spelling of a number");
 }
+
+/// Returns a record whose unmapped `site` is `text`, as CSV, JSON Lines and two kinds of Parquet.
+fn write_site_files(text: &str) -> [Vec<u8>; 4] {
+    [
+        format!("age,site\n7,{text}\n").into_bytes(),
+        format!(r#"{{"age":7,"site":"{text}"}}"#).into_bytes(),
+        write_field::<ByteArrayType>("binary site (STRING)", text.into()),
+        write_field::<ByteArrayType>("binary site", text.into()),
+    ]
+}
+
+#[test]
+fn padded_text_is_identical_in_every_format() {
+    for text in ["east    ", "  12.50", "F ", "   ", "2025-03-03T08:30:00Z  ", "[ 1 ] "] {
+        for stored in write_site_files(text) {
+            let mut owner = MemoryOwner::with_file(stored, SKIP);
+            let results = write_site_files(text).map(|file| owner.load_file(file, SKIP));
+            assert_eq!(results, [0; 4].map(Ok), "{text:?}");
+        }
+    }
+    let mut owner = MemoryOwner::with_file("age,site\n7,east  \n", SKIP);
+    assert_eq!(owner.load_file(&write_site_files("west  ")[2], SKIP), Ok(1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: keep misses a padded export in another format")]
+fn known_issue_keep_refuses_a_padded_export_in_another_format() {
+    let [csv, json, ..] = write_site_files("east    ");
+    let result = MemoryOwner::with_file(csv, "").load_file(json, "--repeated-rows keep");
+    assert_ne!(result, Ok(1), "known issue: keep misses a padded export in another format");
+}

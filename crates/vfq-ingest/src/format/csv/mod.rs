@@ -162,7 +162,8 @@ impl Header {
             } else {
                 self.check_field_count(record, first_row.get_or_insert((line, spans.len())).1)?;
                 let get_text = |span: &_| get_span(buffer, span);
-                chunk.push_row(line, &self.layout, spans, get_text, |span| {
+                let get_padded_field = |index| record.get_padded_field(index);
+                chunk.push_row(line, &self.layout, spans, get_text, get_padded_field, |span| {
                     canonicalize_json(get_text(span))
                 });
             }

@@ -9,7 +9,7 @@ use parquet::schema::types::ColumnDescriptor;
 use super::column_type::ColumnType;
 use crate::field::MAX_FIELD_SIZE_BYTES;
 use crate::fingerprint::{ColumnUse, FieldHasher, FieldSums};
-use crate::format::json_lines::canonicalize_json;
+use crate::format::json_lines::{canonicalize_json, trim_content};
 use crate::key_text::format_binary_key;
 
 /// The meaning of the bytes of a column that is read as [`ColumnType::Text`].
@@ -60,6 +60,13 @@ impl RawEncoding {
             Self::Timestamp { .. } | Self::TimeOfDay { .. } => bytes.into(),
             Self::Text | Self::Binary => canonicalize_json(bytes),
         }
+    }
+
+    /// Whether `bytes` are a text. Some writers do not annotate texts.
+    fn is_text(self, bytes: &[u8]) -> bool {
+        let is_plain = |text: &str| !text.contains(char::is_control);
+        matches!(self, Self::Text)
+            || matches!(self, Self::Binary) && str::from_utf8(bytes).is_ok_and(is_plain)
     }
 
     /// Returns a key's `bytes` as the text that other formats have for them.
@@ -147,6 +154,9 @@ pub fn hash_field(
                 _ => &content[..content.len().min(MAX_FIELD_SIZE_BYTES + 1)],
             };
             hasher.add_field(sums, truncated, respelled, &content, || encoding.decode_key(bytes));
+            if let Some(variant) = trim_content(&content).filter(|_| encoding.is_text(bytes)) {
+                hasher.add_whitespace_variant(sums, &content, &variant);
+            }
             sums.has_rounded_key |=
                 hasher.key_column.is_some() && bytes.len() > MAX_FIELD_SIZE_BYTES;
         }
