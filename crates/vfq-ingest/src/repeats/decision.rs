@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use super::comparison::MatchKind;
+use super::comparison::{MatchKind, find_legacy_corrections};
 use super::index::HistoryIndex;
 use super::matches::{MatchSummary, Matches};
 use super::new_file::read_new_file;
@@ -40,8 +40,10 @@ pub async fn select_rows<L: FileLoad>(
     };
     let has_changed_rows = matches.match_summaries.contains_key(&MatchKind::ChangedRecord);
     let mut selection = matches.apply_declarations(load, index, declarations).await?;
+    let refuses_corrections =
+        matches!(declarations.options.repeated_rows, None | Some(RepeatedRows::Skip));
     if let Some(match_summary) = unchecked_keys
-        && matches!(declarations.options.repeated_rows, None | Some(RepeatedRows::Skip))
+        && refuses_corrections
     {
         let evidence = match_summary.describe(load).await?;
         return Err(LoadError::Refused(Refusal::UncheckedKeys(evidence).into()));
@@ -53,6 +55,14 @@ pub async fn select_rows<L: FileLoad>(
     check_earlier_options(load, index, declarations, &file.columns, &mut selection).await?;
     check_time_spellings(load, index, declarations, &file.columns, prefix.as_ref(), &mut selection)
         .await?;
+    // This follows the earlier readings, which omit the repeats that only seem to have other values.
+    if refuses_corrections
+        && let Some(match_summary) =
+            find_legacy_corrections(load, index, &layouts, &file, &selection.is_omitted).await?
+    {
+        let evidence = match_summary.describe(load).await?;
+        return Err(LoadError::Refused(Refusal::PossibleCorrections(evidence).into()));
+    }
     if let Some(prefix) = prefix.as_ref().filter(|prefix| prefix.load.may_lack_rows)
         && !has_changed_rows
     {

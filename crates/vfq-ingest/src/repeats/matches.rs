@@ -68,10 +68,7 @@ impl<'a> Matches<'a> {
         self.run_passes(load, &mut comparisons).await?;
         let unchecked_keys = self.find_unchecked_keys(comparisons);
         let is_unmatched = |index: usize| index >= prefix_row_count && self.kinds[index].is_none();
-        if file.columns.key.is_none()
-            && file.columns.has_varying_fields
-            && (0..row_count).any(is_unmatched)
-        {
+        if file.can_correct_by_fields() && (0..row_count).any(is_unmatched) {
             let comparisons =
                 Comparison::prepare_corrections(load, index, layouts, file, is_unmatched);
             let mut comparisons = comparisons.await?;

@@ -43,6 +43,11 @@ impl NewFile {
         index.list_layouts(&self.source).into_iter().partition(|layout| self.is_own_layout(layout))
     }
 
+    /// Whether corrections of stored rows are found by their dates and unmapped fields.
+    pub fn can_correct_by_fields(&self) -> bool {
+        self.columns.key.is_none() && self.columns.has_varying_fields
+    }
+
     /// Whether the rows of `layout` have the attributes of the file, and a key that the file lacks.
     pub fn differs_only_in_key(&self, layout: &Layout) -> bool {
         let StoredHash::Key { names_hash } = layout.stored_hash else { return false };

@@ -13,6 +13,7 @@ use crate::support::*;
 const ACTION: &str = "--repeated-rows skip-identical";
 const DRUG_VALUE: &str = "--value drug_code=314076=C09AA03";
 const VISITS_HEADER: &str = "patient,service_date,diagnosis_code,years\n";
+const CLAIMS_HEADER: &str = "claim_id,service_date,diagnosis_code,dispense_amount\n";
 const INVALID_HEADER: &str = "claim_id,service_date,diagnosis_code,drug_code,years\n";
 
 /// Returns a file in which the rows with `numbers` differ only in their unmapped name.
@@ -135,4 +136,47 @@ fn version_5_read_only_an_epoch_in_an_announced_date_as_written() {
     let rows = reader.unwrap().next().unwrap().unwrap().rows;
     let values = [0, 1].map(|index| rows.columns[&AttributeId(20)].get_value(index).as_integer());
     assert_eq!(values, [Some(0), None]);
+}
+
+#[test]
+fn refuses_a_keyless_correction_of_a_released_row() {
+    // Release 0.1.0 stored the code of K1 as `I10X`.
+    let input = [CLAIMS_HEADER, "K4,2026-03-02,I10,40\nK1,2026-03-02,I10,11\n"].concat();
+    let rolling_input = input.clone() + "K2,2026-03-02,E119,20\n";
+    for (input, flags) in [(input, ""), (rolling_input, "--repeated-rows skip")] {
+        let mut owner = open_owner();
+        owner.assert_refusal(&input, flags, &["1 of its rows, from line 3", "be corrections"]);
+        assert_eq!(owner.load_file(input, ACTION), Ok(2));
+    }
+}
+
+#[test]
+fn released_row_is_not_corrected_by_another_source_or_a_file_that_repeats_it() {
+    let input = [CLAIMS_HEADER, "K2,2026-03-02,E119,21\n"].concat();
+    assert_eq!(open_owner().load_file(&input, "--source billing"), Ok(1));
+    let input = input + "K2,2026-03-02,E119,20\n";
+    assert_eq!(open_owner().load_file(input, "--repeated-rows skip"), Ok(1));
+}
+
+#[test]
+fn replaced_text_is_no_correction_of_its_released_row() {
+    let rows = "K2,2026-03-02,E119,20\nK4,2026-03-02,I10,40\n";
+    let flags = "--repeated-rows skip --changed-rows skip --null diagnosis_code=E119";
+    assert_eq!(open_owner().load_file([CLAIMS_HEADER, rows].concat(), flags), Ok(1));
+}
+
+#[test]
+fn chance_match_of_sixteen_bits_is_no_correction() {
+    // Several of these share 16 bits of their fingerprint with the stored row of Bob.
+    let rows = (51..300_000).map(|years| format!("Bob,2026-04-01,J45,{years}\n"));
+    let input = VISITS_HEADER.to_owned() + &String::from_iter(rows);
+    assert_eq!(open_owner().load_file(input, ""), Ok(299_949));
+}
+
+#[test]
+#[should_panic(expected = "known issue: new rows with its identifier hide a correction")]
+fn known_issue_finds_a_correction_among_new_rows_with_its_released_identifier() {
+    let rows = (50..70).map(|years| format!("Bob,2026-04-01,J45,{years}\n"));
+    let result = open_owner().load_file(VISITS_HEADER.to_owned() + &String::from_iter(rows), "");
+    assert_ne!(result, Ok(20), "known issue: new rows with its identifier hide a correction");
 }

@@ -78,7 +78,10 @@ impl Comparison<'_> {
 
     /// Whether the index has a token for each lookup hash, and only matching rows are needed.
     fn has_row_tokens(&self) -> bool {
-        matches!(self.method, Method::Keys(_) | Method::Fields)
+        if self.method == Method::Fields {
+            return !self.layout.is_legacy();
+        }
+        self.is_by_key()
             || self.file.columns.key.is_none()
                 && self.shared_attributes == self.layout.attributes
                 && !matches!(self.layout.stored_hash, StoredHash::Key { .. })

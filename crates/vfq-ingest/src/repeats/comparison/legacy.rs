@@ -12,7 +12,7 @@ use crate::row_hash::hash_rows;
 
 /// The most distinct stored rows that 16 bits tell apart. A new row matches one of them by chance
 /// with a probability of at most 1 in 4,096.
-const MAX_CANDIDATE_COUNT: usize = 16;
+pub(super) const MAX_CANDIDATE_COUNT: usize = 16;
 
 impl Comparison<'_> {
     /// Returns the bits of a stored fingerprint that can be computed from the file.

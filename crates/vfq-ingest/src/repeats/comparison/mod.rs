@@ -2,6 +2,7 @@
 
 mod fetch;
 mod legacy;
+mod legacy_corrections;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -12,6 +13,7 @@ use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
 use vfq_rows::RowBatch;
 
+pub use self::legacy_corrections::find_legacy_corrections;
 use super::index::{HistoryIndex, Scope};
 use super::new_file::NewFile;
 use super::profile::{Layout, StoredHash};
