@@ -29,14 +29,21 @@ fn format_replaced_row_with_note() -> String {
 
 /// Returns an owner on which release 0.1.0 has loaded `input` with an unknown `--id-column`.
 fn create_owner_with_unknown_identifiers(input: &str) -> MemoryOwner {
+    let mut owner = create_legacy_owner(input, Some([1; 2]));
+    owner.batches[0].2.iter_mut().for_each(|hash| *hash = *hash >> 48 << 48);
+    owner
+}
+
+/// Returns an owner on which release 0.1.0 has loaded `input`, and inferred no identifier.
+fn create_legacy_owner(input: &str, identifier_layout: Option<[u64; 2]>) -> MemoryOwner {
     let mut owner = MemoryOwner::with_file(input, "");
     let batch = open_reader(input.as_bytes(), &parse_options("")).unwrap().next().unwrap().unwrap();
     let attributes = Vec::from_iter(batch.rows.columns.keys().copied());
     let counts = [batch.rows.row_count as u64, 0];
-    let profile = (attributes, counts, None::<[i64; 2]>, [true; 2], Some([1_u64; 2]), [0_u64; 3]);
+    let profile = (attributes, counts, None::<[i64; 2]>, [true; 2], identifier_layout, [0_u64; 3]);
     let summary = FileFormat { magic: b"vfq-source", version: 4 }.encode(&profile);
     owner.loads[0].0.profile = Some(FileProfile::decode(&summary).unwrap());
-    owner.batches[0].2 = Vec::from_iter(batch.fingerprints.iter().map(|hash| hash >> 48 << 48));
+    owner.batches[0].2 = batch.fingerprints;
     owner
 }
 
@@ -156,6 +163,16 @@ fn released_row_is_not_corrected_by_another_source_or_a_file_that_repeats_it() {
     assert_eq!(open_owner().load_file(&input, "--source billing"), Ok(1));
     let input = input + "K2,2026-03-02,E119,20\n";
     assert_eq!(open_owner().load_file(input, "--repeated-rows skip"), Ok(1));
+}
+
+#[test]
+fn correction_needs_exactly_one_released_row_with_its_date_and_fields() {
+    let header = "name,service_date,age\n";
+    let rows = "Ann,2026-04-01,1\nBob,2026-04-01,2\nBob,2026-04-01,3\nCy,,4\n";
+    let mut owner = create_legacy_owner(&[header, rows].concat(), None);
+    owner.assert_refusal([header, "Ann,2026-04-01,5\n"].concat(), "", &["be corrections"]);
+    let rows = "Ann,2026-04-02,5\nBob,2026-04-01,6\nCy,,7\nDi,2026-04-01,8\n";
+    assert_eq!(owner.load_file([header, rows].concat(), ""), Ok(4));
 }
 
 #[test]
