@@ -99,6 +99,13 @@ fn finds_released_rows_whose_texts_the_job_has_to_replace() {
 }
 
 #[test]
+fn finds_a_released_row_whose_number_is_now_replaced() {
+    let input = [CLAIMS_HEADER, "K2,2026-03-02,E119,20\n"].concat();
+    let flags = format!("{ACTION} --value dispense_amount=20=21");
+    open_owner().assert_refusal(input, &flags, &["1 of its rows", "--changed-rows"]);
+}
+
+#[test]
 fn replaced_row_is_uncertain_if_repeats_have_other_columns() {
     let input = format_replaced_row_with_note() + "EOF,,,,,paid\nJ4,2026-07-01,I10,,1,paid\n";
     let flags =
@@ -161,8 +168,8 @@ fn refuses_a_keyless_correction_of_a_released_row() {
 fn released_row_is_not_corrected_by_another_source_or_a_file_that_repeats_it() {
     let input = [CLAIMS_HEADER, "K2,2026-03-02,E119,21\n"].concat();
     assert_eq!(open_owner().load_file(&input, "--source billing"), Ok(1));
-    let input = input + "K2,2026-03-02,E119,20\n";
-    assert_eq!(open_owner().load_file(input, "--repeated-rows skip"), Ok(1));
+    let input = input + "K2,2026-03-02,E119,20\nK4,2026-03-02,I10,40\n";
+    assert_eq!(open_owner().load_file(input, "--repeated-rows skip"), Ok(2));
 }
 
 #[test]
@@ -196,4 +203,12 @@ fn known_issue_finds_a_correction_among_new_rows_with_its_released_identifier() 
     let rows = (50..70).map(|years| format!("Bob,2026-04-01,J45,{years}\n"));
     let result = open_owner().load_file(VISITS_HEADER.to_owned() + &String::from_iter(rows), "");
     assert_ne!(result, Ok(20), "known issue: new rows with its identifier hide a correction");
+}
+
+#[test]
+#[should_panic(expected = "known issue: unknown identifiers hide a correction")]
+fn known_issue_finds_a_correction_of_a_released_row_with_unknown_identifiers() {
+    let format_row = |age| format!("name,service_date,age\nAnn,2026-04-01,{age}\n");
+    let result = create_owner_with_unknown_identifiers(&format_row(1)).load_file(format_row(2), "");
+    assert_ne!(result, Ok(1), "known issue: unknown identifiers hide a correction");
 }
