@@ -13,7 +13,8 @@
   `chance_match_of_sixteen_bits_is_no_correction`.
 - **Cost:** Without `--repeated-rows`, or with `skip`, a keyless file that has dates of 0.1.0's rows takes another read of those rows, another
   pass for each of their layouts, and up to 2^28 fingerprints. A second record with the date and all unmapped fields of a row of 0.1.0 is now
-  refused until the user chooses an action, as it is after later releases.
+  refused until the user chooses an action, as it is after later releases. With 500,000 such rows on 100 dates, 100,000 new rows of those dates
+  reached the limit and took 7.8 s in a development build, against 0.5 s before in a release build (one run each, on a loaded machine).
 - **Open:** A correction is missed beyond 2^28 pairs, under a `--source`, among many new rows with stored identifiers
   (`known_issue_finds_a_correction_among_new_rows_with_its_released_identifier`), and if the identifiers of 0.1.0 are unknown
   (`known_issue_finds_a_correction_of_a_released_row_with_unknown_identifiers`). In the last two cases, 16 bits cannot tell it from chance.
