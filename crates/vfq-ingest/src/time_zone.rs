@@ -99,16 +99,19 @@ fn find_zone_field<'a>(text: &'a str, format: &str) -> Option<&'a str> {
     field.ok().filter(|field| !field.is_empty())
 }
 
-/// Whether the strftime `format` has no offset, and names a zone elsewhere than directly after its time.
+/// Whether the strftime `format` has no offset, and names a zone where `b899c76` did not look for it:
+/// directly after a time with a colon, and otherwise after the last digit.
 pub(crate) fn has_detached_zone(format: &str) -> bool {
     let has_zone_name = |text: &str| UTC_NAMES.iter().any(|name| text.contains(name));
     let mut sample = String::new();
     write!(sample, "{}", DateTime::UNIX_EPOCH.format(format)).is_ok()
         && has_zone_name(&sample)
         && parse_format_fields(&sample, Some(format)).offset().is_none()
-        && !split_time(&sample)
-            .and_then(|(_, suffix)| suffix.split(char::is_numeric).next())
-            .is_some_and(has_zone_name)
+        && !match split_time(&sample) {
+            Some((_, suffix)) => suffix.split(char::is_numeric).next(),
+            None => sample.rsplit(char::is_numeric).next(),
+        }
+        .is_some_and(has_zone_name)
 }
 
 /// Finds the first time of day such as `3:04:05 PM` in `text`, and returns it with what follows it.
@@ -149,4 +152,19 @@ pub(crate) fn parse_offset_seconds(text: &str) -> Option<i32> {
     let minutes =
         i32::from(hours.parse::<u8>().ok()?) * 60 + i32::from(minutes.parse::<u8>().ok()?);
     Some(if text.starts_with('+') { 60 * minutes } else { -60 * minutes })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn final_zone_after_a_time_without_a_colon_is_not_detached() {
+        for format in ["%Y%m%dT%H%M%SZ", "%FT%H%M%SZ", "%F %H.%M %Z", "%H%M %F %Z", "%F %T %Z"] {
+            assert!(!has_detached_zone(format), "{format}");
+        }
+        for format in ["%Z %Y%m%d%H%M", "%b %d %H%M %Z %Y", "%b %d %T %Y %Z", "%Z %F %R"] {
+            assert!(has_detached_zone(format), "{format}");
+        }
+    }
 }
