@@ -237,7 +237,7 @@ fn shifted_row_names_do_not_hide_identical_rows() {
 #[test]
 fn distinct_row_names_do_not_suggest_corrections() {
     let format_rows = |indexes: std::ops::Range<u32>| {
-        let rows = indexes.map(|index| format!("V{index},2026-03-02,{index},east\n"));
+        let rows = indexes.map(|index| format!("V{index},2026-03-02,{index},{}\n", index % 2));
         format!(",service_date,dispense_amount,room\n{}", String::from_iter(rows))
     };
     let mut owner = MemoryOwner::with_file(format_rows(0..1_000), "");
