@@ -9,3 +9,6 @@
 - **Cost:** Under a local zone, a file with a midnight lists all loads once, and makes at least four more passes if such a load exists.
 - **Open:** A bare date after a midnight with `Z` (`known_issue_utc_midnight_matches_its_bare_date`): no reading converts a date without a time.
   Without a key, `b899c76` recorded no kind for a midnight with `Z`, so its loss is still missed there.
+  For the same reason, an unchanged job with `skip-equal` needs a code for a new midnight with `Z` whose written date and values equal a row
+  of that release, as a model tester found (`known_issue_adds_a_utc_midnight_before_a_released_one`). Its profile equals that of
+  midnights without `Z`, so omitting such loads would bring the doubled rows back.

@@ -9,3 +9,7 @@
 - **Test:** `row_that_may_differ_only_in_a_pandas_index_is_uncertain`.
 - **Cost:** Such a rolling export is refused until it is written with `index=False`. A new record with the values of a stored row that its file
   does not repeat also needs a code, even if a named column differs, because the stored hash does not tell which column does.
+- **Open:** A model tester found that this stops a `watch` of disjoint batches with a stable index: 37 rows instead of 150. The error wrongly said
+  that the rows may differ only in the index, and was corrected. The refusal stays. Ignoring the index would silently drop the records that
+  only a stable index tells apart, which earlier releases count, and a stored row has no room for a second hash without the index.
+  See `known_issue_compares_named_columns_beside_a_pandas_index`.

@@ -10,3 +10,5 @@
 - **Test:** `exact_match_does_not_make_changed_columns_comparable`, `json_without_a_mapped_key_has_comparable_columns`.
 - **Cost:** A new record needs a code if it has the values of a stored row that its file does not repeat, and that row came from 0.1.0 or
   from a JSON file with other unmapped keys. Without an identical row, such a file was already refused.
+- **Open:** A model tester found that this refuses some files of an unchanged rolling job with an optional JSON key. A profile has one hash
+  of all names, which cannot tell that from a renamed or added key. See `known_issue_compares_json_files_with_an_optional_key`.

@@ -157,8 +157,8 @@ pub enum Uncertainty {
     ChangedDateOrder,
     #[error(
         "match stored rows if times without an offset are in UTC. Their timestamps cannot be \
-         compared, because only one file has UTC offsets and --time-zone is not UTC. A time without \
-         an offset is stored with its written date"
+         compared, because only one file is known to have UTC offsets and --time-zone is not UTC. A \
+         time without an offset is stored with its written date"
     )]
     LocalTimestamps,
     #[error(
@@ -173,9 +173,10 @@ pub enum Uncertainty {
     )]
     ChangedColumns,
     #[error(
-        "have the values of stored rows, and may differ from them only in an index of pandas \
-         (__index_level_0__ or Unnamed: 0). Export later files with index=False or, if the index \
-         identifies records, give it a name"
+        "have the values of stored rows, but their other columns cannot be compared, because the \
+         file has an index of pandas (__index_level_0__ or Unnamed: 0), which may hold row numbers. \
+         Export later files with index=False or, if the index identifies records, give it a name. \
+         One code decides all of these rows, so remove any repeats if some of them are new"
     )]
     PandasIndex,
 }

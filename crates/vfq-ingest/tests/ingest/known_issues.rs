@@ -86,3 +86,35 @@ fn known_issue_finds_a_record_whose_date_an_earlier_release_misread() {
     let result = owner.load_file("rx,service_date\n1,2024-03-01\n", flags);
     assert_ne!(result, Ok(1), "known issue: a record with a misread date is added again");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a pandas index hides the other columns")]
+fn known_issue_compares_named_columns_beside_a_pandas_index() {
+    let mut owner = MemoryOwner::with_file("__index_level_0__,claim,age\n0,A,30\n2,B,40\n", "");
+    let input = "__index_level_0__,claim,age\n1,C,40\n";
+    let result = owner.load_file(input, "--repeated-rows skip-identical");
+    assert_eq!(result, Ok(1), "known issue: a pandas index hides the other columns");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an optional JSON key counts as a changed column")]
+fn known_issue_compares_json_files_with_an_optional_key() {
+    let earlier = r#"{"id":"A","age":30,"note":"late"} {"id":"B","age":40} "#;
+    let mut owner = MemoryOwner::with_file(earlier.replace(' ', "\n"), "");
+    let input = r#"{"id":"B","age":40} {"id":"C","age":30} "#.replace(' ', "\n");
+    let result = owner.load_file(input, "--repeated-rows skip-identical");
+    assert_eq!(result, Ok(1), "known issue: an optional JSON key counts as a changed column");
+}
+
+#[test]
+#[should_panic(expected = "known issue: midnights of b899c76 seem to lack their Z")]
+fn known_issue_adds_a_utc_midnight_before_a_released_one() {
+    let flags = "--time-zone America/Los_Angeles --repeated-rows skip-equal";
+    let format_row = |time: &str| format!("service_date,age\n2025-03-{time},40\n");
+    let mut owner = MemoryOwner::with_file(format_row("15T00:00:00Z"), flags);
+    // Like every midnight of b899c76, one without an offset has no kind in its profile.
+    let mut local_owner = MemoryOwner::with_file(format_row("14T00:00:00"), flags);
+    owner.loads[0].0.profile = local_owner.loads[0].0.profile.take();
+    let result = owner.load_file(format_row("14T00:00:00Z"), flags);
+    assert_eq!(result, Ok(1), "known issue: midnights of b899c76 seem to lack their Z");
+}
