@@ -79,6 +79,7 @@ impl Matches<'_> {
         declarations: &Declarations<'_>,
     ) -> Result<Selection, LoadError<L::Error>> {
         let has_identical_rows = self.match_summaries.contains_key(&MatchKind::Identical)
+            || self.has_ambiguous_matches
             || self.file.columns.key.is_some()
                 && self.match_summaries.contains_key(&MatchKind::SameRecord);
         let (mut omitted, mut notices) = (BTreeMap::new(), Vec::new());

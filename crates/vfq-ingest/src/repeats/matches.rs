@@ -22,6 +22,8 @@ pub struct Matches<'a> {
     pub kinds: Vec<Option<MatchKind>>,
     /// The matches of the rows after the prefix.
     pub match_summaries: BTreeMap<MatchKind, MatchSummary>,
+    /// Whether one of those has [`MatchKind::UnknownFields`], but may be identical to its stored row.
+    pub has_ambiguous_matches: bool,
     /// For each date, the number of unmatched rows after the prefix and the first one's position.
     unmatched_dates: FxHashMap<i32, (usize, Position)>,
 }
@@ -45,6 +47,7 @@ impl<'a> Matches<'a> {
             file,
             kinds: vec![None; file.row_count],
             match_summaries: BTreeMap::new(),
+            has_ambiguous_matches: false,
             unmatched_dates: FxHashMap::default(),
         };
         if let Some((prefix, first_position)) = prefix.zip(file.first_position) {
@@ -165,6 +168,8 @@ impl<'a> Matches<'a> {
             for (index, kind, stored_row) in comparison.match_rows(pass, batch, indexes) {
                 kinds[index] = Some(kind);
                 if index >= prefix_end {
+                    self.has_ambiguous_matches |=
+                        kind == MatchKind::UnknownFields && comparison.is_ambiguous_row(stored_row);
                     let (first_position, latest_stored_row) =
                         (batch.positions[index], stored_row.into());
                     let match_summary =

@@ -55,16 +55,17 @@ pub async fn check_earlier_options<L: FileLoad>(
             continue;
         }
         let matches = reading.match_rows(load, index, declarations, columns, &selection.is_omitted);
-        let Some(EarlierMatches { rows, cause }) = matches.await? else { continue };
-        if let Some(cause) = cause {
-            selection.decide_uncertain_rows(load, index, declarations, cause, rows).await?;
-        } else if declarations.options.changed_rows.is_some() {
-            let notice = "rows skipped that other options have stored";
-            selection.notices.push(format!("{notice}: {}", rows.summary.row_count));
-            selection.omit_rows(rows);
-        } else {
-            let evidence = rows.summary.describe(load).await?;
-            return Err(LoadError::Refused(Refusal::ChangedOptions(evidence).into()));
+        for EarlierMatches { rows, cause } in matches.await? {
+            if let Some(cause) = cause {
+                selection.decide_uncertain_rows(load, index, declarations, cause, rows).await?;
+            } else if declarations.options.changed_rows.is_some() {
+                let notice = "rows skipped that other options have stored";
+                selection.notices.push(format!("{notice}: {}", rows.summary.row_count));
+                selection.omit_rows(rows);
+            } else {
+                let evidence = rows.summary.describe(load).await?;
+                return Err(LoadError::Refused(Refusal::ChangedOptions(evidence).into()));
+            }
         }
     }
     load.set_options(declarations.options.clone());
@@ -168,7 +169,7 @@ impl EarlierReading {
         declarations: &Declarations<'_>,
         columns: &FileColumns,
         is_omitted: &[bool],
-    ) -> Result<Option<EarlierMatches>, LoadError<L::Error>> {
+    ) -> Result<Vec<EarlierMatches>, LoadError<L::Error>> {
         let (source, current) = (declarations.options.get_source(), &columns.reading.options);
         let has_other_hashes = self.has_other_timestamps || self.has_unknown_columns;
         let is_other_load =
@@ -177,7 +178,7 @@ impl EarlierReading {
             find_exact_matches(load, index, declarations, is_omitted, is_other_load).await?;
         let is_changed = self.find_changed_rows(load, declarations, columns).await?;
         if !(0..is_changed.len()).any(|row| is_changed[row] && !is_omitted[row]) {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let is_usable = |prefix: &Prefix| {
             self.loads.contains(&prefix.load.rows.start) && !prefix.load.may_lack_rows
@@ -230,7 +231,16 @@ impl EarlierReading {
             rows.extend(selected);
         }
         let rows = rows.into_iter().reduce(MatchedRows::merge);
-        Ok(rows.map(|rows| EarlierMatches { rows, cause }))
+        let mut matches = Vec::from_iter(rows.map(|rows| EarlierMatches { rows, cause }));
+        comparisons.retain_mut(|entry| !compares_values && entry.prepare_ambiguous_pass());
+        let mut match_rows = async |predicate: &dyn Fn(usize) -> bool| {
+            let is_pending = |row: usize| !is_matched[row] && predicate(row);
+            match_selected_rows(load, &mut comparisons, Pass::Exact, &is_pending).await
+        };
+        match_rows(&is_stored).await?;
+        let cause = Some(Uncertainty::ChangedColumns);
+        matches.extend(match_rows(&is_selected).await?.map(|rows| EarlierMatches { rows, cause }));
+        Ok(matches)
     }
 }
 

@@ -65,7 +65,7 @@ pub async fn check_time_spellings<L: FileLoad>(
             };
             let matches =
                 reading.match_rows(load, index, declarations, columns, &selection.is_omitted);
-            utc_rows.extend(matches.await?.map(|matches| matches.rows));
+            utc_rows.extend(matches.await?.into_iter().map(|matches| matches.rows));
         }
         load.set_options(options.clone());
         utc_rows.iter().flat_map(|rows| &rows.row_indexes).for_each(|&row| is_shifted[row] = true);

@@ -73,6 +73,33 @@ fn sixteen_bits_decide_only_among_few_released_rows() {
 }
 
 #[test]
+fn skip_refuses_rows_with_the_values_of_many_released_rows() {
+    let mut owner = create_owner_with_unknown_identifiers(&format_names(0..100));
+    owner.assert_refusal(format_names(50..150), "--repeated-rows skip", &["cannot be compared"]);
+}
+
+#[test]
+fn replaced_row_is_uncertain_among_many_released_rows() {
+    let format_rows = |numbers: std::ops::Range<usize>| {
+        let rows = numbers.map(|number| format!("N{number},2026-04-01,99\n"));
+        format!("name,service_date,age\n{}", String::from_iter(rows))
+    };
+    let mut owner = create_owner_with_unknown_identifiers(&format_rows(0..20));
+    let (input, flags) = (format_rows(10..25), format!("{ACTION} --null age=99"));
+    owner.assert_refusal(&input, &flags, &["10 of its rows", "--uncertain-rows"]);
+    let skip_flags = owner.add_code(&input, &flags, "skip");
+    assert_eq!(owner.load_file(input, &skip_flags), Ok(5));
+    assert_eq!(owner.load_file(format_rows(25..30), &flags), Ok(5));
+}
+
+#[test]
+fn rows_without_an_optional_identifier_are_identical_to_many_released_rows() {
+    // A row without identifiers has the same fingerprint in `create_legacy_owner` as in 0.1.0.
+    let mut owner = create_legacy_owner(&format_names(0..100), Some([1; 2]));
+    assert_eq!(owner.load_file(format_names(50..100) + "N100,2026-04-02\n", ACTION), Ok(1));
+}
+
+#[test]
 #[should_panic(expected = "known issue: 16 bits of a fingerprint match by chance")]
 fn known_issue_row_with_a_released_identifier_is_never_identical_by_chance() {
     let rows = (51..300_000).map(|years| format!("Bob,2026-04-01,E119,{years}\n"));

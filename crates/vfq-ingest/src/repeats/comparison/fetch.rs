@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_rows::RowBatch;
@@ -62,16 +63,23 @@ impl Comparison<'_> {
             load.attributes().to_vec(),
             Vec::with_capacity(if keeps_all { stored_row_count } else { 0 }),
         );
+        let (mask, mut masked_bits) = (self.get_fingerprint_mask(), FxHashMap::default());
         for range in ranges {
             let mut next_row = range.start as u32;
             let scanning = load.scan_rows(range, &attributes, |batch, stored_hashes| {
                 let batch_rows = self.convert_stored_rows(batch, &stored_hashes, next_row, &schema);
+                let (first_row, first_index) = (next_row, rows.len());
                 next_row += batch_rows.len() as u32;
                 rows.par_extend(batch_rows.into_par_iter().with_min_len(1024).filter(can_match));
+                if mask != u64::MAX {
+                    masked_bits.extend(rows[first_index..].iter().map(|row| {
+                        (row.row_index, stored_hashes[(row.row_index - first_row) as usize] & !mask)
+                    }));
+                }
             });
             scanning.await?;
         }
-        self.prepare_legacy_rows(&mut rows);
+        self.prepare_legacy_rows(&mut rows, &masked_bits);
         self.stored_rows = StoredRows::new(rows);
         Ok(())
     }

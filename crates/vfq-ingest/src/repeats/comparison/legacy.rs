@@ -7,7 +7,7 @@ use super::{Comparison, Method};
 use crate::SourceBatch;
 use crate::fingerprint::IDENTIFIER_MASK;
 use crate::repeats::profile::StoredHash;
-use crate::repeats::stored_rows::StoredRow;
+use crate::repeats::stored_rows::{StoredRow, StoredRows};
 use crate::row_hash::hash_rows;
 
 /// The most distinct stored rows that 16 bits tell apart. A new row matches one of them by chance
@@ -28,8 +28,13 @@ impl Comparison<'_> {
     }
 
     /// Records the unnormalized values of the stored `rows`, and excludes those rows from exact
-    /// matches whose fingerprints cannot decide one.
-    pub(super) fn prepare_legacy_rows(&mut self, rows: &mut [StoredRow]) {
+    /// matches whose fingerprints cannot decide one. `masked_bits` has, by row index, the bits of
+    /// each fingerprint that [`Self::get_fingerprint_mask`] omits, if there are any.
+    pub(super) fn prepare_legacy_rows(
+        &mut self,
+        rows: &mut [StoredRow],
+        masked_bits: &FxHashMap<u32, u64>,
+    ) {
         if self.method != Method::Values || !self.layout.is_legacy() {
             return;
         }
@@ -43,16 +48,29 @@ impl Comparison<'_> {
             }
         }
         if matches!(self.layout.stored_hash, StoredHash::LegacyIdentifiers { .. }) {
-            let mut candidate_counts = FxHashMap::<u64, usize>::default();
-            for hash in FxHashSet::from_iter(rows.iter().map(|row| row.detail_hash)) {
-                *candidate_counts.entry(hash & IDENTIFIER_MASK).or_default() += 1;
+            let mut ambiguous_rows = select_ambiguous_rows(rows.iter_mut().collect());
+            for row in &mut ambiguous_rows {
+                self.ambiguous_details.insert(row.row_index, row.detail_hash);
+                // The identifiers of a row can be equal although the files have other columns.
+                row.detail_hash ^= masked_bits.get(&row.row_index).unwrap_or(&0);
             }
-            for row in rows {
-                if candidate_counts[&(row.detail_hash & IDENTIFIER_MASK)] > MAX_CANDIDATE_COUNT {
-                    row.detail_hash = 0;
-                }
-            }
+            select_ambiguous_rows(ambiguous_rows).into_iter().for_each(|row| row.detail_hash = 0);
         }
+    }
+
+    /// Whether the stored row at `row_index` may be identical to a row without an exact match.
+    pub fn is_ambiguous_row(&self, row_index: u32) -> bool {
+        self.ambiguous_details.contains_key(&row_index)
+    }
+
+    /// Prepares another exact pass, whose matches can be due to chance, with the unmatched ambiguous
+    /// rows. Returns whether there are any.
+    pub fn prepare_ambiguous_pass(&mut self) -> bool {
+        let rows = self.stored_rows.get_all_rows().iter().filter_map(|row| {
+            Some(StoredRow { detail_hash: *self.ambiguous_details.get(&row.row_index)?, ..*row })
+        });
+        self.stored_rows = StoredRows::new(rows.collect());
+        !self.stored_rows.is_empty()
     }
 
     /// Returns the detail hashes of `batch` for each way in which release 0.1.0 may have stored it.
@@ -67,7 +85,7 @@ impl Comparison<'_> {
                 .map(|hash| self.unnormalized_hashes.get(hash).map_or(&[][..], Vec::as_slice)),
         );
         let spelling_count = unnormalized.iter().map(|hashes| hashes.len()).max().unwrap_or(0);
-        let mut details = Vec::new();
+        let (mask, mut details) = (self.get_fingerprint_mask(), Vec::new());
         for sums in &batch.legacy_sums {
             // The last index selects the normalized values of every row.
             for spelling_index in 0..=spelling_count {
@@ -75,10 +93,26 @@ impl Comparison<'_> {
                     let hash = unnormalized[index].get(spelling_index);
                     sums.compute_fingerprint(self.file.key, *hash.unwrap_or(&values_hashes[index]))
                 });
-                details
-                    .push(self.compute_detail_hashes(&batch.rows, &Vec::from_iter(fingerprints)));
+                let fingerprints = Vec::from_iter(fingerprints);
+                let masked_details = self.compute_detail_hashes(&batch.rows, &fingerprints);
+                if mask != u64::MAX {
+                    let pairs = masked_details.iter().zip(fingerprints);
+                    details.push(pairs.map(|(detail, hash)| detail ^ hash & !mask).collect());
+                }
+                details.push(masked_details);
             }
         }
         details
     }
+}
+
+/// Returns those of `rows` that share the bits under [`IDENTIFIER_MASK`] of their detail hash with
+/// more than [`MAX_CANDIDATE_COUNT`] distinct rows.
+fn select_ambiguous_rows(mut rows: Vec<&mut StoredRow>) -> Vec<&mut StoredRow> {
+    let mut candidate_counts = FxHashMap::<u64, usize>::default();
+    for hash in FxHashSet::from_iter(rows.iter().map(|row| row.detail_hash)) {
+        *candidate_counts.entry(hash & IDENTIFIER_MASK).or_default() += 1;
+    }
+    rows.retain(|row| candidate_counts[&(row.detail_hash & IDENTIFIER_MASK)] > MAX_CANDIDATE_COUNT);
+    rows
 }

@@ -80,6 +80,8 @@ pub struct Comparison<'a> {
     legacy_pair_count: usize,
     /// For a lookup hash, the hashes of the other spellings in which release 0.1.0 stored its values.
     unnormalized_hashes: FxHashMap<u64, Vec<u64>>,
+    /// By row index, the detail hash of each row of that release that has too many candidates for it.
+    ambiguous_details: FxHashMap<u32, u64>,
     pub stored_rows: StoredRows,
 }
 
@@ -306,6 +308,7 @@ impl<'a> Comparison<'a> {
             written_encoding: None,
             legacy_pair_count: 0,
             unnormalized_hashes: FxHashMap::default(),
+            ambiguous_details: FxHashMap::default(),
             stored_rows: StoredRows::new(Vec::new()),
         }
     }
