@@ -1,10 +1,12 @@
 //! Earlier releases stored texts such as `UNKNOWN` and 1900-01-01, which a job now has to replace.
 //! Their rows are found by reading the file as those releases did.
 
+use std::iter::once;
+
 use super::index::HistoryIndex;
 use super::readings::{EarlierReading, find_loads};
 use super::{EarlierLoad, History};
-use crate::options::EarlierRelease;
+use crate::options::{EarlierRelease, SentinelDates};
 use crate::{FileColumns, IngestOptions};
 
 /// Returns the readings of the loads of `source` that recorded no options.
@@ -32,14 +34,20 @@ pub async fn list_released_readings<H: History>(
             (earlier.nulls, earlier.values) = (Vec::new(), Vec::new());
             earlier.fallback_options = Some(options.clone().into());
         }
+        // If the job already had its zone, that converted the sentinels too.
+        let zoned = (options.time_zone.is_some()
+            && options.sentinel_dates != Some(SentinelDates::Keep))
+        .then(|| IngestOptions { sentinel_dates: Some(SentinelDates::Keep), ..earlier.clone() });
         // Exact matches have their own reading, so that no `--uncertain-rows` code covers them.
         for has_unknown_columns in [false].into_iter().chain(is_legacy.then_some(true)) {
-            readings.push(EarlierReading {
-                loads: loads.clone(),
-                fallbacks: vec![earlier.clone()],
-                has_other_timestamps: false,
-                has_unknown_columns,
-            });
+            for earlier in once(&earlier).chain(&zoned) {
+                readings.push(EarlierReading {
+                    loads: loads.clone(),
+                    fallbacks: vec![earlier.clone()],
+                    has_other_timestamps: false,
+                    has_unknown_columns,
+                });
+            }
         }
     }
     Ok(readings)

@@ -23,7 +23,7 @@ impl ValueParser {
         let is_legacy = release == EarlierRelease::Legacy;
         let value = match &self.value_type {
             ValueType::Date => {
-                let days = i64::try_from(self.interpret_field(field)?).ok()?;
+                let days = i64::try_from(self.interpret_field(field)?.floor()).ok()?;
                 let date = decode_date(days);
                 let was_accepted = is_legacy || !is_sentinel_date(date, self.is_service_date);
                 (is_sentinel_date(date, true) && was_accepted).then_some(days)?.into()

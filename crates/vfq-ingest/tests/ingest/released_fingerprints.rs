@@ -36,8 +36,18 @@ fn create_owner_with_unknown_identifiers(input: &str) -> MemoryOwner {
 
 /// Returns an owner on which release 0.1.0 has loaded `input`, and inferred no identifier.
 fn create_legacy_owner(input: &str, identifier_layout: Option<[u64; 2]>) -> MemoryOwner {
-    let mut owner = MemoryOwner::with_file(input, "");
-    let batch = open_reader(input.as_bytes(), &parse_options("")).unwrap().next().unwrap().unwrap();
+    create_legacy_owner_with_flags(input, "", identifier_layout)
+}
+
+/// Like [`create_legacy_owner`], with the values that `flags` give.
+fn create_legacy_owner_with_flags(
+    input: &str,
+    flags: &str,
+    identifier_layout: Option<[u64; 2]>,
+) -> MemoryOwner {
+    let mut owner = MemoryOwner::with_file(input, flags);
+    let batch =
+        open_reader(input.as_bytes(), &parse_options(flags)).unwrap().next().unwrap().unwrap();
     let attributes = Vec::from_iter(batch.rows.columns.keys().copied());
     let counts = [batch.rows.row_count as u64, 0];
     let profile = (attributes, counts, None::<[i64; 2]>, [true; 2], identifier_layout, [0_u64; 3]);
@@ -122,6 +132,23 @@ fn finds_released_rows_whose_texts_the_job_has_to_replace() {
         let (mut owner, flags) = (open_owner(), format!("{ACTION} {DRUG_VALUE} {dates}"));
         owner.assert_refusal(&input, &flags, &["1 of its rows, from line 3", "--changed-rows"]);
         assert_eq!(owner.load_file(&input, &format!("{flags} --changed-rows skip")), Ok(1));
+    }
+}
+
+#[test]
+fn finds_a_released_sentinel_that_is_a_month_or_was_converted() {
+    let format_row = |date| format!("name,service_date\nAnn,{date}\n");
+    let zone = "--time-zone America/Chicago";
+    // In the second case, the job has gained its zone.
+    for (date, old_zone) in
+        [("1970-01-01T00:00:00Z", zone), ("1970-01-01T00:00:00Z", ""), ("1900-01", "")]
+    {
+        let old_flags = format!("--sentinel-dates keep {old_zone}");
+        let mut owner = create_legacy_owner_with_flags(&format_row(date), &old_flags, None);
+        let input = format_row(date).replace("Ann", "Bob,2026-04-01\nAnn");
+        let flags = format!("{ACTION} {zone} --sentinel-dates null");
+        owner.assert_refusal(&input, &flags, &["1 of its rows, from line 3", "--changed-rows"]);
+        assert_eq!(owner.load_file(input, &format!("{flags} --changed-rows skip")), Ok(1));
     }
 }
 
