@@ -135,14 +135,14 @@ pub async fn list_earlier_readings<H: History>(
 }
 
 impl EarlierReading {
-    /// Sets the first valid fallback in `load`, and returns whether that changes the values of each
-    /// row. The result is empty if there is none.
+    /// Sets the first valid fallback in `load`. Returns whether that changes the values of each row,
+    /// and the fallback. The list is empty if there is none.
     pub async fn find_changed_rows<L: FileLoad>(
         &self,
         load: &mut L,
         declarations: &Declarations<'_>,
         columns: &FileColumns,
-    ) -> Result<Vec<bool>, L::Error> {
+    ) -> Result<(Vec<bool>, Option<&IngestOptions>), L::Error> {
         let (attributes, mut own_hashes) = (&columns.stated_attributes, Vec::new());
         load.set_options(declarations.options.clone());
         load.scan_file(|batch| own_hashes.extend(hash_rows(&batch.rows, attributes))).await?;
@@ -154,10 +154,10 @@ impl EarlierReading {
                 is_changed.extend(hashes.iter().map(|hash| own_hashes.next() != Some(hash)));
             });
             if scanning.await? {
-                return Ok(is_changed);
+                return Ok((is_changed, Some(options)));
             }
         }
-        Ok(Vec::new())
+        Ok((Vec::new(), None))
     }
 
     /// Returns the rows that are not omitted, and that this reading turns into stored records of its
@@ -172,14 +172,17 @@ impl EarlierReading {
     ) -> Result<Vec<EarlierMatches>, LoadError<L::Error>> {
         let (source, current) = (declarations.options.get_source(), &columns.reading.options);
         let has_other_hashes = self.has_other_timestamps || self.has_unknown_columns;
-        let is_other_load =
-            |earlier: &EarlierLoad| has_other_hashes && !self.loads.contains(&earlier.rows.start);
-        let has_other_match =
-            find_exact_matches(load, index, declarations, is_omitted, is_other_load).await?;
-        let is_changed = self.find_changed_rows(load, declarations, columns).await?;
-        if !(0..is_changed.len()).any(|row| is_changed[row] && !is_omitted[row]) {
+        let (is_changed, options) = self.find_changed_rows(load, declarations, columns).await?;
+        let Some(options) = options.filter(|_| has_added_row(&is_changed, is_omitted)) else {
             return Ok(Vec::new());
-        }
+        };
+        // A row that repeats a row of another load must not take a second stored row.
+        let is_other_load = |earlier: &EarlierLoad| {
+            !declarations.keeps_equal_rows() && !self.loads.contains(&earlier.rows.start)
+        };
+        let mut is_matched =
+            find_exact_matches(load, index, declarations, is_omitted, is_other_load).await?;
+        load.set_options(options.clone());
         let is_usable = |prefix: &Prefix| {
             self.loads.contains(&prefix.load.rows.start) && !prefix.load.may_lack_rows
         };
@@ -203,7 +206,6 @@ impl EarlierReading {
         let is_selected = |row: usize| is_changed[row] && !is_stored(row);
         let ignores_fields = declarations.options.repeated_rows == Some(RepeatedRows::SkipEqual)
             && (!declarations.is_action_saved || columns.key.is_none());
-        let mut is_matched = vec![false; file.row_count];
         let has_other_order = file.columns.reading.options.has_other_date_order(current);
         let mut cause = (has_other_order && file.prefix_row_count == 0)
             .then_some(Uncertainty::ChangedDateOrder);
@@ -211,7 +213,6 @@ impl EarlierReading {
         for pass in [Pass::Exact].into_iter().chain(compares_values.then_some(Pass::Remaining)) {
             if pass == Pass::Remaining {
                 comparisons.retain_mut(Comparison::prepare_remaining_pass);
-                is_matched.iter_mut().zip(&has_other_match).for_each(|(own, other)| *own |= other);
             }
             let mut match_rows = async |predicate: &dyn Fn(usize) -> bool| {
                 let is_pending = |row: usize| !is_matched[row] && predicate(row);
@@ -242,6 +243,11 @@ impl EarlierReading {
         matches.extend(match_rows(&is_selected).await?.map(|rows| EarlierMatches { rows, cause }));
         Ok(matches)
     }
+}
+
+/// Whether any row is changed and not omitted.
+fn has_added_row(is_changed: &[bool], is_omitted: &[bool]) -> bool {
+    is_changed.iter().zip(is_omitted).any(|(&is_changed, &is_omitted)| is_changed && !is_omitted)
 }
 
 /// Returns the number of rows up to the end of the last of `loads` that has stored a day above 12.

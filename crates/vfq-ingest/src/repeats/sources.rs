@@ -57,7 +57,7 @@ pub async fn check_new_source<L: FileLoad>(
     }
     let columns = check_unnamed_loads(load, index, declarations, selection, None).await?;
     for reading in list_earlier_readings(load, index, declarations, &columns, "").await? {
-        let mut is_changed = reading.find_changed_rows(load, declarations, &columns).await?;
+        let (mut is_changed, _) = reading.find_changed_rows(load, declarations, &columns).await?;
         remove_items(&mut is_changed, &selection.is_omitted);
         if is_changed.contains(&true) {
             check_unnamed_loads(load, index, declarations, selection, Some(reading.loads)).await?;

@@ -153,6 +153,25 @@ fn finds_a_released_sentinel_that_is_a_month_or_was_converted() {
 }
 
 #[test]
+fn equal_replaced_rows_match_one_stored_row_each() {
+    // Each day adds a dated and an undated row, at the start of the file.
+    let format_export = |day_count: usize| {
+        let rows = (1..=day_count).rev().map(|day| format!("A,2026-04-0{day}\nA,1900-01-01\n"));
+        format!("ward,service_date\n{}", String::from_iter(rows))
+    };
+    let (input, old_flags) = (format_export(3), "--sentinel-dates keep");
+    let flags = format!("{ACTION} --sentinel-dates null --changed-rows skip");
+    for mut owner in [
+        create_legacy_owner_with_flags(&input, old_flags, None),
+        MemoryOwner::with_file(&input, old_flags),
+    ] {
+        for day_count in 4..8 {
+            assert_eq!(owner.load_file(format_export(day_count), &flags), Ok(2), "{day_count}");
+        }
+    }
+}
+
+#[test]
 fn finds_a_released_row_whose_number_is_now_replaced() {
     let input = [CLAIMS_HEADER, "K2,2026-03-02,E119,20\n"].concat();
     let flags = format!("{ACTION} --value dispense_amount=20=21");
