@@ -41,7 +41,9 @@ pub async fn check_overlap<L: FileLoad>(
         let loads = load.describe_loads(&first_rows).await?.into_iter().zip(first_rows);
         let candidates = loads.filter_map(|(earlier, first_row)| {
             let earlier = earlier.filter(|earlier| earlier.rows.start == first_row)?;
-            (earlier.profile.as_ref()?.layout == *layout).then_some(earlier)
+            let is_compared =
+                file.compared_loads.as_ref().is_none_or(|set| set.contains(&first_row));
+            (is_compared && earlier.profile.as_ref()?.layout == *layout).then_some(earlier)
         });
         let has_comparable_fields = |earlier: &EarlierLoad| {
             layout.get_field_names_hash() == Some(file.columns.unmapped_names_hash)

@@ -13,6 +13,7 @@ use super::comparison::{Comparison, Pass};
 use super::index::HistoryIndex;
 use super::matches::MatchSummary;
 use super::new_file::{NewFile, read_new_file};
+use super::overlap::check_overlap;
 use super::prefix::{Prefix, has_unhashed_time};
 use super::released_readings::list_released_readings;
 use super::selection::{MatchedRows, Selection};
@@ -66,6 +67,15 @@ pub async fn check_earlier_options<L: FileLoad>(
                 let evidence = rows.summary.describe(load).await?;
                 return Err(LoadError::Refused(Refusal::ChangedOptions(evidence).into()));
             }
+        }
+    }
+    // This follows all readings, since any of them may find a longer prefix.
+    if declarations.keeps_equal_rows() {
+        let readings = list_earlier_readings(load, index, declarations, columns, source).await?;
+        for reading in readings.into_iter().filter(|reading| !reading.has_unknown_columns) {
+            reading
+                .check_overlap(load, index, declarations, columns, &selection.is_omitted)
+                .await?;
         }
     }
     load.set_options(declarations.options.clone());
@@ -158,6 +168,27 @@ impl EarlierReading {
             }
         }
         Ok((Vec::new(), None))
+    }
+
+    /// Runs [`check_overlap`] in this reading, for the rows after the omitted prefix. Leaves other
+    /// options set in `load`.
+    async fn check_overlap<L: FileLoad>(
+        self,
+        load: &mut L,
+        index: &HistoryIndex,
+        declarations: &Declarations<'_>,
+        columns: &FileColumns,
+        is_omitted: &[bool],
+    ) -> Result<(), LoadError<L::Error>> {
+        let (is_changed, _) = self.find_changed_rows(load, declarations, columns).await?;
+        if !has_added_row(&is_changed, is_omitted) {
+            return Ok(());
+        }
+        let source = declarations.options.get_source();
+        let (file, _) = read_new_file(load, index, declarations, source, |_| false).await?;
+        let prefix_row_count = is_omitted.iter().take_while(|&&is_omitted| is_omitted).count();
+        let file = NewFile { prefix_row_count, compared_loads: Some(self.loads), ..file };
+        check_overlap(load, index, &file).await
     }
 
     /// Returns the rows that are not omitted, and that this reading turns into stored records of its

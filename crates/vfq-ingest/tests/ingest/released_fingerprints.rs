@@ -172,6 +172,18 @@ fn equal_replaced_rows_match_one_stored_row_each() {
 }
 
 #[test]
+fn keep_refuses_a_version_of_a_released_file_with_a_replaced_text() {
+    let format_rows = |header: &str, numbers: std::ops::Range<usize>| {
+        let rows = numbers.map(|number| format!("N{number},2026-04-01,{}\n", 99 - number));
+        format!("{header},service_date,age\n{}", String::from_iter(rows))
+    };
+    let mut owner = create_legacy_owner(&format_rows("name", 0..10), None);
+    let flags = "--repeated-rows keep --null age=99 --null age=70";
+    owner.assert_refusal(format_rows("person", 0..15), flags, &["10 of its rows", "version"]);
+    assert_eq!(owner.load_file(format_rows("person", 20..40), flags), Ok(20));
+}
+
+#[test]
 fn finds_a_released_row_whose_number_is_now_replaced() {
     let input = [CLAIMS_HEADER, "K2,2026-03-02,E119,20\n"].concat();
     let flags = format!("{ACTION} --value dispense_amount=20=21");
