@@ -146,7 +146,8 @@ fn finds_a_released_sentinel_that_is_a_month_or_was_converted() {
         let old_flags = format!("--sentinel-dates keep {old_zone}");
         let mut owner = create_legacy_owner_with_flags(&format_row(date), &old_flags, None);
         let input = format_row(date).replace("Ann", "Bob,2026-04-01\nAnn");
-        let flags = format!("{ACTION} {zone} --sentinel-dates null");
+        // Only values are compared, since this owner lacks the hash of a time that 0.1.0 stored.
+        let flags = format!("--repeated-rows skip-equal {zone} --sentinel-dates null");
         owner.assert_refusal(&input, &flags, &["1 of its rows, from line 3", "--changed-rows"]);
         assert_eq!(owner.load_file(input, &format!("{flags} --changed-rows skip")), Ok(1));
     }
