@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use chrono::format::{Item, Numeric, Parsed, StrftimeItems, parse_and_remainder};
+use chrono::format::{Fixed, Item, Numeric, Parsed, StrftimeItems, parse_and_remainder};
 use chrono::{Datelike, NaiveDate, NaiveTime};
 use jiff::Timestamp;
 use jiff::tz::Offset;
@@ -132,7 +132,12 @@ pub(crate) fn has_time_of_day(format: &str) -> bool {
 
 /// Whether the strftime `format` starts with the year and the day, and so contradicts ISO 8601.
 pub(crate) fn has_day_after_year(format: &str) -> bool {
-    let mut numbers = StrftimeItems::new(format).filter(|item| matches!(item, Item::Numeric(..)));
+    let mut numbers = StrftimeItems::new(format).filter(|item| {
+        matches!(
+            item,
+            Item::Numeric(..) | Item::Fixed(Fixed::ShortMonthName | Fixed::LongMonthName)
+        )
+    });
     matches!(numbers.next(), Some(Item::Numeric(Numeric::Year, _)))
         && matches!(numbers.next(), Some(Item::Numeric(Numeric::Day, _)))
 }

@@ -18,6 +18,14 @@ fn declared_format_decides_a_timestamp_that_resembles_iso() {
 }
 
 #[test]
+fn format_with_a_month_name_before_the_day_accepts_an_iso_timestamp() {
+    for format in ["%Y-%b-%d", "%Y %B %e"] {
+        assert_eq!(convert_timestamp("2025-03-04T08:30:00Z", Some(format)), "2025-03-04");
+    }
+    assert!(convert_timestamp("2025-03-04T08:30:00Z", Some("%Y-%d-%b")).contains("format"));
+}
+
+#[test]
 fn converts_every_spelling_of_a_zone() {
     for text in [
         "2026-03-01 03:00:00 UTC",
