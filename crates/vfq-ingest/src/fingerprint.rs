@@ -18,9 +18,9 @@ use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 use crate::error::Position;
 use crate::field::Field;
 use crate::key_text::{
-    PADDING_COUNT, SPELLING_COUNT, UNTIMED_INDEX, WHITESPACE_INDEX, canonicalize_content,
-    canonicalize_text, canonicalize_time, count_shift_days, expand_timestamp, has_zone,
-    is_unformatted_range, parse_basic_timestamp, simplify_literal, visit_paddings, visit_spellings,
+    PADDING_COUNT, SPELLING_COUNT, WHITESPACE_INDEX, canonicalize_content, canonicalize_text,
+    canonicalize_time, count_shift_days, has_zone, is_unformatted_range, simplify_literal,
+    visit_paddings, visit_spellings,
 };
 use crate::legacy_fingerprint::{LegacySums, is_identifier_name};
 use crate::mapping::normalize_name;
@@ -45,8 +45,7 @@ pub(crate) const MAX_SHIFTED_DATE_COUNT: usize = 2;
 
 /// The numbers of days by which another time zone can shift the date of a timestamp.
 const DATE_SHIFTS: [i64; 4] = [0, -1, 1, 0];
-/// The index in [`DATE_SHIFTS`] for the hash that a possible time range has without `--date-format`,
-/// or that a timestamp has without [`expand_timestamp`].
+/// The index in [`DATE_SHIFTS`] for the hash that a possible time range has without `--date-format`.
 const UNFORMATTED_INDEX: usize = 3;
 
 /// An owner's secret for fingerprints.
@@ -147,7 +146,7 @@ pub(crate) struct FieldSums {
     /// What `unmapped` would gain with [`simplify_literal`].
     literal_terms: u64,
     /// What `unmapped` would gain if the mapped times that it covers as text had each of
-    /// [`visit_paddings`], and with [`UNTIMED_INDEX`] and [`WHITESPACE_INDEX`].
+    /// [`visit_paddings`], and with [`WHITESPACE_INDEX`].
     padding_terms: [u64; PADDING_COUNT],
     /// What `literal_terms` would gain with [`WHITESPACE_INDEX`].
     whitespace_literal_terms: u64,
@@ -553,26 +552,9 @@ impl FieldHasher {
                 *sum = sum.wrapping_add(self.hash_field(text).wrapping_sub(term));
             });
         }
-        if term == 0 && self.column_use == ColumnUse::Date && self.zone.is_some() {
-            self.add_basic_timestamp(sums, content);
-        }
         if let Some(column) = &self.key_column {
             let written_term = sums.key_by_spelling.sum.wrapping_sub(earlier_sum);
             self.add_key_value(sums, column, decode_field().as_ref(), written_term);
-        }
-    }
-
-    /// Adds the instant of the mapped date `field` if it is a basic-format timestamp. Even a midnight
-    /// has a term, or it would match every later time of its date through [`UNTIMED_INDEX`].
-    fn add_basic_timestamp(&self, sums: &mut FieldSums, field: &[u8]) {
-        let Some(instant) = trim_key(field).and_then(parse_basic_timestamp) else { return };
-        let term = self.hash_field(instant.strftime("%Y%m%dT%H%M%S%.fZ").to_string().as_bytes());
-        sums.unmapped = sums.unmapped.wrapping_add(term);
-        sums.padding_terms[UNTIMED_INDEX] = sums.padding_terms[UNTIMED_INDEX].wrapping_sub(term);
-        if let Some(recorder) =
-            self.spelling_recorder.as_ref().filter(|_| self.key_column.is_none())
-        {
-            recorder.add_date_text(field);
         }
     }
 
@@ -681,19 +663,8 @@ impl FieldHasher {
                         canonicalize_time(&text, format, shift_days.unwrap_or(0) - date_shift);
                     if time.is_empty() { 0 } else { self.hash_field(time.as_bytes()) }
                 };
-                match column.date_index {
-                    Some(index) if let Some(expanded) = expand_timestamp(&text, format) => {
-                        let partial_term = hash_time(0);
-                        let [term, earlier, later] =
-                            self.hash_expanded_time(key, &expanded, partial_term);
-                        sums.zoned_dates[index] = Some(ZonedDate {
-                            value_terms: [term, earlier, later, partial_term]
-                                .map(|other| other.wrapping_sub(term)),
-                            has_written_term: written_term != 0,
-                        });
-                        term
-                    }
-                    Some(index) if has_zone(&text, format) => {
+                match column.date_index.filter(|_| has_zone(&text, format)) {
+                    Some(index) => {
                         let [term, earlier, later] =
                             [0, 1, 2].map(|index| hash_time(DATE_SHIFTS[index]));
                         let mut terms = [term, earlier, later, term];
@@ -707,7 +678,7 @@ impl FieldHasher {
                         });
                         terms[0]
                     }
-                    _ => hash_time(0),
+                    None => hash_time(0),
                 }
             }
         };
@@ -737,28 +708,6 @@ impl FieldHasher {
         }
         sums.has_key = true;
         sums.has_rounded_key |= is_scientific_integer(key) || is_rounded_float(field);
-    }
-
-    /// Returns the terms of the first three [`DATE_SHIFTS`] for a `key` that [`expand_timestamp`] turns
-    /// into `expanded`, and that `1427fc7` hashed as `partial_term`.
-    fn hash_expanded_time(&self, key: &[u8], expanded: &str, partial_term: u64) -> [u64; 3] {
-        let zone = self.zone.as_ref();
-        let shift_days = zone.and_then(|zone| count_shift_days(expanded, None, None, zone));
-        let times = [0, 1, 2].map(|index| {
-            canonicalize_time(expanded, None, shift_days.unwrap_or(0) - DATE_SHIFTS[index])
-        });
-        let hash_time =
-            |time: &str| if time.is_empty() { 0 } else { self.hash_field(time.as_bytes()) };
-        // Other keys of the date are also looked up with `partial_term`, so a time that could have
-        // that term gets a suffix. With a colon in the offset, that offset was taken for the time.
-        let has_colon = key.contains(&b':');
-        let needs_suffix = has_colon || hash_time(&times[0]) == partial_term;
-        if let Some(recorder) =
-            self.spelling_recorder.as_ref().filter(|_| needs_suffix && !has_colon)
-        {
-            recorder.add_date_text(key);
-        }
-        times.map(|time| hash_time(&if needs_suffix { time + "*" } else { time }))
     }
 
     /// Leading zeros are ignored, since spreadsheets and typed formats remove them.

@@ -5,8 +5,6 @@
 use std::borrow::Cow;
 
 use chrono::{NaiveDate, NaiveTime, TimeDelta};
-use jiff::Timestamp;
-use jiff::fmt::temporal::Pieces;
 
 use crate::date::{ParsedDate, Precision, parse_date, parse_date_with_format};
 use crate::error::ValueError;
@@ -22,10 +20,8 @@ const TIME_SUFFIXES: [&str; 4] = ["", ".000", "Z", ".000Z"];
 pub(crate) const SPELLING_COUNT: usize = 2 * (TIME_SUFFIXES.len() + 1) + 2;
 /// The date and the hour of a timestamp, each with and without leading zeros.
 const ZERO_PADDING_COUNT: usize = 4;
-/// The index of the row hash without its basic-format times, which `1427fc7` stored.
-pub(crate) const UNTIMED_INDEX: usize = ZERO_PADDING_COUNT;
 /// The index of the row hash with the whitespace that its unmapped fields have in other file formats.
-pub(crate) const WHITESPACE_INDEX: usize = UNTIMED_INDEX + 1;
+pub(crate) const WHITESPACE_INDEX: usize = ZERO_PADDING_COUNT;
 /// The number of other hashes with which an identical row may be stored.
 pub(crate) const PADDING_COUNT: usize = WHITESPACE_INDEX + 1;
 
@@ -105,38 +101,6 @@ pub(crate) fn canonicalize_time(text: &str, format: Option<&str>, shift_days: i6
         0 => format!("{time}{zone}"),
         day_count => format!("{time}{zone}{day_count:+}d"),
     }
-}
-
-/// Parses an ISO timestamp that has an offset and no colon in its time, such as `20250303T083000Z`.
-#[inline]
-pub(crate) fn parse_basic_timestamp(field: &[u8]) -> Option<Timestamp> {
-    let suffix = field.get("20241231".len()..)?;
-    let time = &suffix[memchr::memchr3(b'T', b't', b' ', suffix)? + 1..];
-    matches!(time, [b'0'..=b'9', b'0'..=b'9', next, ..] if *next != b':')
-        .then(|| str::from_utf8(field).ok()?.parse().ok())?
-}
-
-/// Returns the date `text`, which has any strftime `format`, in the extended ISO format, if
-/// [`canonicalize_time`] would omit a part of its time. That applies to a basic-format timestamp that
-/// `format` does not match, to a Unix time with a fraction, and to `%I%M` without `%p`.
-pub(crate) fn expand_timestamp(text: &str, format: Option<&str>) -> Option<String> {
-    if parse_basic_timestamp(text.as_bytes()).is_some()
-        && format.is_none_or(|format| parse_date_with_format(text, format).is_err())
-    {
-        return Some(Pieces::parse(text).ok()?.to_string());
-    }
-    let fields = parse_format_fields(text, Some(format?));
-    if let Some(seconds) = fields.timestamp() {
-        let instant = chrono::DateTime::from_timestamp(seconds, fields.nanosecond()?)?;
-        return Some(format!("{}Z", instant.naive_utc()));
-    }
-    if fields.hour_div_12().is_some() || split_time(text).is_some() {
-        return None;
-    }
-    let hour = Some(fields.hour_mod_12()?).filter(|&hour| hour > 0).unwrap_or(12);
-    let (second, nanosecond) = (fields.second().unwrap_or(0), fields.nanosecond().unwrap_or(0));
-    let time = NaiveTime::from_hms_nano_opt(hour, fields.minute()?, second, nanosecond)?;
-    Some(fields.to_naive_date().ok()?.and_time(time).to_string())
 }
 
 /// Whether the date `text`, which has any strftime `format`, has a time of day with a zone.

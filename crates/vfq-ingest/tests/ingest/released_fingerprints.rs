@@ -298,3 +298,16 @@ fn known_issue_finds_a_correction_of_a_released_row_with_unknown_identifiers() {
     let result = create_owner_with_unknown_identifiers(&format_row(1)).load_file(format_row(2), "");
     assert_ne!(result, Ok(1), "known issue: unknown identifiers hide a correction");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a time that 0.1.0 omitted resembles a correction")]
+fn known_issue_loads_a_new_record_at_a_time_that_a_released_row_lacks() {
+    // Release 0.1.0 stored this fingerprint for the time 202604010830 too.
+    let mut owner = create_legacy_owner("name,service_date,age\nAnn,2026-04-01,1\n", None);
+    let input = "name,service_date,age\nAnn,202604011630,2\n";
+    let result = owner.load_file(input, "--date-format %Y%m%d%H%M");
+    assert!(
+        !result.is_err_and(|message| message.contains("be corrections")),
+        "known issue: a time that 0.1.0 omitted resembles a correction"
+    );
+}
