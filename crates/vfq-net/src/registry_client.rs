@@ -122,7 +122,8 @@ impl RegistryClient {
         let mut failure_count = 0;
         let mut last_error = None;
         loop {
-            let may_search = !needs_leader || search_guard.is_some();
+            // A request with evidence would hold the lock for as long as the leader verifies it.
+            let may_search = !needs_leader || !evidence_time.is_zero() || search_guard.is_some();
             let is_blocked = is_due && !may_search && selector.known_leader_index.is_none();
             if is_due && !is_blocked {
                 if let Some(index) = selector.select_node(attempts.pending_peers()) {
