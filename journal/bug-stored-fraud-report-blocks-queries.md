@@ -1,11 +1,12 @@
-# A fraud report that could not be uploaded failed every later query
+# A fraud report that cannot be uploaded fails every later query (open)
 
 - **Found by:** A model tester of the fixes for slow evidence
-- **Symptom:** At 128 kbit/s, with a stored proof of 528 kB, each query exited with 5 after 124 s. `1427fc7` had the same fault
-  with `--timeout 20`.
-- **Cause:** A query waited for the reports of earlier queries, whose timeout had grown beyond the query's own.
-- **Fix:** It waits for those for a quarter of its timeout. The report continues, and its proof stays stored until it is logged or
-  rejected.
-- **Test:** `slow_earlier_report_leaves_the_query_its_time_and_continues`, which covers only the wait
-- **Cost:** On such a link, each short process takes that long until the proof is reported or removed from
-  `SESSION_FILE.unreported`.
+- **Symptom:** At 128 kbit/s, with a stored proof of 528 kB, each query exits with 5 after 124 s. `1427fc7` answered those, but
+  failed at 256 kbit/s, where the report now succeeds.
+- **Cause:** A query waits for the reports of earlier queries, whose timeout [has grown](bug-challenge-upload-restarts.md) beyond
+  the query's own.
+- **Attempt:** Waiting for a quarter of the timeout. A second model tester found that the checkpoint expires meanwhile and the
+  upload still fills the link, so queries also failed at 192 kbit/s. With a short timeout, the process exited before any report
+  ended, and the liar stayed active. Undone.
+- **Untried:** Submitting stored proofs only after the answer is printed.
+- **Test:** `known_issue_stored_fraud_report_ends_before_the_query_timeout`, which compares only the two timeouts

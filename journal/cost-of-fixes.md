@@ -72,3 +72,10 @@ The same command, at a later commit:
 | p50 | 138 to 141 ms | 156 to 159 ms |
 | p99 | 387 to 409 ms | 438 to 449 ms |
 | Processor time of a run, with its start | 1,269 to 1,405 s | 1,466 to 1,486 s |
+
+| | `d04b6dd` | `5e44f26` |
+| --- | --- | --- |
+| Answered, of 3,519 in each run | All | All |
+| p50 | 139 ms | 157 to 161 ms |
+| p99 | 383 to 398 ms | 450 to 462 ms |
+| Processor time of a run, with its start | 1,287 to 1,358 s | 1,479 to 1,519 s |

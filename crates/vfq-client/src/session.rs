@@ -299,6 +299,12 @@ impl Session {
     }
 }
 
+/// Returns the time for two attempts at an upload that is estimated to take `upload_time`.
+fn compute_upload_timeout(upload_time: Duration) -> Duration {
+    // The registry rejects a request that arrives later.
+    2 * Duration::from_millis(REQUEST_LIFETIME_MS).min(MAX_UPLOAD_SLOWDOWN * upload_time)
+}
+
 async fn submit_write(
     synchronizer: &Synchronizer,
     write: &Write,
@@ -307,12 +313,9 @@ async fn submit_write(
     synchronizer.check_history()?;
     let table = synchronizer.coordinators.get_table();
     let upload_time = EVIDENCE_BYTE_TIME * (count_encoded_bytes(write) + evidence.len()) as u32;
-    // The registry rejects a request that arrives later.
-    let max_upload_time =
-        Duration::from_millis(REQUEST_LIFETIME_MS).min(MAX_UPLOAD_SLOWDOWN * upload_time);
     let timeouts = Timeouts {
         hedge_delay: SUBMIT_HEDGE_DELAY + upload_time,
-        total: synchronizer.timeout + 2 * max_upload_time,
+        total: synchronizer.timeout + compute_upload_timeout(upload_time),
         is_exhaustive: false,
     };
     let attempt = |link: Link| async move {
@@ -332,5 +335,21 @@ async fn sync_periodically(synchronizer: Arc<Synchronizer>, interval: Duration) 
         } else if let Err(error) = synchronizer.verify_noted_checkpoints().await {
             tracing::debug!("cannot check the checkpoints of results: {error}");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each query first waits for the reports of stored fraud proofs.
+    #[test]
+    #[should_panic(expected = "known issue: a fraud report can outlast every query")]
+    fn known_issue_stored_fraud_report_ends_before_the_query_timeout() {
+        let report_timeout = compute_upload_timeout(EVIDENCE_BYTE_TIME * 528_000);
+        assert!(
+            report_timeout < crate::QueryOptions::default().timeout,
+            "known issue: a fraud report can outlast every query"
+        );
     }
 }

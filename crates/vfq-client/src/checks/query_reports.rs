@@ -43,17 +43,15 @@ pub(crate) struct PendingProofs<'a> {
 }
 
 impl<'a> QueryReports<'a> {
-    /// Starts with the fraud proofs that earlier queries could not report. They must not use up the
-    /// `query_timeout` of every later query, so it waits for them only for a part of that.
-    pub fn new(session: &'a Session, query_timeout: Duration) -> Self {
+    /// Starts with the fraud proofs that earlier queries could not report.
+    pub fn new(session: &'a Session) -> Self {
         let reports =
             Self { session, fraud_reports: TaskTracker::new(), challenges: TaskTracker::new() };
         // A closed tracker still accepts tasks, and its `wait` returns whenever it has none.
         reports.fraud_reports.close();
         reports.challenges.close();
         for proof in session.background_checks().unreported_fraud.take_proofs() {
-            let report = submit_fraud(session.clone(), proof);
-            reports.fraud_reports.spawn(start_earlier_report(report, query_timeout));
+            reports.start_fraud_report(proof);
         }
         reports
     }
@@ -70,7 +68,7 @@ impl<'a> QueryReports<'a> {
             let claims = list_claims(answer, owner);
             let claims = self.session.select_valid_claims(answer.state(), &claims);
             if let Some(fraud) = find_fraud(answer.state(), &claims, proof) {
-                self.fraud_reports.spawn(submit_fraud(self.session.clone(), fraud));
+                self.start_fraud_report(fraud);
             }
         }
     }
@@ -116,18 +114,13 @@ impl<'a> QueryReports<'a> {
             );
         }
     }
-}
 
-async fn submit_fraud(session: Session, proof: FraudProof) {
-    log_finding(proof.claim.owner(), session.record_fraud(&session.state(), proof).await);
-}
-
-/// Spawns `report`, and waits for it for at most a quarter of `query_timeout`.
-async fn start_earlier_report(
-    report: impl Future<Output = ()> + Send + 'static,
-    query_timeout: Duration,
-) {
-    timeout(query_timeout / 4, tokio::spawn(report)).await.ok();
+    fn start_fraud_report(&self, proof: FraudProof) {
+        let session = self.session.clone();
+        self.fraud_reports.spawn(async move {
+            log_finding(proof.claim.owner(), session.record_fraud(&session.state(), proof).await);
+        });
+    }
 }
 
 impl Drop for PendingProofs<'_> {
@@ -148,24 +141,4 @@ impl Drop for PendingProofs<'_> {
 /// Returns what `owner` has committed to in all statements of `answer`.
 pub(crate) fn list_claims(answer: &CommittedAnswer, owner: OwnerId) -> Vec<Claim> {
     answer.statements().iter().flat_map(|statement| statement.list_claims(owner)).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::sync::oneshot;
-    use tokio::time::{Instant, sleep};
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn slow_earlier_report_leaves_the_query_its_time_and_continues() {
-        let (start_time, (sender, receiver)) = (Instant::now(), oneshot::channel());
-        let report = async {
-            sleep(Duration::from_secs(130)).await;
-            sender.send(()).unwrap();
-        };
-        start_earlier_report(report, Duration::from_secs(120)).await;
-        assert_eq!(start_time.elapsed().as_secs(), 30);
-        receiver.await.unwrap();
-    }
 }

@@ -75,7 +75,7 @@ impl<'a> RowProofs<'a> {
             options,
             last_progress,
             verified: Vec::new(),
-            reports: QueryReports::new(session, options.timeout),
+            reports: QueryReports::new(session),
             missing_owners: BTreeSet::new(),
             has_expired_attempt: false,
             expired_attempt_count: 0,

@@ -118,3 +118,33 @@ fn known_issue_adds_a_utc_midnight_before_a_released_one() {
     let result = owner.load_file(format_row("14T00:00:00Z"), flags);
     assert_eq!(result, Ok(1), "known issue: midnights of b899c76 seem to lack their Z");
 }
+
+#[test]
+#[should_panic(expected = "known issue: one stored row matches two rows of a file")]
+fn known_issue_skip_equal_keeps_every_record_after_a_change_of_zone() {
+    let rows = [
+        "2025-02-17T20:00:00Z,7,w0",
+        "2025-01-13T20:00:00Z,30,w0",
+        "2025-01-13T02:00:00Z,30,w1",
+        "2025-02-16T20:00:00Z,7,w0",
+        "2025-01-14T02:00:00Z,30,w0",
+        "2025-01-13T02:00:00Z,30,w0",
+        "2025-02-15T20:00:00Z,7,w0",
+        "2025-01-13T02:00:00Z,30,w0",
+        "2025-01-14T02:00:00Z,30,w0",
+        "2025-02-14T20:00:00Z,7,w0",
+        "2025-01-14T02:00:00Z,30,w0",
+        "2025-01-13T02:00:00Z,30,w0",
+        "2025-02-13T20:00:00Z,7,w0",
+        "2025-01-13T02:00:00Z,30,w1",
+        "2025-01-14T02:00:00Z,30,w0",
+    ];
+    let (mut owner, mut row_count) = (MemoryOwner::new(), 0);
+    for start_index in (0..rows.len()).step_by(3).rev() {
+        let zone = if row_count == 0 { "UTC" } else { "America/Chicago" };
+        let flags = format!("--repeated-rows skip-equal --changed-rows skip --time-zone {zone}");
+        let input = format!("service_date,days_supply,room\n{}\n", rows[start_index..].join("\n"));
+        row_count += owner.load_file(input, &flags).unwrap();
+    }
+    assert_eq!(row_count, 15, "known issue: one stored row matches two rows of a file");
+}

@@ -311,3 +311,29 @@ fn known_issue_loads_a_new_record_at_a_time_that_a_released_row_lacks() {
         "known issue: a time that 0.1.0 omitted resembles a correction"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: an overlap with many equal released rows is refused")]
+fn known_issue_skips_an_overlap_with_many_equal_released_rows() {
+    let mut owner = create_owner_with_unknown_identifiers(&format_names(0..40));
+    let result = owner.load_file(format_names(10..40) + "N40,2026-04-02\n", "--repeated-rows skip");
+    assert_eq!(result, Ok(1), "known issue: an overlap with many equal released rows is refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue: keep takes a new day for a version of a released file")]
+fn known_issue_keep_adds_a_new_morning_after_a_released_file() {
+    let format_day = |day: u32, row_count: u32| {
+        let rows =
+            (0..row_count).map(|index| format!("N{day}-{index},2025-04-{day}T21:{index:02}:00Z\n"));
+        format!("name,service_date\n{}", String::from_iter(rows))
+    };
+    let flags = "--repeated-rows keep --time-zone Pacific/Auckland";
+    let mut owner = create_legacy_owner_with_flags(&format_day(14, 12), flags, None);
+    let result = owner.load_file(format_day(15, 15), flags);
+    assert_eq!(
+        result,
+        Ok(15),
+        "known issue: keep takes a new day for a version of a released file"
+    );
+}
