@@ -70,3 +70,17 @@ Every format that release 0.1.0 writes was written again with that program, or t
 Two were refused: benchmark records, and histories with an acknowledged write, whose JSON had changed with the root update's encoding.
 Both now open, and `fixtures/records-v1` holds them. An auditor's baselines and a session's usage of on-demand views are ignored,
 since their features are gone. A released history in which a query waited for an on-demand view fails today's stricter liveness check.
+
+## A liveness failure under other load
+
+At `5e44f26`, `keeps_the_promises_through_lost_disks_and_power` failed in a full test run: one query of about 1,080 ended 127 ms after
+its deadline, behind a backlog of row proofs. Other networks were using 8 of the 32 cores, and provers run at a lower priority.
+Its command was then run with release builds, alternately:
+
+| Machine | `1427fc7`, slowest query | `5e44f26`, slowest query |
+| --- | --- | --- |
+| Beside two other networks | 19.0 s, passed | 21.1 s, failed |
+| Beside those and, in part, a build | 14.6 s, passed | 12.2 s, passed |
+| Idle | 9.7 and 10.3 s, passed | 9.7 and 8.9 s, passed |
+
+So this is the known need for idle cores, and no regression shows on an idle machine. The test is unchanged.

@@ -301,3 +301,14 @@ The checks up to a00b5ca did not cover:
   not rerun.
 
 On VMs, the end of a partition is recorded up to 1 s late, so those resumption times are that much too short. The slowest is 3.9 s.
+
+## Histories of `6e9a8eb`
+
+The checker of the reproductions fails on `1427fc7` for three assumptions that fixes have outdated: a proxy on another address than
+loopback, a session that continues after both copies of its checkpoint are damaged, and a reset owner that counts with no rows. A
+model tester corrected them and added rotations, revocations and slow links. A second one found that version weaker in six places and
+repaired it. A third accepted the result as at least as strict, apart from one inherited gap that rotations widen: any later rotation
+excuses an unanswered challenge.
+
+With `--strict`, the seeds 95001 to 95003 passed at their first run: 62 faults of 43 kinds, 5,484 results and 4,376 confirmed loads.
+Two shorter runs added 13 kinds. Ten kinds did not run on this commit, and the Python clients were those of `1427fc7`.
