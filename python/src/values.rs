@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyList, PyString, PyTuple, PyType};
 use vfq_client::QueryError;
-use vfq_core::table::Cell;
+use vfq_plan::table::Cell;
 use vfq_sql::{Parameter, Template};
 
 use crate::error::{convert_query_error, report_usage_error};

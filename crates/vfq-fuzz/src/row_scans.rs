@@ -4,10 +4,10 @@ use std::convert::Infallible;
 use std::sync::LazyLock;
 
 use vfq_core::encoding::{decode, encode};
-use vfq_core::plan::{Plan, bind_plan};
 use vfq_core::row_scan::{CellAccumulator, CellCodec, Cells, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_index::{RowIndex, Scratch};
+use vfq_plan::{Plan, bind_plan};
 use vfq_sql::parse_query;
 
 use crate::Target;

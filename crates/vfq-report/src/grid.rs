@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 
 use unicode_width::UnicodeWidthStr;
-use vfq_core::table::Cell;
+use vfq_plan::table::Cell;
 
 /// One value of a [`Grid`].
 #[derive(Debug, Clone, PartialEq)]

@@ -9,8 +9,8 @@ use vfq_core::ids::AttributeId;
 use vfq_core::keys::Signable;
 use vfq_core::schema::{Attribute, MAX_CATEGORY_VALUES, OWNER_COLUMN_NAMES, ValueType};
 use vfq_core::state::{OwnerStatus, RegistryState};
-use vfq_core::table::CellType::{Boolean, Integer, Text};
-use vfq_core::table::{Cell, CellType};
+use vfq_plan::table::CellType::{Boolean, Integer, Text};
+use vfq_plan::table::{Cell, CellType};
 
 use crate::{Grid, IncludedOwners, Report};
 

@@ -1,8 +1,8 @@
 //! A statement's result as an analyst sees it: masked, and as text.
 
 use serde::{Serialize, Serializer};
-use vfq_core::query::Term;
-use vfq_core::table::{Cell, ResultColumn, ResultTable};
+use vfq_plan::query::Term;
+use vfq_plan::table::{Cell, ResultColumn, ResultTable};
 
 use crate::{Field, Grid};
 

@@ -24,7 +24,6 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::plan::{BoundRowScan, Plan, bind_plan};
 use vfq_core::round::{
     Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot, Round, RoundProof, RoundScan,
 };
@@ -32,6 +31,7 @@ use vfq_core::row_scan::RowScan;
 use vfq_core::sync::SyncScope;
 use vfq_index::{RowIndex, Scratch};
 use vfq_net::protocol::Response;
+use vfq_plan::{BoundRowScan, Plan, bind_plan};
 use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig};

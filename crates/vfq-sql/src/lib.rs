@@ -1,7 +1,7 @@
 //! Translates SQL to queries, and chooses the views that serve them.
 //!
 //! The parser is trusted: it defines what a statement means. The planner is not, because
-//! [`vfq_core::plan::bind_plan`] checks its choices.
+//! [`vfq_plan::bind_plan`] checks its choices.
 
 pub mod model;
 mod parser;

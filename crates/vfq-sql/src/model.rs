@@ -7,12 +7,12 @@
 pub use vfq_core::aggregate::{Aggregate, MeasureTotal};
 pub use vfq_core::ids::{AttributeId, OwnerId};
 pub use vfq_core::level::Level;
-pub use vfq_core::plan::{BoundPlan, BoundRowScan, Decomposition, Evaluation, Resolution};
 pub use vfq_core::predicate::Predicate;
-pub use vfq_core::query::OwnerValues;
 pub use vfq_core::row_scan::{Cells, Partition, RowGrouping, RowScan};
 pub use vfq_core::scan::{GroupKey, GroupTotals};
 pub use vfq_core::schema::{Attribute, CodeSystem, Domain, ValueType};
-pub use vfq_core::table::ResultTable;
+pub use vfq_core::state::OwnerValues;
 pub use vfq_core::value::Value;
 pub use vfq_core::value_set::ValueSet;
+pub use vfq_plan::table::ResultTable;
+pub use vfq_plan::{BoundPlan, BoundRowScan, Decomposition, Evaluation, Resolution};

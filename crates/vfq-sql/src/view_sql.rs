@@ -6,12 +6,12 @@ use vfq_catalog::disclosure::to_row_scan;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::query::{ScalarFunction, Term};
 use vfq_core::row_scan::{Classes, Partition, RowGrouping, RowScan};
 use vfq_core::schema::{Attribute, Domain, ValueType};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, ViewDefinition};
+use vfq_plan::query::{ScalarFunction, Term};
 
 use crate::SqlError;
 use crate::parser::parse_view_query;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use vfq_core::plan::Plan;
-use vfq_core::query::Query;
+use vfq_plan::Plan;
+use vfq_plan::query::Query;
 use vfq_sql::{
     MAX_ANSWER_BYTES, PlanOptions, PlanningError, check_on_demand_plan, parse_query, plan_query,
 };

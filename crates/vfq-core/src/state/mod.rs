@@ -38,7 +38,6 @@ use crate::entry::{MemberEnrollment, OwnerEnrollment, Role};
 use crate::hash::{Hash, hash_value};
 use crate::ids::{MemberId, NetworkId, OwnerId};
 use crate::keys::{PublicKey, Signed};
-use crate::query::OwnerValues;
 
 /// The most owners of a network, and the most members.
 pub const MAX_ENROLLMENTS: u64 = 65_536;
@@ -54,6 +53,19 @@ pub struct RegistryState {
     owner_columns: Arc<Vec<(CompactString, CompactString, bool)>>,
     /// The holder of the key in each current enrollment, revoked ones included.
     key_holders: Arc<HashMap<PublicKey, KeyHolder>>,
+}
+
+/// What a statement can depend on in an owner's enrollment.
+#[derive(Debug, Clone, Copy)]
+pub struct OwnerValues<'a> {
+    /// The value of `owner_id`.
+    pub id: OwnerId,
+    /// The value of `owner_kind`.
+    pub kind: &'a str,
+    /// The value of `owner_region`.
+    pub region: &'a str,
+    /// Whether the owner is revoked. No statement then selects it.
+    pub is_revoked: bool,
 }
 
 /// The party whose current enrollment names a key.

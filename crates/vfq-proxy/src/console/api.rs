@@ -15,7 +15,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use vfq_client::{ErrorKind, QueryError, QueryOptions, QuerySettings, verify_answer_file};
-use vfq_core::table::Cell;
+use vfq_plan::table::Cell;
 use vfq_report::{escape_for_terminal, list_attributes, report_discredited_owners};
 use vfq_sql::{MAX_ANSWER_BYTES, MAX_SQL_BYTES, split_statements};
 

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::Serialize;
 use vfq_client::{Assurance, Coverage, Progress, QueryError};
-use vfq_core::query::{Formula, Operation, Query, Term};
-use vfq_core::table::Cell;
+use vfq_plan::query::{Formula, Operation, Query, Term};
+use vfq_plan::table::Cell;
 use vfq_report::{
     CheckpointReport, ExcludedOwner, Report, ReportTable, build_refusal_reports,
     escape_for_terminal,

@@ -4,8 +4,8 @@
 //! A query is recognized by its whole text, so no other condition is ever ignored. That of asyncpg
 //! differs between its releases, and is recognized by the name of its recursive table.
 
-use vfq_core::table::Cell;
-use vfq_core::table::CellType::{Integer, Text};
+use vfq_plan::table::Cell;
+use vfq_plan::table::CellType::{Integer, Text};
 use vfq_report::Listing;
 
 use super::types::{ScalarType, WireType};

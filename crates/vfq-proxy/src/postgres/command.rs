@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Token, Tokenizer};
-use vfq_core::table::Cell;
+use vfq_plan::table::Cell;
 
 use super::catalog::CatalogQuery;
 use super::copy::find_copied_statement;

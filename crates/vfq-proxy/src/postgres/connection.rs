@@ -7,7 +7,7 @@ use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as Request};
-use vfq_core::table::Cell;
+use vfq_plan::table::Cell;
 use vfq_report::Report;
 use vfq_sql::split_statements;
 

@@ -12,7 +12,7 @@ use pgwire::messages::extendedquery::{
     PortalSuspended, TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as Request};
-use vfq_core::table::{Cell, CellType};
+use vfq_plan::table::{Cell, CellType};
 use vfq_sql::{
     BoundSql, MAX_LITERALS, Parameter, PlaceholderComparison, StatementTypes, Template,
     TextComparison, describe_query, split_statements,

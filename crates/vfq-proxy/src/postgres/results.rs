@@ -5,10 +5,10 @@ use std::fmt::Write;
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::PgWireBackendMessage as Reply;
 use pgwire::messages::data::{DataRow, FieldDescription, NoData, RowDescription};
-use vfq_core::query::Term;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::table::{Cell, CellType, ResultColumn};
 use vfq_core::value::encode_date;
+use vfq_plan::query::Term;
+use vfq_plan::table::{Cell, CellType, ResultColumn};
 use vfq_report::{Listing, escape_for_spreadsheet, escape_for_terminal};
 
 use super::error::{PostgresError, SqlState};

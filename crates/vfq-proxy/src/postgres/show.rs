@@ -1,7 +1,7 @@
 //! The results that the proxy gives without asking owners: settings, listings and the last answer.
 
-use vfq_core::table::CellType::{Boolean, Float, Integer, Text};
-use vfq_core::table::{Cell, CellType};
+use vfq_plan::table::CellType::{Boolean, Float, Integer, Text};
+use vfq_plan::table::{Cell, CellType};
 use vfq_report::Report;
 use vfq_report::{IncludedOwners, Listing, list_attributes, list_owners};
 

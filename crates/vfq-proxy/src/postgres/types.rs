@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use vfq_core::table::CellType;
+use vfq_plan::table::CellType;
 
 /// 2000-01-01, the zero of a binary date, in days since 1970-01-01.
 pub(super) const EPOCH_DAYS: i64 = 10_957;

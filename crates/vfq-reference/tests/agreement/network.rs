@@ -14,7 +14,6 @@ use vfq_core::ids::{AttributeId, MemberId, OwnerId};
 use vfq_core::keys::{SecretKey, Signable, Signed};
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::plan::{BoundPlan, EvaluationError, Plan, bind_plan};
 use vfq_core::predicate::Predicate;
 use vfq_core::root::RowCommitment;
 use vfq_core::round::{
@@ -25,6 +24,7 @@ use vfq_core::schema::{Attribute, CodeSystem, Domain, ValueType};
 use vfq_core::state::StandingView;
 use vfq_core::sync::SyncScope;
 use vfq_core::value::Value;
+use vfq_plan::{BoundPlan, EvaluationError, Plan, bind_plan};
 use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_row_proof::{BlindingKey, CommittedRows, Layout, SealedSegment, prove_scans, seal_segment};
 use vfq_rows::{Column, RowBatch};

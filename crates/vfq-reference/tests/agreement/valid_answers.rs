@@ -7,10 +7,10 @@ use vfq_core::entry::{Action, OwnerRestoration, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
-use vfq_core::plan::Plan;
 use vfq_core::sync::SyncScope;
 use vfq_core::value::Value;
 use vfq_files::fixtures::get_fixture_path;
+use vfq_plan::Plan;
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::answer::{CoverageScope, ReportedReason, Statement};
 

@@ -2,8 +2,8 @@
 
 use rust_decimal::Decimal;
 use sqlparser::ast::{Expr, Function};
-use vfq_core::query::{Operation, Operator, Rank, Term};
-use vfq_core::table::CellType;
+use vfq_plan::query::{Operation, Operator, Rank, Term};
+use vfq_plan::table::CellType;
 
 use super::call::Call;
 use super::error::{Diagnostic, Translation};

@@ -7,8 +7,8 @@ use std::cmp::Ordering;
 
 use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 use vfq_core::predicate::{MAX_PREDICATE_DEPTH, Predicate};
-use vfq_core::query::QueryColumn;
 use vfq_core::value_set::ValueSet;
+use vfq_plan::query::QueryColumn;
 
 use super::call::Call;
 use super::error::{Diagnostic, Translation};

@@ -2,7 +2,7 @@
 
 use chrono::{Months, NaiveDate, TimeDelta};
 use sqlparser::ast::{self, Expr};
-use vfq_core::query::DatePart;
+use vfq_plan::query::DatePart;
 
 use super::error::{Diagnostic, Translation};
 use super::literal::Literal;

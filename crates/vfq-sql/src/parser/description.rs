@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::identity;
 
 use sqlparser::ast::{self, BinaryOperator, DataType, Expr};
-use vfq_core::query::Term;
-use vfq_core::table::{CellType, ResultColumn};
+use vfq_plan::query::Term;
+use vfq_plan::table::{CellType, ResultColumn};
 
 use super::condition::Test;
 use super::error::Translation;

@@ -4,9 +4,9 @@ use sqlparser::ast::{
     BinaryOperator, CaseWhen, CastKind, DataType, ExactNumberInfo, Expr, Function, UnaryOperator,
 };
 use vfq_core::predicate::Predicate;
-use vfq_core::query::{HavingColumn, Operation, Operator, Term};
-use vfq_core::table::CellType;
 use vfq_core::value::Value;
+use vfq_plan::query::{HavingColumn, Operation, Operator, Term};
+use vfq_plan::table::CellType;
 
 use super::call::Call;
 use super::condition::{ConditionScope, Test, is_condition};

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use sqlparser::ast::{CaseWhen, Expr};
 use vfq_core::predicate::Predicate;
-use vfq_core::query::{GroupExpression, QueryColumn};
-use vfq_core::table::CellType;
 use vfq_core::value::Value;
+use vfq_plan::query::{GroupExpression, QueryColumn};
+use vfq_plan::table::CellType;
 
 use super::call::Call;
 use super::condition::{ConditionScope, Test, is_condition};

@@ -7,8 +7,8 @@ use rust_decimal::Decimal;
 use rust_decimal::RoundingStrategy::MidpointAwayFromZero;
 use sqlparser::ast::{self, BinaryOperator, CastKind, DataType, Expr, TypedString, UnaryOperator};
 use vfq_core::schema::ValueType;
-use vfq_core::table::CellType;
 use vfq_core::value::{Value, encode_date};
+use vfq_plan::table::CellType;
 
 use super::date::Interval;
 use super::error::{Diagnostic, Translation};

@@ -27,9 +27,9 @@ use sqlparser::ast::Statement;
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
-use vfq_core::query::Query;
 use vfq_core::schema::Attribute;
-use vfq_core::table::CellType;
+use vfq_plan::query::Query;
+use vfq_plan::table::CellType;
 
 use self::description::ParameterTypes;
 pub use self::description::{ParameterType, PlaceholderComparison, StatementTypes, TextComparison};

@@ -2,7 +2,7 @@
 
 use sqlparser::ast::Expr;
 use vfq_core::predicate::Predicate;
-use vfq_core::query::{OwnerColumn, QueryColumn};
+use vfq_plan::query::{OwnerColumn, QueryColumn};
 
 use super::condition::{ConditionScope, Test};
 use super::error::Translation;

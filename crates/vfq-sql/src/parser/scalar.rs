@@ -10,11 +10,11 @@ use sqlparser::ast::{
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
-use vfq_core::query::{
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_plan::query::{
     DatePart, GroupExpression, OwnerLiteral, QueryColumn, Scalar, ScalarFunction,
 };
-use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::table::CellType;
+use vfq_plan::table::CellType;
 
 use super::call::Call;
 use super::clauses::is_table_name;

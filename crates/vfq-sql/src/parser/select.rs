@@ -7,8 +7,8 @@ use sqlparser::ast::{
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 use vfq_core::predicate::Predicate;
-use vfq_core::query::{GroupExpression, Output, Query, QueryColumn, SortKey};
-use vfq_core::table::CellType;
+use vfq_plan::query::{GroupExpression, Output, Query, QueryColumn, SortKey};
+use vfq_plan::table::CellType;
 
 use super::clauses::check_clauses;
 use super::condition::ConditionScope;

@@ -1,9 +1,9 @@
 //! Gives text literals the spelling that ingest stores, and rejects those that match no value.
 
 use vfq_core::level::Level;
-use vfq_core::query::ScalarFunction;
 use vfq_core::schema::spelling::{normalize_code_prefix, normalize_text};
 use vfq_core::schema::{CodeSystem, ValueType};
+use vfq_plan::query::ScalarFunction;
 
 /// Characters that other tools use as wildcards, or to write a range of codes.
 const WILDCARDS: [char; 6] = ['*', '?', '%', '_', '[', '-'];

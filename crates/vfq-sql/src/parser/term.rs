@@ -8,14 +8,14 @@ use rust_decimal::Decimal;
 use sqlparser::ast::{BinaryOperator, Expr};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::query::{
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
+use vfq_plan::query::{
     Formula, GroupExpression, HavingColumn, Operation, Query, QueryColumn, Scalar, ScalarFunction,
     Term,
 };
-use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::table::CellType;
-use vfq_core::value::Value;
-use vfq_core::value_set::ValueSet;
+use vfq_plan::table::CellType;
 
 use super::condition::{ConditionScope, Test};
 use super::error::{Diagnostic, Translation};

@@ -3,10 +3,10 @@
 use std::cmp::Ordering;
 
 use sqlparser::ast::Expr;
-use vfq_core::query::{OwnerColumn, OwnerLiteral, QueryColumn, Scalar, ScalarFunction};
 use vfq_core::schema::{Attribute, Domain, ValueType};
 use vfq_core::value::{MAX_DATE, MIN_DATE, Value};
 use vfq_core::value_set::ValueSet;
+use vfq_plan::query::{OwnerColumn, OwnerLiteral, QueryColumn, Scalar, ScalarFunction};
 
 use super::condition::Test;
 use super::error::{Diagnostic, Translation};

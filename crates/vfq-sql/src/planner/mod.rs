@@ -9,12 +9,12 @@ mod view_choice;
 
 use vfq_catalog::cardinality::{REFERENCE_ROW_COUNT, estimate_cell_count};
 use vfq_catalog::disclosure::{DisclosureError, check_scan};
-use vfq_core::plan::{Decomposition, Plan, PlanError, bind_plan};
-use vfq_core::query::Query;
 use vfq_core::schema::Attribute;
 use vfq_core::state::RegistryState;
 use vfq_core::tree_format::MAX_PROOF_BYTES;
 use vfq_core::view::ViewDefinition;
+use vfq_plan::query::Query;
+use vfq_plan::{Decomposition, Plan, PlanError, bind_plan};
 
 use self::cost::CostModel;
 use self::selectivity::estimate_filter_share;

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use vfq_catalog::disclosure::check_view_cells;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::plan::{Decomposition, Subquery};
-use vfq_core::query::Query;
 use vfq_core::row_scan::{Partition, RowScan};
 use vfq_core::state::{RegistryState, ViewKind, ViewRecord};
 use vfq_core::view::{Dimension, MAX_MEASURES, View, ViewDefinition};
+use vfq_plan::query::Query;
+use vfq_plan::{Decomposition, Subquery};
 
 use super::PlanOptions;
 use super::cost::CostModel;

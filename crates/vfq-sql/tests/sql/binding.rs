@@ -5,8 +5,8 @@ use vfq_core::entry::{OwnerEnrollment, Write};
 use vfq_core::ids::{AttributeId, OwnerId, ViewId};
 use vfq_core::keys::Signed;
 use vfq_core::level::Level;
-use vfq_core::plan::{MAX_OWNER_CLASSES, Plan, PlanError, bind_plan};
-use vfq_core::query::{GroupExpression, Query, QueryColumn, Scalar, Term};
+use vfq_plan::query::{GroupExpression, Query, QueryColumn, Scalar, Term};
+use vfq_plan::{MAX_OWNER_CLASSES, Plan, PlanError, bind_plan};
 use vfq_replica::testing::derive_key;
 
 use crate::network::{Network, format_count};

@@ -4,12 +4,12 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT};
-use vfq_core::plan::{
+use vfq_core::row_scan::Cells;
+use vfq_core::scan::{GroupKey, GroupTotals};
+use vfq_plan::{
     BoundRowScan, Evaluation, EvaluationError, MAX_HISTOGRAM_BOUNDARIES, Plan, PlanError,
     Resolution, bind_plan,
 };
-use vfq_core::row_scan::Cells;
-use vfq_core::scan::{GroupKey, GroupTotals};
 use vfq_rows::{Column, RowBatch};
 
 use crate::network::Network;

@@ -201,7 +201,7 @@ fn normalizes_a_code_that_is_compared_with_a_coalesce_key() {
         )
     };
     let parse = |test| parse_query(&format_sql(test), &build_schema());
-    let list_matches = |query: vfq_core::query::Query| {
+    let list_matches = |query: vfq_plan::query::Query| {
         let is_match = |code: &&str| query.having.evaluate(&|_, set| set.contains(&(*code).into()));
         Vec::from_iter(["E11.9", "I10", "none"].into_iter().filter(is_match)).join(" ")
     };

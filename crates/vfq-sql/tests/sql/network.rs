@@ -6,10 +6,10 @@ use vfq_catalog::default_views::SHARED_SLOT;
 use vfq_core::entry::Action;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{OwnerId, ViewId};
-use vfq_core::query::Query;
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::schema::Attribute;
 use vfq_core::state::StandingView;
+use vfq_plan::query::Query;
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_sql::{
     PlanOptions, PlannedQuery, PlanningError, estimate_view_cells, parse_query, parse_view,

@@ -2,7 +2,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_core::base_schema::build_base_schema;
 use vfq_core::predicate::Predicate;
-use vfq_core::table::CellType;
+use vfq_plan::table::CellType;
 use vfq_sql::{Parameter, SqlError, Template, describe_query, parse_query, split_statements};
 
 fn bind_values(sql: &str, values: &[Parameter]) -> Result<String, SqlError> {

@@ -1,5 +1,5 @@
 use vfq_core::base_schema::build_base_schema;
-use vfq_core::query::Query;
+use vfq_plan::query::Query;
 use vfq_sql::{MAX_LITERALS, MAX_SQL_BYTES, SqlError, parse_query};
 
 fn parse_statement(sql: &str) -> Result<Query, SqlError> {

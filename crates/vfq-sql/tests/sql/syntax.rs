@@ -1,8 +1,8 @@
 //! Comments, aliases and `GROUP BY ALL` mean what they do in DuckDB, or are errors.
 
 use vfq_core::base_schema::build_base_schema;
-use vfq_core::query::Query;
 use vfq_core::schema::{Attribute, ValueType};
+use vfq_plan::query::Query;
 use vfq_sql::{parse_query, parse_saved_query, split_statements};
 
 #[test]

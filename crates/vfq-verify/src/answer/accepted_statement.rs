@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use vfq_core::ids::OwnerId;
-use vfq_core::plan::{BoundPlan, Evaluation, EvaluationError};
 use vfq_core::row_scan::{CellAccumulator, CellCodec, Cells, RowScan};
 use vfq_core::scan::GroupKey;
 use vfq_core::state::OwnerRecord;
-use vfq_core::table::ResultTable;
+use vfq_plan::table::ResultTable;
+use vfq_plan::{BoundPlan, Evaluation, EvaluationError};
 
 use super::proof_rule::{PROVE_ALL, PROVE_NONE, ProofRule};
 use super::scan_summary::ScanSummary;

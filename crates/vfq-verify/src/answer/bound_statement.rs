@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use vfq_core::plan::{BoundPlan, BoundRowScan, BoundScan, bind_plan};
-use vfq_core::query::Query;
+use vfq_plan::query::Query;
+use vfq_plan::{BoundPlan, BoundRowScan, BoundScan, bind_plan};
 
 use super::{AnswerError, MAX_SCANS, Statement};
 use crate::VerifiedState;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vfq_core::plan::{EvaluationError, Plan};
+use vfq_plan::{EvaluationError, Plan};
 
 use super::{AnswerError, CommittedAnswer};
 

@@ -5,9 +5,9 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use vfq_core::aggregate::Aggregate;
 use vfq_core::ids::OwnerId;
-use vfq_core::plan::BoundScan;
 use vfq_core::scan::ScanError;
 use vfq_core::state::OwnerRecord;
+use vfq_plan::BoundScan;
 
 use super::scan_summary::ScanSummary;
 use super::{ContributionError, ScanContributions, Slots};

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::plan::BoundRowScan;
 use vfq_core::round::ResultEvidence;
 use vfq_core::row_scan::{CellAccumulator, CellCodec, CellError, RowScan, RowScanError};
+use vfq_plan::BoundRowScan;
 
 use super::scan_summary::ScanSummary;
 use super::slots::Slots;

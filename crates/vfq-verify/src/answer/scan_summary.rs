@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use vfq_core::plan::BoundPlan;
 use vfq_core::row_scan::{Cells, GroupSummary, MeasureMagnitude};
 use vfq_core::scan::{GroupKey, GroupTotals};
+use vfq_plan::BoundPlan;
 
 use crate::proof::ScanVerifier;
 

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::plan::Plan;
 use vfq_core::root::OwnerRoot;
-use vfq_core::table::ResultTable;
+use vfq_plan::Plan;
+use vfq_plan::table::ResultTable;
 
 use super::{
     AcceptedStatement, CommittedAnswer, Coverage, CoveragePolicy, CoverageReport, Exclusion,

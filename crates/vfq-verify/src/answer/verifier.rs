@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::OwnerId;
-use vfq_core::plan::{EvaluationError, PlanError};
-use vfq_core::query::Query;
 use vfq_core::round::LogOrder;
 use vfq_core::row_scan::RowScanError;
 use vfq_core::scan::ScanError;
 use vfq_core::state::{OwnerRecord, OwnerStatus, RootState};
-use vfq_core::table::ResultTable;
+use vfq_plan::query::Query;
+use vfq_plan::table::ResultTable;
+use vfq_plan::{EvaluationError, PlanError};
 
 use super::bound_statement::{BoundStatement, ScanList};
 use super::coverage::{Participant, exclude_owner, is_holder};

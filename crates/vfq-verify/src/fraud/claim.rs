@@ -6,11 +6,11 @@ use vfq_core::aggregate::Aggregate;
 use vfq_core::entry::EvidenceSubject;
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::keys::Signable;
-use vfq_core::plan::{Quantity, Subquery};
 use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::scan::Scan;
 use vfq_core::state::Catalog;
 use vfq_core::view::View;
+use vfq_plan::{Quantity, Subquery};
 use vfq_row_proof::RootContext;
 
 use super::{EvidenceError, LoggedRoot, get_view, verify_scan};

@@ -5,9 +5,9 @@ use vfq_core::base_schema::DISPENSE_AMOUNT;
 use vfq_core::entry::{Action, OwnerEnrollment, Write};
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::keys::Signed;
-use vfq_core::plan::Plan;
 use vfq_core::predicate::Predicate;
 use vfq_core::scan::Scan;
+use vfq_plan::Plan;
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_sql::parse_query;
 use vfq_verify::answer::{

@@ -10,7 +10,6 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::plan::Plan;
 use vfq_core::predicate::Predicate;
 use vfq_core::round::{
     Lane, LaneId, LogOrder, LogProof, Opening, Refusal, ResultLeaf, ResultRoot, ResultRoots, Round,
@@ -18,8 +17,9 @@ use vfq_core::round::{
 };
 use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_core::sync::Nonce;
-use vfq_core::table::Cell;
 use vfq_core::value_set::ValueSet;
+use vfq_plan::Plan;
+use vfq_plan::table::Cell;
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::answer::Statement;
 use vfq_verify::round::{

@@ -4,8 +4,8 @@ use std::io::{self, Write};
 
 use serde_json::{Value, json};
 use vfq_client::{QueryError, QuerySettings};
-use vfq_core::plan::{BoundPlan, bind_plan};
 use vfq_core::state::RegistryState;
+use vfq_plan::{BoundPlan, bind_plan};
 use vfq_sql::{
     PlanOptions, PlanningError, describe_scan, describe_view, estimate_proof_bytes,
     estimate_result_bytes, parse_query, plan_query,

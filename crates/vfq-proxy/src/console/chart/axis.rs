@@ -5,9 +5,9 @@ use std::collections::HashSet;
 
 use charts_rs::{Series, YAxisConfig};
 use vfq_core::level::Level;
-use vfq_core::query::ScalarFunction;
-use vfq_core::table::Cell;
 use vfq_core::value::{Value, decode_date, encode_date};
+use vfq_plan::query::ScalarFunction;
+use vfq_plan::table::Cell;
 
 /// The most buckets of a continuous axis: 54 years of days.
 const MAX_BUCKETS: i64 = 20_000;

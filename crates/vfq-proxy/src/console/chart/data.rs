@@ -4,9 +4,9 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::HashMap;
 
-use vfq_core::query::{GroupExpression, Query, ScalarFunction, Term};
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::table::{Cell, CellType};
+use vfq_plan::query::{GroupExpression, Query, ScalarFunction, Term};
+use vfq_plan::table::{Cell, CellType};
 use vfq_report::ReportTable;
 
 use super::ChartError;

@@ -16,9 +16,9 @@ use charts_rs::{
 use serde::Serialize;
 use vfq_client::CoverageScope;
 use vfq_core::level::Level;
-use vfq_core::query::{Query, ScalarFunction};
 use vfq_core::schema::Attribute;
-use vfq_core::table::{Cell, CellType};
+use vfq_plan::query::{Query, ScalarFunction};
+use vfq_plan::table::{Cell, CellType};
 use vfq_report::Report;
 use vfq_report::{ReportTable, escape_for_terminal};
 

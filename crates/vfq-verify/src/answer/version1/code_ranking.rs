@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 use vfq_core::ids::{AttributeId, ViewId};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::query::{
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
+use vfq_plan::query::{
     GroupExpression, HavingColumn, Output, Query, QueryColumn, Scalar, ScalarFunction, SortKey,
     Term,
 };
-use vfq_core::table::ResultTable;
-use vfq_core::value::Value;
-use vfq_core::value_set::ValueSet;
+use vfq_plan::table::ResultTable;
 
 /// The client's choices for a table of the most frequent codes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::ViewId;
 use vfq_core::level::Level;
-use vfq_core::plan::BoundPlan;
 use vfq_core::row_scan::RowScan;
 use vfq_core::scan::{Grouping, Scan};
 use vfq_core::state::{Catalog, ViewKind};
 use vfq_core::value::Value;
 use vfq_core::view::View;
+use vfq_plan::BoundPlan;
 
 use crate::bounds::{Bound, bound_filter};
 

@@ -12,9 +12,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::{OwnerId, ViewId};
-use vfq_core::plan::{BoundScan, Plan};
-use vfq_core::query::Query;
 use vfq_core::state::ViewKind;
+use vfq_plan::query::Query;
+use vfq_plan::{BoundScan, Plan};
 
 use self::code_ranking::CodeRanking;
 pub use self::code_ranking::PrefixBound;

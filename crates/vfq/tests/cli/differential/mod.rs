@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use vfq_client::{Answer, Basis, CoverageScope, QueryError, QueryOptions, Session, SessionOptions};
-use vfq_core::query::Term;
+use vfq_plan::query::Term;
 use vfq_sql::PlanningError;
 
 use self::columns::{Column, Origin, add_sampled_values, list_columns, write_random_rows};

@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::grouping::Groupings;
-use crate::ids::AttributeId;
-use crate::level::Level;
 use crate::query::{QueryColumn, Rank};
-use crate::row_scan::Partition;
-use crate::schema::{Domain, ValueType};
-use crate::value::Value;
+use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
+use vfq_core::row_scan::Partition;
+use vfq_core::schema::{Domain, ValueType};
+use vfq_core::value::Value;
 
 /// The most boundaries of a [`Resolution`].
 pub const MAX_HISTOGRAM_BOUNDARIES: usize = 4_096;

@@ -4,8 +4,8 @@ use super::grouping::{Groupings, choose_groupings, choose_histogram_grouping};
 use super::histogram::{Histogram, Resolution};
 use super::{PlanError, Quantity, Source};
 use crate::query::{Query, QueryColumn};
-use crate::row_scan::RowGrouping;
-use crate::schema::Attribute;
+use vfq_core::row_scan::RowGrouping;
+use vfq_core::schema::Attribute;
 
 /// The groupings of each scan of a query.
 #[derive(Debug, Clone)]

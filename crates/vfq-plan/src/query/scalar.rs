@@ -5,11 +5,11 @@ use std::ops::RangeInclusive;
 use chrono::Datelike;
 
 use super::QueryColumn;
-use crate::level::Level;
-use crate::row_scan::Partition;
-use crate::schema::{Attribute, ValueType};
 use crate::table::CellType;
-use crate::value::{Value, decode_date};
+use vfq_core::level::Level;
+use vfq_core::row_scan::Partition;
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::value::{Value, decode_date};
 
 /// A function of one column, such as `LEFT(diagnosis_code, 3)`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

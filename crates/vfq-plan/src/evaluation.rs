@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::result_group::{ResultGroup, TermError, Totals};
 use super::{BoundPlan, BoundRowScan, Plan, Quantity, Source};
-use crate::aggregate::{Aggregate, MeasureTotal};
 use crate::query::{Formula, HavingColumn, Query, QueryColumn, SortKey, Term};
-use crate::row_scan::RowScan;
-use crate::scan::{GroupKey, GroupTotals};
 use crate::table::{Cell, ResultRow, ResultTable};
-use crate::value::Value;
+use vfq_core::aggregate::{Aggregate, MeasureTotal};
+use vfq_core::row_scan::RowScan;
+use vfq_core::scan::{GroupKey, GroupTotals};
+use vfq_core::value::Value;
 
 /// A result, and the groups of the scans that its rows depend on.
 #[derive(Debug, Clone)]

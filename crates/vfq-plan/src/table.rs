@@ -8,8 +8,8 @@ use compact_str::{CompactString, ToCompactString};
 use serde::{Serialize, Serializer};
 
 use crate::query::Term;
-use crate::schema::ValueType;
-use crate::value::{Value, decode_date, encode_date, format_decimal};
+use vfq_core::schema::ValueType;
+use vfq_core::value::{Value, decode_date, encode_date, format_decimal};
 
 /// The rows of a result, in their final order.
 #[derive(Debug, Clone, PartialEq)]

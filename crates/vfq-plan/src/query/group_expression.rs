@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use super::{QueryColumn, Scalar};
-use crate::predicate::Predicate;
-use crate::schema::Attribute;
 use crate::table::CellType;
-use crate::value::Value;
-use crate::value_set::ValueSet;
+use vfq_core::predicate::Predicate;
+use vfq_core::schema::Attribute;
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
 
 /// A function of one row.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -9,12 +9,13 @@ use std::collections::BTreeSet;
 pub use self::formula::{Formula, Operation, Operator, Rank};
 pub use self::group_expression::{ColumnUse, GroupExpression};
 pub use self::scalar::{DatePart, Scalar, ScalarFunction};
-use crate::ids::{AttributeId, OwnerId};
-use crate::predicate::Predicate;
-use crate::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType, find_attribute};
 use crate::table::{CellType, ResultColumn};
-use crate::value::Value;
-use crate::value_set::ValueSet;
+use vfq_core::ids::AttributeId;
+use vfq_core::predicate::Predicate;
+use vfq_core::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType, find_attribute};
+use vfq_core::state::OwnerValues;
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
 
 /// What an analyst asks.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -65,19 +66,6 @@ pub enum OwnerColumn {
     Kind,
     /// `owner_region`.
     Region,
-}
-
-/// What a statement can depend on in an owner's enrollment.
-#[derive(Debug, Clone, Copy)]
-pub struct OwnerValues<'a> {
-    /// The value of `owner_id`.
-    pub id: OwnerId,
-    /// The value of `owner_kind`.
-    pub kind: &'a str,
-    /// The value of `owner_region`.
-    pub region: &'a str,
-    /// Whether the owner is revoked. No statement then selects it.
-    pub is_revoked: bool,
 }
 
 /// A literal in a test of equality or a pattern on an owner column.

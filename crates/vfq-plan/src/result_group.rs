@@ -7,11 +7,11 @@ use super::arithmetic::{apply_operator, cast_cell, round_cell};
 use super::differences::Differences;
 use super::histogram::ValueRange;
 use super::{BoundPlan, Quantity, Source};
-use crate::aggregate::MeasureTotal;
-use crate::predicate::Predicate;
 use crate::query::{Formula, HavingColumn, Operation, Rank, Term};
 use crate::table::Cell;
-use crate::value::Value;
+use vfq_core::aggregate::MeasureTotal;
+use vfq_core::predicate::Predicate;
+use vfq_core::value::Value;
 
 /// The totals of one result group.
 #[derive(Default)]

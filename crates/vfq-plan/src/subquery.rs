@@ -6,16 +6,17 @@ use std::sync::Arc;
 use super::key_mapping::KeyMapping;
 use super::owner_classes::OwnerClasses;
 use super::{PlanError, Resolution, Source};
-use crate::ids::{AttributeId, OwnerId};
-use crate::predicate::Predicate;
-use crate::query::{ColumnUse, OwnerValues, Query, Term};
-use crate::row_scan::{Partition, RowGrouping, RowScan};
-use crate::scan::{Grouping, Scan};
-use crate::schema::Attribute;
-use crate::state::RegistryState;
-use crate::value::Value;
-use crate::value_set::ValueSet;
-use crate::view::View;
+use crate::query::{ColumnUse, Query, Term};
+use vfq_core::ids::{AttributeId, OwnerId};
+use vfq_core::predicate::Predicate;
+use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
+use vfq_core::scan::{Grouping, Scan};
+use vfq_core::schema::Attribute;
+use vfq_core::state::OwnerValues;
+use vfq_core::state::RegistryState;
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
+use vfq_core::view::View;
 
 /// A query as a list of subqueries. It depends only on the query and the registry state.
 #[derive(Debug, Clone)]

@@ -6,10 +6,11 @@ use smallvec::SmallVec;
 
 use super::PlanError;
 use super::grouping::Groupings;
-use crate::ids::{AttributeId, OwnerId};
-use crate::predicate::Predicate;
-use crate::query::{OwnerColumn, OwnerLiteral, OwnerValues, Query, QueryColumn};
-use crate::value::Value;
+use crate::query::{OwnerColumn, OwnerLiteral, Query, QueryColumn};
+use vfq_core::ids::{AttributeId, OwnerId};
+use vfq_core::predicate::Predicate;
+use vfq_core::state::OwnerValues;
+use vfq_core::value::Value;
 
 /// The most distinct row filters that a query's owner conditions can produce.
 pub const MAX_OWNER_CLASSES: usize = 64;

@@ -9,7 +9,7 @@ use super::arithmetic::{apply_operator, cast_cell, round_cell};
 use super::result_group::ResultGroup;
 use crate::query::{HavingColumn, Operation, Operator, Rank, SortKey, Term};
 use crate::table::Cell;
-use crate::value::Value;
+use vfq_core::value::Value;
 
 /// The values that a term could have.
 struct TermBounds {

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::histogram::Resolution;
-use crate::ids::AttributeId;
-use crate::level::Level;
 use crate::query::{ColumnUse, Query, QueryColumn, ScalarFunction};
-use crate::row_scan::{Classes, Partition};
-use crate::schema::{Attribute, Domain};
-use crate::value::Value;
-use crate::value_set::ValueSet;
+use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
+use vfq_core::row_scan::{Classes, Partition};
+use vfq_core::schema::{Attribute, Domain};
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
 
 const EXACT: Partition = Partition::Level(Level::Exact);
 /// The most periods or buckets that a scan lists as ranges. With more, it groups by raw value.

@@ -10,8 +10,10 @@ mod grouping;
 mod histogram;
 mod key_mapping;
 mod owner_classes;
+pub mod query;
 mod result_group;
 mod subquery;
+pub mod table;
 mod term_bounds;
 
 use std::collections::BTreeSet;
@@ -24,14 +26,14 @@ pub use self::histogram::{MAX_HISTOGRAM_BOUNDARIES, Resolution};
 use self::key_mapping::KeyMapping;
 pub use self::owner_classes::MAX_OWNER_CLASSES;
 pub use self::subquery::{Decomposition, Quantity, Subquery};
-use crate::ids::{AttributeId, OwnerId, ViewId};
 use crate::query::Query;
-use crate::row_scan::RowScan;
-use crate::scan::Scan;
-use crate::schema::Attribute;
-use crate::state::RegistryState;
-use crate::value::Value;
-use crate::view::{MAX_MEASURES, View};
+use vfq_core::ids::{AttributeId, OwnerId, ViewId};
+use vfq_core::row_scan::RowScan;
+use vfq_core::scan::Scan;
+use vfq_core::schema::Attribute;
+use vfq_core::state::RegistryState;
+use vfq_core::value::Value;
+use vfq_core::view::{MAX_MEASURES, View};
 
 /// A quantity, with the index of the aggregate filter that selects its rows, if any.
 type Source = (Option<usize>, Quantity);

@@ -3,10 +3,10 @@
 use std::ops::RangeInclusive;
 
 use super::{HavingColumn, Term};
-use crate::ids::AttributeId;
-use crate::predicate::Predicate;
 use crate::table::CellType;
-use crate::value::Value;
+use vfq_core::ids::AttributeId;
+use vfq_core::predicate::Predicate;
+use vfq_core::value::Value;
 
 /// One step of a computation. Its operands can be earlier formulas of the query, but no later ones.
 #[derive(Debug, Clone, PartialEq, Eq)]
