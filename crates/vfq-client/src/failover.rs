@@ -6,8 +6,8 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 use vfq_net::hedge::{HedgeEvent, HedgedAttempts, TransferTimer};
-use vfq_net::protocol::RequestError;
 use vfq_net::{Link, LinkError, Refusal};
+use vfq_protocol::RequestError;
 
 use crate::QueryError;
 use crate::coordinators::RoutingTable;

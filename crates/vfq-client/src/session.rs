@@ -17,8 +17,8 @@ use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::round::LogOrder;
 use vfq_files::{read_secret_key, read_toml};
-use vfq_net::limits::EVIDENCE_BYTE_TIME;
 use vfq_net::{Link, LinkOptions};
+use vfq_protocol::limits::EVIDENCE_BYTE_TIME;
 use vfq_replica::REQUEST_LIFETIME_MS;
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 

@@ -15,8 +15,8 @@ use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{self, LogHasher};
 use vfq_core::sync::{Nonce, PrefixProof, StateUpdate, SyncScope};
-use vfq_net::protocol::{Request, Response, SyncRequest};
 use vfq_net::{Link, LinkError};
+use vfq_protocol::{Request, Response, SyncRequest};
 use vfq_verify::{
     CheckpointError, ForkEvidence, SyncError, Trust, VerifiedCheckpoint, VerifiedState,
 };

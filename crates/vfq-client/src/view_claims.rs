@@ -10,8 +10,8 @@ use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::view::View;
 use vfq_net::Link;
-use vfq_net::limits::MAX_PROOF_BYTES;
-use vfq_net::proofs::{Outcome, ProofTarget, ProveRequest};
+use vfq_protocol::limits::MAX_PROOF_BYTES;
+use vfq_protocol::proofs::{Outcome, ProofTarget, ProveRequest};
 use vfq_verify::VerifiedState;
 use vfq_verify::fraud::{Claim, ClaimOpening, LoggedRoot, derive_view_scan};
 

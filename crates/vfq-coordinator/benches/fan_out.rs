@@ -21,8 +21,8 @@ use vfq_core::assignment::select_coordinators;
 use vfq_core::entry::{MemberEnrollment, Role, Write};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
-use vfq_net::proofs::{Outcome, ProveRequest};
 use vfq_net::{Link, LinkError, LinkOptions, LinkShape};
+use vfq_protocol::proofs::{Outcome, ProveRequest};
 use vfq_replica::testing::derive_key;
 
 use crate::fixture::{Host, LabelProver, Network, build_request, wait_until};

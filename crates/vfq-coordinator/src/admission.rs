@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use vfq_core::keys::PublicKey;
 use vfq_core::state::Principal;
 use vfq_net::Refusal;
-use vfq_net::protocol::RequestError;
+use vfq_protocol::RequestError;
 
 use crate::limits::{
     FAIR_SHARE_FACTOR, MAX_BURST, MAX_CONNECTIONS_PER_KEY, MAX_MIRROR_AGE, MAX_PENDING_TARGETS,

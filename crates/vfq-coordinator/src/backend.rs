@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 use vfq_net::RegistryClient;
-use vfq_net::protocol::{Request, Response};
+use vfq_protocol::{Request, Response};
 
 use crate::fan_out::FanOut;
 use crate::mirror::Mirror;

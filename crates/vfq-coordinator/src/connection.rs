@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::{Connection, Responder, Service, serve_connection};
+use vfq_protocol::{Request, RequestError, Response};
 
 const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 

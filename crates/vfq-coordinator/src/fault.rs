@@ -1,6 +1,6 @@
 //! The hook by which tests and the simulator make a coordinator dishonest.
 
-use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_protocol::{Request, RequestError, Response};
 
 /// Alters the requests and responses of a coordinator.
 pub trait FaultHook: Send + Sync {

@@ -1,4 +1,4 @@
-//! Every size, count and time limit of a coordinator. `vfq_net::limits` has those of the transport.
+//! Every size, count and time limit of a coordinator. `vfq_protocol::limits` has those of the transport.
 
 use std::time::Duration;
 
@@ -86,13 +86,13 @@ pub const LOG_WINDOW_LEAVES: u64 = 1 << 18;
 
 /// The time within which every owner redials a coordinator that has started. Stopping another
 /// coordinator sooner could leave an owner without a connection.
-pub const WARM_UP_TIME: Duration = vfq_net::limits::MAX_RECONNECT_DELAY.saturating_mul(2);
+pub const WARM_UP_TIME: Duration = vfq_protocol::limits::MAX_RECONNECT_DELAY.saturating_mul(2);
 /// A gap of this length between checkpoints counts as an outage of the coordinator. Owners keep
 /// their connections through a shorter one.
-pub const MIN_OUTAGE_TIME: Duration = vfq_net::limits::PING_TIMEOUT;
+pub const MIN_OUTAGE_TIME: Duration = vfq_protocol::limits::PING_TIMEOUT;
 /// The time within which every owner redials after such an outage, in which its attempts time out.
 pub const REDIAL_TIME: Duration =
-    vfq_net::limits::CONNECT_TIMEOUT.saturating_add(vfq_net::limits::MAX_RECONNECT_DELAY);
+    vfq_protocol::limits::CONNECT_TIMEOUT.saturating_add(vfq_protocol::limits::MAX_RECONNECT_DELAY);
 /// The silence of all owners at which the coordinator is isolated. An idle owner sends a ping at
 /// least every 2.5 s.
 pub const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);

@@ -8,7 +8,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use vfq_core::sync::{Nonce, NonceBatch, NonceProof};
 use vfq_net::RegistryClient;
-use vfq_net::protocol::Request;
+use vfq_protocol::Request;
 use vfq_replica::SealedReplica;
 
 use crate::limits::MAX_MIRROR_AGE;

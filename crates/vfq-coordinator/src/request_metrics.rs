@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use metrics::{counter, histogram};
-use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_protocol::{Request, RequestError, Response};
 
 /// Records one request when it is dropped, which also happens if the caller cancels.
 pub struct RequestTimer {

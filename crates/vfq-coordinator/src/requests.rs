@@ -11,9 +11,9 @@ use vfq_core::round::RoundProof;
 use vfq_core::state::{Principal, RecordsDelta};
 use vfq_core::sync::{NonceProof, PrefixProof, StateUpdate, SyncScope};
 use vfq_net::Responder;
-use vfq_net::proofs::ProofChunk;
-use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
-use vfq_net::rounds::RoundUpdate;
+use vfq_protocol::proofs::ProofChunk;
+use vfq_protocol::rounds::RoundUpdate;
+use vfq_protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_replica::SealedReplica;
 
 use crate::admission::Peer;

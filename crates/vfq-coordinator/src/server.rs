@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tokio::task::JoinSet;
 use vfq_core::state::Principal;
-use vfq_net::protocol::Request;
 use vfq_net::{Listener, Responder, Service};
+use vfq_protocol::Request;
 
 use crate::admission::Peer;
 use crate::backend::Backend;

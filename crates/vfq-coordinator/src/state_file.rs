@@ -13,7 +13,7 @@ use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::merkle::{LogHasher, verify_consistency};
 use vfq_core::sync::{StateUpdate, SyncScope};
 use vfq_files::{FileError, FileFormat, write_atomically};
-use vfq_net::protocol::RequestError;
+use vfq_protocol::RequestError;
 use vfq_replica::SealedReplica;
 use vfq_verify::{Trust, VerifiedCheckpoint};
 

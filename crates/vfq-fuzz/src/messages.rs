@@ -6,15 +6,15 @@ use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::MemberId;
 use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_core::sync::{Nonce, SealedState, SyncScope};
-use vfq_net::proofs::{
+use vfq_owner::fuzzing::{build_control_requests, check_control_request};
+use vfq_protocol::proofs::{
     MissingReason, Outcome, ProofChunk, ProofRequest, ProofTarget, ProveRequest, decode_items,
 };
-use vfq_net::protocol::{
+use vfq_protocol::rounds::{AssignedScan, LaneRequest, LaneTask, compress_scan, expand_scan};
+use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
     SyncRequest,
 };
-use vfq_net::rounds::{AssignedScan, LaneRequest, LaneTask, compress_scan, expand_scan};
-use vfq_owner::fuzzing::{build_control_requests, check_control_request};
 use vfq_registry::fuzzing::{check_peer_message, record_cluster};
 use vfq_replica::Rejection;
 

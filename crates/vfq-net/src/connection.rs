@@ -14,11 +14,11 @@ use tokio_rustls::{TlsConnector, TlsStream};
 use vfq_core::keys::{PublicKey, SecretKey};
 
 use crate::frame::{FrameReader, FrameWriter};
-use crate::limits::HANDSHAKE_TIMEOUT;
 #[cfg(feature = "simulation")]
 use crate::shape::LinkShape;
 use crate::socket::{Socket, open_stream};
 use crate::tls::{build_client_config, get_peer_key};
+use vfq_protocol::limits::HANDSHAKE_TIMEOUT;
 
 pub(crate) const ADMITTED: u8 = 0;
 

@@ -13,6 +13,7 @@ use tokio_rustls::TlsStream;
 use vfq_core::encoding::{DecodeError, decode};
 
 use crate::socket::Socket;
+use vfq_protocol::append_encoding;
 
 const HEADER_BYTES: usize = 4;
 
@@ -197,11 +198,6 @@ pub fn encode_frame(message: &impl Serialize) -> Vec<u8> {
     let mut frame = Vec::new();
     append_frame(&mut frame, message);
     frame
-}
-
-/// Appends the encoding of `value` to `output`.
-pub(crate) fn append_encoding(output: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::to_io(value, output).expect("every message has sequences of known length");
 }
 
 fn append_frame(output: &mut Vec<u8>, message: &impl Serialize) {

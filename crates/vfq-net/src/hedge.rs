@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Link;
-use crate::limits::{EVIDENCE_BYTE_TIME, MAX_SERVER_FRAME_BYTES};
+use vfq_protocol::limits::{EVIDENCE_BYTE_TIME, MAX_SERVER_FRAME_BYTES};
 
 /// Time limits are this many times longer while a reply is arriving. The whole state takes seconds
 /// on a slow link, and a hedged or repeated request would only divide that link.

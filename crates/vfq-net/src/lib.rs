@@ -1,24 +1,16 @@
-//! TLS, framing, the wire protocol and connection management.
+//! TLS, framing and connection management.
 //!
 //! A [`Link`] is the dialing side of the protocol and [`serve_connection`] the accepting side.
 //! This crate authenticates peers but verifies no payload: callers check every checkpoint, receipt
-//! and proof that it delivers. [`protocol`] defines the messages.
+//! and proof that it delivers. [`vfq_protocol`] defines the messages.
 
 mod connection;
 pub mod frame;
 pub mod hedge;
-pub mod limits;
 mod link;
 mod listener;
-mod log_proof_compression;
-pub mod mac;
-pub mod proofs;
-pub mod protocol;
 mod registry_client;
 mod request_parts;
-pub mod rounds;
-pub mod row_proofs;
-mod scan_compression;
 mod server;
 #[cfg(feature = "simulation")]
 mod shape;

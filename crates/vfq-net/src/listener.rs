@@ -15,11 +15,11 @@ use tokio_rustls::TlsAcceptor;
 use vfq_core::keys::{PublicKey, SecretKey};
 
 use crate::connection::{ADMITTED, ConnectError, Connection, Refusal};
-use crate::limits::{
-    HANDSHAKE_EVICTION_AGE, HANDSHAKE_TIMEOUT, LISTEN_BACKLOG, MAX_CONCURRENT_HANDSHAKES,
-};
 use crate::socket::Socket;
 use crate::tls::{build_server_config, get_peer_key};
+use vfq_protocol::limits::{
+    HANDSHAKE_EVICTION_AGE, HANDSHAKE_TIMEOUT, LISTEN_BACKLOG, MAX_CONCURRENT_HANDSHAKES,
+};
 
 /// The delay after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);

@@ -17,8 +17,8 @@ use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::sync::{PrefixProof, Receipt};
 
 use crate::hedge::{HedgeEvent, HedgedAttempts};
-use crate::protocol::{Request, RequestError, Response};
 use crate::{Endpoint, Link, LinkError, LinkOptions};
+use vfq_protocol::{Request, RequestError, Response};
 
 /// The time after which a request fails as unavailable.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);

@@ -3,14 +3,13 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::state::CONCURRENT_CHALLENGE_COUNT;
 
-use crate::limits::{MAX_EVIDENCE_BYTES, SERVER_IDLE_TIMEOUT};
-use crate::protocol::{ClientMessage, Request, RequestError, RequestId, Response};
 use crate::{Link, LinkError};
+use vfq_protocol::limits::{MAX_EVIDENCE_BYTES, SERVER_IDLE_TIMEOUT};
+use vfq_protocol::{ClientMessage, Request, RequestError, RequestId, RequestPart, Response};
 
 /// The memory for the incomplete requests of one connection.
 const MAX_BUFFERED_BYTES: usize = CONCURRENT_CHALLENGE_COUNT * MAX_EVIDENCE_BYTES + (4 << 20);
@@ -19,15 +18,6 @@ const MAX_INCOMPLETE_REQUESTS: usize = 64;
 pub(crate) const UPLOAD_PART_BYTES: usize = 16 << 10;
 /// The identifier of each part of an upload but the last. A link ignores the responses to it.
 const LEADING_PART_ID: RequestId = RequestId(u64::MAX);
-
-/// Some bytes of an encoded [`Request`].
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct RequestPart {
-    transfer_id: u64,
-    offset: usize,
-    bytes: Bytes,
-    is_last: bool,
-}
 
 /// The incomplete requests of one connection, least recently extended first.
 #[derive(Default)]

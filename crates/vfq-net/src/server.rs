@@ -20,14 +20,14 @@ use vfq_core::encoding::decode;
 
 use crate::connection::Connection;
 use crate::frame::{FrameError, FrameWriter, encode_frame};
-use crate::limits::{
+use crate::request_parts::RequestAssembler;
+use vfq_protocol::limits::{
     BUSY_PING_INTERVAL, MAX_CLIENT_FRAME_BYTES, MAX_OPEN_REQUESTS, MAX_UNSENT_BYTES,
     SERVER_IDLE_TIMEOUT,
 };
-use crate::protocol::{
+use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
 };
-use crate::request_parts::RequestAssembler;
 
 /// Frames are combined into one write up to this size.
 const WRITE_SIZE_BYTES: usize = 32 << 10;

@@ -12,9 +12,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::limits::{CONNECT_TIMEOUT, RESOLVE_TIMEOUT};
 #[cfg(feature = "simulation")]
 use crate::shape::{LinkShape, Shaper};
+use vfq_protocol::limits::{CONNECT_TIMEOUT, RESOLVE_TIMEOUT};
 
 /// The size of one `read` system call. rustls by itself reads 4 KiB at a time.
 const READ_SIZE_BYTES: usize = 64 << 10;

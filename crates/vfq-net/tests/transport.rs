@@ -19,18 +19,18 @@ use vfq_core::keys::SecretKey;
 use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_net::frame::{FrameError, FrameReader, FrameWriter};
-use vfq_net::limits::{
-    MAX_CONCURRENT_HANDSHAKES, MAX_OPEN_REQUESTS, MAX_SERVER_FRAME_BYTES, MAX_UNREAD_BYTES,
-    MAX_UNSENT_BYTES,
-};
-use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofRequest, ProveRequest};
-use vfq_net::protocol::{
-    ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
-};
-use vfq_net::rounds::{LaneRequest, LaneTask};
 use vfq_net::{
     ConnectError, Connection, Endpoint, Link, LinkError, LinkOptions, LinkShape, Listener, Prover,
     Refusal, RegistryClient, Responder, connect, serve_requests,
+};
+use vfq_protocol::limits::{
+    MAX_CONCURRENT_HANDSHAKES, MAX_OPEN_REQUESTS, MAX_SERVER_FRAME_BYTES, MAX_UNREAD_BYTES,
+    MAX_UNSENT_BYTES,
+};
+use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, ProofRequest, ProveRequest};
+use vfq_protocol::rounds::{LaneRequest, LaneTask};
+use vfq_protocol::{
+    ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
 };
 
 const SERVER: u8 = 1;
@@ -465,7 +465,7 @@ async fn other_replies_pass_between_the_parts_of_a_large_result() {
 /// The link shares this test's thread, so it runs whenever the reader has drained the socket.
 #[tokio::test]
 async fn reply_passes_the_parts_of_row_proofs() {
-    use vfq_net::row_proofs::{PART_BYTES, TaskId, TaskReport};
+    use vfq_protocol::row_proofs::{PART_BYTES, TaskId, TaskReport};
     const PART_COUNT: usize = 24;
     let (link, mut reader, mut writer) = connect_prover(Arc::<BlockingProver>::default()).await;
     let part = TaskReport::Part { bytes: vec![0; PART_BYTES].into(), remaining_bytes: 0 };

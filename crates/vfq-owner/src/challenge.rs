@@ -18,7 +18,7 @@ use vfq_core::keys::Signed;
 use vfq_core::schema::Attribute;
 use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, Challenge, OwnerState};
 use vfq_net::Prover;
-use vfq_net::proofs::{MissingReason, ProofRequest};
+use vfq_protocol::proofs::{MissingReason, ProofRequest};
 use vfq_row_proof::prove_scans;
 use vfq_verify::fraud::{AnswerEvidence, ChallengeTask};
 use vfq_verify::row_proof::RowProof;

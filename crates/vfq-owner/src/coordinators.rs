@@ -17,9 +17,9 @@ use vfq_core::assignment::select_coordinators;
 use vfq_core::entry::Write;
 use vfq_core::sync::{Nonce, Receipt, SyncScope};
 use vfq_net::hedge::{HedgeEvent, HedgedAttempts, wait_for_state_timeout};
-use vfq_net::limits::EVIDENCE_BYTE_TIME;
-use vfq_net::protocol::{RequestError, SyncRequest};
 use vfq_net::{Endpoint, Link, LinkError, LinkOptions, LinkStatus};
+use vfq_protocol::limits::EVIDENCE_BYTE_TIME;
+use vfq_protocol::{RequestError, SyncRequest};
 use vfq_replica::Rejection;
 use vfq_verify::{ReceiptError, SyncError, VerifiedOwnerState, verify_receipt};
 
@@ -555,8 +555,8 @@ mod tests {
 
     use tokio::sync::{mpsc, oneshot};
     use vfq_core::ids::OwnerId;
-    use vfq_net::protocol::{Request, Response};
     use vfq_net::{Listener, serve_requests};
+    use vfq_protocol::{Request, Response};
     use vfq_replica::testing::{TestRegistry, derive_key};
     use vfq_row_proof::BlindingKey;
     use vfq_verify::Trust;

@@ -6,7 +6,7 @@ use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
 use vfq_core::view::View;
 use vfq_net::Prover;
-use vfq_net::proofs::{MissingReason, ProofRequest};
+use vfq_protocol::proofs::{MissingReason, ProofRequest};
 use vfq_rows::RowBatch;
 use vfq_tree::ViewMap;
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
-use vfq_net::proofs::MissingReason;
+use vfq_protocol::proofs::MissingReason;
 
 /// The time within which a revocation must take effect.
 const LEASE_DURATION: Duration = Duration::from_secs(10);

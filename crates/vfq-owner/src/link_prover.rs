@@ -9,9 +9,9 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use vfq_core::keys::PublicKey;
 use vfq_net::Prover;
-use vfq_net::mac::MacKey;
-use vfq_net::proofs::{MissingReason, ProofRequest};
-use vfq_net::rounds::LaneRequest;
+use vfq_protocol::mac::MacKey;
+use vfq_protocol::proofs::{MissingReason, ProofRequest};
+use vfq_protocol::rounds::LaneRequest;
 use vfq_verify::VerifiedOwnerState;
 
 use crate::disclosure::DisclosurePolicy;

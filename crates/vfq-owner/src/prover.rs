@@ -10,7 +10,7 @@ use vfq_core::encoding::decode;
 use vfq_core::ids::ViewId;
 use vfq_core::scan::Scan;
 use vfq_net::Prover;
-use vfq_net::proofs::{MissingReason, ProofRequest};
+use vfq_protocol::proofs::{MissingReason, ProofRequest};
 use vfq_tree::ProveError;
 
 use crate::query_log::QueryBuffer;

@@ -7,7 +7,7 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::state::OwnerRecord;
-use vfq_net::mac::{MacKey, MacTag};
+use vfq_protocol::mac::{MacKey, MacTag};
 
 /// Derives each key at its first use, and again when its owner has a new public key.
 pub(crate) struct MacKeys {

@@ -22,7 +22,7 @@ use vfq_core::round::{
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::Principal;
 use vfq_core::state::RegistryState;
-use vfq_net::rounds::SubmittedRoot;
+use vfq_protocol::rounds::SubmittedRoot;
 use vfq_replica::{Rejection, Replica, require_rounds};
 use vfq_verify::round::{KeyTable, SignatureCheck};
 

@@ -13,9 +13,9 @@ use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
 use vfq_core::value_set::ValueSet;
 use vfq_files::read_secret_key;
-use vfq_net::protocol::{Request, Response};
-use vfq_net::row_proofs::{Priority, RowProofOutcome, RowProofRequest};
 use vfq_net::{Link, LinkOptions};
+use vfq_protocol::row_proofs::{Priority, RowProofOutcome, RowProofRequest};
+use vfq_protocol::{Request, Response};
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster};
 
 #[global_allocator]

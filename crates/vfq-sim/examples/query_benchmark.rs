@@ -30,8 +30,8 @@ use vfq_core::round::{
 use vfq_core::row_scan::RowScan;
 use vfq_core::sync::SyncScope;
 use vfq_index::{RowIndex, Scratch};
-use vfq_net::protocol::Response;
 use vfq_plan::{BoundRowScan, Plan, bind_plan};
+use vfq_protocol::Response;
 use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig};

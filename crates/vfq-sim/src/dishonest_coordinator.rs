@@ -14,10 +14,10 @@ use vfq_core::predicate::Predicate;
 use vfq_core::scan::Scan;
 use vfq_core::state::RecordsDelta;
 use vfq_core::sync::{Receipt, SealedCheckpoint, StateUpdate};
-use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, append_item};
-use vfq_net::protocol::{Request, RequestError, Response};
-use vfq_net::rounds::{RoundUpdate, SubmittedRoot};
-use vfq_net::row_proofs::RowProofOutcome;
+use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, append_item};
+use vfq_protocol::rounds::{RoundUpdate, SubmittedRoot};
+use vfq_protocol::row_proofs::RowProofOutcome;
+use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::Rejection;
 
 /// One way in which a coordinator departs from the protocol.

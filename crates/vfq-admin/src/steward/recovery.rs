@@ -12,8 +12,8 @@ use vfq_core::keys::Signed;
 use vfq_core::state::RegistryState;
 use vfq_core::sync::SyncScope;
 use vfq_files::{resolve_path, write_atomically};
-use vfq_net::protocol::{Request, Response, SyncRequest};
 use vfq_net::{Link, LinkOptions};
+use vfq_protocol::{Request, Response, SyncRequest};
 use vfq_replica::Replica;
 use vfq_verify::{CheckpointError, Trust, VerifiedState};
 

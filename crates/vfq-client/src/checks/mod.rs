@@ -12,7 +12,7 @@ use vfq_core::encoding::{count_encoded_bytes, encode};
 use vfq_core::entry::{Action, MAX_WRITE_BYTES, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::row_scan::RowScan;
-use vfq_net::row_proofs::Priority;
+use vfq_protocol::row_proofs::Priority;
 use vfq_replica::Rejection;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::MissingProofs;

@@ -12,7 +12,7 @@ use tokio_util::task::TaskTracker;
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, OwnerRecord};
-use vfq_net::row_proofs::HEARTBEAT_INTERVAL;
+use vfq_protocol::row_proofs::HEARTBEAT_INTERVAL;
 use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::answer::CommittedAnswer;
 use vfq_verify::fraud::{Claim, FraudProof};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vfq_net::limits::MAX_PROOF_BYTES;
+use vfq_protocol::limits::MAX_PROOF_BYTES;
 use vfq_verify::answer::AnswerVerifier;
 
 /// A proof may be this many times larger than the planner's estimate,

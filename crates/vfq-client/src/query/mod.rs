@@ -22,8 +22,8 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
-use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_plan::EvaluationError;
+use vfq_protocol::limits::MAX_PROOF_BYTES;
 use vfq_verify::answer::{
     AnswerError, AnswerVerifier, CommittedAnswer, ReportedReason, validate_request,
 };

@@ -2,9 +2,9 @@
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use vfq_net::proofs::MissingReason;
-use vfq_net::protocol::{RequestError, Response};
 use vfq_net::{LinkError, ResponseStream};
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::{RequestError, Response};
 use vfq_verify::answer::ReportedReason;
 
 use super::scatter::RequestId;

@@ -5,8 +5,8 @@ use vfq_catalog::scan_cost::estimate_scan_cost;
 use vfq_core::encoding::encode;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::state::OwnerStatus;
-use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_plan::BoundRowScan;
+use vfq_protocol::limits::MAX_PROOF_BYTES;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::AnswerVerifier;
 

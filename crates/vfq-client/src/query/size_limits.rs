@@ -13,9 +13,9 @@ use vfq_core::round::MAX_REQUEST_BYTES;
 use vfq_core::row_scan::CellCodec;
 use vfq_core::schema::Domain;
 use vfq_core::tree_format::KeySpace;
-use vfq_net::limits::{MAX_PROOF_BYTES, MAX_SCAN_BYTES};
-use vfq_net::rounds::{MAX_CELL_BYTES, MAX_LEAF_OVERHEAD_BYTES};
 use vfq_plan::BoundScan;
+use vfq_protocol::limits::{MAX_PROOF_BYTES, MAX_SCAN_BYTES};
+use vfq_protocol::rounds::{MAX_CELL_BYTES, MAX_LEAF_OVERHEAD_BYTES};
 use vfq_sql::estimate_proof_bytes;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::{AnswerVerifier, ReportedReason, Slots};
@@ -192,9 +192,11 @@ fn build_request_failure(owner: OwnerId, max_proof_bytes: usize) -> SizeFailure 
 mod tests {
     use vfq_core::round::MAX_REQUEST_SCANS;
     use vfq_core::state::MAX_ENROLLMENTS;
-    use vfq_net::limits::MAX_CLIENT_FRAME_BYTES;
-    use vfq_net::rounds::MAX_LANE_SCANS;
-    use vfq_net::row_proofs::{MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, MAX_PROVED_SCANS};
+    use vfq_protocol::limits::MAX_CLIENT_FRAME_BYTES;
+    use vfq_protocol::rounds::MAX_LANE_SCANS;
+    use vfq_protocol::row_proofs::{
+        MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, MAX_PROVED_SCANS,
+    };
     use vfq_verify::answer::MAX_SCANS;
 
     use super::*;

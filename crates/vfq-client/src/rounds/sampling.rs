@@ -14,10 +14,10 @@ use vfq_core::round::RoundId;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::Principal;
 use vfq_net::Link;
-use vfq_net::limits::MAX_PROOF_BYTES;
-use vfq_net::proofs::Outcome;
-use vfq_net::protocol::{Request, Response};
-use vfq_net::rounds::ResultsRequest;
+use vfq_protocol::limits::MAX_PROOF_BYTES;
+use vfq_protocol::proofs::Outcome;
+use vfq_protocol::rounds::ResultsRequest;
+use vfq_protocol::{Request, Response};
 use vfq_verify::round::{LaneVerifier, VerifiedResult, VerifiedRound};
 
 use super::report_invalid_round;

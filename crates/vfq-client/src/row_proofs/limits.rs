@@ -4,7 +4,7 @@ use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
-use vfq_net::row_proofs::{MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, MAX_PROVED_SCANS};
+use vfq_protocol::row_proofs::{MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, MAX_PROVED_SCANS};
 use vfq_row_proof::bound_proof_bytes;
 use vfq_verify::answer::CommittedAnswer;
 use vfq_verify::fraud::bound_reply_bytes;

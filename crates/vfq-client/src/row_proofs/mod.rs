@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use vfq_core::ids::OwnerId;
 use vfq_core::state::Principal;
-use vfq_net::proofs::MissingReason;
-use vfq_net::row_proofs::Priority;
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::Priority;
 use vfq_verify::answer::{
     AnswerError, CommittedAnswer, MissingProofs, PROVE_ALL, PROVE_NONE, ReportedReason,
 };

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use vfq_net::proofs::MissingReason;
-use vfq_net::row_proofs::{HEARTBEAT_INTERVAL, Priority};
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::{HEARTBEAT_INTERVAL, Priority};
 
 use crate::coordinators::Route;
 

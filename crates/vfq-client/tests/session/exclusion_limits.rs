@@ -1,8 +1,8 @@
 //! Open faults in the exclusion of owners. Each test asserts the right behavior.
 
 use vfq_client::{PROVE_ALL, QueryOptions};
-use vfq_net::proofs::MissingReason;
-use vfq_net::row_proofs::RowProofOutcome;
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::RowProofOutcome;
 
 use crate::network::*;
 

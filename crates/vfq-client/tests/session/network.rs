@@ -27,10 +27,10 @@ use vfq_core::scan::Scan;
 use vfq_core::sync::PrefixProof;
 use vfq_core::value::Value;
 use vfq_files::{write_secret_key, write_toml};
-use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
-use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
-use vfq_net::row_proofs::{ProvedCells, RowProofOutcome, RowProofRequest, decode_scans};
 use vfq_net::{Endpoint, Listener, Responder, Service, serve_connection};
+use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
+use vfq_protocol::row_proofs::{ProvedCells, RowProofOutcome, RowProofRequest, decode_scans};
+use vfq_protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_replica::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_row_proof::{
     BlindingKey, CommittedRows, Layout, RootContext, SealedSegment, prove_scans, seal_segment,

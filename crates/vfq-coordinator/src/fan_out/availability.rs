@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use parking_lot::RwLock;
 use vfq_core::ids::OwnerId;
-use vfq_net::proofs::{MissingReason, ProofTarget};
+use vfq_protocol::proofs::{MissingReason, ProofTarget};
 
 type Availability = Result<(), MissingReason>;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use vfq_core::ids::OwnerId;
-use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, append_item};
+use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, append_item};
 
 use super::query::Job;
 use crate::limits::MAX_TARGET_COST_BYTES;

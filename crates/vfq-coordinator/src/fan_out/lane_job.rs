@@ -7,8 +7,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_net::limits::MAX_PROOF_BYTES;
-use vfq_net::proofs::{ProofChunk, ProofTarget, append_item};
+use vfq_protocol::limits::MAX_PROOF_BYTES;
+use vfq_protocol::proofs::{ProofChunk, ProofTarget, append_item};
 
 use super::Job;
 use crate::limits::ASSUMED_UPLINK_BYTES_PER_MS;
@@ -34,7 +34,7 @@ impl Job for LaneJob {
     /// Every analyst of the round retries a late owner, which then sends the whole lane again.
     const MIN_LATE_MARGIN: Duration = Duration::from_millis(100);
 
-    /// Appends the two fields of a [`LaneRequest`](vfq_net::rounds::LaneRequest).
+    /// Appends the two fields of a [`LaneRequest`](vfq_protocol::rounds::LaneRequest).
     fn append_request(&self, target: &ProofTarget, batch: &mut Vec<u8>) {
         append_item(batch, &target.version);
         batch.extend_from_slice(&self.tasks[&target.owner].encoded);

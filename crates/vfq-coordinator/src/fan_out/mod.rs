@@ -35,9 +35,9 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::round::Lane;
 use vfq_core::state::MAX_ENROLLMENTS;
 use vfq_net::Connection;
-use vfq_net::limits::MAX_SCAN_BYTES;
-use vfq_net::proofs::{Outcome, ProofTarget, ProveRequest};
-use vfq_net::protocol::RequestError;
+use vfq_protocol::RequestError;
+use vfq_protocol::limits::MAX_SCAN_BYTES;
+use vfq_protocol::proofs::{Outcome, ProofTarget, ProveRequest};
 
 use self::availability::AvailabilityTable;
 use self::isolation::IsolationDetector;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_net::proofs::{ProofChunk, ProofRequest, ProofTarget, ProveRequest, append_item};
+use vfq_protocol::proofs::{ProofChunk, ProofRequest, ProofTarget, ProveRequest, append_item};
 
 use crate::admission::Reservation;
 use crate::limits::{MIN_TARGET_COST_BYTES, QUERY_WINDOW_BYTES};

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use vfq_core::ids::OwnerId;
-use vfq_net::proofs::{MissingReason, Outcome, ProofChunk};
+use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk};
 
 use super::ChunkSink;
 use super::availability::AvailabilityTable;

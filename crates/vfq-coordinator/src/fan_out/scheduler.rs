@@ -15,7 +15,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use vfq_core::ids::MemberId;
-use vfq_net::proofs::ProofTarget;
+use vfq_protocol::proofs::ProofTarget;
 
 use super::query::{Job as _, Query};
 use super::router::Assignment;
@@ -149,7 +149,7 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use vfq_core::ids::OwnerId;
-    use vfq_net::proofs::{ProofChunk, ProveRequest};
+    use vfq_protocol::proofs::{ProofChunk, ProveRequest};
 
     use super::*;
     use crate::admission::{Account, Load};

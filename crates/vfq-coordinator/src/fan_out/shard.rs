@@ -17,9 +17,9 @@ use vfq_core::ids::OwnerId;
 use vfq_core::round::Lane;
 use vfq_core::state::RegistryState;
 use vfq_net::frame::FrameError;
-use vfq_net::proofs::ProofTarget;
-use vfq_net::protocol::{OwnerMessage, Request, ServerMessage};
 use vfq_net::{Connection, Responder, Service};
+use vfq_protocol::proofs::ProofTarget;
+use vfq_protocol::{OwnerMessage, Request, ServerMessage};
 
 use super::LaneJob;
 use super::isolation::IsolationDetector;

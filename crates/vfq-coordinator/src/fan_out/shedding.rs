@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use vfq_core::ids::MemberId;
-use vfq_net::protocol::RequestError;
+use vfq_protocol::RequestError;
 
 use crate::limits::{MAX_BACKLOG, SHEDDING_BACKLOG, SHEDDING_PERIOD_MS};
 

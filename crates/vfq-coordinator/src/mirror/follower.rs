@@ -18,8 +18,8 @@ use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleError, MerkleWindow, TreeHasher, compute_root};
 use vfq_core::round::{Manifest, Round, RoundId};
 use vfq_core::sync::SealedCheckpoint;
-use vfq_net::protocol::{Request, Response};
 use vfq_net::{Link, LinkError, RegistryClient};
+use vfq_protocol::{Request, Response};
 use vfq_replica::{ReplayError, Replica, SealedReplica};
 use vfq_verify::{
     ForkError, ForkEvidence, SyncError, Trust, VerifiedCheckpoint, verify_sealed_state,

@@ -20,9 +20,9 @@ use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Opening, ResultRoot};
 use vfq_core::state::OwnerRecord;
-use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget};
-use vfq_net::protocol::{Request, RequestError, Response};
-use vfq_net::rounds::SubmittedRoot;
+use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget};
+use vfq_protocol::rounds::SubmittedRoot;
+use vfq_protocol::{Request, RequestError, Response};
 
 use super::plan::{LaneCost, LanePlan};
 use super::{LoggedEntry, RESUBMIT_DELAY};

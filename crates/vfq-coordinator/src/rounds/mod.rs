@@ -27,8 +27,8 @@ use vfq_core::round::{
     EntryProof, Lane, LaneId, LeafIndexes, LogOrder, Manifest, Round, RoundId, RoundRequest,
 };
 use vfq_net::Responder;
-use vfq_net::protocol::{Request, RequestError};
-use vfq_net::rounds::{CheckpointLink, ResultsRequest};
+use vfq_protocol::rounds::{CheckpointLink, ResultsRequest};
+use vfq_protocol::{Request, RequestError};
 use vfq_replica::{Replica, SealedReplica};
 
 use self::delivery::Delivery;

@@ -11,8 +11,8 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::PublicKey;
 use vfq_core::round::{Lane, LaneId, RoundScan};
 use vfq_core::row_scan::RowScan;
-use vfq_net::limits::MAX_PROOF_BYTES;
-use vfq_net::rounds::{AssignedScan, LaneTask, compress_scan};
+use vfq_protocol::limits::MAX_PROOF_BYTES;
+use vfq_protocol::rounds::{AssignedScan, LaneTask, compress_scan};
 
 use super::OpenRound;
 use crate::fan_out::Task;

@@ -23,12 +23,12 @@ use vfq_core::encoding::decode;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::state::{MAX_ENROLLMENTS, OwnerRecord, RegistryState};
 use vfq_net::Responder;
-use vfq_net::proofs::MissingReason;
-use vfq_net::protocol::{RequestError, Response};
-use vfq_net::row_proofs::{
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::{
     HEARTBEAT_INTERVAL, MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, PART_BYTES, Priority,
     RowProofOutcome, RowProofRequest, RowProofTask, TaskReport, decode_scans,
 };
+use vfq_protocol::{RequestError, Response};
 use vfq_row_proof::bound_proving_cost_us;
 
 use self::deadlines::OwnerAccount;
@@ -282,7 +282,7 @@ fn check_request(
 
 #[cfg(test)]
 mod tests {
-    use vfq_net::row_proofs::Priority;
+    use vfq_protocol::row_proofs::Priority;
 
     use super::*;
 

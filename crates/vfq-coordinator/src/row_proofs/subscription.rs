@@ -11,10 +11,10 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use vfq_core::ids::OwnerId;
 use vfq_net::Responder;
-use vfq_net::limits::PING_TIMEOUT;
-use vfq_net::proofs::MissingReason;
-use vfq_net::protocol::Response;
-use vfq_net::row_proofs::{HEARTBEAT_INTERVAL, RowProofTask, TaskCommand, TaskId, TaskReport};
+use vfq_protocol::Response;
+use vfq_protocol::limits::PING_TIMEOUT;
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::{HEARTBEAT_INTERVAL, RowProofTask, TaskCommand, TaskId, TaskReport};
 
 use crate::limits::ROW_PROOF_REPORT_TIMEOUT;
 

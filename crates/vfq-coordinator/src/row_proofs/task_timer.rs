@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_net::row_proofs::Priority;
+use vfq_protocol::row_proofs::Priority;
 
 use super::deadlines::OwnerAccount;
 

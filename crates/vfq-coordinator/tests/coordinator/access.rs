@@ -7,10 +7,10 @@ use vfq_core::keys::Signed;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_core::sync::SyncScope;
-use vfq_net::limits::MAX_SCAN_BYTES;
-use vfq_net::protocol::{Request, RequestError, SyncRequest};
-use vfq_net::rounds::ResultsRequest;
 use vfq_net::{LinkError, LinkStatus, Refusal};
+use vfq_protocol::limits::MAX_SCAN_BYTES;
+use vfq_protocol::rounds::ResultsRequest;
+use vfq_protocol::{Request, RequestError, SyncRequest};
 use vfq_replica::testing::derive_key;
 
 use crate::fixture::{

@@ -11,13 +11,13 @@ use vfq_coordinator::limits::{
     ISOLATION_TIMEOUT, MAX_BACKLOG, MAX_CONNECTIONS_PER_OWNER, MIN_BACKLOG_REQUESTS,
 };
 use vfq_net::frame::{FrameReader, FrameWriter};
-use vfq_net::limits::{MAX_CLIENT_FRAME_BYTES, MAX_PROOF_BYTES, MAX_SERVER_FRAME_BYTES};
-use vfq_net::proofs::MissingReason::{self, DataLost, Offline, Stalled, TooLarge};
-use vfq_net::proofs::{Outcome, ProofRequest, ProveRequest};
-use vfq_net::protocol::{
+use vfq_net::{LinkError, Prover, connect};
+use vfq_protocol::limits::{MAX_CLIENT_FRAME_BYTES, MAX_PROOF_BYTES, MAX_SERVER_FRAME_BYTES};
+use vfq_protocol::proofs::MissingReason::{self, DataLost, Offline, Stalled, TooLarge};
+use vfq_protocol::proofs::{Outcome, ProofRequest, ProveRequest};
+use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
 };
-use vfq_net::{LinkError, Prover, connect};
 use vfq_replica::testing::derive_key;
 
 use crate::fixture::{

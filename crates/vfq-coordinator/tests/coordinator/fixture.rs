@@ -16,11 +16,11 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::sync::PrefixProof;
-use vfq_net::proofs::{MissingReason, Outcome, ProofRequest, ProofTarget, ProveRequest};
-use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::{
     Endpoint, Link, LinkError, LinkOptions, Listener, Prover, Responder, serve_requests,
 };
+use vfq_protocol::proofs::{MissingReason, Outcome, ProofRequest, ProofTarget, ProveRequest};
+use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::Trust;
 

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use tokio::task::JoinSet;
 use vfq_core::encoding::encode;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_net::proofs::MissingReason;
-use vfq_net::protocol::{Request, RequestError, Response};
-use vfq_net::row_proofs::{
+use vfq_net::{Link, LinkError, LinkOptions, LinkShape, ResponseStream};
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::{
     HEARTBEAT_INTERVAL, PART_BYTES, Priority, ProvedCells, RowProofOutcome, RowProofRequest,
     TaskCommand, TaskId, TaskReport,
 };
-use vfq_net::{Link, LinkError, LinkOptions, LinkShape, ResponseStream};
+use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::testing::derive_key;
 
 use crate::fixture::{Host, run_with_timeout, start_network, wait_until};

@@ -12,9 +12,9 @@ use vfq_core::round::Lane;
 
 use super::Prover;
 use crate::frame::{FrameError, FrameWriter};
-use crate::limits::{MAX_PROOF_BYTES, SERVER_IDLE_TIMEOUT};
-use crate::proofs::{MissingReason, Outcome, append_item, decode_items};
-use crate::protocol::{ClientMessage, OwnerMessage};
+use vfq_protocol::limits::{MAX_PROOF_BYTES, SERVER_IDLE_TIMEOUT};
+use vfq_protocol::proofs::{MissingReason, Outcome, append_item, decode_items};
+use vfq_protocol::{ClientMessage, OwnerMessage};
 
 /// Outcomes share a frame up to this size, so small proofs do not wait for a large one after them.
 const OUTCOME_FRAME_BYTES: usize = 16 << 10;

@@ -23,13 +23,13 @@ use vfq_core::sync::{Receipt, StateUpdate};
 use self::driver::{Command, Driver};
 pub use self::stream::{ProofStream, ResponseStream};
 use crate::connection::{Endpoint, Refusal};
-use crate::limits::{MAX_OPEN_REQUESTS, MAX_UNREAD_BYTES};
-use crate::proofs::{MissingReason, ProofRequest, ProveRequest};
-use crate::protocol::{Request, RequestError, RequestId, Response, SyncRequest};
-use crate::rounds::LaneRequest;
-use crate::row_proofs::PART_BYTES;
 #[cfg(feature = "simulation")]
 use crate::shape::LinkShape;
+use vfq_protocol::limits::{MAX_OPEN_REQUESTS, MAX_UNREAD_BYTES};
+use vfq_protocol::proofs::{MissingReason, ProofRequest, ProveRequest};
+use vfq_protocol::rounds::LaneRequest;
+use vfq_protocol::row_proofs::PART_BYTES;
+use vfq_protocol::{Request, RequestError, RequestId, Response, SyncRequest};
 
 /// Answers the proof requests that arrive on an owner's link.
 pub trait Prover: Send + Sync {

@@ -11,9 +11,9 @@ use tokio::sync::mpsc;
 
 use super::driver::Command;
 use super::{Link, LinkError};
-use crate::limits::MAX_UNREAD_BYTES;
-use crate::proofs::ProofChunk;
-use crate::protocol::{RequestId, Response};
+use vfq_protocol::limits::MAX_UNREAD_BYTES;
+use vfq_protocol::proofs::ProofChunk;
+use vfq_protocol::{RequestId, Response};
 
 /// The partial responses and then the result of one request. Dropping it cancels the request.
 pub struct ResponseStream {

@@ -9,7 +9,7 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
 use vfq_core::round::RoundId;
 use vfq_core::state::MAX_ENROLLMENTS;
-use vfq_net::proofs::MissingReason;
+use vfq_protocol::proofs::MissingReason;
 
 /// The period of the limit. An idle analyst saves the allowance of one period.
 const PERIOD: Duration = Duration::from_secs(60);

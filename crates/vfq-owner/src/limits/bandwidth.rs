@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use vfq_net::proofs::MissingReason;
+use vfq_protocol::proofs::MissingReason;
 
 /// An idle owner saves the allowance of this period, so that single large proofs pass.
 const BURST_PERIOD: Duration = Duration::from_secs(10);

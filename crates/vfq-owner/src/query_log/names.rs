@@ -7,8 +7,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 use vfq_core::ids::MemberId;
-use vfq_net::protocol::{Request, Response};
 use vfq_net::{Link, LinkOptions};
+use vfq_protocol::{Request, Response};
 
 use crate::config::OwnerConfig;
 use crate::coordinator_list::read_known_endpoints;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 use vfq_core::hash::Hash;
-use vfq_net::proofs::MissingReason;
+use vfq_protocol::proofs::MissingReason;
 
 /// The memory for the results of finished jobs, apart from the latest.
 const MAX_CACHED_BYTES: usize = 256 << 10;

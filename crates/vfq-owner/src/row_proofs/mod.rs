@@ -26,8 +26,8 @@ use vfq_core::schema::Attribute;
 use vfq_core::state::Catalog;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::ViewDefinition;
-use vfq_net::proofs::{MissingReason, ProofRequest};
-use vfq_net::row_proofs::{
+use vfq_protocol::proofs::{MissingReason, ProofRequest};
+use vfq_protocol::row_proofs::{
     MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCANS, Priority, ProvedCells, RowProofTask, decode_scans,
 };
 use vfq_row_proof::RootContext;

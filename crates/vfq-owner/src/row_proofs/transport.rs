@@ -9,11 +9,11 @@ use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval, timeout};
-use vfq_net::protocol::{Request, Response};
-use vfq_net::row_proofs::{
+use vfq_net::{Link, LinkError};
+use vfq_protocol::row_proofs::{
     HEARTBEAT_INTERVAL, PART_BYTES, RowProofTask, TaskCommand, TaskId, TaskReport,
 };
-use vfq_net::{Link, LinkError};
+use vfq_protocol::{Request, Response};
 
 use super::fair_queue::FairQueue;
 use super::{RowProofService, SLOT_COUNTS};

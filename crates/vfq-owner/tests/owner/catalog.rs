@@ -11,8 +11,8 @@ use vfq_core::predicate::Predicate;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{View, ViewDefinition};
-use vfq_net::proofs::MissingReason;
 use vfq_owner::{Availability, Interceptor, OwnerHandle, OwnerOptions, WorkerPool};
+use vfq_protocol::proofs::MissingReason;
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_rows::{Column, RowBatch};
 

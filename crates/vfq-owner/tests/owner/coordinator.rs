@@ -13,13 +13,13 @@ use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::Write;
 use vfq_core::ids::MemberId;
 use vfq_net::frame::FrameError;
-use vfq_net::limits::MAX_CLIENT_FRAME_BYTES;
-use vfq_net::proofs::{MissingReason, Outcome, ProofRequest, decode_items};
-use vfq_net::protocol::{
+use vfq_net::{Connection, Listener, RequestAssembler};
+use vfq_protocol::limits::MAX_CLIENT_FRAME_BYTES;
+use vfq_protocol::proofs::{MissingReason, Outcome, ProofRequest, decode_items};
+use vfq_protocol::row_proofs::{ProvedCells, RowProofTask, TaskCommand, TaskId, TaskReport};
+use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage, SyncRequest,
 };
-use vfq_net::row_proofs::{ProvedCells, RowProofTask, TaskCommand, TaskId, TaskReport};
-use vfq_net::{Connection, Listener, RequestAssembler};
 use vfq_replica::Rejection;
 use vfq_replica::authenticate_write;
 use vfq_replica::testing::TestRegistry;

@@ -9,8 +9,8 @@ use std::{fs, io};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SEX};
-use vfq_net::proofs::MissingReason;
 use vfq_owner::{Disk, LocalDisk, OwnerError, OwnerHandle, OwnerOptions, start_owner};
+use vfq_protocol::proofs::MissingReason;
 use vfq_rows::RowBatch;
 
 use crate::coordinator::WriteHandling;

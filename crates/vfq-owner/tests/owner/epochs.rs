@@ -7,8 +7,8 @@ use vfq_core::entry::{Action, OwnerEnrollment, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::state::OwnerStatus;
-use vfq_net::proofs::MissingReason;
 use vfq_owner::{OwnerError, OwnerHandle, RowLoss};
+use vfq_protocol::proofs::MissingReason;
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_rows::RowBatch;
 

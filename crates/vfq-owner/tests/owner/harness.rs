@@ -28,12 +28,12 @@ use vfq_core::value::Value;
 use vfq_core::view::{Dimension, View, ViewDefinition};
 pub use vfq_files::fixtures::copy_directory;
 use vfq_files::{write_secret_key, write_toml};
-use vfq_net::proofs::MissingReason;
 use vfq_net::{Endpoint, Listener};
 use vfq_owner::{
     ContentHasher, OwnerConfig, OwnerError, OwnerHandle, OwnerOptions, Publication, WorkerPool,
     start_owner,
 };
+use vfq_protocol::proofs::MissingReason;
 use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_rows::{Column, RowBatch};
 use vfq_verify::Trust;

@@ -6,8 +6,8 @@ use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT};
 use vfq_core::predicate::Predicate;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::ViewDefinition;
-use vfq_net::proofs::MissingReason;
 use vfq_owner::{OwnerOptions, audit_owner};
+use vfq_protocol::proofs::MissingReason;
 
 use crate::harness::*;
 use crate::oversight::list_queries;

@@ -10,10 +10,10 @@ use futures::future::try_join_all;
 use vfq_core::base_schema::AGE;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::MAX_ROW_COUNT;
-use vfq_net::proofs::MissingReason;
 use vfq_owner::{
     ControlClient, LoadId, LoadStart, OwnerError, OwnerOptions, StoredRows, start_owner,
 };
+use vfq_protocol::proofs::MissingReason;
 use vfq_rows::{Column, RowBatch, RowSource};
 
 use crate::harness::*;

@@ -12,10 +12,10 @@ use vfq_core::keys::Signed;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
 use vfq_core::scan::Scan;
-use vfq_net::proofs::MissingReason;
-use vfq_net::row_proofs::TaskReport;
 use vfq_net::{Endpoint, Listener};
 use vfq_owner::{Availability, ControlClient, LoadId, OwnerError, OwnerOptions};
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::TaskReport;
 use vfq_replica::testing::{TestRegistry, derive_key};
 
 use crate::coordinator::WriteHandling::{self, *};

@@ -9,10 +9,10 @@ use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SEX};
 use vfq_core::entry::{Action, Write};
 use vfq_core::keys::Signed;
 use vfq_files::write_secret_key;
-use vfq_net::proofs::MissingReason;
 use vfq_owner::{
     Availability, OwnerConfig, OwnerError, OwnerHandle, OwnerOptions, RowLoss, start_owner,
 };
+use vfq_protocol::proofs::MissingReason;
 use vfq_replica::testing::derive_key;
 
 use crate::harness::*;

@@ -15,7 +15,7 @@ use vfq_core::merkle::{UniformTree, compute_root, prove_consistency};
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::{NextRoot, RegistryState};
 use vfq_net::RegistryClient;
-use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::testing::derive_key;
 
 use crate::{CLUSTER_SIZE, Topology};

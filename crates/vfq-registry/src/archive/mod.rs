@@ -24,7 +24,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleError, TreeHasher};
-use vfq_net::protocol::RequestError;
+use vfq_protocol::RequestError;
 
 use blocks::{BLOCK_SIZE_BYTES, BlockId, BlockStore, Stream};
 

@@ -30,7 +30,7 @@ use vfq_core::entry::{Genesis, Write};
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::keys::{PublicKey, SecretKey, Signed};
 use vfq_core::sync::Nonce;
-use vfq_net::protocol::RequestError;
+use vfq_protocol::RequestError;
 
 use self::incarnation::{Incarnation, Phase};
 use self::message::PeerMessage;

@@ -15,8 +15,8 @@ use vfq_core::entry::{MAX_WRITE_BYTES, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SignatureBatch;
 use vfq_core::state::Principal;
-use vfq_net::limits::MAX_EVIDENCE_BYTES;
-use vfq_net::protocol::RequestError;
+use vfq_protocol::RequestError;
+use vfq_protocol::limits::MAX_EVIDENCE_BYTES;
 use vfq_replica::{Rejection, Replica, authenticate_write, verify_evidence};
 
 use super::driver::{DriverHandle, Input};

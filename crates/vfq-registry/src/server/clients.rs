@@ -17,8 +17,8 @@ use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::round::RoundId;
 use vfq_core::state::Principal;
 use vfq_core::sync::PrefixProof;
-use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::{Connection, Listener, Refusal, Responder, serve_requests};
+use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::verify_detached_evidence;
 
 use super::authentication::Authenticator;

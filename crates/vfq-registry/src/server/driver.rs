@@ -12,7 +12,7 @@ use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::sync::Nonce;
-use vfq_net::protocol::RequestError;
+use vfq_protocol::RequestError;
 
 use crate::node::message::PeerMessage;
 use crate::node::sequencer::AuthenticatedWrite;

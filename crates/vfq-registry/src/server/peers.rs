@@ -29,7 +29,7 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 pub(super) const MAX_HELLO_BYTES: usize = 16 << 10;
 
 /// A message can hold a snapshot of the whole state.
-const MAX_MESSAGE_BYTES: usize = vfq_net::limits::MAX_SERVER_FRAME_BYTES;
+const MAX_MESSAGE_BYTES: usize = vfq_protocol::limits::MAX_SERVER_FRAME_BYTES;
 
 /// The most connections from keys outside the key set, which may belong to replacement nodes.
 const MAX_UNKNOWN_CONNECTIONS: usize = 32;

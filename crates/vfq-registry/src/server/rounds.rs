@@ -8,8 +8,8 @@ use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{LaneId, RoundId, RoundRequest};
-use vfq_net::protocol::{RequestError, Response};
-use vfq_net::rounds::SubmittedRoot;
+use vfq_protocol::rounds::SubmittedRoot;
+use vfq_protocol::{RequestError, Response};
 use vfq_replica::Rejection;
 
 use super::clients::{RequestResult, build_out_of_service_error, check_leadership};

@@ -10,7 +10,7 @@ use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::entry::{Action, Write};
 use vfq_core::schema::find_attribute;
 use vfq_core::state::MAX_ENROLLMENTS;
-use vfq_net::limits::MAX_SERVER_FRAME_BYTES;
+use vfq_protocol::limits::MAX_SERVER_FRAME_BYTES;
 use vfq_replica::{Rejection, Replica};
 
 const DEFINITION_LIMIT_BYTES: usize = 64 << 20;

@@ -7,7 +7,7 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::sync::Receipt;
-use vfq_net::protocol::RequestError;
+use vfq_protocol::RequestError;
 use vfq_replica::testing::{TestRegistry, derive_key};
 
 use super::checker::Violation;

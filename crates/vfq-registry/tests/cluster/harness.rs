@@ -16,8 +16,8 @@ use vfq_core::keys::Signed;
 use vfq_core::merkle::{LogHasher, verify_consistency};
 use vfq_core::sync::Receipt;
 use vfq_files::{read_secret_key, write_secret_key};
-use vfq_net::protocol::RequestError;
 use vfq_net::{Endpoint, RegistryClient};
+use vfq_protocol::RequestError;
 use vfq_registry::{
     FaultHook, NodeRole, NodeStatus, Registry, RegistryConfig, RegistryListeners, RegistryOptions,
     WriteFault, write_genesis_file,

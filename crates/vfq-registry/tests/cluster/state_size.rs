@@ -5,7 +5,7 @@ use vfq_core::entry::{OwnerEnrollment, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::Rejection;
 use vfq_replica::testing::derive_key;
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 use vfq_client::ErrorKind;
 use vfq_coordinator::{CoordinatorOptions, FaultHook, Interception};
 use vfq_core::ids::OwnerId;
-use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_owner::Availability;
+use vfq_protocol::{Request, RequestError, Response};
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster};
 use vfq_sim::hooks::Hooks;
 

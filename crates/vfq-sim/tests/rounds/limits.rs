@@ -14,8 +14,8 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{CellCodec, Partition, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_net::LinkShape;
-use vfq_net::rounds::MAX_CELL_BYTES;
 use vfq_owner::{Interceptor, OwnerOptions};
+use vfq_protocol::rounds::MAX_CELL_BYTES;
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
 use vfq_sim::hooks::Hooks;
 

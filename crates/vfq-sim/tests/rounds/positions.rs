@@ -21,13 +21,11 @@ use vfq_core::state::Principal;
 use vfq_core::sync::Nonce;
 use vfq_core::value_set::ValueSet;
 use vfq_files::read_secret_key;
-use vfq_net::mac::MacTag;
-use vfq_net::proofs::{Outcome, decode_items};
-use vfq_net::protocol::{
-    ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage,
-};
-use vfq_net::rounds::{AssignedScan, LaneRequest, LaneTask, SubmittedRoot, compress_scan};
 use vfq_net::{Listener, RegistryClient};
+use vfq_protocol::mac::MacTag;
+use vfq_protocol::proofs::{Outcome, decode_items};
+use vfq_protocol::rounds::{AssignedScan, LaneRequest, LaneTask, SubmittedRoot, compress_scan};
+use vfq_protocol::{ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage};
 use vfq_replica::Rejection;
 use vfq_sim::cluster::ClusterSettings;
 

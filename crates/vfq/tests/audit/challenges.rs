@@ -13,9 +13,9 @@ use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
 use vfq_core::state::{OwnerRecord, OwnerStatus};
-use vfq_net::protocol::Request;
 use vfq_net::{Link, LinkShape};
 use vfq_owner::{Availability, CHALLENGER, LoggedQuery, OwnerConfig, read_query_log};
+use vfq_protocol::Request;
 use vfq_replica::Rejection;
 use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{
@@ -346,7 +346,7 @@ async fn short_timeout_challenges_no_owner_whose_link_has_failed() {
     network.prove_claim(&answer.statements()[0].list_claims(OWNER)[0]).await;
     network.owners[OWNER.index()].set_availability(Availability::Stalled);
     // A loaded coordinator may read the last bytes late.
-    tokio::time::sleep(vfq_net::limits::PING_TIMEOUT).await;
+    tokio::time::sleep(vfq_protocol::limits::PING_TIMEOUT).await;
     let options = QueryOptions { timeout: Duration::from_secs(4), ..Default::default() };
     network.session.certify_answer(&answer, &options).await.unwrap_err();
     assert_eq!(network.get_record().await.challenges.as_slice().len(), 0);
@@ -359,7 +359,7 @@ async fn owner_whose_link_fails_silently_before_its_row_proof_is_not_challenged(
     let (state, claims) = (&answer.summary().state, answer.statements()[0].list_claims(OWNER));
     network.owners[0].set_availability(Availability::Stalled);
     // A loaded coordinator may read the last bytes late.
-    tokio::time::sleep(vfq_net::limits::PING_TIMEOUT).await;
+    tokio::time::sleep(vfq_protocol::limits::PING_TIMEOUT).await;
     let (options, mut stats) = (QueryOptions::default(), AnswerStats::default());
     let (result, finding) = tokio::join!(
         network.session.certify_answer(&answer, &options),

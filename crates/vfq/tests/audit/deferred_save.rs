@@ -7,8 +7,8 @@ use tokio::process::Command;
 use tokio::sync::watch;
 use vfq_client::{MAX_CHECKPOINT_AGE, verify_answer_file};
 use vfq_coordinator::{CoordinatorOptions, FaultHook, Interception};
-use vfq_net::protocol::{Request, Response};
-use vfq_net::row_proofs::{Priority, RowProofOutcome};
+use vfq_protocol::row_proofs::{Priority, RowProofOutcome};
+use vfq_protocol::{Request, Response};
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster};
 use vfq_sim::hooks::Hooks;
 

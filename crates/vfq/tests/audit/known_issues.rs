@@ -5,8 +5,8 @@ use vfq_client::{Finding, QueryOptions};
 use vfq_core::base_schema::SEX;
 use vfq_core::ids::MemberId;
 use vfq_net::Prover;
-use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_owner::{Availability, Interceptor};
+use vfq_protocol::proofs::{MissingReason, ProofRequest};
 use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{ChallengeTask, Contradiction, FraudProof};
 

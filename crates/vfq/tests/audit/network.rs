@@ -23,10 +23,10 @@ use vfq_core::row_scan::RowScan;
 use vfq_core::state::{OwnerRecord, StandingView};
 use vfq_core::view::{Dimension, ViewDefinition};
 use vfq_files::{write_secret_key, write_toml};
-use vfq_net::protocol::{Request, Response};
-use vfq_net::row_proofs::{Priority, RowProofOutcome, RowProofRequest};
 use vfq_net::{Endpoint, Link};
 use vfq_owner::{Interceptor, OwnerConfig, OwnerHandle, OwnerOptions, WorkerPool, start_owner};
+use vfq_protocol::row_proofs::{Priority, RowProofOutcome, RowProofRequest};
+use vfq_protocol::{Request, Response};
 use vfq_registry::{
     Registry, RegistryConfig, RegistryListeners, RegistryOptions, write_genesis_file,
 };

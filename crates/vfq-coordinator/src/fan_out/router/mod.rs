@@ -18,9 +18,9 @@ use slab::Slab;
 use smallvec::SmallVec;
 use vfq_core::ids::OwnerId;
 use vfq_net::frame::FrameError;
-use vfq_net::limits::MAX_CLIENT_FRAME_BYTES;
-use vfq_net::proofs::{MissingReason, Outcome, ProofTarget, decode_items};
-use vfq_net::protocol::ServerMessage;
+use vfq_protocol::ServerMessage;
+use vfq_protocol::limits::MAX_CLIENT_FRAME_BYTES;
+use vfq_protocol::proofs::{MissingReason, Outcome, ProofTarget, decode_items};
 
 use super::availability::AvailabilityTable;
 use super::collector::Collector;

@@ -2,9 +2,9 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use vfq_core::ids::MemberId;
-use vfq_net::proofs::{ProofChunk, ProveRequest};
+use vfq_protocol::proofs::{ProofChunk, ProveRequest};
 
-use vfq_net::proofs::{ProofRequest, append_item};
+use vfq_protocol::proofs::{ProofRequest, append_item};
 
 use super::*;
 use crate::admission::Load;

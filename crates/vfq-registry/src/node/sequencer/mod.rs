@@ -16,7 +16,7 @@ use vfq_core::hash::Hash;
 use vfq_core::keys::PublicKey;
 use vfq_core::round::RoundId;
 use vfq_core::sync::{Nonce, Receipt};
-use vfq_net::protocol::RequestError;
+use vfq_protocol::RequestError;
 use vfq_replica::{Applied, Rejection, Replica};
 
 use self::root_queue::RootQueue;

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use vfq_core::hash::Hash;
 use vfq_core::round::{Lane, ROUND_REQUEST_LIFETIME_MS, Round, RoundScan};
 use vfq_core::state::RegistryState;
-use vfq_net::protocol::RequestError;
+use vfq_protocol::RequestError;
 
 use super::fair_queue::FairQueue;
 use super::window::Window;

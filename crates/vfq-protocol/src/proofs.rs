@@ -151,7 +151,7 @@ impl<'a> FromIterator<(OwnerId, Outcome<'a>)> for ProofChunk {
 
 /// Appends `item` to `batch`.
 pub fn append_item(batch: &mut Vec<u8>, item: &impl Serialize) {
-    crate::frame::append_encoding(batch, item);
+    crate::append_encoding(batch, item);
 }
 
 /// Decodes the items of `batch`. The iterator ends after the first error.

@@ -8,7 +8,7 @@ use lz4_flex::block::{compress_with_dict, decompress_with_dict};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::sync::SealedCheckpoint;
 
-use crate::protocol::Response;
+use crate::Response;
 
 /// The greatest compression ratio, so that limits on received bytes still bound the memory.
 const MAX_RATIO: usize = 8;

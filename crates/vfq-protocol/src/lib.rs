@@ -1,7 +1,15 @@
-//! The messages between a [`Link`](crate::Link) and a coordinator or registry node.
+//! The messages between a party and a coordinator or registry node.
 //!
 //! Each frame holds one message. Requests are multiplexed by id. A request receives any number of
 //! partial responses and then one final result.
+
+pub mod limits;
+mod log_proof_compression;
+pub mod mac;
+pub mod proofs;
+pub mod rounds;
+pub mod row_proofs;
+mod scan_compression;
 
 use std::sync::Arc;
 
@@ -19,7 +27,6 @@ use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate,
 use vfq_replica::{Rejection, Replica};
 
 use crate::proofs::{ProofChunk, ProveRequest};
-use crate::request_parts::RequestPart;
 use crate::rounds::{CheckpointLink, ResultChunk, ResultsRequest, RoundUpdate, SubmittedRoot};
 use crate::row_proofs::{RowProofOutcome, RowProofRequest, TaskCommand, TaskId, TaskReport};
 
@@ -242,6 +249,19 @@ pub enum RequestError {
     },
 }
 
+/// Some bytes of an encoded [`Request`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RequestPart {
+    /// Identifies the request among the incomplete ones of its connection.
+    pub transfer_id: u64,
+    /// The position of `bytes` in the encoded request.
+    pub offset: usize,
+    /// The content.
+    pub bytes: Bytes,
+    /// Whether `bytes` complete the request.
+    pub is_last: bool,
+}
+
 impl RequestError {
     /// Returns the name of the variant, as a label of metrics.
     pub fn get_label(&self) -> &'static str {
@@ -254,4 +274,9 @@ impl RequestError {
             Self::NotLeader { .. } => "not_leader",
         }
     }
+}
+
+/// Appends the encoding of `value` to `output`.
+pub fn append_encoding(output: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, output).expect("every message has sequences of known length");
 }
