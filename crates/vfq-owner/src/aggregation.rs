@@ -7,10 +7,10 @@ use std::sync::Arc;
 use tokio_util::sync::CancellationToken;
 use vfq_core::view::View;
 use vfq_rows::RowBatch;
+use vfq_store::StoredRows;
 use vfq_tree::{BuildError, BuildPass, BuildTask, ViewMap, ViewTree};
 
 use crate::error::OwnerError;
-use crate::storage::stored_rows::StoredRows;
 use crate::workers::yield_if_background;
 
 /// The number of rows between two checks of cancellation and of the columns that a pass needs.

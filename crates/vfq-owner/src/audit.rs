@@ -17,6 +17,7 @@ use vfq_core::state::Catalog;
 use vfq_net::LinkOptions;
 use vfq_row_proof::{Layout, seal_segment};
 use vfq_rows::RowSource;
+use vfq_store::{RowLogRange, StoredRows};
 
 use crate::aggregation::Aggregator;
 use crate::config::OwnerConfig;
@@ -25,9 +26,7 @@ use crate::coordinators::Coordinators;
 use crate::error::OwnerError;
 use crate::identity::Identity;
 use crate::replay::Replay;
-use crate::row_log::RowLogRange;
 use crate::storage::journal::read_journal;
-use crate::storage::stored_rows::StoredRows;
 use crate::workers::{Queue, WorkerPool};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(20);

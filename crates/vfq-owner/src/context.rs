@@ -9,11 +9,12 @@ use tokio_util::task::TaskTracker;
 use tracing::{Instrument, Span};
 use vfq_files::create_private_directory;
 use vfq_net::LinkOptions;
+use vfq_store::{RowLoss, RowStore, StoredRows};
 
 use crate::aggregation::Aggregator;
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::coordinators::Coordinators;
-use crate::error::{OwnerError, RowLoss};
+use crate::error::OwnerError;
 use crate::identity::Identity;
 use crate::limits::{AnalystLimit, UploadLimit, limit_disk};
 use crate::link_prover::LinkProver;
@@ -23,8 +24,6 @@ use crate::segments::SmallSegments;
 use crate::status::Publication;
 use crate::storage::directory_lock::DirectoryLock;
 use crate::storage::journal::Journal;
-use crate::storage::row_store::RowStore;
-use crate::storage::stored_rows::StoredRows;
 use crate::workers::{Queue, WorkerPool};
 
 /// What callers wait for.

@@ -563,7 +563,7 @@ mod tests {
 
     use super::*;
     use crate::coordinator_list::ask_fallbacks;
-    use crate::row_log::RowHasher;
+    use vfq_store::RowHasher;
 
     /// Each sender releases the response to one sync.
     type PendingSyncs = mpsc::UnboundedReceiver<oneshot::Sender<()>>;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use vfq_files::FileError;
 use vfq_replica::Rejection;
+use vfq_store::{RowLoss, StoreError};
 
 const GROWN_FILE_HINT: &str = "If a file has grown since its load, first load a copy that has \
     only the rows it had then";
@@ -88,22 +89,18 @@ pub enum OwnerError {
     RootTooLarge,
 }
 
-/// How the stored rows fall short of those that the registry has logged. The owner answers no query
-/// until this is resolved.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
-pub enum RowLoss {
-    #[error(
-        "committed rows {missing_rows:?} of {logged_row_count} are missing; load their files \
-         again in the original order, each with the release of vfq that first loaded it, or ask \
-         the steward to reset this owner"
-    )]
-    Missing { missing_rows: Range<u64>, logged_row_count: u64 },
-    #[error(
-        "the stored rows differ from the {logged_row_count} committed ones; load the committed \
-         files into an empty data directory, or ask the steward to reset this owner"
-    )]
-    Diverged { logged_row_count: u64 },
+impl From<StoreError> for OwnerError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::File(error) => error.into(),
+            StoreError::WrongSecret(path) => Self::WrongSecret(path),
+            StoreError::InvalidInput(reason) => Self::InvalidInput(reason),
+            StoreError::RowsLost(loss) => Self::RowsLost(loss),
+            StoreError::ReloadTooLong { missing_rows } => Self::ReloadTooLong { missing_rows },
+            StoreError::LoadInterrupted => Self::LoadInterrupted,
+            StoreError::LoadOutcomeUnknown(reason) => Self::LoadOutcomeUnknown(reason),
+        }
+    }
 }
 
 impl From<FileError> for OwnerError {

@@ -9,6 +9,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, find_attribute};
 use vfq_replica::Rejection;
 use vfq_rows::RowBatch;
+use vfq_store::{LoadId, LoadStart};
 use vfq_tree::ViewTree;
 use vfq_verify::VerifiedOwnerState;
 
@@ -19,7 +20,7 @@ use crate::control::ControlListener;
 use crate::coordinator_list::follow_coordinators;
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
-use crate::load::{Load, LoadId, LoadStart, fetch_current_version, wait_until_published};
+use crate::load::{Load, fetch_current_version, wait_until_published};
 use crate::publisher::Publisher;
 use crate::row_proofs::serve_row_proofs;
 use crate::scrub::scrub_periodically;

@@ -4,10 +4,10 @@ use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_files::{FileError, read_secret_key, read_toml};
 use vfq_row_proof::BlindingKey;
+use vfq_store::RowHasher;
 use vfq_verify::Trust;
 
 use crate::config::OwnerConfig;
-use crate::row_log::RowHasher;
 
 /// Who an owner is, and which network it belongs to.
 pub struct Identity {

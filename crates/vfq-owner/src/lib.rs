@@ -41,7 +41,6 @@ mod query_log;
 mod replay;
 mod rounds;
 mod row_index;
-mod row_log;
 mod row_proofs;
 mod scrub;
 mod segments;
@@ -57,17 +56,17 @@ pub use config::Availability;
 pub use config::{OwnerConfig, OwnerOptions};
 pub use control::ControlClient;
 pub use disclosure::DisclosurePolicy;
-pub use error::{OwnerError, RowLoss};
+pub use error::OwnerError;
 pub use handle::{OwnerHandle, start_owner};
 pub use identity::read_fingerprint_key;
 #[cfg(feature = "simulation")]
 pub use interceptor::Interceptor;
 pub use limits::ResourceLimits;
-pub use load::{
-    ContentHasher, DiscardedLoads, EmptyLoad, LoadDescription, LoadId, LoadStart, StoredLoad,
-};
 pub use query_log::{LoggedQuery, LoggedView, fetch_member_names, read_query_log};
 pub use status::{CoordinatorStatus, Publication, Status};
-pub use storage::stored_rows::StoredRows;
 pub use vfq_files::disk::{Disk, LocalDisk};
+pub use vfq_store::{
+    ContentHasher, DiscardedLoads, EmptyLoad, LoadDescription, LoadId, LoadStart, RowLoss,
+    StoredLoad, StoredRows,
+};
 pub use workers::WorkerPool;

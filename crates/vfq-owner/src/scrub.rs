@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use tokio::time::timeout;
 
+use vfq_store::RowStore;
+
 use crate::context::Context;
 use crate::error::OwnerError;
-use crate::storage::row_store::RowStore;
 use crate::workers::Queue;
 
 /// Verifies the stored rows at each `scrub_interval`, and on request. Never returns.

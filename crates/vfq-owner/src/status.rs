@@ -6,8 +6,7 @@ use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::OwnerStatus;
 use vfq_core::sync::Receipt;
-
-use crate::error::RowLoss;
+use vfq_store::RowLoss;
 
 /// A root, with the verified proof that a checkpoint includes it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

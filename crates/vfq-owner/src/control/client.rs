@@ -17,13 +17,13 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_files::FileError;
 use vfq_rows::RowBatch;
+use vfq_store::{DiscardedLoads, EmptyLoad, LoadDescription, LoadId, LoadStart, StoredLoad};
 
 use super::server::serve_client;
 use super::{Connection, MAX_LISTED_LOADS, PROTOCOL_VERSION, Request, SocketPath, frame_stream};
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::error::OwnerError;
 use crate::handle::{OwnerHandle, start_owner};
-use crate::load::{DiscardedLoads, EmptyLoad, LoadDescription, LoadId, LoadStart, StoredLoad};
 use crate::status::{Publication, Status};
 
 /// The interval between attempts to reach a data directory that is locked but has no socket.

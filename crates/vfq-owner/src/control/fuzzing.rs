@@ -8,12 +8,10 @@ use vfq_core::encoding::encode;
 use vfq_core::ids::OwnerId;
 use vfq_replica::testing::{build_genesis, derive_key};
 use vfq_rows::{Column, NULL_INTEGER, RowBatch};
+use vfq_store::{EncodedBlock, LoadId, MAX_BLOCK_ROWS, RowHasher, StoredLoad};
 
 use super::server::decode_request;
 use super::{PROTOCOL_VERSION, Request};
-use crate::load::{LoadId, StoredLoad};
-use crate::row_log::RowHasher;
-use crate::storage::row_store::{EncodedBlock, MAX_BLOCK_ROWS};
 
 /// Returns a frame for each kind of request.
 pub fn build_control_requests() -> Vec<Vec<u8>> {

@@ -24,10 +24,10 @@ use tokio_util::codec::{Framed, LengthDelimitedCodec};
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_rows::RowBatch;
+use vfq_store::{LoadId, StoredLoad};
 
 pub use self::client::ControlClient;
 pub use self::server::ControlListener;
-use crate::load::{LoadId, StoredLoad};
 
 const SOCKET_FILE_NAME: &str = "control.sock";
 /// The first byte of every request. The client's timeout and a [`Request`] follow.

@@ -6,10 +6,11 @@
 
 use serde_bytes::ByteBuf;
 
+use vfq_store::{LoadDescription, LoadStart, RowLoss, StoredLoad};
+
 use super::server::encode_success;
 use super::{PROTOCOL_VERSION, Request};
-use crate::error::{OwnerError, RowLoss};
-use crate::load::{LoadDescription, LoadStart, StoredLoad};
+use crate::error::OwnerError;
 use crate::status::{Publication, Status};
 
 /// The protocol version of a client.

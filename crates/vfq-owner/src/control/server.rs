@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use vfq_core::encoding::{decode, encode};
 use vfq_files::FileError;
+use vfq_store::{LoadStart, RowStore};
 
 use super::released::ClientVersion;
 use super::{
@@ -25,8 +26,7 @@ use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::handle::{announce_attribute, get_status};
-use crate::load::{Load, LoadStart, discard_loads, mark_replacement, wait_until_published};
-use crate::storage::row_store::RowStore;
+use crate::load::{Load, discard_loads, mark_replacement, wait_until_published};
 use crate::workers::Queue;
 
 /// Further clients wait in the socket's backlog.

@@ -10,12 +10,11 @@
 use vfq_core::entry::Write;
 use vfq_core::schema::find_attribute;
 use vfq_core::state::OwnerRecord;
+use vfq_store::{RowStore, SchemaVersion, UnloggedAttribute};
 use vfq_verify::VerifiedOwnerState;
 
 use super::Publisher;
 use crate::error::OwnerError;
-use crate::storage::attributes::UnloggedAttribute;
-use crate::storage::row_store::{RowStore, SchemaVersion};
 use crate::workers::Queue;
 
 const RELOAD_HINT: &str = "so remove the data directory, have the steward reset this owner, and \

@@ -4,13 +4,12 @@
 //! owner serve the versions that it has already published; without them it rebuilds its views from
 //! the rows and publishes a new version.
 
-pub mod attributes;
-mod bit_packing;
-mod column_codec;
 pub mod commitment_history;
 pub mod directory_lock;
 pub mod journal;
-pub mod row_store;
 pub mod segment_file;
 pub mod snapshot;
-pub mod stored_rows;
+
+pub mod row_store {
+    pub use vfq_store::RowStore;
+}

@@ -17,14 +17,14 @@ use vfq_files::disk::Disk;
 use vfq_files::record_log::{Extent, RecordReader, RecordWriter};
 use vfq_rows::{RowBatch, RowSource};
 
-use super::column_codec::encode_column;
-use super::stored_rows::{
+use crate::column_codec::encode_column;
+use crate::error::{RowLoss, StoreError};
+use crate::load::{DiscardedLoads, EmptyLoad, LoadDescription, LoadId, StoredLoad};
+use crate::row_log::{RowHasher, RowLogRange};
+use crate::stored_rows::{
     Block, LoadEntry, LoadIndex, LoadRecord, ROWS_FILE_NAME, RepeatedLoad, RowRecord, StoredRows,
     hash_column,
 };
-use crate::error::{OwnerError, RowLoss};
-use crate::load::{DiscardedLoads, EmptyLoad, LoadDescription, LoadId, StoredLoad};
-use crate::row_log::{RowHasher, RowLogRange};
 
 /// The most rows of one block. A scan holds one decoded block in memory.
 pub const MAX_BLOCK_ROWS: usize = 65_536;
@@ -36,7 +36,7 @@ pub struct RowStore {
     history: Option<Arc<dyn RowSource>>,
     hasher: RowHasher,
     writer: RecordWriter,
-    pub(super) index: LoadIndex,
+    pub(crate) index: LoadIndex,
     /// The load in progress. A failed write or a change of row indexes abandons it.
     staged: Option<LoadRecord>,
     /// The digest of the columns of `staged`.
@@ -57,7 +57,9 @@ pub struct RowStore {
 /// Orders the sets of attributes that an owner's roots commit to.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SchemaVersion {
+    /// The number of resets before the root.
     pub reset_count: u32,
+    /// The number of announced attributes that the root commits to.
     pub attribute_count: u32,
 }
 
@@ -99,11 +101,11 @@ impl RowStore {
         directory: &Path,
         history: Option<Arc<dyn RowSource>>,
         hasher: RowHasher,
-    ) -> Result<Self, OwnerError> {
+    ) -> Result<Self, StoreError> {
         let path = directory.join(ROWS_FILE_NAME);
         let index = LoadIndex::read(&path)?;
         if index.secret_fingerprint.is_some_and(|stored| stored != hasher.fingerprint()) {
-            return Err(OwnerError::WrongSecret(path));
+            return Err(StoreError::WrongSecret(path));
         }
         let mut store = Self {
             writer: RecordWriter::open(disk.clone(), path.clone(), index.file_length)?,
@@ -192,7 +194,7 @@ impl RowStore {
         self.write_load(load, 0, false)
     }
 
-    pub(super) fn write_durably(&mut self, record: &RowRecord) -> Result<(), FileError> {
+    pub(crate) fn write_durably(&mut self, record: &RowRecord) -> Result<(), FileError> {
         let result = self.writer.append(&encode(record));
         let result = result.and_then(|extent| self.writer.sync().map(|()| extent));
         let extent = result.inspect_err(|_| self.staged = None)?;
@@ -290,9 +292,9 @@ impl RowStore {
         id: LoadId,
         name: String,
         needs_verification: bool,
-    ) -> Result<u64, OwnerError> {
+    ) -> Result<u64, StoreError> {
         if let Some(loss @ RowLoss::Diverged { .. }) = &self.loss {
-            return Err(OwnerError::RowsLost(loss.clone()));
+            return Err(StoreError::RowsLost(loss.clone()));
         }
         self.abort_load();
         self.staged = Some(self.create_load(id, name));
@@ -301,14 +303,14 @@ impl RowStore {
     }
 
     /// Adds `block` to the load in progress. An error abandons the load.
-    pub fn write_block(&mut self, block: EncodedBlock) -> Result<(), OwnerError> {
-        let mut load = self.staged.take().ok_or(OwnerError::LoadInterrupted)?;
+    pub fn write_block(&mut self, block: EncodedBlock) -> Result<(), StoreError> {
+        let mut load = self.staged.take().ok_or(StoreError::LoadInterrupted)?;
         let (first_row, rows) = (load.row_log.rows().start, block.row_log.rows());
         if let Some((&gap_end, _)) = self.index.loads.range(first_row..rows.end).next() {
             // An earlier replacement may be the wrong one, so the recovery must start again.
             self.discard_loads(self.list_discardable_loads(first_row))?;
             self.reconcile_again()?;
-            return Err(OwnerError::ReloadTooLong { missing_rows: first_row..gap_end });
+            return Err(StoreError::ReloadTooLong { missing_rows: first_row..gap_end });
         }
         let mut columns = Vec::with_capacity(block.columns.len());
         for (attribute, payload) in &block.columns {
@@ -324,8 +326,8 @@ impl RowStore {
     }
 
     /// Makes the load in progress durable. With neither rows nor a `summary`, its key stays unused.
-    pub fn commit_load(&mut self, summary: Vec<u8>) -> Result<StoredLoad, OwnerError> {
-        let load = self.staged.take().ok_or(OwnerError::LoadInterrupted)?;
+    pub fn commit_load(&mut self, summary: Vec<u8>) -> Result<StoredLoad, StoreError> {
+        let load = self.staged.take().ok_or(StoreError::LoadInterrupted)?;
         let stored = StoredLoad { id: load.id, rows: load.row_log.rows() };
         if stored.rows.is_empty() {
             let load = EmptyLoad { id: load.id, name: load.name, row_index: stored.rows.start };
@@ -342,13 +344,13 @@ impl RowStore {
             self.staged_needs_verification,
         ) {
             return Err(match self.writer.is_rollback_pending() {
-                true => OwnerError::LoadOutcomeUnknown(error.to_string()),
+                true => StoreError::LoadOutcomeUnknown(error.to_string()),
                 false => error.into(),
             });
         }
         if self.loss.is_some() {
             let result = self.reconcile_again();
-            result.map_err(|error| OwnerError::LoadOutcomeUnknown(error.to_string()))?;
+            result.map_err(|error| StoreError::LoadOutcomeUnknown(error.to_string()))?;
         }
         Ok(stored)
     }
@@ -521,13 +523,13 @@ impl RowStore {
 
     /// Discards the unconfirmed load at `first_row`, and the replacements between it and the first
     /// missing row.
-    pub fn discard_replacements(&mut self, first_row: u64) -> Result<DiscardedLoads, OwnerError> {
+    pub fn discard_replacements(&mut self, first_row: u64) -> Result<DiscardedLoads, StoreError> {
         let Some(RowLoss::Missing { missing_rows, .. }) = &self.loss else {
-            return Err(OwnerError::InvalidInput("no committed rows are missing".into()));
+            return Err(StoreError::InvalidInput("no committed rows are missing".into()));
         };
         if !self.index.unconfirmed.contains(&first_row) {
             let reason = format!("no uncommitted load has the first_row {first_row}");
-            return Err(OwnerError::InvalidInput(reason));
+            return Err(StoreError::InvalidInput(reason));
         }
         let mut first_rows = self.list_discardable_loads(missing_rows.start);
         first_rows.retain(|&row| row > first_row);

@@ -12,8 +12,8 @@ use vfq_core::schema::Attribute;
 use vfq_core::state::OwnerState;
 use vfq_files::{FileError, FileFormat};
 
-use super::row_store::RowStore;
-use super::stored_rows::RowRecord;
+use crate::row_store::RowStore;
+use crate::stored_rows::RowRecord;
 
 /// The file in which earlier programs kept the definitions.
 const LEGACY_FILE_NAME: &str = "attributes";
@@ -29,9 +29,11 @@ pub struct HeldAttribute {
 
 /// An attribute of the `rows` file that the log does not show the owner to hold.
 pub struct UnloggedAttribute {
+    /// The identifier that the columns use.
     pub id: AttributeId,
     /// `None` in a copy of `rows` that an earlier program wrote.
     pub definition: Option<Attribute>,
+    /// Whether any stored row has a value.
     pub has_values: bool,
 }
 
@@ -88,7 +90,7 @@ impl RowStore {
     }
 
     /// Moves the definitions from the file of earlier programs into the `rows` file.
-    pub(super) fn import_attributes(&mut self, directory: &Path) -> Result<(), FileError> {
+    pub(crate) fn import_attributes(&mut self, directory: &Path) -> Result<(), FileError> {
         let path = directory.join(LEGACY_FILE_NAME);
         let legacy: Vec<(AttributeId, Attribute, u64)> = match LEGACY_FORMAT.read(&path) {
             Err(error) if error.is_not_found() => return Ok(()),

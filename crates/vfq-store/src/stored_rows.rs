@@ -18,16 +18,16 @@ use vfq_files::FileError;
 use vfq_files::record_log::{Extent, RecordReader, scan_records};
 use vfq_rows::{RowBatch, RowSource};
 
-use super::attributes::HeldAttribute;
-use super::column_codec::decode_column;
-use super::row_store::MAX_BLOCK_ROWS;
+use crate::attributes::HeldAttribute;
+use crate::column_codec::decode_column;
 use crate::load::{EmptyLoad, LoadId};
 use crate::row_log::{RowHasher, RowLogRange};
+use crate::row_store::MAX_BLOCK_ROWS;
 
-pub(super) const ROWS_FILE_NAME: &str = "rows";
+pub(crate) const ROWS_FILE_NAME: &str = "rows";
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum RowRecord<'a> {
+pub(crate) enum RowRecord<'a> {
     /// One column of one block, or its fingerprints.
     Column(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
     /// Completes a load of an earlier program.
@@ -58,7 +58,7 @@ pub(super) enum RowRecord<'a> {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct RepeatedLoad {
+pub(crate) struct RepeatedLoad {
     pub load: EmptyLoad,
     /// As in [`LoadRecord`].
     #[serde(with = "serde_bytes")]
@@ -68,7 +68,7 @@ pub(super) struct RepeatedLoad {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct LoadRecord {
+pub(crate) struct LoadRecord {
     /// The idempotency key.
     pub id: LoadId,
     /// The source of the rows, for messages.
@@ -87,7 +87,7 @@ pub(super) struct LoadRecord {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Block {
+pub(crate) struct Block {
     pub row_count: u32,
     pub columns: Vec<(AttributeId, Extent)>,
     /// A little-endian `u64` for each row, with which the loading program recognizes it in later
@@ -97,7 +97,7 @@ pub(super) struct Block {
 
 /// What is kept in memory about a load.
 #[derive(Clone)]
-pub(super) struct LoadEntry {
+pub(crate) struct LoadEntry {
     pub id: LoadId,
     pub rows: Range<u64>,
     pub extent: Extent,
@@ -108,7 +108,7 @@ pub(super) struct LoadEntry {
 
 /// The intact loads of a `rows` file. Damaged loads leave gaps in the row indexes.
 #[derive(Default)]
-pub(super) struct LoadIndex {
+pub(crate) struct LoadIndex {
     /// The loads by their first row index.
     pub loads: BTreeMap<u64, LoadEntry>,
     /// The keys of the `loads` that no checkpoint is known to include.
@@ -399,7 +399,7 @@ impl Block {
 }
 
 /// Returns the digest of one column record. That of a load is the XOR of those of its columns.
-pub(super) fn hash_column(extent: Extent, payload: &[u8]) -> u64 {
+pub(crate) fn hash_column(extent: Extent, payload: &[u8]) -> u64 {
     compute_digest(&(extent, blake3::hash(payload).as_bytes()))
 }
 
@@ -423,9 +423,9 @@ fn read_column<T>(
 ///
 /// It takes no lock and writes nothing, so another process can use it while the owner runs.
 pub struct StoredRows {
-    pub(super) path: PathBuf,
-    pub(super) history: Option<Arc<dyn RowSource>>,
-    pub(super) loads: Vec<LoadEntry>,
+    pub(crate) path: PathBuf,
+    pub(crate) history: Option<Arc<dyn RowSource>>,
+    pub(crate) loads: Vec<LoadEntry>,
 }
 
 impl StoredRows {
@@ -440,7 +440,7 @@ impl StoredRows {
     }
 
     /// Returns whether the file still has each of these loads, with every checksum intact.
-    pub(crate) fn is_intact(&self) -> Result<bool, FileError> {
+    pub fn is_intact(&self) -> Result<bool, FileError> {
         let loads = LoadIndex::read(&self.path)?.loads;
         let is_stored = |entry: &LoadEntry| {
             loads.get(&entry.rows.start).is_some_and(|stored| stored.extent == entry.extent)
@@ -449,7 +449,7 @@ impl StoredRows {
     }
 
     /// [`RowSource::scan_rows`], with [`FileError::Invalid`] for damaged or missing rows.
-    pub(crate) fn read_rows(
+    pub fn read_rows(
         &self,
         rows: Range<u64>,
         attributes: Option<&BTreeSet<AttributeId>>,
@@ -459,7 +459,7 @@ impl StoredRows {
     }
 
     /// Returns `rows` in batches, each with its fingerprints or with none.
-    pub(crate) fn read_fingerprinted_rows(
+    pub fn read_fingerprinted_rows(
         &self,
         rows: Range<u64>,
         attributes: &BTreeSet<AttributeId>,
@@ -513,7 +513,7 @@ impl StoredRows {
     }
 
     /// Computes the hashes of `rows` from their values.
-    pub(crate) fn hash_rows(
+    pub fn hash_rows(
         &self,
         hasher: &RowHasher,
         rows: Range<u64>,
@@ -523,7 +523,7 @@ impl StoredRows {
         Ok(row_log)
     }
 
-    pub(super) fn find_load(&self, row_index: u64) -> Result<&LoadEntry, FileError> {
+    pub(crate) fn find_load(&self, row_index: u64) -> Result<&LoadEntry, FileError> {
         let index = self.loads.partition_point(|entry| entry.rows.end <= row_index);
         let entry = self.loads.get(index).filter(|entry| entry.rows.contains(&row_index));
         entry.ok_or_else(|| self.report_missing_row(row_index))
