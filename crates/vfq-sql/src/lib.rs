@@ -14,7 +14,7 @@ pub use parser::{
     has_abbreviated_year, parse_query, parse_released_query, parse_saved_query, split_statements,
 };
 pub use planner::{
-    MAX_ANSWER_BYTES, PlanOptions, PlannedQuery, PlanningError, check_on_demand_plan,
+    MAX_ANSWER_BYTES, PlanOptions, PlannedQuery, PlanningError, check_on_demand_plan, check_plan,
     estimate_proof_bytes, estimate_result_bytes, estimate_view_cells, plan_query,
 };
 pub use view_sql::{describe_scan, describe_view, parse_view};

@@ -58,14 +58,6 @@ impl Network {
     pub fn plan_query(&self, sql: &str) -> Result<PlannedQuery, PlanningError> {
         plan_query(&self.parse_query(sql), self.registry.state(), &self.options)
     }
-
-    /// Returns the distinct views that `sql` reads, or `None` if it needs a round.
-    pub fn list_planned_views(&self, sql: &str) -> Option<Vec<ViewId>> {
-        let plan = Some(self.plan_query(sql).unwrap().plan).filter(|plan| !plan.is_on_demand())?;
-        let mut views = plan.views().to_vec();
-        views.dedup();
-        Some(views)
-    }
 }
 
 pub fn format_count(clauses: &str) -> String {
