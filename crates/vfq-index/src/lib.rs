@@ -1,7 +1,8 @@
 //! The row index, from which an owner evaluates any [`RowScan`] in memory.
 //!
 //! An index is a short list of immutable segments. Each holds its rows in bit-packed columns,
-//! sorted by diagnosis, by drug and by date. `docs/row-index.md` describes the design.
+//! sorted by diagnosis, by drug and by date. Recently retracted rows form one more segment, whose
+//! cells are subtracted. `docs/row-index.md` describes the design.
 
 mod calendar;
 mod evaluation;
@@ -26,16 +27,36 @@ const MAX_SEGMENT_ROWS: u64 = 6_500_000;
 const MAX_TAIL_ROWS: u64 = 4_096;
 /// Up to this size a segment is cheap to rebuild, so it absorbs much smaller ones.
 const MAX_SMALL_SEGMENT_ROWS: u64 = 131_072;
+/// A segment is rebuilt once this many of its rows are retracted, because every scan reads those
+/// twice, and without a cube.
+const MAX_RETRACTED_ROWS: usize = 4_096;
 /// The most cells of a result. It bounds the memory of an evaluation, and no analyst accepts more.
 pub const MAX_RESULT_CELLS: usize = 1 << 20;
 /// A cell takes at least one bit.
 const MAX_CELLS_PER_BYTE: usize = 8;
 
-/// An immutable index of an owner's first [`Self::row_count`] rows. Clones and extensions share
+/// Receives rows in batches.
+pub type BatchVisitor<'a> = &'a mut dyn FnMut(&RowBatch);
+
+/// An immutable index of the live rows among an owner's first rows. Clones and successors share
 /// their memory.
 #[derive(Clone, Default)]
 pub struct RowIndex {
-    segments: Vec<Arc<Segment>>,
+    parts: Vec<Part>,
+    /// The rows of every part's `retracted` in one segment, whose cells each scan subtracts.
+    retracted: Option<Arc<Segment>>,
+    /// The row index after the last indexed row, whether or not that is live.
+    end_row: u64,
+}
+
+/// The index of a range of rows.
+#[derive(Clone)]
+struct Part {
+    rows: Range<u64>,
+    /// Those of `rows` that were live when the segment was built.
+    segment: Arc<Segment>,
+    /// The rows of `segment` that have been retracted since.
+    retracted: Option<Arc<Segment>>,
 }
 
 /// The reason that a scan has no result.
@@ -53,46 +74,95 @@ pub enum EvaluationError {
 }
 
 impl RowIndex {
-    /// Returns the number of indexed rows.
+    /// Returns the number of live rows.
     pub fn row_count(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.row_count as u64).sum()
+        let row_count: usize = self.parts.iter().map(|part| part.segment.row_count).sum();
+        (row_count - count_rows(&self.retracted)) as u64
     }
 
     /// Returns the memory that the index uses, whether or not other indexes share it.
     pub fn size_bytes(&self) -> usize {
-        self.segments.iter().map(|segment| segment.size_bytes()).sum()
+        let segments =
+            self.parts.iter().flat_map(|part| [&part.segment].into_iter().chain(&part.retracted));
+        segments.chain(&self.retracted).map(|segment| segment.size_bytes()).sum()
     }
 
-    /// Returns the index of the first `row_count` rows, which must include those of `self`.
+    /// Returns the index that also has the live rows before the row index `end_row`.
     ///
-    /// `read_rows` passes a range of valid rows to its visitor, with every column. It is called
-    /// only for rows that `self` lacks. Large builds use the current Rayon pool.
+    /// `read_live_rows` passes the live rows of a range to its visitor, valid and with every column.
+    /// It is called only for rows that `self` lacks. Large builds use the current Rayon pool.
     pub fn extend<E>(
         &self,
-        row_count: u64,
-        read_rows: impl Fn(Range<u64>, &mut dyn FnMut(&RowBatch)) -> Result<(), E>,
+        end_row: u64,
+        read_live_rows: impl Fn(Range<u64>, BatchVisitor) -> Result<(), E>,
     ) -> Result<Self, E> {
-        let (mut segments, mut first_row) = (self.segments.clone(), self.row_count());
-        assert!(first_row <= row_count, "row_count {row_count} is below {first_row} indexed rows");
-        while let remaining_count @ 1.. = row_count - first_row {
+        let (mut parts, mut first_row) = (self.parts.clone(), self.end_row);
+        assert!(first_row <= end_row, "end_row {end_row} is below {first_row} indexed rows");
+        while let remaining_count @ 1.. = end_row - first_row {
             let added_count = remaining_count.div_ceil(remaining_count.div_ceil(MAX_SEGMENT_ROWS));
-            let mut staged = StagedRows::new();
-            read_rows(first_row..first_row + added_count, &mut |batch| staged.add_rows(batch))?;
-            assert_eq!(staged.row_count as u64, added_count, "read_rows passed other rows");
-            while let Some(last) = segments.pop_if(|last| should_merge(last, &staged)) {
-                last.read_rows(&mut |batch| staged.add_rows(batch));
+            let (mut rows, mut staged) = (first_row..first_row + added_count, StagedRows::new());
+            first_row = rows.end;
+            read_live_rows(rows.clone(), &mut |batch| staged.add_rows(batch))?;
+            assert!(staged.row_count as u64 <= added_count, "read_live_rows passed other rows");
+            let mut retracted = Vec::new();
+            while let Some(last) = parts.pop_if(|last| should_merge(&last.segment, &staged)) {
+                last.segment.read_rows(&mut |batch| staged.add_rows(batch));
+                retracted.extend(last.retracted);
+                rows.start = last.rows.start;
             }
-            segments.push(Arc::new(Segment::build(staged)));
-            first_row += added_count;
+            let retracted = merge_segments(retracted);
+            parts.extend(build_segment(staged).map(|segment| Part { rows, segment, retracted }));
         }
-        Ok(Self { segments })
+        Ok(Self { parts, retracted: self.retracted.clone(), end_row })
+    }
+
+    /// Returns the index without the live rows `row_indexes`, which must be ascending. Indexes
+    /// that `self` has not reached are ignored, since [`Self::extend`] will not receive their rows.
+    ///
+    /// `read_rows` passes the rows with some of `row_indexes` to its visitor. `read_live_rows` is
+    /// as for [`Self::extend`], and must omit `row_indexes`.
+    pub fn retract<E>(
+        &self,
+        row_indexes: &[u64],
+        read_rows: impl Fn(&[u64], BatchVisitor) -> Result<(), E>,
+        read_live_rows: impl Fn(Range<u64>, BatchVisitor) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        if row_indexes.first().is_none_or(|&first_row| first_row >= self.end_row) {
+            return Ok(self.clone());
+        }
+        let mut parts = Vec::with_capacity(self.parts.len());
+        for part in &self.parts {
+            let [start, end] = [part.rows.start, part.rows.end]
+                .map(|bound| row_indexes.partition_point(|&row| row < bound));
+            let retracted_count = count_rows(&part.retracted) + (end - start);
+            let (rows, mut staged) = (part.rows.clone(), StagedRows::new());
+            if start == end {
+                parts.push(part.clone());
+            } else if retracted_count >= MAX_RETRACTED_ROWS {
+                read_live_rows(rows.clone(), &mut |batch| staged.add_rows(batch))?;
+                let expected_count = part.segment.row_count - retracted_count;
+                assert_eq!(staged.row_count, expected_count, "read_live_rows passed other rows");
+                let segment = build_segment(staged);
+                parts.extend(segment.map(|segment| Part { rows, segment, retracted: None }));
+            } else {
+                read_rows(&row_indexes[start..end], &mut |batch| staged.add_rows(batch))?;
+                part.retracted
+                    .iter()
+                    .for_each(|earlier| earlier.read_rows(&mut |batch| staged.add_rows(batch)));
+                assert_eq!(staged.row_count, retracted_count, "read_rows passed other rows");
+                parts.push(Part { retracted: build_segment(staged), ..part.clone() });
+            }
+        }
+        let retracted =
+            merge_segments(parts.iter().filter_map(|part| part.retracted.clone()).collect());
+        Ok(Self { parts, retracted, end_row: self.end_row })
     }
 
     /// Appends the encoded cells of `scan` to `output`, unless they exceed `max_result_bytes` or
     /// [`MAX_RESULT_CELLS`]. After an error `output` is unchanged.
     ///
-    /// The outcome depends on the rows, but neither on the appends that brought them nor on the
-    /// processor.
+    /// The outcome depends on the live rows, but neither on the changes that led to them nor on
+    /// the processor.
     pub fn evaluate(
         &self,
         scan: &RowScan,
@@ -104,7 +174,9 @@ impl RowIndex {
         let codec = CellCodec::new(scan, schema)?;
         let max_cell_count =
             max_result_bytes.saturating_mul(MAX_CELLS_PER_BYTE).min(MAX_RESULT_CELLS);
-        let records = scratch.compute_records(&self.segments, scan, &codec, max_cell_count)?;
+        let (added, subtracted) =
+            (self.parts.iter().map(|part| &*part.segment), self.retracted.as_deref());
+        let records = scratch.compute_records(added, subtracted, scan, &codec, max_cell_count)?;
         let start = output.len();
         codec.encode_records(records, output);
         if output.len() - start > max_result_bytes {
@@ -120,4 +192,22 @@ fn should_merge(last: &Segment, staged: &StagedRows) -> bool {
     let (old_count, new_count) = (last.row_count as u64, staged.row_count as u64);
     let max_small_count = (32 * new_count).clamp(MAX_TAIL_ROWS, MAX_SMALL_SEGMENT_ROWS);
     old_count <= max_small_count.max(4 * new_count) && old_count + new_count <= MAX_SEGMENT_ROWS
+}
+
+fn count_rows(segment: &Option<Arc<Segment>>) -> usize {
+    segment.as_ref().map_or(0, |segment| segment.row_count)
+}
+
+fn build_segment(staged: StagedRows) -> Option<Arc<Segment>> {
+    (staged.row_count > 0).then(|| Arc::new(Segment::build(staged)))
+}
+
+/// Returns one segment with the rows of all `segments`.
+fn merge_segments(mut segments: Vec<Arc<Segment>>) -> Option<Arc<Segment>> {
+    if segments.len() <= 1 {
+        return segments.pop();
+    }
+    let mut staged = StagedRows::new();
+    segments.iter().for_each(|segment| segment.read_rows(&mut |batch| staged.add_rows(batch)));
+    build_segment(staged)
 }

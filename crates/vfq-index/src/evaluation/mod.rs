@@ -17,7 +17,6 @@ mod steps;
 mod totals;
 
 use std::cmp::Ordering;
-use std::sync::Arc;
 use std::time::Instant;
 
 use vfq_core::row_scan::{CellCodec, RowScan};
@@ -57,10 +56,12 @@ impl Scratch {
         self.buffers.deadline = Some(deadline);
     }
 
-    /// Returns the records of the valid `scan`, by ascending key.
-    pub(crate) fn compute_records(
+    /// Returns the records of the valid `scan`, by ascending key, for the rows of `segments` less
+    /// those of `retracted`, which must be among them.
+    pub(crate) fn compute_records<'a>(
         &mut self,
-        segments: &[Arc<Segment>],
+        segments: impl Iterator<Item = &'a Segment> + Clone,
+        retracted: Option<&'a Segment>,
         scan: &RowScan,
         codec: &CellCodec,
         max_cell_count: usize,
@@ -75,28 +76,37 @@ impl Scratch {
             self;
         *is_incomplete = true;
         records.clear();
+        let exceeds = |records: &[u64], cell_count: usize| {
+            records.len() > cell_count.saturating_mul(codec.record_length())
+        };
+        // Each retracted row can empty one cell.
+        let max_interim_count = max_cell_count + retracted.map_or(0, |segment| segment.row_count);
+        let terms = (segments.map(|segment| (segment, false)))
+            .chain(retracted.map(|segment| (segment, true)));
         for filter in list_disjoint_filters(scan).iter() {
-            for segment in segments {
+            for (segment, is_retracted) in terms.clone() {
                 check_deadline(buffers.deadline)?;
                 let Some(mut plan) = Plan::new(*simd, segment, filter, scan, codec) else {
                     continue;
                 };
-                totals.start(&plan, max_cell_count);
+                totals.start(&plan, max_interim_count);
                 plan.add_rows(runs, buffers, totals)?;
                 totals.drain_records(&plan, codec, added);
-                if records.is_empty() {
+                if is_retracted {
+                    subtract_records(codec, records, added);
+                } else if records.is_empty() {
                     std::mem::swap(records, added);
                 } else if !added.is_empty() {
                     merge_records(codec, records, added, merged);
                     std::mem::swap(records, merged);
                 }
-                if records.len() > max_cell_count.saturating_mul(codec.record_length()) {
+                if exceeds(records, max_interim_count) {
                     return Err(EvaluationError::TooLarge);
                 }
             }
         }
         *is_incomplete = false;
-        Ok(records)
+        if exceeds(records, max_cell_count) { Err(EvaluationError::TooLarge) } else { Ok(records) }
     }
 }
 
@@ -129,4 +139,26 @@ fn merge_records(codec: &CellCodec, mut left: &[u64], right: &[u64], merged: &mu
         }
     }
     merged.extend_from_slice(left);
+}
+
+/// Subtracts `subtrahends`, each of which has a key of `records`, and drops the emptied records.
+fn subtract_records(codec: &CellCodec, records: &mut Vec<u64>, subtrahends: &[u64]) {
+    let (length, word_count) = (codec.record_length(), codec.key_layout().word_count());
+    // The records in `kept_start..start` have yet to be moved to `kept_end`.
+    let (mut start, mut kept_start, mut kept_end) = (0, 0, 0);
+    for subtrahend in subtrahends.chunks_exact(length) {
+        let (key, fields) = subtrahend.split_at(word_count);
+        let has_key = |record: &[u64]| record.iter().zip(key).all(|(left, right)| left == right);
+        let skipped_count = records[start..].chunks_exact(length).position(has_key);
+        start += length * skipped_count.expect("a retracted row is in a cell");
+        for (total, &field) in records[start + word_count..].iter_mut().zip(fields) {
+            *total = total.wrapping_sub(field);
+        }
+        if records[start + word_count] == 0 {
+            records.copy_within(kept_start..start, kept_end);
+            (kept_end, kept_start) = (kept_end + start - kept_start, start + length);
+        }
+        start += length;
+    }
+    records.drain(kept_end..kept_start);
 }

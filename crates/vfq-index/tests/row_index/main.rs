@@ -1,6 +1,7 @@
 //! Compares the index with `RowScan::add_rows`, with every supported instruction set.
 
 mod generator;
+mod retractions;
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
