@@ -134,7 +134,10 @@ fn parse_settings(options: Keywords<'_>) -> PyResult<QuerySettings> {
         match name.as_str() {
             "min_coverage" => settings.min_coverage = value.extract()?,
             "holders_only" => settings.holders_only = value.extract()?,
-            "standing_only" => settings.standing_only = value.extract()?,
+            "standing_only" => {
+                let message = "standing_only was removed with standing views; omit it";
+                return Err(PyTypeError::new_err(message));
+            }
             "cross_check" => settings.cross_check = value.extract()?,
             "max_unproved_share" => settings.max_unproved_share = value.extract()?,
             "min_cell_count" => settings.min_cell_count = value.extract()?,

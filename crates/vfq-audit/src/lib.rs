@@ -1,4 +1,4 @@
-//! Remote audits: row proofs of samples of each owner's views and results.
+//! Remote audits: row proofs of samples of each owner's results.
 //!
 //! An auditor is an ordinary analyst, and nobody trusts it. It can only submit fraud proofs, which
 //! the registry verifies, and challenges, which an honest owner can always answer.

@@ -7,7 +7,7 @@ use std::error::Error;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use vfq_client::{ClientConfig, QueryOptions, Session, SessionOptions};
+use vfq_client::{ClientConfig, QueryOptions, Session};
 
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<(), Box<dyn Error>> {
@@ -16,8 +16,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         return Err("usage: query_cost ANALYST_CONFIG SQL QUERY_COUNT GRACE_PERIOD_MS".into());
     };
     let config = ClientConfig { session_file: None, ..ClientConfig::read(config_file.as_ref())? };
-    let session_options = SessionOptions { proof_cache_bytes: 0, ..Default::default() };
-    let session = Session::connect_with(&config, session_options).await?;
+    let session = Session::connect(&config).await?;
     let grace_period = Duration::from_millis(grace_period_ms.parse()?);
     let options = QueryOptions { grace_period, ..QueryOptions::default() };
 

@@ -33,24 +33,16 @@ pub struct AnswerStats {
     pub answer_bytes: u64,
     /// The CPU time spent verifying proofs and computing the result.
     pub verify_cpu_time: Duration,
-    /// The size of the proofs and of their prefixes that the session's cache supplied.
-    pub cached_bytes: u64,
-    /// The number of proofs that the cache held whole, so that coordinators sent no byte of them.
-    pub cached_proof_count: usize,
-    /// The CPU time spent searching and filling that cache.
-    pub cache_cpu_time: Duration,
     /// The time from submission to the verified answer.
     pub latency: Duration,
     /// The part of `latency` in which the query waited for a round.
     pub join_time: Duration,
     /// The time from submission until the contributions were complete. Row proofs follow that.
     pub committed_after: Duration,
-    /// The number of rounds that the query joined: 0 if standing views serve it, and usually else 1.
+    /// The number of rounds that the query joined, which is usually 1.
     pub round_count: usize,
     /// The number of row proofs that the answer needed.
     pub row_proof_count: usize,
-    /// The number of proofs carried over when the query last moved to a newer checkpoint.
-    pub reused_proof_count: usize,
 }
 
 impl Answer {

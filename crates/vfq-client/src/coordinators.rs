@@ -18,26 +18,17 @@ use crate::downlink::Downlink;
 /// How long a coordinator that trailed the others is asked second.
 const DEMOTION_PERIOD: Duration = Duration::from_secs(5);
 
-/// A proof of this size takes 3 ms on an uplink of 20 Mbit/s.
-const LARGE_PROOF_BYTES: usize = 8 << 10;
-
 /// An owner's coordinators as indexes, in the order of asking. Equal if there is only one.
 pub(crate) type Route = [u16; 2];
 
 /// Selects which of an owner's coordinators is asked first.
 ///
-/// An owner answers in order on each connection, so a large proof delays every later one by its
-/// time on the owner's uplink. Large proofs therefore use the connection that is otherwise idle.
+/// The fast lane uses the primary and the slow lane the secondary, so that large results delay no
+/// small ones.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Preference {
     Primary,
     Secondary,
-}
-
-impl Preference {
-    pub fn for_proof_size(expected_proof_bytes: usize) -> Self {
-        if expected_proof_bytes > LARGE_PROOF_BYTES { Self::Secondary } else { Self::Primary }
-    }
 }
 
 /// Keeps a [`RoutingTable`] in step with the registry state.
@@ -204,15 +195,15 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn large_proofs_take_the_secondary_unless_it_is_demoted() {
+    async fn preferred_coordinator_is_first_unless_it_is_demoted() {
         let socket = TcpListener::bind("127.0.0.1:0").unwrap();
         let routes = vec![[0, 1], [1, 2]];
         let table = RoutingTable { routes, ..RoutingTable::connect_silent_peers(&socket, 3) };
-        let get_routes = |size_bytes| table.get_routes(Preference::for_proof_size(size_bytes));
-        assert_eq!(*get_routes(450), [[0, 1], [1, 2]]);
-        assert_eq!(*get_routes(50_000), [[1, 0], [2, 1]]);
+        let get_routes = |preference| table.get_routes(preference);
+        assert_eq!(*get_routes(Preference::Primary), [[0, 1], [1, 2]]);
+        assert_eq!(*get_routes(Preference::Secondary), [[1, 0], [2, 1]]);
         table.peers[1].demote();
-        assert_eq!(*get_routes(450), [[0, 1], [2, 1]]);
-        assert_eq!(*get_routes(50_000), [[0, 1], [2, 1]]);
+        assert_eq!(*get_routes(Preference::Primary), [[0, 1], [2, 1]]);
+        assert_eq!(*get_routes(Preference::Secondary), [[0, 1], [2, 1]]);
     }
 }

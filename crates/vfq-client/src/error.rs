@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
 use vfq_files::FileError;
 use vfq_replica::Rejection;
@@ -50,6 +51,12 @@ pub enum QueryError {
          started epoch {0}; to accept that, run `vfq party join` with the current network file"
     )]
     NewEpoch(u32),
+    #[error(
+        "the network has format version {0}, and queries need version {current}: the steward must \
+         run `vfq steward upgrade`",
+        current = FormatVersion::CURRENT
+    )]
+    NotUpgraded(FormatVersion),
     #[error("the registry rejected the write: {0}")]
     Rejected(Rejection),
     #[error("the registry has forked, so the session has stopped: {evidence}{}", describe_path(.path))]
@@ -108,7 +115,9 @@ impl QueryError {
             Self::Rejected(rejection) if rejection.retry_after_ms().is_some() => {
                 ErrorKind::Unavailable
             }
-            Self::File(_) | Self::Denied(_) | Self::Rejected(_) => ErrorKind::Other,
+            Self::File(_) | Self::Denied(_) | Self::NotUpgraded(_) | Self::Rejected(_) => {
+                ErrorKind::Other
+            }
         }
     }
 }

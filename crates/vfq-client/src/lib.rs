@@ -14,7 +14,6 @@ mod coordinators;
 mod downlink;
 mod error;
 mod failover;
-mod proof_cache;
 mod query;
 mod rounds;
 mod row_proofs;
@@ -22,14 +21,13 @@ mod session;
 mod session_file;
 mod settings;
 mod synchronizer;
-mod view_claims;
 
 pub use answer::{Answer, AnswerStats};
 pub use answer_file::{
     ANSWER_FORMAT, ANSWER_FORMAT_V1, ANSWER_FORMAT_V2, SavedAnswer, SavedAnswerV1, SavedAnswerV2,
     verify_answer_file, verify_saved_answer,
 };
-pub use checks::{Finding, FraudReport};
+pub use checks::Finding;
 pub use clock::{BootClock, Clock};
 pub use config::ClientConfig;
 pub use error::{ErrorKind, QueryError};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use vfq_core::encoding::count_encoded_bytes;
@@ -27,7 +27,6 @@ use crate::checks::BackgroundChecks;
 use crate::clock::{BootClock, Clock};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
-use crate::proof_cache::ProofCache;
 use crate::rounds::ResultWindow;
 use crate::row_proofs::{ProofWindow, Reservation};
 use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
@@ -39,9 +38,6 @@ const MAX_INITIAL_AGE: Duration = Duration::from_secs(5);
 const SUBMIT_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The factor by which an upload, which shares its link with hedged copies, may exceed its estimate.
 const MAX_UPLOAD_SLOWDOWN: u32 = 16;
-/// The most queries that continue after their checkpoints have expired. If all did, all would
-/// expire again.
-const MAX_CONCURRENT_REFETCHES: usize = 12;
 
 /// The settings of a [`Session`].
 #[derive(Clone)]
@@ -55,9 +51,6 @@ pub struct SessionOptions {
     /// A simulated delay and rate limit for all of the session's connections.
     #[cfg(feature = "simulation")]
     pub link_shape: Option<vfq_net::LinkShape>,
-    /// The memory for the proofs of recent queries, which refreshes, drill-downs and sweeps then
-    /// need not receive again. With 0, every query receives every proof whole.
-    pub proof_cache_bytes: usize,
     /// The least mean delay between row proofs of random contributions, which no query waits for.
     pub check_interval: Option<Duration>,
 }
@@ -70,7 +63,6 @@ impl Default for SessionOptions {
             clock: Arc::new(BootClock),
             #[cfg(feature = "simulation")]
             link_shape: None,
-            proof_cache_bytes: 32 << 20,
             check_interval: Some(Duration::from_secs(60)),
         }
     }
@@ -89,15 +81,12 @@ struct Shared {
     /// The size of the latest checkpoint that acknowledged one of the session's writes.
     acknowledged_size: AtomicU64,
     log_order: Mutex<LogOrder>,
-    proof_cache: ProofCache,
     background_checks: BackgroundChecks,
     /// When each owner last gave the session a valid row proof.
     row_proof_times: Mutex<HashMap<OwnerId, Instant>>,
     unfinished_queries: TaskTracker,
     proof_window: ProofWindow,
     proof_backlog: Backlog,
-    refetch_permits: Semaphore,
-    refetch_backlog: Backlog,
     result_window: ResultWindow,
     _background_sync: Option<AbortOnDropHandle<()>>,
 }
@@ -140,13 +129,10 @@ impl Session {
                 options.check_interval,
                 config.session_file.as_deref(),
             ),
-            proof_cache: ProofCache::new(options.proof_cache_bytes),
             row_proof_times: Mutex::default(),
             unfinished_queries: TaskTracker::new(),
             proof_window: ProofWindow::default(),
             proof_backlog: Backlog::default(),
-            refetch_permits: Semaphore::new(MAX_CONCURRENT_REFETCHES),
-            refetch_backlog: Backlog::default(),
             result_window: ResultWindow::default(),
             _background_sync: background_sync,
         })))
@@ -266,18 +252,6 @@ impl Session {
 
     pub(crate) fn background_checks(&self) -> &BackgroundChecks {
         &self.0.background_checks
-    }
-
-    pub(crate) fn proof_cache(&self) -> &ProofCache {
-        &self.0.proof_cache
-    }
-
-    /// Waits for the turn of a query whose checkpoint has expired during its fetch.
-    pub(crate) async fn acquire_refetch_permit(&self) -> Result<SemaphorePermit<'_>, QueryError> {
-        let (query_count, permit) =
-            (self.0.unfinished_queries.len(), self.0.refetch_permits.acquire());
-        let permit = self.0.refetch_backlog.wait_for_admission(query_count, permit).await?;
-        Ok(permit.expect("the semaphore stays open"))
     }
 
     pub(crate) fn synchronizer(&self) -> &Synchronizer {

@@ -17,8 +17,6 @@ pub struct QuerySettings {
     pub min_coverage: f64,
     /// Whether coverage is measured among the owners that hold the queried attributes.
     pub holders_only: bool,
-    /// Whether to fail unless standing views serve the query.
-    pub standing_only: bool,
     /// Whether to require a row proof from every included owner, or from none.
     pub cross_check: Option<bool>,
     /// The share of a value above which a contribution needs a row proof, unless all need one.
@@ -48,7 +46,6 @@ impl Default for QuerySettings {
         Self {
             min_coverage: options.min_coverage,
             holders_only: false,
-            standing_only: false,
             cross_check: None,
             max_unproved_share: None,
             min_cell_count: None,
@@ -85,7 +82,6 @@ impl QuerySettings {
             } else {
                 CoverageScope::All
             },
-            standing_only: self.standing_only,
             max_unproved_share: self.get_max_unproved_share(),
             timeout: Duration::from_secs_f64(self.timeout),
             ..QueryOptions::default()

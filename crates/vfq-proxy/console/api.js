@@ -6,7 +6,6 @@ import { getMinCellCount } from "./settings.js";
  * @typedef {object} Settings
  * @property {number} min_coverage
  * @property {boolean} holders_only
- * @property {boolean} standing_only
  * @property {boolean | null} cross_check
  * @property {number | null} max_unproved_share
  * @property {number | null} min_cell_count

@@ -16,7 +16,6 @@ use vfq_verify::answer::CommittedAnswer;
 use vfq_verify::fraud::Claim;
 
 use super::Finding;
-use super::FraudReport::{Challenge, Suspension};
 use super::stored_schedule::StoredSchedule;
 use super::unreported_fraud::UnreportedFraud;
 use crate::{AnswerStats, QueryError, Session};
@@ -137,7 +136,7 @@ fn draw_delay_after(claim: &Claim, interval: Duration) -> Duration {
 pub(super) fn log_finding(owner: OwnerId, finding: Finding) {
     match finding {
         Finding::Proved | Finding::InvalidClaims(_) | Finding::Unreachable => {}
-        Finding::Fraud { report: Ok(Suspension(log_index) | Challenge(log_index)), .. } => {
+        Finding::Fraud { report: Ok(log_index), .. } => {
             tracing::info!(%owner, log_index, "reported a contribution that a row proof contradicts");
         }
         Finding::Fraud { report: Err(error), .. } => {

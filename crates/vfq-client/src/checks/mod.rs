@@ -10,7 +10,6 @@ use std::sync::Arc;
 use rand::seq::IteratorRandom;
 use vfq_core::encoding::{count_encoded_bytes, encode};
 use vfq_core::entry::{Action, MAX_WRITE_BYTES, Write};
-use vfq_core::format_version::FormatVersion;
 use vfq_core::row_scan::RowScan;
 use vfq_protocol::row_proofs::Priority;
 use vfq_replica::Rejection;
@@ -41,10 +40,10 @@ pub enum Finding {
     Fraud {
         /// The evidence.
         proof: Box<FraudProof>,
-        /// A state whose catalog holds the views of `proof`.
+        /// A state in which `proof` is valid.
         state: VerifiedState,
-        /// The log entry that reports it, or why there is none.
-        report: Result<FraudReport, QueryError>,
+        /// The log index of the report that has suspended the owner, or why there is none.
+        report: Result<u64, QueryError>,
     },
     /// The owner gave no row proof. This is the log index of the challenge, or why there is none.
     Withheld(Result<u64, QueryError>),
@@ -52,31 +51,13 @@ pub enum Finding {
     Unreachable,
 }
 
-/// The log entry that reports a fraud.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum FraudReport {
-    /// The fraud proof at this log index has suspended the owner.
-    Suspension(u64),
-    /// The fraud proof exceeds a write, and the network has format version 2. The owner can never
-    /// answer the challenge at this log index.
-    Challenge(u64),
-}
-
 impl Session {
     /// Requires the owner of `claim` to prove it to the registry, and returns the log index.
     pub async fn challenge_claim(&self, claim: Claim) -> Result<u64, QueryError> {
-        self.submit_challenge(claim, None).await
-    }
-
-    async fn submit_challenge(
-        &self,
-        claim: Claim,
-        contradiction: Option<Contradiction>,
-    ) -> Result<u64, QueryError> {
         let (state, owner) = (self.get_recent_snapshot().await?.state, claim.owner());
         let record = state.get_owner(owner).ok_or(Rejection::UnknownOwner(owner));
         let owner_key = record.map_err(QueryError::Rejected)?.enrollment.body.public_key;
-        let evidence = ChallengeEvidence { claim, salt: rand::random(), contradiction };
+        let evidence = ChallengeEvidence { claim, salt: rand::random(), contradiction: None };
         let request = evidence.derive_request(self.trust(), state.catalog(), owner_key);
         let request = request
             .map_err(|error| QueryError::Rejected(Rejection::InvalidEvidence(error.to_string())))?;
@@ -84,21 +65,15 @@ impl Session {
         Ok(self.submit_with_evidence(write, encode(&evidence).into()).await?.index())
     }
 
-    /// Has the registry exclude the owner that `proof` is against.
-    pub async fn report_fraud(&self, proof: &FraudProof) -> Result<FraudReport, QueryError> {
-        if count_encoded_bytes(proof) > MAX_FRAUD_PROOF_BYTES {
-            let state = self.get_recent_snapshot().await?.state;
-            if state.catalog().format_version() >= FormatVersion::V3 {
-                let action = Action::ReportDetachedFraud(proof.to_subject());
-                let write = Write::sign_request(action, state.catalog(), self.key());
-                let receipt = self.submit_with_evidence(write, encode(proof).into()).await?;
-                return Ok(FraudReport::Suspension(receipt.index()));
-            }
-            let challenge =
-                self.submit_challenge(proof.claim.clone(), Some(proof.contradiction.clone()));
-            return challenge.await.map(FraudReport::Challenge);
+    /// Has the registry suspend the owner that `proof` is against, and returns the log index.
+    pub async fn report_fraud(&self, proof: &FraudProof) -> Result<u64, QueryError> {
+        if count_encoded_bytes(proof) <= MAX_FRAUD_PROOF_BYTES {
+            return Ok(self.submit_action(proof.to_action()).await?.index());
         }
-        Ok(FraudReport::Suspension(self.submit_action(proof.to_action()).await?.index()))
+        let state = self.get_recent_snapshot().await?.state;
+        let action = Action::ReportDetachedFraud(proof.to_subject());
+        let write = Write::sign_request(action, state.catalog(), self.key());
+        Ok(self.submit_with_evidence(write, encode(proof).into()).await?.index())
     }
 
     /// Asks for a row proof of `claims`, which one owner has made at its root in `state`.

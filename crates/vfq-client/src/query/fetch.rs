@@ -3,39 +3,31 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
-use foldhash::{HashSet, HashSetExt};
 use futures::stream::{BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
-use vfq_core::encoding::encode;
 use vfq_core::ids::OwnerId;
 use vfq_core::round::{Lane, LogProof};
-use vfq_protocol::proofs::{Outcome, ProofChunk, ProofTarget, ProveRequest};
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_sql::MAX_ANSWER_BYTES;
 use vfq_verify::answer::{AnswerVerifier, ReportedReason};
-use vfq_verify::proof::ProofError;
 use vfq_verify::round::{RoundError, VerifiedResult, VerifiedRound};
 use vfq_verify::{ForkEvidence, SyncError, VerifiedCheckpoint};
 
 use super::fetch_limits::FetchLimits;
 use super::lane_fetch::LaneFetch;
 use super::pacer::Pacer;
-use super::replies::{Reply, convert_reason, read_replies};
+use super::replies::{Reply, read_replies};
 use super::scatter::{RequestId, Scatter, Step};
 use crate::clock::measure_cpu_time;
 use crate::coordinators::{Preference, RoutingTable};
-use crate::proof_cache::KnownProofs;
 use crate::rounds::CheckpointLinks;
 use crate::{AnswerStats, QueryError, Session};
 
 /// The most bytes that a chunk adds to an owner's proof, including a notice that it is late.
 const MAX_FRAMING_BYTES: usize = 32;
-/// The number of proofs that are verified together. Small batches leave SIMD lanes empty.
+/// The number of results whose log proofs are verified together.
 const BATCH_SIZE: usize = 512;
-/// Large proofs fill the lanes by themselves, so a batch also ends at this size.
-const BATCH_BYTES: usize = 96 << 10;
 /// The longest time that a proof waits for its batch to fill.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(15);
 /// How long one answer's verification runs before other tasks on its thread get a turn.
@@ -65,41 +57,34 @@ pub(super) struct FetchOutcome {
 pub(super) async fn fetch_contributions(
     session: &Session,
     verifier: &mut AnswerVerifier,
-    round: Option<&VerifiedRound>,
-    known: &KnownProofs,
+    round: &VerifiedRound,
     limits: FetchLimits,
     stats: &mut AnswerStats,
 ) -> Result<FetchOutcome, QueryError> {
     let coordinators = &session.synchronizer().coordinators;
     let transfer = coordinators.downlink.start_transfer()?;
     let table = coordinators.get_table();
-    let lanes = round.map_or(Ok(Vec::new()), |round| LaneFetch::for_answer(round, verifier));
+    let lanes = LaneFetch::for_answer(round, verifier);
     let lanes = lanes.map_err(|error| QueryError::Unavailable(error.to_string()))?;
     // These coordinators have already asked their owners for the lane.
     let routes = table.get_routes(match lanes.last().map(|last| last.verifier.lane().lane) {
-        Some(Lane::Fast) => Preference::Primary,
         Some(Lane::Slow) => Preference::Secondary,
-        None => Preference::for_proof_size(limits.expected_proof_bytes),
+        Some(Lane::Fast) | None => Preference::Primary,
     });
-    let scans = verifier.scans();
-    let owners_by_scan = (scans.iter())
-        .map(|scan| scan.slots().list_missing().map(|(owner, _)| owner).collect())
-        .chain(lanes.iter().map(|lane| lane.list_missing_owners(verifier)))
+    let owners_by_lane = (lanes.iter().map(|lane| lane.list_missing_owners(verifier)))
         .map(|owners| owners.into_iter().filter(|owner| owner.index() < routes.len()));
     let unavailable_owners = Vec::from_iter(table.unavailable_owners.lock().iter().copied());
     let mut scatter =
-        Scatter::new(&routes, owners_by_scan, &unavailable_owners, limits.grace_period);
-    let views = scans.iter().map(|scan| Source::View(encode(&scan.bound().scan).into()));
+        Scatter::new(&routes, owners_by_lane, &unavailable_owners, limits.grace_period);
     let mut fetch = Fetch {
         pacer: Pacer::new(transfer, &mut scatter, limits.expected_proof_bytes),
         scatter,
-        sources: views.chain(lanes.into_iter().map(Source::Lane)).collect(),
+        lanes,
         table: &table,
         fork: None,
         last_refusal: None,
         links: CheckpointLinks::default(),
         verifier,
-        known,
         limits,
         start: Instant::now(),
         replies: SelectAll::new(),
@@ -118,7 +103,7 @@ pub(super) async fn fetch_contributions(
     }
     fetch.replies.clear();
     let checkpoints =
-        fetch.list_lanes().flat_map(|lane| lane.verifier.list_checkpoints()).collect();
+        fetch.lanes.iter().flat_map(|lane| lane.verifier.list_checkpoints()).collect();
     let result_checkpoint = fetch.links.verify_history(synchronizer, checkpoints).await?;
     let last_refusal = fetch.last_refusal;
     Ok(FetchOutcome {
@@ -130,13 +115,6 @@ pub(super) async fn fetch_contributions(
     })
 }
 
-/// What one scan of the scatter stands for.
-enum Source {
-    /// The encoded scan of a view. It has the same index in the scatter and in the verifier.
-    View(Bytes),
-    Lane(LaneFetch),
-}
-
 /// What has arrived and waits to be verified as one batch. The scatter still awaits it.
 #[derive(Default)]
 struct VerificationBatch {
@@ -145,21 +123,12 @@ struct VerificationBatch {
     first_arrival_time: Option<Duration>,
     /// The number of contributions that `items` can complete.
     contribution_count: usize,
-    proof_bytes: usize,
 }
 
 enum BatchItem {
-    TreeProof(TreeProof),
     LogProof(LogProof),
     /// The request has ended, which takes effect after its earlier items are verified.
     End(ReportedReason),
-}
-
-struct TreeProof {
-    scan_index: usize,
-    owner: OwnerId,
-    proof: Bytes,
-    wire_bytes: usize,
 }
 
 impl VerificationBatch {
@@ -170,28 +139,24 @@ impl VerificationBatch {
         contribution_count: usize,
         now: Duration,
     ) {
-        if let BatchItem::TreeProof(TreeProof { proof, .. }) = &item {
-            self.proof_bytes += proof.len();
-        }
         self.first_arrival_time.get_or_insert(now);
         self.contribution_count += contribution_count;
         self.items.push((request, item));
     }
 
     fn is_full(&self) -> bool {
-        self.contribution_count >= BATCH_SIZE || self.proof_bytes >= BATCH_BYTES
+        self.contribution_count >= BATCH_SIZE
     }
 }
 
 struct Fetch<'a> {
     table: &'a RoutingTable,
     /// Indexed like the scans of `scatter`.
-    sources: Vec<Source>,
+    lanes: Vec<LaneFetch>,
     fork: Option<Box<ForkEvidence>>,
     last_refusal: Option<String>,
     links: CheckpointLinks,
     verifier: &'a mut AnswerVerifier,
-    known: &'a KnownProofs,
     limits: FetchLimits,
     start: Instant,
     scatter: Scatter<'a>,
@@ -243,13 +208,6 @@ impl Fetch<'_> {
         }
     }
 
-    fn list_lanes(&self) -> impl Iterator<Item = &LaneFetch> {
-        self.sources.iter().filter_map(|source| match source {
-            Source::Lane(lane) => Some(lane),
-            Source::View(_) => None,
-        })
-    }
-
     /// Returns whether coverage can be met without the owners whose coordinators are overloaded.
     fn is_coverage_possible(&mut self) -> bool {
         self.report_failures();
@@ -258,10 +216,7 @@ impl Fetch<'_> {
 
     fn report_failures(&mut self) {
         for (scan_index, owner, reason) in self.scatter.list_failures() {
-            match &self.sources[scan_index] {
-                Source::View(_) => self.verifier.report_failure(scan_index, owner, reason),
-                Source::Lane(lane) => lane.report_failure(self.verifier, owner, reason),
-            }
+            self.lanes[scan_index].report_failure(self.verifier, owner, reason);
         }
     }
 
@@ -315,19 +270,14 @@ impl Fetch<'_> {
             let address = &self.table.peers[usize::from(share.coordinator)].link.endpoint().address;
             self.last_refusal = Some(format!("coordinator {address}: {reason}"));
         }
-        let mut result = result.map_err(|error| match error {
+        let result = result.map_err(|error| match error {
             Some(RequestError::Overloaded(_)) => ReportedReason::Overloaded,
             _ => ReportedReason::Unreachable,
         });
-        if let Source::Lane(lane) = &self.sources[share.scan_index] {
-            let checkpoint = lane.verifier.round_checkpoint();
-            result = result.map(|(response, size)| (response.expand_log_proof(checkpoint), size));
-        }
-        match (&mut self.sources[share.scan_index], result) {
-            (Source::View(_), Ok((Response::Proofs(chunk), _))) => {
-                self.handle_chunk(request, &chunk)
-            }
-            (Source::Lane(lane), Ok((Response::Results(chunks), size_bytes))) => {
+        let lane = &mut self.lanes[share.scan_index];
+        let checkpoint = lane.verifier.round_checkpoint();
+        match result.map(|(response, size)| (response.expand_log_proof(checkpoint), size)) {
+            Ok((Response::Results(chunks), size_bytes)) => {
                 self.stats.answer_bytes += size_bytes as u64;
                 let add_chunk =
                     |chunk| lane.add_chunk(&mut self.scatter, self.verifier, request, chunk, now);
@@ -335,46 +285,32 @@ impl Fetch<'_> {
                     chunks.iter().for_each(add_chunk)
                 });
             }
-            (Source::Lane(_), Ok((Response::LogProof(proof, links), size_bytes))) => {
+            Ok((Response::LogProof(proof, links), size_bytes)) => {
                 self.links.add_links(&links);
                 self.stats.answer_bytes += size_bytes as u64;
                 let owner_count = proof.owners.len().clamp(1, share.owners.len());
                 self.unverified.push(request, BatchItem::LogProof(proof), owner_count, now);
             }
-            (_, Ok(_)) => {}
-            (_, Err(reason)) if self.unverified.items.iter().any(|item| item.0 == request) => {
+            Ok(_) => {}
+            Err(reason) if self.unverified.items.iter().any(|item| item.0 == request) => {
                 self.unverified.push(request, BatchItem::End(reason), 0, now);
             }
-            (_, Err(reason)) => self.scatter.close_request(request, reason, now),
+            Err(reason) => self.scatter.close_request(request, reason, now),
         }
     }
 
     /// Sends the requests that are due, and returns their number.
     fn send_requests(&mut self) -> usize {
-        let expected_proof_bytes = self.pacer.estimate_proof_bytes() as u32;
         let (max_proof_bytes, earlier_count) = (self.limits.max_proof_bytes, self.replies.len());
         while let Some(id) = self.pacer.pop_request(&mut self.scatter, self.start.elapsed()) {
             let request = self.scatter.get_request(id);
             if request.owners.is_empty() {
                 continue;
             }
-            let build_target = |&owner| ProofTarget {
-                owner,
-                version: self.verifier.get_version(owner).unwrap_or(0),
-                known_prefix_bytes: self.known.get_prefix(request.scan_index, owner).len() as u32,
-            };
             let link = &self.table.peers[usize::from(request.coordinator)].link;
-            let responses = link.send_request(match &self.sources[request.scan_index] {
-                Source::Lane(lane) => {
-                    Request::GetResults(lane.build_request(&self.scatter, id, max_proof_bytes))
-                }
-                Source::View(scan) => Request::Prove(ProveRequest {
-                    scan: scan.clone(),
-                    targets: request.owners.iter().map(build_target).collect(),
-                    expected_proof_bytes,
-                    max_proof_bytes: max_proof_bytes as u32,
-                }),
-            });
+            let lane = &self.lanes[request.scan_index];
+            let results_request = lane.build_request(&self.scatter, id, max_proof_bytes);
+            let responses = link.send_request(Request::GetResults(results_request));
             let max_bytes = request.owners.len() * (max_proof_bytes + MAX_FRAMING_BYTES);
             self.replies.push(read_replies(
                 id,
@@ -406,43 +342,10 @@ impl Fetch<'_> {
         }
     }
 
-    fn handle_chunk(&mut self, request: RequestId, chunk: &ProofChunk) {
-        self.stats.answer_bytes += chunk.0.len() as u64;
-        let arrival_time = self.start.elapsed();
-        let scan_index = self.scatter.get_request(request).scan_index;
-        // An owner has at most two outcomes: `Late` and a final one.
-        let max_item_count = 2 * self.scatter.get_request(request).owners.len();
-        for (owner, outcome) in chunk.iter().map_while(Result::ok).take(max_item_count) {
-            match outcome {
-                Outcome::Proof(_) if !self.scatter.is_awaited(request, owner) => {}
-                Outcome::Proof(proof) => {
-                    let wire_bytes = proof.len();
-                    let remainder = chunk.0.slice_ref(proof);
-                    let proof = self.known.complete_proof(scan_index, owner, remainder, self.stats);
-                    let item =
-                        BatchItem::TreeProof(TreeProof { scan_index, owner, proof, wire_bytes });
-                    self.unverified.push(request, item, 1, arrival_time);
-                }
-                Outcome::Late | Outcome::Evaluating { .. } => {
-                    self.scatter.record_late(request, owner, arrival_time)
-                }
-                Outcome::UnconfirmedLate => {
-                    self.scatter.record_unconfirmed_late(request, owner, arrival_time);
-                }
-                Outcome::Missing(reason) => {
-                    self.scatter.record_failure(request, owner, convert_reason(reason));
-                }
-                Outcome::Unconfirmed(reason) => {
-                    self.scatter.record_unconfirmed(request, owner, convert_reason(reason));
-                }
-            }
-        }
-    }
-
     fn verify_log_proof(&mut self, request: RequestId, proof: LogProof) {
         let (now, scan_index) =
             (self.start.elapsed(), self.scatter.get_request(request).scan_index);
-        let Source::Lane(lane) = &mut self.sources[scan_index] else { return };
+        let lane = &mut self.lanes[scan_index];
         match lane.verify_log_proof(&mut self.scatter, self.verifier, request, proof) {
             Ok(results) => {
                 let size_bytes = results.iter().map(VerifiedResult::count_bytes).sum();
@@ -468,11 +371,10 @@ impl Fetch<'_> {
     }
 
     fn verify_received(&mut self) {
-        let (mut tree_proofs, mut ended_requests) = (Vec::new(), Vec::new());
+        let mut ended_requests = Vec::new();
         let mut cpu_time = Duration::ZERO;
         for (request, item) in std::mem::take(&mut self.unverified).items {
             match item {
-                BatchItem::TreeProof(proof) => tree_proofs.push((request, proof)),
                 BatchItem::LogProof(proof) => {
                     measure_cpu_time(&mut cpu_time, || self.verify_log_proof(request, proof));
                 }
@@ -480,49 +382,8 @@ impl Fetch<'_> {
             }
         }
         self.stats.verify_cpu_time += cpu_time;
-        while let Some(&(_, TreeProof { scan_index, .. })) = tree_proofs.first() {
-            // Two coordinators can deliver different proofs for one owner. Each is checked by
-            // itself, so the second waits for the next batch.
-            let mut owners = HashSet::with_capacity(tree_proofs.len());
-            let batch = tree_proofs.extract_if(.., |(_, other)| {
-                other.scan_index == scan_index && owners.insert(other.owner)
-            });
-            self.verify_tree_proofs(scan_index, batch.collect());
-            tree_proofs.retain(|(request, other)| self.scatter.is_awaited(*request, other.owner));
-        }
         for (request, reason) in ended_requests {
             self.scatter.close_request(request, reason, self.start.elapsed());
-        }
-    }
-
-    /// Verifies a `batch` of proofs of one scan from distinct owners.
-    fn verify_tree_proofs(&mut self, scan_index: usize, mut batch: Vec<(RequestId, TreeProof)>) {
-        let proofs =
-            batch.iter_mut().map(|(_, other)| (other.owner, std::mem::take(&mut other.proof)));
-        let verify_batch = || self.verifier.add_contributions(scan_index, proofs);
-        let mut oversized_owners = HashSet::new();
-        for (owner, error) in measure_cpu_time(&mut self.stats.verify_cpu_time, verify_batch) {
-            tracing::debug!("rejected a contribution of owner {owner}: {error}");
-            if error == ProofError::TooManyCells.into() {
-                oversized_owners.insert(owner);
-            }
-        }
-        let slots = self.verifier.scans()[scan_index].slots();
-        for (request, invalid) in batch.extract_if(.., |(_, proof)| slots.is_missing(proof.owner)) {
-            let reason = if oversized_owners.contains(&invalid.owner) {
-                ReportedReason::ProofTooLarge
-            } else {
-                ReportedReason::InvalidProof
-            };
-            self.scatter.record_failure(request, invalid.owner, reason);
-        }
-        self.pacer
-            .record_proofs(batch.len(), batch.iter().map(|(_, proof)| proof.wire_bytes).sum());
-        let now = self.start.elapsed();
-        for (request, TreeProof { owner, .. }) in batch {
-            if let Some(latency) = self.scatter.record_verified(request, owner, now) {
-                self.pacer.record_latency(request, latency, self.start + now);
-            }
         }
     }
 }

@@ -6,7 +6,7 @@ use vfq_protocol::limits::MAX_PROOF_BYTES;
 use vfq_verify::answer::AnswerVerifier;
 
 /// A proof may be this many times larger than the planner's estimate,
-pub(super) const PROOF_SIZE_TOLERANCE: usize = 64;
+const PROOF_SIZE_TOLERANCE: usize = 64;
 /// and may always have this size.
 const MIN_PROOF_LIMIT_BYTES: usize = 256 << 10;
 /// A transfer is awaited for as long as proofs of this multiple of the estimate take.
@@ -25,11 +25,9 @@ pub(super) struct FetchLimits {
 impl FetchLimits {
     /// Derives the limits from the `estimated_bytes` of all proofs that `verifier` expects.
     pub fn new(verifier: &AnswerVerifier, estimated_bytes: u64, grace_period: Duration) -> Self {
-        let proof_count: usize =
-            verifier.scans().iter().map(|scan| scan.bound().targets.len()).sum();
         // An owner's results for all scans of a lane arrive together.
         let result_counts = verifier.round_scans().iter().map(|scan| scan.bound().targets.len());
-        let proof_count = proof_count + result_counts.max().unwrap_or(0);
+        let proof_count = result_counts.max().unwrap_or(0);
         let mean_bytes = (estimated_bytes as usize / proof_count.max(1)).min(MAX_PROOF_BYTES);
         let max_proof_bytes =
             (mean_bytes * PROOF_SIZE_TOLERANCE).clamp(MIN_PROOF_LIMIT_BYTES, MAX_PROOF_BYTES);

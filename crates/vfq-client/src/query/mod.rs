@@ -1,5 +1,5 @@
-//! Runs a query: plans it, fetches its contributions at a recent checkpoint or at that of a new
-//! round, adds the row proofs that it needs, and accepts it if that checkpoint is still fresh.
+//! Runs a query: plans it, fetches its contributions in a new round, adds the row proofs that it
+//! needs, and accepts it if the round's checkpoint is still fresh.
 
 mod fetch;
 mod fetch_limits;
@@ -20,7 +20,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
-use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
 use vfq_plan::EvaluationError;
 use vfq_protocol::limits::MAX_PROOF_BYTES;
@@ -31,18 +30,14 @@ use vfq_verify::answer::{
 use self::fetch::{FetchOutcome, fetch_contributions};
 use self::fetch_limits::FetchLimits;
 pub use self::options::{DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryOptions};
-use self::planning::{
-    PlannedQuery, RefinedPlans, parse_statement, plan_statements, replace_view_plans,
-};
+use self::planning::{RefinedPlans, parse_statement, plan_statements};
 use self::process_window::get_process_window;
 use self::round_request::{estimate_result_bytes, has_requested_all, has_same_routes, list_scans};
 use self::size_limits::{
-    check_evaluation_time, check_group_limit, check_round_request_size, check_view_scan_sizes,
-    find_size_failure,
+    check_evaluation_time, check_group_limit, check_round_request_size, find_size_failure,
 };
 use crate::clock::measure_cpu_time;
-use crate::proof_cache::ProofCache;
-use crate::rounds::RoundContext;
+use crate::rounds::{RoundContext, require_current_format};
 use crate::row_proofs::RowProofs;
 use crate::synchronizer::Snapshot;
 use crate::{Answer, AnswerStats, ExclusionReason, QueryError, Session};
@@ -104,7 +99,7 @@ impl Session {
         let mut refinement_counts = BTreeMap::<String, usize>::new();
         loop {
             let (committed, snapshot) =
-                self.fetch_commitments(sqls, &mut refined_plans, options, &mut stats).await?;
+                self.fetch_commitments(sqls, &refined_plans, options, &mut stats).await?;
             stats.committed_after = start.elapsed();
             let initial_cpu_time = stats.verify_cpu_time;
             let committed = committed.require_proofs(row_proofs.get_max_unproved_share());
@@ -163,20 +158,18 @@ impl Session {
     async fn fetch_commitments(
         &self,
         sqls: &[&str],
-        refined_plans: &mut RefinedPlans,
+        refined_plans: &RefinedPlans,
         options: &QueryOptions,
         stats: &mut AnswerStats,
     ) -> Result<(CommittedAnswer, Snapshot), QueryError> {
         let synchronizer = self.synchronizer();
-        // Holds an attempt's proofs for the next attempt, however large they are.
-        let mut carried_proofs = ProofCache::new(0);
-        let (mut refetch_permit, mut fetch_permit) = (None, None);
         let (mut refetch_delays, mut expired_round_count) = (&REFETCH_DELAYS[..], 0);
-        let stored_size = synchronizer.read_stored_size().await?;
         let mut has_synced = false;
         loop {
-            let mut snapshot = self.get_recent_snapshot().await?;
-            let planned = plan_statements(sqls, refined_plans, &snapshot.state, options);
+            let plan_snapshot = self.get_recent_snapshot().await?;
+            let plan_state = &plan_snapshot.state;
+            require_current_format(plan_state)?;
+            let planned = plan_statements(sqls, refined_plans, plan_state);
             // The statement may name an attribute that was announced after the last sync.
             if matches!(planned, Err(QueryError::Sql { .. }))
                 && !std::mem::replace(&mut has_synced, true)
@@ -184,82 +177,48 @@ impl Session {
             {
                 continue;
             }
-            let PlannedQuery { statements, mut estimated_bytes } = planned?;
+            let statements = planned?;
             let build_verifier =
                 |state: &_| AnswerVerifier::new(state, options.get_policy(), statements.clone());
-            let mut verifier =
-                build_verifier(&snapshot.state).map_err(QueryError::InvalidRequest)?;
-            let has_rounds = snapshot.state.catalog().format_version() > FormatVersion::V1;
-            let can_replace_views = has_rounds && !options.standing_only;
-            if let Err(error) = check_view_scan_sizes(&verifier) {
-                if !can_replace_views {
-                    return Err(error);
-                }
-                replace_view_plans(statements, refined_plans);
-                continue;
-            }
-            let (mut round_context, mut reservation) = (None, None);
-            if !verifier.round_scans().is_empty() {
-                let scans = list_scans(&verifier, &snapshot.state);
-                check_round_request_size(&scans)?;
-                let result_bytes = estimate_result_bytes(&verifier, &snapshot.state);
-                estimated_bytes += result_bytes;
-                let join_start = Instant::now();
-                drop(fetch_permit.take());
-                reservation = Some(self.reserve_results(result_bytes).await?);
-                fetch_permit = Some(get_process_window().acquire_permit().await?);
-                let round = round_context.insert(self.join_round(scans.clone()).await?);
-                stats.round_count += 1;
-                stats.join_time += join_start.elapsed();
-                // The answer names the round's checkpoint, at which attributes, views, owners and
-                // coordinators can differ from those of the plan.
-                let state = &round.snapshot.state;
-                let has_same_queries = sqls.iter().zip(&statements).all(|(sql, (_, query))| {
-                    parse_statement(sql, state).is_ok_and(|parsed| parsed == *query)
-                });
-                let round_verifier = build_verifier(state).ok().filter(|verifier| {
-                    has_same_queries
-                        && has_requested_all(&scans, verifier)
-                        && has_same_routes([&snapshot.state, state])
-                });
-                let Some(round_verifier) = round_verifier else {
-                    synchronizer.adopt_snapshot(&round.snapshot, Some(&round.known)).await?;
-                    continue;
-                };
-                (verifier, snapshot) = (round_verifier, round.snapshot.clone());
-            } else if snapshot.state.tree_size() < stored_size {
+            let verifier = build_verifier(plan_state).map_err(QueryError::InvalidRequest)?;
+            if verifier.round_scans().is_empty() {
                 // Another process of the session may have answered at the stored checkpoint.
-                synchronizer.sync().await?;
-                continue;
-            } else if fetch_permit.is_none() {
-                let wait_start = Instant::now();
-                fetch_permit = Some(get_process_window().acquire_permit().await?);
-                if wait_start.elapsed() > MAX_WINDOW_DELAY {
+                if plan_state.tree_size() < synchronizer.read_stored_size().await? {
+                    synchronizer.sync().await?;
                     continue;
                 }
+                return Ok((verifier.into_committed(), plan_snapshot));
             }
-            let adoption = async {
-                let Some(RoundContext { snapshot, known, .. }) = &round_context else {
-                    return Ok(());
-                };
-                synchronizer.adopt_snapshot(snapshot, Some(known)).await
+            let scans = list_scans(&verifier, plan_state);
+            check_round_request_size(&scans)?;
+            let estimated_bytes = estimate_result_bytes(&verifier, plan_state);
+            let join_start = Instant::now();
+            let reservation = self.reserve_results(estimated_bytes).await?;
+            let fetch_permit = get_process_window().acquire_permit().await?;
+            let RoundContext { round, snapshot, known } = self.join_round(scans.clone()).await?;
+            stats.round_count += 1;
+            stats.join_time += join_start.elapsed();
+            let adoption = synchronizer.adopt_snapshot(&snapshot, Some(&known));
+            // The answer names the round's checkpoint, at which attributes, owners and coordinators
+            // can differ from those of the plan.
+            let has_same_queries = sqls.iter().zip(&statements).all(|(sql, (_, query))| {
+                parse_statement(sql, &snapshot.state).is_ok_and(|parsed| parsed == *query)
+            });
+            let round_verifier = build_verifier(&snapshot.state).ok().filter(|verifier| {
+                has_same_queries
+                    && has_requested_all(&scans, verifier)
+                    && has_same_routes([plan_state, &snapshot.state])
+            });
+            let Some(mut verifier) = round_verifier else {
+                adoption.await?;
+                continue;
             };
 
-            let cache = self.proof_cache();
-            let is_fresh = || synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE;
-            let mut carried_stats = AnswerStats::default();
-            let carried = carried_proofs.find_proofs(&verifier, &mut carried_stats);
-            carried.add_whole_proofs(&mut verifier, &mut carried_stats).await;
-            stats.reused_proof_count = carried_stats.cached_proof_count;
-            stats.verify_cpu_time += carried_stats.verify_cpu_time;
-            let known = cache.find_proofs(&verifier, stats);
-            stats.cached_proof_count += known.count_whole_proofs();
             let mut limits = FetchLimits::new(&verifier, estimated_bytes, options.grace_period);
             if refetch_delays.len() < REFETCH_DELAYS.len() {
                 limits.max_proof_bytes = MAX_PROOF_BYTES;
             }
-            let round = round_context.as_ref().map(|round_context| &round_context.round);
-            let fetch = fetch_contributions(self, &mut verifier, round, &known, limits, stats);
+            let fetch = fetch_contributions(self, &mut verifier, &round, limits, stats);
             let (outcome, ()) = tokio::try_join!(fetch, adoption)?;
             let FetchOutcome {
                 has_lost_results,
@@ -268,26 +227,15 @@ impl Session {
                 result_checkpoint,
                 last_refusal,
             } = outcome;
-            drop((reservation, fetch_permit.take()));
+            drop((reservation, fetch_permit));
             if let Some(checkpoint) = &result_checkpoint {
                 synchronizer.note_checkpoint(checkpoint, Some(snapshot.state.checkpoint())).await?;
-            }
-            measure_cpu_time(&mut stats.cache_cpu_time, || cache.store_proofs(verifier.scans()));
-
-            if can_replace_views && verifier.has_view_failure() {
-                replace_view_plans(statements, refined_plans);
-                continue;
             }
             // A threshold of 0 asks for an answer over any owners that fit the limit.
             if options.min_coverage > 0.0 {
                 check_group_limit(&verifier)?;
             }
-            let size_error = match find_size_failure(
-                &verifier,
-                &snapshot.state,
-                round,
-                limits.max_proof_bytes,
-            ) {
+            let size_error = match find_size_failure(&verifier, &round, limits.max_proof_bytes) {
                 Some(failure) if !failure.is_transient => return Err(failure.error),
                 failure => failure.map(|failure| failure.error),
             };
@@ -315,23 +263,19 @@ impl Session {
             if let (None, Some(error)) = (refetch_delay, size_error.or(failure)) {
                 return Err(error);
             }
-            if refetch_delay.is_some() || !is_fresh() {
-                carried_proofs = ProofCache::new(usize::MAX);
-                carried_proofs.store_proofs(verifier.scans());
-                if let Some(&delay) = refetch_delay {
-                    sleep(delay).await;
-                } else if round_context.is_some() {
-                    expired_round_count += 1;
-                    if expired_round_count == MAX_EXPIRED_ROUNDS {
-                        return Err(QueryError::Unavailable(format!(
-                            "the results did not arrive within {MAX_CHECKPOINT_AGE:?} of their \
-                             round: use fewer or coarser groups"
-                        )));
-                    }
-                } else if refetch_permit.is_none() {
-                    refetch_permit = Some(self.acquire_refetch_permit().await?);
-                }
+            if let Some(&delay) = refetch_delay {
+                sleep(delay).await;
                 continue;
+            }
+            if synchronizer.get_age(&snapshot) > MAX_CHECKPOINT_AGE {
+                expired_round_count += 1;
+                if expired_round_count < MAX_EXPIRED_ROUNDS {
+                    continue;
+                }
+                return Err(QueryError::Unavailable(format!(
+                    "the results did not arrive within {MAX_CHECKPOINT_AGE:?} of their round: use \
+                     fewer or coarser groups"
+                )));
             }
             let committed =
                 measure_cpu_time(&mut stats.verify_cpu_time, || verifier.into_committed());

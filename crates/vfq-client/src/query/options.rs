@@ -20,8 +20,6 @@ pub struct QueryOptions {
     pub min_coverage: f64,
     /// The owners of which that fraction is taken.
     pub coverage_scope: CoverageScope,
-    /// Whether to fail unless standing views serve the query.
-    pub standing_only: bool,
     /// The share of a value above which a contribution needs a row proof.
     pub max_unproved_share: f64,
     /// Whether a query at [`PROVE_ALL`](crate::PROVE_ALL) falls back to the default share if roots
@@ -64,7 +62,6 @@ impl Default for QueryOptions {
         Self {
             min_coverage: 0.95,
             coverage_scope: CoverageScope::default(),
-            standing_only: false,
             max_unproved_share: DEFAULT_MAX_UNPROVED_SHARE,
             can_defer_proofs: false,
             timeout: Duration::from_secs(120),

@@ -4,43 +4,25 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use vfq_catalog::cardinality::estimate_key_count;
-use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::ids::OwnerId;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::MAX_REQUEST_BYTES;
 use vfq_core::row_scan::CellCodec;
-use vfq_core::schema::Domain;
-use vfq_core::tree_format::KeySpace;
-use vfq_plan::BoundScan;
-use vfq_protocol::limits::{MAX_PROOF_BYTES, MAX_SCAN_BYTES};
+use vfq_protocol::limits::MAX_PROOF_BYTES;
 use vfq_protocol::rounds::{MAX_CELL_BYTES, MAX_LEAF_OVERHEAD_BYTES};
-use vfq_sql::estimate_proof_bytes;
-use vfq_verify::VerifiedState;
 use vfq_verify::answer::{AnswerVerifier, ReportedReason, Slots};
 use vfq_verify::proof::MAX_SCAN_GROUPS;
 use vfq_verify::round::VerifiedRound;
 
 use super::MAX_CHECKPOINT_AGE;
-use super::fetch_limits::PROOF_SIZE_TOLERANCE;
 use crate::QueryError;
-
-/// The most bytes that one word of a cell's key or totals adds to a tree proof, with its share of
-/// the inner nodes.
-const MAX_PROOF_BYTES_PER_WORD: usize = 24;
 
 /// A size limit that can have excluded an honest owner.
 pub(super) struct SizeFailure {
     pub error: QueryError,
     /// Whether a request with [`MAX_PROOF_BYTES`] as its limit, or another round, may succeed.
     pub is_transient: bool,
-}
-
-/// Fails if coordinators would refuse one of the view scans of `verifier`.
-pub(super) fn check_view_scan_sizes(verifier: &AnswerVerifier) -> Result<(), QueryError> {
-    let sizes = verifier.scans().iter().map(|scan| count_encoded_bytes(&scan.bound().scan));
-    check_scan_bytes(sizes.max().unwrap_or(0), MAX_SCAN_BYTES)
 }
 
 /// Fails if a coordinator or the registry would refuse a round request for `scans`.
@@ -85,64 +67,18 @@ pub(super) fn check_group_limit(verifier: &AnswerVerifier) -> Result<(), QueryEr
 /// `max_proof_bytes`. A report that no rows can explain is the owner's failure, and is ignored.
 pub(super) fn find_size_failure(
     verifier: &AnswerVerifier,
-    state: &VerifiedState,
-    round: Option<&VerifiedRound>,
+    round: &VerifiedRound,
     max_proof_bytes: usize,
 ) -> Option<SizeFailure> {
-    let view_failures = verifier.scans().iter().flat_map(|scan| {
-        list_oversized(scan.slots())
-            .filter_map(|owner| examine_tree_proof(scan.bound(), state, owner, max_proof_bytes))
-    });
     let owners = verifier.round_scans().iter().flat_map(|scan| list_oversized(scan.slots()));
     let failures = (BTreeSet::from_iter(owners).into_iter())
-        .filter_map(|owner| examine_results(verifier, round?, owner, max_proof_bytes))
-        .chain(view_failures);
+        .filter_map(|owner| examine_results(verifier, round, owner, max_proof_bytes));
     failures.min_by_key(|failure| failure.is_transient)
 }
 
 fn list_oversized(slots: &Slots) -> impl Iterator<Item = OwnerId> {
     let missing = slots.list_missing();
     missing.filter_map(|(owner, reason)| (reason == ReportedReason::ProofTooLarge).then_some(owner))
-}
-
-/// Returns the limit that the proof of an honest `owner` can have exceeded.
-fn examine_tree_proof(
-    BoundScan { view, scan, .. }: &BoundScan,
-    state: &VerifiedState,
-    owner: OwnerId,
-    max_proof_bytes: usize,
-) -> Option<SizeFailure> {
-    if max_proof_bytes < MAX_PROOF_BYTES {
-        return Some(build_request_failure(owner, max_proof_bytes));
-    }
-    let summaries = state.owner_summaries();
-    let (row_count, space) = (summaries[owner.index()].row_count, KeySpace::new(view.clone()));
-    let cell_bytes = (space.axes().len() + space.field_count()) * MAX_PROOF_BYTES_PER_WORD;
-    let has_enough_rows = row_count > (MAX_PROOF_BYTES / cell_bytes) as u64;
-
-    // The estimate is for the mean owner, and guesses the keys of an announced attribute.
-    let total_row_count: u64 = summaries.iter().map(|summary| summary.row_count).sum();
-    let scale = (row_count * summaries.len() as u64).div_ceil(total_row_count.max(1));
-    let estimated_bytes = estimate_proof_bytes(view, scan, state) * scale;
-    let has_unknown_keys =
-        view.definition.dimensions.iter().zip(&view.domains).any(|(&dimension, domain)| {
-            let key_count = estimate_key_count(dimension, state.catalog().attributes());
-            dimension.attribute.index() >= BASE_ATTRIBUTE_COUNT
-                && match *domain {
-                    Domain::Integers { min, max } => max.abs_diff(min) as f64 >= key_count,
-                    Domain::Enumerated(_) => false,
-                    Domain::Texts { .. } => true,
-                }
-        });
-    let can_open_enough_cells =
-        has_unknown_keys || estimated_bytes > (MAX_PROOF_BYTES / PROOF_SIZE_TOLERANCE) as u64;
-    (has_enough_rows && can_open_enough_cells).then(|| {
-        let message = format!(
-            "owner {owner} reports a tree proof above the size limit; allow a round, use fewer \
-             groups, or add the condition owner_id <> {owner}"
-        );
-        SizeFailure { error: QueryError::SizeLimit(message), is_transient: false }
-    })
 }
 
 /// Returns the limit that the results of an honest `owner` can have exceeded in `round`.
@@ -169,7 +105,8 @@ fn examine_results(
     let is_shared = scan_count > verifier.round_scans().len();
     let opening_bytes = total_bytes + (scan_count * MAX_LEAF_OVERHEAD_BYTES) as u64;
     if max_proof_bytes < MAX_PROOF_BYTES && opening_bytes > max_proof_bytes as u64 {
-        Some(build_request_failure(owner, max_proof_bytes))
+        let message = format!("the contribution of owner {owner} exceeds {max_proof_bytes} bytes");
+        Some(SizeFailure { error: QueryError::Unavailable(message), is_transient: true })
     } else if total_bytes > MAX_CELL_BYTES as u64 {
         let message = format!(
             "owner {owner} reports over {MAX_CELL_BYTES} bytes of results; use fewer groups or \
@@ -181,11 +118,6 @@ fn examine_results(
         (can_be_displaced && is_shared)
             .then(|| SizeFailure { error: QueryError::Overloaded(message), is_transient: true })
     }
-}
-
-fn build_request_failure(owner: OwnerId, max_proof_bytes: usize) -> SizeFailure {
-    let message = format!("the contribution of owner {owner} exceeds {max_proof_bytes} bytes");
-    SizeFailure { error: QueryError::Unavailable(message), is_transient: true }
 }
 
 #[cfg(test)]
@@ -209,7 +141,6 @@ mod tests {
             ("plan, round request", MAX_SCANS, MAX_REQUEST_SCANS),
             ("round request, lane", MAX_REQUEST_SCANS, MAX_LANE_SCANS as usize),
             ("plan, row proof request", MAX_SCANS, MAX_PROVED_SCANS),
-            ("view scan, round request", MAX_SCAN_BYTES, MAX_REQUEST_BYTES),
             (
                 "round request, frame",
                 MAX_PROOF_BYTES + request_overhead_bytes,

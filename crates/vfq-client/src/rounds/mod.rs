@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signed;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::RoundRequest;
@@ -17,7 +18,6 @@ use vfq_core::sync::Nonce;
 use vfq_net::{Link, LinkError};
 use vfq_protocol::rounds::RoundUpdate;
 use vfq_protocol::{Request, RequestError, Response};
-use vfq_replica::require_rounds;
 use vfq_verify::VerifiedState;
 use vfq_verify::round::VerifiedRound;
 
@@ -54,7 +54,7 @@ impl Session {
         scans: Vec<(Bytes, OwnerSet)>,
     ) -> Result<RoundContext, QueryError> {
         let (synchronizer, known) = (self.synchronizer(), self.state());
-        require_rounds(&known).map_err(QueryError::Rejected)?;
+        require_current_format(&known)?;
         let Some(Principal::Analyst(analyst)) = known.find_principal(&self.key().public_key())
         else {
             return Err(QueryError::Denied("the key belongs to no analyst".into()));
@@ -123,6 +123,14 @@ impl Session {
         let round =
             VerifiedRound::verify(self.trust(), &state, proof, &mut self.log_order().lock());
         Ok((round.map_err(report_invalid_round)?, scans))
+    }
+}
+
+/// Fails unless the network of `state` has the format that this program queries.
+pub(crate) fn require_current_format(state: &VerifiedState) -> Result<(), QueryError> {
+    match state.catalog().format_version() {
+        FormatVersion::CURRENT => Ok(()),
+        version => Err(QueryError::NotUpgraded(version)),
     }
 }
 

@@ -121,7 +121,7 @@ async fn syncs_once_before_it_reports_an_unknown_column() {
     let session = network.connect().await;
     let attribute = Attribute::new("is_urgent", ValueType::Boolean);
     network.lock().registry.announce_attribute(OwnerId(0), attribute).unwrap();
-    let options = QueryOptions { standing_only: true, ..require_coverage(0.0) };
+    let options = require_coverage(0.0);
     for (column, is_unknown) in [("is_urgent", false), ("is_absent", true)] {
         let result = session.query(&format!("{COUNT_ALL} WHERE {column}"), &options).await;
         assert_eq!(matches!(result, Err(QueryError::Sql { .. })), is_unknown, "{column}");

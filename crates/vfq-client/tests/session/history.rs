@@ -47,7 +47,6 @@ async fn moves_a_slow_query_to_a_newer_checkpoint_by_refetching_changed_owners()
     let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
     assert!(answer.checkpoint().size() > pinned_size);
     assert_eq!(get_counts(&answer), [count_rows_except(&[5]) + 1_000]);
-    assert_eq!(answer.stats.reused_proof_count, OWNER_COUNT as usize - 1);
 }
 
 #[tokio::test]
@@ -74,7 +73,6 @@ async fn syncs_before_a_query_after_a_suspend() {
     network.lock().clock.advance(Duration::from_secs(3_600));
     let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
     assert_eq!(get_counts(&answer), [count_rows_except(&[5]) + 1_000]);
-    assert_eq!(answer.stats.reused_proof_count, 0);
 }
 
 #[tokio::test]

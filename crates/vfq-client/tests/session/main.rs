@@ -6,7 +6,6 @@ mod exclusion_limits;
 mod faults;
 mod history;
 mod network;
-mod proof_cache;
 mod row_proofs;
 mod saved_answers;
 mod session_file;

@@ -204,23 +204,7 @@ impl MockNetwork {
     }
 
     pub async fn connect_within(&self, request_timeout: Duration) -> Result<Session, QueryError> {
-        self.connect_with(SessionOptions {
-            request_timeout,
-            proof_cache_bytes: 0,
-            ..Default::default()
-        })
-        .await
-    }
-
-    pub async fn connect_with_cache(&self, proof_cache_bytes: usize) -> Session {
-        let request_timeout = Duration::from_secs(60);
-        self.connect_with(SessionOptions {
-            request_timeout,
-            proof_cache_bytes,
-            ..Default::default()
-        })
-        .await
-        .unwrap()
+        self.connect_with(SessionOptions { request_timeout, ..Default::default() }).await
     }
 
     pub async fn connect_with(&self, options: SessionOptions) -> Result<Session, QueryError> {

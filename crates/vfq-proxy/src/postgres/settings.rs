@@ -83,7 +83,6 @@ impl Settings {
             ("vfq.max_unproved_share", query.get_max_unproved_share().to_string()),
             ("vfq.min_cell_count", query.min_cell_count.unwrap_or(0).to_string()),
             ("vfq.min_coverage", query.min_coverage.to_string()),
-            ("vfq.standing_only", format_flag(query.standing_only).to_owned()),
         ];
         let fixed = FIXED_SETTINGS.map(|(name, value)| (name, value.to_owned()));
         let all = values.into_iter().chain(fixed).chain(self.stored.clone());
@@ -92,6 +91,10 @@ impl Settings {
 
     pub fn get_value(&self, name: &str) -> Result<String, PostgresError> {
         self.list_values().remove(name).ok_or_else(|| {
+            if name == "vfq.standing_only" {
+                let message = "vfq.standing_only was removed with standing views; omit it";
+                return PostgresError::new(SqlState::UnknownSetting, message.to_owned());
+            }
             let message = format!("unknown setting \"{name:.80}\"; SHOW ALL lists the settings");
             PostgresError::new(SqlState::UnknownSetting, message)
         })
@@ -121,7 +124,6 @@ impl Settings {
             ("vfq.min_cell_count", "0") => query.min_cell_count = None,
             ("vfq.min_cell_count", text) => query.min_cell_count = Some(text.parse().ok()?),
             ("vfq.min_coverage", text) => query.min_coverage = text.parse().ok()?,
-            ("vfq.standing_only", text) => query.standing_only = parse_flag(text)?,
             // SQL_ASCII asks for no conversion. Some drivers put the name in quotes.
             ("client_encoding", "utf8" | "utf-8" | "'utf-8'" | "unicode" | "sql_ascii") => {}
             ("datestyle", text) if text.starts_with("iso") => {}

@@ -63,6 +63,7 @@ fn main() -> Result<()> {
         seed: arguments.seed,
         min_rows: arguments.min_rows,
         max_rows: arguments.max_rows,
+        row_distribution: Default::default(),
         diagnosis_codes: arguments.diagnosis_codes,
         drug_codes: arguments.drug_codes,
         specialty_fraction: arguments.specialty_clinics,

@@ -6,7 +6,6 @@
 
 mod health;
 mod record;
-mod record_file;
 mod report;
 mod runner;
 mod search;

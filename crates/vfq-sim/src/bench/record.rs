@@ -13,13 +13,13 @@ use vfq_files::FileFormat;
 use crate::oracle::{OwnerRows, check_answer};
 
 /// The file format of a [`RunRecord`].
-pub const RECORD_FORMAT: FileFormat = FileFormat { magic: b"vfq-bench", version: 2 };
+pub const RECORD_FORMAT: FileFormat = FileFormat { magic: b"vfq-bench", version: 3 };
 
 /// Everything that a run measured.
 #[derive(Default, Serialize, Deserialize)]
-pub struct RunRecord<Costs = AnswerCosts> {
+pub struct RunRecord {
     pub(super) seconds: f64,
-    pub(super) samples: Vec<Sample<Costs>>,
+    pub(super) samples: Vec<Sample>,
     pub(super) sync_bytes: u64,
     pub(super) sync_cpu_ms: f64,
     /// The answers to compare with a row scan.
@@ -30,7 +30,7 @@ pub struct RunRecord<Costs = AnswerCosts> {
 
 /// The outcome of one query.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Sample<Costs = AnswerCosts> {
+pub(super) struct Sample {
     /// The scheduled time, from the end of the warm-up.
     pub at_ms: f64,
     pub class: Option<String>,
@@ -39,13 +39,13 @@ pub(super) struct Sample<Costs = AnswerCosts> {
     pub latency_ms: f64,
     /// From the scheduled time to the answer or the error.
     pub response_ms: f64,
-    pub outcome: Outcome<Costs>,
+    pub outcome: Outcome,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum Outcome<Costs = AnswerCosts> {
-    Verified(Costs),
+pub(super) enum Outcome {
+    Verified(AnswerCosts),
     Refused,
     Failed(String),
     Overloaded(String),
@@ -55,13 +55,9 @@ pub(super) enum Outcome<Costs = AnswerCosts> {
 pub struct AnswerCosts {
     pub proof_bytes: u64,
     pub verify_cpu_ms: f64,
-    pub cached_bytes: u64,
-    pub cache_hit_rate: f64,
-    pub cache_cpu_ms: f64,
     pub owner_coverage: f64,
     /// The fraction of selected owners that were excluded although they had no scheduled outage.
     pub healthy_excluded: f64,
-    pub is_on_demand: bool,
     pub row_proof_count: usize,
     pub join_ms: f64,
     pub committed_after_ms: f64,

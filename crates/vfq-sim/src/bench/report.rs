@@ -54,8 +54,6 @@ pub struct Summary {
     pub overloaded: usize,
     /// The goodput: `verified` divided by the time in which the queries were sent.
     pub verified_per_second: f64,
-    /// The number of answers that no standing view served.
-    pub on_demand: usize,
     /// The number of answers that needed a row proof.
     pub with_row_proofs: usize,
     /// The number of row proofs that an answer needed.
@@ -78,12 +76,6 @@ pub struct Summary {
     pub error_p99_ms: f64,
     /// The size of the proofs that an answer received.
     pub bytes_mean: f64,
-    /// The size of the proofs and of their prefixes that came from the session's cache instead.
-    pub cached_bytes_mean: f64,
-    /// The fraction of an answer's proofs that came from that cache whole.
-    pub cache_hit_rate_mean: f64,
-    /// The thread CPU time to search and fill that cache.
-    pub cache_cpu_ms_mean: f64,
     /// The run's state sync bytes divided by its number of queries.
     pub sync_bytes_mean: f64,
     /// The thread CPU time to verify an answer's proofs.
@@ -178,7 +170,6 @@ impl Summary {
             failed: samples.len() - answers.len() - refused,
             overloaded: overload_ms.count(),
             verified_per_second: compute_ratio(answers.len() as f64, seconds),
-            on_demand: answers.iter().filter(|costs| costs.is_on_demand).count(),
             with_row_proofs: answers.iter().filter(|costs| costs.row_proof_count > 0).count(),
             row_proofs_mean: compute_mean(|costs| costs.row_proof_count as f64),
             p50_ms,
@@ -190,9 +181,6 @@ impl Summary {
             overloaded_p99_ms,
             error_p99_ms,
             bytes_mean: compute_mean(|costs| costs.proof_bytes as f64).round(),
-            cached_bytes_mean: compute_mean(|costs| costs.cached_bytes as f64).round(),
-            cache_hit_rate_mean: compute_mean(|costs| costs.cache_hit_rate),
-            cache_cpu_ms_mean: compute_mean(|costs| costs.cache_cpu_ms),
             sync_bytes_mean: compute_ratio(record.sync_bytes as f64, record.samples.len() as f64)
                 .round(),
             verify_cpu_ms_mean: compute_mean(|costs| costs.verify_cpu_ms),

@@ -21,8 +21,6 @@ use crate::workload::ScheduledQuery;
 
 const WAN_BITS_PER_SECOND: u64 = 100_000_000;
 const CONCURRENT_CONNECTS: usize = 16;
-/// The most memory for the proof caches of one generator's sessions, which get equal shares.
-const MAX_PROOF_CACHE_BYTES: usize = 1 << 30;
 
 /// The settings of a [`Bench`].
 #[derive(Clone, Default)]
@@ -33,8 +31,6 @@ pub struct BenchOptions {
     pub checks_per_class: usize,
     /// When to start, in seconds since 1970, so that generators on separate machines agree.
     pub start_at: Option<u64>,
-    /// Whether each session has a proof cache.
-    pub has_proof_cache: bool,
     /// The options of every query. A query's own `min_coverage` takes precedence.
     pub query: QueryOptions,
 }
@@ -55,9 +51,6 @@ impl Bench {
     ) -> anyhow::Result<Self> {
         let analyst_count = cluster.settings().analyst_count;
         ensure!(analyst_count > 0, "the cluster has no analysts for load generation");
-        let total_cache_bytes = if options.has_proof_cache { MAX_PROOF_CACHE_BYTES } else { 0 };
-        let proof_cache_bytes = (total_cache_bytes / analysts.len().max(1))
-            .min(SessionOptions::default().proof_cache_bytes);
         let connect_analyst = async |analyst: usize| {
             let rate = Some(WAN_BITS_PER_SECOND);
             let link_shape = cluster
@@ -65,7 +58,7 @@ impl Bench {
                 .0
                 .is_wan
                 .then(|| LinkShape::new(WAN_ROUND_TRIP_TIME, rate, rate));
-            let options = SessionOptions { link_shape, proof_cache_bytes, ..Default::default() };
+            let options = SessionOptions { link_shape, ..Default::default() };
             let config = cluster.get_analyst_config(analyst % analyst_count);
             let session =
                 tokio::spawn(async move { Session::connect_with(&config, options).await });
@@ -172,14 +165,10 @@ async fn measure_query(
         Ok(answer) => Outcome::Verified(AnswerCosts {
             proof_bytes: answer.stats.answer_bytes,
             verify_cpu_ms: convert_to_ms(answer.stats.verify_cpu_time),
-            cached_bytes: answer.stats.cached_bytes,
-            cache_hit_rate: compute_cache_hit_rate(answer),
-            cache_cpu_ms: convert_to_ms(answer.stats.cache_cpu_time),
             owner_coverage: answer.coverage().owners,
             healthy_excluded: compute_healthy_excluded(answer, |owner| {
                 outages.is_healthy(owner, &period_ms)
             }),
-            is_on_demand: answer.stats.round_count > 0,
             row_proof_count: answer.stats.row_proof_count,
             join_ms: convert_to_ms(answer.stats.join_time),
             committed_after_ms: convert_to_ms(answer.stats.committed_after),
@@ -190,11 +179,6 @@ async fn measure_query(
     };
     let answer = result.ok().filter(|_| is_checked).map(|answer| record_answer(sql, &answer));
     (Sample { at_ms, class, shape, latency_ms, response_ms, outcome }, answer)
-}
-
-fn compute_cache_hit_rate(answer: &Answer) -> f64 {
-    let proof_count: usize = answer.list_view_scans().map(|scan| scan.proofs.len()).sum();
-    answer.stats.cached_proof_count as f64 / proof_count.max(1) as f64
 }
 
 fn compute_healthy_excluded(answer: &Answer, is_healthy: impl Fn(OwnerId) -> bool) -> f64 {

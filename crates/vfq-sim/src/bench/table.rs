@@ -13,13 +13,10 @@ const COLUMNS: &[Column] = &[
     ("verified", 0, |summary| summary.verified as f64),
     ("refused", 0, |summary| summary.refused as f64),
     ("failed", 0, |summary| summary.failed as f64),
-    ("in round", 0, |summary| summary.on_demand as f64),
     ("p50 ms", 1, |summary| summary.p50_ms),
     ("p95 ms", 1, |summary| summary.p95_ms),
     ("p99 ms", 1, |summary| summary.p99_ms),
     ("proof MB", 2, |summary| summary.bytes_mean / 1e6),
-    ("cached MB", 2, |summary| summary.cached_bytes_mean / 1e6),
-    ("hit rate", 3, |summary| summary.cache_hit_rate_mean),
     ("verify ms", 2, |summary| summary.verify_cpu_ms_mean),
     ("coverage", 4, |summary| summary.coverage_mean),
 ];

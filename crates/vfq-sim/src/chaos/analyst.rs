@@ -53,37 +53,26 @@ pub(super) struct SuspendableClock(Mutex<Duration>);
 /// Returns a query that opens every owner's cells, and waits for all owners that can answer.
 pub(super) fn build_probe_request() -> QueryRequest {
     let sql = "SELECT sex, COUNT(*) FROM records GROUP BY sex".to_owned();
-    QueryRequest { sql, min_coverage: 1.0, is_standing_only: true }
+    QueryRequest { sql, min_coverage: 1.0 }
 }
 
-/// Like [`build_probe_request`], for a statement that needs a round.
-pub(super) fn build_round_probe_request() -> QueryRequest {
+/// Like [`build_probe_request`], for a statement with a filter.
+pub(super) fn build_filtered_probe_request() -> QueryRequest {
     let sql =
         "SELECT sex, COUNT(*) FROM records WHERE dispense_amount >= 12.34 AND drug_code LIKE 'A1%' \
                GROUP BY sex".into();
-    QueryRequest { sql, min_coverage: 1.0, is_standing_only: false }
+    QueryRequest { sql, min_coverage: 1.0 }
 }
 
 impl Analyst {
-    /// Opens a session without a proof cache, so that each query meets every fault.
     pub async fn connect(
         directory: &ClusterDirectory,
         index: usize,
         name: String,
     ) -> anyhow::Result<Self> {
-        Self::connect_with_cache(directory, index, name, 0).await
-    }
-
-    pub async fn connect_with_cache(
-        directory: &ClusterDirectory,
-        index: usize,
-        name: String,
-        proof_cache_bytes: usize,
-    ) -> anyhow::Result<Self> {
         let config = directory.get_analyst_config(index);
         let clock = Arc::new(SuspendableClock::default());
-        let options =
-            SessionOptions { clock: clock.clone(), proof_cache_bytes, ..Default::default() };
+        let options = SessionOptions { clock: clock.clone(), ..Default::default() };
         let session = Session::connect_with(&config, options).await?;
         match session.state().find_principal(&read_secret_key(&config.key_file)?.public_key()) {
             Some(Principal::Analyst(member)) => Ok(Self { name, member, session, clock }),
@@ -98,11 +87,7 @@ impl QueryClient for Analyst {
     }
 
     async fn run_query(&self, request: &QueryRequest) -> anyhow::Result<QueryOutcome> {
-        let options = QueryOptions {
-            min_coverage: request.min_coverage,
-            standing_only: request.is_standing_only,
-            ..Default::default()
-        };
+        let options = QueryOptions { min_coverage: request.min_coverage, ..Default::default() };
         let convert_report =
             |reports: Vec<Report>| serde_json::from_value(serde_json::to_value(reports.first())?);
         Ok(match self.session.query(&request.sql, &options).await {
@@ -129,7 +114,6 @@ impl CommandLineAnalyst {
     pub fn build_command(&self, request: &QueryRequest) -> Command {
         let mut command = Command::new(&self.executable);
         command.args(["query", "--format", "json", "--config"]).arg(&self.config_file);
-        command.args(request.is_standing_only.then_some("--standing-only"));
         command.args(["--min-coverage", &request.min_coverage.to_string(), &request.sql]);
         command
     }

@@ -92,8 +92,6 @@ pub struct QueryRequest {
     pub sql: String,
     /// The coverage threshold.
     pub min_coverage: f64,
-    /// Whether the query must not use a round.
-    pub is_standing_only: bool,
 }
 
 /// How a query ended.
@@ -225,7 +223,7 @@ impl History {
         for (index, line) in fs::read(path)?.split(|&byte| byte == b'\n').enumerate() {
             // A crash can truncate a line, and a power loss can fill its end with zeros.
             let line = line.split(|&byte| byte == 0).next().unwrap_or_default();
-            match serde_json::from_slice(line).or_else(|_| parse_released_event(line)) {
+            match serde_json::from_slice(line) {
                 Err(error) if error.is_eof() => {}
                 result => self
                     .events
@@ -234,16 +232,6 @@ impl History {
         }
         Ok(())
     }
-}
-
-/// Parses a line of release 0.1.0, which wrote a root update as an object.
-fn parse_released_event(line: &[u8]) -> serde_json::Result<Event> {
-    let mut event: serde_json::Value = serde_json::from_slice(line)?;
-    if let Some(update) = event.pointer_mut("/write_returned/result/Ok/update") {
-        *update =
-            serde_json::json!([[update["root"], update["public_key"], update["row_log_proof"]]]);
-    }
-    serde_json::from_value(event)
 }
 
 impl ProcessName {

@@ -16,9 +16,9 @@ use crate::workload::{QueryClass, ScheduledQuery, StatementGenerator};
 const COVERAGE_THRESHOLDS: [f64; 3] = [0.5, 0.95, 1.0];
 /// The share of generated queries that run as `vfq query` processes.
 const COMMAND_LINE_PROBABILITY: f64 = 0.2;
-/// The rate of ad hoc statements among those for standing views.
+/// The rate of ad hoc statements among the standard ones.
 const AD_HOC_QUERIES_PER_SECOND: f64 = 0.1;
-/// The first letters of the codes that the session with a proof cache counts.
+/// The first letters of the codes that the dashboard session counts.
 const DASHBOARD_CHAPTERS: [char; 5] = ['E', 'E', 'F', 'I', 'J'];
 
 /// Queries by ascending `offset`.
@@ -32,7 +32,7 @@ pub(super) struct Arrival {
     pub request: QueryRequest,
 }
 
-/// Returns a schedule for standing views, one for rounds, and that of the workload file.
+/// Returns a schedule of standard statements, one of ad hoc ones, and that of the workload file.
 pub(super) fn build_schedules(dataset: &Dataset, config: &RecorderConfig) -> [Schedule; 3] {
     let ad_hoc_probability = (AD_HOC_QUERIES_PER_SECOND / config.query_rate).min(1.0);
     let (session_count, default_coverage) =
@@ -43,7 +43,6 @@ pub(super) fn build_schedules(dataset: &Dataset, config: &RecorderConfig) -> [Sc
         request: QueryRequest {
             sql: query.sql,
             min_coverage: query.min_coverage.unwrap_or(default_coverage),
-            is_standing_only: false,
         },
     };
     [
@@ -53,15 +52,14 @@ pub(super) fn build_schedules(dataset: &Dataset, config: &RecorderConfig) -> [Sc
     ]
 }
 
-/// Counts the diagnoses of one chapter after another, in an endless cycle. So each query takes whole
-/// proofs or their prefixes from its session's cache.
+/// Counts the diagnoses of one chapter after another, in an endless cycle.
 pub(super) fn list_dashboard_requests() -> impl Iterator<Item = QueryRequest> {
     let build_request = |(chapter, min_coverage)| {
         let sql = format!(
             "SELECT DATE_TRUNC('month', service_date), COUNT(*) FROM records \
              WHERE diagnosis_code LIKE '{chapter}1%' GROUP BY DATE_TRUNC('month', service_date)"
         );
-        QueryRequest { sql, min_coverage, is_standing_only: true }
+        QueryRequest { sql, min_coverage }
     };
     let chapters = DASHBOARD_CHAPTERS.into_iter().cycle();
     chapters.zip(COVERAGE_THRESHOLDS.into_iter().cycle()).map(build_request)
@@ -81,12 +79,11 @@ fn generate_schedule(
         offset = offset.checked_add(delay)?;
         let session_index = (!rng.random_bool(COMMAND_LINE_PROBABILITY))
             .then(|| rng.random_range(0..session_count.get()));
-        let is_standing_only = !rng.random_bool(ad_hoc_probability);
-        let class = if is_standing_only { QueryClass::Standard } else { QueryClass::AdHoc };
+        let is_ad_hoc = rng.random_bool(ad_hoc_probability);
+        let class = if is_ad_hoc { QueryClass::AdHoc } else { QueryClass::Standard };
         let request = QueryRequest {
             sql: statements.generate_statement(class).sql,
             min_coverage: *COVERAGE_THRESHOLDS.choose(&mut rng)?,
-            is_standing_only,
         };
         Some(Arrival { offset, session_index, request })
     }))

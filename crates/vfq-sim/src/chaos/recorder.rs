@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use vfq_client::{Session, SessionOptions};
+use vfq_client::Session;
 use vfq_core::checkpoint::Checkpoint;
 use vfq_monitor::{HttpSource, Tiles};
 
@@ -20,7 +20,7 @@ use crate::cluster::{ClusterDirectory, ProcessKind, fetch_node_file, fetch_node_
 use crate::time::read_unix_time_ms;
 use crate::workload::ScheduledQuery;
 
-/// The delay before each query of the session with a proof cache.
+/// The delay before each query of the dashboard session.
 const DASHBOARD_DELAY: Duration = Duration::from_millis(200);
 /// Far above the client's own timeouts.
 const QUERY_WATCHDOG_TIMEOUT: Duration = Duration::from_secs(180);
@@ -38,7 +38,7 @@ pub struct RecorderConfig {
     pub seed: u64,
     /// The number of long-lived sessions.
     pub session_count: NonZeroUsize,
-    /// The mean number of queries per second for tree proofs. As many use a round.
+    /// The mean number of standard queries per second. As many are ad hoc.
     pub query_rate: f64,
     /// Further queries, which must read no announced attribute.
     pub workload: Vec<ScheduledQuery>,
@@ -88,9 +88,8 @@ impl Recorder {
         for schedule in build_schedules(directory.dataset(), config) {
             tasks.spawn(load.clone().send_queries(schedule, stop.clone()));
         }
-        let (name, cache_bytes) =
-            (format!("{}/dashboard", config.name), SessionOptions::default().proof_cache_bytes);
-        let dashboard = Analyst::connect_with_cache(directory, 0, name, cache_bytes).await?;
+        let dashboard =
+            Analyst::connect(directory, 0, format!("{}/dashboard", config.name)).await?;
         tasks.spawn(run_dashboard(history.clone(), dashboard, stop.clone()));
         Ok(Self {
             history,

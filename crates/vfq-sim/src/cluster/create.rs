@@ -11,7 +11,6 @@ use vfq_admin::{
     DEFAULT_MAX_ROWS, GENESIS_FILE, NETWORK_FILE, Network, Party, PartyRole, RosterRow,
     get_listen_address,
 };
-use vfq_catalog::default_views::build_default_views;
 use vfq_client::ClientConfig;
 use vfq_coordinator::CoordinatorConfig;
 use vfq_core::ids::OwnerId;
@@ -191,7 +190,6 @@ impl ClusterDirectory {
         let steward_key = self.generate_key("steward")?;
         let origin = format!("vfq.invalid/{:016x}", rand::random::<u64>());
         let network = Network::create(&origin, &steward_key, &rows, |genesis| {
-            genesis.views = build_default_views(settings.catalog.unwrap_or_default());
             genesis.limits = settings.limits;
         })?;
         network.write(&self.path.join(NETWORK_FILE), &steward_key)?;

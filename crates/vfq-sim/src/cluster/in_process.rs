@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
 use tempfile::TempDir;
-use vfq_client::{QueryError, Session, SessionOptions};
+use vfq_client::{QueryError, Session};
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
 use vfq_registry::{Registry, RegistryConfig, RegistryOptions};
 
@@ -62,10 +62,9 @@ impl InProcessCluster {
         Ok(Self { owners, coordinators, registry_nodes, directory, temporary_directory })
     }
 
-    /// Opens a session as analyst `index`. It has no proof cache, so every query reaches the owners.
+    /// Opens a session as analyst `index`.
     pub async fn connect_analyst(&self, index: usize) -> Result<Session, QueryError> {
-        let options = SessionOptions { proof_cache_bytes: 0, ..Default::default() };
-        Session::connect_with(&self.directory.get_analyst_config(index), options).await
+        Session::connect(&self.directory.get_analyst_config(index)).await
     }
 
     /// Stops every party, and then deletes the files.

@@ -2,7 +2,6 @@
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
-use vfq_catalog::default_views::CatalogSize;
 use vfq_core::checkpoint::MAX_REGISTRY_KEYS;
 use vfq_core::entry::Limits;
 use vfq_core::ids::OwnerId;
@@ -31,11 +30,9 @@ pub struct ClusterSettings {
     pub is_instrumented: bool,
     /// The simulated owners' rows.
     pub dataset: DatasetConfig,
-    /// The network's standing views, or `None` for the default.
-    pub catalog: Option<CatalogSize>,
     /// The network's quotas.
     pub limits: Limits,
-    /// Each dishonest owner, with the number of rows that its views and results misreport.
+    /// Each dishonest owner, with the number of rows that its results misreport.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub false_rows: Vec<(OwnerId, u64)>,
 }
@@ -94,7 +91,6 @@ impl Default for ClusterSettings {
                 max_rows: 50_000,
                 ..Default::default()
             },
-            catalog: None,
             limits: Limits::default(),
             false_rows: Vec::new(),
         }
@@ -102,19 +98,12 @@ impl Default for ClusterSettings {
 }
 
 impl ClusterSettings {
-    /// Returns settings that start quickly: 3 registry nodes, the basic catalog, and owners of
+    /// Returns settings that start quickly: 3 registry nodes, and owners of
     /// 1,000 to 2,000 rows.
     pub fn for_tests(owner_count: u32) -> Self {
         let defaults = Self::default();
         let dataset = DatasetConfig { min_rows: 1_000, max_rows: 2_000, ..defaults.dataset };
-        Self {
-            owner_count,
-            registry_node_count: 3,
-            analyst_count: 8,
-            dataset,
-            catalog: Some(CatalogSize::Basic),
-            ..defaults
-        }
+        Self { owner_count, registry_node_count: 3, analyst_count: 8, dataset, ..defaults }
     }
 
     /// Checks that every count is in range.

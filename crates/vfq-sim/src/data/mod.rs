@@ -7,6 +7,7 @@ mod codes;
 mod columns;
 mod draws;
 mod model;
+mod row_distribution;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -30,6 +31,7 @@ use vfq_rows::{Column, RowBatch, RowSource};
 pub use self::codes::CodeList;
 use self::columns::ColumnGenerator;
 use self::model::{Model, OwnerProfile};
+pub use self::row_distribution::RowDistribution;
 
 /// The first year of the history.
 pub const FIRST_YEAR: i32 = 2017;
@@ -48,6 +50,9 @@ pub struct DatasetConfig {
     pub min_rows: u64,
     /// The most rows in an owner's history.
     pub max_rows: u64,
+    /// How the sizes of histories spread between those two.
+    #[serde(default)]
+    pub row_distribution: RowDistribution,
     /// A `code,weight` file that replaces the synthetic diagnosis codes.
     pub diagnosis_codes: Option<PathBuf>,
     /// A `code,weight` file that replaces the synthetic drug codes.
@@ -131,13 +136,14 @@ impl Dataset {
 
     /// Returns the data of `owner`.
     pub fn owner(&self, owner: OwnerId) -> OwnerData {
-        let mut rng = ChaCha8Rng::seed_from_u64(self.config.seed);
+        let DatasetConfig { seed, min_rows, max_rows, row_distribution, .. } = *self.config;
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(1 + u64::from(owner.0));
         let mut data = OwnerData {
             dataset: self.clone(),
             profile: self.model.sample_owner(&mut rng),
             region_index: rng.random_range(0..4),
-            history_row_count: rng.random_range(self.config.min_rows..=self.config.max_rows),
+            history_row_count: row_distribution.draw_row_count(min_rows..=max_rows, &mut rng),
         };
         if !data.is_pharmacy() && rng.random_bool(self.config.specialty_fraction.unwrap_or(0.0)) {
             data.profile = self.model.specialize_clinic(data.profile, &mut rng);

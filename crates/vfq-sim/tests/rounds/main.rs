@@ -24,7 +24,6 @@ use vfq_sim::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
 use vfq_sim::hooks::Hooks;
 
 const OWNER_COUNT: u32 = 8;
-/// No standing view has exact amounts.
 const SQL: &str = "SELECT COUNT(*) FROM records WHERE dispense_amount >= 12.34 AND age >= 18";
 
 type ScanFilter = fn(&RowScan) -> bool;

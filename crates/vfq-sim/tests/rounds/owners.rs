@@ -3,16 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use vfq_client::{Answer, QueryError, QueryOptions, Session, SessionOptions};
+use vfq_client::{Answer, QueryError, Session, SessionOptions};
 use vfq_core::aggregate::Aggregate;
 use vfq_core::entry::Action;
 use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_net::Prover;
 use vfq_owner::{Interceptor, LoggedQuery, OwnerConfig, OwnerHandle, OwnerOptions, start_owner};
-use vfq_protocol::proofs::{MissingReason, ProofRequest};
+use vfq_protocol::proofs::MissingReason;
 use vfq_sim::cluster::ClusterSettings;
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_verify::proof::MAX_SCAN_GROUPS;
@@ -218,69 +217,6 @@ async fn an_owner_withholds_cells_above_its_bandwidth_limit() {
     let fixture =
         OwnerFixture::start(|config, _| config.limits.upload_bytes_per_second = Some(1)).await;
     assert_eq!(list_exclusions(&fixture.query_as(0, SQL).await), ["1 bandwidth_limit"]);
-}
-
-/// Its view has the dimension `age`.
-const VIEW_SQL: &str = "SELECT sex, SUM(dispense_amount) FROM records WHERE age >= 18 GROUP BY sex";
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_owner_that_declines_a_view_answers_in_a_round() {
-    let fixture = OwnerFixture::start(|config, _| config.disclosure.allow_single_age = false).await;
-    let options = QueryOptions { standing_only: true, ..require_coverage(0.0) };
-    let standing = fixture.network.session.query(VIEW_SQL, &options).await.unwrap();
-    assert_eq!(list_exclusions(&standing), ["1 declined"]);
-    assert_eq!(list_exclusions(&fixture.query_as(0, VIEW_SQL).await), [""; 0]);
-}
-
-struct ViewFailure(MissingReason);
-
-impl Interceptor for ViewFailure {
-    fn prove(
-        &self,
-        _: &dyn Prover,
-        _: ProofRequest<'_>,
-        _: &mut Vec<u8>,
-    ) -> Result<(), MissingReason> {
-        Err(self.0)
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_owner_without_a_tree_proof_answers_in_a_round() {
-    use MissingReason::{BandwidthLimit, MissingView, TooLarge};
-    for reason in [TooLarge, BandwidthLimit, MissingView] {
-        let interceptor = Arc::new(ViewFailure(reason));
-        let fixture =
-            OwnerFixture::start(|_, options| options.interceptor = Some(interceptor)).await;
-        for statements in [&[VIEW_SQL][..], &[VIEW_SQL, SQL]] {
-            let answer =
-                fixture.network.session.query_group(statements, &require_coverage(0.0)).await;
-            assert_eq!(list_exclusions(&answer.unwrap()), [""; 0]);
-        }
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn large_tree_proof_excludes_no_owner_with_standing_only_unless_it_is_implausible() {
-    const LARGE_SQL: &str = "SELECT LEFT(diagnosis_code, 3), DATE_TRUNC('month', service_date), \
-                             SUM(dispense_amount) FROM records GROUP BY 1, 2 LIMIT 1";
-    let options = QueryOptions { standing_only: true, ..require_coverage(0.1) };
-    let is_size_limit = |error: &QueryError| matches!(error, QueryError::SizeLimit(_));
-    let exclusion = Ok(vec!["1 proof_too_large".to_owned()]);
-    for (row_count, expected) in [(300_000, Err(true)), (1_000, exclusion.clone())] {
-        let mut settings = ClusterSettings::for_tests(1);
-        (settings.dataset.min_rows, settings.dataset.max_rows) = (row_count, row_count);
-        let interceptor = Arc::new(ViewFailure(MissingReason::TooLarge));
-        let fixture = OwnerFixture::start_with(settings, |_, options| {
-            options.interceptor = Some(interceptor)
-        })
-        .await;
-        for (sql, expected) in [(LARGE_SQL, &expected), (VIEW_SQL, &exclusion)] {
-            let result = fixture.network.session.query(sql, &options).await;
-            let actual = result.as_ref().map(list_exclusions).map_err(is_size_limit);
-            assert_eq!(&actual, expected, "{row_count} rows, {sql}: {:?}", result.err());
-        }
-    }
 }
 
 struct InflatedCount;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use futures::StreamExt;
 use vfq_audit::{AuditOptions, AuditOutcome, AuditReport, Auditor};
-use vfq_client::{ClientConfig, Finding, FraudReport, QueryError, Session};
+use vfq_client::{ClientConfig, Finding, QueryError, Session};
 use vfq_core::ids::OwnerId;
 use vfq_files::FileError;
 
@@ -37,12 +37,6 @@ pub struct AuditCommand {
     /// with --once or --owner]
     #[arg(long, value_name = "PERCENT")]
     cpu_percent: Option<NonZeroU32>,
-    /// Has no effect; command lines of release 0.1.0 can have it
-    #[arg(long = "baseline-bytes", hide = true)]
-    _baseline_bytes: Option<u64>,
-    /// Has no effect; command lines of release 0.1.0 can have it
-    #[arg(long = "state", hide = true)]
-    _state_file: Option<PathBuf>,
     /// Where to write fraud proofs
     #[arg(long = "evidence-dir", value_name = "DIR", default_value = ".")]
     evidence_directory: PathBuf,
@@ -222,8 +216,7 @@ fn describe_outcome(
         Checked(Finding::Fraud { proof, state, report }) => {
             let evidence = save_fraud_evidence(evidence_directory, proof, state);
             let report = match report {
-                Ok(FraudReport::Suspension(index)) => format!("suspended at log index {index}"),
-                Ok(FraudReport::Challenge(index)) => format!("challenged at log index {index}"),
+                Ok(index) => format!("suspended at log index {index}"),
                 Err(error) => format!("the report was not logged: {error}"),
             };
             let contradiction = describe_fraud(session.trust(), state.catalog(), proof)?;

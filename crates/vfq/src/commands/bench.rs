@@ -48,12 +48,8 @@ pub struct BenchCommand {
     /// The length of each interval of the report's timeline
     #[arg(long, value_name = "SECONDS", default_value = "60")]
     interval: NonZeroU64,
-    /// Fail the queries that no standing view serves
-    #[arg(long)]
-    standing_only: bool,
-    /// Receive every proof whole, instead of reusing what the session has verified before
-    #[arg(long)]
-    no_proof_cache: bool,
+    #[command(flatten)]
+    _view_flags: super::removed::ViewFlags,
     /// Has no effect: sessions share no limit
     #[arg(long, hide = true)]
     no_concurrency_limit: bool,
@@ -113,7 +109,7 @@ impl BenchCommand {
         }
         let mut record = RunRecord::default();
         for path in &self.generators.merge {
-            record.merge(RunRecord::read(path).map_err(Failure::usage)?);
+            record.merge(RECORD_FORMAT.read(path).map_err(Failure::usage)?);
         }
         if self.generators.merge.is_empty() {
             record = block_on(self.measure_cluster(&cluster))?;
@@ -147,9 +143,7 @@ impl BenchCommand {
             warm_up: Duration::from_secs(self.warm_up),
             checks_per_class: self.checks,
             start_at,
-            has_proof_cache: !self.no_proof_cache,
             query: QueryOptions {
-                standing_only: self.standing_only,
                 max_unproved_share: self.max_unproved_share,
                 ..Default::default()
             },
@@ -172,7 +166,6 @@ impl BenchCommand {
     ) -> CommandResult<RunRecord> {
         let (mut search, mut next_rate, mut best_record) =
             (RateSearch::default(), Some(self.rate[0]), None);
-        // Repeating one run's statements would find them in the sessions' caches.
         let mut run_index = self.run;
         while let Some(rate) = next_rate {
             let record =

@@ -21,10 +21,10 @@ mod proxy;
 mod query;
 mod ready;
 mod registry;
+mod removed;
 mod session;
 mod steward;
 mod verify;
-mod view;
 
 use crate::exit::CommandResult;
 
@@ -36,11 +36,10 @@ pub enum Command {
     Verify(verify::VerifyCommand),
     /// Serve verified answers to PostgreSQL clients and to a web console
     Proxy(proxy::ProxyCommand),
-    /// Show the views that a statement would read, and the estimated size of its answer
+    /// Show the scans that a statement needs, and the estimated size of its answer
     Explain(explain::ExplainCommand),
-    /// List, declare and retire views
-    #[command(subcommand)]
-    View(view::ViewCommand),
+    #[command(hide = true)]
+    View(removed::ViewCommand),
     /// List the attributes that can be queried
     Attributes(listing::ListingCommand),
     /// List the owners and their logged roots
@@ -75,7 +74,7 @@ pub enum Command {
     /// Run a data owner and manage its rows
     #[command(subcommand)]
     Owner(owner::OwnerCommand),
-    /// Check samples of owners' views and results against row proofs, and report fraud
+    /// Check samples of owners' results against row proofs, and report fraud
     Audit(audit::AuditCommand),
     /// Replay the registry log and look for forks
     Monitor(monitor::MonitorCommand),

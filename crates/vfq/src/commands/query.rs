@@ -8,6 +8,7 @@ use std::time::Duration;
 use vfq_client::{ExclusionReason, QueryOptions, QuerySettings, Session};
 use vfq_report::{Report, build_refusal_reports, build_reports};
 
+use super::removed::ViewFlags;
 use super::session::{ConfigArgument, open_session};
 use crate::exit::{CommandResult, Failure};
 use crate::output::{AnswerOutput, ProgressDisplay, locate_sql_error, print_diagnostic};
@@ -41,9 +42,8 @@ pub struct QueryCommand {
     /// owners, and 1 is none [default: 0.05]
     #[arg(long, value_name = "FRACTION")]
     max_unproved_share: Option<f64>,
-    /// Fail unless standing views serve the statements
-    #[arg(long)]
-    standing_only: bool,
+    #[command(flatten)]
+    _view_flags: ViewFlags,
     /// The timeout, including the wait for row proofs
     #[arg(long, value_name = "SECONDS", default_value_t = QuerySettings::default().timeout)]
     timeout: f64,
@@ -120,7 +120,6 @@ impl QueryCommand {
         let settings = QuerySettings {
             min_coverage: self.min_coverage,
             holders_only: self.holders_only,
-            standing_only: self.standing_only,
             cross_check: if self.no_cross_check {
                 Some(false)
             } else {

@@ -23,8 +23,7 @@ pub struct ConfigArgument {
 /// Opens a session for one command. It has just synced, so it needs no background sync.
 pub async fn open_session(config_file: &Path, timeout: Option<Duration>) -> CommandResult<Session> {
     let config = ClientConfig::read(config_file).map_err(Failure::usage)?;
-    let mut options =
-        SessionOptions { sync_interval: None, proof_cache_bytes: 0, ..SessionOptions::default() };
+    let mut options = SessionOptions { sync_interval: None, ..SessionOptions::default() };
     options.request_timeout = options.request_timeout.min(timeout.unwrap_or(Duration::MAX));
     Ok(Session::connect_with(&config, options).await?)
 }

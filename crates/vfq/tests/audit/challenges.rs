@@ -4,24 +4,18 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use vfq_client::{
-    AnswerStats, ExclusionReason, Finding, FraudReport, PROVE_ALL, QueryError, QueryOptions,
-    SessionOptions,
+    AnswerStats, ExclusionReason, Finding, PROVE_ALL, QueryError, QueryOptions, SessionOptions,
 };
 use vfq_core::encoding::{count_encoded_bytes, encode};
-use vfq_core::entry::{Action, ChallengeAnswer, ChallengeRequest, MAX_WRITE_BYTES, Write};
-use vfq_core::format_version::FormatVersion;
+use vfq_core::entry::{Action, ChallengeRequest, MAX_WRITE_BYTES, Write};
 use vfq_core::hash::Hash;
-use vfq_core::keys::Signed;
 use vfq_core::state::{OwnerRecord, OwnerStatus};
 use vfq_net::{Link, LinkShape};
 use vfq_owner::{Availability, CHALLENGER, LoggedQuery, OwnerConfig, read_query_log};
 use vfq_protocol::Request;
 use vfq_replica::Rejection;
 use vfq_replica::testing::derive_key;
-use vfq_verify::fraud::{
-    AnswerEvidence, ChallengeEvidence, ChallengeTask, Contradiction, EvidenceError, FraudProof,
-};
-use vfq_verify::row_proof::RowProof;
+use vfq_verify::fraud::{ChallengeEvidence, Contradiction, EvidenceError, FraudProof};
 
 use crate::commands::{parse_report, run_command};
 use crate::network::{
@@ -81,19 +75,18 @@ async fn false_claim_is_challenged_after_a_query_times_out_and_has_no_answer() {
     assert!(analysts.contains(&CHALLENGER), "the refused challenge is not logged: {analysts:?}");
 }
 
-/// Makes the owner lie. Returns a fraud proof that exceeds a write, and the true proof of its claim.
-async fn build_large_fraud(network: &mut Network) -> (FraudProof, RowProof) {
-    let (proof, true_proof) = build_fraud(network, 100).await;
+/// Makes the owner lie. Returns a fraud proof that exceeds a write.
+async fn build_large_fraud(network: &mut Network) -> FraudProof {
+    let proof = build_fraud(network, 100).await;
     let size_bytes = count_encoded_bytes(&proof.contradiction);
     assert!(size_bytes > MAX_WRITE_BYTES, "{size_bytes} bytes");
-    (proof, true_proof)
+    proof
 }
 
 /// Like [`build_large_fraud`], with a proof whose size grows with `scan_count`.
-async fn build_fraud(network: &mut Network, scan_count: usize) -> (FraudProof, RowProof) {
+async fn build_fraud(network: &mut Network, scan_count: usize) -> FraudProof {
     network.corrupt_owner(Forger::recode_rows(1)).await;
     let claim = network.get_claim(CODE_SQL).await;
-    let true_proof = network.prove_claim(&claim).await;
     let detailed = network
         .get_claim(
             "SELECT service_date, diagnosis_code, SUM(dispense_amount) FROM records GROUP BY 1, 2",
@@ -103,13 +96,13 @@ async fn build_fraud(network: &mut Network, scan_count: usize) -> (FraudProof, R
     scans.push(claim.scan().clone());
     let large_proof = network.prove_scans(&claim, &scans).await;
     let contradiction = Contradiction::RowProof(scans, large_proof);
-    (FraudProof { claim, contradiction }, true_proof)
+    FraudProof { claim, contradiction }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn fraud_proof_above_the_write_limit_suspends_the_owner_only_if_it_is_valid() {
     let mut network = Network::start(2).await;
-    let (proof, _) = build_large_fraud(&mut network).await;
+    let proof = build_large_fraud(&mut network).await;
     let consistent = FraudProof {
         contradiction: Contradiction::Claim(proof.claim.clone().into()),
         ..proof.clone()
@@ -129,41 +122,9 @@ async fn fraud_proof_above_the_write_limit_suspends_the_owner_only_if_it_is_vali
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn contradiction_above_the_write_limit_excludes_the_owner_whatever_it_answers() {
-    let mut network = Network::start_with_version(1, FormatVersion::V2).await;
-    let (proof, true_proof) = build_large_fraud(&mut network).await;
-    let report = network.session.report_fraud(&proof).await.unwrap();
-
-    let (challenge, key) =
-        (network.get_record().await.challenges.as_slice()[0].clone(), derive_key("owner", 0));
-    assert_eq!(report, FraudReport::Challenge(challenge.entry_index));
-    let (challenge_index, claim_digest) = (challenge.entry_index, challenge.claim_digest);
-    let answer = ChallengeAnswer {
-        owner: OWNER,
-        public_key: key.public_key(),
-        challenge_index,
-        claim_digest,
-    };
-    let write = Write::AnswerChallenge(Signed::sign(answer, network.genesis.network(), &key));
-    let task = ChallengeTask::decrypt(&challenge, &key).unwrap();
-    let invalid_proof =
-        RowProof { argument: vec![0; 3 * MAX_WRITE_BYTES].into(), ..true_proof.clone() };
-    for proof in [true_proof, invalid_proof] {
-        let evidence = encode(&AnswerEvidence { task: task.clone(), proof }).into();
-        let result = network.session.submit_with_evidence(write.clone(), evidence).await;
-        assert!(
-            matches!(result, Err(QueryError::Rejected(Rejection::InvalidEvidence(_)))),
-            "{result:?}"
-        );
-    }
-    network.session.submit(write).await.unwrap_err();
-    network.wait_for_record(is_overdue).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn analyst_reports_fraud_whose_upload_takes_longer_than_the_request_timeout() {
     let mut network = Network::start(1).await;
-    let (proof, _) = build_fraud(&mut network, 40).await;
+    let proof = build_fraud(&mut network, 40).await;
     // The upload takes 6 s.
     let bits_per_second = 8 * count_encoded_bytes(&proof) as u64 / 6;
     let link_shape = Some(LinkShape::new(Duration::ZERO, Some(bits_per_second), None));

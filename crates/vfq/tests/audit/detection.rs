@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use vfq_audit::{AuditOutcome, AuditReport};
-use vfq_client::{Finding, FraudReport, SessionOptions};
+use vfq_client::{Finding, SessionOptions};
 use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, PAYER};
 use vfq_core::predicate::Predicate;
 use vfq_core::state::OwnerStatus;
@@ -178,9 +178,6 @@ async fn two_results_for_one_root_and_scan_suspend_the_owner() {
     owner.0.store(true, Ordering::SeqCst);
     let contradiction = Contradiction::Claim(network.get_claim(sql).await.into());
     let report = network.session.report_fraud(&FraudProof { claim, contradiction }).await.unwrap();
-    assert_eq!(
-        report,
-        FraudReport::Suspension(network.get_record().await.suspensions[0].entry_index)
-    );
+    assert_eq!(report, network.get_record().await.suspensions[0].entry_index);
     run_command(&network, &format!("monitor --trust trust.toml {}", network.log_url), 0).await;
 }

@@ -260,7 +260,7 @@ impl Network {
 
     /// Returns the options of a session that does nothing by itself, and caches nothing.
     pub fn build_options() -> SessionOptions {
-        SessionOptions { proof_cache_bytes: 0, check_interval: None, ..Default::default() }
+        SessionOptions { check_interval: None, ..Default::default() }
     }
 
     pub async fn connect_analyst(&self, index: u32, options: SessionOptions) -> Session {

@@ -44,7 +44,7 @@ fn reports_each_outcome_and_voids_a_run_whose_answers_differ_from_the_rows() {
 #[test]
 fn generated_standard_and_heavy_traffic_matches_a_row_scan() {
     let cluster = TestCluster::start("--owners 3");
-    let flags = "--rate 30 --seconds 2 --classes standard,heavy --standing-only --checks 100 \
+    let flags = "--rate 30 --seconds 2 --classes standard,heavy --checks 100 \
                  --no-concurrency-limit";
     let output = run_bench(&cluster, &flags.split(' ').collect::<Vec<_>>());
     let report = output.assert_success().parse_json();

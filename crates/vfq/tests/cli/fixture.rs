@@ -37,35 +37,3 @@ fn released_answer_keeps_the_meaning_of_its_literals() {
         assert_eq!(reports[index]["rows"], expected_rows);
     }
 }
-
-/// Asserts that `actual` has each member of `expected`, at any depth.
-#[track_caller]
-fn assert_contains(actual: &Value, expected: &Value) {
-    match expected {
-        Value::Object(members) => {
-            members.iter().for_each(|(key, member)| assert_contains(&actual[key], member));
-        }
-        Value::Array(items) => {
-            items
-                .iter()
-                .enumerate()
-                .for_each(|(index, item)| assert_contains(&actual[index], item));
-        }
-        _ => assert_eq!(actual, expected),
-    }
-}
-
-#[test]
-fn released_benchmark_record_gives_the_released_report() {
-    let directory = get_fixture_path("records-v1").display().to_string();
-    let record = format!("{directory}/bench.record");
-    let output = run_vfq(["bench", "--dir", &directory, "--format", "json", "--merge", &record]);
-    let expected = std::fs::read_to_string(format!("{directory}/bench.json")).unwrap();
-    assert_contains(&output.assert_success().parse_json(), &expected.parse().unwrap());
-}
-
-#[test]
-fn released_history_passes_every_check() {
-    let directory = get_fixture_path("records-v1").display().to_string();
-    run_vfq(["chaos", "check", "--dir", &directory]).assert_success();
-}

@@ -83,10 +83,9 @@ fn concurrent_calls_keep_session_order_and_survive_a_coordinator() {
 }
 
 #[test]
-fn answers_a_statement_without_a_view_in_a_round_and_verifies_it_offline() {
+fn answers_a_statement_in_a_round_and_verifies_it_offline() {
     let cluster = TestCluster::start("--owners 4 --registry-nodes 1");
     let [before, after] = ["<", ">="].map(|operator| format!("{COUNT_ALL} WHERE sex = 'F' AND payer = 'medicare' AND service_date {operator} '2023-05-17'"));
-    cluster.run_query(&["--standing-only"], &before).assert_failure(2, "no standing view");
     let path = cluster.get_path("answer");
     let reports = [
         (&["--no-cross-check"][..], "on_demand", "committed"),

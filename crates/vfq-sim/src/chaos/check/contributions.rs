@@ -9,8 +9,7 @@ use vfq_core::state::OwnerRecord;
 
 use super::promises::{MAX_CHECKPOINT_AGE_MS, build_observed_timeline, get_record};
 use super::{CheckResult, Evidence, list_answers, list_queries};
-use crate::chaos::history::{AnswerRecord, Event, QueryOutcome, QueryRecord, QueryRequest};
-use crate::dishonest_owner::OwnerBehavior;
+use crate::chaos::history::{AnswerRecord, Event, QueryOutcome, QueryRecord};
 use crate::oracle::{AVERAGE_TOLERANCE, MAX_UNPROVED_SHARE, OwnerRows, check_contributions};
 
 /// A query starts at a checkpoint of at most 5 s of age. So a shorter one cannot outlast that
@@ -49,10 +48,9 @@ pub(super) fn check_values(evidence: &Evidence, result: &mut CheckResult) {
     let mut previous_answers = HashMap::new();
     for query in list_queries(evidence.events) {
         let QueryOutcome::Answered(answer) = &query.outcome else { continue };
-        let QueryRequest { sql, is_standing_only, .. } = &query.request;
+        let sql = &query.request.sql;
         let owners = Vec::from_iter(answer.included.iter().map(|owner| owner.owner_id));
-        // An owner commits to its views and to its results in a round separately.
-        let key = (sql, is_standing_only, answer.checkpoint.size, owners);
+        let key = (sql, answer.checkpoint.size, owners);
         if let Some((other_query, other_rows)) = previous_answers.insert(key, (query, &answer.rows))
         {
             result.assert(are_equal_rows(&answer.rows, other_rows), || {
@@ -119,8 +117,6 @@ fn scan_answer(
         if let &Event::DishonestOwner { ref period_ms, owner, behavior } = event
             && period_ms.start <= query.period_ms.end
             && query.period_ms.start <= period_ms.end
-            // The other lies change only the results of rounds.
-            && (matches!(behavior, OwnerBehavior::FalsifyRows(_)) || !query.request.is_standing_only)
             && let Some(index) = find_unproved(owner)
             && let Some(false_rows) = behavior.falsify_rows(&candidates[0].0[index])
         {

@@ -35,15 +35,13 @@ struct HistoryBuilder {
     time_ms: u64,
     /// The statement of the next queries.
     sql: String,
-    is_standing_only: bool,
 }
 
 impl HistoryBuilder {
     /// Starts with one append by each owner, and one query.
     fn new(owner_count: u32) -> Self {
         let (registry, sql) = (TestRegistry::new(owner_count), COUNT_SQL.into());
-        let mut builder =
-            Self { registry, events: Vec::new(), time_ms: 1, sql, is_standing_only: true };
+        let mut builder = Self { registry, events: Vec::new(), time_ms: 1, sql };
         (0..owner_count).for_each(|owner_index| builder.append_rows(owner_index));
         builder.add_answer(|_| {});
         builder
@@ -103,7 +101,7 @@ impl HistoryBuilder {
 
     fn add_query(&mut self, min_coverage: f64, duration_ms: u64, outcome: QueryOutcome) {
         let sql = self.sql.clone();
-        let request = QueryRequest { sql, min_coverage, is_standing_only: self.is_standing_only };
+        let request = QueryRequest { sql, min_coverage };
         let period_ms = self.advance_time(duration_ms);
         self.events.push(Event::Query(Box::new(QueryRecord {
             session: "a".into(),
@@ -468,11 +466,13 @@ fn detects_a_lie_of_rounds_in_an_answer_from_views() {
         count
     };
     let false_count = (0..21).chain([0]).map(count_records).sum::<usize>();
-    for (is_standing_only, expected) in [(false, &[][..]), (true, &[Check::Values])] {
+    for (is_lie_injected, expected) in [(true, &[][..]), (false, &[Check::Values])] {
         assert_failed_checks(expected, |history| {
             *history = HistoryBuilder::new(21);
-            (history.sql, history.is_standing_only) = (sql.into(), is_standing_only);
-            history.add_behavior(OwnerBehavior::DoubleResults);
+            history.sql = sql.into();
+            if is_lie_injected {
+                history.add_behavior(OwnerBehavior::DoubleResults);
+            }
             history.add_unproved_answer(json!([[false_count]]));
         });
     }

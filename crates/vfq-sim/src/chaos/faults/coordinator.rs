@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use strum::VariantArray;
 
 use super::Injector;
-use crate::chaos::analyst::{build_probe_request, build_round_probe_request};
+use crate::chaos::analyst::{build_filtered_probe_request, build_probe_request};
 use crate::chaos::history::Impact;
 use crate::chaos::injection::InjectedFaults;
 use crate::chaos::relay::RelayMode;
@@ -38,7 +38,7 @@ pub fn cycle_dishonest_behaviors(injector: &mut Injector) -> Result<Impact> {
         injector.sleep(BEHAVIOR_DURATION)?;
         // At least one query must end without the help of a change of behavior.
         injector.record_query(build_probe_request())?;
-        injector.record_query(build_round_probe_request())?;
+        injector.record_query(build_filtered_probe_request())?;
     }
     injector.inject_faults(&[coordinator], InjectedFaults::default())?;
     Ok(Impact::OneCoordinator)

@@ -17,8 +17,8 @@ use crate::time::read_unix_time_ms;
 
 /// Far above the default rule, and below every owner's number of rows.
 const FALSE_ROW_COUNT: u64 = 900;
-/// No standing view has this condition, and it selects under half of an owner's rows.
-const ROUND_CONDITION: &str = "(dispense_amount = 12.34 OR age BETWEEN 31 AND 53)";
+/// It selects under half of an owner's rows.
+const NARROW_CONDITION: &str = "(dispense_amount = 12.34 OR age BETWEEN 31 AND 53)";
 /// The time for which coordinators no longer ask an owner that has withheld row proofs, rounded up.
 const REFUSAL_DURATION: Duration = Duration::from_secs(66);
 
@@ -28,7 +28,7 @@ pub fn double_results(injector: &mut Injector) -> Result<Impact> {
     let sql = format!("SELECT COUNT(*) FROM records WHERE owner_id = {}", owners[0]);
     hold_behavior(injector, host, owners[0], OwnerBehavior::DoubleResults, |injector| {
         injector.hold_fault()?;
-        expect_exclusion(injector, owners[0], &[format!("{sql} AND {ROUND_CONDITION}")])
+        expect_exclusion(injector, owners[0], &[format!("{sql} AND {NARROW_CONDITION}")])
     })?;
     lift_suspension(injector, owners[0])
 }
@@ -47,7 +47,7 @@ pub fn withhold_row_proofs(injector: &mut Injector) -> Result<Impact> {
     let (host, owners) = choose_host(injector)?;
     let sql = format!("SELECT COUNT(*) FROM records WHERE owner_id = {} AND sex = 'F'", owners[0]);
     hold_behavior(injector, host, owners[0], OwnerBehavior::WithholdRowProofs, |injector| {
-        expect_exclusion(injector, owners[0], &[format!("{sql} AND {ROUND_CONDITION}"), sql])
+        expect_exclusion(injector, owners[0], &[format!("{sql} AND {NARROW_CONDITION}"), sql])
     })?;
     // The owner returns to the challenges that it has ignored only when it starts.
     let start_ms = read_unix_time_ms();
@@ -61,7 +61,7 @@ pub fn withhold_row_proofs(injector: &mut Injector) -> Result<Impact> {
     Ok(Impact::Owners(vec![owners[0]]))
 }
 
-/// The owner builds its views again after each reset: first from false rows, and then from true ones.
+/// The owner builds its row index again after each reset: first from false rows, and then from true ones.
 pub fn falsify_rows(injector: &mut Injector) -> Result<Impact> {
     let ((host, owners), testbed) = (choose_host(injector)?, injector.testbed);
     let false_rows = FalseRows::new(&testbed.directory.dataset().owner(owners[0]), FALSE_ROW_COUNT);
@@ -81,7 +81,7 @@ pub fn falsify_rows(injector: &mut Injector) -> Result<Impact> {
         status.is_some_and(|status| status != OwnerStatus::NoRoot)
     })?;
     let sql = format!("SELECT COUNT(*) FROM records WHERE diagnosis_code = '{FALSE_CODE}'");
-    expect_exclusion(injector, owner, &[format!("{sql} AND {ROUND_CONDITION}"), sql])?;
+    expect_exclusion(injector, owner, &[format!("{sql} AND {NARROW_CONDITION}"), sql])?;
     rebuild_owners(injector, InjectedFaults::default())?;
     wait_for_appends(injector, &owners)?;
     let period_ms = start_ms..read_unix_time_ms();
@@ -119,12 +119,9 @@ fn expect_exclusion(injector: &mut Injector, owner: OwnerId, statements: &[Strin
         statements: Some(statements.to_vec()),
     };
     injector.expect_during(expectation, |injector| {
-        statements.iter().cloned().try_for_each(|sql| {
-            injector.wait_for_answer(&QueryRequest {
-                sql,
-                min_coverage: 0.5,
-                is_standing_only: false,
-            })
-        })
+        statements
+            .iter()
+            .cloned()
+            .try_for_each(|sql| injector.wait_for_answer(&QueryRequest { sql, min_coverage: 0.5 }))
     })
 }

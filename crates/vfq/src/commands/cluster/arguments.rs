@@ -3,9 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use vfq_catalog::default_views::CatalogSize;
 use vfq_core::ids::OwnerId;
 use vfq_sim::cluster::{ClusterDirectory, ClusterSettings, LoadSettings, Placement, RemoteHosts};
+use vfq_sim::data::RowDistribution;
+
+use crate::commands::removed::reject_view_flag;
 
 const FIXED_HEADING: &str = "Fixed when the cluster is created";
 const LOAD_HEADING: &str = "Load, which a later `up` can change";
@@ -19,6 +21,10 @@ pub struct NetworkArguments {
     /// The rows in each owner's history [default: 10000..50000]
     #[arg(long, value_name = "MIN..MAX", value_parser = parse_row_range)]
     rows: Option<(u64, u64)>,
+    /// How the rows of owners spread over that range: uniform, or log-normal with the median at
+    /// the geometric mean of MIN and MAX, and both three standard deviations away [default: uniform]
+    #[arg(long, value_name = "NAME")]
+    row_distribution: Option<RowDistribution>,
     /// The number of registry nodes [default: 5]
     #[arg(long, value_name = "N")]
     registry_nodes: Option<usize>,
@@ -43,16 +49,15 @@ pub struct NetworkArguments {
     /// The fraction of clinics that have half of their diagnoses in one category [default: 0]
     #[arg(long, value_name = "FRACTION")]
     specialty_clinics: Option<f64>,
-    /// The standing views: basic, compact or full [default: basic]
-    #[arg(long, value_name = "SIZE")]
-    catalog: Option<CatalogSize>,
+    #[arg(long = "catalog", hide = true, value_parser = reject_view_flag)]
+    _catalog: Option<String>,
     /// The network's quotas, as TOML
     #[arg(long, value_name = "FILE")]
     limits: Option<PathBuf>,
     /// Record the owners' writes in DIR/history, for `vfq chaos check`
     #[arg(long)]
     record_history: bool,
-    /// Make an owner dishonest: its views and results give COUNT of its rows the diagnosis_code
+    /// Make an owner dishonest: its results give COUNT of its rows the diagnosis_code
     /// A00.0, but it commits its true rows; can be repeated
     #[arg(long, value_name = "OWNER_ID:COUNT", value_parser = parse_false_rows)]
     false_rows: Option<Vec<(OwnerId, u64)>>,
@@ -131,6 +136,7 @@ impl NetworkArguments {
     fn override_settings(&self, base: ClusterSettings) -> anyhow::Result<ClusterSettings> {
         let mut dataset = base.dataset;
         dataset.seed = self.seed.unwrap_or(dataset.seed);
+        dataset.row_distribution = self.row_distribution.unwrap_or(dataset.row_distribution);
         dataset.specialty_fraction = self.specialty_clinics.or(dataset.specialty_fraction);
         (dataset.min_rows, dataset.max_rows) =
             self.rows.unwrap_or((dataset.min_rows, dataset.max_rows));
@@ -141,7 +147,6 @@ impl NetworkArguments {
             coordinator_count: self.coordinators.unwrap_or(base.coordinator_count),
             analyst_count: self.analysts.unwrap_or(base.analyst_count),
             is_instrumented: self.record_history || base.is_instrumented,
-            catalog: self.catalog.or(base.catalog),
             limits: self.limits.as_deref().map_or(Ok(base.limits), vfq_files::read_toml)?,
             false_rows: self.false_rows.clone().unwrap_or(base.false_rows),
             dataset,
