@@ -17,11 +17,13 @@ pub enum FormatVersion {
     V2 = 2,
     /// A fraud proof of any size suspends its owner.
     V3 = 3,
+    /// Owners retract rows, and there are no views.
+    V4 = 4,
 }
 
 impl FormatVersion {
     /// The version of a new network.
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 }
 
 /// The first field of a structure that had no version in [`FormatVersion::V1`], with its version.
@@ -39,6 +41,38 @@ pub(crate) trait Extensible {
     fn is_extended(&self) -> bool;
 }
 
+/// A 32-bit field of version 1, and later fields that are omitted while they have their default.
+///
+/// Bit 32 of the varint announces the later fields, which follow it directly.
+pub(crate) struct Flagged<Extension>(pub u32, pub Extension);
+
+#[derive(Serialize, Deserialize)]
+struct FlaggedField(u64);
+
+impl Extensible for FlaggedField {
+    fn is_extended(&self) -> bool {
+        self.0 > u32::MAX.into()
+    }
+}
+
+impl<E: Serialize + Default + PartialEq> Serialize for Flagged<E> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let extension = Some(&self.1).filter(|&extension| *extension != E::default());
+        let field = FlaggedField(u64::from(self.0) | u64::from(extension.is_some()) << 32);
+        Extended(field, extension).serialize(serializer)
+    }
+}
+
+impl<'de, E: Deserialize<'de> + Default + PartialEq> Deserialize<'de> for Flagged<E> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Extended(FlaggedField(field), extension) = Extended::deserialize(deserializer)?;
+        if field >> 33 != 0 || extension.as_ref() == Some(&E::default()) {
+            return Err(D::Error::custom("a flagged field is not in canonical form"));
+        }
+        Ok(Self(field as u32, extension.unwrap_or_default()))
+    }
+}
+
 impl From<FormatVersion> for u8 {
     fn from(version: FormatVersion) -> Self {
         version as Self
@@ -53,6 +87,7 @@ impl TryFrom<u8> for FormatVersion {
             1 => Ok(Self::V1),
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
+            4 => Ok(Self::V4),
             _ => Err(format!("format version {number} is not supported")),
         }
     }
@@ -149,13 +184,27 @@ mod tests {
     use crate::encoding::{decode, encode};
 
     #[test]
+    fn flagged_field_omits_a_default_extension() {
+        for (extension, bytes) in [(0u8, &[7][..]), (9, &[0x87, 0x80, 0x80, 0x80, 0x10, 9])] {
+            assert_eq!(encode(&Flagged(7, extension)), bytes);
+            let decoded: Flagged<u8> = decode(bytes).unwrap();
+            assert_eq!((decoded.0, decoded.1), (7, extension));
+        }
+        for [last_byte, extension] in [[0x10, 0], [0x20, 9]] {
+            assert!(
+                decode::<Flagged<u8>>(&[0x87, 0x80, 0x80, 0x80, last_byte, extension]).is_err()
+            );
+        }
+    }
+
+    #[test]
     fn version_1_keeps_the_encoding_of_the_field() {
         for (version, bytes) in [(FormatVersion::V1, &[7][..]), (FormatVersion::V2, &[0, 2, 7])] {
             assert_eq!(encode(&Versioned(version, 7u64)), bytes);
             let decoded: Versioned<u64> = decode(bytes).unwrap();
             assert_eq!((decoded.0, decoded.1), (version, 7));
         }
-        for bytes in [&[0, 1, 7][..], &[0, 4, 7], &[0, 2], &[0]] {
+        for bytes in [&[0, 1, 7][..], &[0, 5, 7], &[0, 2], &[0]] {
             assert!(decode::<Versioned<u64>>(bytes).is_err(), "{bytes:?}");
         }
     }

@@ -7,6 +7,8 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+
 /// Every write of a server goes through this trait, so that tests can fail each one. The provided
 /// methods use the local file system, and a simulated disk replaces them too.
 ///
@@ -64,11 +66,11 @@ pub struct LocalDisk;
 
 impl Disk for LocalDisk {
     fn write_at(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        open_for_writing(path)?.write_all_at(bytes, offset)
+        change_file(path, |file| file.write_all_at(bytes, offset))
     }
 
     fn truncate(&self, path: &Path, length: u64) -> io::Result<()> {
-        open_for_writing(path)?.set_len(length)
+        change_file(path, |file| file.set_len(length))
     }
 
     fn sync(&self, path: &Path) -> io::Result<()> {
@@ -84,6 +86,20 @@ impl Disk for LocalDisk {
     }
 }
 
-fn open_for_writing(path: &Path) -> io::Result<File> {
-    OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)
+/// Drops the clean pages of the file from the page cache, so that the next read checks the disk.
+///
+/// Call it before each pass of a scrubber. A missing file is no error.
+pub fn evict_from_page_cache(path: &Path) -> io::Result<()> {
+    match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        file => Ok(posix_fadvise(file?, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?),
+    }
+}
+
+/// A network file system can report a failed write only to `close`, whose result `Drop` discards.
+fn change_file(path: &Path, change: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+    let file =
+        OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    change(&file)?;
+    Ok(nix::unistd::close(file)?)
 }

@@ -41,7 +41,7 @@ impl Fixture {
         let views = build_views(&registry, &rows);
         let (root, _) = registry.build_root(OWNER, ROW_COUNT as u64, views.slot_hashes());
         for owner in [OWNER, OwnerId(1)] {
-            registry.publish_root(owner, root.row_count, root.view_slots).unwrap();
+            registry.publish_root(owner, root.row_count, root.view_slots()).unwrap();
         }
         Self { state: verify_state(&registry), registry, trust, first_state, rows, views, root }
     }

@@ -47,7 +47,7 @@ pub fn build_writes() -> Vec<Write> {
     let role = Role::Coordinator { address: "127.0.0.1:0".into() };
     let new_member = MemberEnrollment::new(MemberId(4), new_key, "name", role);
     let new_owner = OwnerEnrollment::new(OwnerId(2), new_key, "clinic", "west", 1000);
-    let (next_root, row_log_proof) = registry.build_root(OWNER, root.row_count, root.view_slots);
+    let (next_root, row_log_proof) = registry.build_root(OWNER, root.row_count, root.view_slots());
     let mut root_update = registry.sign_usable_root(next_root, row_log_proof, &owner);
     if let Write::UpdateRoot(update) = &mut root_update {
         update.row_transition.proof = encode_transition(&Layout::default(), None, &[]).into();

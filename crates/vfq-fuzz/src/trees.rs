@@ -97,7 +97,13 @@ fn check_snapshot(input: &[u8]) -> Option<()> {
     assert_eq!(copy.hash(), tree.hash());
 
     let views = ViewMap::from_iter([copy]);
-    let root = OwnerRoot { view_slots: views.slot_hashes(), ..FIXTURE.root.clone() };
+    let root = OwnerRoot {
+        legacy_views: Some(Box::new(vfq_core::root::LegacyViews {
+            view_count: u32::MAX,
+            slots: views.slot_hashes(),
+        })),
+        ..FIXTURE.root.clone()
+    };
     let totals = verify_proof(scan, &prove_scan(&views, scan), &root)?;
     assert!(totals.values().map(|total| total.count).sum::<u64>() <= root.row_count);
     Some(())

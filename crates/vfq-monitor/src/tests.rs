@@ -185,7 +185,7 @@ fn reports_invalid_leaves_that_quorum_signed() {
     let valid = Write::sign_root(root, proof, monitor.trust.network(), &derive_key("owner", 0));
     let mut forged = valid.clone();
     if let Write::UpdateRoot(update) = &mut forged {
-        update.root.body.view_slots[0] = Hash([1; 32]);
+        update.root.body.row_log_root = Hash([1; 32]);
     }
     let subject = registry.build_challenge(OwnerId(0)).subject;
     let report = Action::ReportFraud { subject, evidence: Default::default() };

@@ -5,6 +5,7 @@
 //! and proof that it delivers. [`vfq_protocol`] defines the messages.
 
 mod connection;
+mod dual_instant;
 pub mod frame;
 pub mod hedge;
 mod link;
@@ -20,6 +21,7 @@ mod task_panics;
 mod tls;
 
 pub use connection::{ConnectError, Connection, Endpoint, Refusal, connect, connect_with_timeout};
+pub use dual_instant::DualInstant;
 pub use link::{Link, LinkError, LinkOptions, LinkStatus, ProofStream, Prover, ResponseStream};
 pub use listener::Listener;
 pub use registry_client::RegistryClient;

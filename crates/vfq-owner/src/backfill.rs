@@ -40,7 +40,7 @@ pub struct Backfill {
 impl Backfill {
     /// Returns the backfill that leaves the views of `root` as they are.
     pub fn empty(context: &Context, root: &OwnerRoot) -> Self {
-        let &OwnerRoot { row_count, view_count, attribute_count, .. } = root;
+        let (&OwnerRoot { row_count, attribute_count, .. }, view_count) = (root, root.view_count());
         let declined_views = context.handler.served.read().declined_views.clone();
         Self { trees: Vec::new(), row_count, declined_views, view_count, attribute_count }
     }
@@ -124,7 +124,7 @@ pub fn find_pending_age(
         // An on-demand view can become standing after the owner has declined it.
         let is_still_declined =
             declined_views.contains(&view.id) && is_declined(context, state, record);
-        let is_processed = view.id.0 < version.root().view_count
+        let is_processed = view.id.0 < version.root().view_count()
             && version.views.get(view.id).is_some() != is_still_declined;
         !is_processed && holds_attributes(&state.record().attributes, view)
     })?;

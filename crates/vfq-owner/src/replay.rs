@@ -118,7 +118,7 @@ impl Replay {
         for index in start..self.pending.end {
             let (record, views) =
                 (&self.records[index], self.advance_trees(aggregator, &mut trees, index)?);
-            if views.slot_hashes() != record.root().view_slots {
+            if views.slot_hashes() != record.root().view_slots() {
                 return Err(OwnerError::NotReproducible { version: record.root().version });
             }
             versions.push(RestoredViews { record_index: index, views });

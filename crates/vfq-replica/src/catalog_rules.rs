@@ -39,7 +39,7 @@ pub const MAX_VIEWS: u64 = 32_768;
 /// The longest encoded view definition. It holds 5,000 literals of the greatest length.
 pub const MAX_DEFINITION_BYTES: u64 = 700_000;
 
-/// Raises the format version to `version`, and removes the on-demand views.
+/// Raises the format version to `version`, and removes the views that it does not have.
 pub(crate) fn upgrade_format(
     catalog: &mut Catalog,
     version: FormatVersion,
@@ -47,7 +47,9 @@ pub(crate) fn upgrade_format(
     let min_version = catalog.format_version() as u64 + 1;
     check_sequence("format version", min_version.min(version as u64), min_version)?;
     catalog.counters_mut().format_version = version;
-    let ids: Vec<_> = list_on_demand_views(catalog).map(|record| record.view.id).collect();
+    let removed = (catalog.views().iter())
+        .filter(|record| version >= FormatVersion::V4 || record.kind == ViewKind::OnDemand);
+    let ids = Vec::from_iter(removed.map(|record| record.view.id));
     ids.into_iter().for_each(|id| catalog.remove_view(id));
     Ok(())
 }
@@ -109,8 +111,13 @@ fn declare_attribute_views(catalog: &mut Catalog, id: AttributeId) -> Result<(),
 }
 
 fn has_room_for_attribute_views(catalog: &Catalog) -> bool {
-    catalog.format_version() == FormatVersion::V1
-        || count_attribute_views(catalog) < MAX_ATTRIBUTE_VIEWS
+    match catalog.format_version() {
+        FormatVersion::V1 => true,
+        FormatVersion::V2 | FormatVersion::V3 => {
+            count_attribute_views(catalog) < MAX_ATTRIBUTE_VIEWS
+        }
+        FormatVersion::V4 => false,
+    }
 }
 
 fn count_attribute_views(catalog: &Catalog) -> usize {

@@ -2,6 +2,7 @@
 
 use vfq_core::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet};
 use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role};
+use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::schema::MAX_ROW_COUNT;
 use vfq_core::state::{Challenges, KeyHolder, MAX_ENROLLMENTS, OwnerRecord, Principal};
@@ -51,6 +52,11 @@ impl Replica {
                     && record.challenges.as_v1().is_none()
                 {
                     record.challenges = Challenges::None;
+                }
+                if replaced.body.public_key != body.public_key
+                    && self.catalog().format_version() >= FormatVersion::V4
+                {
+                    record.previous_keys.push(replaced.body.public_key);
                 }
                 if record.root.is_some() {
                     record.root_enrollment.get_or_insert(Box::new(replaced));

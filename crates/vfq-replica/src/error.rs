@@ -69,15 +69,22 @@ pub enum Rejection {
     SecondResultRoot { owner: OwnerId, round: RoundId },
     #[error("this key's challenge to owner {owner} at log index {entry_index} has not expired")]
     RecentChallenge { owner: OwnerId, entry_index: u64 },
+    #[error(
+        "owner {owner} would retract {row_count} rows, but its quota has {available_count} left; \
+         the steward can raise it with `vfq steward set-retraction-quota` (SetRetractionQuota)"
+    )]
+    RetractionQuotaExceeded { owner: OwnerId, row_count: u64, available_count: u64 },
+    #[error("the owner has used its burst of retracting roots; retry after {retry_after_ms} ms")]
+    RetractionTooEarly { retry_after_ms: u64 },
 }
 
 impl Rejection {
     /// Returns the delay after which a newly signed request for the same action can succeed.
     pub fn retry_after_ms(&self) -> Option<u64> {
         match *self {
-            Self::QuotaExceeded { retry_after_ms, .. } | Self::CatalogFull { retry_after_ms } => {
-                Some(retry_after_ms)
-            }
+            Self::QuotaExceeded { retry_after_ms, .. }
+            | Self::CatalogFull { retry_after_ms }
+            | Self::RetractionTooEarly { retry_after_ms } => Some(retry_after_ms),
             Self::RequestExpired { .. } => Some(0),
             _ => None,
         }

@@ -18,6 +18,7 @@ mod owner_rules;
 mod replaced_keys;
 mod request_rules;
 mod restoration_rules;
+mod retraction_rules;
 mod round_rules;
 mod snapshot;
 #[cfg(any(test, feature = "testing"))]
@@ -53,6 +54,7 @@ pub use self::enrollment_rules::MAX_ADDRESS_BYTES;
 pub use self::error::{Rejection, ReplayError};
 pub use self::owner_rules::MAX_ATTRIBUTES_PER_AUTHOR;
 pub use self::request_rules::REQUEST_LIFETIME_MS;
+pub use self::retraction_rules::check_retraction_quota;
 pub use self::round_rules::require_rounds;
 
 /// The most that one seal advances the registry clock. A leader seals at least every second, so

@@ -7,13 +7,14 @@ use vfq_core::ids::OwnerId;
 use vfq_core::keys::PublicKey;
 use vfq_core::merkle::{Blake3Hasher, verify_consistency};
 use vfq_core::root::MAX_SEGMENT_COUNT;
-use vfq_core::schema::find_attribute;
+use vfq_core::schema::{MAX_ROW_COUNT, find_attribute};
 use vfq_core::state::{
     AnnouncedAttribute, Challenges, NextRoot, OwnerRecord, RootState, Suspension,
 };
 
 use crate::catalog_rules::adopt_attribute;
 use crate::error::check_limit;
+use crate::retraction_rules::admit_retractions;
 use crate::{Admission, Rejection, Replica, catalog_rules};
 
 /// The most attributes that one owner can define, so that it cannot use up those of the whole
@@ -37,17 +38,20 @@ impl Replica {
             return Err(build_root_conflict(&next));
         }
         check_limit("row_count", root.row_count, record.enrollment.body.max_rows)?;
-        check_limit("view_count", root.view_count.into(), self.catalog().view_count().into())?;
+        check_limit("appended row count", root.count_appended_rows(), MAX_ROW_COUNT)?;
+        check_limit("view_count", root.view_count().into(), self.catalog().view_count().into())?;
         check_limit(
             "attribute_count",
             root.attribute_count.into(),
             record.attributes.len() as u64,
         )?;
         if let Some(current) = record.current_root() {
-            check_no_decrease("view_count", current.view_count, root.view_count)?;
+            if root.legacy_views.is_some() {
+                check_no_decrease("view_count", current.view_count(), root.view_count())?;
+            }
             check_no_decrease("attribute_count", current.attribute_count, root.attribute_count)?;
         }
-        let (logged_row_count, row_count) = (next.base_row_count, root.row_count);
+        let (logged_row_count, row_count) = (next.base_row_count, root.count_appended_rows());
         verify_consistency::<Blake3Hasher>(
             logged_row_count,
             &next.base_row_log_root,
@@ -70,6 +74,7 @@ impl Replica {
             root_index: self.tree_size(),
             root_enrollment: None,
             root_state,
+            retraction_limits: admit_retractions(record, update, self.catalog())?,
             ..record.clone()
         };
         for uncommitted in &mut record.attributes[root.attribute_count as usize..] {
@@ -92,15 +97,19 @@ impl Replica {
     ) -> Result<RootState, Rejection> {
         let (root, base) = (&update.root.body, next.get_transition_base());
         let violation = match (self.catalog().format_version(), &root.row_commitment) {
+            (version, _) if version < root.format_version() => {
+                "the root has a later format version than the network; run `vfq steward upgrade`"
+            }
             (FormatVersion::V1, None) => return Ok(RootState::Usable),
-            (FormatVersion::V1, Some(_)) => "a row commitment needs format version 2",
             (_, None) if base.is_none() => return Ok(RootState::LacksRowCommitment),
             (_, None) => "the root lacks a row commitment, but the logged root has one",
             (_, Some(_)) if update.row_transition.base != base => {
                 "the row transition does not start from the logged row commitment"
             }
             (_, Some(commitment)) => {
-                let segment_count = commitment.segment_row_counts.len() as u64;
+                let segment_count = (commitment.segment_row_counts.len()
+                    + root.retraction_segment_row_counts.len())
+                    as u64;
                 check_limit("segment count", segment_count, MAX_SEGMENT_COUNT as u64)?;
                 return Ok(RootState::Usable);
             }
@@ -178,6 +187,7 @@ pub(crate) fn reset_record(record: &mut OwnerRecord) {
     record.reset_count = record.reset_count.saturating_add(1);
     record.root_state = RootState::Reset;
     record.withdrawn_views.clear();
+    record.retraction_limits.restart_row_log();
     record.challenges = Challenges::None;
     record.attributes.iter_mut().for_each(|announced| announced.first_row_index = 0);
 }

@@ -119,6 +119,9 @@ impl Replica {
             Action::ResetOwner(owner) => self.reset_owner(*owner)?,
             Action::RestoreAttribute(id, attribute) => self.restore_attribute(*id, attribute)?,
             Action::RestoreOwner(lost) => self.restore_owner(lost)?,
+            &Action::SetRetractionQuota { owner, row_count } => {
+                self.set_retraction_quota(owner, row_count)?
+            }
             Action::ChallengeV1 { owner, view, keys } => {
                 self.challenge_owner_v1(*owner, *view, keys)?
             }
@@ -145,6 +148,7 @@ fn get_required_version(action: &Action) -> Option<FormatVersion> {
         Action::ReportDetachedFraud(_) | Action::RestoreAttribute(..) | Action::RestoreOwner(_) => {
             Some(FormatVersion::V3)
         }
+        Action::SetRetractionQuota { .. } => Some(FormatVersion::V4),
         _ => None,
     }
 }
@@ -157,6 +161,7 @@ fn requires_steward(action: &Action) -> bool {
         | Action::RetireAttributes(_)
         | Action::RestoreAttribute(..)
         | Action::RestoreOwner(_)
+        | Action::SetRetractionQuota { .. }
         | Action::Upgrade(_) => true,
         Action::DeclareView { .. }
         | Action::RenewView(_)

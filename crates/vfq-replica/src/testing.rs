@@ -16,7 +16,7 @@ use vfq_core::keys::{SecretKey, Signed};
 use vfq_core::merkle::{
     LogHasher, MerkleWindow, TreeHasher, UniformTree, compute_root, prove_consistency,
 };
-use vfq_core::root::{OwnerRoot, RowCommitment, VIEW_SLOT_COUNT};
+use vfq_core::root::{LegacyViews, OwnerRoot, RowCommitment, VIEW_SLOT_COUNT};
 use vfq_core::round::{EntryProof, ResultRoots, Round, RoundId, RoundProof};
 use vfq_core::schema::{Attribute, MAX_ROW_COUNT};
 use vfq_core::sync::{
@@ -40,7 +40,7 @@ pub fn derive_key(role: &str, index: u32) -> SecretKey {
     SecretKey::from_seed(hash_value("vfq/test-key/v1", &(role, index)).0)
 }
 
-/// Builds a genesis with the basic catalog, 5 registry nodes, 2 analysts (members 0 and 1),
+/// Builds a genesis with 5 registry nodes, 2 analysts (members 0 and 1),
 /// 2 coordinators (members 2 and 3) and `owner_count` owners.
 pub fn build_genesis(owner_count: u32) -> Genesis {
     let steward_key = derive_key("steward", 0);
@@ -49,7 +49,6 @@ pub fn build_genesis(owner_count: u32) -> Genesis {
         public_key: derive_key("registry", index).public_key(),
     });
     let mut genesis = Genesis::new(ORIGIN, &steward_key, registry_keys.collect());
-    genesis.views = build_default_views(CatalogSize::Basic);
     let network = genesis.network();
     // No server can listen on port 0.
     let coordinator = Role::Coordinator { address: "127.0.0.1:0".into() };
@@ -74,6 +73,13 @@ pub fn build_genesis(owner_count: u32) -> Genesis {
         genesis.owners.push(Signed::sign(enrollment, network, &steward_key));
     }
     genesis
+}
+
+/// Like [`build_genesis`], with `format_version`, and with views if that version has them.
+pub fn build_versioned_genesis(owner_count: u32, format_version: FormatVersion) -> Genesis {
+    let has_views = format_version < FormatVersion::V4;
+    let views = if has_views { build_default_views(CatalogSize::Basic) } else { Vec::new() };
+    Genesis { format_version, views, ..build_genesis(owner_count) }
 }
 
 /// A whole registry in one value. Writing to two clones forks the log.
@@ -105,7 +111,7 @@ impl TestRegistry {
 
     /// Starts from [`build_genesis`], with `format_version`.
     pub fn with_format_version(owner_count: u32, format_version: FormatVersion) -> Self {
-        Self::from_genesis(Genesis { format_version, ..build_genesis(owner_count) })
+        Self::from_genesis(build_versioned_genesis(owner_count, format_version))
     }
 
     /// Starts from an edited result of [`build_genesis`], and seals it.
@@ -122,6 +128,12 @@ impl TestRegistry {
         registry.append_leaves(&genesis.to_leaves());
         registry.seal(Vec::new());
         registry
+    }
+
+    /// Advances the registry clock by `interval_ms` with one seal. The log no longer replays.
+    pub fn jump_clock(&mut self, interval_ms: u64) {
+        self.state.state.catalog_mut().counters_mut().clock_ms += interval_ms;
+        self.seal(Vec::new());
     }
 
     /// Returns the current state.
@@ -181,7 +193,7 @@ impl TestRegistry {
     }
 
     /// Builds the next root of `owner` and its row log proof. The root has processed every view
-    /// and announcement, and its row log has `row_count` equal leaves.
+    /// and announcement, and its row log has equal leaves.
     pub fn build_root(
         &self,
         owner: OwnerId,
@@ -190,19 +202,30 @@ impl TestRegistry {
     ) -> (OwnerRoot, Vec<Hash>) {
         let record = self.state.get_owner(owner).expect("owner is enrolled");
         let next = record.get_next_root(self.state.network());
+        let (view_count, slots) = (self.state.catalog().view_count(), view_slots);
+        let is_current = self.state.catalog().format_version() >= FormatVersion::V4
+            && self.state.catalog().views().is_empty();
+        let appended_count = row_count + next.base_counters.retracted_count;
+        let row_log_root =
+            compute_root(&UniformTree, appended_count).expect("a uniform tree has every node");
         let root = OwnerRoot {
             owner,
             version: next.version,
             previous_root: next.previous_root,
             row_count,
-            row_log_root: compute_root(&UniformTree, row_count)
-                .expect("a uniform tree has every node"),
-            view_count: self.state.catalog().view_count(),
+            row_log_root,
             attribute_count: record.attributes.len() as u32,
-            view_slots,
-            row_commitment: None,
+            row_commitment: is_current
+                .then(|| build_unopenable_commitment(row_log_root, row_count)),
+            counters: next.base_counters,
+            retraction_segment_row_counts: [].into(),
+            legacy_views: (!is_current).then(|| Box::new(LegacyViews { view_count, slots })),
         };
-        (root, prove_consistency(&UniformTree, next.base_row_count, row_count).unwrap_or_default())
+        (
+            root,
+            prove_consistency(&UniformTree, next.base_row_count, appended_count)
+                .unwrap_or_default(),
+        )
     }
 
     /// Submits the result of [`Self::build_root`] and [`Self::sign_usable_root`].
@@ -226,12 +249,13 @@ impl TestRegistry {
     ) -> Write {
         let (network, public_key) = (self.state.network(), key.public_key());
         if self.state.catalog().format_version() > FormatVersion::V1 {
-            let (hash, segment_row_counts) = (root.row_log_root, [root.row_count as u32].into());
-            root.row_commitment.get_or_insert(RowCommitment { hash, segment_row_counts });
+            let commitment = build_unopenable_commitment(root.row_log_root, root.row_count);
+            root.row_commitment.get_or_insert(commitment);
         }
         let record = self.state.get_owner(root.owner).expect("owner is enrolled");
-        let base = record.get_next_root(network).get_transition_base();
-        let row_transition = RowTransition { base, ..RowTransition::default() };
+        let next = record.get_next_root(network);
+        let (base, base_counters) = (next.get_transition_base(), next.base_counters);
+        let row_transition = RowTransition { base, base_counters, ..RowTransition::default() };
         let root = Signed::sign(root, network, key);
         Write::UpdateRoot(Box::new(RootUpdate { root, public_key, row_log_proof, row_transition }))
     }
@@ -331,4 +355,8 @@ impl TestRegistry {
         leaves.iter().for_each(|leaf| self.log.push(LogHasher::hash_leaf(leaf)));
         self.leaves.extend_from_slice(leaves);
     }
+}
+
+fn build_unopenable_commitment(hash: Hash, row_count: u64) -> RowCommitment {
+    RowCommitment { hash, segment_row_counts: [row_count as u32].into() }
 }

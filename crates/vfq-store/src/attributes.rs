@@ -60,7 +60,7 @@ impl RowStore {
             // Only later rows show that a lost root has committed to the attribute.
             let lost_first_row = (state.record().find_confirmed_first_row(id))
                 .filter(|&row| row < state.record().get_confirmed_row_count());
-            let first_row_index = (state.record().count_predating_rows(id))
+            let first_row_index = (state.record().find_first_row(id))
                 .or(previous.and_then(|held| held.first_row_index))
                 .or(lost_first_row);
             let held = HeldAttribute { definition, first_row_index };

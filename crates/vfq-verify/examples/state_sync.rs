@@ -93,7 +93,7 @@ fn sign_root(registry: &TestRegistry, owner: OwnerId, is_append: bool) -> Write 
     let state = registry.state();
     let current = state.get_owner(owner).unwrap().current_root();
     let (row_count, mut slots) =
-        current.map_or((3_000_000, [Hash::ZERO; _]), |root| (root.row_count, root.view_slots));
+        current.map_or((3_000_000, [Hash::ZERO; _]), |root| (root.row_count, root.view_slots()));
     let (added_rows, first_slot) = if is_append { (250, 0) } else { (0, VIEW_SLOT_COUNT - 1) };
     slots[first_slot..].fill(hash_value("slot", &state.tree_size()));
     let (root, proof) = registry.build_root(owner, row_count + added_rows, slots);

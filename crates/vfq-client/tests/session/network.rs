@@ -277,7 +277,7 @@ impl Backend {
         let state = self.registry.state().clone();
         let roots = state.owners().filter_map(|record| record.active_root());
         let outdated = roots.filter(|root| {
-            root.view_count < state.catalog().view_count()
+            root.view_count() < state.catalog().view_count()
                 && !self.owners[root.owner.index()].is_offline
         });
         for root in outdated.take(OWNER_COUNT as usize / 2).collect::<Vec<_>>() {

@@ -1,11 +1,11 @@
 //! The first entry of the log: everything that a network needs to start.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Entry, MemberEnrollment, OwnerEnrollment};
 use crate::base_schema::build_base_schema;
 use crate::checkpoint::{RegistryKeySet, VerifierKey, compute_network_id};
-use crate::format_version::{FormatVersion, Versioned};
+use crate::format_version::{Flagged, FormatVersion, Versioned};
 use crate::ids::NetworkId;
 use crate::keys::{PublicKey, SecretKey, Signable, Signed};
 use crate::schema::Attribute;
@@ -37,7 +37,7 @@ pub struct Genesis {
 
 /// The quotas and timeouts of a network. Durations are measured on the registry clock.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct Limits {
     /// The most on-demand views that one analyst can create in a minute.
     pub new_views_per_minute: u32,
@@ -56,6 +56,58 @@ pub struct Limits {
     pub challenge_timeout_ms: u64,
     /// The finest views that can be declared.
     pub disclosure: DisclosureLimit,
+    /// The length of a period. After a burst, an owner can log one retracting root in each.
+    pub period_ms: u64,
+}
+
+/// The default of [`Limits::period_ms`], which every network of an earlier format version has.
+const DEFAULT_PERIOD_MS: u64 = 600_000;
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct EncodedPeriod(u64);
+
+impl Default for EncodedPeriod {
+    fn default() -> Self {
+        Self(DEFAULT_PERIOD_MS)
+    }
+}
+
+impl Serialize for Limits {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let first = Flagged(self.new_views_per_minute, EncodedPeriod(self.period_ms));
+        let view_counts = (self.max_on_demand_views, self.max_on_demand_cells);
+        let times = (self.view_lifetime_ms, self.min_view_lifetime_ms, self.challenge_timeout_ms);
+        (first, self.requests_per_minute, view_counts, times, self.disclosure).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Limits {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (
+            Flagged(new_views_per_minute, EncodedPeriod(period_ms)),
+            requests_per_minute,
+            (max_on_demand_views, max_on_demand_cells),
+            (view_lifetime_ms, min_view_lifetime_ms, challenge_timeout_ms),
+            disclosure,
+        ) = Deserialize::deserialize(deserializer)?;
+        Ok(Self {
+            new_views_per_minute,
+            requests_per_minute,
+            max_on_demand_views,
+            max_on_demand_cells,
+            view_lifetime_ms,
+            min_view_lifetime_ms,
+            challenge_timeout_ms,
+            disclosure,
+            period_ms,
+        })
+    }
 }
 
 impl Default for Limits {
@@ -69,6 +121,7 @@ impl Default for Limits {
             min_view_lifetime_ms: 30_000,
             challenge_timeout_ms: 30_000,
             disclosure: DisclosureLimit::default(),
+            period_ms: DEFAULT_PERIOD_MS,
         }
     }
 }

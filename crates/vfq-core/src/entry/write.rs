@@ -17,7 +17,7 @@ use crate::ids::{AttributeId, NetworkId, OwnerId, ViewId};
 use crate::keys::{
     PublicKey, SecretKey, Signable, Signature, SignatureBatch, SignatureError, Signed,
 };
-use crate::root::OwnerRoot;
+use crate::root::{OwnerRoot, RowCounters};
 use crate::schema::Attribute;
 use crate::state::{Catalog, OwnerRecord, StandingView};
 use crate::value::Value;
@@ -58,18 +58,21 @@ pub struct RootUpdate {
     pub row_transition: RowTransition,
 }
 
-/// Shows that a root's row commitment holds every row of the previous one.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Shows that a root's row commitment follows from the previous one.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct RowTransition {
     /// The previous commitment and its row count. The proof is verified against this without the
     /// state, and the admission rules compare it with the logged root.
     pub base: Option<(Hash, u64)>,
+    /// The counters of the previous root. They are encoded only from format version 4 on.
+    pub base_counters: RowCounters,
     /// The result of `vfq_row_proof::prove_transition`.
     pub proof: Bytes,
 }
 
 type RootUpdateFields = (Signed<OwnerRoot>, PublicKey, Vec<Hash>);
-type EncodedRootUpdate = Extended<RootUpdateFields, RowTransition>;
+type EncodedTransition = (Option<(Hash, u64)>, Bytes);
+type EncodedRootUpdate = Extended<Extended<RootUpdateFields, EncodedTransition>, RowCounters>;
 
 /// States that an owner holds an attribute from now on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,7 +132,7 @@ pub enum Action {
         /// An encoded `vfq_verify::fraud::version1::FraudProof`.
         evidence: Vec<u8>,
     },
-    /// Steward only: creates a standing view, or makes the view with this definition standing.
+    /// Steward only, before format version 4: creates a standing view, or makes the view with this definition standing.
     DeclareStandingView(StandingView),
     /// Steward only: removes a view.
     RetireView(ViewId),
@@ -155,6 +158,14 @@ pub enum Action {
     RestoreAttribute(AttributeId, Attribute),
     /// Steward only, from format version 3 on: restores what the log has lost about an owner.
     RestoreOwner(OwnerRestoration),
+    /// Steward only, from format version 4 on: sets the capacity of an owner's retraction quota, and
+    /// fills it.
+    SetRetractionQuota {
+        /// The owner.
+        owner: OwnerId,
+        /// The capacity in rows, or `None` for the default.
+        row_count: Option<u64>,
+    },
 }
 
 impl Write {
@@ -289,17 +300,30 @@ impl Extensible for RootUpdateFields {
     }
 }
 
+impl Extensible for Extended<RootUpdateFields, EncodedTransition> {
+    fn is_extended(&self) -> bool {
+        self.0.0.body.format_version() >= FormatVersion::V4
+    }
+}
+
 impl From<RootUpdate> for EncodedRootUpdate {
     fn from(update: RootUpdate) -> Self {
+        let RowTransition { base, base_counters, proof } = update.row_transition;
         let fields = (update.root, update.public_key, update.row_log_proof);
-        let row_transition = fields.is_extended().then_some(update.row_transition);
-        Self(fields, row_transition)
+        let transition = fields.is_extended().then_some((base, proof));
+        let fields = Extended(fields, transition);
+        let base_counters = fields.is_extended().then_some(base_counters);
+        Self(fields, base_counters)
     }
 }
 
 impl From<EncodedRootUpdate> for RootUpdate {
-    fn from(Extended((root, public_key, row_log_proof), transition): EncodedRootUpdate) -> Self {
-        Self { root, public_key, row_log_proof, row_transition: transition.unwrap_or_default() }
+    fn from(Extended(Extended(fields, transition), base_counters): EncodedRootUpdate) -> Self {
+        let ((root, public_key, row_log_proof), (base, proof)) =
+            (fields, transition.unwrap_or_default());
+        let row_transition =
+            RowTransition { base, base_counters: base_counters.unwrap_or_default(), proof };
+        Self { root, public_key, row_log_proof, row_transition }
     }
 }
 

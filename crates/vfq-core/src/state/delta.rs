@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use super::owner_entry::{OwnerEntry, RecordDigests};
 use super::{
-    Catalog, CatalogDelta, KeyHolder, MemberRecord, OwnerRecord, RegistryState, RootPatch, Row,
-    RowProof, hash_state,
+    Catalog, CatalogDelta, KeyHolder, MemberRecord, OwnerRecord, RegistryState, Row, RowProof,
+    hash_state,
 };
 use crate::hash::Hash;
 use crate::ids::{MemberId, NetworkId, OwnerId, ViewId};
+use crate::keys::Signed;
+use crate::root::OwnerRoot;
 use crate::schema::AttributeError;
 use crate::view::ViewError;
 
@@ -34,7 +36,7 @@ pub enum RecordsDelta {
         /// The changed owners that are not in `roots`, ascending.
         owners: Vec<Row<OwnerRecord>>,
         /// The owners of which only the root has changed, ascending.
-        roots: Vec<Row<RootPatch>>,
+        roots: Vec<Row<Signed<OwnerRoot>>>,
     },
     /// One owner's record, whether or not it changed.
     Owner(Box<RecordProof>),
@@ -66,8 +68,8 @@ pub enum DeltaError {
     MalformedPath { index: u32 },
     #[error("row {index} holds the enrollment or root of another identifier")]
     WrongIdentifier { index: u32 },
-    #[error("the root patch of owner {index} is malformed, or there is no root to patch")]
-    InvalidPatch { index: u32 },
+    #[error("the root in row {index} is of another owner, or that owner has no record")]
+    MisplacedRoot { index: u32 },
     #[error("view {0} occurs twice")]
     DuplicateView(ViewId),
     #[error("the delta lacks the network settings")]
@@ -86,8 +88,8 @@ impl RegistryState {
         let members = self.members.copy_changes(tree_size);
         let (mut owners, mut roots) = (Vec::new(), Vec::new());
         for row in self.owners.list_changes(tree_size) {
-            match row.value.build_patch(tree_size) {
-                Some(patch) => roots.push(row.with_value(patch)),
+            match row.value.get_changed_root(tree_size) {
+                Some(root) => roots.push(row.with_value(root.clone())),
                 None => owners.push(row.with_value(row.value.record().clone())),
             }
         }
@@ -140,9 +142,9 @@ impl RegistryState {
         })?;
         owners.iter().for_each(|row| state.copy_owner_columns(&row.value.enrollment.body));
         state.owners.merge_changes(roots, |row, entry| {
-            let patched =
-                entry.and_then(|entry| entry.apply_patch(&row.value, row.changed_at, network));
-            patched.ok_or(DeltaError::InvalidPatch { index: row.index })
+            let entry = entry.filter(|_| row.value.body.owner == OwnerId(row.index));
+            let entry = entry.ok_or(DeltaError::MisplacedRoot { index: row.index })?;
+            Ok(entry.with_root(row.value.clone(), row.changed_at, network))
         })?;
         Ok(state)
     }

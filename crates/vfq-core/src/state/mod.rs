@@ -8,7 +8,7 @@ mod challenges;
 mod delta;
 mod owner_entry;
 mod records;
-mod root_patch;
+mod retraction_limits;
 mod table;
 
 use std::collections::HashMap;
@@ -27,7 +27,7 @@ pub use records::{
     AnnouncedAttribute, MemberRecord, NextRoot, OwnerRecord, OwnerStatus, Principal, RootState,
     Suspension,
 };
-pub use root_patch::RootPatch;
+pub use retraction_limits::{RETRACTION_BURST_COUNT, RetractionLimits};
 pub use table::Row;
 
 use compact_str::CompactString;

@@ -6,10 +6,10 @@
 use serde::Serialize;
 
 use super::OwnerRecord;
-use super::root_patch::{ChangeIndexes, RootPatch};
 use crate::hash::{Hash, hash_value};
 use crate::ids::NetworkId;
-use crate::keys::{Signable, Signature};
+use crate::keys::{Signable, Signature, Signed};
+use crate::root::OwnerRoot;
 
 /// Serializes, and therefore hashes, as its [`RecordDigests`].
 #[derive(Debug, Clone, Serialize)]
@@ -17,8 +17,9 @@ pub(super) struct OwnerEntry {
     digests: RecordDigests,
     #[serde(skip)]
     record: OwnerRecord,
+    /// The log index of the latest change to anything but the root.
     #[serde(skip)]
-    change_indexes: ChangeIndexes,
+    profile_index: u64,
 }
 
 /// Binds every field of an [`OwnerRecord`].
@@ -62,22 +63,16 @@ impl OwnerEntry {
         self.digests.root.map(|(digest, _)| digest)
     }
 
-    /// Returns the patch for a party at `tree_size`, unless that party needs the whole record.
-    pub fn build_patch(&self, tree_size: u64) -> Option<RootPatch> {
-        self.change_indexes.build_patch(self.record.root.as_ref()?, tree_size)
+    /// Returns the root, unless a party at `tree_size` needs the whole record.
+    pub fn get_changed_root(&self, tree_size: u64) -> Option<&Signed<OwnerRoot>> {
+        self.record.root.as_ref().filter(|_| self.profile_index < tree_size)
     }
 
-    /// Returns the entry whose root, at `root_index` in the log, is the result of `patch`.
-    pub fn apply_patch(
-        &self,
-        patch: &RootPatch,
-        root_index: u64,
-        network: NetworkId,
-    ) -> Option<Self> {
-        let root = Some(patch.apply(&self.record.root.as_ref()?.body, self.root_digest()?)?);
-        let record = OwnerRecord { root, root_index, ..self.record.clone() };
+    /// Returns the entry with `root`, which is at `root_index` in the log.
+    pub fn with_root(&self, root: Signed<OwnerRoot>, root_index: u64, network: NetworkId) -> Self {
+        let record = OwnerRecord { root: Some(root), root_index, ..self.record.clone() };
         let digests = RecordDigests::with_profile(self.digests.profile, &record, network);
-        Some(Self::with_digests(digests, record, Some(self), root_index))
+        Self::with_digests(digests, record, Some(self), root_index)
     }
 
     fn with_digests(
@@ -86,16 +81,10 @@ impl OwnerEntry {
         previous: Option<&Self>,
         log_index: u64,
     ) -> Self {
-        let change_indexes = if let Some(previous) = previous
-            && let (Some(old), Some(new)) = (&previous.record.root, &record.root)
-            && previous.digests.profile == digests.profile
-            && record.root_index == log_index
-        {
-            let old = (&old.body, previous.record.root_index);
-            previous.change_indexes.add_root(old, (&new.body, log_index))
-        } else {
-            ChangeIndexes::new(log_index)
-        };
-        Self { digests, record, change_indexes }
+        let profile_index = previous
+            .filter(|previous| previous.digests.profile == digests.profile)
+            .filter(|_| record.root_index == log_index)
+            .map_or(log_index, |previous| previous.profile_index);
+        Self { digests, record, profile_index }
     }
 }

@@ -1,15 +1,16 @@
 //! What the registry records about each owner and member.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::Challenges;
+use super::{Challenges, RetractionLimits};
 use crate::base_schema::BASE_ATTRIBUTE_COUNT;
 use crate::entry::{MemberEnrollment, OwnerEnrollment};
+use crate::format_version::Flagged;
 use crate::hash::{Hash, hash_value};
 use crate::ids::{AttributeId, MemberId, NetworkId, OwnerId, ViewId};
-use crate::keys::{Signable, Signed};
+use crate::keys::{PublicKey, Signable, Signed};
 use crate::merkle::{Blake3Hasher, TreeHasher};
-use crate::root::{OwnerRoot, RowCommitment};
+use crate::root::{OwnerRoot, RowCommitment, RowCounters};
 use crate::view::View;
 
 /// The holder of a key that is currently valid.
@@ -37,7 +38,7 @@ pub struct MemberRecord {
 }
 
 /// An owner. The log indexes let the registry answer a retried write with its original entry.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct OwnerRecord {
     /// The latest enrollment.
     pub enrollment: Signed<OwnerEnrollment>,
@@ -61,6 +62,10 @@ pub struct OwnerRecord {
     pub challenges: Challenges,
     /// The views that the owner has withdrawn in answer to challenges since its last reset.
     pub withdrawn_views: Vec<ViewId>,
+    /// How much the owner may retract.
+    pub retraction_limits: RetractionLimits,
+    /// The keys that enrollments have replaced since format version 4, oldest first.
+    pub previous_keys: Vec<PublicKey>,
 }
 
 /// Whether the latest root of an owner still counts.
@@ -88,7 +93,7 @@ pub enum RootState {
 pub struct AnnouncedAttribute {
     /// The attribute.
     pub attribute: AttributeId,
-    /// The `row_count` of the last root without the attribute. Those rows predate it.
+    /// The appended rows of the last root without the attribute. Those rows predate it.
     pub first_row_index: u64,
     /// The log index of the announcement.
     pub entry_index: u64,
@@ -135,6 +140,8 @@ pub struct NextRoot {
     pub base_row_log_root: Hash,
     /// The row commitment to extend.
     pub base_row_commitment: Option<RowCommitment>,
+    /// The counters to continue from.
+    pub base_counters: RowCounters,
 }
 
 impl RootState {
@@ -150,7 +157,8 @@ impl NextRoot {
         Self {
             version: root.version + 1,
             previous_root: root.compute_digest(network),
-            base_row_count: root.row_count,
+            base_row_count: root.count_appended_rows(),
+            base_counters: root.counters,
             base_row_log_root: root.row_log_root,
             base_row_commitment: root.row_commitment.clone(),
         }
@@ -158,7 +166,8 @@ impl NextRoot {
 
     /// Returns the required `base` of the root's row transition.
     pub fn get_transition_base(&self) -> Option<(Hash, u64)> {
-        self.base_row_commitment.as_ref().map(|commitment| (commitment.hash, self.base_row_count))
+        let live_row_count = self.base_row_count - self.base_counters.retracted_count;
+        self.base_row_commitment.as_ref().map(|commitment| (commitment.hash, live_row_count))
     }
 }
 
@@ -177,6 +186,8 @@ impl OwnerRecord {
             suspensions: Vec::new(),
             challenges: Challenges::None,
             withdrawn_views: Vec::new(),
+            retraction_limits: RetractionLimits::default(),
+            previous_keys: Vec::new(),
         }
     }
 
@@ -219,11 +230,17 @@ impl OwnerRecord {
         self.current_root().map_or(0, |root| root.row_count)
     }
 
-    /// Returns the `row_count` of a lost root that has more rows, or else [`Self::row_count`].
+    /// Returns the size of the current root's row log, or 0.
+    pub fn count_appended_rows(&self) -> u64 {
+        self.current_root().map_or(0, OwnerRoot::count_appended_rows)
+    }
+
+    /// Returns the `row_count` of a lost root that has more rows, or else
+    /// [`Self::count_appended_rows`].
     pub fn get_confirmed_row_count(&self) -> u64 {
         match self.root_state {
-            RootState::Incomplete { row_count, .. } => row_count.max(self.row_count()),
-            _ => self.row_count(),
+            RootState::Incomplete { row_count, .. } => row_count.max(self.count_appended_rows()),
+            _ => self.count_appended_rows(),
         }
     }
 
@@ -232,7 +249,7 @@ impl OwnerRecord {
     pub fn get_confirmed_row_log_root(&self) -> Hash {
         match (self.root_state, self.current_root()) {
             (RootState::Incomplete { row_count, row_log_root, .. }, _)
-                if row_count >= self.row_count() =>
+                if row_count >= self.count_appended_rows() =>
             {
                 row_log_root
             }
@@ -240,9 +257,9 @@ impl OwnerRecord {
         }
     }
 
-    /// Like [`Self::count_predating_rows`], but also for an attribute that a lost root may hold.
+    /// Like [`Self::find_first_row`], but also for an attribute that a lost root may hold.
     pub fn find_confirmed_first_row(&self, attribute: AttributeId) -> Option<u64> {
-        self.count_predating_rows(attribute).or_else(|| {
+        self.find_first_row(attribute).or_else(|| {
             let announced = self.attributes.iter().find(|held| held.attribute == attribute)?;
             matches!(self.root_state, RootState::Incomplete { .. })
                 .then_some(announced.first_row_index)
@@ -251,11 +268,18 @@ impl OwnerRecord {
 
     /// Returns whether the current root holds `attribute`.
     pub fn has_attribute(&self, attribute: AttributeId) -> bool {
-        self.count_predating_rows(attribute).is_some()
+        self.find_first_row(attribute).is_some()
     }
 
-    /// Returns how many rows predate `attribute`, or `None` if the current root lacks it.
+    /// Returns an upper bound on the live rows that predate `attribute`, or `None` if the current
+    /// root lacks it.
     pub fn count_predating_rows(&self, attribute: AttributeId) -> Option<u64> {
+        Some(self.find_first_row(attribute)?.min(self.row_count()))
+    }
+
+    /// Returns the index of the first appended row that can have a value in `attribute`, or `None`
+    /// if the current root lacks it.
+    pub fn find_first_row(&self, attribute: AttributeId) -> Option<u64> {
         if attribute.index() < BASE_ATTRIBUTE_COUNT {
             return Some(0);
         }
@@ -269,7 +293,7 @@ impl OwnerRecord {
     /// Returns whether the current root has processed the view `id`, and the owner has not
     /// withdrawn it.
     pub fn has_processed_view(&self, id: ViewId) -> bool {
-        self.current_root().is_some_and(|root| id.0 < root.view_count)
+        self.current_root().is_some_and(|root| id.0 < root.view_count())
             && !self.withdrawn_views.contains(&id)
     }
 
@@ -301,7 +325,8 @@ impl OwnerRecord {
         NextRoot {
             version: self.root.as_ref().map_or(1, |root| root.body.version.saturating_add(1)),
             previous_root: root_digest.unwrap_or(Hash::ZERO),
-            base_row_count: self.row_count(),
+            base_row_count: self.count_appended_rows(),
+            base_counters: self.current_root().map(|root| root.counters).unwrap_or_default(),
             base_row_log_root: self
                 .current_root()
                 .map_or_else(Blake3Hasher::hash_empty, |root| root.row_log_root),
@@ -325,5 +350,44 @@ impl OwnerRecord {
         self.id() == owner
             && self.root.as_ref().is_none_or(|root| root.body.owner == owner)
             && self.root_enrollment.as_ref().is_none_or(|enrollment| enrollment.body.owner == owner)
+    }
+}
+
+impl Serialize for OwnerRecord {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let enrollment = (&self.enrollment, self.enrollment_index);
+        let root = (&self.root, self.root_index, &self.root_enrollment);
+        let extension = (self.retraction_limits.clone(), self.previous_keys.clone());
+        let resets = Flagged(self.reset_count, extension);
+        let audits = (&self.suspensions, &self.challenges, &self.withdrawn_views);
+        (enrollment, root, &self.attributes, resets, self.root_state, audits).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for OwnerRecord {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (
+            (enrollment, enrollment_index),
+            (root, root_index, root_enrollment),
+            attributes,
+            Flagged(reset_count, (retraction_limits, previous_keys)),
+            root_state,
+            (suspensions, challenges, withdrawn_views),
+        ) = Deserialize::deserialize(deserializer)?;
+        Ok(Self {
+            enrollment,
+            enrollment_index,
+            root,
+            root_index,
+            root_enrollment,
+            attributes,
+            reset_count,
+            root_state,
+            suspensions,
+            challenges,
+            withdrawn_views,
+            retraction_limits,
+            previous_keys,
+        })
     }
 }

@@ -396,7 +396,7 @@ impl Publisher {
                 .unwrap_or_else(|| Backfill::empty(&self.context, head.version.root()))
         });
         let has_no_new_view = |(backfill, previous): (&Backfill, &Arc<Version>)| {
-            backfill.trees.is_empty() && backfill.view_count == previous.root().view_count
+            backfill.trees.is_empty() && backfill.view_count == previous.root().view_count()
         };
         if !adds_rows
             && merge.is_none()

@@ -76,12 +76,19 @@ pub fn create_version(
         previous_root: comparison_digest.unwrap_or(next_root.previous_root),
         row_count,
         row_log_root: row_log.root(),
-        view_count,
         attribute_count,
+        counters: Default::default(),
+        retraction_segment_row_counts: [].into(),
         #[cfg(not(feature = "simulation"))]
-        view_slots: views.slot_hashes(),
+        legacy_views: Some(Box::new(vfq_core::root::LegacyViews {
+            view_count,
+            slots: views.slot_hashes(),
+        })),
         #[cfg(feature = "simulation")]
-        view_slots: context.alter_views(&views).as_ref().unwrap_or(&views).slot_hashes(),
+        legacy_views: Some(Box::new(vfq_core::root::LegacyViews {
+            view_count,
+            slots: context.alter_views(&views).as_ref().unwrap_or(&views).slot_hashes(),
+        })),
         row_commitment,
     };
     let key = &context.identity.key;

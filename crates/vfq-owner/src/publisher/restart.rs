@@ -130,7 +130,7 @@ impl Publisher {
 
 /// Returns whether `state` has the views and the attributes of `record`. A disaster can lose them.
 fn is_defined_by(record: &VersionRecord, state: &VerifiedOwnerState) -> bool {
-    record.root().view_count <= state.catalog().view_count()
+    record.root().view_count() <= state.catalog().view_count()
         && record.root().attribute_count as usize <= state.record().attributes.len()
         && record.added_views.iter().all(|(view, _)| {
             let logged = state.catalog().get_view(view.id);

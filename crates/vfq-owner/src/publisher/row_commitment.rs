@@ -148,7 +148,11 @@ pub fn commit_rows(
         layout.segments.iter().map(|segment| segment.row_count as u32).collect();
     Ok((
         RowCommitment { hash: layout.compute_commitment(), segment_row_counts },
-        RowTransition { base: next_root.get_transition_base(), proof: proof.into() },
+        RowTransition {
+            base: next_root.get_transition_base(),
+            base_counters: next_root.base_counters,
+            proof: proof.into(),
+        },
     ))
 }
 

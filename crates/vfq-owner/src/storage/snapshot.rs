@@ -106,7 +106,7 @@ pub fn read_snapshot(
         .map(|(view, bytes)| ViewTree::decode_snapshot(view, &bytes))
         .collect::<Result<Vec<_>, _>>();
     let views = ViewMap::from_iter(trees.map_err(|error| FileError::invalid(&path, error))?);
-    if views.slot_hashes() != root.view_slots {
+    if views.slot_hashes() != root.view_slots() {
         return Err(FileError::invalid(&path, "the trees do not hash to the signed root"));
     }
     Ok(views)

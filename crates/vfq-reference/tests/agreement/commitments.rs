@@ -45,7 +45,8 @@ fn mutated_trees_get_equal_outcomes_and_cells() {
         let scan = bind_view(&row_scan.scan, &view, schema).unwrap();
         let reference = read_tree_proof(&proof, &scan, schema, root.row_count);
         if let Ok((slot_hash, _)) = reference {
-            root.view_slots[usize::from(bound.view.slot)] = Hash(slot_hash);
+            root.legacy_views.as_mut().unwrap().slots[usize::from(bound.view.slot)] =
+                Hash(slot_hash);
         }
         let reference = reference.and_then(|(_, cells)| cells);
         let mut verifier = ScanVerifier::new(&bound.view, &bound.scan).unwrap();

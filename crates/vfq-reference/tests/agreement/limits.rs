@@ -62,7 +62,14 @@ fn both_verifiers_reject_a_tree_proof_from_the_same_word_count() {
         let (views, mut proof) = (ViewMap::from_iter([tree]), Vec::new());
         views.prove(&scan, &mut proof).unwrap();
         let (row_count, view_slots) = (LEAF_COUNT as u64, views.slot_hashes());
-        let root = OwnerRoot { row_count, view_slots, ..root.clone() };
+        let root = OwnerRoot {
+            row_count,
+            legacy_views: Some(Box::new(vfq_core::root::LegacyViews {
+                view_count: root.view_count(),
+                slots: view_slots,
+            })),
+            ..root.clone()
+        };
         let input = ProofInput { root: &root, partition: 0, proof: &proof };
         let fast = ScanVerifier::new(&view, &scan).unwrap().verify_batch(&[input]).remove(0);
         assert_eq!(fast, expected, "word_count {word_count}");

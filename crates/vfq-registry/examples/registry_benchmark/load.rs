@@ -164,9 +164,13 @@ impl Owner {
             previous_root,
             row_count,
             row_log_root: compute_root(&UniformTree, row_count).expect("the tree has every node"),
-            view_count: 0,
+            counters: Default::default(),
+            retraction_segment_row_counts: [].into(),
             attribute_count: 0,
-            view_slots: std::array::from_fn(|_| Hash(rand::random())),
+            legacy_views: Some(Box::new(vfq_core::root::LegacyViews {
+                view_count: 0,
+                slots: [Hash::ZERO; _],
+            })),
         };
         self.next_root = NextRoot::follow_root(&root, self.network);
         Write::sign_root(root, proof.expect("the tree has every node"), self.network, &self.key)

@@ -50,7 +50,7 @@ fn build_unproved_root(state: &Replica) -> Write {
     let (mut root, _) = registry.build_root(OWNER, 1, [Hash::ZERO; _]);
     let next = state.get_owner(OWNER).unwrap().get_next_root(state.network());
     (root.version, root.previous_root) = (next.version, next.previous_root);
-    root.view_count = state.catalog().view_count();
+    root.legacy_views.as_mut().unwrap().view_count = state.catalog().view_count();
     registry.sign_usable_root(root, Vec::new(), &derive_key("owner", 0))
 }
 

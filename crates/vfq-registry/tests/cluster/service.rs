@@ -41,7 +41,7 @@ async fn repeats_the_receipt_of_a_retry_and_rejects_invalid_writes() {
     let client = cluster.connect_client("coordinator");
     let [first, mut forged, third] = [0; 3].map(|owner| cluster.build_root_update(owner));
     let Write::UpdateRoot(update) = &mut forged else { unreachable!() };
-    update.root.body.view_slots[0] = Hash([1; 32]);
+    update.root.body.row_log_root = Hash([1; 32]);
 
     let receipt = submit_write(&client, &first).await.unwrap();
     let (retry, forged, third) = tokio::join!(

@@ -15,7 +15,7 @@ fn sign_answer(registry: &TestRegistry, proof: Option<Vec<u8>>) -> Write {
 /// Returns a registry in which `OWNER` has a pending challenge.
 fn start_challenge() -> TestRegistry {
     let limits = Limits { challenge_timeout_ms: 5_000, ..Limits::default() };
-    let genesis = Genesis { format_version: FormatVersion::V1, limits, ..build_genesis(2) };
+    let genesis = Genesis { limits, ..build_versioned_genesis(2, FormatVersion::V1) };
     let mut registry = TestRegistry::from_genesis(genesis);
     assert_rejected!(
         registry,

@@ -5,6 +5,7 @@ mod enrollments;
 mod known_issues;
 mod replay;
 mod restorations;
+mod retractions;
 mod roots;
 mod rounds;
 mod upgrade;
@@ -25,7 +26,7 @@ use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, ViewDefinition};
 
 use super::*;
-use crate::testing::{TestRegistry, build_genesis, derive_key};
+use crate::testing::{TestRegistry, build_genesis, build_versioned_genesis, derive_key};
 
 const OWNER: OwnerId = OwnerId(0);
 const SLOTS: [Hash; VIEW_SLOT_COUNT] = [Hash::ZERO; VIEW_SLOT_COUNT];
@@ -47,7 +48,7 @@ use assert_rejected;
 
 impl TestRegistry {
     fn with_limits(format_version: FormatVersion, limits: Limits) -> Self {
-        Self::from_genesis(Genesis { format_version, limits, ..build_genesis(2) })
+        Self::from_genesis(Genesis { limits, ..build_versioned_genesis(2, format_version) })
     }
 
     fn get_record(&self) -> &OwnerRecord {

@@ -55,12 +55,12 @@ fn rejects_roots_that_do_not_extend_logged_one() {
     );
     assert_rejected!(
         registry,
-        registry.sign_root(9, &key, |root| root.view_count += 1),
+        registry.sign_root(9, &key, |root| root.legacy_views.as_mut().unwrap().view_count += 1),
         Rejection::LimitExceeded { .. }
     );
     assert_rejected!(
         registry,
-        registry.sign_root(9, &key, |root| root.view_count -= 1),
+        registry.sign_root(9, &key, |root| root.legacy_views.as_mut().unwrap().view_count -= 1),
         Rejection::Malformed(_)
     );
     assert_rejected!(

@@ -219,7 +219,7 @@ fn accepts_only_one_of_two_trees_committed_for_a_view() {
     let view = build_amount_view();
     let scan = build_full_scan(&view);
     let owners = [1, 2].map(|key| commit_owner(&view, &[10], &build_leaf(&[&[key]], &[0], &[0])));
-    let hashes = owners.each_ref().map(|owner| owner.root.view_slots[0]);
+    let hashes = owners.each_ref().map(|owner| owner.root.view_slots()[0]);
     for boundary in [0, 4, 5, 6, 1 << 32, (1 << 62) - 1] {
         let mut writer = BitWriter::default();
         MapRecord::write_branch(&mut writer, boundary);

@@ -57,9 +57,13 @@ pub fn build_root(row_count: u64, view_slots: [Hash; VIEW_SLOT_COUNT]) -> OwnerR
         previous_root: Hash::ZERO,
         row_count,
         row_log_root: Hash::ZERO,
-        view_count: u32::MAX,
+        counters: Default::default(),
+        retraction_segment_row_counts: [].into(),
         attribute_count: 0,
-        view_slots,
+        legacy_views: Some(Box::new(vfq_core::root::LegacyViews {
+            view_count: u32::MAX,
+            slots: view_slots,
+        })),
     }
 }
 

@@ -72,7 +72,7 @@ fn rejects_proof_of_another_owner_version_or_view() {
         next_version.append_rows(case.generator.generate_rows(1));
         let slot = usize::from(case.views[0].slot);
         for other in [other_owner, next_version] {
-            let has_same_slot = other.root.view_slots[slot] == case.owner.root.view_slots[slot];
+            let has_same_slot = other.root.view_slots()[slot] == case.owner.root.view_slots()[slot];
             assert_eq!(case.accepts_proof(&other.prove_scan(&case.scan)), has_same_slot);
         }
         for view in &case.views[1..] {

@@ -55,7 +55,7 @@ fn small_tree_matches_the_specification() {
     let totals = 5_u64.to_le_bytes();
     let leaf_hash = hash_node(&[&[0], &totals, &leaf_record]);
     let view_hash = hash_node(&[&[2], &view.digest.0, &leaf_hash, &totals, &view_record]);
-    assert_eq!(owner.root.view_slots[0].0, view_hash);
+    assert_eq!(owner.root.view_slots()[0].0, view_hash);
 }
 
 /// An owner reproduces its signed roots by replaying appends. So although verifiers accept any
@@ -82,5 +82,5 @@ fn hash_grown_tree(day_count: i64) -> String {
     let attributes = [DIAGNOSIS_CODE, SERVICE_DATE, AGE, DISPENSE_AMOUNT];
     let mut owner = TestOwner::new(&views, build_rows(attributes, &rows[..10_000]));
     rows[10_000..].chunks(50).for_each(|rows| owner.append_rows(build_rows(attributes, rows)));
-    owner.root.view_slots[0].to_string()
+    owner.root.view_slots()[0].to_string()
 }

@@ -140,7 +140,7 @@ impl ScanVerifier {
     }
 
     pub(crate) fn select_commitment(&self, root: &OwnerRoot) -> ViewCommitment {
-        ViewCommitment { row_count: root.row_count, slot_hash: root.view_slots[self.slot] }
+        ViewCommitment { row_count: root.row_count, slot_hash: root.view_slots()[self.slot] }
     }
 
     /// Like [`Self::verify_batch`], for a commitment, a partition and a proof of each owner.

@@ -1,0 +1,161 @@
+use vfq_core::root::LegacyViews;
+
+use super::*;
+
+const PERIOD_MS: u64 = 600_000;
+const DAY_MS: u64 = 86_400_000;
+
+impl TestRegistry {
+    fn with_rows(row_count: u64) -> Self {
+        let mut registry = Self::new(1);
+        registry.publish_root(OWNER, row_count, SLOTS).unwrap();
+        registry
+    }
+
+    fn sign_change(&self, appended_count: u64, retracted_count: u64) -> Write {
+        let row_count = self.get_record().row_count() + appended_count;
+        self.sign_root(row_count, &derive_key("owner", 0), |root| {
+            root.row_count -= retracted_count;
+            root.counters.retracted_count += retracted_count;
+        })
+    }
+
+    fn count_retractable_rows(&self) -> u64 {
+        self.get_record().count_retractable_rows(self.state().catalog())
+    }
+}
+
+#[test]
+fn quota_is_a_twentieth_of_the_rows_and_refills_by_time_and_appends() {
+    assert_eq!(TestRegistry::with_rows(100).count_retractable_rows(), 10_000);
+    let mut registry = TestRegistry::with_rows(1_000_000);
+    assert_rejected!(
+        registry,
+        registry.sign_change(0, 50_001),
+        Rejection::RetractionQuotaExceeded { row_count: 50_001, available_count: 50_000, .. }
+    );
+    registry.submit_with_retry(registry.sign_change(50_000, 50_000));
+    assert_eq!(registry.count_retractable_rows(), 5_000);
+    registry.jump_clock(15 * DAY_MS);
+    assert_eq!(registry.count_retractable_rows(), 30_000);
+    registry.jump_clock(365 * DAY_MS);
+    assert_eq!(registry.count_retractable_rows(), 50_000);
+}
+
+#[test]
+fn only_the_steward_overrides_the_quota() {
+    let mut registry = TestRegistry::with_rows(100_000);
+    let set_quota = |row_count| Action::SetRetractionQuota { owner: OWNER, row_count };
+    let write = registry.sign_action("analyst", set_quota(Some(60_000)));
+    assert_rejected!(registry, write, Rejection::Unauthorized(_));
+    registry.submit(&registry.sign_action("steward", set_quota(Some(60_000)))).unwrap();
+    registry.submit(&registry.sign_change(0, 60_000)).unwrap();
+    assert_eq!(registry.count_retractable_rows(), 0);
+    registry.submit(&registry.sign_action("steward", set_quota(None))).unwrap();
+    assert_eq!(registry.count_retractable_rows(), 10_000);
+}
+
+#[test]
+fn admits_a_burst_of_retracting_roots_and_then_one_in_each_period() {
+    let mut registry = TestRegistry::with_rows(1_000);
+    for _ in 0..RETRACTION_BURST_COUNT {
+        registry.submit(&registry.sign_change(0, 1)).unwrap();
+    }
+    for _ in 0..2 {
+        assert_rejected!(
+            registry,
+            registry.sign_change(0, 1),
+            Rejection::RetractionTooEarly { .. }
+        );
+        registry.submit(&registry.sign_change(5, 0)).unwrap();
+        registry.jump_clock(PERIOD_MS);
+        registry.submit(&registry.sign_change(0, 1)).unwrap();
+    }
+}
+
+#[test]
+fn counts_the_retractions_of_the_last_day() {
+    let mut registry = TestRegistry::with_rows(1_000);
+    let counts = [3, 4, 0, 0].map(|retracted_count| {
+        registry.jump_clock(DAY_MS * 2 / 3);
+        registry.submit(&registry.sign_change(0, retracted_count)).unwrap();
+        let clock_ms = registry.state().catalog().clock_ms();
+        registry.get_record().retraction_limits.count_recent_retractions(clock_ms)
+    });
+    assert_eq!(counts, [3, 7, 4, 0]);
+}
+
+#[test]
+fn rejects_counters_that_fall_or_leave_the_logged_ones() {
+    let (mut registry, key) = (TestRegistry::with_rows(1_000), derive_key("owner", 0));
+    registry.submit(&registry.sign_change(0, 10)).unwrap();
+    registry.submit(&registry.sign_root(990, &key, |root| root.counters.purged_count = 5)).unwrap();
+    let mut wrong_base = registry.sign_change(1, 0);
+    let Write::UpdateRoot(update) = &mut wrong_base else { unreachable!() };
+    update.row_transition.base_counters.page_count += 1;
+    for write in [
+        wrong_base,
+        registry.sign_root(990, &key, |root| root.counters.purged_count = 4),
+        registry.sign_root(990, &key, |root| root.counters.purged_count = 11),
+        registry.sign_root(990, &key, |root| {
+            (root.row_count, root.counters.retracted_count) = (991, 9);
+        }),
+        registry.sign_root(990, &key, |root| {
+            (root.row_count, root.counters) = (1_000, Default::default());
+            root.legacy_views = Some(Box::new(LegacyViews { view_count: 0, slots: SLOTS }));
+        }),
+    ] {
+        assert_rejected!(registry, write, Rejection::Malformed(_));
+    }
+}
+
+#[test]
+fn root_after_a_reset_keeps_its_row_indexes_without_using_the_quota() {
+    let mut registry = TestRegistry::with_rows(100_000);
+    registry.submit(&registry.sign_action("steward", Action::ResetOwner(OWNER))).unwrap();
+    registry.submit(&registry.sign_change(100_000, 50_000)).unwrap();
+    assert_eq!(registry.count_retractable_rows(), 10_000);
+}
+
+#[test]
+fn retractions_replay_and_only_they_resend_the_record() {
+    let limits = Limits { period_ms: 1, ..Limits::default() };
+    let mut registry = TestRegistry::with_limits(FormatVersion::V4, limits);
+    registry.publish_root(OWNER, 1_000, SLOTS).unwrap();
+    let mut synced = RegistryState::apply_delta(None, &registry.state().delta_since(0)).unwrap();
+    for retracted_count in (0..20).map(|step| step % 2) {
+        let mut replayed = Replica::from(synced.clone());
+        registry.submit(&registry.sign_change(10, retracted_count)).unwrap();
+        for leaf in &registry.leaves()[synced.tree_size() as usize..] {
+            replayed.replay_leaf(leaf).unwrap();
+        }
+        let delta: StateDelta =
+            decode(&encode(&registry.state().delta_since(synced.tree_size()))).unwrap();
+        let RecordsDelta::Full { owners, .. } = &delta.records else { unreachable!() };
+        assert_eq!(owners.len() as u64, retracted_count);
+        synced = RegistryState::apply_delta(Some(&synced), &delta).unwrap();
+        assert_eq!(synced.root(), registry.state().root());
+    }
+    assert_eq!(decode::<Limits>(&encode(&limits)), Ok(limits));
+}
+
+#[test]
+fn upgrade_removes_views_and_admits_a_root_that_was_signed_before_it() {
+    let (mut registry, key) =
+        (TestRegistry::with_format_version(1, FormatVersion::V3), derive_key("owner", 0));
+    registry.announce_attribute(OWNER, build_attribute("weight", 500)).unwrap();
+    registry.publish_root(OWNER, 10, SLOTS).unwrap();
+    let earlier = registry.sign_change(1, 0);
+    let later = registry.sign_root(12, &key, |root| {
+        (root.legacy_views, root.row_commitment) =
+            (None, registry.get_record().current_root().unwrap().row_commitment.clone());
+    });
+    assert_rejected!(registry, later, Rejection::Malformed(_));
+    assert!(!registry.state().catalog().views().is_empty());
+    registry.submit(&registry.sign_action("steward", Action::Upgrade(FormatVersion::V4))).unwrap();
+    registry.submit(&earlier).unwrap();
+    registry.announce_attribute(OWNER, build_attribute("height", 300)).unwrap();
+    assert!(registry.state().catalog().views().is_empty());
+    registry.submit(&registry.sign_change(0, 1)).unwrap();
+    assert_eq!(registry.get_record().row_count(), 10);
+}
