@@ -32,7 +32,7 @@ fn rejects_invalid_genesis() {
         |genesis| genesis.views[0].slot = ON_DEMAND_SLOTS.start,
     ];
     for (index, edit) in edits.into_iter().enumerate() {
-        let mut genesis = build_genesis(2);
+        let mut genesis = build_versioned_genesis(2, FormatVersion::V3);
         edit(&mut genesis);
         assert!(
             Replica::from_genesis(&genesis.sign(&derive_key("steward", 0))).is_err(),

@@ -19,7 +19,8 @@ fn admits_one_root_per_version() {
 
 #[test]
 fn rejects_roots_that_do_not_extend_logged_one() {
-    let (mut registry, key) = (TestRegistry::new(2), derive_key("owner", 0));
+    let (mut registry, key) =
+        (TestRegistry::with_format_version(2, FormatVersion::V3), derive_key("owner", 0));
     registry.submit(&registry.sign_owner_change(|body| body.max_rows = 100)).unwrap();
     registry.publish_root(OWNER, 5, SLOTS).unwrap();
     let other_hash = Hash([1; 32]);
@@ -100,7 +101,8 @@ fn reset_restarts_row_log_and_keeps_versions_rising() {
 
 #[test]
 fn announcement_creates_views_that_count_from_next_root() {
-    let (mut registry, key) = (TestRegistry::new(2), derive_key("owner", 0));
+    let (mut registry, key) =
+        (TestRegistry::with_format_version(2, FormatVersion::V3), derive_key("owner", 0));
     registry.publish_root(OWNER, 5, SLOTS).unwrap();
     let network = registry.state().network();
     registry.submit_with_retry(Write::sign_announcement(

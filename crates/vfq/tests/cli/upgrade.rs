@@ -113,7 +113,7 @@ fn released_network_opens_whole_and_keeps_one_history_through_the_upgrade() {
     let root = audit_clinic(&cluster);
     assert_eq!((&root["row_count"], &root["row_commitment"]), (&json!(4), &Value::Null));
 
-    for expected in ["from format version 1 to 3", "already has format version 3"] {
+    for expected in ["from format version 1 to 4", "already has format version 4"] {
         let output = cluster.run_command("steward upgrade --config DIR/steward.toml");
         assert!(output.assert_success().stdout.contains(expected), "{output:?}");
     }
@@ -146,22 +146,24 @@ fn released_network_opens_whole_and_keeps_one_history_through_the_upgrade() {
 
 #[test]
 fn network_of_format_2_opens_whole_and_keeps_one_history() {
-    assert_network_opens_whole("network-v2", 14_001, 55_526, "owner-3-version-2.fraud");
+    assert_network_opens_whole("network-v2", 14_001, 55_526, Some("owner-3-version-2.fraud"));
 }
 
 #[test]
 fn network_of_format_3_opens_whole_and_keeps_one_history() {
-    assert_network_opens_whole("network-v3", 14_701, 56_107, "owner-3-version-2.fraud");
+    assert_network_opens_whole("network-v3", 14_701, 56_107, Some("owner-3-version-2.fraud"));
+    assert_network_opens_whole("network-abfe360", 10_801, 56_761, None);
 }
 
 fn assert_network_opens_whole(
     fixture: &str,
     first_port: u16,
     min_row_count: u64,
-    fraud_file: &str,
+    fraud_file: Option<&str>,
 ) {
     let mut ports = PortAllocator::default();
     let cluster = start_released_network(fixture, first_port, &mut ports);
+    cluster.run_command("steward upgrade --config DIR/steward.toml").assert_success();
     let output = cluster.run_query(
         &["--min-coverage", "0.7", "--save", &cluster.get_path("new.vfq")],
         "SELECT COUNT(*) FROM records",
@@ -189,9 +191,10 @@ fn assert_network_opens_whole(
         cluster.query_rows(&CLINIC_SQL.replace("owner_id = 2", "owner_id = 4")),
         json!([["E11.9", 1, null], ["I10", 2, null], [null, 3, "133.5"]])
     );
-    cluster
-        .run_command(&format!("evidence --trust DIR/trust.toml DIR/data/auditor/{fraud_file}"))
-        .assert_success();
+    if let Some(name) = fraud_file {
+        let command = format!("evidence --trust DIR/trust.toml DIR/data/auditor/{name}");
+        cluster.run_command(&command).assert_success();
+    }
     assert_one_history(&cluster, &["answers/round", "answers/last", "new"]);
 }
 
@@ -203,6 +206,7 @@ fn answers_of_format_2_keep_their_values() {
 #[test]
 fn answers_of_format_3_keep_their_values() {
     assert_answers_keep_their_values("network-v3", 8);
+    assert_answers_keep_their_values("network-abfe360", 8);
 }
 
 fn assert_answers_keep_their_values(fixture: &str, answer_count: usize) {
