@@ -146,6 +146,10 @@ impl Report {
         Ok(self.get_table()?.masked_cells().to_vec())
     }
 
+    fn list_claimed_rows(&self) -> PyResult<Vec<usize>> {
+        Ok(self.get_table()?.claimed_rows.iter().map(|row| row.index).collect())
+    }
+
     fn list_included<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyList>> {
         convert_rows(python, &self.0.included.to_listing().rows)
     }

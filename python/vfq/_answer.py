@@ -51,6 +51,14 @@ class Answer(Report):
         """The row index and the column index of each cell that `min_cell_count` masks."""
         return self._report.list_masked_cells()
 
+    @cached_property
+    def claimed_rows(self) -> list[int]:
+        """With `GROUP BY owner_id`, the index of each row that is only its owner's own claim.
+
+        That owner has no row proof, and `max_unproved_share` bounds only totals over owners.
+        """
+        return self._report.list_claimed_rows()
+
     def to_scalar(self) -> Any:
         """Returns the only value of a result with one row and one column."""
         shape = (len(self.rows), len(self.columns))
@@ -74,6 +82,8 @@ class Answer(Report):
             "coverage": asdict(self.coverage),
             "excluded_owner_ids": [owner.owner_id for owner in self.excluded],
         }
+        if self.claimed_rows:
+            frame.attrs["claimed_rows"] = self.claimed_rows
         return frame
 
     def to_csv(self, path: FilePath) -> None:

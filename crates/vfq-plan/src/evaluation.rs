@@ -5,9 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::result_group::{ResultGroup, TermError, Totals};
 use super::{BoundPlan, BoundRowScan, Plan, Quantity, Source};
-use crate::query::{Formula, HavingColumn, Query, QueryColumn, SortKey, Term};
+use crate::query::{
+    Formula, HavingColumn, OwnerColumn, Query, QueryColumn, Scalar, ScalarFunction, SortKey, Term,
+};
 use crate::table::{Cell, ResultRow, ResultTable};
 use vfq_core::aggregate::{Aggregate, MeasureTotal};
+use vfq_core::ids::OwnerId;
+use vfq_core::level::Level;
 use vfq_core::row_scan::RowScan;
 use vfq_core::scan::{GroupKey, GroupTotals};
 use vfq_core::value::Value;
@@ -20,6 +24,8 @@ pub struct Evaluation {
     /// For each scan and each of its groups in key order, the deciding cell that the group adds
     /// to, if any. That is a returned row, or a dropped one that false contributions may have kept
     /// from being returned or skipped. Without a result, it is a row that causes the error.
+    /// Without `LIMIT` and `OFFSET`, the returned rows that differ only in `owner_id` are one cell,
+    /// and so are the dropped ones.
     pub cell_indexes: Vec<Vec<Option<usize>>>,
     /// The same, where a cell is the records that have a deciding minimum or maximum. A scan
     /// that is no histogram has no entries.
@@ -82,13 +88,21 @@ impl BoundPlan {
             }
         };
         let selecting_formulas = self.list_selecting_formulas();
-        let deciding = (deciding.whole.into_iter().map(|group| (group, &query.formulas)))
-            .chain(deciding.dropped.into_iter().map(|group| (group, &selecting_formulas)));
-        let mut cells = BTreeMap::new();
+        let deciding = (deciding.whole.into_iter().map(|group| (group, false)))
+            .chain(deciding.dropped.into_iter().map(|group| (group, true)));
+        // With `LIMIT` or `OFFSET`, a false row displaces the rows of other owners.
+        let owner_key_index =
+            self.find_owner_key().filter(|_| query.limit.is_none() && query.offset == 0);
+        let (mut cells, mut owner_totals) = (BTreeMap::new(), BTreeMap::new());
         let mut extremes = BTreeMap::new();
-        for (group, formulas) in deciding {
+        for (group, is_dropped) in deciding {
             let next_index = cells.len();
-            let index = *cells.entry(group.keys).or_insert(next_index);
+            let index = *cells.entry(group.keys).or_insert_with(|| {
+                let Some(key_index) = owner_key_index else { return next_index };
+                let other_keys = (&group.keys[..key_index], &group.keys[key_index + 1..]);
+                *owner_totals.entry((other_keys, is_dropped)).or_insert(next_index)
+            });
+            let formulas = if is_dropped { &selecting_formulas } else { &query.formulas };
             for (source, key, is_maximum) in
                 formulas.iter().filter_map(|formula| group.find_extreme(formula))
             {
@@ -121,6 +135,13 @@ impl BoundPlan {
         }
     }
 
+    /// Returns the index of the `GROUP BY` expression that is `owner_id` itself.
+    fn find_owner_key(&self) -> Option<usize> {
+        let column = QueryColumn::Owner(OwnerColumn::Id);
+        let owner_id = Scalar { column, function: ScalarFunction::Truncate(Level::Exact) };
+        self.query.groups.iter().position(|group| group.as_scalar() == Some(owner_id))
+    }
+
     /// Applies `HAVING`, `ORDER BY`, `OFFSET` and `LIMIT` to `groups`.
     fn select_rows<'a>(
         &self,
@@ -144,13 +165,16 @@ impl BoundPlan {
         let returned = kept.iter().skip(offset).take(limit).map(|&(_, group)| group);
 
         let terms = query.outputs.iter().map(|output| output.term);
+        let owner_key_index = self.find_owner_key();
         let rows = self.evaluate_groups(returned.clone(), |group| {
+            let owner_id = owner_key_index.and_then(|index| group.keys[index].as_integer());
             Ok(Some(ResultRow {
                 cells: terms
                     .clone()
                     .map(|term| group.evaluate_term(term))
                     .collect::<Result<_, _>>()?,
                 record_counts: group.count_records(terms.clone()),
+                owner: owner_id.map(|id| OwnerId(id as u32)),
             }))
         })?;
         let last_row = kept.get(offset.saturating_add(limit).saturating_sub(1));

@@ -8,6 +8,7 @@ use compact_str::{CompactString, ToCompactString};
 use serde::{Serialize, Serializer};
 
 use crate::query::Term;
+use vfq_core::ids::OwnerId;
 use vfq_core::schema::ValueType;
 use vfq_core::value::{Value, decode_date, encode_date, format_decimal};
 
@@ -42,6 +43,9 @@ pub struct ResultRow {
     /// records that remain of its differences.
     #[serde(skip)]
     pub record_counts: Vec<u64>,
+    /// The only owner that contributes to the row, if the statement groups by `owner_id`.
+    #[serde(skip)]
+    pub owner: Option<OwnerId>,
 }
 
 /// The type of a result column.

@@ -9,10 +9,15 @@ import { formatCell, formatCount, isNumeric } from "./format.js";
 const INITIAL_ROW_COUNT = 200;
 
 /**
- * @param {Table} table
+ * @param {Table & {claimed_rows?: number[]}} table
  * @param {string} label
  */
-export function createTable({ columns, rows, row_count }, label) {
+export function createTable({ columns, rows, row_count, claimed_rows = [] }, label) {
+  if (claimed_rows.length > 0) {
+    const claimedIndexes = new Set(claimed_rows);
+    columns = [...columns, { name: "assurance", type: "text", is_key: false }];
+    rows = rows.map((row, index) => [...row, claimedIndexes.has(index) ? "own claim" : "proved"]);
+  }
   const headings = columns.map((column) =>
     createElement("th", { scope: "col", class: getCellClass(column) }, column.name),
   );

@@ -18,7 +18,7 @@ use vfq_verify::answer::{AnswerSummary, StatementSummary};
 pub use self::excerpt::format_with_excerpt;
 pub use self::grid::{Field, Grid, escape_for_spreadsheet, escape_for_terminal};
 pub use self::listing::{Listing, list_attributes, list_owners};
-pub use self::table::{Masking, ReportTable};
+pub use self::table::{CLAIM_LABEL, ClaimedRow, Masking, ReportTable};
 
 /// One statement's answer or refusal. `docs/querying.md` describes the fields.
 #[derive(Debug, Clone, Serialize)]
@@ -126,7 +126,7 @@ pub fn build_reports(answer: &Answer, min_cell_count: Option<u64>) -> Vec<Report
     for (report, table) in reports.iter_mut().zip(answer.tables()) {
         report.saved_by =
             answer.is_saved().then(|| author.map(|record| record.enrollment.body.name.clone()));
-        report.table = Some(ReportTable::new(table, min_cell_count));
+        report.table = Some(ReportTable::new(table, &report.included.proved, min_cell_count));
     }
     reports
 }

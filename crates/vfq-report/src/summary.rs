@@ -1,12 +1,13 @@
 //! Describes an answer's checkpoint, coverage and exclusions in words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::{once, repeat};
 
 use chrono::DateTime;
 use vfq_client::{Assurance, Basis, Coverage, CoverageScope, MAX_CHECKPOINT_AGE, PROVE_NONE};
 use vfq_verify::answer::MAX_UNPROVED_RECORDS;
 
-use crate::{Report, escape_for_terminal};
+use crate::{CLAIM_LABEL, Report, escape_for_terminal};
 
 impl Report {
     /// Returns the summary as aligned lines that are safe to print to a terminal.
@@ -58,8 +59,8 @@ impl Report {
                 if self.basis == Basis::Standing { "standing views" } else { "on-demand results" };
             let (size_kb, time_ms) = (stats.answer_bytes as f64 / 1e3, stats.verify_ms);
             lines.push(("Basis", format!("{source}; {size_kb:.1} kB checked in {time_ms:.1} ms")));
-            let labels = [self.get_assurance_label(), ""];
-            lines.extend(labels.into_iter().zip(self.describe_assurance()));
+            let labels = once(self.get_assurance_label()).chain(repeat(""));
+            lines.extend(labels.zip(self.describe_assurance()));
         }
         lines
     }
@@ -81,7 +82,10 @@ impl Report {
             ];
         }
         let percentage = (self.max_unproved_share * 1e8).round() / 1e6;
-        vec![
+        let claimed_rows = self.table.iter().flat_map(|table| &table.claimed_rows);
+        let claimants = Vec::from_iter(BTreeSet::from_iter(claimed_rows.map(|row| row.owner.0)));
+        let subject = if claimants.is_empty() { "a value" } else { "a total over owners" };
+        let mut lines = vec![
             format!(
                 "{proved_count} of {owner_count} owners have proved their contribution against their rows"
             ),
@@ -90,10 +94,16 @@ impl Report {
             } else {
                 format!(
                     "any other could under-report, or add up to {percentage}% or \
-                     {MAX_UNPROVED_RECORDS} records to a value"
+                     {MAX_UNPROVED_RECORDS} records to {subject}"
                 )
             },
-        ]
+        ];
+        if !claimants.is_empty() {
+            let ids = format_ids(&claimants);
+            lines
+                .push(format!("each row of these owners is only its owner's {CLAIM_LABEL}: {ids}"));
+        }
+        lines
     }
 
     fn describe_freshness(&self) -> String {

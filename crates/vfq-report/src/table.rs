@@ -1,11 +1,14 @@
 //! A statement's result as an analyst sees it: masked, and as text.
 
 use serde::{Serialize, Serializer};
+use vfq_core::ids::OwnerId;
 use vfq_plan::query::Term;
 use vfq_plan::table::{Cell, ResultColumn, ResultTable};
 
 use crate::{Field, Grid};
 
+/// The text beside a [`ClaimedRow`].
+pub const CLAIM_LABEL: &str = "own claim";
 /// The width of the longest histogram bar, in characters.
 const BAR_WIDTH: f64 = 30.0;
 /// Blocks of 0 to 7 eighths of a character.
@@ -22,6 +25,21 @@ pub struct ReportTable {
     /// The masked cells, if masking was requested.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub masking: Option<Masking>,
+    /// With `GROUP BY owner_id`, the rows whose owners have no row proof. No bound applies to such
+    /// a row. They serialize as their indexes.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub claimed_rows: Vec<ClaimedRow>,
+}
+
+/// A row that is only its owner's own claim.
+#[derive(Debug, Clone, Copy, Serialize)]
+#[serde(transparent)]
+pub struct ClaimedRow {
+    /// The index into [`ReportTable::rows`].
+    pub index: usize,
+    /// The only owner that contributes to the row.
+    #[serde(skip)]
+    pub owner: OwnerId,
 }
 
 /// The cells that were replaced by NULL because they summarize too few records.
@@ -34,13 +52,22 @@ pub struct Masking {
 }
 
 impl ReportTable {
-    pub(super) fn new(table: &ResultTable, min_cell_count: Option<u64>) -> Self {
+    /// `proved` has the owners with a row proof, ascending.
+    pub(super) fn new(
+        table: &ResultTable,
+        proved: &[OwnerId],
+        min_cell_count: Option<u64>,
+    ) -> Self {
         let mut rows: Vec<_> = table.rows.iter().map(|row| row.cells.clone()).collect();
         let masking = min_cell_count.map(|count| find_small_cells(table, count));
         for &(row, column) in masking.iter().flat_map(|masking| &masking.cells) {
             rows[row][column] = Cell::Null;
         }
-        Self { columns: table.columns.clone(), rows, masking }
+        let claimed_rows = table.rows.iter().enumerate().filter_map(|(index, row)| {
+            let owner = row.owner.filter(|owner| proved.binary_search(owner).is_err())?;
+            Some(ClaimedRow { index, owner })
+        });
+        Self { columns: table.columns.clone(), rows, masking, claimed_rows: claimed_rows.collect() }
     }
 
     /// Returns the row index and the column index of each masked cell.
@@ -55,8 +82,16 @@ impl ReportTable {
     }
 
     /// Returns the rows as an aligned table with histogram bars, in which a masked cell is `*`.
+    /// Each of `claimed_rows` has [`CLAIM_LABEL`].
     pub fn format_table(&self) -> String {
         let mut grid = self.build_grid("*");
+        if !self.claimed_rows.is_empty() {
+            grid.column_names.push(String::new());
+            grid.rows.iter_mut().for_each(|row| row.push(Field::Text(String::new())));
+            for claimed in &self.claimed_rows {
+                grid.rows[claimed.index][self.columns.len()] = Field::Text(CLAIM_LABEL.into());
+            }
+        }
         if let Some(bars) = self.draw_bars() {
             grid.column_names.push(String::new());
             grid.rows.iter_mut().zip(bars).for_each(|(row, bar)| row.push(Field::Text(bar)));

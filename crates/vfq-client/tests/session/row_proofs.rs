@@ -100,17 +100,49 @@ async fn applies_the_rule_to_returned_cells_and_to_the_total() {
 }
 
 #[tokio::test]
-async fn proves_every_large_cell_of_a_statement_grouped_by_owner() {
-    for (code, count, clauses) in [
-        ("E11.9", 10, "WHERE diagnosis_code = 'E11.9' GROUP BY owner_id"),
-        ("A00.0", 40, "GROUP BY owner_id, diagnosis_code"),
+async fn table_by_owner_bounds_totals_over_owners_and_with_a_limit_each_row() {
+    let by_owner = "WHERE diagnosis_code = 'E11.9' GROUP BY owner_id";
+    for (code, count, clauses, expected_proof_count) in [
+        ("E11.9", 13, by_owner, 0),
+        ("E11.9", 15, by_owner, 1),
+        ("A00.0", 40, "GROUP BY owner_id, diagnosis_code", 1),
+        // The total of the returned rows is that of the liar alone.
+        ("E11.9", 10, &format!("{by_owner} HAVING COUNT(*) > 105"), 1),
+        ("E11.9", 10, &format!("{by_owner} LIMIT 99"), OWNER_COUNT as usize),
+        ("E11.9", 10, &format!("{by_owner} ORDER BY 1 OFFSET 1"), OWNER_COUNT as usize),
     ] {
         let network = start_with_false_value(DIAGNOSIS_CODE, code.into(), count);
         let sql = format!("SELECT COUNT(*) FROM records {clauses}");
         let answer = network.connect().await.query(&sql, &require_share(SHARE)).await.unwrap();
-        assert_eq!(list_exclusions(&answer), ["7 cross_check_failed"], "{sql}");
-        assert!(answer.is_proved(), "{sql}");
+        let is_rejected = list_exclusions(&answer) == ["7 cross_check_failed"];
+        assert_eq!(is_rejected, expected_proof_count > 0, "{sql}");
+        assert_eq!(answer.stats.row_proof_count, expected_proof_count, "{sql}");
     }
+}
+
+#[tokio::test]
+async fn marks_each_unproved_row_of_a_table_by_owner_and_prints_no_bound_for_it() {
+    let network = MockNetwork::start();
+    let get_row_count = |owner| if owner == 2 { 2 * ROW_COUNT } else { ROW_COUNT };
+    (0..OWNER_COUNT).for_each(|owner| network.lock().set_rows(owner, get_row_count(owner)));
+    let session = network.connect().await;
+    let build_report = async |sql| {
+        build_reports(&session.query(sql, &require_share(SHARE)).await.unwrap(), None).remove(0)
+    };
+    let report = build_report("SELECT COUNT(*) FROM records GROUP BY owner_id").await;
+    let table = report.table.as_ref().unwrap();
+    let indexes = table.claimed_rows.iter().map(|row| row.index as u32);
+    assert!(indexes.eq((0..OWNER_COUNT).filter(|&owner| owner != 2)));
+    let table = table.format_table();
+    let marks = table.lines().skip(2).map(|line| line.contains("own claim"));
+    assert!(marks.eq((0..OWNER_COUNT).map(|owner| owner != 2)), "{table}");
+    let summary = report.format_summary();
+    assert!(summary.contains("25 records to a total over owners\n"), "{summary}");
+    assert!(summary.contains("own claim: 0-1, 3-19\n"), "{summary}");
+
+    let report = build_report("SELECT COUNT(*) FROM records GROUP BY sex").await;
+    assert!(report.table.as_ref().unwrap().claimed_rows.is_empty());
+    assert!(report.format_summary().ends_with("25 records to a value\n"));
 }
 
 #[tokio::test]

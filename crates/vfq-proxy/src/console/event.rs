@@ -64,6 +64,8 @@ struct TableView {
     columns: Vec<ColumnView>,
     rows: Vec<Vec<CellView>>,
     row_count: usize,
+    /// The indexes of those `rows` that are only their owner's own claim.
+    claimed_rows: Vec<usize>,
 }
 
 #[derive(Serialize)]
@@ -194,6 +196,8 @@ impl TableView {
         {
             rows[row][column] = CellView::Masked { masked: true };
         }
-        Self { columns: columns.collect(), rows, row_count: table.rows.len() }
+        let claimed_rows = table.claimed_rows.iter().map(|row| row.index);
+        let claimed_rows = claimed_rows.take_while(|&index| index < rows.len()).collect();
+        Self { columns: columns.collect(), rows, row_count: table.rows.len(), claimed_rows }
     }
 }

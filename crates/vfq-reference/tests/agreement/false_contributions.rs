@@ -130,14 +130,19 @@ fn false_contribution_needs_a_proof_or_stays_within_the_bound() {
             continue;
         }
         outcome_counts[2] += 1;
-        let aggregates = [left, right, "COUNT(*)"];
+        let (mut keys, mut aggregates) = (keys, vec![left, right, "COUNT(*)"]);
+        // The rows of a table by owner are bounded only in their totals.
+        if keys.first() == Some(&"owner_id") && !sql.contains("LIMIT") {
+            keys = &keys[1..];
+            aggregates.retain(|name| name.starts_with("COUNT") || name.starts_with("SUM"));
+        }
         let outputs = [keys, &aggregates].concat().join(", ");
         let [honest_rows, actual_rows] = [&others, &liar].map(|network| {
             list_rows(collect_committed(network, &format!("SELECT {outputs} {FROM} GROUP BY ALL")))
         });
         for actual in actual_rows {
             let honest = honest_rows.iter().find(|row| row[..keys.len()] == actual[..keys.len()]);
-            for (index, aggregate) in (keys.len()..).zip(aggregates) {
+            for (index, aggregate) in (keys.len()..).zip(&aggregates) {
                 let honest = honest.map_or(&Cell::Null, |row| &row[index]);
                 assert!(
                     is_within_bound(aggregate, honest, &actual[index]),
@@ -193,7 +198,7 @@ fn false_record_that_prolongs_a_search_needs_a_proof() {
 
 #[test]
 fn file_of_version_2_loses_only_a_bound_that_its_proofs_do_not_establish() {
-    let sql = "SELECT owner_id, COUNT(*) FROM records WHERE owner_id > 0 GROUP BY 1";
+    let sql = "SELECT owner_id, COUNT(*) FROM records WHERE owner_id > 0 GROUP BY 1 LIMIT 99";
     let mut saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(sql)]);
     let sign_version_2 = |saved: &SavedAnswer| {
         Signed::sign(

@@ -81,6 +81,7 @@ fn rule_for_row_proofs_names_the_same_owners() {
         (0.2, "sex, payer, COUNT(*)", "GROUP BY 1, 2"),
         (0.24, "sex, payer, COUNT(*)", "GROUP BY 1, 2 ORDER BY 3 LIMIT 9"),
         (0.25, "owner_id, payer, SUM(dispense_amount)", "GROUP BY 1, 2"),
+        (0.25, "owner_id, payer, SUM(dispense_amount)", "GROUP BY 1, 2 LIMIT 999"),
         (0.6, "age, SUM(dispense_amount)", "GROUP BY 1"),
         (0.3, "sex, MAX(dispense_amount), MIN(age)", "GROUP BY 1"),
         (0.9, "COUNT(*)", "AND age = 7"),
@@ -100,7 +101,7 @@ fn rule_for_row_proofs_names_the_same_owners() {
         assert_eq!(planned_count, round_count, "{sql}");
         proved_counts.push(planned_count);
     }
-    assert_eq!(proved_counts, [4, 1, 2, 2, 11, 3, 5, 0]);
+    assert_eq!(proved_counts, [4, 1, 2, 2, 2, 11, 3, 5, 0]);
 }
 
 #[test]

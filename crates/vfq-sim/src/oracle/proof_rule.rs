@@ -54,7 +54,8 @@ pub(super) fn list_large_contributors(
     large.map(|(owner, _)| owner.id).collect()
 }
 
-/// Adds up the counts and the absolute sums of the returned groups, whatever their `owner_id`.
+/// Adds up the counts and the absolute sums of the returned groups. Without `LIMIT`, groups that
+/// differ only in `owner_id` are one cell.
 fn build_cells(
     select: &Select,
     contributions: &[Groups],
@@ -63,7 +64,8 @@ fn build_cells(
     let (owner_id, mut cells) = (Expression::Column("owner_id".into()), Groups::new());
     let groups = contributions.iter().flatten();
     for (key, totals) in groups.filter(|(key, _)| returned_keys.contains(*key)) {
-        let parts = key.iter().zip(&select.groups).filter(|(_, group)| **group != owner_id);
+        let parts = key.iter().zip(&select.groups);
+        let parts = parts.filter(|(_, group)| **group != owner_id || select.limit < usize::MAX);
         let totals = totals.iter().map(|&total| Total { sum: total.sum.abs(), ..total });
         add_group(&mut cells, parts.map(|(part, _)| part.clone()).collect(), totals);
     }

@@ -25,7 +25,7 @@ pub(super) struct Select {
     outputs: Vec<Expression>,
     having: Expression,
     order: Vec<SortKey>,
-    limit: usize,
+    pub limit: usize,
 }
 
 struct SortKey {

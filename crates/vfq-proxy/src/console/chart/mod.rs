@@ -203,6 +203,9 @@ fn list_notes(
         let limit = masking.min_cell_count;
         notes.push(format!("Masked cells of fewer than {limit} records, not drawn: {cell_count}."));
     }
+    if let row_count @ 1.. = table.claimed_rows.len() {
+        notes.push(format!("Rows that are only their owner's own claim: {row_count}."));
+    }
     notes
 }
 
