@@ -1,0 +1,128 @@
+//! What the store reports about loads: plans, refusals and listings.
+
+use serde::{Deserialize, Serialize};
+
+use crate::declaration::LoadMode;
+use crate::load::StoredLoad;
+
+/// The result of a load that has no error.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LoadOutcome {
+    /// The load is durable, and the owner publishes it.
+    Stored(LoadSummary, Plan),
+    /// Nothing was stored, because this load has the identity. It is undone only if the request
+    /// had `skips_undone`.
+    Duplicate(LoadSummary),
+    /// Nothing was stored, because the request was a dry run.
+    Planned(Plan),
+    /// Nothing was stored, because the plan has violations or is not the confirmed one.
+    Refused(Plan),
+}
+
+/// The changes that a load makes to the live rows.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The records of the input, including deletions.
+    pub input_count: u64,
+    /// The rows that are appended.
+    pub added_count: u64,
+    /// The rows that are retracted.
+    pub retracted_count: u64,
+    /// The rows of the input that are stored already.
+    pub unchanged_count: u64,
+    /// The records that lose to a greater version, or repeat another record of the input.
+    pub superseded_count: u64,
+    /// The deletions of keys that have no live row, and the flagged records of an input without a key.
+    pub unmatched_deletion_count: u64,
+    /// The dates that gain or lose a row, ascending.
+    pub dates: Vec<DateChange>,
+    /// The earlier loads that lose a row, with the number that each loses.
+    pub earlier_loads: Vec<(LoadSummary, u64)>,
+    /// The guards that refuse the plan unless it is confirmed.
+    pub violations: Vec<Violation>,
+    /// The argument of `--confirm` that accepts exactly this plan.
+    pub confirm_code: String,
+}
+
+/// The change of one date in a load's source.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DateChange {
+    /// Days since 1970, or `None` for the undated rows.
+    pub date: Option<i64>,
+    /// The live rows before the load.
+    pub stored_count: u64,
+    /// The rows that are appended.
+    pub added_count: u64,
+    /// The rows that are retracted.
+    pub retracted_count: u64,
+}
+
+/// The reason that a guard refuses a plan.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum Violation {
+    #[error(
+        "the dates that shrink lose {lost_count} of the {range_count} rows in the range, which \
+         exceeds max_lost_share; the export may be incomplete"
+    )]
+    RangeLoss { lost_count: u64, range_count: u64 },
+    #[error(
+        "{date_count} dates lose over half of their rows, first {}; the export may be incomplete",
+        format_date(*first_date)
+    )]
+    DateLoss { date_count: u64, first_date: Option<i64> },
+    #[error(
+        "{equal_count} of the {added_count} added rows equal stored rows, which exceeds \
+         max_equal_share; if keys were regenerated or the exports overlap, use --mode replace"
+    )]
+    EqualRows { equal_count: u64, added_count: u64 },
+    #[error("the replace has no rows")]
+    EmptyReplace,
+    #[error(
+        "the source's first replace retracts {retracted_count} rows; check that they belong to \
+         this export's table, or separate them with vfq owner assign"
+    )]
+    FirstReplace { retracted_count: u64 },
+    #[error(
+        "the source is new, but another source has rows on {date_count} of its dates, first {}; \
+         to correct those rows, use their --source",
+        format_date(Some(*first_date))
+    )]
+    NewSourceOverlap { date_count: u64, first_date: i64 },
+}
+
+/// A stored load, as `vfq owner loads` lists it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadSummary {
+    /// Counts the loads from 1. Commands name a load by it.
+    pub number: u64,
+    /// The identity, the rows and the retractions.
+    pub stored: StoredLoad,
+    /// The path of the input.
+    pub name: String,
+    /// `None` if an earlier release recorded no source, or the rows come from no file.
+    pub source: Option<String>,
+    /// `None` for an undo.
+    pub mode: Option<LoadMode>,
+    /// The time of the extract, in microseconds since 1970.
+    pub as_of_us: Option<i64>,
+    /// The registry's clock when the load was stored. Earlier releases recorded none.
+    pub stored_at_ms: Option<u64>,
+    /// Whether a later undo has reverted the load.
+    pub is_undone: bool,
+}
+
+/// The result of an undo.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UndoOutcome {
+    /// The retractions and the restored rows.
+    pub stored: StoredLoad,
+    /// The reverted loads, in their order. Empty if the load was undone already.
+    pub undone_loads: Vec<LoadSummary>,
+}
+
+/// Formats days since 1970 for a message.
+pub(crate) fn format_date(date: Option<i64>) -> String {
+    let date = date.and_then(|days| chrono::NaiveDate::from_epoch_days(days.try_into().ok()?));
+    date.map_or("NULL".into(), |date| date.to_string())
+}

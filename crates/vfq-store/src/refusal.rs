@@ -1,0 +1,115 @@
+//! The reasons that a load, an undo or an assignment stores nothing, and cannot be confirmed.
+#![allow(missing_docs, reason = "the messages describe the variants and their fields")]
+
+use serde::{Deserialize, Serialize};
+
+use crate::declaration::LoadMode;
+use crate::outcome::format_date;
+
+/// A `record_index` counts the records of the input from 0, including deletions.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("--mode {0} requires --id-column")]
+    MissingKey(LoadMode),
+    #[error("--version-column and --multirow-keys require --id-column")]
+    KeyOptionWithoutKey,
+    #[error("--from is after --to")]
+    EmptyRange,
+    #[error(
+        "--mode {0} requires --as-of, the time of the extract. Only an append needs none, and an \
+         upsert with --version-column in a source that has only such loads"
+    )]
+    MissingAsOf(LoadMode),
+    #[error(
+        "--as-of precedes that of load {load_number} ({name}), whose range overlaps, so this \
+         older extract would overwrite newer rows"
+    )]
+    OutOfOrder { load_number: u64, name: String },
+    #[error(
+        "an earlier release recorded no source for {load_count} loads, first load \
+         {first_load_number}; classify them with vfq owner assign [--source NAME] LOAD..."
+    )]
+    UnassignedLoads { load_count: u64, first_load_number: u64 },
+    #[error(
+        "the source's stored rows have {}, but this load has {}. Load a complete export once with \
+         --mode replace and --as-of, or give a different table its own --source",
+        describe_key(stored_columns),
+        describe_key(declared_columns)
+    )]
+    OtherKey { stored_columns: Vec<String>, declared_columns: Vec<String> },
+    #[error("service_date {} is outside the range of --from and --to", format_date(*date))]
+    OutsideRange { record_index: u64, date: Option<i64> },
+    #[error(
+        "two records have one key and version, but differ. Add --version-column if the later one \
+         wins, or --multirow-keys if a key has several rows"
+    )]
+    ConflictingRecords { record_index: u64, other_record_index: u64 },
+    #[error(
+        "{key_count} keys are stored with other values or were deleted, and an append changes no \
+         record. Pass --mode upsert to apply the changes"
+    )]
+    ChangedRecords { record_index: u64, key_count: u64 },
+    #[error(
+        "the source already has rows on {date_count} of the input's dates, first {}. Pass --mode \
+         append if all records are new, or --mode replace with --as-of and the export's range if \
+         it repeats earlier ones",
+        format_date(Some(*first_date))
+    )]
+    OverlappingDates { date_count: u64, first_date: i64 },
+    #[error(
+        "{equal_count} undated rows equal stored rows of the source. Pass --mode append if all \
+         records are new, or --mode replace with --as-of if the export is complete"
+    )]
+    EqualUndatedRows { equal_count: u64 },
+    #[error(
+        "load {load_number} ({name}) already stored this input in the source {other_source:?}; to \
+         move it, use vfq owner assign or vfq owner undo"
+    )]
+    OtherSource { load_number: u64, name: String, other_source: String },
+    #[error(
+        "load {load_number} ({name}) already stored these bytes with options that gave other \
+         values; to correct them, use --mode replace, or vfq owner undo {load_number} first"
+    )]
+    OtherValues { load_number: u64, name: String },
+    #[error("load {load_number} ({name}) has used this --load-id, and had other rows")]
+    ReusedLabel { load_number: u64, name: String },
+    #[error(
+        "the change retracts {retracted_count} rows, but the owner's quota has {available_count} \
+         left; ask the steward to raise it (SetRetractionQuota, with vfq owner quota)"
+    )]
+    QuotaExceeded { retracted_count: u64, available_count: u64 },
+    #[error("there is no load {0}; vfq owner loads lists them")]
+    UnknownLoad(u64),
+    #[error("load {0} is an undo, or lost its rows; load the files again instead")]
+    NotUndoable(u64),
+    #[error("load {0} cannot be undone, because rows that it retracted have been erased")]
+    ErasedRows(u64),
+    #[error(
+        "the later loads {load_numbers:?} of the source may depend on this one; pass --cascade to \
+         undo them too, and load their files again"
+    )]
+    DependentLoads { load_numbers: Vec<u64> },
+    #[error("load {0} cannot change its source, because it is not an append without a key")]
+    NotAssignable(u64),
+    #[error("row {0} cannot be retracted, because it is not live")]
+    RowNotLive(u64),
+}
+
+impl Refusal {
+    /// Returns the indexes of the input's records that the refusal concerns.
+    pub fn list_record_indexes(&self) -> Vec<u64> {
+        match *self {
+            Self::OutsideRange { record_index, .. } | Self::ChangedRecords { record_index, .. } => {
+                vec![record_index]
+            }
+            Self::ConflictingRecords { record_index, other_record_index } => {
+                vec![record_index, other_record_index]
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+fn describe_key(columns: &[String]) -> String {
+    if columns.is_empty() { "no key".into() } else { format!("the key {}", columns.join(", ")) }
+}
