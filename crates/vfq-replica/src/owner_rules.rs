@@ -73,6 +73,7 @@ impl Replica {
             root: Some(update.root.clone()),
             root_index: self.tree_size(),
             root_enrollment: None,
+            discarded_root_reset_count: None,
             root_state,
             retraction_limits: admit_retractions(record, update, self.catalog())?,
             ..record.clone()
@@ -184,6 +185,9 @@ impl Replica {
 }
 
 pub(crate) fn reset_record(record: &mut OwnerRecord) {
+    if record.current_root().is_some_and(|root| root.format_version() >= FormatVersion::V4) {
+        record.discarded_root_reset_count = Some(record.reset_count);
+    }
     record.reset_count = record.reset_count.saturating_add(1);
     record.root_state = RootState::Reset;
     record.withdrawn_views.clear();

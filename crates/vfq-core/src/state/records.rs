@@ -66,6 +66,9 @@ pub struct OwnerRecord {
     pub retraction_limits: RetractionLimits,
     /// The keys that enrollments have replaced since format version 4, oldest first.
     pub previous_keys: Vec<PublicKey>,
+    /// The `reset_count` under which `root` was admitted, if it has format version 4 and a reset
+    /// has discarded it.
+    pub discarded_root_reset_count: Option<u32>,
 }
 
 /// Whether the latest root of an owner still counts.
@@ -188,6 +191,7 @@ impl OwnerRecord {
             withdrawn_views: Vec::new(),
             retraction_limits: RetractionLimits::default(),
             previous_keys: Vec::new(),
+            discarded_root_reset_count: None,
         }
     }
 
@@ -357,7 +361,11 @@ impl Serialize for OwnerRecord {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let enrollment = (&self.enrollment, self.enrollment_index);
         let root = (&self.root, self.root_index, &self.root_enrollment);
-        let extension = (self.retraction_limits.clone(), self.previous_keys.clone());
+        let extension = (
+            self.retraction_limits.clone(),
+            self.previous_keys.clone(),
+            self.discarded_root_reset_count,
+        );
         let resets = Flagged(self.reset_count, extension);
         let audits = (&self.suspensions, &self.challenges, &self.withdrawn_views);
         (enrollment, root, &self.attributes, resets, self.root_state, audits).serialize(serializer)
@@ -370,7 +378,7 @@ impl<'de> Deserialize<'de> for OwnerRecord {
             (enrollment, enrollment_index),
             (root, root_index, root_enrollment),
             attributes,
-            Flagged(reset_count, (retraction_limits, previous_keys)),
+            Flagged(reset_count, (retraction_limits, previous_keys, discarded_root_reset_count)),
             root_state,
             (suspensions, challenges, withdrawn_views),
         ) = Deserialize::deserialize(deserializer)?;
@@ -388,6 +396,7 @@ impl<'de> Deserialize<'de> for OwnerRecord {
             withdrawn_views,
             retraction_limits,
             previous_keys,
+            discarded_root_reset_count,
         })
     }
 }

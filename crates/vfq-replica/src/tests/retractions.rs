@@ -112,8 +112,12 @@ fn rejects_counters_that_fall_or_leave_the_logged_ones() {
 #[test]
 fn root_after_a_reset_keeps_its_row_indexes_without_using_the_quota() {
     let mut registry = TestRegistry::with_rows(100_000);
-    registry.submit(&registry.sign_action("steward", Action::ResetOwner(OWNER))).unwrap();
+    for _ in 0..2 {
+        registry.submit(&registry.sign_action("steward", Action::ResetOwner(OWNER))).unwrap();
+        assert_eq!(registry.get_record().discarded_root_reset_count, Some(0));
+    }
     registry.submit(&registry.sign_change(100_000, 50_000)).unwrap();
+    assert_eq!(registry.get_record().discarded_root_reset_count, None);
     assert_eq!(registry.count_retractable_rows(), 10_000);
 }
 
