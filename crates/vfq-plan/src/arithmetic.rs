@@ -71,6 +71,24 @@ pub(super) fn round_cell(cell: &Cell, digits: i32, cell_type: CellType) -> Optio
     Some(Cell::Float(if rounded.is_finite() { rounded } else { number }))
 }
 
+/// Rounds the first 15 significant digits of a double to `digits` fractional digits, with ties away
+/// from zero. So `3 / 200` is a tie, although the double is below 0.015.
+pub(super) fn round_as_decimal(cell: &Cell, digits: i32, cell_type: CellType) -> Option<Cell> {
+    let &Cell::Float(number) = cell else { return Some(Cell::Null) };
+    let text = format!("{number:.14e}").replace('.', "");
+    let Some((mantissa, exponent)) = text.split_once('e') else {
+        return cast_cell(cell, cell_type);
+    };
+    let (mantissa, exponent) = (mantissa.parse().ok()?, exponent.parse::<i32>().ok()? - 14);
+    // 16 digits to the right of the rounding position, the mantissa is below half a unit.
+    let dropped_count = (-exponent - digits).clamp(0, 16);
+    let (mantissa, exponent) = (shift_point(mantissa, -dropped_count)?, exponent.max(-digits));
+    Some(match cell_type.exact_scale() {
+        Some(scale) => cell_type.build_cell(shift_point(mantissa, exponent + i32::from(scale))?),
+        None => Cell::Float(format!("{mantissa}e{exponent}").parse().ok()?),
+    })
+}
+
 /// Rounds the number that `scaled` approximates. `error` has the sign of that number minus
 /// `scaled`, and decides a tie: the double nearest to 0.015 is below it, so it rounds to 0.01.
 fn round_inexact(scaled: f64, error: f64) -> f64 {

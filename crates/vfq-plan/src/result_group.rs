@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use super::arithmetic::{apply_operator, cast_cell, round_cell};
+use super::arithmetic::{apply_operator, cast_cell, round_as_decimal, round_cell};
 use super::differences::Differences;
 use super::histogram::ValueRange;
 use super::{BoundPlan, Quantity, Source};
@@ -172,6 +172,9 @@ impl<'a> ResultGroup<'a> {
             }
             Operation::Round(operand, digits) => {
                 round_cell(&self.evaluate_term(operand)?, digits.into(), cell_type)
+            }
+            Operation::RoundAsDecimal(operand, digits) => {
+                round_as_decimal(&self.evaluate_term(operand)?, digits.into(), cell_type)
             }
             Operation::Case(ref branches) => match self.select_branch(branches)? {
                 Some(result) => cast_cell(&self.evaluate_term(result)?, cell_type),

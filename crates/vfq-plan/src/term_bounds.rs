@@ -5,7 +5,7 @@
 use std::cmp::Ordering;
 
 use super::Quantity;
-use super::arithmetic::{apply_operator, cast_cell, round_cell};
+use super::arithmetic::{apply_operator, cast_cell, round_as_decimal, round_cell};
 use super::result_group::ResultGroup;
 use crate::query::{HavingColumn, Operation, Operator, Rank, SortKey, Term};
 use crate::table::Cell;
@@ -114,6 +114,9 @@ impl ResultGroup<'_> {
             }
             Operation::Round(operand, digits) => {
                 self.bound_term(operand).map(|end| round_cell(end, digits.into(), cell_type))
+            }
+            Operation::RoundAsDecimal(operand, digits) => {
+                self.bound_term(operand).map(|end| round_as_decimal(end, digits.into(), cell_type))
             }
             Operation::Arithmetic(operator @ Operator::Add, left, right) => {
                 self.bound_operation(left, right, |left, right| {

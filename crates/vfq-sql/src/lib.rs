@@ -9,9 +9,10 @@ mod planner;
 mod view_sql;
 
 pub use parser::{
-    BoundSql, MAX_LITERALS, MAX_SQL_BYTES, Parameter, ParameterType, PlaceholderComparison,
-    SqlError, StatementTypes, Template, TextComparison, check_floor_division, describe_query,
-    has_abbreviated_year, parse_query, parse_released_query, parse_saved_query, split_statements,
+    BoundSql, Dialect, MAX_LITERALS, MAX_SQL_BYTES, Parameter, ParameterType,
+    PlaceholderComparison, SqlError, StatementTypes, Template, TextComparison,
+    check_floor_division, describe_query, has_abbreviated_year, parse_query, parse_released_query,
+    parse_saved_query, split_statements,
 };
 pub use planner::{
     MAX_ANSWER_BYTES, PlanOptions, PlannedQuery, PlanningError, check_on_demand_plan, check_plan,

@@ -129,7 +129,7 @@ impl Session {
                     {
                         plan.keep_boundaries(previous);
                     }
-                    let query = parse_statement(&sql, &snapshot.state)?;
+                    let query = parse_statement(&sql, options.dialect, &snapshot.state)?;
                     refined_plans.insert(sql, (query, plan));
                 }
                 continue;
@@ -169,7 +169,7 @@ impl Session {
             let plan_snapshot = self.get_recent_snapshot().await?;
             let plan_state = &plan_snapshot.state;
             require_current_format(plan_state)?;
-            let planned = plan_statements(sqls, refined_plans, plan_state);
+            let planned = plan_statements(sqls, options.dialect, refined_plans, plan_state);
             // The statement may name an attribute that was announced after the last sync.
             if matches!(planned, Err(QueryError::Sql { .. }))
                 && !std::mem::replace(&mut has_synced, true)
@@ -202,7 +202,8 @@ impl Session {
             // The answer names the round's checkpoint, at which attributes, owners and coordinators
             // can differ from those of the plan.
             let has_same_queries = sqls.iter().zip(&statements).all(|(sql, (_, query))| {
-                parse_statement(sql, &snapshot.state).is_ok_and(|parsed| parsed == *query)
+                parse_statement(sql, options.dialect, &snapshot.state)
+                    .is_ok_and(|parsed| parsed == *query)
             });
             let round_verifier = build_verifier(&snapshot.state).ok().filter(|verifier| {
                 has_same_queries

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::timeout;
+use vfq_sql::Dialect;
 use vfq_verify::answer::{CoveragePolicy, CoverageScope};
 
 use crate::QueryError;
@@ -31,6 +32,8 @@ pub struct QueryOptions {
     /// The least time to wait for an owner that both of its coordinators report as overdue, from the
     /// first report. Owners that coverage needs get longer.
     pub grace_period: Duration,
+    /// The meaning of the statements. A saved answer is always read in the default dialect.
+    pub dialect: Dialect,
     /// Called while the query waits for row proofs.
     pub on_progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,
 }
@@ -66,6 +69,7 @@ impl Default for QueryOptions {
             can_defer_proofs: false,
             timeout: Duration::from_secs(120),
             grace_period: Duration::from_millis(50),
+            dialect: Dialect::default(),
             on_progress: None,
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use vfq_plan::Plan;
 use vfq_plan::query::Query;
-use vfq_sql::{MAX_ANSWER_BYTES, PlanningError, check_plan, parse_query};
+use vfq_sql::{Dialect, MAX_ANSWER_BYTES, PlanningError, check_plan};
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::{AnswerError, Statement};
 
@@ -17,12 +17,13 @@ pub(super) type RefinedPlans = BTreeMap<String, (Query, Plan)>;
 /// Returns each of `sqls` with its plan, and the query that it resolves to in `state`.
 pub(super) fn plan_statements(
     sqls: &[&str],
+    dialect: Dialect,
     refined_plans: &RefinedPlans,
     state: &VerifiedState,
 ) -> Result<Vec<(Statement, Query)>, QueryError> {
     let (mut statements, mut estimated_bytes) = (Vec::new(), 0);
     for &sql in sqls {
-        let parsed = parse_statement(sql, state)?;
+        let parsed = parse_statement(sql, dialect, state)?;
         let refined = refined_plans.get(sql).filter(|(query, _)| *query == parsed);
         let plan = refined.map_or(Plan::OnDemand, |(_, plan)| plan.clone());
         let planned = check_plan(&parsed, plan, state)?;
@@ -37,8 +38,13 @@ pub(super) fn plan_statements(
 
 /// Parses `sql` with the attribute names of `state`. Fails if it selects only revoked owners, whose
 /// records would count as 0 at full coverage.
-pub(super) fn parse_statement(sql: &str, state: &VerifiedState) -> Result<Query, QueryError> {
-    let query = parse_query(sql, state.catalog().attributes())
+pub(super) fn parse_statement(
+    sql: &str,
+    dialect: Dialect,
+    state: &VerifiedState,
+) -> Result<Query, QueryError> {
+    let query = dialect
+        .parse_query(sql, state.catalog().attributes())
         .map_err(|error| QueryError::Sql { sql: sql.to_owned(), error })?;
     let selected = state.list_owner_values().filter(|&owner| {
         query.owner_filter.evaluate(&|column, set| set.contains(&column.get_value(owner)))

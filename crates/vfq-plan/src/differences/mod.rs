@@ -146,7 +146,9 @@ impl<'a> Differences<'a> {
             Operation::Filter { aggregate, filter_index } => {
                 Product::from_aggregate(aggregate, Some(filter_index))
             }
-            Operation::Cast(operand, _) | Operation::Round(operand, _) => self.get_product(operand),
+            Operation::Cast(operand, _)
+            | Operation::Round(operand, _)
+            | Operation::RoundAsDecimal(operand, _) => self.get_product(operand),
             Operation::Case(ref branches) => {
                 self.get_product(self.group.select_branch(branches).ok()??)
             }

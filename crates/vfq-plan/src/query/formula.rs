@@ -33,6 +33,8 @@ pub enum Operation {
     Cast(Term, RangeInclusive<i128>),
     /// A number rounded to this many fractional digits, with ties away from zero.
     Round(Term, i8),
+    /// Like `Round`, for the first 15 significant digits of a double, as in PostgreSQL.
+    RoundAsDecimal(Term, i8),
     /// The result of the first branch whose condition holds, in the formula's type, or NULL.
     Case(Vec<(Predicate<HavingColumn>, Term)>),
 }
@@ -67,7 +69,9 @@ impl Operation {
         match self {
             Self::Literal(_) | Self::Filter { .. } | Self::OrderStatistic { .. } => Vec::new(),
             Self::Arithmetic(_, left, right) => vec![*left, *right],
-            Self::Cast(operand, _) | Self::Round(operand, _) => vec![*operand],
+            Self::Cast(operand, _) | Self::Round(operand, _) | Self::RoundAsDecimal(operand, _) => {
+                vec![*operand]
+            }
             Self::Case(branches) => {
                 let tests = branches.iter().flat_map(|(condition, _)| condition.columns());
                 let results = branches.iter().map(|&(_, result)| result);

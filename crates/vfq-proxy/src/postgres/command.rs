@@ -38,22 +38,33 @@ pub(super) enum ShowTarget {
 pub(super) enum SessionCommand {
     Empty,
     Begin,
-    /// `COMMIT` or `ROLLBACK`, with that tag.
-    End(&'static str),
+    End {
+        is_commit: bool,
+    },
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
     /// A statement without effect on a read-only connection, with its tag.
     Ignore(&'static str),
+    /// Sets a setting to `value`, or else restores it.
     Set {
         name: String,
-        value: String,
+        value: Option<String>,
+        is_local: bool,
     },
-    /// Restores one setting, or all of them.
-    Reset(Option<String>),
+    ResetAll,
     /// Removes one prepared statement, or all of them.
     Deallocate(Option<String>),
     DiscardAll,
 }
 
 impl Command {
+    /// Returns whether a failed transaction accepts the command.
+    pub fn ends_failure(&self) -> bool {
+        use SessionCommand::{Empty, End, RollbackTo};
+        matches!(self, Self::Session(Empty | End { .. } | RollbackTo(_)))
+    }
+
     /// Classifies `sql`, which holds at most one statement.
     pub fn parse(sql: &str) -> Result<Self, PostgresError> {
         use SessionCommand::*;
@@ -71,27 +82,34 @@ impl Command {
             | ["set", "session", "characteristics", modes @ ..] => {
                 check_isolation(modes).map(|()| Ignore("SET"))?
             }
-            ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => End("COMMIT"),
-            ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => {
-                End("ROLLBACK")
+            ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => {
+                End { is_commit: true }
             }
-            ["rollback", "to", ..] => Ignore("ROLLBACK"),
-            ["savepoint", _] => Ignore("SAVEPOINT"),
-            ["release", _] | ["release", "savepoint", _] => Ignore("RELEASE"),
+            ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => {
+                End { is_commit: false }
+            }
+            ["rollback", "to", .., name] | ["rollback", "work" | "transaction", "to", .., name] => {
+                RollbackTo((*name).to_owned())
+            }
+            ["savepoint", name] => Savepoint((*name).to_owned()),
+            ["release", name] | ["release", "savepoint", name] => Release((*name).to_owned()),
             ["close", "all"] => Ignore("CLOSE CURSOR ALL"),
             ["unlisten", _] => Ignore("UNLISTEN"),
-            ["set", "local", ..] => {
-                return Err(report_unsupported("SET LOCAL is not supported: use SET"));
-            }
+            ["set", "local", assignment @ ..] => parse_assignment(assignment, true)?,
             ["set", "session", assignment @ ..] | ["set", assignment @ ..] => {
-                parse_assignment(assignment)?
+                parse_assignment(assignment, false)?
             }
-            ["reset", "all"] => Reset(None),
-            ["reset", name @ ..] => Reset(Some(name.concat())),
+            ["reset", "all"] => ResetAll,
+            ["reset", name @ ..] => {
+                Set { name: name.concat().to_ascii_lowercase(), value: None, is_local: false }
+            }
             ["deallocate", name] | ["deallocate", "prepare", name] => {
                 Deallocate((*name != "all").then(|| (*name).to_owned()))
             }
             ["discard", "all"] => DiscardAll,
+            ["discard", "plans"] => Ignore("DISCARD PLANS"),
+            ["discard", "sequences"] => Ignore("DISCARD SEQUENCES"),
+            ["discard", "temp" | "temporary"] => Ignore("DISCARD TEMP"),
             ["copy", ..] => return find_copied_statement(sql).map(Self::Copy),
             _ if words.windows(2).any(is_catalog_reference) => {
                 return Err(report_unsupported(
@@ -117,7 +135,7 @@ fn list_words(sql: &str) -> Option<Vec<String>> {
     Some(words.collect())
 }
 
-fn parse_assignment(words: &[&str]) -> Result<SessionCommand, PostgresError> {
+fn parse_assignment(words: &[&str], is_local: bool) -> Result<SessionCommand, PostgresError> {
     let (name, value) = match words {
         ["time", "zone", value @ ..] => ("timezone".to_owned(), value),
         ["names", value @ ..] => ("client_encoding".to_owned(), value),
@@ -126,10 +144,8 @@ fn parse_assignment(words: &[&str]) -> Result<SessionCommand, PostgresError> {
             None => return Err(PostgresError::new(SqlState::Syntax, "expected SET name = value")),
         },
     };
-    Ok(match value {
-        ["default"] => SessionCommand::Reset(Some(name)),
-        _ => SessionCommand::Set { name, value: value.concat() },
-    })
+    let value = (value != ["default"]).then(|| value.concat());
+    Ok(SessionCommand::Set { name, value, is_local })
 }
 
 fn parse_show_target(words: &[&str]) -> Option<ShowTarget> {
@@ -190,14 +206,21 @@ mod tests {
 
     #[test]
     fn parses_the_spellings_that_drivers_use() {
-        let set = |name: &str, value: &str| Set { name: name.into(), value: value.into() };
+        let set = |name: &str, value: &str| Set {
+            name: name.into(),
+            value: Some(value.into()),
+            is_local: false,
+        };
         for (sql, expected) in [
             ("BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY", Begin),
-            ("ROLLBACK TO \"_pg3_2\"", Ignore("ROLLBACK")),
+            ("ROLLBACK TO \"_pg3_2\"", RollbackTo("_pg3_2".into())),
             ("SET datestyle to 'iso, mdy'", set("datestyle", "iso, mdy")),
             ("SET SESSION vfq.Min_Coverage=.9", set("vfq.min_coverage", ".9")),
             ("SET TIME ZONE 'Europe/Oslo'", set("timezone", "Europe/Oslo")),
-            ("SET vfq.min_coverage TO DEFAULT", Reset(Some("vfq.min_coverage".into()))),
+            (
+                "SET LOCAL timezone TO DEFAULT",
+                Set { name: "timezone".into(), value: None, is_local: true },
+            ),
             ("DEALLOCATE PREPARE \"S_1\"", Deallocate(Some("S_1".into()))),
         ] {
             assert_eq!(Command::parse(sql).unwrap(), Command::Session(expected), "{sql}");

@@ -20,13 +20,14 @@ use super::group::{PendingResult, report_split_group};
 use super::results::{Column, ResultSet, describe_columns, encode_row};
 use super::settings::Settings;
 use super::startup::Login;
+use super::transaction::Transaction;
 use super::transport::Transport;
 
 pub(super) struct Connection<'a> {
     pub server: &'a PostgresServer,
     pub transport: &'a mut Transport,
     pub login: Login,
-    pub settings: Settings,
+    pub transaction: Transaction,
     pub statements: HashMap<String, Arc<PreparedStatement>>,
     pub portals: HashMap<String, Portal>,
     /// The reports of the last query if it was answered or refused, without their rows.
@@ -41,8 +42,6 @@ pub(super) struct Connection<'a> {
     pub described_statements: VecDeque<Weak<PreparedStatement>>,
     /// Whether the client has sent the catalog query with which psqlODBC opens every connection.
     pub is_odbc: bool,
-    /// A transaction has no effect and so cannot fail, but drivers track it.
-    transaction_status: TransactionStatus,
 }
 
 impl<'a> Connection<'a> {
@@ -50,7 +49,7 @@ impl<'a> Connection<'a> {
         Self {
             server,
             transport,
-            settings: login.settings.clone(),
+            transaction: Transaction::new(login.settings.clone()),
             login,
             statements: HashMap::new(),
             portals: HashMap::new(),
@@ -60,8 +59,16 @@ impl<'a> Connection<'a> {
             has_deferred_queries: false,
             described_statements: VecDeque::new(),
             is_odbc: false,
-            transaction_status: TransactionStatus::Idle,
         }
+    }
+
+    pub fn settings(&self) -> &Settings {
+        self.transaction.settings()
+    }
+
+    /// Fails if the transaction has failed, and `command` does not end that state.
+    pub fn check_transaction(&self, command: &Command) -> Result<(), PostgresError> {
+        if command.ends_failure() { Ok(()) } else { self.transaction.check_usable() }
     }
 
     /// Returns when the client terminates. An error closes the connection.
@@ -99,10 +106,14 @@ impl<'a> Connection<'a> {
                 // Otherwise a client could take an earlier answer's coverage for this statement's.
                 if !matches!(
                     error.state,
-                    SqlState::Refused | SqlState::UnknownSetting | SqlState::ChangedColumns
+                    SqlState::Refused
+                        | SqlState::UnknownSetting
+                        | SqlState::ChangedColumns
+                        | SqlState::FailedTransaction
                 ) {
                     self.last_reports.clear();
                 }
+                self.transaction.record_failure();
                 self.transport.queue_message(error.into_message("ERROR"));
             }
             if is_last {
@@ -120,23 +131,34 @@ impl<'a> Connection<'a> {
             }
             SessionCommand::Ignore(tag) => tag,
             SessionCommand::Begin => {
-                self.transaction_status = TransactionStatus::Transaction;
+                self.transaction.begin();
                 "BEGIN"
             }
-            SessionCommand::End(tag) => {
-                self.transaction_status = TransactionStatus::Idle;
-                tag
+            &SessionCommand::End { is_commit } => match self.transaction.end(is_commit) {
+                true => "COMMIT",
+                false => "ROLLBACK",
+            },
+            SessionCommand::Savepoint(name) => {
+                self.transaction.add_savepoint(name).map(|()| "SAVEPOINT")?
             }
-            SessionCommand::Set { name, value } => {
-                self.settings.set_value(name, value)?;
-                "SET"
+            SessionCommand::Release(name) => {
+                self.transaction.release_savepoint(name).map(|()| "RELEASE")?
             }
-            SessionCommand::Reset(Some(name)) => {
-                self.settings.set_value(name, &self.login.settings.get_value(name)?)?;
-                "RESET"
+            SessionCommand::RollbackTo(name) => {
+                self.transaction.restore_savepoint(name).map(|()| "ROLLBACK")?
             }
-            SessionCommand::Reset(None) => {
-                self.settings = self.login.settings.clone();
+            SessionCommand::Set { name, value, is_local } => {
+                let text = value.clone().map_or_else(|| self.login.settings.get_value(name), Ok)?;
+                self.transaction
+                    .change_settings(*is_local, |settings| settings.set_value(name, &text))?;
+                if value.is_some() { "SET" } else { "RESET" }
+            }
+            SessionCommand::ResetAll => {
+                let defaults = &self.login.settings;
+                self.transaction.change_settings(false, |settings| {
+                    settings.clone_from(defaults);
+                    Ok(())
+                })?;
                 "RESET"
             }
             SessionCommand::Deallocate(Some(name)) => {
@@ -147,8 +169,12 @@ impl<'a> Connection<'a> {
                 self.statements.clear();
                 "DEALLOCATE ALL"
             }
+            SessionCommand::DiscardAll if self.transaction.status() != TransactionStatus::Idle => {
+                let message = "DISCARD ALL cannot run inside a transaction block";
+                return Err(PostgresError::new(SqlState::ActiveTransaction, message));
+            }
             SessionCommand::DiscardAll => {
-                self.settings = self.login.settings.clone();
+                self.transaction = Transaction::new(self.login.settings.clone());
                 self.statements.clear();
                 self.last_reports.clear();
                 "DISCARD ALL"
@@ -164,7 +190,7 @@ impl<'a> Connection<'a> {
         rows: impl IntoIterator<Item = Vec<Cell>>,
     ) -> Result<(), PostgresError> {
         for row in rows {
-            let row = encode_row(columns, row, self.settings.escapes_text)?;
+            let row = encode_row(columns, row, self.settings().escapes_text)?;
             self.transport.queue_message(Reply::DataRow(row));
         }
         Ok(())
@@ -197,6 +223,7 @@ impl<'a> Connection<'a> {
         }
         let sqls: Vec<_> = queries.iter().map(|(_, span)| &script[span.clone()]).collect();
         for (command, span) in &statements {
+            self.check_transaction(command)?;
             match command {
                 Command::Select => {
                     let locate_error = |index: usize, error| {
@@ -240,10 +267,11 @@ impl<'a> Connection<'a> {
         self.pending_results.clear();
         self.has_deferred_queries = false;
         self.described_statements.clear();
-        if self.transaction_status == TransactionStatus::Idle {
+        self.transaction.finish_exchange();
+        if self.transaction.status() == TransactionStatus::Idle {
             self.portals.clear();
         }
         self.transport
-            .queue_message(Reply::ReadyForQuery(ReadyForQuery::new(self.transaction_status)));
+            .queue_message(Reply::ReadyForQuery(ReadyForQuery::new(self.transaction.status())));
     }
 }

@@ -58,7 +58,7 @@ impl Connection<'_> {
             self.transport.queue_message(Reply::CopyData(CopyData::new(data)));
         };
         for row in rows {
-            let row = encode_row(&columns, row, self.settings.escapes_text)?;
+            let row = encode_row(&columns, row, self.transaction.settings().escapes_text)?;
             queue_data([&row.field_count.to_be_bytes(), &row.data]);
         }
         queue_data([TRAILER, &[]]);

@@ -24,7 +24,7 @@ impl Connection<'_> {
         build_typed_sql: impl Fn(usize) -> Option<String>,
         locate_error: impl Fn(usize, SqlError) -> PostgresError,
     ) -> Result<(), PostgresError> {
-        let settings = self.settings.query;
+        let settings = self.settings().query;
         let results =
             self.answer_queries(sqls, build_typed_sql, locate_error).await?.into_iter().zip(sqls);
         self.pending_results = VecDeque::from_iter(results.map(|(result, &sql)| PendingResult {
@@ -39,7 +39,7 @@ impl Connection<'_> {
     pub fn take_result(&mut self, sql: &str) -> Result<ResultSet, PostgresError> {
         let pending = self.pending_results.pop_front();
         let pending =
-            pending.filter(|next| next.sql == sql && next.settings == self.settings.query);
+            pending.filter(|next| next.sql == sql && next.settings == self.settings().query);
         pending.map(|next| next.result).ok_or_else(report_split_group)
     }
 }

@@ -13,6 +13,7 @@ mod select;
 mod settings;
 mod show;
 mod startup;
+mod transaction;
 mod transport;
 mod types;
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use vfq_client::{Answer, Assurance, QueryError};
 use vfq_report::{Report, build_refusal_reports, build_reports};
-use vfq_sql::{SqlError, check_floor_division};
+use vfq_sql::{Dialect, SqlError, check_floor_division};
 
 use super::connection::Connection;
 use super::error::{PostgresError, SqlState, build_notice};
@@ -33,7 +33,7 @@ impl Connection<'_> {
             }
             Err(error) => {
                 self.last_reports =
-                    build_refusal_reports(&error, self.settings.query.min_cell_count)
+                    build_refusal_reports(&error, self.settings().query.min_cell_count)
                         .unwrap_or_default();
                 return Err(PostgresError::from(error).with_reports(&self.last_reports));
             }
@@ -48,8 +48,8 @@ impl Connection<'_> {
                 return Err(locate_error(index, error));
             }
         }
-        let mut reports = build_reports(&answer, self.settings.query.min_cell_count);
-        if self.settings.sends_notices() {
+        let mut reports = build_reports(&answer, self.settings().query.min_cell_count);
+        if self.settings().sends_notices() {
             for report in &reports {
                 self.transport.queue_message(build_notice(describe_answer(report)));
             }
@@ -71,7 +71,8 @@ impl Connection<'_> {
     ) -> Result<Result<Answer, QueryError>, PostgresError> {
         let mut cancellations = self.server.cancellations.subscribe();
         let (progress_sender, mut progress) = watch::channel(String::new());
-        let mut options = self.settings.query.to_options()?;
+        let mut options = self.settings().query.to_options()?;
+        options.dialect = Dialect::PostgreSql;
         options.on_progress = Some(Arc::new(move |progress| {
             progress_sender.send_replace(progress.to_string());
         }));
@@ -84,7 +85,7 @@ impl Connection<'_> {
                 key = cancellations.recv() => if key == Ok(self.login.cancel_key) {
                     break;
                 },
-                Ok(()) = progress.changed(), if self.settings.sends_notices() => {
+                Ok(()) = progress.changed(), if self.settings().sends_notices() => {
                     if Instant::now() >= next_notice_time {
                         next_notice_time = Instant::now() + PROGRESS_INTERVAL;
                         self.transport.queue_message(build_notice(&*progress.borrow()));

@@ -36,7 +36,7 @@ const STORED_SETTINGS: [(&str, &str); 9] = [
     ("timezone", "UTC"),
 ];
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(super) struct Settings {
     pub query: QuerySettings,
     /// Whether text values are made safe for terminals and spreadsheets.

@@ -58,11 +58,11 @@ impl Connection<'_> {
                 .list_by_statement(IncludedOwners::COLUMNS, |report| report.included.to_listing()),
             _ if let Some(number) = name.strip_prefix("vfq.result_") => self.get_result(number)?,
             "all" => {
-                let values = self.settings.list_values().into_iter();
+                let values = self.settings().list_values().into_iter();
                 let rows = values.map(|(name, value)| vec![Cell::text(name), Cell::text(value)]);
                 Listing { columns: SETTING_COLUMNS, rows: rows.collect() }.into()
             }
-            _ => build_scalar(name, Cell::text(self.settings.get_value(name)?)),
+            _ => build_scalar(name, Cell::text(self.settings().get_value(name)?)),
         })
     }
 
@@ -80,7 +80,7 @@ impl Connection<'_> {
             return Err(PostgresError::new(SqlState::NoAnswer, message));
         };
         let min_cell_count = table.masking.as_ref().map(|masking| masking.min_cell_count);
-        if min_cell_count != self.settings.query.min_cell_count {
+        if min_cell_count != self.settings().query.min_cell_count {
             let message = "vfq.min_cell_count has changed since the last query: run it again";
             return Err(PostgresError::new(SqlState::NoAnswer, message));
         }

@@ -8,6 +8,7 @@ use vfq_core::value::Value;
 use vfq_plan::query::{HavingColumn, Operation, Operator, Term};
 use vfq_plan::table::CellType;
 
+use super::Dialect;
 use super::call::Call;
 use super::condition::{ConditionScope, Test, is_condition};
 use super::description::find_placeholder;
@@ -20,6 +21,8 @@ pub(super) const TERM_FORMS: &str = "a GROUP BY expression, COUNT, SUM, AVG, MIN
     QUANTILE_DISC, or +, -, *, /, CAST, ROUND, NULLIF, COALESCE or CASE on those";
 /// The most digits of a decimal.
 const MAX_PRECISION: u8 = 38;
+/// The fractional digits of a double that is cast to `NUMERIC` in [`Dialect::PostgreSql`].
+const POSTGRES_NUMERIC_SCALE: u8 = 18;
 
 impl GroupScope<'_> {
     pub fn resolve_literal(&self, syntax: &Expr, literal: &Literal) -> Translation<Term> {
@@ -149,7 +152,16 @@ impl GroupScope<'_> {
             }
             other => other,
         };
-        self.add_formula(Operation::Round(operand, digits), cell_type)
+        let build_operation = if self.is_postgres_double(operand) {
+            Operation::RoundAsDecimal
+        } else {
+            Operation::Round
+        };
+        self.add_formula(build_operation(operand, digits), cell_type)
+    }
+
+    fn is_postgres_double(&self, term: Term) -> bool {
+        self.names.dialect == Dialect::PostgreSql && self.get_cell_type(term) == CellType::Float
     }
 
     /// SQLAlchemy casts each divisor to `NUMERIC` by itself, which would round a double to 3 digits.
@@ -214,7 +226,16 @@ impl GroupScope<'_> {
             Some(literal @ Literal::Number(_)) => self.resolve_literal(operand, &literal)?,
             _ => self.resolve_number(operand)?,
         };
-        if self.is_unconstrained_numeric(data_type) {
+        let is_unconstrained = self.is_unconstrained_numeric(data_type);
+        let operand = match cell_type.exact_scale().filter(|_| self.is_postgres_double(operand)) {
+            Some(scale) => {
+                let scale = if is_unconstrained { POSTGRES_NUMERIC_SCALE } else { scale };
+                let operation = Operation::RoundAsDecimal(operand, scale as i8);
+                self.add_formula(operation, CellType::Decimal { scale })?
+            }
+            None => operand,
+        };
+        if is_unconstrained {
             if let Some(types) = self.names.parameter_types {
                 types.has_unconstrained_numeric.set(true);
             }

@@ -48,9 +48,26 @@ const MAX_NESTING_DEPTH: usize = 200;
 /// More fractional digits than any attribute has.
 const FRACTIONAL_OPERAND_SCALE: u8 = 10;
 
-/// Translates `sql` to a query on `schema`.
+/// The database whose rounding a statement gets. A saved answer has the default.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Dialect {
+    /// Quotients and averages are doubles, and a cast to `NUMERIC` keeps 3 of their digits.
+    #[default]
+    DuckDb,
+    /// Casts and `ROUND` treat quotients and averages as decimals.
+    PostgreSql,
+}
+
+impl Dialect {
+    /// Translates `sql` to a query on `schema`.
+    pub fn parse_query(self, sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
+        translate_sql(sql, Scope { dialect: self, ..Scope::new(schema) })
+    }
+}
+
+/// [`Dialect::parse_query`] with the default dialect.
 pub fn parse_query(sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
-    translate_sql(sql, Scope::new(schema))
+    Dialect::default().parse_query(sql, schema)
 }
 
 /// Like [`parse_query`], but literals mean what they meant in release 0.1.0, which compared them
@@ -86,16 +103,24 @@ pub fn check_floor_division(sql: &str, schema: &[Attribute]) -> Result<(), SqlEr
         && (contains_any(["count(", "sum("]) || !contains_any(["COUNT(", "SUM("]))
         && !contains_any(["\nGROUP BY", "\nORDER BY"]);
     if is_from_sqlalchemy && sql.contains(" / ") {
-        translate_sql(sql, Scope { is_from_sqlalchemy, ..Scope::new(schema) })?;
+        translate_sql(
+            sql,
+            Scope { is_from_sqlalchemy, dialect: Dialect::PostgreSql, ..Scope::new(schema) },
+        )?;
     }
     Ok(())
 }
 
-/// Returns the types of the outputs and placeholders of `sql`. It may still be invalid once bound.
+/// Returns the types of the outputs and placeholders of `sql` in [`Dialect::PostgreSql`]. It may
+/// still be invalid once bound.
 pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes, SqlError> {
     let describe = |operand_scale| {
         let types = ParameterTypes::new(operand_scale);
-        let names = Scope { parameter_types: Some(&types), ..Scope::new(schema) };
+        let names = Scope {
+            parameter_types: Some(&types),
+            dialect: Dialect::PostgreSql,
+            ..Scope::new(schema)
+        };
         let columns = translate_sql(sql, names)?.list_columns(schema);
         let has_cast = types.has_unconstrained_numeric.get();
         let (uncast_names, comparisons) = (types.uncast_names.take(), types.comparisons.take());

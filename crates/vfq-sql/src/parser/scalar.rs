@@ -16,6 +16,7 @@ use vfq_plan::query::{
 };
 use vfq_plan::table::CellType;
 
+use super::Dialect;
 use super::call::Call;
 use super::clauses::is_table_name;
 use super::date::{DATE_PART_NAMES, find_date_part};
@@ -52,6 +53,8 @@ pub(super) struct Scope<'a> {
     pub column_reference_count: Cell<usize>,
     /// The announced attributes whose names were resolved so far.
     pub announced_attributes: RefCell<BTreeSet<AttributeId>>,
+    /// How quotients and averages are rounded.
+    pub dialect: Dialect,
     /// What literals mean.
     pub literal_rules: LiteralRules,
     /// Whether the statement comes from a saved answer before version 3, whose meaning must not
@@ -71,6 +74,7 @@ impl<'a> Scope<'a> {
             schema,
             table_name: "",
             is_view: false,
+            dialect: Dialect::default(),
             aliases: Vec::new(),
             recurring_field_tests: Cell::default(),
             column_reference_count: Cell::default(),
