@@ -202,7 +202,44 @@ def test_mask_set_after_run_applies_to_the_page_and_downloads(page, cluster):
     svg = download_file(page, "Download SVG").read_text(encoding="utf-8")
     assert svg.count("data-value") == 1 and "fewer than 2 records, not drawn: 3" in svg
     page.get_by_label("Mask cells below").fill("")
+    page.keyboard.press("Tab")
     expect(page.locator("figure [data-value]")).to_have_count(4)
+
+
+def test_typing_a_higher_mask_never_lowers_it(page):
+    field = page.get_by_label("Mask cells below")
+    field.fill("11")
+    run_query(page, BY_WARD)
+    expect(page.get_by_role("cell", name="masked")).to_have_count(4)
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    field.select_text()
+    with page.expect_response("**/outcome?min_cell_count=15"):
+        field.press_sequentially("15")
+    assert [url.rpartition("=")[2] for url in urls if "/outcome" in url] == ["15"]
+
+
+def test_second_click_on_save_does_not_cancel_the_first(page):
+    run_query(page, BY_SEX)
+    routes = []
+    page.route("**/saved", lambda route: routes.append(route))
+    with page.expect_download():
+        page.get_by_role("button", name="Save answer").dblclick()
+        assert len(routes) == 1
+        page.unroute("**/saved")
+
+
+def test_downloads_identify_their_statement(page):
+    digests = set()
+    for sql in [BY_SEX, BY_WARD]:
+        run_query(page, sql)
+        expect(page.locator("figure svg")).to_contain_text(sql[:40])
+        with page.expect_download() as download:
+            page.get_by_role("button", name="Download SVG").click()
+        digest = download.value.suggested_filename.removesuffix(".svg").rpartition("-")[2]
+        assert f"Statement {digest}: " in download.value.path().read_text(encoding="utf-8")
+        digests.add(digest)
+    assert len(digests) == 2
 
 
 def test_mask_set_during_a_query_applies_to_its_answer(page):

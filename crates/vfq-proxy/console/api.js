@@ -43,6 +43,7 @@ import { getMinCellCount } from "./settings.js";
 /**
  * @typedef {object} Statement
  * @property {string} sql
+ * @property {string} digest Identifies `sql` in the names of files and in charts.
  * @property {{label: string, severity: "success" | "warning" | "danger"}} status
  * @property {{size: number, root: string, timestamp_ms: number}} checkpoint
  * @property {{owners: number, rows: number}} coverage

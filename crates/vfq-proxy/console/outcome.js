@@ -20,6 +20,8 @@ const statementList = getElement("statements", HTMLElement);
 let shown = null;
 /** @type {{columnIndex?: number}[]} The charted column of each shown statement. */
 let chartSelections = [];
+/** @type {Outcome["answer_id"] | null} The answer whose file is being prepared. */
+let savingAnswerId = null;
 
 export function clearOutcome() {
   shown = null;
@@ -73,14 +75,20 @@ export function markOutdated() {
  */
 function createCard({ outcome, query }, index) {
   const { statements } = outcome;
-  const fileName = nameFile(outcome) + (statements.length > 1 ? `-${index + 1}` : "");
+  const fileName = nameFile(statements[index]);
   const downloadCsv = async () =>
     downloadFile(await (await fetchAnswerPart(outcome, `csv/${index}`)).blob(), `${fileName}.csv`);
   const fetchChart = async (/** @type {number} */ columnIndex) =>
     (await fetchAnswerPart(outcome, `chart/${index}/${columnIndex}`)).json();
   const actions = [createButton("Download CSV", reportErrors(downloadCsv))];
   if (query) {
-    const handleClick = reportErrors(() => saveAnswer(outcome, query));
+    const handleClick = reportErrors(async () => {
+      if (savingAnswerId === outcome.answer_id) return;
+      savingAnswerId = outcome.answer_id;
+      await saveAnswer(outcome, query).finally(() => {
+        if (savingAnswerId === outcome.answer_id) savingAnswerId = null;
+      });
+    });
     actions.push(createButton("Save answer", handleClick, { title: SAVE_ADVICE }));
   }
   chartSelections[index] ??= {};
@@ -104,12 +112,12 @@ async function saveAnswer(outcome, query) {
   const content = await (await fetchAnswerPart(outcome, "saved")).blob();
   // Saving can add proofs, which changes the status but no value.
   await refreshOutcome();
-  downloadFile(content, `${nameFile(outcome)}.vfq`);
+  downloadFile(content, `${nameFile(outcome.statements[0])}.vfq`);
   const count = outcome.statements.length;
   showNote(count > 1 ? `The file holds all ${count} statements. ${SAVE_ADVICE}` : SAVE_ADVICE);
 }
 
-/** @param {Outcome} outcome */
-function nameFile({ statements }) {
-  return `answer-${statements[0].checkpoint.size}`;
+/** @param {Outcome["statements"][number]} statement */
+function nameFile({ checkpoint, digest }) {
+  return `answer-${checkpoint.size}-${digest}`;
 }

@@ -50,14 +50,19 @@ export function initializeSettings(proxyDefaults, onMaskChange) {
   for (const input of [minCoverage, minCellCount, timeout]) {
     input.addEventListener("wheel", () => input.blur());
   }
-  minCellCount.addEventListener("input", () => {
+  const updateMask = (/** @type {boolean} */ isFinal) => {
     const count = Math.min(Math.ceil(minCellCount.valueAsNumber) || 0, Number(minCellCount.max));
-    // An invalid value can raise the mask, but never lower it.
-    mask = (minCellCount.reportValidity() ? count : Math.max(count, mask ?? 0)) || null;
+    // An invalid or incomplete value, such as the 2 of 20, can raise the mask but never lower it.
+    const updated =
+      (minCellCount.reportValidity() && isFinal ? count : Math.max(count, mask ?? 0)) || null;
+    if (updated === mask) return;
+    mask = updated;
     localStorage.setItem(MASK_KEY, `${mask ?? 0}`);
     storeSetting("min_cell_count");
     onMaskChange();
-  });
+  };
+  minCellCount.addEventListener("input", () => updateMask(false));
+  minCellCount.addEventListener("change", () => updateMask(true));
 }
 
 /** @returns {Settings} */

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::Serialize;
 use vfq_client::{Assurance, Coverage, Progress, QueryError};
+use vfq_core::hash::hash_value;
 use vfq_plan::query::{Formula, Operation, Query, Term};
 use vfq_plan::table::Cell;
 use vfq_report::{
@@ -46,6 +47,7 @@ pub(super) struct Status {
 #[derive(Serialize)]
 pub(super) struct StatementView {
     sql: String,
+    digest: String,
     status: Status,
     checkpoint: CheckpointReport,
     coverage: Coverage,
@@ -143,6 +145,7 @@ impl StatementView {
         let sql_lines =
             report.sql.lines().map(|line| escape_for_terminal(&line.replace('\t', " ")));
         Self {
+            digest: compute_statement_digest(&report.sql),
             sql: sql_lines.collect::<Vec<_>>().join("\n"),
             status: report.into(),
             checkpoint: report.checkpoint.clone(),
@@ -200,4 +203,9 @@ impl TableView {
         let claimed_rows = claimed_rows.take_while(|&index| index < rows.len()).collect();
         Self { columns: columns.collect(), rows, row_count: table.rows.len(), claimed_rows }
     }
+}
+
+/// Returns the 8 hexadecimal digits that identify `sql` in the names of files and in charts.
+pub(super) fn compute_statement_digest(sql: &str) -> String {
+    hex::encode(&hash_value("vfq/console-statement/v1", sql).0[..4])
 }

@@ -125,7 +125,9 @@ fn explain_refusal(reports: &[Report]) -> ErrorView {
         advice += &format!("{} {noun} {text} ", owners.len());
     }
     let percentage = (get_fraction(least_covered) * 1e3).floor() / 10.0;
-    advice += &format!("To accept a partial answer, set Minimum coverage to {percentage}%.");
+    if percentage > 0.0 {
+        advice += &format!("To accept a partial answer, set Minimum coverage to {percentage}%.");
+    }
     ErrorView::new(ErrorKind::Refused, "Coverage is too low", &message).with_advice(advice)
 }
 

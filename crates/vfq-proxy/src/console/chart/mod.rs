@@ -24,7 +24,7 @@ use vfq_report::{ReportTable, escape_for_terminal};
 
 use self::axis::fit_value_axis;
 use self::data::{ChartData, MAX_SERIES, SeriesData, arrange_result};
-use super::event::Status;
+use super::event::{Status, compute_statement_digest};
 
 const COLORS: [&str; 12] = [
     "#14958a", "#ee9b2e", "#5b6fd6", "#d6568c", "#5cb4e4", "#a3612f", "#96b83c", "#84909c",
@@ -37,6 +37,9 @@ const LINE_HEIGHT: f32 = 17.0;
 const MAX_AXIS_CHARACTERS: usize = 65;
 const MAX_LABEL_CHARACTERS: usize = 40;
 const MAX_NOTE_CHARACTERS: usize = 100;
+const MAX_STATEMENT_LINES: usize = 4;
+/// Fewer than [`MAX_NOTE_CHARACTERS`], because SQL has many wide letters.
+const STATEMENT_LINE_CHARACTERS: usize = 84;
 /// The most vertical bars. More values are drawn as lines.
 const MAX_BARS: usize = 70;
 
@@ -112,6 +115,7 @@ pub(super) fn render_chart(
         labels.pop();
         notes.extend(describe_null_category(&data, &series_names, measure_index, &axis_name));
     }
+    notes.extend(describe_statement(&report.sql));
     let (status, size) = (Status::from(report).label, report.checkpoint.size);
     notes.push(format!("{status} · checkpoint {size} · {}", report.coverage));
     if report.coverage_scope == CoverageScope::Holders {
@@ -207,6 +211,17 @@ fn list_notes(
         notes.push(format!("Rows that are only their owner's own claim: {row_count}."));
     }
     notes
+}
+
+/// Returns the lines of a note that quotes the start of `sql`, after the digest of all of it.
+fn describe_statement(sql: &str) -> Vec<String> {
+    let words = Vec::from_iter(sql.split_whitespace()).join(" ");
+    let text = format!("Statement {}: {}", compute_statement_digest(sql), format_text(&words));
+    let mut characters = Vec::from_iter(text.chars());
+    if characters.len() > MAX_STATEMENT_LINES * STATEMENT_LINE_CHARACTERS {
+        characters.splice(MAX_STATEMENT_LINES * STATEMENT_LINE_CHARACTERS - 1.., ['…']);
+    }
+    characters.chunks(STATEMENT_LINE_CHARACTERS).map(String::from_iter).collect()
 }
 
 /// Returns the lines of a note that gives each series' value for the NULL category.
