@@ -9,7 +9,6 @@
 //! sync delays no other process.
 
 use std::fs::{File, TryLockError};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -207,7 +206,7 @@ impl SessionFile {
     fn wait_for_lock(&self, deadline: Instant) -> Result<LockGuard, QueryError> {
         // The session file is replaced by renaming, so the lock needs a file of its own.
         let path = self.path.with_added_extension("lock");
-        let opened = File::options().append(true).create(true).mode(0o600).open(&path);
+        let opened = vfq_files::open_private_file(&path);
         let file = opened.map_err(FileError::with_path(&path))?;
         loop {
             match file.try_lock() {

@@ -2,9 +2,9 @@
 //!
 //! Each operation opens and closes its file, so an idle server holds no file descriptor for it.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
@@ -98,8 +98,7 @@ pub fn evict_from_page_cache(path: &Path) -> io::Result<()> {
 
 /// A network file system can report a failed write only to `close`, whose result `Drop` discards.
 fn change_file(path: &Path, change: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
-    let file =
-        OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    let file = crate::open_private_file(path)?;
     change(&file)?;
     Ok(nix::unistd::close(file)?)
 }

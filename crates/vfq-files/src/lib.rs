@@ -6,6 +6,7 @@
 pub mod disk;
 #[cfg(feature = "testing")]
 pub mod fixtures;
+mod ownership;
 pub mod record_log;
 
 use std::fs::{self, File};
@@ -18,6 +19,9 @@ use serde::de::DeserializeOwned;
 use toml::de::{DeTable, Deserializer};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::keys::SecretKey;
+
+pub use self::ownership::open_private_file;
+use self::ownership::{inherit_directory_ownership, inherit_ownership};
 
 const SECRET_KEY_PREFIX: &str = "vfq-secret-key-v1:";
 /// The value of the key `version` in a TOML file.
@@ -114,6 +118,7 @@ pub fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
     let directory = get_parent_directory(path);
     let replace_file = || {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        inherit_ownership(file.as_file(), directory)?;
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
         file.persist(path).map_err(io::Error::from)
@@ -137,6 +142,7 @@ pub fn create_private_directory(directory: &Path) -> Result<(), FileError> {
         create_private_directory(parent)?;
     }
     let created = fs::DirBuilder::new().recursive(true).mode(0o700).create(directory);
+    let created = created.and_then(|()| inherit_directory_ownership(directory));
     created.map_err(FileError::with_path(directory))?;
     sync_directory(parent)
 }

@@ -33,8 +33,11 @@ pub struct Failure {
 }
 
 impl Failure {
+    /// An I/O error that may be temporary is never bad usage, which a service manager does not retry.
     pub fn new(kind: FailureKind, error: impl Into<anyhow::Error>) -> Self {
-        Self { kind, error: error.into() }
+        let error = error.into();
+        let is_temporary = kind == FailureKind::Usage && error.chain().any(is_temporary_io_error);
+        Self { kind: if is_temporary { FailureKind::Other } else { kind }, error }
     }
 
     /// Reports bad usage, SQL or an invalid input file.
@@ -82,6 +85,19 @@ pub fn classify_file_error(error: &FileError) -> FailureKind {
         FileError::Io { .. } if !error.is_not_found() => FailureKind::Other,
         _ => FailureKind::Usage,
     }
+}
+
+fn is_temporary_io_error(error: &(dyn std::error::Error + 'static)) -> bool {
+    use io::ErrorKind::{InvalidFilename, IsADirectory, NotADirectory, NotFound, PermissionDenied};
+    let io_error = match error.downcast_ref() {
+        Some(FileError::Io { error, .. }) => Some(error),
+        _ => error.downcast_ref::<io::Error>(),
+    };
+    let permanent_kinds =
+        [InvalidFilename, IsADirectory, NotADirectory, NotFound, PermissionDenied];
+    io_error.is_some_and(|error| {
+        error.raw_os_error().is_some() && !permanent_kinds.contains(&error.kind())
+    })
 }
 
 fn classify_query_error(error: &QueryError) -> FailureKind {

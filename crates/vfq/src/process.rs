@@ -2,13 +2,14 @@
 
 use std::io::{self, IsTerminal};
 
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use crate::exit::CommandResult;
 
 /// Sends logs to standard error, filtered by `VFQ_LOG` and as JSON lines if `VFQ_LOG_FORMAT` is
-/// `json`, and raises the open file limit.
+/// `json`, raises the open file limit, and disables core dumps, which would hold keys and rows.
 pub fn initialize_process(default_log_filter: &str) {
     let filter = EnvFilter::try_from_env("VFQ_LOG").unwrap_or_else(|_| default_log_filter.into());
     let subscriber = tracing_subscriber::fmt()
@@ -28,6 +29,10 @@ pub fn initialize_process(default_log_filter: &str) {
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the open file limit");
     }
+    // `RLIMIT_CORE` does not apply if the kernel pipes core dumps to a program.
+    if let Err(error) = set_dumpable_behavior(DumpableBehavior::NotDumpable) {
+        tracing::warn!(%error, "cannot disable core dumps");
+    }
 }
 
 /// Runs `command` on a multi-threaded runtime, and abandons its background tasks afterwards.
@@ -46,5 +51,16 @@ pub async fn wait_for_shutdown_signal() -> io::Result<()> {
     tokio::select! {
         result = tokio::signal::ctrl_c() => result,
         _ = terminate.recv() => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn initialized_process_dumps_no_core() {
+        initialize_process("error");
+        assert_eq!(rustix::process::dumpable_behavior(), Ok(DumpableBehavior::NotDumpable));
     }
 }

@@ -4,9 +4,8 @@
 //! `run.lock`, which keeps further temporary owners from starting, and then waits for the directory.
 //! Otherwise a continuous series of commands could keep it from ever starting.
 
-use std::fs::{File, OpenOptions, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -40,8 +39,7 @@ impl DirectoryLock {
 }
 
 fn lock_with_priority(path: &Path) -> Result<Vec<File>, TryLockError> {
-    let priority_file = (OpenOptions::new().append(true).create(true).mode(0o600))
-        .open(path.join(PRIORITY_FILE_NAME))
+    let priority_file = vfq_files::open_private_file(&path.join(PRIORITY_FILE_NAME))
         .map_err(TryLockError::Error)?;
     for retry_count in 0.. {
         match priority_file.try_lock() {

@@ -54,9 +54,8 @@ async fn serve_epoch(
     };
     let result = Coordinator::start(config, options).await;
     let coordinator = result.map_err(|error| match error {
-        CoordinatorError::File(_)
-        | CoordinatorError::NoRegistryNodes
-        | CoordinatorError::NoStateFile => Failure::usage(error),
+        CoordinatorError::File(error) => Failure::usage(error),
+        CoordinatorError::NoRegistryNodes | CoordinatorError::NoStateFile => Failure::usage(error),
         CoordinatorError::Listen(..) | CoordinatorError::Thread(_) => error.into(),
     })?;
     tracing::info!(address = %coordinator.local_address(), "coordinator is listening");

@@ -55,7 +55,7 @@ impl RegistryCommand {
 }
 
 async fn run_node(config_file: &Path) -> CommandResult {
-    let config = RegistryConfig::load(config_file).map_err(Failure::usage)?;
+    let config = RegistryConfig::load(config_file).map_err(classify_error)?;
     let monitoring = Monitoring::bind(config.metrics_listen_address.as_deref()).await?;
     let registry =
         Registry::start(config, RegistryOptions::default()).await.map_err(classify_error)?;
@@ -65,7 +65,7 @@ async fn run_node(config_file: &Path) -> CommandResult {
 }
 
 async fn recover_cluster(config_file: &Path, missing_nodes: Vec<usize>) -> CommandResult {
-    let config = RegistryConfig::load(config_file).map_err(Failure::usage)?;
+    let config = RegistryConfig::load(config_file).map_err(classify_error)?;
     force_recovery(&config, missing_nodes.into_iter().collect()).await.map_err(classify_error)?;
     print_diagnostic("Recovery has started. `vfq ready` waits until it has finished.");
     Ok(())
@@ -76,7 +76,7 @@ fn archive_entries(
     cold_directory: &Path,
     kept_file_count: u64,
 ) -> CommandResult {
-    let config = RegistryConfig::load(config_file).map_err(Failure::usage)?;
+    let config = RegistryConfig::load(config_file).map_err(classify_error)?;
     let mut file_count = 0;
     let report_file = |path: &Path| {
         file_count += 1;

@@ -19,6 +19,17 @@ fn fetch_endpoint(cluster: &TestCluster, name: &str, path: &str) -> (u16, String
 }
 
 #[test]
+fn server_that_cannot_read_its_disk_exits_with_a_code_that_is_retried() {
+    for role in ["registry", "coordinator", "owner"] {
+        // Reading the speed of the loopback device fails with EINVAL.
+        for (path, expected) in [("/sys/class/net/lo/speed", 1), ("/missing.toml", 2)] {
+            let output = run_vfq([role, "run", "--config", path]);
+            assert_eq!(output.exit_code, Some(expected), "{output:?}");
+        }
+    }
+}
+
+#[test]
 fn reports_metrics_and_is_not_ready_without_the_tier_that_it_needs() {
     let cluster = TestCluster::start("--owners 2 --registry-nodes 3 --coordinators 1");
     cluster.run_cluster_command("add-owner clinic").assert_success();
