@@ -10,10 +10,12 @@ use vfq_core::keys::Signed;
 use vfq_core::state::{Catalog, RegistryState};
 use vfq_row_proof::verify_transition;
 use vfq_verify::fraud::{
-    AnswerEvidence, ChallengeEvidence, EvidenceError, FraudProof, get_view, verify_scan, version1,
+    AnswerEvidence, ChallengeEvidence, EvidenceError, FraudProof, LoggedRoot, get_view,
+    verify_scan, version1,
 };
 use vfq_verify::{Trust, build_root_context};
 
+use crate::challenge_rules::check_challenged_root;
 use crate::{Rejection, Replica};
 
 /// Verifies the signature of `write` and any evidence that it carries.
@@ -54,6 +56,8 @@ pub fn verify_detached_evidence(
             body: Request { action: Action::Challenge(request), .. }, ..
         }) => {
             let evidence: ChallengeEvidence = decode(evidence).map_err(reject_evidence)?;
+            let LoggedRoot { signed, checkpoint, .. } = &evidence.claim.root;
+            check_challenged_root(state, &signed.body, checkpoint.seal.timestamp_ms)?;
             let derived =
                 evidence.derive_request(&Trust::from_catalog(catalog), catalog, request.owner_key);
             check_match(derived.map(|derived| derived == *request))

@@ -4,8 +4,10 @@ use bytes::Bytes;
 use vfq_core::entry::{ChallengeAnswer, ChallengeRequest, EvidenceSubject};
 use vfq_core::ids::ViewId;
 use vfq_core::keys::PublicKey;
+use vfq_core::root::OwnerRoot;
 use vfq_core::state::{
-    CONCURRENT_CHALLENGE_COUNT, Challenge, ChallengeStatus, Challenges, OwnerRecord, Suspension,
+    CONCURRENT_CHALLENGE_COUNT, Challenge, ChallengeStatus, Challenges, OwnerRecord, RegistryState,
+    Suspension,
 };
 
 use crate::catalog_rules::require_view;
@@ -20,6 +22,24 @@ const MIN_CHARGED_BYTES: u64 = 4_096;
 const QUOTA_BYTES: u64 = CHALLENGES_PER_MINUTE as u64 * MIN_CHARGED_BYTES;
 /// The largest task. It holds the scan of a statement with 20,000 codes.
 const MAX_TASK_BYTES: u64 = 512 << 10;
+
+/// The time for which a root can be challenged although a compaction has replaced its segments.
+const COMPACTED_ROOT_LIFETIME_MS: u64 = 86_400_000;
+
+/// Fails if the owner may have erased rows of `root`, which was current at `timestamp_ms`. An owner
+/// erases rows only two days after their compaction.
+pub(crate) fn check_challenged_root(
+    state: &RegistryState,
+    root: &OwnerRoot,
+    timestamp_ms: u64,
+) -> Result<(), Rejection> {
+    let current = state.get_owner(root.owner).and_then(OwnerRecord::current_root);
+    if current.is_none_or(|current| current.counters.purged_count <= root.counters.purged_count) {
+        return Ok(());
+    }
+    let age_ms = state.catalog().timestamp_ms().abs_diff(timestamp_ms);
+    check_limit("the age in ms of a claim on a compacted root", age_ms, COMPACTED_ROOT_LIFETIME_MS)
+}
 
 impl Replica {
     pub(crate) fn suspend_owner(

@@ -189,6 +189,11 @@ impl Catalog {
         self.counters.clock_ms
     }
 
+    /// Returns the timestamp of the latest seal.
+    pub fn timestamp_ms(&self) -> u64 {
+        self.counters.timestamp_ms
+    }
+
     /// Returns the log index of the latest change other than a renewal.
     pub fn changed_at(&self) -> u64 {
         (self.settings.changed_at())

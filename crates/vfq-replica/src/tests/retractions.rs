@@ -163,3 +163,19 @@ fn upgrade_removes_views_and_admits_a_root_that_was_signed_before_it() {
     registry.submit(&registry.sign_change(0, 1)).unwrap();
     assert_eq!(registry.get_record().row_count(), 10);
 }
+
+#[test]
+fn compacted_root_can_be_challenged_for_a_day() {
+    let (mut registry, key) = (TestRegistry::with_rows(1_000), derive_key("owner", 0));
+    let root = registry.get_record().current_root().unwrap().clone();
+    let is_admitted = |registry: &TestRegistry, age_ms| {
+        let timestamp_ms = registry.state().catalog().timestamp_ms() - age_ms;
+        challenge_rules::check_challenged_root(registry.state(), &root, timestamp_ms).is_ok()
+    };
+    registry.submit(&registry.sign_change(0, 10)).unwrap();
+    assert!(is_admitted(&registry, 100 * DAY_MS));
+    registry
+        .submit(&registry.sign_root(990, &key, |root| root.counters.purged_count = 10))
+        .unwrap();
+    assert!(is_admitted(&registry, DAY_MS) && !is_admitted(&registry, DAY_MS + 1));
+}
