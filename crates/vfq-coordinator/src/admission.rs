@@ -1,9 +1,7 @@
-//! Admission control: which keys connect, at what request rate, and with what share of capacity.
+//! Admission control: which keys connect, and at what request rate.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -13,10 +11,7 @@ use vfq_core::state::Principal;
 use vfq_net::Refusal;
 use vfq_protocol::RequestError;
 
-use crate::limits::{
-    FAIR_SHARE_FACTOR, MAX_BURST, MAX_CONNECTIONS_PER_KEY, MAX_MIRROR_AGE, MAX_PENDING_TARGETS,
-    MAX_REQUESTS_PER_SECOND,
-};
+use crate::limits::{MAX_BURST, MAX_CONNECTIONS_PER_KEY, MAX_MIRROR_AGE, MAX_REQUESTS_PER_SECOND};
 use crate::mirror::Mirror;
 
 /// The account of every enrolled key that has connected.
@@ -72,9 +67,6 @@ pub struct Account {
     /// When the requests charged so far would end at the sustained rate (generic cell rate
     /// algorithm).
     charged_until: Mutex<Instant>,
-    pending_target_count: AtomicUsize,
-    /// The bytes by which proofs exceeded their estimates, and that have not been charged.
-    pub excess_bytes: AtomicUsize,
 }
 
 impl Default for Account {
@@ -82,8 +74,6 @@ impl Default for Account {
         Self {
             connection_slots: Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_KEY)),
             charged_until: Mutex::new(Instant::now()),
-            pending_target_count: AtomicUsize::new(0),
-            excess_bytes: AtomicUsize::new(0),
         }
     }
 }
@@ -106,62 +96,6 @@ impl Account {
     }
 }
 
-/// The number of targets that the coordinator has admitted and not yet answered.
-#[derive(Clone, Default)]
-pub struct Load(Arc<AtomicUsize>);
-
-impl Load {
-    pub fn get(&self) -> usize {
-        self.0.load(Relaxed)
-    }
-
-    /// Admits `target_count` targets if `account` holds less than its share of the free capacity.
-    ///
-    /// The share shrinks as the load grows. So analysts with many pending targets are refused
-    /// first, and one with none is refused only when no capacity is free.
-    pub fn reserve_targets(
-        &self,
-        account: &Arc<Account>,
-        target_count: usize,
-    ) -> Result<Reservation, RequestError> {
-        let (own_count, total_count) = (account.pending_target_count.load(Relaxed), self.get());
-        if own_count * FAIR_SHARE_FACTOR + total_count >= MAX_PENDING_TARGETS {
-            return Err(RequestError::Overloaded(format!(
-                "{total_count} proofs are pending, {own_count} of them for this analyst"
-            )));
-        }
-        account.pending_target_count.fetch_add(target_count, Relaxed);
-        self.0.fetch_add(target_count, Relaxed);
-        Ok(Reservation { load: self.clone(), account: account.clone(), count: target_count.into() })
-    }
-}
-
-/// The unanswered targets of one query. Dropping it releases them.
-pub struct Reservation {
-    load: Load,
-    pub account: Arc<Account>,
-    count: AtomicUsize,
-}
-
-impl Reservation {
-    pub fn count_targets(&self) -> usize {
-        self.count.load(Acquire)
-    }
-
-    /// Releases `target_count` targets and returns how many remain.
-    pub fn release_targets(&self, target_count: usize) -> usize {
-        self.account.pending_target_count.fetch_sub(target_count, Relaxed);
-        self.load.0.fetch_sub(target_count, Relaxed);
-        self.count.fetch_sub(target_count, AcqRel) - target_count
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.release_targets(self.count_targets());
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::iter::from_fn;
@@ -176,18 +110,5 @@ mod tests {
         assert_eq!(count_admitted(start_time), 10_000);
         assert_eq!(count_admitted(start_time + Duration::from_secs(1)), 2_000);
         assert_eq!(count_admitted(start_time + Duration::from_secs(3600)), 10_000);
-    }
-
-    #[test]
-    fn flooding_analyst_leaves_most_capacity_to_others() {
-        let (load, flooder) = (Load::default(), Arc::default());
-        let flood: Vec<_> = from_fn(|| load.reserve_targets(&flooder, 2000).ok()).collect();
-        let others: Vec<_> = from_fn(|| load.reserve_targets(&Arc::default(), 2000).ok()).collect();
-        assert_eq!((flood.len(), others.len()), (27, 105));
-        assert_eq!(others[0].release_targets(1999), 1);
-        assert!(load.reserve_targets(&flooder, 1).is_err());
-        assert!(load.reserve_targets(&Arc::default(), 1).is_ok());
-        drop((flood, others));
-        assert_eq!(load.get(), 0);
     }
 }

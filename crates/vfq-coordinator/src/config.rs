@@ -23,9 +23,8 @@ pub struct CoordinatorConfig {
     /// The number of threads for owners' connections. The default is half the cores, from 1 to 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shard_count: Option<NonZeroU8>,
-    /// The shortest interval between two batches to owners. The default is 20. Under load, a longer
-    /// interval saves CPU in proportion and delays a query by at most its length.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// Has no effect. Files from the time of standing views can have it.
+    #[serde(default, skip_serializing)]
     pub batch_interval_ms: Option<NonZeroU8>,
     /// The `listen_address` and key of each registry node.
     pub registry_nodes: Vec<Endpoint>,

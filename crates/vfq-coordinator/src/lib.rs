@@ -1,4 +1,4 @@
-//! The coordinator: mirrors the registry, relays writes, and fans queries out to owners.
+//! The coordinator: mirrors the registry, relays writes, and fans rounds out to owners.
 //!
 //! It needs no durable state, and it is trusted only to keep the aggregates that it relays
 //! confidential. So it admits only enrolled keys, while everything that it sends is verified by
@@ -87,12 +87,8 @@ pub enum CoordinatorError {
 pub struct CoordinatorStatus {
     /// The size of the mirror's latest checkpoint, or 0.
     pub checkpoint_size: u64,
-    /// The number of owners that are connected, serving and not stalled.
+    /// The number of owners that are connected and serving.
     pub serving_owner_count: usize,
-    /// The number of admitted targets that have no final outcome yet.
-    pub pending_target_count: usize,
-    /// The time for which requests queue at owners. See [`limits::SHEDDING_BACKLOG`].
-    pub backlog: Duration,
 }
 
 /// A running coordinator. Dropping it stops the coordinator.
@@ -136,9 +132,12 @@ impl Coordinator {
         options.registry_key_set.inspect(|key_set| registry.accept_key_set(key_set));
         tasks.spawn(mirror::follow_registry(mirror.clone(), registry.clone(), trust));
         tasks.spawn(mirror::follow_key_set(mirror.clone(), registry.clone()));
+        let fan_out =
+            FanOut::start(&config, &mirror, &mut tasks).map_err(CoordinatorError::Thread)?;
+        #[cfg(feature = "simulation")]
+        let fan_out = fan_out.with_fault_hook(options.fault_hook.clone());
         let backend = Arc::new(Backend {
-            fan_out: FanOut::start(&config, &mirror, &mut tasks)
-                .map_err(CoordinatorError::Thread)?,
+            fan_out,
             nonces: NonceBatcher::start(mirror.clone(), registry.clone(), &mut tasks),
             mirror,
             registry,
@@ -181,8 +180,6 @@ impl Coordinator {
         CoordinatorStatus {
             checkpoint_size: mirror.get_latest().map_or(0, |sealed| sealed.checkpoint.size()),
             serving_owner_count: fan_out.count_serving_owners(),
-            pending_target_count: fan_out.count_pending_targets(),
-            backlog: fan_out.get_backlog(),
         }
     }
 

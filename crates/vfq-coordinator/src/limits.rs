@@ -17,36 +17,8 @@ pub const MAX_BURST: Duration = Duration::from_secs(5);
 /// A state update counts as one more request for each this many records.
 pub const RECORDS_PER_REQUEST: usize = 50;
 
-/// The most targets without a final outcome, over all analysts.
-pub const MAX_PENDING_TARGETS: usize = 1 << 18;
-/// An analyst is refused once its pending targets, times this factor, reach the free capacity.
-pub const FAIR_SHARE_FACTOR: usize = 4;
-/// Above this backlog, some requests for proofs are refused.
-pub const SHEDDING_BACKLOG: Duration = Duration::from_millis(700);
-/// Their refused fraction grows linearly. It is 1 at this backlog, from which clients would
-/// request every proof a second time.
-pub const MAX_BACKLOG: Duration = MAX_LATE_AGE;
-/// An owner with fewer unanswered requests has no backlog, since load is not what delays it.
-pub const MIN_BACKLOG_REQUESTS: usize = 48;
-/// The period with which refusals rotate through the analysts.
-pub const SHEDDING_PERIOD_MS: u64 = 10_000;
-/// While several analysts query, the scans and proofs of one may take this many bytes a second for
-/// each connected owner. Further targets wait.
-pub const ANALYST_BYTES_PER_OWNER_SECOND: usize = 32 << 10;
-/// The least such rate, over all owners.
-pub const MIN_ANALYST_BYTES_PER_SECOND: usize = 8 << 20;
-/// An analyst may exceed that rate by the bytes of this much time.
-pub const ANALYST_BURST: Duration = Duration::from_millis(40);
-/// The longest time for which an analyst waits because its proofs exceeded its estimates.
-pub const MAX_ANALYST_DEFICIT: Duration = Duration::from_secs(2);
-/// The least cost of a target, which stands for the work that does not depend on the proof's size.
-pub const MIN_TARGET_COST_BYTES: usize = 384;
-/// The most that one proof counts against the estimate, so that no owner can exhaust a budget.
-pub const MAX_TARGET_COST_BYTES: usize = 64 << 10;
-/// The most bytes of one query that are expected from owners or wait for the analyst's socket.
+/// A request for results pauses while more bytes than this wait for the analyst's socket.
 pub const QUERY_WINDOW_BYTES: usize = 4 << 20;
-/// The longest time that one request for proofs may take.
-pub const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest time that one request for results may take. No later answer is fresh.
 pub const RESULTS_TIMEOUT: Duration = Duration::from_secs(12);
 

@@ -1,4 +1,4 @@
-//! Counts and times requests. Nothing here runs for each proof.
+//! Counts and times requests. Nothing here runs for each result.
 
 use std::time::Instant;
 
@@ -15,7 +15,6 @@ pub struct RequestTimer {
 impl RequestTimer {
     pub fn start(request: &Request) -> Self {
         let kind = match request {
-            Request::Prove(_) => "prove",
             Request::JoinRound { .. } => "join_round",
             Request::GetResults(_) => "get_results",
             Request::ProveRows(_) => "prove_rows",

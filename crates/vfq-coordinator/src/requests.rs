@@ -11,7 +11,6 @@ use vfq_core::round::RoundProof;
 use vfq_core::state::{Principal, RecordsDelta};
 use vfq_core::sync::{NonceProof, PrefixProof, StateUpdate, SyncScope};
 use vfq_net::Responder;
-use vfq_protocol::proofs::ProofChunk;
 use vfq_protocol::rounds::RoundUpdate;
 use vfq_protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_replica::SealedReplica;
@@ -19,7 +18,6 @@ use vfq_replica::SealedReplica;
 use crate::admission::Peer;
 use crate::backend::Backend;
 use crate::connection::{RequestFuture, RequestHandler};
-use crate::fan_out::ChunkSink;
 #[cfg(feature = "simulation")]
 use crate::fault::Interception;
 use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, RESULTS_TIMEOUT, SYNC_TIMEOUT};
@@ -164,12 +162,6 @@ impl PeerHandler {
                 })?;
                 backend.submit_write(request, sender).await?
             }
-            (Request::Prove(request), Principal::Analyst(analyst)) => {
-                self.require_recent_checkpoint().await?;
-                let sink = Box::new(AnalystSink { backend: backend.clone(), responder });
-                backend.fan_out.collect_proofs(analyst, &peer.account, request, sink).await?;
-                Response::Done
-            }
             (Request::JoinRound { request, known_size }, Principal::Analyst(analyst))
                 if request.body.analyst == analyst =>
             {
@@ -296,21 +288,6 @@ impl PeerHandler {
             self.peer.account.charge_requests(request_count as u32, Instant::now());
         }
         Ok(update)
-    }
-}
-
-struct AnalystSink {
-    backend: Arc<Backend>,
-    responder: Responder,
-}
-
-impl ChunkSink for AnalystSink {
-    fn send_chunk(&self, chunk: ProofChunk) {
-        self.responder.send(self.backend.apply_fault_hook(Response::Proofs(chunk)));
-    }
-
-    fn count_unsent_bytes(&self) -> usize {
-        self.responder.unsent_bytes()
     }
 }
 

@@ -7,10 +7,10 @@ use vfq_core::ids::MemberId;
 use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_core::sync::{Nonce, SealedState, SyncScope};
 use vfq_owner::fuzzing::{build_control_requests, check_control_request};
-use vfq_protocol::proofs::{
-    MissingReason, Outcome, ProofChunk, ProofRequest, ProofTarget, ProveRequest, decode_items,
+use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, decode_items};
+use vfq_protocol::rounds::{
+    AssignedScan, LaneRequest, LaneTask, ResultChunk, ResultsRequest, compress_scan, expand_scan,
 };
-use vfq_protocol::rounds::{AssignedScan, LaneRequest, LaneTask, compress_scan, expand_scan};
 use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
     SyncRequest,
@@ -52,22 +52,23 @@ fn build_client_messages() -> Vec<Vec<u8>> {
         known_size: 300,
         nonce: Some(Nonce([1; 32])),
     };
-    let prove = ProveRequest {
-        scan: "scan".into(),
-        targets: vec![ProofTarget::new(OWNER, 1)],
-        expected_proof_bytes: 400,
-        max_proof_bytes: 4000,
+    let results = ResultsRequest {
+        lane: LaneId { round: RoundId(7), lane: Lane::Fast },
+        positions: vec![0, 2],
+        owners: [OWNER].into_iter().collect(),
+        retried_owners: vfq_core::owner_set::OwnerSet::all(),
+        max_opening_bytes: 4000,
     };
     let submissions = build_writes().into_iter().map(|write| Request::Submit(write.into()));
-    let requests = submissions.chain([Request::Sync(sync), Request::Prove(prove)]);
-    let outcomes = OwnerMessage::Outcomes(encode(&OUTCOMES).into());
+    let requests = submissions.chain([Request::Sync(sync), Request::GetResults(results)]);
+    let outcomes = OwnerMessage::LaneOutcomes(Lane::Fast, encode(&OUTCOMES).into());
     let messages = requests.map(|request| ClientMessage::Request(RequestId(1), request));
     messages.chain([ClientMessage::Owner(outcomes)]).map(|message| encode(&message)).collect()
 }
 
 fn check_client_message(input: &[u8]) -> Option<()> {
     match decode_stably(input)? {
-        ClientMessage::Owner(OwnerMessage::Outcomes(batch)) => {
+        ClientMessage::Owner(OwnerMessage::LaneOutcomes(_, batch)) => {
             decode_items::<Outcome<'_>>(&batch).try_for_each(|item| item.ok().map(drop))
         }
         _ => Some(()),
@@ -80,7 +81,10 @@ fn build_server_messages() -> Vec<Vec<u8>> {
     let responses = [
         Response::State(registry.build_update(SyncScope::Owner(OWNER), 2).into()),
         Response::Receipt(registry.clone().submit(&build_writes()[0]).unwrap().into()),
-        Response::Proofs(ProofChunk::from_iter(OUTCOMES.map(|outcome| (OWNER, outcome)))),
+        Response::Results(vec![ResultChunk {
+            assignment: vfq_core::hash::Hash::ZERO,
+            outcomes: ProofChunk::from_iter(OUTCOMES.map(|outcome| (OWNER, outcome))),
+        }]),
         Response::Entries {
             leaves: registry.leaves()[1..].to_vec(),
             checkpoint: checkpoint.signed.clone().into(),
@@ -91,7 +95,6 @@ fn build_server_messages() -> Vec<Vec<u8>> {
             frontier: registry.log().frontier(),
         },
     ];
-    let request = ProofRequest { analyst: MemberId(0), version: 1, scan: b"scan" };
     let scans =
         vec![AssignedScan { position: 1, scan: b"scan", analysts: [MemberId(0)][..].into() }];
     let task = LaneTask {
@@ -102,7 +105,6 @@ fn build_server_messages() -> Vec<Vec<u8>> {
     };
     let rejection = RequestError::Rejected(Rejection::Malformed("reason".into()));
     let others = [
-        ServerMessage::ProofRequests(encode(&request).into()),
         ServerMessage::LaneRequests(Lane::Fast, encode(&LaneRequest { version: 1, task }).into()),
         ServerMessage::Final(RequestId(1), Err(rejection)),
     ];
@@ -112,12 +114,10 @@ fn build_server_messages() -> Vec<Vec<u8>> {
 
 fn check_server_message(input: &[u8]) -> Option<()> {
     match decode_stably(input)? {
-        ServerMessage::Partial(_, Response::Proofs(chunk)) => {
-            chunk.iter().try_for_each(|item| item.ok().map(drop))
-        }
-        ServerMessage::ProofRequests(batch) => {
-            decode_items::<ProofRequest<'_>>(&batch).try_for_each(|item| item.ok().map(drop))
-        }
+        ServerMessage::Partial(_, Response::Results(chunks)) => chunks
+            .iter()
+            .flat_map(|chunk| chunk.outcomes.iter())
+            .try_for_each(|item| item.ok().map(drop)),
         ServerMessage::LaneRequests(_, batch) => {
             let mut bytes = Vec::new();
             for request in decode_items::<LaneRequest<'_>>(&batch) {

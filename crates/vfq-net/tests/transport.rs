@@ -27,7 +27,7 @@ use vfq_protocol::limits::{
     MAX_CONCURRENT_HANDSHAKES, MAX_OPEN_REQUESTS, MAX_SERVER_FRAME_BYTES, MAX_UNREAD_BYTES,
     MAX_UNSENT_BYTES,
 };
-use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, ProofRequest, ProveRequest};
+use vfq_protocol::proofs::{MissingReason, Outcome, ProofRequest};
 use vfq_protocol::rounds::{LaneRequest, LaneTask};
 use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
@@ -58,7 +58,7 @@ async fn connect_pair(listener: &mut Listener<()>, endpoint: &Endpoint) -> [Conn
 }
 
 fn build_chunk(size_bytes: usize) -> Response {
-    Response::Proofs(ProofChunk((0..size_bytes).map(|index| (index % 251) as u8).collect()))
+    Response::CompressedLogProof((0..size_bytes).map(|index| (index % 251) as u8).collect())
 }
 
 /// Builds the request that [`send_chunk`] answers with `size_bytes` bytes.
@@ -75,7 +75,8 @@ async fn send_chunk(request: Request, _: Responder) -> Result<Response, RequestE
 
 async fn check_round_trip(link: &Link, size_bytes: usize) {
     match (link.call(build_request(size_bytes)).await.unwrap(), build_chunk(size_bytes)) {
-        (Response::Proofs(actual), Response::Proofs(expected)) if actual == expected => {}
+        (Response::CompressedLogProof(actual), Response::CompressedLogProof(expected))
+            if actual == expected => {}
         _ => panic!("the response of {size_bytes} bytes differs"),
     }
 }
@@ -491,8 +492,9 @@ async fn both_ends_notice_a_frame_that_arrives_slowly() {
     let handle_request = |_, _| async { Ok(build_chunk(SIZE_BYTES)) };
     tokio::spawn(serve_requests(listener.accept().await.0, handle_request));
     assert_eq!(link.get_transfer_time(), None);
-    let (scan, targets) = (vec![0; SIZE_BYTES].into(), Vec::new());
-    let request = ProveRequest { scan, targets, expected_proof_bytes: 0, max_proof_bytes: 0 };
-    link.call(Request::Prove(request)).await.unwrap();
+    let bytes = vec![0; SIZE_BYTES].into();
+    let report = vfq_protocol::row_proofs::TaskReport::Part { bytes, remaining_bytes: 0 };
+    let task = vfq_protocol::row_proofs::TaskId(0);
+    link.call(Request::ReportRowProofs(vec![(task, report)])).await.unwrap();
     assert!(link.get_transfer_time().is_some());
 }

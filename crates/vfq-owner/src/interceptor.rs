@@ -7,6 +7,7 @@ use vfq_core::schema::Attribute;
 use vfq_core::view::View;
 use vfq_net::Prover;
 use vfq_protocol::proofs::{MissingReason, ProofRequest};
+use vfq_protocol::rounds::LaneRequest;
 use vfq_rows::RowBatch;
 use vfq_tree::ViewMap;
 
@@ -20,6 +21,17 @@ pub trait Interceptor: Send + Sync {
         proof: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
         honest_prover.prove(request, proof)
+    }
+
+    /// Answers `request` in place of `answer_honestly`.
+    #[allow(clippy::type_complexity, reason = "the parameter has the signature of this method")]
+    fn answer_lane(
+        &self,
+        answer_honestly: &dyn Fn(&LaneRequest<'_>, &mut Vec<u8>) -> Result<(), MissingReason>,
+        request: &LaneRequest<'_>,
+        reply: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
+        answer_honestly(request, reply)
     }
 
     /// Returns whether to decline a scan of a round that the disclosure limits allow.

@@ -72,7 +72,14 @@ impl Prover for CoordinatorProver {
         deadline: Instant,
         reply: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
-        crate::rounds::answer_lane(&self.shared, self.coordinator_key, request, deadline, reply)
+        let answer_lane = |request: &LaneRequest<'_>, reply: &mut Vec<u8>| {
+            crate::rounds::answer_lane(&self.shared, self.coordinator_key, request, deadline, reply)
+        };
+        #[cfg(feature = "simulation")]
+        if let Some(interceptor) = &self.shared.handler.interceptor {
+            return interceptor.answer_lane(&answer_lane, request, reply);
+        }
+        answer_lane(request, reply)
     }
 
     fn wait_before_serving(&self) -> BoxFuture<'_, ()> {

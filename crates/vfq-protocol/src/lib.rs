@@ -26,7 +26,6 @@ use vfq_core::round::{Lane, LaneId, LogProof, Round, RoundId, RoundRequest};
 use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
 use vfq_replica::{Rejection, Replica};
 
-use crate::proofs::{ProofChunk, ProveRequest};
 use crate::rounds::{CheckpointLink, ResultChunk, ResultsRequest, RoundUpdate, SubmittedRoot};
 use crate::row_proofs::{RowProofOutcome, RowProofRequest, TaskCommand, TaskId, TaskReport};
 
@@ -88,9 +87,6 @@ pub enum Request {
     Sync(SyncRequest),
     /// To a coordinator or the registry's leader. The result is [`Response::Receipt`].
     Submit(Box<Write>),
-    /// To a coordinator. Yields [`Response::Proofs`] until every target has a final outcome, and
-    /// then [`Response::Done`].
-    Prove(ProveRequest),
     /// Like [`Self::Submit`], for a write with its detached evidence.
     SubmitWithEvidence(Box<Write>, Bytes),
     /// Part of another request. The result is [`Response::Done`], or after the last part that of
@@ -179,8 +175,6 @@ pub enum Response {
     State(Box<StateUpdate>),
     /// The proof that a checkpoint includes a write.
     Receipt(Box<Receipt>),
-    /// The outcomes for some targets.
-    Proofs(ProofChunk),
     /// The whole state at the node's latest checkpoint.
     Snapshot {
         /// The checkpoint.

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-pub use vfq_core::tree_format::MAX_PROOF_BYTES;
-
-/// The largest encoded scan.
-pub const MAX_SCAN_BYTES: usize = 1 << 20;
+/// The largest reply of an owner to one lane.
+pub const MAX_PROOF_BYTES: usize = 4 << 20;
 /// The largest detached evidence of a write.
 pub const MAX_EVIDENCE_BYTES: usize = 68 << 20;
 /// The time that a party allows for uploading one byte of it: 1 Mbit/s.

@@ -1,4 +1,4 @@
-//! The messages of the fan-out: a request for proofs, its batches to owners, and their outcomes.
+//! The messages of the fan-out: batches to owners, and their outcomes.
 //!
 //! A batch is a concatenation of encoded items. It is built in one buffer and read without
 //! allocation, since a coordinator handles about a million items a second.
@@ -9,35 +9,19 @@ use vfq_core::encoding::{DecodeError, serialize_bytes};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::round::Refusal;
 
-/// An analyst's request for one proof from each of several owners.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProveRequest {
-    /// An encoded [`Scan`](vfq_core::scan::Scan), which the coordinator does not parse.
-    pub scan: Bytes,
-    /// Distinct owners.
-    pub targets: Vec<ProofTarget>,
-    /// The estimated mean size of one proof. It only affects scheduling.
-    pub expected_proof_bytes: u32,
-    /// The size above which the coordinator reports [`MissingReason::TooLarge`] instead of
-    /// forwarding a proof, so that one owner cannot saturate the analyst's link.
-    pub max_proof_bytes: u32,
-}
-
-/// One owner of a [`ProveRequest`].
+/// An owner that a lane asks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProofTarget {
     /// The owner.
     pub owner: OwnerId,
-    /// The version of the owner's root to prove against.
+    /// The version of the owner's root at the round's checkpoint.
     pub version: u64,
-    /// The number of leading bytes of the proof that the analyst has. The coordinator omits them.
-    pub known_prefix_bytes: u32,
 }
 
 impl ProofTarget {
-    /// Asks for the whole proof of `owner` at `version`.
+    /// Asks for the result of `owner` at `version`.
     pub fn new(owner: OwnerId, version: u64) -> Self {
-        Self { owner, version, known_prefix_bytes: 0 }
+        Self { owner, version }
     }
 }
 
@@ -53,10 +37,10 @@ pub struct ProofRequest<'a> {
     pub scan: &'a [u8],
 }
 
-/// What a coordinator or an owner reports for one [`ProofRequest`]. Nothing in it is verified.
+/// What a coordinator or an owner reports for one lane. Nothing in it is verified.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome<'a> {
-    /// The owner's proof. Final.
+    /// The owner's reply, or an opening of it. Final.
     Proof(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
     /// There will be no proof through this coordinator. Final.
     Missing(MissingReason),
@@ -75,16 +59,6 @@ pub enum Outcome<'a> {
     UnconfirmedLate,
 }
 
-impl Outcome<'_> {
-    /// Removes the first `prefix_bytes` bytes of a proof. A shorter proof becomes empty.
-    pub fn omit_prefix(self, prefix_bytes: u32) -> Self {
-        match self {
-            Self::Proof(proof) => Self::Proof(proof.get(prefix_bytes as usize..).unwrap_or(&[])),
-            other => other,
-        }
-    }
-}
-
 /// The reported reason that an owner supplies no proof.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum MissingReason {
@@ -94,13 +68,13 @@ pub enum MissingReason {
     Stalled,
     /// The owner does not hold the requested version.
     UnknownVersion,
-    /// The requested version does not hold the scan's view.
+    /// Only in owners' old query logs: the version did not hold the scan's view.
     MissingView,
     /// The owner's policy does not allow the scan.
     Declined,
     /// The owner does not hold the rows that it has committed.
     DataLost,
-    /// The scan is malformed or does not apply to its view.
+    /// The scan is malformed or does not apply to the schema.
     InvalidScan,
     /// The proof exceeds the size limit.
     TooLarge,
@@ -127,7 +101,7 @@ impl From<Refusal> for MissingReason {
     }
 }
 
-/// The outcomes for some of the targets of one [`ProveRequest`].
+/// The outcomes for some owners in one lane.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProofChunk(
     /// A batch of `(OwnerId, Outcome)` items. [`Bytes::slice_ref`] shares a proof without a copy.

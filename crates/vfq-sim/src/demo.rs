@@ -1,4 +1,4 @@
-//! The small network of `vfq demo`, with one owner that lies and one that can forge proofs.
+//! The small network of `vfq demo`, with one owner that lies and one that can forge results.
 
 use std::sync::Arc;
 
@@ -6,8 +6,8 @@ use vfq_core::ids::OwnerId;
 use vfq_owner::{Availability, OwnerOptions};
 
 use crate::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
-use crate::data::{Dataset, DatasetConfig};
-use crate::dishonest_owner::{DishonestOwner, OwnerBehavior};
+use crate::data::DatasetConfig;
+use crate::dishonest_owner::{DishonestOwner, OwnerBehavior, UNLOGGED_ROW_COUNT};
 use crate::hooks::Hooks;
 
 /// The owner that is offline throughout.
@@ -15,8 +15,8 @@ pub const OFFLINE_OWNER: OwnerId = OwnerId(41);
 /// The owner that [`DemoNetwork::start_forging`] makes dishonest.
 pub const FORGING_OWNER: OwnerId = OwnerId(7);
 /// The number of rows by which that owner inflates its contributions.
-pub const FORGED_ROW_COUNT: usize = 1_000;
-/// The owner whose committed views and results misreport [`FORGED_ROW_COUNT`] of its rows.
+pub const FORGED_ROW_COUNT: u64 = UNLOGGED_ROW_COUNT;
+/// The owner whose results misreport [`FORGED_ROW_COUNT`] of its rows.
 pub const LYING_OWNER: OwnerId = OwnerId(23);
 /// Three owners of the largest size are still under 5% of the rows.
 const OWNER_COUNT: u32 = 100;
@@ -35,7 +35,7 @@ impl DemoNetwork {
     pub fn build_settings() -> ClusterSettings {
         let defaults = ClusterSettings::default();
         let dataset = DatasetConfig { min_rows: 5_000, max_rows: 15_000, ..defaults.dataset };
-        let false_rows = vec![(LYING_OWNER, FORGED_ROW_COUNT as u64)];
+        let false_rows = vec![(LYING_OWNER, FORGED_ROW_COUNT)];
         ClusterSettings {
             owner_count: OWNER_COUNT,
             analyst_count: 1,
@@ -48,9 +48,7 @@ impl DemoNetwork {
     /// Starts honest parties, and disconnects [`OFFLINE_OWNER`] once it has committed its rows.
     pub async fn start() -> anyhow::Result<Self> {
         let settings = Self::build_settings();
-        let data = Dataset::new(settings.dataset.clone())?.owner(FORGING_OWNER);
-        let forger =
-            Arc::new(DishonestOwner::new(data.generate_appended_rows(0, FORGED_ROW_COUNT)));
+        let forger = Arc::<DishonestOwner>::default();
         let hooks = Arc::new(ForgerHooks(forger.clone()));
         let cluster =
             InProcessCluster::start_with(settings, LoadSettings::default(), hooks).await?;
@@ -58,9 +56,9 @@ impl DemoNetwork {
         Ok(Self { cluster, forger })
     }
 
-    /// Has [`FORGING_OWNER`] answer from trees that count rows which its logged root does not.
+    /// Has [`FORGING_OWNER`] sign results that count rows which its logged root does not.
     pub fn start_forging(&self) {
-        self.forger.set_behavior(Some(OwnerBehavior::ProveUnloggedRows));
+        self.forger.set_behavior(Some(OwnerBehavior::CountUnloggedRows));
     }
 }
 

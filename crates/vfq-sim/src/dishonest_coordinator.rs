@@ -11,11 +11,11 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::predicate::Predicate;
-use vfq_core::scan::Scan;
+use vfq_core::row_scan::RowScan;
 use vfq_core::state::RecordsDelta;
 use vfq_core::sync::{Receipt, SealedCheckpoint, StateUpdate};
 use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, append_item};
-use vfq_protocol::rounds::{RoundUpdate, SubmittedRoot};
+use vfq_protocol::rounds::{LaneTask, RoundUpdate, SubmittedRoot, compress_scan, expand_scan};
 use vfq_protocol::row_proofs::RowProofOutcome;
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::Rejection;
@@ -30,12 +30,12 @@ pub enum CoordinatorBehavior {
     DuplicateContributions,
     /// Attributes each outcome to another owner.
     SwapContributions,
-    /// Flips one bit of every proof.
+    /// Flips one bit of every result.
     AlterContributions,
-    /// Asks owners for a scan that selects no row, and forwards their valid proofs of it.
-    ProveOtherQuery,
+    /// Asks owners for scans that select no row, and forwards their signed results.
+    SubstituteScans,
     /// Asks owners for the version before the requested one.
-    ProveOlderVersion,
+    AskOlderVersion,
     /// Reports every owner as offline.
     ClaimOffline,
     /// Reports every owner as late, and sends no final outcome.
@@ -129,18 +129,6 @@ impl FaultHook for DishonestCoordinator {
         use CoordinatorBehavior::*;
         let behavior = *self.behavior.lock();
         let interception = match (behavior, request) {
-            (Some(ProveOtherQuery), Request::Prove(request)) => {
-                let Ok(scan) = decode::<Scan>(&request.scan) else { return Interception::Forward };
-                request.scan = encode(&Scan { filter: Predicate::Or(Vec::new()), ..scan }).into();
-                Interception::Forward
-            }
-            (Some(ProveOlderVersion), Request::Prove(request)) => {
-                request
-                    .targets
-                    .iter_mut()
-                    .for_each(|target| target.version = target.version.saturating_sub(1));
-                Interception::Forward
-            }
             (Some(RejectWrites), Request::Submit(_)) => {
                 let conflict =
                     Rejection::RootConflict { current_version: u64::MAX, current_root: Hash::ZERO };
@@ -167,6 +155,16 @@ impl FaultHook for DishonestCoordinator {
         interception
     }
 
+    fn alter_lane_request(&self, version: &mut u64, task: &mut Vec<u8>) {
+        match *self.behavior.lock() {
+            Some(CoordinatorBehavior::SubstituteScans) => self.alter_value(task, substitute_scans),
+            Some(CoordinatorBehavior::AskOlderVersion) => {
+                self.alter_value(version, |version| *version = version.saturating_sub(1));
+            }
+            _ => {}
+        }
+    }
+
     fn alter_registry_request(&self, request: &mut Request) {
         let Request::SubmitResultRoots(_, roots) = request else { return };
         let is_dishonest = *self.behavior.lock() == Some(CoordinatorBehavior::OccupyPositions);
@@ -181,9 +179,6 @@ impl FaultHook for DishonestCoordinator {
     fn alter_response(&self, response: &mut Response) {
         let behavior = *self.behavior.lock();
         match (&mut *response, behavior) {
-            (Response::Proofs(chunk), Some(behavior)) => {
-                self.alter_value(chunk, |chunk| *chunk = alter_chunk(behavior, chunk));
-            }
             (Response::Results(chunks), Some(behavior)) => {
                 for chunk in chunks {
                     self.alter_value(&mut chunk.outcomes, |chunk| {
@@ -211,6 +206,21 @@ impl FaultHook for DishonestCoordinator {
             _ => {}
         }
     }
+}
+
+/// Gives each scan of the encoded `task` a filter that selects no row.
+fn substitute_scans(task: &mut Vec<u8>) {
+    let mut altered: LaneTask<'_> = decode(task).expect("the coordinator has encoded the task");
+    let scans = Vec::from_iter(altered.scans.iter().map(|assigned| {
+        let mut bytes = Vec::new();
+        expand_scan(assigned.scan, &mut bytes);
+        if let Ok(scan) = decode::<RowScan>(&bytes) {
+            bytes = encode(&RowScan { filter: Predicate::Or(Vec::new()), ..scan });
+        }
+        compress_scan(&bytes)
+    }));
+    altered.scans.iter_mut().zip(&scans).for_each(|(assigned, scan)| assigned.scan = scan);
+    *task = encode(&altered);
 }
 
 fn alter_row_proof(behavior: CoordinatorBehavior, outcome: &mut RowProofOutcome) {

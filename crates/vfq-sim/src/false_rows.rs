@@ -1,9 +1,8 @@
-//! The owner of `--false-rows`: its views and results misreport rows that it commits truthfully.
+//! The owner of `--false-rows`: its results misreport rows that it commits truthfully.
 
 use serde::{Deserialize, Serialize};
 use vfq_core::base_schema::{DIAGNOSIS_CODE, build_base_schema};
 use vfq_core::value::Value;
-use vfq_core::view::View;
 use vfq_owner::Interceptor;
 use vfq_rows::{Column, RowBatch, RowSource};
 
@@ -34,11 +33,6 @@ impl FalseRows {
 }
 
 impl Interceptor for FalseRows {
-    fn alter_view_rows(&self, view: &View, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
-        let reads_code = view.definition.attributes().contains(&DIAGNOSIS_CODE);
-        reads_code.then(|| self.alter_index_rows(first_row, batch))?
-    }
-
     fn alter_index_rows(&self, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
         let false_count = self.end_row.checked_sub(first_row).filter(|&count| count > 0)?;
         let codes = (0..batch.row_count).map(|index| match (index as u64) < false_count {

@@ -21,7 +21,6 @@ const OWNER_COUNT: u32 = 12;
 const MAX_ROUND_COUNT: usize = 40;
 /// Long enough that a loaded machine does not exclude a late owner.
 const GRACE_PERIOD: Duration = Duration::from_secs(3);
-/// One statement for tree proofs, and one for a round.
 const STATEMENTS: [&str; 2] = [
     "SELECT sex, COUNT(*) FROM records GROUP BY sex",
     "SELECT sex, COUNT(*) FROM records WHERE dispense_amount >= 12.34 GROUP BY sex",

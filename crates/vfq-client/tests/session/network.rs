@@ -17,18 +17,16 @@ use vfq_client::{
 use vfq_core::base_schema::{
     AGE, DAYS_SUPPLY, DIAGNOSIS_CODE, SERVICE_DATE, SEX, build_base_schema,
 };
-use vfq_core::encoding::decode;
 use vfq_core::entry::{Limits, Role};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::Signed;
 use vfq_core::root::RowCommitment;
 use vfq_core::row_scan::CellCodec;
-use vfq_core::scan::Scan;
 use vfq_core::sync::PrefixProof;
 use vfq_core::value::Value;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::{Endpoint, Listener, Responder, Service, serve_connection};
-use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
+use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::{ProvedCells, RowProofOutcome, RowProofRequest, decode_scans};
 use vfq_protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_replica::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
@@ -61,9 +59,6 @@ pub enum Behavior {
     DuplicatesProofs,
     SwapsProofs,
     SendsOldVersions,
-    SendsKnownPrefixes,
-    /// Sends nothing after the known prefix, as if that were the whole proof.
-    ClaimsNothingNew,
     /// Has not reached the session's checkpoint, and sends the first one.
     Lagging,
     /// Sends the latest checkpoint without sealing the nonce.
@@ -314,50 +309,6 @@ impl Backend {
         let cells = scans.iter().zip(&proved.cells).map(encode_cells).collect();
         RowProofOutcome::Proof(ProvedCells { cells, proof: proved.proof.into() })
     }
-
-    fn handle_prove(&mut self, behavior: Behavior, request: &ProveRequest) -> ProofChunk {
-        if let Some(hook) = self.before_next_proof.take() {
-            hook(self);
-        }
-        let scan: Scan = decode(&request.scan).unwrap();
-        let prove = |&ProofTarget { owner, version, .. }: &ProofTarget| {
-            let (source, version) = match behavior {
-                Behavior::SwapsProofs => (owner.index() ^ 1, 1),
-                Behavior::SendsOldVersions => (owner.index(), 1),
-                _ => (owner.index(), version),
-            };
-            let mut proof = Vec::new();
-            self.owners[source].versions[&version].prove(&scan, &mut proof).ok()?;
-            if behavior == Behavior::AltersProofs || self.owners[source].alters_proofs {
-                *proof.last_mut().unwrap() ^= 1;
-            }
-            Some(proof)
-        };
-        let proofs: Vec<_> = request.targets.iter().map(prove).collect();
-        let items = request.targets.iter().zip(&proofs).flat_map(|(target, proof)| {
-            let owner = target.owner;
-            let is_offline = behavior == Behavior::ClaimsOffline
-                || behavior == Behavior::LosesOneOwner && owner == OwnerId(0)
-                || self.owners[owner.index()].is_offline;
-            let outcome = match proof {
-                _ if behavior == Behavior::ClaimsLate => Outcome::Late,
-                _ if behavior == Behavior::ClaimsNothingNew => Outcome::Proof(&[]),
-                Some(proof) if behavior == Behavior::SendsKnownPrefixes => Outcome::Proof(proof),
-                Some(proof) if !is_offline || behavior == Behavior::AltersProofs => {
-                    Outcome::Proof(proof).omit_prefix(target.known_prefix_bytes)
-                }
-                _ if is_offline => Outcome::Missing(MissingReason::Offline),
-                _ => Outcome::Missing(MissingReason::MissingView),
-            };
-            match behavior {
-                Behavior::DropsProofs => Vec::new(),
-                _ if self.owners[owner.index()].is_omitted => Vec::new(),
-                Behavior::DuplicatesProofs => vec![(owner, outcome); 2],
-                _ => vec![(owner, outcome)],
-            }
-        });
-        items.collect()
-    }
 }
 
 async fn run_coordinator(index: u32, socket: TcpListener, backend: Arc<Mutex<Backend>>) {
@@ -405,10 +356,6 @@ fn handle_request(
         (Behavior::Silent, _) => None,
         (Behavior::Overloaded, _) => Some(Err(RequestError::Overloaded("mock".into()))),
         (behavior, Request::Sync(request)) => Some(Ok(backend.handle_sync(behavior, request))),
-        (behavior, Request::Prove(request)) => {
-            responder.send(Response::Proofs(backend.handle_prove(behavior, &request)));
-            (behavior != Behavior::ClaimsLate).then_some(Ok(Response::Done))
-        }
         (Behavior::DropsProofs, Request::ProveRows(_)) => Some(Ok(Response::Done)),
         (behavior, Request::ProveRows(request)) => {
             let received = (coordinator_index, request.targets.clone());

@@ -1,16 +1,19 @@
-//! Collects one shard's outcomes for one query into chunks.
+//! Collects one shard's outcomes for one lane into chunks.
 
 use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
 use vfq_core::ids::OwnerId;
+use vfq_protocol::limits::MAX_PROOF_BYTES;
 use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, append_item};
 
-use super::query::Job;
-use crate::limits::MAX_TARGET_COST_BYTES;
+use super::LaneJob;
 
-/// The capacity beyond [`Job::CHUNK_BYTES`] that lets a typical last proof fit without reallocation.
+/// A chunk of outcomes is delivered at this size.
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// The capacity beyond [`CHUNK_BYTES`] that lets a typical last proof fit without reallocation.
 const EXTRA_CAPACITY_BYTES: usize = 4 << 10;
 
 /// A sweep sends a chunk whose first outcome is at least this old.
@@ -20,8 +23,8 @@ const MAX_CHUNK_AGE: Duration = Duration::from_millis(200);
 /// slow owners do not hold back the rest, and the number of partial chunks stays logarithmic.
 const OUTCOMES_PER_STRAGGLER: usize = 16;
 
-pub struct Collector<J> {
-    query: Arc<J>,
+pub struct Collector {
+    job: Arc<LaneJob>,
     /// The targets that have no final outcome.
     pending_count: usize,
     /// The pending targets that were reported as late.
@@ -34,14 +37,12 @@ struct Chunk {
     items: Vec<u8>,
     started_at: Duration,
     final_count: usize,
-    proof_count: usize,
-    cost_bytes: usize,
     has_late_notice: bool,
 }
 
-impl<J: Job> Collector<J> {
-    pub fn new(query: Arc<J>, target_count: usize) -> Self {
-        Self { query, pending_count: target_count, late_count: 0, chunk: Chunk::default() }
+impl Collector {
+    pub fn new(job: Arc<LaneJob>, target_count: usize) -> Self {
+        Self { job, pending_count: target_count, late_count: 0, chunk: Chunk::default() }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -49,7 +50,7 @@ impl<J: Job> Collector<J> {
     }
 
     pub fn estimate_target_bytes(&self) -> usize {
-        self.query.estimate_target_bytes()
+        self.job.estimate_target_bytes()
     }
 
     pub fn record_late_notice(&mut self, owner: OwnerId, now: Duration) {
@@ -59,7 +60,7 @@ impl<J: Job> Collector<J> {
     }
 
     pub fn is_costly(&self, owner: OwnerId) -> bool {
-        self.query.is_costly(owner)
+        self.job.costly_owners.contains(&owner)
     }
 
     /// Records that `owner`, which was reported as late, is evaluating.
@@ -73,27 +74,20 @@ impl<J: Job> Collector<J> {
         &mut self,
         owner: OwnerId,
         outcome: Outcome<'_>,
-        known_prefix_bytes: u32,
         was_late: bool,
         now: Duration,
     ) {
-        self.chunk.cost_bytes += match outcome {
-            Outcome::Proof(proof) => proof.len().min(MAX_TARGET_COST_BYTES),
-            Outcome::Missing(MissingReason::TooLarge) => MAX_TARGET_COST_BYTES,
-            _ => 0,
-        };
-        let outcome = match outcome.omit_prefix(known_prefix_bytes) {
-            Outcome::Proof(proof) if proof.len() > self.query.get_max_proof_bytes() => {
+        let outcome = match outcome {
+            Outcome::Proof(proof) if proof.len() > MAX_PROOF_BYTES => {
                 Outcome::Missing(MissingReason::TooLarge)
             }
             outcome => outcome,
         };
         self.append_outcome(owner, outcome, now);
         self.chunk.final_count += 1;
-        self.chunk.proof_count += usize::from(matches!(outcome, Outcome::Proof(_)));
         self.pending_count -= 1;
         self.late_count -= usize::from(was_late);
-        if self.chunk.items.len() >= J::CHUNK_BYTES || self.pending_count == self.late_count {
+        if self.chunk.items.len() >= CHUNK_BYTES || self.pending_count == self.late_count {
             self.send_chunk();
         }
     }
@@ -106,7 +100,7 @@ impl<J: Job> Collector<J> {
     }
 
     /// Sends the chunk if it is old, is nearly complete, or reports a late owner, which the analyst
-    /// must retry. Otherwise it keeps growing, since analysts verify each chunk as one batch.
+    /// must retry. Otherwise it keeps growing, since the leader gets one message for each chunk.
     pub fn send_due_chunk(&mut self, now: Duration) {
         let Chunk { items, started_at, final_count, has_late_notice, .. } = &self.chunk;
         let is_nearly_complete =
@@ -119,16 +113,15 @@ impl<J: Job> Collector<J> {
 
     fn append_outcome(&mut self, owner: OwnerId, outcome: Outcome<'_>, now: Duration) {
         if self.chunk.items.is_empty() {
-            let expected_bytes = self.pending_count * self.query.estimate_target_bytes();
-            self.chunk.items.reserve(expected_bytes.min(J::CHUNK_BYTES + EXTRA_CAPACITY_BYTES));
+            let expected_bytes = self.pending_count * self.job.estimate_target_bytes();
+            self.chunk.items.reserve(expected_bytes.min(CHUNK_BYTES + EXTRA_CAPACITY_BYTES));
             self.chunk.started_at = now;
         }
         append_item(&mut self.chunk.items, &(owner, outcome));
     }
 
     fn send_chunk(&mut self) {
-        let Chunk { items, final_count, proof_count, cost_bytes, .. } = take(&mut self.chunk);
-        self.query.record_cost(cost_bytes);
-        self.query.deliver_chunk(ProofChunk(items.into()), final_count, proof_count);
+        // Sending fails once nobody waits for the results.
+        let _ = self.job.chunks.send(ProofChunk(take(&mut self.chunk).items.into()));
     }
 }

@@ -2,13 +2,11 @@
 //! marks its reports as unconfirmed while it reaches no owner.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use vfq_core::ids::OwnerId;
-use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk};
+use vfq_protocol::proofs::{MissingReason, Outcome};
 
-use super::ChunkSink;
 use super::availability::AvailabilityTable;
 use super::isolation::IsolationDetector;
 use crate::limits::{REDIAL_TIME, WARM_UP_TIME};
@@ -81,43 +79,5 @@ impl RedialCheck {
 
     fn is_during_warm_up(&self) -> bool {
         self.mirror.get_uptime() < WARM_UP_TIME + self.request_time.elapsed()
-    }
-
-    fn is_during_recovery(&self) -> bool {
-        let outage = self.mirror.get_last_outage();
-        self.is_during_warm_up()
-            || outage.is_some_and(|outage| self.request_time < outage.end + REDIAL_TIME)
-    }
-}
-
-/// Omits the outcomes for which `check` finds a pending redial. A final one sets `has_omitted`.
-/// Marks the others while the coordinator is isolated.
-pub struct RedialFilter {
-    pub check: RedialCheck,
-    pub sink: Box<dyn ChunkSink>,
-    pub has_omitted: Arc<AtomicBool>,
-}
-
-impl ChunkSink for RedialFilter {
-    fn send_chunk(&self, chunk: ProofChunk) {
-        let is_pending = |(owner, outcome)| self.check.is_redial_pending(owner, outcome);
-        let list_outcomes = || chunk.iter().map_while(Result::ok);
-        let has_pending = self.check.is_during_recovery() && list_outcomes().any(is_pending);
-        if !has_pending && !self.check.is_isolated() {
-            return self.sink.send_chunk(chunk);
-        }
-        let (omitted, kept): (Vec<_>, Vec<_>) = list_outcomes().partition(|&item| is_pending(item));
-        if omitted.iter().any(|(_, outcome)| !matches!(outcome, Outcome::Late)) {
-            self.has_omitted.store(true, Ordering::Release);
-        }
-        let mark_item = |(owner, outcome)| (owner, self.check.mark_unconfirmed(outcome));
-        let chunk: ProofChunk = kept.into_iter().map(mark_item).collect();
-        if !chunk.0.is_empty() {
-            self.sink.send_chunk(chunk);
-        }
-    }
-
-    fn count_unsent_bytes(&self) -> usize {
-        self.sink.count_unsent_bytes()
     }
 }

@@ -1,4 +1,4 @@
-//! Shard threads. Each runs a [`Router`] and its owners' sockets on a single-threaded runtime.
+//! Shard threads. Each runs a [`Router`] for each lane, and its owners' sockets on a single-threaded runtime.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -22,6 +22,7 @@ use vfq_protocol::proofs::ProofTarget;
 use vfq_protocol::{OwnerMessage, Request, ServerMessage};
 
 use super::LaneJob;
+use super::availability::AvailabilityTable;
 use super::isolation::IsolationDetector;
 use super::router::{Assignment, ConnectionId, Router};
 use super::timing::ShardClock;
@@ -35,23 +36,21 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 /// this spreads the effect of a catalog change on 4,000 owners over a second.
 const MAX_NOTICES_PER_SWEEP: usize = 40;
 
-/// The inboxes of all shards. Batches are bounded by their reservations, and connections by their
-/// accounts.
+/// The inboxes of all shards. Lanes are bounded by the registry, and connections by their accounts.
 #[derive(Clone)]
 pub struct Shards(Arc<[mpsc::UnboundedSender<ShardMessage>]>);
 
 enum ShardMessage {
     Connection(OwnerId, Connection, Arc<dyn RequestHandler>),
-    Batch(Vec<Assignment>),
-    Lane(Lane, Assignment<LaneJob>),
+    Lane(Lane, Assignment),
 }
 
 impl Shards {
     /// Starts `shard_count` threads, which stop when `tasks` are aborted.
     pub fn start(
         shard_count: usize,
-        build_router: impl Fn(usize) -> Router,
         mirror: &Arc<Mirror>,
+        availability: &Arc<AvailabilityTable>,
         isolation: &Arc<IsolationDetector>,
         tasks: &mut JoinSet<()>,
     ) -> io::Result<Self> {
@@ -64,11 +63,11 @@ impl Shards {
         let notice_limit = MAX_NOTICES_PER_SWEEP.div_ceil(shard_count);
         let start_shard = |index| {
             let (sender, inbox) = mpsc::unbounded_channel();
-            let (router, mirror) = (build_router(index), mirror.clone());
+            let (mirror, availability) = (mirror.clone(), availability.clone());
             let (isolation, shutdown) = (isolation.clone(), shutdown.clone());
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
-                let shard = run_shard(router, inbox, mirror, isolation, notice_limit);
+                let shard = run_shard(inbox, mirror, availability, isolation, notice_limit);
                 LocalSet::new().block_on(&runtime, shutdown.run_until_cancelled(shard));
             })?;
             Ok(sender)
@@ -86,28 +85,11 @@ impl Shards {
         self.send_message(self.get_shard_index(owner), message);
     }
 
-    /// Sends each shard its part of `assignments`, as one batch.
-    pub fn send_assignments(&self, assignments: impl IntoIterator<Item = Assignment>) {
-        let mut batches: Vec<Vec<Assignment>> = self.0.iter().map(|_| Vec::new()).collect();
-        for Assignment { query, targets } in assignments {
-            for (batch, targets) in batches.iter_mut().zip(self.split_targets(targets)) {
-                if !targets.is_empty() {
-                    batch.push(Assignment { query: query.clone(), targets });
-                }
-            }
-        }
-        for (index, batch) in batches.into_iter().enumerate() {
-            if !batch.is_empty() {
-                self.send_message(index, ShardMessage::Batch(batch));
-            }
-        }
-    }
-
     /// Sends each shard its part of the `targets` of one lane.
     pub fn send_lane(&self, lane: Lane, job: Arc<LaneJob>, targets: Vec<ProofTarget>) {
         for (index, targets) in self.split_targets(targets).into_iter().enumerate() {
             if !targets.is_empty() {
-                let assignment = Assignment { query: job.clone(), targets };
+                let assignment = Assignment { job: job.clone(), targets };
                 self.send_message(index, ShardMessage::Lane(lane, assignment));
             }
         }
@@ -132,9 +114,11 @@ impl Shards {
 }
 
 struct Shard {
-    router: Router,
-    /// They add and remove connections together with `router`, so the identifiers agree.
-    lane_routers: [Router<LaneJob>; Lane::ALL.len()],
+    /// One for each lane. They add and remove connections together, so the identifiers agree.
+    routers: [Router; Lane::ALL.len()],
+    availability: Arc<AvailabilityTable>,
+    /// The size of the latest checkpoint with a change that each connection has not been told of.
+    state_changes: FxHashMap<ConnectionId, u64>,
     clock: ShardClock,
     tasks: FxHashMap<ConnectionId, AbortHandle>,
     /// Whether bytes of any owner have arrived since the last sweep.
@@ -145,21 +129,39 @@ impl Shard {
     fn read_clock(&mut self) -> Duration {
         self.clock.advance_to(Instant::now())
     }
+
+    /// Applies `change` to each router, and records its effect on the availability of `owner`.
+    fn update_connections(&mut self, owner: OwnerId, change: impl Fn(&mut Router)) {
+        let previous = self.routers[0].find_serving_connection(owner);
+        self.routers.iter_mut().for_each(change);
+        let current = self.routers[0].find_serving_connection(owner);
+        if current != previous {
+            self.availability.set_availability(owner, current.is_some());
+        }
+    }
+
+    /// Tells every connection of `owner` that the checkpoint of `size` has a change for it.
+    fn notify_owner(&mut self, owner: OwnerId, size: u64) {
+        for index in 0..self.routers[0].list_connections(owner).len() {
+            let id = self.routers[0].list_connections(owner)[index];
+            self.state_changes.insert(id, size);
+            self.routers[0].wake_connection(id);
+        }
+    }
 }
 
 async fn run_shard(
-    router: Router,
     mut inbox: mpsc::UnboundedReceiver<ShardMessage>,
     mirror: Arc<Mirror>,
+    availability: Arc<AvailabilityTable>,
     isolation: Arc<IsolationDetector>,
     notice_limit: usize,
 ) {
     let clock = ShardClock::new(Instant::now());
-    let lane_routers =
-        Lane::ALL.map(|_| Router::new(Arc::default(), Default::default(), Default::default()));
     let shard = Rc::new(RefCell::new(Shard {
-        router,
-        lane_routers,
+        routers: Default::default(),
+        availability,
+        state_changes: FxHashMap::default(),
         clock,
         tasks: FxHashMap::default(),
         has_activity: false,
@@ -176,25 +178,17 @@ async fn run_shard(
                 ShardMessage::Lane(lane, assignment) => {
                     let shard = &mut *shard.borrow_mut();
                     let now = shard.read_clock();
-                    shard.lane_routers[lane.index()].dispatch_assignment(assignment, now);
-                }
-                ShardMessage::Batch(assignments) => {
-                    let shard = &mut *shard.borrow_mut();
-                    let now = shard.read_clock();
-                    for assignment in assignments {
-                        shard.router.dispatch_assignment(assignment, now);
-                    }
+                    shard.routers[lane.index()].dispatch_assignment(assignment, now);
                 }
             },
             _ = sweeps.tick() => {
                 let shard = &mut *shard.borrow_mut();
                 let now = shard.read_clock();
                 let has_activity = std::mem::take(&mut shard.has_activity);
-                isolation.record_sweep(has_activity, shard.router.has_serving_owner(), Instant::now());
-                shard.router.sweep(now);
-                shard.lane_routers.iter_mut().for_each(|router| router.sweep(now));
+                isolation.record_sweep(has_activity, shard.availability.has_serving_owner(), Instant::now());
+                shard.routers.iter_mut().for_each(|router| router.sweep(now));
                 if let Some(sealed) = mirror.get_latest() {
-                    notices.send_notices(&sealed.state, &mut shard.router, notice_limit);
+                    notices.send_notices(&sealed.state, shard, notice_limit);
                 }
             }
         }
@@ -210,19 +204,20 @@ fn start_connection(
     if let Err(error) = connection.move_to_current_runtime() {
         return tracing::warn!(%owner, %error, "cannot register the owner's connection");
     }
-    let Shard { router, lane_routers, tasks, .. } = &mut *shard.borrow_mut();
+    let Shard { routers: [router, other_routers @ ..], tasks, .. } = &mut *shard.borrow_mut();
     let id = router.add_connection(owner);
-    lane_routers.iter_mut().for_each(|router| assert_eq!(router.add_connection(owner), id));
-    let service = OwnerService { shard: shard.clone(), id, handler: handler.clone() };
+    other_routers.iter_mut().for_each(|router| assert_eq!(router.add_connection(owner), id));
+    let service = OwnerService { shard: shard.clone(), owner, id, handler: handler.clone() };
     tasks.insert(id, spawn_local(serve_until_revoked(connection, service, handler)).abort_handle());
     for surplus_id in router.list_connections(owner).iter().rev().skip(MAX_CONNECTIONS_PER_OWNER) {
         tasks[surplus_id].abort();
     }
 }
 
-/// Connects one owner's socket to the shard's router.
+/// Connects one owner's socket to the shard's routers.
 struct OwnerService {
     shard: Rc<RefCell<Shard>>,
+    owner: OwnerId,
     id: ConnectionId,
     handler: Arc<dyn RequestHandler>,
 }
@@ -241,8 +236,7 @@ impl Service for OwnerService {
         shard.has_activity = true;
         if is_frame_partial {
             let now = shard.read_clock();
-            shard.router.record_transfer(self.id, now);
-            shard.lane_routers.iter_mut().for_each(|router| router.record_transfer(self.id, now));
+            shard.routers.iter_mut().for_each(|router| router.record_transfer(self.id, now));
         }
         self.handler.record_activity(is_frame_partial);
     }
@@ -256,34 +250,35 @@ impl Service for OwnerService {
         let now = shard.read_clock();
         match message {
             OwnerMessage::SetServing(is_serving) => {
-                shard.router.set_serving(self.id, is_serving);
-                shard
-                    .lane_routers
-                    .iter_mut()
-                    .for_each(|lane| lane.set_serving(self.id, is_serving));
+                shard.update_connections(self.owner, |router| {
+                    router.set_serving(self.id, is_serving)
+                });
             }
             OwnerMessage::LaneOutcomes(lane, batch) => {
-                shard.lane_routers[lane.index()].handle_outcomes(self.id, &batch, now)?;
+                shard.routers[lane.index()].handle_outcomes(self.id, &batch, now)?;
             }
             OwnerMessage::LaneOutcomesPart(lane, part) => {
-                shard.lane_routers[lane.index()].handle_outcomes_part(self.id, &part, now)?;
+                shard.routers[lane.index()].handle_outcomes_part(self.id, &part, now)?;
             }
             OwnerMessage::LaneProgress(lane) => {
-                shard.lane_routers[lane.index()].handle_progress(self.id, now);
+                shard.routers[lane.index()].handle_progress(self.id, now);
             }
-            OwnerMessage::Outcomes(batch) => shard.router.handle_outcomes(self.id, &batch, now)?,
+            OwnerMessage::Outcomes(_) => {
+                return Err(FrameError::ProtocolViolation("no request has these outcomes"));
+            }
         }
         Ok(())
     }
 
     fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<ServerMessage> {
-        let Shard { router, lane_routers, .. } = &mut *self.shard.borrow_mut();
-        for (lane, router) in Lane::ALL.into_iter().zip(lane_routers) {
+        let Shard { routers, state_changes, .. } = &mut *self.shard.borrow_mut();
+        for (lane, router) in Lane::ALL.into_iter().zip(routers) {
             if let Poll::Ready(batch) = router.poll_batch(self.id, context) {
                 return Poll::Ready(ServerMessage::LaneRequests(lane, batch));
             }
         }
-        router.poll_message(self.id, context)
+        let size = state_changes.remove(&self.id);
+        size.map_or(Poll::Pending, |size| Poll::Ready(ServerMessage::StateChanged(size)))
     }
 }
 
@@ -291,8 +286,8 @@ impl Drop for OwnerService {
     fn drop(&mut self) {
         let shard = &mut *self.shard.borrow_mut();
         let now = shard.read_clock();
-        shard.router.remove_connection(self.id, now);
-        shard.lane_routers.iter_mut().for_each(|router| router.remove_connection(self.id, now));
+        shard.update_connections(self.owner, |router| router.remove_connection(self.id, now));
+        shard.state_changes.remove(&self.id);
         shard.tasks.remove(&self.id);
     }
 }
@@ -308,10 +303,10 @@ struct NoticeQueue {
 
 impl NoticeQueue {
     /// Queues the owners that changes in `state` affect, and notifies the first `limit` of them.
-    fn send_notices(&mut self, state: &RegistryState, router: &mut Router, limit: usize) {
+    fn send_notices(&mut self, state: &RegistryState, shard: &mut Shard, limit: usize) {
         let catalog_index = state.catalog().changed_at();
         let affected_owners: Vec<OwnerId> = if catalog_index >= self.tree_size {
-            router.list_owners().collect()
+            shard.routers[0].list_owners().collect()
         } else {
             state.list_changed_owners(self.tree_size).map(|record| record.id()).collect()
         };
@@ -321,7 +316,7 @@ impl NoticeQueue {
         for owner in self.queue.drain(..limit.min(self.queue.len())) {
             self.queued_owners.remove(&owner);
             let change_index = catalog_index.max(state.get_owner_changed_at(owner).unwrap_or(0));
-            router.notify_owner(owner, change_index + 1);
+            shard.notify_owner(owner, change_index + 1);
         }
     }
 }

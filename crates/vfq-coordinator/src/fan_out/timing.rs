@@ -1,14 +1,15 @@
 //! A shard's clock, and the estimates that it derives from owners' round-trip times.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crate::limits::{ASSUMED_UPLINK_BYTES_PER_MS, MAX_LATE_AGE, MAX_STALL_AGE, MIN_STALL_AGE};
 
 /// The most that a [`ShardClock`] advances between two readings.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(20);
+
+/// The least time beyond an owner's mean round-trip time after which a reply is late. Every analyst
+/// of the round retries a late owner, which then sends the whole lane again.
+const MIN_LATE_MARGIN: Duration = Duration::from_millis(100);
 
 /// The number of replies over which the queueing delay is averaged.
 const QUEUEING_SAMPLE_COUNT: u32 = 128;
@@ -55,15 +56,12 @@ impl RoundTripEstimate {
 
     /// Returns the age of an unanswered request above which the reply is late.
     /// The margin also grows with the `queueing_delay` of all owners, and with `expected_bytes`.
-    pub fn compute_late_age(
-        self,
-        min_margin: Duration,
-        queueing_delay: Duration,
-        expected_bytes: usize,
-    ) -> Duration {
+    pub fn compute_late_age(self, queueing_delay: Duration, expected_bytes: usize) -> Duration {
         let transmission_time = estimate_transmission_time(expected_bytes);
-        (self.mean + transmission_time + (self.deviation.max(queueing_delay) * 4).max(min_margin))
-            .min(MAX_LATE_AGE)
+        (self.mean
+            + transmission_time
+            + (self.deviation.max(queueing_delay) * 4).max(MIN_LATE_MARGIN))
+        .min(MAX_LATE_AGE)
     }
 }
 
@@ -78,27 +76,25 @@ pub fn compute_stall_age(late_age: Duration) -> Duration {
 }
 
 /// The smoothed time by which replies exceed their connections' shortest round trips. It rises when
-/// the coordinator, the owners or the network are saturated. Clones share the value.
-#[derive(Clone, Default)]
+/// the coordinator, the owners or the network are saturated.
+#[derive(Default)]
 pub struct QueueingDelay {
-    mean_nanoseconds: Arc<AtomicU64>,
-    /// The samples of this clone that the shared value does not include yet.
+    mean: Duration,
+    /// The samples that `mean` does not include yet.
     sample_sum: Duration,
     sample_count: u32,
 }
 
 impl QueueingDelay {
     pub fn get(&self) -> Duration {
-        Duration::from_nanos(self.mean_nanoseconds.load(Relaxed))
+        self.mean
     }
 
     pub fn add_sample(&mut self, sample: Duration) {
         self.sample_sum += sample.min(MAX_QUEUEING_SAMPLE);
         self.sample_count += 1;
         if self.sample_count == QUEUEING_SAMPLE_COUNT {
-            // A concurrent update from another shard may be lost, which only drops its samples.
-            let mean = (self.get() * 15 + self.sample_sum / self.sample_count) / 16;
-            self.mean_nanoseconds.store(mean.as_nanos() as u64, Relaxed);
+            self.mean = (self.mean * 15 + self.sample_sum / self.sample_count) / 16;
             (self.sample_sum, self.sample_count) = (Duration::ZERO, 0);
         }
     }

@@ -8,13 +8,12 @@ use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_core::sync::SyncScope;
 use vfq_net::{LinkError, LinkStatus, Refusal};
-use vfq_protocol::limits::MAX_SCAN_BYTES;
 use vfq_protocol::rounds::ResultsRequest;
 use vfq_protocol::{Request, RequestError, SyncRequest};
 use vfq_replica::testing::derive_key;
 
 use crate::fixture::{
-    Network, NodeFault, REGISTRY_SIZE, build_request, collect_outcomes, start_network, wait_until,
+    Network, NodeFault, REGISTRY_SIZE, collect_outcomes, start_network, wait_until,
 };
 
 const NOT_ENROLLED: LinkError = LinkError::Refused(Refusal::NotEnrolled);
@@ -35,7 +34,6 @@ async fn refuses_unknown_keys_and_keys_of_servers() {
 #[tokio::test]
 async fn forbids_requests_outside_the_role() {
     let (_network, host, _coordinator) = start_network(2).await;
-    let prove = Request::Prove(build_request(b"scan", [1], 0));
     let results = Request::GetResults(ResultsRequest {
         lane: LaneId { round: RoundId(0), lane: Lane::Fast },
         positions: vec![0],
@@ -44,13 +42,11 @@ async fn forbids_requests_outside_the_role() {
         max_opening_bytes: 1_000,
     });
     for (role, request) in [
-        ("owner", prove.clone()),
         ("owner", build_sync(SyncScope::Full)),
         ("owner", build_sync(SyncScope::Owner(OwnerId(1)))),
         ("owner", Request::GetRound { first: RoundId(0), known_size: 0 }),
         ("owner", results.clone()),
         ("steward", results),
-        ("steward", prove),
         ("analyst", Request::Follow),
         ("analyst", Request::SealNonces(Hash::ZERO)),
     ] {
@@ -58,16 +54,6 @@ async fn forbids_requests_outside_the_role() {
         let result = link.call(request.clone()).await;
         assert_eq!(result.unwrap_err(), RequestError::Forbidden.into(), "{role}: {request:?}");
         link.call(build_sync(SyncScope::Owner(OwnerId(0)))).await.unwrap();
-    }
-}
-
-#[tokio::test]
-async fn refuses_oversized_scans_and_target_lists() {
-    let (_network, host, _coordinator) = start_network(1).await;
-    let long_scan = vec![0; MAX_SCAN_BYTES + 1];
-    for request in [build_request(&long_scan, [0], 0), build_request(b"scan", 0..65_537, 0)] {
-        let result = collect_outcomes(&host.connect("analyst", 0), request).await;
-        assert!(matches!(result, Err(LinkError::Request(RequestError::Invalid(_)))), "{result:?}");
     }
 }
 
@@ -104,8 +90,8 @@ async fn revocation_closes_open_connections() {
 async fn serves_no_revoked_analyst_although_the_feed_is_delayed() {
     let (network, host, coordinator) = start_network(1).await;
     let _owner_links = host.connect_owners(&coordinator, 1).await;
-    let link = host.connect("analyst", 0);
-    link.wait_until_connected().await;
+    let (link, request) = (host.connect("analyst", 0), network.open_round(b"scan"));
+    collect_outcomes(&link, request.clone()).await.unwrap();
     network.registry.lock().faults.fill(Some(NodeFault::Lagging));
     let get_size = || network.registry.lock().log.state().tree_size();
     let size = get_size() + 50;
@@ -117,7 +103,11 @@ async fn serves_no_revoked_analyst_although_the_feed_is_delayed() {
     let revocation = Signed::sign(member, state.network(), &derive_key("steward", 0));
     network.registry.lock().log.submit(&Write::EnrollMember(revocation)).unwrap();
     tokio::time::sleep(vfq_coordinator::limits::MAX_MIRROR_AGE).await;
-    assert!(collect_outcomes(&link, build_request(b"scan", [0], 0)).await.is_err());
+    let error = collect_outcomes(&link, request).await.unwrap_err();
+    assert!(
+        !error.to_string().contains("is not open") && !error.to_string().contains("no results"),
+        "{error}"
+    );
 }
 
 #[tokio::test]
@@ -127,8 +117,7 @@ async fn serves_no_analyst_before_its_first_nonce_is_sealed() {
     let host = network.prepare_host(0);
     let coordinator = host.start_coordinator().await;
     let _owner_links = host.connect_owners(&coordinator, 1).await;
-    let result =
-        collect_outcomes(&host.connect("analyst", 0), build_request(b"scan", [0], 0)).await;
+    let result = collect_outcomes(&host.connect("analyst", 0), network.open_round(b"scan")).await;
     assert!(matches!(result, Err(LinkError::Request(RequestError::Unavailable(_)))), "{result:?}");
 }
 
@@ -156,6 +145,6 @@ async fn forwards_no_reply_of_a_replaced_owner_key() {
     let new_link = host.connect("rotated", 0);
     wait_until(|| *new_link.watch_status().borrow() == LinkStatus::Connected).await;
 
-    let result = collect_outcomes(&link, build_request(b"scan", [0], 0)).await;
+    let result = collect_outcomes(&link, network.open_round(b"scan")).await;
     assert!(!result.as_ref().is_ok_and(|outcomes| outcomes[&0].is_ok()), "{result:?}");
 }

@@ -4,22 +4,25 @@ use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::num::NonZero;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use futures::StreamExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
 use vfq_core::hash::Hash;
-use vfq_core::ids::OwnerId;
+use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::SecretKey;
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::{Lane, LaneId, Opening, ResultLeaf, Round, RoundScan};
 use vfq_core::sync::PrefixProof;
 use vfq_net::{
     Endpoint, Link, LinkError, LinkOptions, Listener, Prover, Responder, serve_requests,
 };
-use vfq_protocol::proofs::{MissingReason, Outcome, ProofRequest, ProofTarget, ProveRequest};
+use vfq_protocol::mac::MacTag;
+use vfq_protocol::proofs::{MissingReason, Outcome, append_item};
+use vfq_protocol::rounds::{LaneRequest, ResultsRequest, expand_scan};
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::Trust;
@@ -46,6 +49,8 @@ pub struct MockRegistry {
     /// The index of the node that each `Follow` request went to, in order.
     pub followed_indexes: Vec<usize>,
     nonce_roots: Vec<Hash>,
+    /// The content of each round, with the index of its entry.
+    rounds: Vec<(usize, Arc<Round>)>,
 }
 
 pub struct Network {
@@ -59,12 +64,17 @@ pub struct Network {
 
 impl Network {
     pub fn start(owner_count: u32) -> Self {
+        let mut log = TestRegistry::new(owner_count);
+        for owner in (0..owner_count).map(OwnerId) {
+            log.publish_root(owner, 1, [Hash::ZERO; _]).unwrap();
+        }
         let registry = Arc::new(Mutex::new(MockRegistry {
-            log: TestRegistry::new(owner_count),
+            log,
             leader_index: 1,
             faults: [None; REGISTRY_SIZE],
             followed_indexes: Vec::new(),
             nonce_roots: Vec::new(),
+            rounds: Vec::new(),
         }));
         let mut tasks = JoinSet::new();
         let start_node = |index| {
@@ -89,6 +99,24 @@ impl Network {
             }
         });
         Self { registry, nodes, directory: TempDir::new().unwrap(), node_tasks, tasks }
+    }
+
+    /// Logs a round in which both analysts ask every owner for `scan`, and returns the request for
+    /// its results. The mock logs no result, so they arrive without log proofs.
+    pub fn open_round(&self, scan: &[u8]) -> ResultsRequest {
+        let askers = [0, 1].map(|analyst| (MemberId(analyst), OwnerSet::all())).into();
+        let scans = vec![RoundScan { scan: scan.to_vec().into(), askers }];
+        let content = Arc::new(Round { requests: Vec::new(), lanes: [scans, Vec::new()] });
+        let MockRegistry { log, rounds, .. } = &mut *self.registry.lock();
+        let (round, _) = log.open_round(&content);
+        rounds.push((round.0 as usize, content));
+        ResultsRequest {
+            lane: LaneId { round, lane: Lane::Fast },
+            positions: vec![0],
+            owners: log.state().owners().map(|record| record.id()).collect(),
+            retried_owners: OwnerSet::default(),
+            max_opening_bytes: u32::MAX,
+        }
     }
 
     /// Restarts the node with `index` at the same address under `key`.
@@ -163,50 +191,53 @@ pub async fn start_network(owner_count: u32) -> (Network, Host, Coordinator) {
     (network, host, coordinator)
 }
 
-/// Answers with its label and the scan, padded with zeros to as many bytes as the version.
+/// Answers with its label and the scan as its cells.
 pub struct LabelProver(pub u32);
 
 impl Prover for LabelProver {
-    fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
-        proof.extend_from_slice(&self.0.to_le_bytes());
-        proof.extend_from_slice(request.scan);
-        proof.resize(proof.len().max(request.version as usize), 0);
+    fn evaluate_lane(
+        &self,
+        request: &LaneRequest<'_>,
+        _: Instant,
+        reply: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
+        let mut scan = Vec::new();
+        expand_scan(request.task.scans[0].scan, &mut scan);
+        write_reply(&[&self.0.to_le_bytes(), &scan[..]].concat(), reply);
         Ok(())
     }
 }
 
-pub type Outcomes = BTreeMap<u32, Result<Vec<u8>, MissingReason>>;
-
-/// Builds a request that a [`LabelProver`] answers with at least `proof_bytes` bytes.
-pub fn build_request(
-    scan: &[u8],
-    owners: impl IntoIterator<Item = u32>,
-    proof_bytes: u32,
-) -> ProveRequest {
-    ProveRequest {
-        scan: scan.to_vec().into(),
-        targets: owners
-            .into_iter()
-            .map(|owner| ProofTarget::new(OwnerId(owner), proof_bytes.into()))
-            .collect(),
-        expected_proof_bytes: proof_bytes,
-        max_proof_bytes: u32::MAX,
-    }
+/// Writes the reply to a lane of one scan. Only the registry's leader would check its signature.
+pub fn write_reply(cells: &[u8], reply: &mut Vec<u8>) {
+    append_item(reply, &(MacTag::default(), Vec::<MemberId>::new()));
+    reply.extend([0; Opening::SIGNATURE_BYTES]);
+    append_item(reply, &ResultLeaf::Cells([0; 16], cells));
 }
 
-/// Returns the final outcome of each target, and checks that none has two.
-pub async fn collect_outcomes(link: &Link, request: ProveRequest) -> Result<Outcomes, LinkError> {
-    let (mut chunks, mut outcomes) = (link.prove(request), Outcomes::new());
-    while let Some(chunk) = run_with_timeout(chunks.next()).await {
-        for (owner, outcome) in chunk?.iter().map(Result::unwrap) {
+pub type Outcomes = BTreeMap<u32, Result<Vec<u8>, MissingReason>>;
+
+/// Returns the cells of each owner or the reason for their absence, and checks that none has two.
+pub async fn collect_outcomes(link: &Link, request: ResultsRequest) -> Result<Outcomes, LinkError> {
+    let owner_count = request.owners.len();
+    let (mut responses, mut outcomes) =
+        (link.send_request(Request::GetResults(request)), Outcomes::new());
+    while outcomes.len() < owner_count {
+        let Response::Results(chunks) = run_with_timeout(responses.receive_response()).await?
+        else {
+            panic!("the request has ended with only {outcomes:?}");
+        };
+        for (owner, outcome) in chunks.iter().flat_map(|chunk| chunk.outcomes.iter().flatten()) {
             assert!(!outcomes.contains_key(&owner.0), "owner {owner} already has an outcome");
-            match outcome {
-                Outcome::Proof(proof) => outcomes.insert(owner.0, Ok(proof.to_vec())),
-                Outcome::Missing(reason) | Outcome::Unconfirmed(reason) => {
-                    outcomes.insert(owner.0, Err(reason))
-                }
-                Outcome::Late | Outcome::UnconfirmedLate | Outcome::Evaluating { .. } => None,
+            let outcome = match outcome {
+                Outcome::Proof(opening) => match Opening::decode(opening, 1).unwrap().leaves[0] {
+                    ResultLeaf::Cells(_, cells) => Ok(cells.to_vec()),
+                    leaf => panic!("{leaf:?} has no cells"),
+                },
+                Outcome::Missing(reason) | Outcome::Unconfirmed(reason) => Err(reason),
+                Outcome::Late | Outcome::UnconfirmedLate | Outcome::Evaluating { .. } => continue,
             };
+            outcomes.insert(owner.0, outcome);
         }
     }
     Ok(outcomes)
@@ -299,8 +330,10 @@ async fn stream_log(
     let mut backlog = std::collections::VecDeque::new();
     for poll_count in 1u64.. {
         sleep(POLL_INTERVAL).await;
-        let MockRegistry { log, faults, .. } = &*registry.lock();
+        let MockRegistry { log, faults, rounds, .. } = &*registry.lock();
         if sent_count < log.leaves().len() {
+            let unsent_rounds = rounds.iter().filter(|(index, _)| *index >= sent_count);
+            backlog.extend(unsent_rounds.map(|(_, round)| Response::RoundContent(round.clone())));
             let checkpoint = Box::new(log.sealed().checkpoint.signed.clone());
             backlog.push_back(Response::Entries {
                 leaves: log.leaves()[sent_count..].to_vec(),
@@ -313,8 +346,12 @@ async fn stream_log(
             Some(NodeFault::Lagging) => poll_count % 50 == 0,
             _ => true,
         };
-        if is_due && let Some(response) = backlog.pop_front() {
+        while is_due && let Some(response) = backlog.pop_front() {
+            let is_last = matches!(response, Response::Entries { .. });
             responder.send(response);
+            if is_last {
+                break;
+            }
         }
     }
     unreachable!("the range is unbounded")

@@ -17,8 +17,8 @@ use vfq_replica::testing::{ORIGIN, derive_key};
 use vfq_verify::{Trust, VerifiedState, verify_receipt};
 
 use crate::fixture::{
-    Network, NodeFault, REGISTRY_SIZE, build_request, collect_outcomes, run_with_timeout,
-    start_network, wait_until,
+    Network, NodeFault, REGISTRY_SIZE, collect_outcomes, run_with_timeout, start_network,
+    wait_until,
 };
 
 fn build_trust() -> Trust {
@@ -42,7 +42,7 @@ async fn sync_with_nonce(
 fn sign_next_root(network: &Network, row_count: u64) -> Write {
     let log = &network.registry.lock().log;
     let (root, proof) = log.build_root(OwnerId(0), row_count, [Hash::ZERO; _]);
-    Write::sign_root(root, proof, log.state().network(), &derive_key("owner", 0))
+    log.sign_usable_root(root, proof, &derive_key("owner", 0))
 }
 
 #[tokio::test]
@@ -106,11 +106,11 @@ async fn refuses_syncs_and_queries_without_the_registry_and_then_recovers() {
     let (network, host, coordinator) = start_network(1).await;
     wait_until(|| coordinator.is_warmed_up()).await;
     let link = host.connect("analyst", 0);
-    let request = build_request(b"scan", [0], 0);
     network.registry.lock().faults.fill(Some(NodeFault::Silent));
     let is_unavailable = |error| matches!(error, LinkError::Request(RequestError::Unavailable(_)));
     run_with_timeout(async {
-        while !collect_outcomes(&link, request.clone()).await.is_err_and(is_unavailable) {
+        while !collect_outcomes(&link, network.open_round(b"scan")).await.is_err_and(is_unavailable)
+        {
             assert!(sync_with_nonce(&link, None, 0).await.is_err_and(is_unavailable));
         }
     })
@@ -118,7 +118,7 @@ async fn refuses_syncs_and_queries_without_the_registry_and_then_recovers() {
 
     network.registry.lock().faults.fill(None);
     sync_with_nonce(&link, None, 1).await.unwrap();
-    assert_eq!(collect_outcomes(&link, request).await.unwrap().len(), 1);
+    assert_eq!(collect_outcomes(&link, network.open_round(b"scan")).await.unwrap().len(), 1);
 }
 
 #[tokio::test]
@@ -134,9 +134,9 @@ async fn reports_no_owner_as_offline_before_it_could_redial_after_an_outage() {
     network.registry.lock().faults.fill(None);
     let outcomes = run_with_timeout(async {
         loop {
-            match collect_outcomes(&link, build_request(b"scan", [0], 0)).await {
-                Ok(outcomes) => break outcomes,
-                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+            match collect_outcomes(&link, network.open_round(b"scan")).await {
+                Ok(outcomes) if outcomes[&0] != Err(MissingReason::NotInRound) => break outcomes,
+                _ => tokio::time::sleep(Duration::from_millis(100)).await,
             }
         }
     });

@@ -21,12 +21,12 @@ use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::sync::{Receipt, StateUpdate};
 
 use self::driver::{Command, Driver};
-pub use self::stream::{ProofStream, ResponseStream};
+pub use self::stream::ResponseStream;
 use crate::connection::{Endpoint, Refusal};
 #[cfg(feature = "simulation")]
 use crate::shape::LinkShape;
 use vfq_protocol::limits::{MAX_OPEN_REQUESTS, MAX_UNREAD_BYTES};
-use vfq_protocol::proofs::{MissingReason, ProofRequest, ProveRequest};
+use vfq_protocol::proofs::{MissingReason, ProofRequest};
 use vfq_protocol::rounds::LaneRequest;
 use vfq_protocol::row_proofs::PART_BYTES;
 use vfq_protocol::{Request, RequestError, RequestId, Response, SyncRequest};
@@ -34,7 +34,9 @@ use vfq_protocol::{Request, RequestError, RequestId, Response, SyncRequest};
 /// Answers the proof requests that arrive on an owner's link.
 pub trait Prover: Send + Sync {
     /// Writes the proof for `request` to the empty buffer `proof`. It runs on the link's task.
-    fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason>;
+    fn prove(&self, _: ProofRequest<'_>, _: &mut Vec<u8>) -> Result<(), MissingReason> {
+        Err(MissingReason::Declined)
+    }
 
     /// Writes the reply to a lane's request to an empty buffer, or returns
     /// [`MissingReason::Stalled`] soon after `deadline`. It runs on a blocking thread of
@@ -239,11 +241,6 @@ impl Link {
             Response::Receipt(receipt) => Ok(*receipt),
             _ => Err(LinkError::UnexpectedResponse),
         }
-    }
-
-    /// Sends `request` without waiting. Dropping the stream cancels it.
-    pub fn prove(&self, request: ProveRequest) -> ProofStream {
-        ProofStream(self.send_request(Request::Prove(request)))
     }
 
     /// Sends `request` and returns its first response. A server that answers pings can delay the

@@ -4,7 +4,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use futures::{Stream, StreamExt};
 use tokio::sync::mpsc;
@@ -12,7 +12,6 @@ use tokio::sync::mpsc;
 use super::driver::Command;
 use super::{Link, LinkError};
 use vfq_protocol::limits::MAX_UNREAD_BYTES;
-use vfq_protocol::proofs::ProofChunk;
 use vfq_protocol::{RequestId, Response};
 
 /// The partial responses and then the result of one request. Dropping it cancels the request.
@@ -58,24 +57,6 @@ impl Drop for ResponseStream {
         if !self.is_finished {
             self.link.send_command(Command::Cancel(self.id));
         }
-    }
-}
-
-/// The chunks that answer one request for proofs. Dropping it cancels the request.
-///
-/// The stream ends after an error, or when the coordinator states that it has sent every outcome.
-pub struct ProofStream(pub(super) ResponseStream);
-
-impl Stream for ProofStream {
-    type Item = Result<ProofChunk, LinkError>;
-
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        Poll::Ready(match ready!(self.0.poll_next_unpin(context)) {
-            None | Some(Ok(Response::Done)) => None,
-            Some(Ok(Response::Proofs(chunk))) => Some(Ok(chunk)),
-            Some(Ok(_)) => Some(Err(LinkError::UnexpectedResponse)),
-            Some(Err(error)) => Some(Err(error)),
-        })
     }
 }
 

@@ -29,7 +29,6 @@ const FAULTS_FORMAT: FileFormat = FileFormat { magic: b"vfq-faults", version: 1 
 const FAULTS_EXTENSION: &str = "faults";
 /// The longest wait for a process to read its faults.
 const INJECTION_TIMEOUT: Duration = Duration::from_secs(120);
-const UNLOGGED_ROW_COUNT: usize = 10;
 /// At most about 30 appends of 250 rows. Runs are short, and faults should meet replays, snapshots
 /// and journal compaction.
 const MAX_REPLAY_COST: u64 = 750_000_000;
@@ -102,11 +101,7 @@ impl InjectedFaults {
 
 impl Instrumentation {
     pub fn new(directory: &ClusterDirectory, process: &ProcessSpec) -> anyhow::Result<Self> {
-        let create_interceptor = |owner| {
-            let rows =
-                directory.dataset().owner(owner).generate_appended_rows(0, UNLOGGED_ROW_COUNT);
-            (owner, Arc::new(DishonestOwner::new(rows)))
-        };
+        let create_interceptor = |owner| (owner, Arc::<DishonestOwner>::default());
         let instrumentation = Self {
             process: ProcessName::new(directory, &process.name),
             faults_file: directory.get_run_path(&process.name, FAULTS_EXTENSION),

@@ -23,7 +23,7 @@ struct OverloadHook {
 
 impl FaultHook for OverloadHook {
     fn intercept_request(&self, request: &mut Request) -> Interception {
-        let is_fetch = matches!(request, Request::Prove(_) | Request::GetResults(_));
+        let is_fetch = matches!(request, Request::GetResults(_));
         if is_fetch && self.is_overloaded.load(Ordering::Relaxed) {
             return Interception::Answer(Err(RequestError::Overloaded("no capacity".into())));
         }

@@ -58,7 +58,7 @@ async fn run_queries(network: &DemoNetwork) -> CommandResult {
     )?;
 
     print_heading(format!(
-        "2. Owner {LYING_OWNER} has signed views that give {FORGED_ROW_COUNT} of its rows the diagnosis {FALSE_CODE}"
+        "2. Owner {LYING_OWNER} signs results that give {FORGED_ROW_COUNT} of its rows the diagnosis {FALSE_CODE}"
     ))?;
     let sql = format!("SELECT COUNT(*) AS n FROM records WHERE diagnosis_code = '{FALSE_CODE}'");
     require_exclusion(
@@ -92,7 +92,7 @@ async fn run_queries(network: &DemoNetwork) -> CommandResult {
     )?;
     writeln!(
         io::stdout(),
-        "The forged contribution does not match the owner's logged root, so it is rejected.\n"
+        "The forged contribution counts more rows than the owner's logged root has, so it is rejected.\n"
     )?;
 
     print_heading("5. Ask again with --min-coverage 0.99")?;

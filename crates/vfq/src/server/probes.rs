@@ -96,18 +96,8 @@ impl Probe for Coordinator {
             ("vfq_checkpoint_age_seconds", AGE_DESCRIPTION, age.as_secs_f64()),
             (
                 "vfq_coordinator_serving_owners",
-                "The owners that are connected, serving and not stalled.",
+                "The owners that are connected and serving.",
                 status.serving_owner_count as f64,
-            ),
-            (
-                "vfq_coordinator_pending_proofs",
-                "The admitted requests to owners that have no outcome yet.",
-                status.pending_target_count as f64,
-            ),
-            (
-                "vfq_coordinator_backlog_seconds",
-                "The time for which requests queue at owners.",
-                status.backlog.as_secs_f64(),
             ),
         ]
     }

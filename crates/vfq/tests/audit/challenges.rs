@@ -18,9 +18,7 @@ use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{ChallengeEvidence, Contradiction, EvidenceError, FraudProof};
 
 use crate::commands::{parse_report, run_command};
-use crate::network::{
-    CODE_SQL, Network, ON_DEMAND_SQL, OWNER, ROW_COUNT, query_unproved, wait_for,
-};
+use crate::network::{CODE_SQL, GROUPED_SQL, Network, OWNER, ROW_COUNT, query_unproved, wait_for};
 use crate::owners::{Forger, ProofWithholdingOwner, SlowFirstChallenge};
 
 fn is_overdue(record: &OwnerRecord) -> bool {
@@ -56,7 +54,7 @@ async fn false_claim_is_challenged_after_a_query_times_out_and_has_no_answer() {
     network.corrupt_owner(Forger { withholds_proofs: true, ..Forger::recode_rows(1) }).await;
     network.get_claim(CODE_SQL).await;
     let options = QueryOptions { timeout: Duration::from_secs(5), ..Default::default() };
-    let error = network.session.query(ON_DEMAND_SQL, &options).await.unwrap_err();
+    let error = network.session.query(GROUPED_SQL, &options).await.unwrap_err();
     assert!(error.to_string().contains("row proofs"), "{error}");
     network.wait_for_record(is_overdue).await;
     let error = network.owners[0].get_status().last_error.unwrap();
@@ -155,7 +153,7 @@ async fn write_is_logged_although_its_request_is_cancelled_during_verification()
 #[tokio::test(flavor = "multi_thread")]
 async fn offline_owner_is_included_again_once_it_has_answered_for_an_old_root() {
     let mut network = Network::start(1).await;
-    let claim = network.get_claim(ON_DEMAND_SQL).await;
+    let claim = network.get_claim(GROUPED_SQL).await;
     network.append_rows(OWNER, ROW_COUNT as usize).await;
     network.owners[0].set_availability(Availability::Offline);
     network.session.challenge_claim(claim).await.unwrap();
@@ -215,12 +213,7 @@ async fn flood_of_proof_requests_and_challenges_excludes_no_honest_owner() {
         };
         network.wait_for_record(is_done).await;
         assert!(
-            network
-                .session
-                .query(ON_DEMAND_SQL, &QueryOptions::default())
-                .await
-                .unwrap()
-                .is_proved()
+            network.session.query(GROUPED_SQL, &QueryOptions::default()).await.unwrap().is_proved()
         );
     };
     tokio::select! {

@@ -51,7 +51,7 @@ async fn audit_suspends_a_dishonest_owner_and_writes_checkable_evidence() {
     let verify = "verify --trust trust.toml --config analyst.toml answer";
     run_command(&network, verify, 0).await;
 
-    network.corrupt_owner(Forger::change_sex(None)).await;
+    network.corrupt_owner(Forger::change_sex()).await;
     assert!(run_command(&network, audit, 4).await.contains("suspended at log index"));
     let evidence = "evidence --trust trust.toml owner-0-version-2.fraud";
     assert!(run_command(&network, evidence, 0).await.contains("owner 0 committed to false cells"));
@@ -101,8 +101,7 @@ async fn monitor_proves_fork_between_registries_that_share_keys() {
 #[tokio::test(flavor = "multi_thread")]
 async fn continuous_audit_continues_after_coordinators_deny_its_key() {
     let (mut network, key) = (Network::start(1).await, derive_key("new", 0));
-    // An audit samples two of the five views, so it could miss a forgery in only one.
-    network.corrupt_owner(Forger::change_sex(None)).await;
+    network.corrupt_owner(Forger::change_sex()).await;
     write_secret_key(&network.directory.path().join("analyst-0.key"), &key).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_vfq"));
     command.args(["audit", "--config", "analyst.toml"]).current_dir(network.directory.path());
@@ -146,7 +145,7 @@ async fn audit_does_not_pass_an_owner_with_invalid_results() {
 async fn excluded_owner_does_not_count_as_a_finished_audit() {
     let mut network = Network::start(2).await;
     let audit = "audit --config analyst.toml --once";
-    network.corrupt_owner(Forger::change_sex(None)).await;
+    network.corrupt_owner(Forger::change_sex()).await;
     run_command(&network, audit, 4).await;
     run_command(&network, audit, 0).await;
     network.owners[1].set_availability(Availability::Offline);
@@ -156,7 +155,7 @@ async fn excluded_owner_does_not_count_as_a_finished_audit() {
 #[tokio::test(flavor = "multi_thread")]
 async fn audit_exits_with_4_if_an_error_follows_a_violation() {
     let mut network = Network::start(1).await;
-    network.corrupt_owner(Forger::change_sex(None)).await;
+    network.corrupt_owner(Forger::change_sex()).await;
     let mut command = Command::new(env!("CARGO_BIN_EXE_vfq"));
     command.args(["audit", "--config", "analyst.toml", "--once"]);
     command.stdout(std::fs::File::options().write(true).open("/dev/full").unwrap());

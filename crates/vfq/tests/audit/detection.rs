@@ -11,9 +11,7 @@ use vfq_core::state::OwnerStatus;
 use vfq_verify::fraud::{Contradiction, FraudProof};
 
 use crate::commands::run_command;
-use crate::network::{
-    AMOUNT_VIEW, CODE_SQL, COHORT_VIEW, Network, ON_DEMAND_SQL, OWNER, query_unproved, wait_for,
-};
+use crate::network::{CODE_SQL, GROUPED_SQL, Network, OWNER, query_unproved, wait_for};
 use crate::owners::{AlteredResults, EmptyResults, Forger};
 
 /// Audits `OWNER` until a sample holds its lie.
@@ -34,13 +32,13 @@ pub async fn audit_until_suspended(network: &Network) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn audit_finds_one_false_value_in_one_view_or_only_in_results() {
+async fn audit_finds_one_false_value_of_any_attribute() {
     let add_cent =
         Forger::new(1, DISPENSE_AMOUNT, |cents| (cents.as_integer().unwrap_or(0) + 1).into());
     let change_age = Forger::new(1, AGE, |age| ((age.as_integer().unwrap() + 10) % 100).into());
     for forger in [
-        Forger { view: Some(AMOUNT_VIEW), ..add_cent },
-        Forger { view: Some(COHORT_VIEW), ..change_age },
+        add_cent,
+        change_age,
         Forger::new(1, PAYER, |payer| {
             if payer == "other".into() { "medicare" } else { "other" }.into()
         }),
@@ -61,7 +59,7 @@ async fn audit_finds_an_owner_that_lies_only_to_filtered_scans() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn background_check_of_a_session_suspends_the_owner() {
-    for sql in [CODE_SQL, ON_DEMAND_SQL] {
+    for sql in [CODE_SQL, GROUPED_SQL] {
         let mut network = Network::start(1).await;
         network.corrupt_owner(Forger::recode_rows(1)).await;
         let options = SessionOptions { check_interval: Some(Duration::ZERO), ..Default::default() };
@@ -79,7 +77,7 @@ async fn audit_of_a_round_finds_a_false_result_for_another_analyst() {
     let audit = async {
         loop {
             let (report, _) =
-                tokio::join!(auditor.audit_next_round(), query_unproved(&analyst, ON_DEMAND_SQL));
+                tokio::join!(auditor.audit_next_round(), query_unproved(&analyst, GROUPED_SQL));
             if let Some(AuditReport { outcome, .. }) = report.unwrap() {
                 return outcome;
             }
@@ -164,7 +162,7 @@ async fn sample_does_not_wait_for_the_cost_of_a_sweep() {
     let analyst = network.connect_analyst(1, Network::build_options()).await;
     assert!(auditor.audit_owner(OWNER).await.unwrap().downloaded_bytes > 3_600);
     let take_sample = async || {
-        tokio::join!(auditor.audit_next_round(), query_unproved(&analyst, ON_DEMAND_SQL)).0.unwrap()
+        tokio::join!(auditor.audit_next_round(), query_unproved(&analyst, GROUPED_SQL)).0.unwrap()
     };
     wait_for(async { while take_sample().await.is_none() {} }).await;
 }

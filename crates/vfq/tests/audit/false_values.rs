@@ -7,7 +7,7 @@ use vfq_core::state::OwnerStatus;
 use vfq_core::value::{Value, encode_date};
 
 use crate::commands::{parse_report, run_command};
-use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL, OWNER, ROW_COUNT, UNPROVED_OWNER_COUNT};
+use crate::network::{CODE_SQL, GROUPED_SQL, Network, OWNER, ROW_COUNT, UNPROVED_OWNER_COUNT};
 use crate::owners::Forger;
 
 async fn run_query(network: &Network, flags: &str, sql: &str) -> Json {
@@ -42,7 +42,7 @@ async fn assert_rejected(forger: Forger, sql: &str, exceeds_rule: bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn large_false_count_is_rejected_by_default() {
-    for sql in [CODE_SQL, ON_DEMAND_SQL] {
+    for sql in [CODE_SQL, GROUPED_SQL] {
         assert_rejected(Forger::recode_rows(ROW_COUNT / 2), sql, true).await;
     }
 }
@@ -69,7 +69,7 @@ async fn dates_moved_into_a_window_are_rejected_by_default() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_false_row_is_rejected_by_save() {
-    for sql in [CODE_SQL, ON_DEMAND_SQL] {
+    for sql in [CODE_SQL, GROUPED_SQL] {
         assert_rejected(Forger::recode_rows(1), sql, false).await;
     }
 }
@@ -84,15 +84,13 @@ async fn claim_of_no_rows_is_rejected_by_save() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn saving_a_seen_answer_names_the_owner_although_it_has_reverted_its_view() {
+async fn saving_a_seen_answer_names_the_owner_although_it_has_reverted_its_lie() {
     let (mut network, options) =
         (Network::start(UNPROVED_OWNER_COUNT).await, QueryOptions::default());
     network.corrupt_owner(Forger::recode_rows(1)).await;
     let complete = QueryOptions { min_coverage: 1.0, ..options.clone() };
     let answer = network.session.query(CODE_SQL, &complete).await.unwrap();
-    let false_root = network.get_record().await.root;
     network.restart_owner(|_, _| ()).await;
-    network.wait_for_record(|record| record.root != false_root).await;
 
     let error = network.session.certify_answer(&answer, &options).await.unwrap_err();
     let expected = [(OWNER, ExclusionReason::CrossCheckFailed)];

@@ -13,7 +13,7 @@ const FORK_FILE: &str = "registry.fork";
 async fn audit_and_monitor_fixtures_verify() {
     // Every test network has the same keys.
     let network = Network::start(1).await;
-    for name in [FRAUD_FILE_V1, FRAUD_FILE, FORK_FILE, "baselines", "progress"] {
+    for name in [FRAUD_FILE_V1, FRAUD_FILE, FORK_FILE, "progress"] {
         std::fs::copy(get_fixture_path("audit").join(name), network.directory.path().join(name))
             .unwrap();
     }
@@ -31,10 +31,4 @@ async fn audit_and_monitor_fixtures_verify() {
         format!("monitor --trust trust.toml --state progress {}/missing", network.log_url);
     let output = run_command(&network, &monitor, 5).await;
     assert!(output.contains("replayed "), "{output}");
-    run_command(
-        &network,
-        "audit --config analyst.toml --once --state baselines --baseline-bytes 9",
-        0,
-    )
-    .await;
 }

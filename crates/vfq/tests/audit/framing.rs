@@ -3,29 +3,25 @@
 use std::slice::from_ref;
 
 use vfq_audit::AuditOutcome;
-use vfq_catalog::default_views::{CatalogSize, build_default_views};
 use vfq_client::{Finding, QueryError};
-use vfq_core::base_schema::{AGE, PAYER};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{Action, EvidenceSubject, OwnerEnrollment, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
-use vfq_core::predicate::Predicate;
 use vfq_core::round::ResultLeaf;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::state::OwnerStatus;
-use vfq_core::value_set::ValueSet;
 use vfq_owner::Availability;
 use vfq_replica::Rejection;
 use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{Claim, ClaimOpening, Contradiction, EvidenceError, FraudProof};
 use vfq_verify::round::RoundError;
 
-use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL, OWNER, wait_for};
+use crate::network::{CODE_SQL, GROUPED_SQL, Network, OWNER, wait_for};
 use crate::owners::Forger;
 
-const VIEW_SQL: &str = "SELECT sex, SUM(dispense_amount) FROM records GROUP BY sex";
-const ROUND_SQL: &str = "SELECT payer, SUM(dispense_amount) FROM records GROUP BY payer";
+const SEX_SQL: &str = "SELECT sex, SUM(dispense_amount) FROM records GROUP BY sex";
+const PAYER_SQL: &str = "SELECT payer, SUM(dispense_amount) FROM records GROUP BY payer";
 
 /// Returns why the registry rejects the fraud proof.
 async fn get_rejection(
@@ -53,7 +49,7 @@ async fn prove_rows(network: &Network, claim: &Claim) -> Contradiction {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn audits_under_churn_report_no_owner() {
-    let network = Network::start_with_views(3, build_default_views(CatalogSize::Compact)).await;
+    let network = Network::start(3).await;
     network.owners[1]
         .announce_attribute(Attribute::new("smoker", ValueType::Boolean))
         .await
@@ -91,7 +87,7 @@ async fn honest_claims_and_proofs_are_no_evidence_in_any_combination() {
     let network = Network::start(1).await;
     let mut claims = Vec::new();
     for _ in 0..2 {
-        claims.extend([network.get_claim(VIEW_SQL).await, network.get_claim(ROUND_SQL).await]);
+        claims.extend([network.get_claim(SEX_SQL).await, network.get_claim(PAYER_SQL).await]);
         network.append_rows(OWNER, 50).await;
     }
     for other in &claims {
@@ -107,26 +103,9 @@ async fn honest_claims_and_proofs_are_no_evidence_in_any_combination() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn tree_proof_is_no_claim_about_a_scan_that_its_view_does_not_determine() {
-    let network = Network::start(1).await;
-    for is_filtered in [true, false] {
-        let mut claim = network.get_claim(VIEW_SQL).await;
-        match &mut claim.opening {
-            ClaimOpening::View { scan, .. } if is_filtered => {
-                scan.filter = Predicate::In(PAYER, ValueSet::single("other".into()));
-            }
-            ClaimOpening::View { scan, .. } => scan.measures = vec![AGE],
-            ClaimOpening::Result(_) => panic!("a view serves the statement"),
-        }
-        let error = get_rejection(&network, &claim, &prove_rows(&network, &claim).await).await;
-        assert!(matches!(error, EvidenceError::UnsuitableView(_)), "{error}");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn holder_of_a_replaced_key_can_forge_neither_a_result_nor_a_root() {
     let (network, key) = (Network::start(1).await, derive_key("owner", 0));
-    let (claim, id) = (network.get_claim(ROUND_SQL).await, network.genesis.network());
+    let (claim, id) = (network.get_claim(PAYER_SQL).await, network.genesis.network());
     let contradiction = prove_rows(&network, &claim).await;
     let public_key = derive_key("new", 0).public_key();
     let rotation =
@@ -139,7 +118,7 @@ async fn holder_of_a_replaced_key_can_forge_neither_a_result_nor_a_root() {
 
     let mut forged = claim.clone();
     let ClaimOpening::Result(logged) = &mut forged.opening else {
-        panic!("no view serves the statement")
+        panic!("a round gives the claim")
     };
     let (result, mut root) = (&mut logged.result.clone(), logged.result.root.body);
     (result.cells, result.position, result.scan_count, result.path) =
@@ -165,7 +144,7 @@ async fn holder_of_a_replaced_key_can_forge_neither_a_result_nor_a_root() {
 async fn valid_fraud_proof_suspends_no_other_owner_and_none_that_was_reset() {
     let mut network = Network::start(2).await;
     network.corrupt_owner(Forger::recode_rows(1)).await;
-    let (session, claim) = (&network.session, network.get_claim(ON_DEMAND_SQL).await);
+    let (session, claim) = (&network.session, network.get_claim(GROUPED_SQL).await);
     let proof = FraudProof { contradiction: prove_rows(&network, &claim).await, claim };
     let subject = EvidenceSubject { owner: OwnerId(1), ..proof.to_subject() };
     let result = session
@@ -193,7 +172,7 @@ async fn valid_fraud_proof_suspends_no_other_owner_and_none_that_was_reset() {
 async fn no_altered_byte_changes_the_cells_of_a_claim() {
     let mut network = Network::start(1).await;
     network.corrupt_owner(Forger::recode_rows(9)).await;
-    for sql in [CODE_SQL, ON_DEMAND_SQL] {
+    for sql in [CODE_SQL, GROUPED_SQL] {
         let (claim, state) = (network.get_claim(sql).await, network.session.state());
         let verify_claim = |claim: &Claim| claim.verify(network.session.trust(), state.catalog());
         let (bytes, expected) = (encode(&claim.opening), verify_claim(&claim).unwrap());

@@ -8,7 +8,7 @@ use tokio::process::Command;
 
 use crate::commands::{QUERY, run_command};
 use crate::detection::audit_until_suspended;
-use crate::network::{CATEGORY_VIEW, Network, wait_for};
+use crate::network::{Network, wait_for};
 use crate::owners::Forger;
 
 /// Returns the error of the package and that of the console for the saved answer, or nulls.
@@ -39,7 +39,7 @@ async fn package_and_console_reject_an_answer_once_its_owner_is_discredited() {
     }
     assert_eq!(verify_answer(&network, &banner).await, [Value::Null, Value::Null]);
 
-    network.corrupt_owner(Forger::change_sex(Some(CATEGORY_VIEW))).await;
+    network.corrupt_owner(Forger::change_sex()).await;
     audit_until_suspended(&network).await;
     for error in verify_answer(&network, &banner).await {
         assert!(error.as_str().is_some_and(|text| text.contains("includes owner 0")), "{error}");

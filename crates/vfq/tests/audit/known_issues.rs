@@ -1,16 +1,21 @@
 //! Expected failures: what a dishonest party can still do, and what the log still discloses.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use vfq_audit::AuditOutcome;
 use vfq_client::{Finding, QueryOptions};
 use vfq_core::base_schema::SEX;
 use vfq_core::ids::MemberId;
-use vfq_net::Prover;
+use vfq_core::row_scan::RowScan;
 use vfq_owner::{Availability, Interceptor};
-use vfq_protocol::proofs::{MissingReason, ProofRequest};
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::LaneRequest;
 use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{ChallengeTask, Contradiction, FraudProof};
 
-use crate::network::{CODE_SQL, Network, OWNER, ROW_COUNT, UNPROVED_OWNER_COUNT, query_unproved};
+use crate::network::{
+    CODE_SQL, GROUPED_SQL, Network, OWNER, ROW_COUNT, UNPROVED_OWNER_COUNT, query_unproved,
+};
 use crate::owners::Forger;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -61,20 +66,26 @@ async fn known_issue_owner_key_alone_decrypts_no_answered_challenge() {
     );
 }
 
-/// Declines its views only to the auditor, as `max_dimensions = 1` would for most of them.
-struct HiddenViews;
+/// Declines groups only in the auditor's lanes, as `max_dimensions = 0` would in all.
+#[derive(Default)]
+struct HiddenGroups {
+    is_auditor_lane: AtomicBool,
+}
 
-impl Interceptor for HiddenViews {
-    fn prove(
+impl Interceptor for HiddenGroups {
+    fn answer_lane(
         &self,
-        honest_prover: &dyn Prover,
-        request: ProofRequest<'_>,
-        proof: &mut Vec<u8>,
+        answer_honestly: &dyn Fn(&LaneRequest<'_>, &mut Vec<u8>) -> Result<(), MissingReason>,
+        request: &LaneRequest<'_>,
+        reply: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
-        match request.analyst {
-            MemberId(0) => Err(MissingReason::Declined),
-            _ => honest_prover.prove(request, proof),
-        }
+        let is_auditor_lane = request.task.scans[0].analysts.contains(&MemberId(0));
+        self.is_auditor_lane.store(is_auditor_lane, Ordering::SeqCst);
+        answer_honestly(request, reply)
+    }
+
+    fn declines_scan(&self, scan: &RowScan) -> bool {
+        self.is_auditor_lane.load(Ordering::SeqCst) && !scan.groups.is_empty()
     }
 }
 
@@ -82,8 +93,8 @@ impl Interceptor for HiddenViews {
 #[should_panic(expected = "known issue: an auditor cannot check disclosure limits")]
 async fn known_issue_audit_passes_no_owner_with_stricter_limits_for_the_auditor() {
     let mut network = Network::start(1).await;
-    network.corrupt_owner(HiddenViews).await;
-    query_unproved(&network.connect_analyst(1, Network::build_options()).await, CODE_SQL).await;
+    network.corrupt_owner(HiddenGroups::default()).await;
+    query_unproved(&network.connect_analyst(1, Network::build_options()).await, GROUPED_SQL).await;
     let auditor = network.create_auditor();
     for _ in 0..10 {
         let outcome = auditor.audit_owner(OWNER).await.unwrap().outcome;

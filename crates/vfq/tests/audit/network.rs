@@ -12,16 +12,11 @@ use vfq_client::{
     Answer, ClientConfig, PROVE_NONE, QueryError, QueryOptions, Session, SessionOptions,
 };
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE, SEX};
 use vfq_core::entry::{Genesis, MemberEnrollment, Role, Write};
-use vfq_core::format_version::FormatVersion;
-use vfq_core::ids::{AttributeId, MemberId, OwnerId, ViewId};
+use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
-use vfq_core::level::Level;
-use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
-use vfq_core::state::{OwnerRecord, StandingView};
-use vfq_core::view::{Dimension, ViewDefinition};
+use vfq_core::state::OwnerRecord;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::{Endpoint, Link};
 use vfq_owner::{Interceptor, OwnerConfig, OwnerHandle, OwnerOptions, WorkerPool, start_owner};
@@ -41,14 +36,8 @@ pub const ROW_COUNT: u64 = 2_000;
 /// With this many owners, none needs a row proof for its size, and coverage survives one's exclusion.
 pub const UNPROVED_OWNER_COUNT: u32 = 21;
 pub const OWNER: OwnerId = OwnerId(0);
-/// Diagnosis category by sex.
-pub const CATEGORY_VIEW: ViewId = ViewId(0);
-/// Year by sex, with the dispensed amount.
-pub const AMOUNT_VIEW: ViewId = ViewId(1);
-/// Diagnosis category by year, sex and age decade.
-pub const COHORT_VIEW: ViewId = ViewId(2);
 pub const CODE_SQL: &str = "SELECT COUNT(*) FROM records WHERE diagnosis_code = 'A00.0'";
-pub const ON_DEMAND_SQL: &str =
+pub const GROUPED_SQL: &str =
     "SELECT payer, COUNT(*) FROM records WHERE diagnosis_code = 'A00.0' GROUP BY payer";
 
 /// Only a failing test waits this long.
@@ -65,15 +54,6 @@ pub struct Network {
     endpoints: Vec<Endpoint>,
     workers: Arc<WorkerPool>,
     _servers: (Registry, Vec<Coordinator>),
-}
-
-pub fn build_definition(
-    dimensions: &[(AttributeId, Level)],
-    measures: &[AttributeId],
-    filter: Predicate<AttributeId>,
-) -> ViewDefinition {
-    let dimensions = dimensions.iter().map(|&(id, level)| Dimension::new(id, level)).collect();
-    ViewDefinition { dimensions, measures: measures.into(), filter }
 }
 
 pub async fn wait_for<T>(future: impl Future<Output = T>) -> T {
@@ -97,46 +77,7 @@ pub async fn query_unproved(session: &Session, sql: &str) -> Answer {
 }
 
 impl Network {
-    /// Starts a network with a small catalog.
     pub async fn start(owner_count: u32) -> Self {
-        Self::start_with_version(owner_count, FormatVersion::CURRENT).await
-    }
-
-    pub async fn start_with_version(owner_count: u32, format_version: FormatVersion) -> Self {
-        let (category, year, sex) =
-            ((DIAGNOSIS_CODE, Level::Prefix(3)), (SERVICE_DATE, Level::Year), (SEX, Level::Exact));
-        let definitions = [
-            build_definition(&[category, sex], &[], Predicate::TRUE),
-            build_definition(&[year, sex], &[DISPENSE_AMOUNT], Predicate::TRUE),
-            build_definition(
-                &[category, year, sex, (AGE, Level::Bucket(10))],
-                &[],
-                Predicate::TRUE,
-            ),
-            build_definition(
-                &[(SERVICE_DATE, Level::Month), (AGE, Level::Bucket(4))],
-                &[DISPENSE_AMOUNT],
-                Predicate::TRUE,
-            ),
-            build_definition(&[(DIAGNOSIS_CODE, Level::Exact)], &[], Predicate::TRUE),
-        ];
-        let views = definitions.map(|definition| StandingView {
-            definition,
-            slot: 0,
-            estimated_cell_count: 1_000,
-        });
-        Self::start_servers(format_version, owner_count, views.into()).await
-    }
-
-    pub async fn start_with_views(owner_count: u32, views: Vec<StandingView>) -> Self {
-        Self::start_servers(FormatVersion::CURRENT, owner_count, views).await
-    }
-
-    async fn start_servers(
-        format_version: FormatVersion,
-        owner_count: u32,
-        views: Vec<StandingView>,
-    ) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let build_path = |name: &str| directory.path().join(name);
         let bind_listener = |_| TcpListener::bind("127.0.0.1:0").unwrap();
@@ -152,8 +93,7 @@ impl Network {
             .map(|(index, listener)| build_endpoint("coordinator", index, listener))
             .collect();
 
-        let mut genesis = Genesis { views, ..build_genesis(owner_count) };
-        genesis.format_version = format_version;
+        let mut genesis = build_genesis(owner_count);
         let (network, steward_key) = (genesis.network(), derive_key("steward", 0));
         genesis.limits.challenge_timeout_ms = 10_000;
         genesis.key_set.body.keys.truncate(1);
@@ -238,7 +178,7 @@ impl Network {
         network
     }
 
-    /// Restarts `OWNER`, which rebuilds and republishes its views through `interceptor`.
+    /// Restarts `OWNER`, which rebuilds its row index through `interceptor`.
     pub async fn corrupt_owner(&mut self, interceptor: impl Interceptor + 'static) {
         self.restart_owner(|_, options| options.interceptor = Some(Arc::new(interceptor))).await;
     }
@@ -258,7 +198,7 @@ impl Network {
         wait_for(handle.append_rows(rows)).await.unwrap();
     }
 
-    /// Returns the options of a session that does nothing by itself, and caches nothing.
+    /// Returns the options of a session that does nothing by itself.
     pub fn build_options() -> SessionOptions {
         SessionOptions { check_interval: None, ..Default::default() }
     }

@@ -5,20 +5,17 @@ use std::sync::{Arc, Mutex, mpsc};
 
 use tokio::sync::oneshot;
 use vfq_core::base_schema::{DIAGNOSIS_CODE, SEX, build_base_schema};
-use vfq_core::ids::{AttributeId, MemberId, ViewId};
+use vfq_core::ids::{AttributeId, MemberId};
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
 use vfq_core::value::Value;
-use vfq_core::view::View;
 use vfq_owner::{CHALLENGER, Interceptor};
 use vfq_rows::{Column, RowBatch};
 
 /// Misreports one attribute of its first rows.
 #[derive(Clone, Copy)]
 pub struct Forger {
-    /// The view to falsify, or `None` for all views and results.
-    pub view: Option<ViewId>,
     pub row_count: u64,
     pub attribute: AttributeId,
     pub alter_value: fn(Value) -> Value,
@@ -45,7 +42,7 @@ pub struct PausedFirstTask(pub Mutex<Option<oneshot::Sender<mpsc::Sender<()>>>>)
 #[derive(Clone, Default)]
 pub struct EmptyResults(pub Arc<AtomicBool>);
 
-/// Changes the encoded cells of its results. Its views and row proofs are true.
+/// Changes the encoded cells of its results. Its row proofs are true.
 pub struct AlteredResults(pub fn(&RowScan, &mut Vec<u8>));
 
 /// Declines the selected scans of rounds, whatever its disclosure limits allow.
@@ -53,15 +50,15 @@ pub struct DeclinedScans(pub fn(&RowScan) -> bool);
 
 impl Forger {
     pub fn new(row_count: u64, attribute: AttributeId, alter_value: fn(Value) -> Value) -> Self {
-        Self { view: None, row_count, attribute, alter_value, withholds_proofs: false }
+        Self { row_count, attribute, alter_value, withholds_proofs: false }
     }
 
     pub fn recode_rows(row_count: u64) -> Self {
         Self::new(row_count, DIAGNOSIS_CODE, |_| "A00.0".into())
     }
 
-    pub fn change_sex(view: Option<ViewId>) -> Self {
-        Self { view, ..Self::new(1, SEX, |sex| if sex == "F".into() { "M" } else { "F" }.into()) }
+    pub fn change_sex() -> Self {
+        Self::new(1, SEX, |sex| if sex == "F".into() { "M" } else { "F" }.into())
     }
 
     fn alter_rows(&self, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
@@ -77,12 +74,8 @@ impl Forger {
 }
 
 impl Interceptor for Forger {
-    fn alter_view_rows(&self, view: &View, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
-        self.view.is_none_or(|id| id == view.id).then(|| self.alter_rows(first_row, batch))?
-    }
-
     fn alter_index_rows(&self, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
-        self.view.is_none().then(|| self.alter_rows(first_row, batch))?
+        self.alter_rows(first_row, batch)
     }
 
     fn withholds_row_proof(&self, analyst: MemberId) -> bool {

@@ -16,7 +16,7 @@ use vfq_core::state::OwnerStatus;
 use vfq_owner::Interceptor;
 
 use crate::commands::{parse_report, run_command};
-use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL, wait_for};
+use crate::network::{CODE_SQL, GROUPED_SQL, Network, wait_for};
 use crate::owners::{EmptyResults, PausedFirstTask, TaskCounter};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -109,11 +109,11 @@ async fn result_that_contradicts_the_row_proof_of_an_earlier_attempt_is_reported
 
 #[tokio::test(flavor = "multi_thread")]
 async fn owner_limits_admit_the_row_proof_of_an_admitted_contribution() {
-    const VIEW_SQL: &str = "SELECT sex, COUNT(*) FROM records GROUP BY sex";
+    const UNFILTERED_SQL: &str = "SELECT sex, COUNT(*) FROM records GROUP BY sex";
     for (sql, scans_per_minute, bytes_per_second) in [
-        (ON_DEMAND_SQL, Some(1), None),
-        (VIEW_SQL, Some(1), None),
-        (ON_DEMAND_SQL, None, Some(150)),
+        (GROUPED_SQL, Some(1), None),
+        (UNFILTERED_SQL, Some(1), None),
+        (GROUPED_SQL, None, Some(150)),
     ] {
         let mut network = Network::start(1).await;
         network

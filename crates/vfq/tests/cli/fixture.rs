@@ -1,6 +1,6 @@
 //! The committed saved answers, benchmark record and history.
 
-use serde_json::{Value, json};
+use serde_json::json;
 use vfq_files::fixtures::get_fixture_path;
 
 use crate::harness::run_vfq;

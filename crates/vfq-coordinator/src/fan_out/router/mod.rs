@@ -1,5 +1,5 @@
-//! The state machine of one shard: routes proof requests to owners' connections, matches their
-//! outcomes to queries, and detects late and stalled owners. It does no I/O and reads no clock.
+//! The state machine of one lane in one shard: routes requests to owners' connections, matches their
+//! outcomes to jobs, and detects late and stalled owners. It does no I/O and reads no clock.
 //!
 //! Every dispatched target receives exactly one final outcome, whatever its owner does.
 
@@ -18,20 +18,15 @@ use slab::Slab;
 use smallvec::SmallVec;
 use vfq_core::ids::OwnerId;
 use vfq_net::frame::FrameError;
-use vfq_protocol::ServerMessage;
 use vfq_protocol::limits::MAX_CLIENT_FRAME_BYTES;
 use vfq_protocol::proofs::{MissingReason, Outcome, ProofTarget, decode_items};
 
-use super::availability::AvailabilityTable;
+use super::LaneJob;
 use super::collector::Collector;
-use super::query::{Job, Query};
-use super::shedding::Backlog;
 use super::timing::{
     QueueingDelay, RoundTripEstimate, compute_stall_age, estimate_transmission_time,
 };
-use crate::limits::{
-    MAX_BATCH_BYTES, MAX_LATE_AGE, MAX_TRANSFER_AGE, MIN_BACKLOG_REQUESTS, MIN_STALL_AGE,
-};
+use crate::limits::{MAX_BATCH_BYTES, MAX_LATE_AGE, MAX_TRANSFER_AGE, MIN_STALL_AGE};
 
 /// If more than one in this many connections become overdue together, the cause is taken to be
 /// congestion. Retrying those owners elsewhere would add to it, so they get the longest timeouts.
@@ -41,9 +36,9 @@ const CONGESTION_DIVISOR: usize = 8;
 /// This many overdue connections never count as congestion.
 const MIN_OUTLIER_COUNT: usize = 2;
 
-/// The targets of one query that are asked in one batch.
-pub struct Assignment<J = Query> {
-    pub query: Arc<J>,
+/// The targets of one job that a shard asks.
+pub struct Assignment {
+    pub job: Arc<LaneJob>,
     pub targets: Vec<ProofTarget>,
 }
 
@@ -52,13 +47,12 @@ pub struct Assignment<J = Query> {
 pub struct ConnectionId(usize);
 
 /// Serves one queue of each connection, which owners answer in order.
-pub struct Router<J = Query> {
-    availability: Arc<AvailabilityTable>,
+#[derive(Default)]
+pub struct Router {
     owners: FxHashMap<OwnerId, OwnerRoute>,
     connections: Slab<OwnerConnection>,
-    collectors: Collectors<J>,
+    collectors: Collectors,
     queueing_delay: QueueingDelay,
-    backlog: Backlog,
     /// The estimate over all connections, for those that have not replied yet.
     round_trip: Option<RoundTripEstimate>,
 }
@@ -74,7 +68,6 @@ struct OwnerConnection {
     is_serving: Option<bool>,
     /// The encoded requests that the connection's task has not taken yet.
     batch: Vec<u8>,
-    state_change: Option<u64>,
     waker: Option<Waker>,
     /// The unanswered requests, oldest first.
     pending: VecDeque<PendingRequest>,
@@ -95,37 +88,20 @@ struct OwnerConnection {
 
 struct PendingRequest {
     collector_index: usize,
-    known_prefix_bytes: u32,
     sent_at: Duration,
     is_late: bool,
     is_reported_evaluating: bool,
 }
 
-struct Collectors<J>(Slab<Collector<J>>);
+#[derive(Default)]
+struct Collectors(Slab<Collector>);
 
-impl<J: Job> Router<J> {
-    pub fn new(
-        availability: Arc<AvailabilityTable>,
-        queueing_delay: QueueingDelay,
-        backlog: Backlog,
-    ) -> Self {
-        Self {
-            availability,
-            owners: FxHashMap::default(),
-            connections: Slab::new(),
-            collectors: Collectors(Slab::new()),
-            queueing_delay,
-            backlog,
-            round_trip: None,
-        }
-    }
-
+impl Router {
     pub fn add_connection(&mut self, owner: OwnerId) -> ConnectionId {
         let id = ConnectionId(self.connections.insert(OwnerConnection {
             owner,
             is_serving: None,
             batch: Vec::new(),
-            state_change: None,
             waker: None,
             pending: VecDeque::new(),
             is_late: false,
@@ -155,35 +131,25 @@ impl<J: Job> Router<J> {
         self.owners.get(&owner).map_or(&[], |route| &route.connections)
     }
 
+    /// Returns the connection that receives the requests of `owner` once none is stalled.
+    pub fn find_serving_connection(&self, owner: OwnerId) -> Option<ConnectionId> {
+        let is_serving = |id: &&ConnectionId| self.connections[id.0].is_serving == Some(true);
+        self.list_connections(owner).iter().rfind(is_serving).copied()
+    }
+
+    /// Makes the connection's task poll for messages.
+    pub fn wake_connection(&mut self, id: ConnectionId) {
+        self.connections[id.0].wake_task();
+    }
+
     /// Iterates over the owners that have ever connected.
     pub fn list_owners(&self) -> impl Iterator<Item = OwnerId> {
         self.owners.keys().copied()
     }
 
-    /// Returns whether any owner of any shard can answer.
-    pub fn has_serving_owner(&self) -> bool {
-        self.availability.has_serving_owner()
-    }
-
     pub fn set_serving(&mut self, id: ConnectionId, is_serving: bool) {
         self.connections[id.0].is_serving = Some(is_serving);
         self.select_connection(self.connections[id.0].owner);
-    }
-
-    /// Tells every connection of `owner` that the checkpoint of `size` has a change for it.
-    pub fn notify_owner(&mut self, owner: OwnerId, size: u64) {
-        for id in self.owners.get(&owner).into_iter().flat_map(|route| &route.connections) {
-            self.connections[id.0].state_change = Some(size);
-            self.connections[id.0].wake_task();
-        }
-    }
-
-    /// Returns the next message to send on the connection.
-    pub fn poll_message(&mut self, id: ConnectionId, context: &Context<'_>) -> Poll<ServerMessage> {
-        match self.connections[id.0].state_change.take() {
-            Some(size) => Poll::Ready(ServerMessage::StateChanged(size)),
-            None => self.poll_batch(id, context).map(ServerMessage::ProofRequests),
-        }
     }
 
     /// Returns the requests that wait for the connection.
@@ -201,14 +167,12 @@ impl<J: Job> Router<J> {
     }
 
     /// Adds a request to the batch of each target's connection.
-    pub fn dispatch_assignment(&mut self, assignment: Assignment<J>, now: Duration) {
-        let Assignment { query, targets } = assignment;
-        let collector_index =
-            self.collectors.0.insert(Collector::new(query.clone(), targets.len()));
-        for target @ ProofTarget { owner, known_prefix_bytes, .. } in targets {
+    pub fn dispatch_assignment(&mut self, assignment: Assignment, now: Duration) {
+        let Assignment { job, targets } = assignment;
+        let collector_index = self.collectors.0.insert(Collector::new(job.clone(), targets.len()));
+        for target @ ProofTarget { owner, .. } in targets {
             let mut request = PendingRequest {
                 collector_index,
-                known_prefix_bytes,
                 sent_at: now,
                 is_late: false,
                 is_reported_evaluating: false,
@@ -225,7 +189,7 @@ impl<J: Job> Router<J> {
                         self.collectors.report_late(&mut request, owner, now);
                     }
                     connection.pending.push_back(request);
-                    query.append_request(&target, &mut connection.batch);
+                    job.append_request(&target, &mut connection.batch);
                     connection.wake_task();
                 }
                 Err(reason) => {
@@ -321,18 +285,16 @@ impl<J: Job> Router<J> {
     /// Reports late and stalled owners, and sends the chunks that have waited long enough.
     pub fn sweep(&mut self, now: Duration) {
         if self.collectors.0.is_empty() {
-            return self.backlog.report_connections(self.connections.len(), []);
+            return;
         }
-        let backlogs = self.connections.iter().map(|(_, other)| other.measure_backlog(now));
-        self.backlog.report_connections(self.connections.len(), backlogs);
         let queueing_delay = self.queueing_delay.get();
         let find_overdue = |(index, connection): (usize, &OwnerConnection)| {
             let oldest = connection.pending.front()?;
             let age = now - oldest.sent_at;
             let expected_bytes = self.collectors.0[oldest.collector_index].estimate_target_bytes();
-            let late_age =
-                (connection.round_trip.or(self.round_trip)).map_or(MAX_LATE_AGE, |estimate| {
-                    estimate.compute_late_age(J::MIN_LATE_MARGIN, queueing_delay, expected_bytes)
+            let late_age = (connection.round_trip.or(self.round_trip))
+                .map_or(MAX_LATE_AGE, |estimate| {
+                    estimate.compute_late_age(queueing_delay, expected_bytes)
                 });
             (age > late_age).then_some((index, age, late_age))
         };
@@ -348,7 +310,7 @@ impl<J: Job> Router<J> {
                 && connection.last_part_time.is_some_and(|time| now < time + MIN_STALL_AGE);
             if age > compute_stall_age(late_age) && !is_transferring {
                 connection.abandoned_count = connection.pending.len();
-                // The owner is marked first, so that an analyst's next query already sees it.
+                // The owner is marked first, so that the next lane already sees it.
                 self.select_connection(owner);
                 let connection = &mut self.connections[index];
                 self.collectors.fail_requests(connection, MissingReason::Stalled, now);
@@ -382,21 +344,11 @@ impl<J: Job> Router<J> {
                 None => selected,
             };
         }
-        if std::mem::replace(&mut self.get_route(owner).selected, selected) != selected {
-            self.availability.set_availability(owner, selected.map(drop));
-        }
+        self.get_route(owner).selected = selected;
     }
 }
 
 impl OwnerConnection {
-    /// Returns the time by which the oldest of many requests exceeds the shortest round trip.
-    fn measure_backlog(&self, now: Duration) -> Duration {
-        if self.pending.len() < MIN_BACKLOG_REQUESTS {
-            return Duration::ZERO;
-        }
-        (now - self.pending[0].sent_at).saturating_sub(self.min_round_trip)
-    }
-
     fn wake_task(&mut self) {
         if let Some(waker) = self.waker.take() {
             waker.wake();
@@ -404,7 +356,7 @@ impl OwnerConnection {
     }
 }
 
-impl<J: Job> Collectors<J> {
+impl Collectors {
     fn report_late(&mut self, request: &mut PendingRequest, owner: OwnerId, now: Duration) {
         request.is_late = true;
         self.0[request.collector_index].record_late_notice(owner, now);
@@ -430,7 +382,7 @@ impl<J: Job> Collectors<J> {
         now: Duration,
     ) {
         let collector = &mut self.0[request.collector_index];
-        collector.record_outcome(owner, outcome, request.known_prefix_bytes, request.is_late, now);
+        collector.record_outcome(owner, outcome, request.is_late, now);
         if collector.is_finished() {
             self.0.remove(request.collector_index);
         }

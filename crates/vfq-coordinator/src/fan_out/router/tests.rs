@@ -1,31 +1,26 @@
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use vfq_core::ids::MemberId;
-use vfq_protocol::proofs::{ProofChunk, ProveRequest};
-
-use vfq_protocol::proofs::{ProofRequest, append_item};
+use tokio::sync::mpsc;
+use vfq_core::encoding::encode;
+use vfq_core::hash::Hash;
+use vfq_protocol::proofs::{ProofChunk, append_item};
 
 use super::*;
-use crate::admission::Load;
-use crate::fan_out::ChunkSink;
+use crate::fan_out::Task;
 
-#[derive(Clone, Default)]
-struct Chunks(Arc<Mutex<Vec<ProofChunk>>>);
-
-impl ChunkSink for Chunks {
-    fn send_chunk(&self, chunk: ProofChunk) {
-        self.0.lock().push(chunk);
-    }
-
-    fn count_unsent_bytes(&self) -> usize {
-        0
-    }
-}
+/// The chunks of one job: those that were read, and the channel of the others.
+struct Chunks(Mutex<(Vec<ProofChunk>, mpsc::UnboundedReceiver<ProofChunk>)>);
 
 impl Chunks {
+    fn list_chunks(&self) -> Vec<ProofChunk> {
+        let (chunks, receiver) = &mut *self.0.lock();
+        chunks.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
+        chunks.clone()
+    }
+
     fn list_owners(&self, predicate: impl Fn(Outcome<'_>) -> bool) -> Vec<u32> {
-        let chunks = self.0.lock();
+        let chunks = self.list_chunks();
         let items = chunks.iter().flat_map(ProofChunk::iter).map(Result::unwrap);
         let mut owners: Vec<u32> =
             items.filter(|item| predicate(item.1)).map(|item| item.0.0).collect();
@@ -48,7 +43,6 @@ const OWNER_COUNT: u32 = 8;
 struct Simulation {
     router: Router,
     ids: Vec<ConnectionId>,
-    load: Load,
     now: Duration,
 }
 
@@ -56,9 +50,8 @@ impl Simulation {
     /// Starts after enough queries that owner `n` has a round-trip time of `round_trip_ms(n)`, which
     /// must not decrease with `n`.
     fn new(round_trip_ms: impl Fn(u32) -> u64) -> Self {
-        let router = Router::new(Arc::default(), QueueingDelay::default(), Backlog::default());
         let mut simulation =
-            Self { router, ids: Vec::new(), load: Load::default(), now: Duration::ZERO };
+            Self { router: Router::default(), ids: Vec::new(), now: Duration::ZERO };
         (0..OWNER_COUNT).for_each(|owner| simulation.connect_owner(owner));
         for _ in 0..30 {
             let start_time = simulation.now;
@@ -78,34 +71,26 @@ impl Simulation {
     }
 
     fn start_query(&mut self, scan: &[u8]) -> Chunks {
-        self.start_query_with_estimate(scan, 8)
+        self.start_query_with_estimate(scan, Duration::ZERO)
     }
 
-    fn start_query_with_estimate(&mut self, scan: &[u8], expected_proof_bytes: u32) -> Chunks {
+    fn start_query_with_estimate(&mut self, scan: &[u8], expected_time: Duration) -> Chunks {
         let targets: Vec<_> =
             (0..OWNER_COUNT).map(|owner| ProofTarget::new(OwnerId(owner), 1)).collect();
-        let reservation = self.load.reserve_targets(&Arc::default(), targets.len()).unwrap();
-        let request = ProveRequest {
-            scan: scan.to_vec().into(),
-            targets,
-            expected_proof_bytes,
-            max_proof_bytes: 8,
-        };
-        let chunks = Chunks::default();
-        let query =
-            Arc::new(Query::new(MemberId(0), &request, reservation, Box::new(chunks.clone())));
-        self.router.dispatch_assignment(Assignment { query, targets: request.targets }, self.now);
-        chunks
+        let task = Arc::new(Task { assignment: Hash::ZERO, encoded: encode(&scan) });
+        let tasks = targets.iter().map(|target| (target.owner, task.clone())).collect();
+        let (chunks, receiver) = mpsc::unbounded_channel();
+        let job = LaneJob { tasks, expected_time, costly_owners: Default::default(), chunks };
+        self.router.dispatch_assignment(Assignment { job: Arc::new(job), targets }, self.now);
+        Chunks(Mutex::new((Vec::new(), receiver)))
     }
 
     fn answer_requests(&mut self, index: usize) {
         let (id, context) = (self.ids[index], Context::from_waker(Waker::noop()));
-        if let Poll::Ready(ServerMessage::ProofRequests(batch)) =
-            self.router.poll_message(id, &context)
-        {
+        if let Poll::Ready(batch) = self.router.poll_batch(id, &context) {
             let mut outcomes = Vec::new();
-            for request in decode_items::<ProofRequest<'_>>(&batch) {
-                append_item(&mut outcomes, &Outcome::Proof(request.unwrap().scan));
+            for request in decode_items::<(u64, &[u8])>(&batch) {
+                append_item(&mut outcomes, &Outcome::Proof(request.unwrap().1));
             }
             self.router.handle_outcomes(id, &outcomes, self.now).unwrap();
         }
@@ -122,11 +107,11 @@ fn owner_is_late_by_its_own_round_trip_time_and_then_stalled() {
     let mut simulation = Simulation::new(|owner| if owner == 7 { 200 } else { 10 });
     let first = simulation.start_query(b"first");
     (1..7).for_each(|index| simulation.answer_requests(index));
-    simulation.advance_time(50);
+    simulation.advance_time(110);
     assert!(first.list_late_owners().is_empty());
     simulation.advance_time(1);
     assert_eq!(first.list_late_owners(), [0]);
-    simulation.advance_time(189);
+    simulation.advance_time(129);
     simulation.answer_requests(7);
     assert_eq!(first.list_late_owners(), [0]);
 
@@ -165,9 +150,9 @@ fn owner_is_reported_once_as_evaluating_and_is_stalled_when_its_progress_ends() 
 #[test]
 fn large_proof_gets_time_for_its_transmission() {
     let mut simulation = Simulation::new(|_| 10);
-    let query = simulation.start_query_with_estimate(b"scan", 125_000);
+    let query = simulation.start_query_with_estimate(b"scan", Duration::from_millis(100));
     (1..8).for_each(|index| simulation.answer_requests(index));
-    simulation.advance_time(150);
+    simulation.advance_time(210);
     assert!(query.list_late_owners().is_empty());
     simulation.advance_time(1);
     assert_eq!(query.list_late_owners(), [0]);
@@ -176,12 +161,12 @@ fn large_proof_gets_time_for_its_transmission() {
 #[test]
 fn large_proof_does_not_postpone_the_detection_of_a_later_stall() {
     let mut simulation = Simulation::new(|_| 10);
-    simulation.start_query(&[0; 125_000]);
+    simulation.start_query_with_estimate(&[0; 125_000], Duration::from_millis(100));
     simulation.advance_time(100);
     (0..8).for_each(|index| simulation.answer_requests(index));
     let query = simulation.start_query(b"scan");
     (1..8).for_each(|index| simulation.answer_requests(index));
-    simulation.advance_time(51);
+    simulation.advance_time(111);
     assert_eq!(query.list_late_owners(), [0]);
 }
 
@@ -199,17 +184,6 @@ fn owners_that_are_slow_together_get_the_longest_timeouts() {
 }
 
 #[test]
-fn backlog_is_the_wait_of_many_requests_beyond_the_round_trip() {
-    let mut simulation = Simulation::new(|_| 200);
-    for (query_count, expected_ms) in [(MIN_BACKLOG_REQUESTS - 1, 0), (1, 400)] {
-        (0..query_count).for_each(|_| _ = simulation.start_query(b"scan"));
-        simulation.advance_time(300);
-        (0..100).for_each(|_| simulation.advance_time(0));
-        assert!(simulation.router.backlog.get().as_millis().abs_diff(expected_ms) <= 1);
-    }
-}
-
-#[test]
 fn replies_that_are_spread_over_many_sweeps_share_one_chunk() {
     let mut simulation = Simulation::new(|_| 100);
     let query = simulation.start_query(b"scan");
@@ -217,7 +191,7 @@ fn replies_that_are_spread_over_many_sweeps_share_one_chunk() {
         simulation.advance_time(10);
         simulation.answer_requests(index);
     }
-    assert_eq!(query.0.lock().len(), 1);
+    assert_eq!(query.list_chunks().len(), 1);
 }
 
 #[test]
@@ -260,11 +234,7 @@ fn every_target_gets_one_final_outcome_of_its_own_query_under_random_events() {
             });
             assert_eq!(answered, Vec::from_iter(0..OWNER_COUNT), "seed {seed}");
         }
-        assert_eq!(
-            (simulation.load.get(), simulation.router.collectors.0.len()),
-            (0, 0),
-            "seed {seed}"
-        );
+        assert_eq!(simulation.router.collectors.0.len(), 0, "seed {seed}");
     }
 }
 

@@ -70,7 +70,7 @@ pub enum Fault {
     OwnerReset,
     /// Runs a second process with the same owners' keys.
     OwnerDuplicate,
-    /// Has owners go through every way to falsify a tree or its proof.
+    /// Has owners go through every way to send an invalid reply or sign invalid cells.
     OwnerDishonest,
     /// Has an owner double its results in rounds, and then has the steward reset it.
     OwnerFalseResults,

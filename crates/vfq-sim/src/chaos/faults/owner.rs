@@ -11,7 +11,6 @@ use vfq_core::entry::Action;
 use vfq_core::ids::OwnerId;
 use vfq_core::state::OwnerRecord;
 use vfq_registry::WriteFault;
-use vfq_tree::forgery::Forgery;
 
 use super::{Injector, Testbed};
 use crate::chaos::analyst::build_probe_request;
@@ -110,10 +109,15 @@ pub fn start_duplicate(injector: &mut Injector) -> Result<Impact> {
 pub fn cycle_dishonest_behaviors(injector: &mut Injector) -> Result<Impact> {
     use OwnerBehavior::*;
     let (host, mut owners) = choose_host(injector)?;
-    let mut behaviors =
-        vec![AlterProofs, TruncateProofs, OversizeProofs, ProveOlderVersion, ProveUnloggedRows];
-    behaviors.push(Equivocate(injector.probe.member));
-    behaviors.extend(Forgery::ALL.map(CommitForgery));
+    let behaviors = [
+        AlterReplies,
+        TruncateReplies,
+        OversizeReplies,
+        AnswerFromOlderVersion,
+        Equivocate(injector.probe.member),
+        CountUnloggedRows,
+        SignMalformedCells,
+    ];
     owners.truncate(behaviors.len());
     for behaviors in behaviors.chunks(owners.len()) {
         let dishonest_owners = &owners[..behaviors.len()];
@@ -122,7 +126,6 @@ pub fn cycle_dishonest_behaviors(injector: &mut Injector) -> Result<Impact> {
         injector
             .inject_faults(&[host], InjectedFaults { owner_behaviors, ..Default::default() })?;
         wait_for_appends(injector, dishonest_owners)?;
-        // These behaviors alter only trees and their proofs. The results of rounds stay correct.
         expect_exclusion(injector, dishonest_owners, Some(vec![build_probe_request().sql]))?;
     }
     injector.inject_faults(&[host], InjectedFaults::default())?;

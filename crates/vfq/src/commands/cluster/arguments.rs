@@ -1,5 +1,6 @@
 //! The flags that describe a cluster. An omitted flag keeps an existing cluster's value.
 
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -54,6 +55,9 @@ pub struct NetworkArguments {
     /// The network's quotas, as TOML
     #[arg(long, value_name = "FILE")]
     limits: Option<PathBuf>,
+    /// The network's period, which paces each owner's retractions [default: 600]
+    #[arg(long, value_name = "SECONDS")]
+    period: Option<NonZeroU32>,
     /// Record the owners' writes in DIR/history, for `vfq chaos check`
     #[arg(long)]
     record_history: bool,
@@ -140,6 +144,10 @@ impl NetworkArguments {
         dataset.specialty_fraction = self.specialty_clinics.or(dataset.specialty_fraction);
         (dataset.min_rows, dataset.max_rows) =
             self.rows.unwrap_or((dataset.min_rows, dataset.max_rows));
+        let mut limits = self.limits.as_deref().map_or(Ok(base.limits), vfq_files::read_toml)?;
+        if let Some(seconds) = self.period {
+            limits.period_ms = u64::from(seconds.get()) * 1_000;
+        }
         Ok(ClusterSettings {
             owner_count: self.owners.unwrap_or(base.owner_count),
             owners_per_process: self.owners_per_process.unwrap_or(base.owners_per_process),
@@ -147,7 +155,7 @@ impl NetworkArguments {
             coordinator_count: self.coordinators.unwrap_or(base.coordinator_count),
             analyst_count: self.analysts.unwrap_or(base.analyst_count),
             is_instrumented: self.record_history || base.is_instrumented,
-            limits: self.limits.as_deref().map_or(Ok(base.limits), vfq_files::read_toml)?,
+            limits,
             false_rows: self.false_rows.clone().unwrap_or(base.false_rows),
             dataset,
         })
