@@ -17,8 +17,6 @@ use vfq_core::ids::MemberId;
 use vfq_core::keys::Signed;
 use vfq_core::schema::Attribute;
 use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, Challenge, OwnerState};
-use vfq_net::Prover;
-use vfq_protocol::proofs::{MissingReason, ProofRequest};
 use vfq_row_proof::prove_scans;
 use vfq_verify::fraud::{AnswerEvidence, ChallengeTask};
 use vfq_verify::row_proof::RowProof;
@@ -62,22 +60,6 @@ pub async fn answer_challenges(context: Arc<Context>) {
         },
     );
     answers.await;
-}
-
-/// Answers each challenge of a network that has not been upgraded.
-pub async fn answer_challenges_v1(context: Arc<Context>) {
-    loop {
-        let is_challenged = |state: &OwnerState| state.record().challenges.get_open_v1().is_some();
-        let state = context.coordinators.wait_for_state(|state| is_challenged(state)).await;
-        let answer = build_answer_v1(&context, &state);
-        context.handler.wait_for_query_log().await;
-        if let Some(answer) = answer
-            && let Err(error) = context.coordinators.submit_write(&answer).await
-        {
-            context.report_error(format_args!("cannot answer a challenge: {error}"));
-        }
-        sleep_before_retry().await;
-    }
 }
 
 fn is_open(state: &OwnerState, entry_index: u64) -> bool {
@@ -141,29 +123,11 @@ fn prove_claim(
     )?;
     // A refusal also tells the challenger something about the cells, so it is logged too.
     if let Some(query_buffer) = &context.handler.query_buffer {
-        let scan = &encode(&task.scan);
-        let request = ProofRequest { analyst: CHALLENGER, version: root.version, scan };
-        query_buffer.record_row_scan(request, Some(&task.scan), None);
+        query_buffer.record_row_scan(CHALLENGER, root.version, &task.scan, None);
     }
     if task.hash_cells(&proved.cells[0]) != challenge.claim_digest {
         return Err(refuse("the challenged cells differ from those of the committed rows"));
     }
     let proof = RowProof::new(scans, schema, proved);
     Ok(encode(&AnswerEvidence { task, proof }).into())
-}
-
-/// Returns `None` while the owner cannot prove its logged version. It withdraws a view only if it
-/// has declined it, because a withdrawal lasts until a reset.
-fn build_answer_v1(context: &Context, state: &OwnerState) -> Option<Write> {
-    let record = state.record();
-    let scan = encode(&record.challenges.get_open_v1()?.scan);
-    let request =
-        ProofRequest { analyst: CHALLENGER, version: record.current_root()?.version, scan: &scan };
-    let mut proof = Vec::new();
-    let proof = match context.handler.prove(request, &mut proof) {
-        Ok(()) => Some(proof),
-        Err(MissingReason::Declined) => None,
-        Err(_) => return None,
-    };
-    Write::sign_challenge_answer_v1(record, proof, state.catalog().network(), &context.identity.key)
 }

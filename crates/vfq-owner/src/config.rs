@@ -35,7 +35,7 @@ pub struct OwnerConfig {
     pub metrics_listen_address: Option<String>,
     /// The coordinators to dial first. The owner then follows the list in the registry.
     pub coordinators: Vec<Endpoint>,
-    /// The owner declines views and scans that this policy does not allow.
+    /// The owner declines the scans that this policy does not allow.
     #[serde(default)]
     pub disclosure: DisclosurePolicy,
     /// The limits on CPU, disk, bandwidth and memory.
@@ -63,11 +63,8 @@ pub struct OwnerOptions {
     /// Makes the owner dishonest, for tests of the verifier and of audits.
     #[cfg(feature = "simulation")]
     pub interceptor: Option<Arc<dyn crate::Interceptor>>,
-    /// Performs the writes of rows, versions and snapshots.
+    /// Performs the writes of rows, versions and segments.
     pub disk: Arc<dyn Disk>,
-    /// The owner writes a snapshot once a restart would aggregate this many rows, counting each row
-    /// once for each view.
-    pub max_replay_cost: u64,
     /// Without this, the owner saves 7 bytes of disk a row, and seals its rows for each row proof.
     pub stores_segments: bool,
     /// The most segments in a root, and at most the registry's limit.
@@ -140,7 +137,6 @@ impl Default for OwnerOptions {
             #[cfg(feature = "simulation")]
             interceptor: None,
             disk: Arc::new(LocalDisk),
-            max_replay_cost: 2_000_000_000,
             stores_segments: true,
             max_segment_count: vfq_core::root::MAX_SEGMENT_COUNT,
             max_transition_proof_bytes: vfq_row_proof::MAX_TRANSITION_PROOF_BYTES,

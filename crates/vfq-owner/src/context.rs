@@ -1,5 +1,6 @@
 //! The resources that the tasks of one owner share.
 
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
@@ -9,19 +10,17 @@ use tokio_util::task::TaskTracker;
 use tracing::{Instrument, Span};
 use vfq_files::create_private_directory;
 use vfq_net::LinkOptions;
-use vfq_store::{RowLoss, RowStore, StoredRows};
+use vfq_store::{RowLoss, RowStore};
 
-use crate::aggregation::Aggregator;
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::coordinators::Coordinators;
 use crate::error::OwnerError;
 use crate::identity::Identity;
 use crate::limits::{AnalystLimit, UploadLimit, limit_disk};
-use crate::link_prover::LinkProver;
-use crate::prover::RequestHandler;
+use crate::link_prover::{LinkProver, RequestHandler};
 use crate::query_log::QueryBuffer;
 use crate::segments::SmallSegments;
-use crate::status::Publication;
+use crate::status::{Publication, WaitReason};
 use crate::storage::directory_lock::DirectoryLock;
 use crate::storage::journal::Journal;
 use crate::workers::{Queue, WorkerPool};
@@ -35,6 +34,7 @@ pub struct Progress {
     pub row_loss: Option<RowLoss>,
     pub last_error: Option<String>,
     pub publication_error: Option<String>,
+    pub wait_reason: Option<WaitReason>,
     /// The failed write of a load, until a later one stores rows.
     pub load_error: Option<String>,
 }
@@ -233,28 +233,22 @@ impl Context {
         });
     }
 
+    /// Records what the next version waits for.
+    pub fn set_wait_reason(&self, reason: Option<WaitReason>) {
+        self.progress.send_if_modified(|progress| {
+            let previous = std::mem::replace(&mut progress.wait_reason, reason);
+            let is_new = previous.as_ref().map(discriminant) != reason.as_ref().map(discriminant);
+            reason.filter(|_| is_new).inspect(|reason| tracing::warn!("{reason}"));
+            is_new
+        });
+    }
+
     /// Records why the disk has refused a load, or with `None` that it has stored one.
     pub fn set_load_error(&self, error: Option<String>) {
         self.progress.send_if_modified(|progress| {
             progress.load_error = error;
             false
         });
-    }
-
-    /// Returns an aggregator of `rows` that stops with the owner.
-    pub fn create_aggregator<'a>(&'a self, rows: &'a StoredRows) -> Aggregator<'a> {
-        Aggregator {
-            rows,
-            #[cfg(feature = "simulation")]
-            interceptor: self.options.interceptor.as_deref(),
-            cancellation: &self.cancellation,
-        }
-    }
-
-    /// Applies [`Interceptor::alter_views`](crate::Interceptor::alter_views).
-    #[cfg(feature = "simulation")]
-    pub fn alter_views(&self, views: &vfq_tree::ViewMap) -> Option<vfq_tree::ViewMap> {
-        self.options.interceptor.as_ref()?.alter_views(views)
     }
 
     /// Applies [`Interceptor::withholds_row_proof`](crate::Interceptor::withholds_row_proof).

@@ -1,35 +1,26 @@
 //! An owner's own limits on how finely answers describe its rows. They add to the network's limit.
 
 use serde::{Deserialize, Serialize};
-use vfq_catalog::disclosure::{
-    SINGLE_AGE, SINGLE_DAY, check_scan, check_view_cells, narrows_to, to_row_scan,
-};
+use vfq_catalog::disclosure::{SINGLE_AGE, SINGLE_DAY, check_scan, narrows_to};
 use vfq_core::entry::DisclosureLimit;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
-use vfq_core::view::ViewDefinition;
 
-/// Which views an owner builds and proves. The same limits apply to each row scan.
+/// Which scans an owner answers and proves.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DisclosurePolicy {
-    /// The most attributes that a view groups by.
+    /// The most attributes that a scan groups by.
     pub max_dimensions: usize,
-    /// The most attributes that a view groups by or filters on.
+    /// The most attributes that a scan groups by or filters on.
     pub max_attributes: Option<usize>,
-    /// Whether a view may narrow to a single day.
+    /// Whether a scan may narrow to a single day.
     pub allow_single_day: bool,
-    /// Whether a view may narrow to a single year of age.
+    /// Whether a scan may narrow to a single year of age.
     pub allow_single_age: bool,
 }
 
 impl DisclosurePolicy {
-    pub(crate) fn allows_view(&self, definition: &ViewDefinition, schema: &[Attribute]) -> bool {
-        let limit = DisclosureLimit { max_dimensions: self.max_dimensions };
-        check_view_cells(limit, definition, schema).is_ok()
-            && self.allows_attributes(&to_row_scan(definition), schema)
-    }
-
     /// Returns whether both the policy and `network_limit` allow `scan`.
     pub(crate) fn allows_scan(
         &self,
@@ -73,10 +64,14 @@ mod tests {
     use vfq_core::ids::AttributeId;
     use vfq_core::level::Level;
     use vfq_core::predicate::Predicate;
+    use vfq_core::row_scan::{Partition, RowGrouping};
     use vfq_core::value_set::ValueSet;
-    use vfq_core::view::Dimension;
 
     use super::*;
+
+    fn is_allowed(policy: DisclosurePolicy, scan: &RowScan) -> bool {
+        policy.allows_scan(scan, &build_base_schema(), &DisclosureLimit::default())
+    }
 
     #[test]
     fn each_setting_applies_to_groupings_and_to_filters() {
@@ -98,24 +93,23 @@ mod tests {
             (SEX, Level::Exact, select_range(AGE, 41), [true, false, true, false]),
             (SEX, Level::Exact, select_range(AGE, 50), [true, false, true, true]),
         ] {
-            let dimensions = vec![Dimension::new(attribute, level)];
-            let definition = ViewDefinition { dimensions, measures: vec![DISPENSE_AMOUNT], filter };
-            let actual =
-                policies.map(|policy| policy.allows_view(&definition, &build_base_schema()));
-            assert_eq!(actual, expected, "{definition:?}");
+            let groups = vec![RowGrouping { attribute, partition: Partition::Level(level) }];
+            let scan = RowScan { groups, measures: vec![DISPENSE_AMOUNT], filter };
+            assert_eq!(policies.map(|policy| is_allowed(policy, &scan)), expected, "{scan:?}");
         }
     }
 
     #[test]
-    fn only_the_age_setting_declines_a_view_that_sums_two_ages() {
-        let definition = ViewDefinition {
-            dimensions: vec![Dimension::new(SERVICE_DATE, Level::Exact)],
+    fn only_the_age_setting_declines_a_scan_that_sums_two_ages() {
+        let partition = Partition::Level(Level::Exact);
+        let scan = RowScan {
+            groups: vec![RowGrouping { attribute: SERVICE_DATE, partition }],
             measures: vec![AGE],
             filter: Predicate::In(AGE, ValueSet::range(40.into(), Some(42.into()))),
         };
         for allow_single_age in [false, true] {
             let policy = DisclosurePolicy { allow_single_age, ..DisclosurePolicy::default() };
-            assert_eq!(policy.allows_view(&definition, &build_base_schema()), allow_single_age);
+            assert_eq!(is_allowed(policy, &scan), allow_single_age);
         }
     }
 }

@@ -56,8 +56,6 @@ pub enum OwnerError {
     LoadInterrupted,
     #[error(transparent)]
     Rejected(Box<Rejection>),
-    #[error("the stored rows and the journal do not reproduce the views of version {version}")]
-    NotReproducible { version: u64 },
     #[error(
         "no checkpoint arrived within {timeout:?}: {}",
         cause.as_deref().unwrap_or("the registry or the coordinators are unavailable")
@@ -76,11 +74,6 @@ pub enum OwnerError {
          row twice"
     )]
     LoadOutcomeUnknown(String),
-    #[error(
-        "the stored rows match version {version}, but its views cannot be checked, because the \
-         journal lacks it; start the owner, and repeat the audit once it is ready"
-    )]
-    VersionNotJournaled { version: u64 },
     #[error(
         "the next root would exceed the limit on its segments or on its transition proof, and no \
          merge makes room; ask the steward to reset this owner, which then publishes all stored \

@@ -10,15 +10,13 @@ use vfq_core::schema::{Attribute, find_attribute};
 use vfq_replica::Rejection;
 use vfq_rows::RowBatch;
 use vfq_store::{LoadId, LoadStart};
-use vfq_tree::ViewTree;
 use vfq_verify::VerifiedOwnerState;
 
-use crate::challenge::{answer_challenges, answer_challenges_v1};
+use crate::challenge::answer_challenges;
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::context::{Context, Progress};
 use crate::control::ControlListener;
-use crate::coordinator_list::follow_coordinators;
-use crate::coordinators::sleep_before_retry;
+use crate::coordinators::{follow_coordinators, sleep_before_retry};
 use crate::error::OwnerError;
 use crate::load::{Load, fetch_current_version, wait_until_published};
 use crate::publisher::Publisher;
@@ -57,7 +55,6 @@ pub async fn start_owner(
     context.spawn_task(serve_row_proofs(context.clone()));
     context.spawn_task(scrub_periodically(context.clone()));
     context.spawn_task(answer_challenges(context.clone()));
-    context.spawn_task(answer_challenges_v1(context.clone()));
     Ok(OwnerHandle { _stop_on_drop: Arc::new(context.cancellation.clone().drop_guard()), context })
 }
 
@@ -102,7 +99,7 @@ impl OwnerHandle {
         wait_until_published(&self.context, stored).await
     }
 
-    /// Defines or adopts `attribute`. Returns once a checkpoint includes a root with its views.
+    /// Defines or adopts `attribute`. Returns once a checkpoint includes a root that holds it.
     pub async fn announce_attribute(
         &self,
         attribute: Attribute,
@@ -134,17 +131,13 @@ impl OwnerHandle {
 
 pub(crate) fn get_status(context: &Context) -> Status {
     let state = context.coordinators.watch_state().borrow().clone();
-    let (newest, retained_version_count, declined_views) = {
-        let served = context.handler.served.read();
-        let declined_views = served.declined_views.iter().copied().collect();
-        (served.iter().next_back().cloned(), served.iter().len(), declined_views)
-    };
-    let trees: Vec<_> = newest.iter().flat_map(|version| version.views.iter()).collect();
+    let retained_version_count = context.handler.served.read().iter().len();
     let coordinators = context.coordinators.get_statuses();
     let progress = context.progress.borrow();
     let logged_root = state.as_ref().and_then(|state| state.record().current_root());
     let roots = logged_root.into_iter().chain(progress.publication.as_ref().map(Publication::root));
     let root = roots.max_by_key(|root| root.version);
+    let counters = root.map(|root| root.counters).unwrap_or_default();
     let attribute_rows = state.iter().map(|state| state.record()).flat_map(|record| {
         record.attributes.iter().filter_map(|held| record.find_confirmed_first_row(held.attribute))
     });
@@ -154,16 +147,18 @@ pub(crate) fn get_status(context: &Context) -> Status {
         registry_status: state.as_ref().map(|state| state.record().get_status()),
         version: root.map_or(0, |root| root.version),
         committed_row_count: root.map_or(0, |root| root.row_count),
+        committed_retraction_count: counters.retracted_count,
+        pending_retraction_count: counters.count_pending_retractions(),
+        retractable_row_count: (state.as_ref())
+            .map_or(0, |state| state.record().count_retractable_rows(state.catalog())),
         stored_row_count: progress.stored_row_count,
         next_attribute_row: attribute_rows.filter(|&row| row > progress.stored_row_count).min(),
         row_loss: progress.row_loss.clone(),
-        view_count: trees.len(),
-        view_bytes: trees.into_iter().map(ViewTree::size_bytes).sum(),
-        declined_views,
         retained_version_count,
         coordinators,
         last_error: progress.last_error.clone().or(progress.load_error.clone()),
         publication_error: progress.publication_error.clone().or(progress.load_error.clone()),
+        wait_reason: progress.wait_reason,
     }
 }
 

@@ -1,7 +1,7 @@
 //! An owner's keys and its network.
 
 use vfq_core::ids::OwnerId;
-use vfq_core::keys::SecretKey;
+use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_files::{FileError, read_secret_key, read_toml};
 use vfq_row_proof::BlindingKey;
 use vfq_store::RowHasher;
@@ -14,6 +14,7 @@ pub struct Identity {
     pub owner_id: OwnerId,
     pub key: SecretKey,
     pub trust: Trust,
+    pub row_secret_public_key: PublicKey,
     pub row_hasher: RowHasher,
     pub blinding_key: BlindingKey,
 }
@@ -27,6 +28,7 @@ impl Identity {
         Ok(Self {
             owner_id: config.owner_id,
             key: read_secret_key(&config.key_file)?,
+            row_secret_public_key: row_secret.public_key(),
             row_hasher: RowHasher::new(&row_secret, trust.network(), config.owner_id),
             blinding_key: BlindingKey::derive(
                 &row_secret.to_seed(),

@@ -4,25 +4,12 @@ use vfq_core::ids::MemberId;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
-use vfq_core::view::View;
-use vfq_net::Prover;
-use vfq_protocol::proofs::{MissingReason, ProofRequest};
+use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneRequest;
 use vfq_rows::RowBatch;
-use vfq_tree::ViewMap;
 
 /// The points at which a test can make an owner dishonest.
 pub trait Interceptor: Send + Sync {
-    /// Answers `request` in place of `honest_prover`.
-    fn prove(
-        &self,
-        honest_prover: &dyn Prover,
-        request: ProofRequest<'_>,
-        proof: &mut Vec<u8>,
-    ) -> Result<(), MissingReason> {
-        honest_prover.prove(request, proof)
-    }
-
     /// Answers `request` in place of `answer_honestly`.
     #[allow(clippy::type_complexity, reason = "the parameter has the signature of this method")]
     fn answer_lane(
@@ -48,17 +35,7 @@ pub trait Interceptor: Send + Sync {
         false
     }
 
-    /// Returns rows that a view aggregates in place of the batch that starts at the given row index.
-    fn alter_view_rows(
-        &self,
-        _view: &View,
-        _first_row: u64,
-        _batch: &RowBatch,
-    ) -> Option<RowBatch> {
-        None
-    }
-
-    /// Like [`Self::alter_view_rows`], for the row index, from which results are evaluated.
+    /// Returns rows that the row index holds in place of the batch that starts at the given row.
     fn alter_index_rows(&self, _first_row: u64, _batch: &RowBatch) -> Option<RowBatch> {
         None
     }
@@ -66,10 +43,5 @@ pub trait Interceptor: Send + Sync {
     /// Returns whether to give `analyst`, which can be [`CHALLENGER`](crate::CHALLENGER), no row proof.
     fn withholds_row_proof(&self, _analyst: MemberId) -> bool {
         false
-    }
-
-    /// Returns the trees that a new version commits to and proves in place of the honest ones.
-    fn alter_views(&self, _views: &ViewMap) -> Option<ViewMap> {
-        None
     }
 }

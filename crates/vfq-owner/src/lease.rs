@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
+use vfq_net::DualInstant;
 use vfq_protocol::proofs::MissingReason;
 
 /// The time within which a revocation must take effect.
@@ -22,20 +22,15 @@ pub struct Lease(watch::Sender<LeaseState>);
 
 #[derive(Default)]
 struct LeaseState {
-    /// The [`read_boot_clock`] of the latest nonce whose checkpoint has confirmed the coordinators.
-    nonce_time: Option<Duration>,
+    /// The time of the latest nonce whose checkpoint has confirmed the coordinators.
+    nonce_time: Option<DualInstant>,
     /// Set by the first request that finds the lease expired.
     renewal_deadline: Option<Instant>,
 }
 
-/// Returns `CLOCK_BOOTTIME`. Unlike [`Instant`], it advances while the machine is suspended.
-pub fn read_boot_clock() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::Boottime)).expect("monotonic clocks are not negative")
-}
-
 impl LeaseState {
     fn measure_age(&self) -> Duration {
-        self.nonce_time.map_or(Duration::MAX, |time| read_boot_clock().saturating_sub(time))
+        self.nonce_time.map_or(Duration::MAX, DualInstant::elapsed)
     }
 
     fn is_valid(&self) -> bool {
@@ -44,9 +39,13 @@ impl LeaseState {
 }
 
 impl Lease {
-    pub fn record_renewal(&self, nonce_time: Duration) {
+    pub fn record_renewal(&self, nonce_time: DualInstant) {
         self.0.send_modify(|state| {
-            state.nonce_time = Some(nonce_time).max(state.nonce_time);
+            let is_latest =
+                state.nonce_time.is_none_or(|last| last.boot_time <= nonce_time.boot_time);
+            if is_latest {
+                state.nonce_time = Some(nonce_time);
+            }
             state.renewal_deadline = None;
         });
     }
@@ -97,10 +96,11 @@ mod tests {
 
     use super::*;
 
-    /// Ages the lease as a suspend does: no timer advances, and no task is woken.
+    /// Ages the lease as the pause of a virtual machine does: only the wall clock advances, and no
+    /// task is woken.
     fn simulate_suspend(lease: &Lease) {
         lease.0.send_if_modified(|state| {
-            state.nonce_time = state.nonce_time.and_then(|time| time.checked_sub(LEASE_DURATION));
+            state.nonce_time.iter_mut().for_each(|time| time.wall_time -= LEASE_DURATION);
             false
         });
     }
@@ -108,14 +108,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn request_after_a_suspend_starts_the_renewal_and_waits_for_it() {
         let lease = Lease::default();
-        lease.record_renewal(read_boot_clock());
+        lease.record_renewal(DualInstant::now());
         let mut renewal = pin!(lease.wait_until_renewal_is_due());
         assert!(poll!(&mut renewal).is_pending());
         simulate_suspend(&lease);
         let mut request = pin!(lease.wait_for_validity());
         assert!(poll!(&mut request).is_pending());
         assert!(poll!(renewal).is_ready());
-        lease.record_renewal(read_boot_clock());
+        lease.record_renewal(DualInstant::now());
         assert!(poll!(request).is_ready());
     }
 
@@ -123,7 +123,7 @@ mod tests {
     async fn requests_share_one_timeout_for_each_expiry() {
         let (lease, start_time) = (Lease::default(), Instant::now());
         for expiry_count in 1..=2 {
-            lease.record_renewal(read_boot_clock());
+            lease.record_renewal(DualInstant::now());
             simulate_suspend(&lease);
             for _ in 0..3 {
                 lease.wait_for_validity().await;

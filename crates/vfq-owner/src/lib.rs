@@ -1,9 +1,9 @@
-//! The data owner: stores rows, commits to views of them in a signed root, and answers proof
-//! requests over outbound connections.
+//! The data owner: stores rows, commits to them in a signed root, and answers rounds and requests
+//! for row proofs over outbound connections.
 //!
-//! An append takes four steps, each durable before the next begins:
+//! A load takes four steps, each durable before the next begins:
 //!
-//! 1. The rows are written to the row store.
+//! 1. Its rows and retractions are written to the row store.
 //! 2. The new version's signed root is written to the version journal.
 //! 3. The root is submitted until a verified receipt shows it in a checkpoint.
 //! 4. The row store records that confirmation, and the caller is answered.
@@ -12,15 +12,12 @@
 //! Coordinators are not trusted: only verified receipts and state change what the owner does.
 //! `docs/owner.md` is the manual.
 
-mod aggregation;
 mod audit;
-mod backfill;
 mod challenge;
 mod clock;
 mod config;
 mod context;
 mod control;
-mod coordinator_list;
 mod coordinators;
 mod disclosure;
 mod error;
@@ -35,10 +32,8 @@ mod limits;
 mod link_prover;
 mod link_tasks;
 mod load;
-mod prover;
 mod publisher;
 mod query_log;
-mod replay;
 mod rounds;
 mod row_index;
 mod row_proofs;
@@ -47,6 +42,7 @@ mod segments;
 mod status;
 mod storage;
 mod version;
+mod version_proof;
 mod workers;
 
 pub use audit::{AuditReport, Finding, audit_owner};
@@ -63,7 +59,7 @@ pub use identity::read_fingerprint_key;
 pub use interceptor::Interceptor;
 pub use limits::ResourceLimits;
 pub use query_log::{LoggedQuery, LoggedView, fetch_member_names, read_query_log};
-pub use status::{CoordinatorStatus, Publication, Status};
+pub use status::{CoordinatorStatus, Publication, Status, WaitReason};
 pub use vfq_files::disk::{Disk, LocalDisk};
 pub use vfq_store::{
     ContentHasher, DiscardedLoads, EmptyLoad, LoadDescription, LoadId, LoadStart, RowLoss,

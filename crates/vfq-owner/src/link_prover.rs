@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use vfq_core::keys::PublicKey;
 use vfq_net::Prover;
 use vfq_protocol::mac::MacKey;
-use vfq_protocol::proofs::{MissingReason, ProofRequest};
+use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneRequest;
 use vfq_verify::VerifiedOwnerState;
 
@@ -18,9 +18,30 @@ use crate::disclosure::DisclosurePolicy;
 use crate::identity::Identity;
 use crate::lease::Lease;
 use crate::limits::{AnalystLimit, UploadLimit};
-use crate::prover::RequestHandler;
+use crate::query_log::QueryBuffer;
 use crate::rounds::RecentLanes;
+use crate::version::ServedVersions;
 use crate::workers::WorkerPool;
+
+/// What every kind of request needs, challenges included.
+pub struct RequestHandler {
+    /// The versions to answer from.
+    pub served: RwLock<ServedVersions>,
+    /// Receives every request, unless the query log is disabled.
+    pub query_buffer: Option<QueryBuffer>,
+    /// Alters the answers in tests.
+    #[cfg(feature = "simulation")]
+    pub interceptor: Option<Arc<dyn crate::Interceptor>>,
+}
+
+impl RequestHandler {
+    /// Must precede each reply to a logged request. See [`QueryBuffer::wait_for_write`].
+    pub async fn wait_for_query_log(&self) {
+        if let Some(query_buffer) = &self.query_buffer {
+            query_buffer.wait_for_write().await;
+        }
+    }
+}
 
 /// What the provers of the owner's connections share. Audit challenges do not pass through it.
 pub struct LinkProver {
@@ -57,15 +78,6 @@ pub struct CoordinatorProver {
 }
 
 impl Prover for CoordinatorProver {
-    fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
-        self.shared.upload_limit.charge_reply(0);
-        self.shared.handler.answer_request(request, proof, |size_bytes| {
-            self.shared.authorize_coordinator(self.coordinator_key)?;
-            self.shared.analyst_limit.charge_tree_proof(request.analyst)?;
-            self.shared.upload_limit.take_bytes(size_bytes)
-        })
-    }
-
     fn evaluate_lane(
         &self,
         request: &LaneRequest<'_>,

@@ -1,23 +1,21 @@
 //! Builds the row index of each version from the stored rows.
 //!
 //! A version owns an immutable [`RowIndex`] of exactly its rows, so an evaluation waits for neither
-//! the disk nor a writer. A version without a predecessor starts from an empty index.
-
-use std::collections::BTreeMap;
+//! the disk nor a writer.
 
 use vfq_index::RowIndex;
 
 use crate::context::Context;
 use crate::error::OwnerError;
-use crate::storage::journal::VersionRecord;
+use crate::version::Version;
 
 /// Returns the index of the first `row_count` stored rows, of which `base` holds a prefix.
-pub fn extend_index(
+pub fn build_index(
     context: &Context,
-    base: &RowIndex,
+    base: Option<&Version>,
     row_count: u64,
 ) -> Result<RowIndex, OwnerError> {
-    base.extend(row_count, |rows, visit| {
+    base.map(|base| base.index.clone()).unwrap_or_default().extend(row_count, |rows, visit| {
         if context.cancellation.is_cancelled() {
             return Err(OwnerError::Stopped);
         }
@@ -32,17 +30,4 @@ pub fn extend_index(
         }
         Ok(stored_rows.read_rows(rows, None, visit)?)
     })
-}
-
-/// Returns the index of each of the consecutive `records`, by version number.
-pub fn build_indexes(
-    context: &Context,
-    records: &[VersionRecord],
-) -> Result<BTreeMap<u64, RowIndex>, OwnerError> {
-    let mut index = RowIndex::default();
-    let indexes = records.iter().map(|record| {
-        index = extend_index(context, &index, record.root().row_count)?;
-        Ok((record.root().version, index.clone()))
-    });
-    indexes.collect()
 }

@@ -4,11 +4,15 @@ use std::sync::Arc;
 
 use tokio::time::timeout;
 
+use vfq_files::FileError;
+use vfq_files::disk::evict_from_page_cache;
 use vfq_store::RowStore;
 
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::workers::Queue;
+
+const ROWS_FILE_NAME: &str = "rows";
 
 /// Verifies the stored rows at each `scrub_interval`, and on request. Never returns.
 pub async fn scrub_periodically(context: Arc<Context>) {
@@ -20,6 +24,9 @@ pub async fn scrub_periodically(context: Arc<Context>) {
 }
 
 fn scrub_rows(context: &Context) -> Result<(), OwnerError> {
+    // A cached page would hide damage on the disk.
+    let path = context.config.data_directory.join(ROWS_FILE_NAME);
+    evict_from_page_cache(&path).map_err(FileError::with_path(&path))?;
     // The first pass takes no lock, so it can also miss a load that was discarded meanwhile.
     if !context.access_rows(|store| store.select_rows(0..u64::MAX)).is_intact()? {
         context.access_rows(RowStore::rescan)?;

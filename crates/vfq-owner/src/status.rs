@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use vfq_core::entry::RootUpdate;
-use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::OwnerStatus;
 use vfq_core::sync::Receipt;
@@ -28,20 +28,20 @@ pub struct Status {
     pub registry_status: Option<OwnerStatus>,
     /// The latest version known to be in a checkpoint, or 0.
     pub version: u64,
-    /// The number of rows in `version`.
+    /// The number of live rows in `version`.
     pub committed_row_count: u64,
-    /// The number of durable rows before the first missing one: the index of the next load.
+    /// The number of rows that `version` and its predecessors have retracted.
+    pub committed_retraction_count: u64,
+    /// Those of them that no compaction has purged yet.
+    pub pending_retraction_count: u64,
+    /// The most rows that the registry lets the next version retract.
+    pub retractable_row_count: u64,
+    /// The number of appended rows before the first missing one, whether or not they are live.
     pub stored_row_count: u64,
     /// The first row after `stored_row_count` that has more attributes. A load ended before it.
     pub next_attribute_row: Option<u64>,
     /// Set while the owner lacks committed rows.
     pub row_loss: Option<RowLoss>,
-    /// The number of views in the newest version.
-    pub view_count: usize,
-    /// The memory of those views.
-    pub view_bytes: usize,
-    /// The views that exceed the disclosure limit.
-    pub declined_views: Vec<ViewId>,
     /// The number of versions that the owner can answer at.
     pub retained_version_count: usize,
     /// The coordinators that the owner dials.
@@ -50,6 +50,25 @@ pub struct Status {
     pub last_error: Option<String>,
     /// Set while the next version cannot be stored, or the registry rejects it.
     pub publication_error: Option<String>,
+    /// Set while the next version waits for the registry or the steward.
+    pub wait_reason: Option<WaitReason>,
+}
+
+/// What an owner waits for before it publishes its next version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum WaitReason {
+    #[error(
+        "the network has an earlier format, so the owner neither answers nor loads until the \
+         steward runs vfq steward upgrade"
+    )]
+    NetworkUpgrade,
+    #[error(
+        "the registry has lost a root of this owner, so the owner neither answers nor loads until \
+         the steward runs vfq owner reset; it then publishes all stored rows"
+    )]
+    LostRoot,
 }
 
 /// The connection to one coordinator.
@@ -61,6 +80,14 @@ pub struct CoordinatorStatus {
     pub is_connected: bool,
     /// Why the last connection or attempt ended.
     pub error: Option<String>,
+}
+
+impl Status {
+    /// Returns the number of appended rows that no logged version has.
+    pub fn count_unpublished_rows(&self) -> u64 {
+        self.stored_row_count
+            .saturating_sub(self.committed_row_count + self.committed_retraction_count)
+    }
 }
 
 impl Publication {

@@ -1,53 +1,114 @@
-//! A version in memory.
+//! The versions in memory, from which the owner answers rounds.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use vfq_core::entry::RootUpdate;
+use tokio::time::Instant;
 use vfq_core::root::OwnerRoot;
 use vfq_index::RowIndex;
-use vfq_tree::{ViewMap, ViewTree};
-
-use crate::storage::journal::VersionRecord;
+use vfq_protocol::proofs::MissingReason;
 
 /// The time for which an owner answers at a version after a newer one is logged.
-pub const RETENTION: Duration = Duration::from_secs(60);
+const RETENTION: Duration = Duration::from_secs(60);
 
-/// A signed root with the trees that it commits to.
-#[derive(Clone)]
+/// A root with the index of its live rows.
 pub struct Version {
-    /// The write that publishes the version.
-    pub update: RootUpdate,
+    pub root: OwnerRoot,
     /// The owner's number of resets when the version was created.
     pub reset_count: u32,
-    /// The trees. Versions share the nodes that did not change.
-    pub views: ViewMap,
-    /// Exactly the rows of the root. Versions share the segments that did not change.
+    /// Versions share the segments that did not change.
     pub index: RowIndex,
 }
 
+/// The versions that an owner answers at.
+#[derive(Default)]
+pub struct ServedVersions {
+    /// Ascending by version, each with its expiry time once a later version is logged.
+    versions: VecDeque<(Arc<Version>, Option<Instant>)>,
+    /// Refuses every request.
+    pub has_lost_rows: bool,
+}
+
 impl Version {
-    /// Combines `record` with its trees and its row index.
-    pub fn new(record: &VersionRecord, views: ViewMap, index: RowIndex) -> Arc<Self> {
-        Arc::new(Self {
-            update: record.update.clone(),
-            reset_count: record.reset_count,
-            views,
-            index,
-        })
-    }
-
-    /// Returns the root.
     pub fn root(&self) -> &OwnerRoot {
-        &self.update.root.body
+        &self.root
+    }
+}
+
+impl ServedVersions {
+    /// Adds `version`. It replaces any with the same or a higher number, which were never logged.
+    pub fn insert(&mut self, version: Arc<Version>) {
+        self.remove_from(version.root.version);
+        self.versions.push_back((version, None));
     }
 
-    /// Estimates the size of the nodes of `previous` that this version has replaced.
-    pub fn measure_replaced_bytes(&self, previous: &Self) -> u64 {
-        let measure_tree = |tree: &ViewTree| {
-            let old = previous.views.get(tree.view().id).filter(|old| old.hash() != tree.hash())?;
-            Some(tree.new_size_bytes().min(old.size_bytes()) as u64)
+    /// Removes the versions numbered `first_version` and higher.
+    pub fn remove_from(&mut self, first_version: u64) {
+        self.versions.retain(|(version, _)| version.root.version < first_version);
+    }
+
+    /// Starts the retention period of the versions before `logged_version`. Removes and returns
+    /// those whose period has ended.
+    pub fn expire_versions(&mut self, logged_version: u64, now: Instant) -> Vec<Arc<Version>> {
+        for (version, expiry) in &mut self.versions {
+            if version.root.version < logged_version {
+                expiry.get_or_insert(now + RETENTION);
+            }
+        }
+        let count =
+            self.versions.partition_point(|(_, expiry)| expiry.is_some_and(|time| time <= now));
+        self.versions.drain(..count).map(|(version, _)| version).collect()
+    }
+
+    /// Returns the time at which the next retention period ends.
+    pub fn get_next_expiry(&self) -> Option<Instant> {
+        self.versions.front()?.1
+    }
+
+    /// Iterates over the versions, oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Arc<Version>> + ExactSizeIterator {
+        self.versions.iter().map(|(version, _)| version)
+    }
+
+    /// Returns the version numbered `number`.
+    pub fn get_version(&self, number: u64) -> Option<&Arc<Version>> {
+        self.iter().rfind(|version| version.root.version == number)
+    }
+
+    /// Like [`Self::get_version`], with the reason that the owner cannot answer at `number`.
+    pub fn require_version(&self, number: u64) -> Result<&Arc<Version>, MissingReason> {
+        if self.has_lost_rows {
+            return Err(MissingReason::DataLost);
+        }
+        self.get_version(number).ok_or(MissingReason::UnknownVersion)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::ids::OwnerId;
+    use vfq_replica::testing::TestRegistry;
+
+    use super::*;
+
+    #[test]
+    fn retention_starts_when_a_successor_is_logged() {
+        let (root, _) = TestRegistry::new(1).build_root(OwnerId(0), 0, Default::default());
+        let mut served = ServedVersions::default();
+        for version in 1..=3 {
+            let root = OwnerRoot { version, ..root.clone() };
+            served.insert(Arc::new(Version { root, reset_count: 0, index: RowIndex::default() }));
+        }
+        let start = Instant::now();
+        let mut list_versions = |logged_version, seconds| {
+            served.expire_versions(logged_version, start + Duration::from_secs(seconds));
+            served.iter().map(|version| version.root.version).collect::<Vec<_>>()
         };
-        self.views.iter().filter_map(measure_tree).sum()
+        assert_eq!(list_versions(2, 0), [1, 2, 3]);
+        assert_eq!(list_versions(2, 59), [1, 2, 3]);
+        assert_eq!(list_versions(2, 1_000), [2, 3]);
+        assert_eq!(list_versions(3, 2_000), [2, 3]);
+        assert_eq!(list_versions(3, 2_060), [3]);
     }
 }

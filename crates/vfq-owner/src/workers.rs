@@ -1,4 +1,4 @@
-//! Bounded thread pools that keep hashing, tree building and disk waits off the proof path.
+//! Bounded thread pools that keep hashing, sealing and disk waits off the path of queries.
 
 use std::cell::Cell;
 use std::panic::resume_unwind;
@@ -13,7 +13,7 @@ use vfq_core::round::Lane;
 const DISK_THREAD_COUNT: usize = 16;
 
 /// Niceness of the background threads. It halves their share of a saturated CPU; a higher value
-/// would starve builds that queries wait for, and every thread that needs a lock which they hold.
+/// would starve merges that loads wait for, and every thread that needs a lock which they hold.
 const BACKGROUND_NICENESS: i32 = 3;
 /// Niceness of the slow lane's threads, which get a sixth of a core that they share with the fast
 /// lane. When they fall behind, the leader admits fewer slow scans.
@@ -47,7 +47,7 @@ pub struct WorkerPool {
 pub(crate) enum Queue {
     /// Computation that an append or a start waits for.
     Foreground,
-    /// Builds of new views, and snapshots, at a low scheduling priority.
+    /// Merges, compactions and scrubs, at a low scheduling priority.
     Background,
     /// Writes and `fsync` calls.
     Disk,
@@ -68,7 +68,7 @@ impl WorkerPool {
         let foreground = JobQueue::new("owner-work", thread_count, || {});
         let thread_count = foreground.threads.current_num_threads();
         let enter_background = || lower_thread_priority(BACKGROUND_NICENESS);
-        let background = JobQueue::new("owner-backfill", thread_count, enter_background);
+        let background = JobQueue::new("owner-merge", thread_count, enter_background);
         background.threads.spawn(vfq_row_proof::prepare_prover);
         Arc::new(Self {
             foreground,

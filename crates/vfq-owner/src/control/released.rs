@@ -80,7 +80,7 @@ impl ClientVersion {
         let fields_v3 = (
             (status.owner_id, status.is_ready, &status.registry_status, status.version),
             (status.committed_row_count, status.stored_row_count, &status.row_loss),
-            (status.view_count, status.view_bytes, &status.declined_views),
+            (0, 0, [(); 0].as_slice()),
             (status.retained_version_count, &status.coordinators, &status.last_error),
         );
         match self {

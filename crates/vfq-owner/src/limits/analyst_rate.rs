@@ -36,49 +36,30 @@ pub struct AnalystLimit {
     /// When each analyst's scans would end at the sustained rate.
     charged_until: Mutex<BTreeMap<MemberId, Instant>>,
     recent_charges: Mutex<HashMap<ChargeKey, Charge>>,
-    /// The number of each analyst's tree proofs that no row proof has followed, and their expiry.
-    tree_proof_credits: Mutex<BTreeMap<MemberId, (u32, Instant)>>,
 }
 
 impl AnalystLimit {
     pub fn new(scans_per_minute: Option<u32>) -> Self {
-        let (charged_until, recent_charges, tree_proof_credits) = Default::default();
-        Self { scans_per_minute, charged_until, recent_charges, tree_proof_credits }
-    }
-
-    /// Charges one scan of a view to `analyst`.
-    pub fn charge_tree_proof(&self, analyst: MemberId) -> Result<(), MissingReason> {
-        let Some(rate) = self.scans_per_minute else { return Ok(()) };
-        let now = Instant::now();
-        self.charge_at(now, rate, analyst, 1).ok_or(MissingReason::RateLimit)?;
-        let mut credits = self.tree_proof_credits.lock();
-        let count = count_credits(&credits, analyst, now).saturating_add(1).min(rate);
-        credits.insert(analyst, (count, now + ROW_PROOF_PERIOD));
-        Ok(())
+        let (charged_until, recent_charges) = Default::default();
+        Self { scans_per_minute, charged_until, recent_charges }
     }
 
     /// Charges all of the `scans` of a row proof to `analyst`, or none. The proof of a contribution
-    /// that has been charged is free. Each item is a digest, and whether a view may serve the scan.
+    /// that has been charged is free. Each item is the digest of a scan.
     pub fn charge_row_proof(
         &self,
         analyst: MemberId,
         version: u64,
-        scans: impl Iterator<Item = (Hash, bool)>,
+        scans: impl Iterator<Item = Hash>,
     ) -> Result<(), MissingReason> {
         let Some(rate) = self.scans_per_minute else { return Ok(()) };
-        let mut scans =
-            Vec::from_iter(scans.map(|(digest, has_view)| ((analyst, version, digest), has_view)));
+        let mut keys = Vec::from_iter(scans.map(|digest| (analyst, version, digest)));
         let now = Instant::now();
         let mut charges = self.lock_charges(now);
-        scans.retain(|(key, _)| !charges.get(key).is_some_and(|old| old.covers_row_proof(now)));
-        let mut credits = self.tree_proof_credits.lock();
-        let view_scan_count = scans.iter().filter(|(_, has_view)| *has_view).count() as u32;
-        let credit_count = count_credits(&credits, analyst, now).min(view_scan_count);
-        self.charge_at(now, rate, analyst, scans.len() as u32 - credit_count)
-            .ok_or(MissingReason::RateLimit)?;
-        credits.entry(analyst).and_modify(|(count, _)| *count -= credit_count);
-        let create_charge = |(key, _)| (key, Charge { expiry_time: now, rounds: SmallVec::new() });
-        charges.extend(scans.into_iter().map(create_charge));
+        keys.retain(|key| !charges.get(key).is_some_and(|old| old.covers_row_proof(now)));
+        self.charge_at(now, rate, analyst, keys.len() as u32).ok_or(MissingReason::RateLimit)?;
+        let create_charge = |key| (key, Charge { expiry_time: now, rounds: SmallVec::new() });
+        charges.extend(keys.into_iter().map(create_charge));
         Ok(())
     }
 
@@ -139,14 +120,6 @@ impl AnalystLimit {
     }
 }
 
-fn count_credits(
-    credits: &BTreeMap<MemberId, (u32, Instant)>,
-    analyst: MemberId,
-    now: Instant,
-) -> u32 {
-    credits.get(&analyst).filter(|(_, expiry_time)| now < *expiry_time).map_or(0, |credit| credit.0)
-}
-
 impl Charge {
     fn covers_row_proof(&self, now: Instant) -> bool {
         now < self.expiry_time + ROW_PROOF_PERIOD
@@ -177,16 +150,14 @@ mod tests {
     #[test]
     fn only_the_row_proof_of_a_charged_contribution_is_free() {
         let limit = AnalystLimit::new(Some(1));
-        let is_admitted = |(analyst, version, scan, has_view)| {
-            let scans = [(Hash([scan; 32]), has_view)].into_iter();
+        let is_admitted = |(analyst, version, scan)| {
+            let scans = [Hash([scan; 32])].into_iter();
             limit.charge_row_proof(MemberId(analyst), version, scans).is_ok()
         };
         limit.charge_lane(RoundId(1), 7, [(MemberId(0), Hash([0; 32]))].into_iter());
-        assert_eq!([(0, 7, 0, false); 2].map(is_admitted), [true; 2]);
-        assert_eq!([(0, 8, 0, false), (0, 7, 1, true)].map(is_admitted), [false; 2]);
-        limit.charge_tree_proof(MemberId(1)).unwrap();
-        let requests = [(1, 7, 0, false), (1, 7, 0, true), (1, 7, 0, true), (1, 7, 1, true)];
-        assert_eq!(requests.map(is_admitted), [false, true, true, false]);
+        assert_eq!([(0, 7, 0); 2].map(is_admitted), [true; 2]);
+        assert_eq!([(0, 8, 0), (0, 7, 1)].map(is_admitted), [false; 2]);
+        assert_eq!([(1, 7, 0), (1, 7, 0), (1, 7, 1)].map(is_admitted), [true, true, false]);
     }
 
     #[test]

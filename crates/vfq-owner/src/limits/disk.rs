@@ -1,8 +1,8 @@
 //! Keeps the data directory within `limits.disk_bytes`.
 //!
-//! One eighth belongs to the query log, which limits itself. Loads, segments and snapshots may fill
+//! One eighth belongs to the query log, which limits itself. Loads and segments may fill
 //! six eighths. The last eighth is for the version journal and for confirmations, so that an owner which
-//! refuses new rows can still publish the rows that it has accepted, and new views.
+//! refuses new rows can still publish the rows that it has accepted.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -16,7 +16,6 @@ use vfq_files::disk::Disk;
 use crate::config::OwnerConfig;
 use crate::error::OwnerError;
 use crate::query_log;
-use crate::storage::snapshot;
 
 /// Returns `disk`, made to refuse each write that would exceed the limit of `config`.
 pub fn limit_disk(disk: Arc<dyn Disk>, config: &OwnerConfig) -> Arc<dyn Disk> {
@@ -68,15 +67,14 @@ impl DiskBudget {
         })
     }
 
-    /// Returns the size up to which loads and snapshots are accepted.
+    /// Returns the size up to which loads and segments are accepted.
     fn get_data_bytes(&self) -> u64 {
         self.disk_bytes - 2 * compute_share(self.disk_bytes)
     }
 
     /// Checks that the file at `path` may grow to `length`.
     fn check_length(&self, path: &Path, length: u64) -> io::Result<()> {
-        let is_snapshot = path.ends_with(snapshot::TEMPORARY_FILE_NAME);
-        let reserve_bytes = if is_snapshot { 0 } else { compute_share(self.disk_bytes) };
+        let reserve_bytes = compute_share(self.disk_bytes);
         match length.saturating_sub(path.metadata().map_or(0, |metadata| metadata.len())) {
             0 => Ok(()),
             growth_bytes => self.check_growth(growth_bytes, self.get_data_bytes() + reserve_bytes),
@@ -96,7 +94,7 @@ impl DiskBudget {
             return Ok(());
         }
         let message = format!(
-            "the disk limit is reached: rows, their segments and views would take {size_bytes} bytes \
+            "the disk limit is reached: rows and their segments would take {size_bytes} bytes \
              or more, and limits.disk_bytes {} leaves them {max_bytes}",
             self.disk_bytes
         );

@@ -31,7 +31,8 @@ pub struct ResourceLimits {
     /// Ignored. The configurations of release 0.1.0 have this key.
     #[serde(skip_serializing)]
     pub on_demand_view_bytes: usize,
-    /// The memory for superseded versions. The owner publishes less often to stay within it.
+    /// Ignored. The configurations of earlier releases have this key.
+    #[serde(skip_serializing)]
     pub superseded_version_bytes: usize,
     /// The disk space for the log of queries. 0 disables the log.
     pub query_log_bytes: u64,
@@ -74,7 +75,7 @@ impl Default for ResourceLimits {
             upload_bytes_per_second: None,
             analyst_scans_per_minute: None,
             on_demand_view_bytes: 0,
-            superseded_version_bytes: 384 << 20,
+            superseded_version_bytes: 0,
             query_log_bytes: 1 << 30,
         }
     }

@@ -14,6 +14,7 @@ use vfq_store::{RowStore, SchemaVersion, UnloggedAttribute};
 use vfq_verify::VerifiedOwnerState;
 
 use super::Publisher;
+use super::next_version::Content;
 use crate::error::OwnerError;
 use crate::workers::Queue;
 
@@ -23,7 +24,7 @@ const RELOAD_HINT: &str = "so remove the data directory, have the steward reset 
 /// The announced attributes that the newest root does not commit to.
 pub struct PendingAttributes {
     /// The `attribute_count` of the newest root.
-    pub committed_count: u32,
+    committed_count: u32,
     committed_row_count: u64,
     stored_row_count: u64,
     /// The first row of each, in the order of announcement. `None` if no load could use it yet.
@@ -31,27 +32,13 @@ pub struct PendingAttributes {
 }
 
 impl PendingAttributes {
-    /// Returns the `row_count` of the next root, if that has `attribute_count`.
-    pub fn compute_row_count(&self, attribute_count: u32) -> u64 {
-        let omitted = &self.first_rows[(attribute_count - self.committed_count) as usize..];
-        let row_count = omitted.iter().flatten().copied().fold(self.stored_row_count, u64::min);
-        row_count.max(self.committed_row_count)
-    }
-
-    /// Returns the highest `attribute_count` that the next root may have.
-    pub fn compute_max_count(&self) -> u32 {
-        (self.committed_count..self.count_announced())
+    /// Returns the most that the next root may hold.
+    pub fn select_content(&self) -> Content {
+        let announced_count = self.committed_count + self.first_rows.len() as u32;
+        let attribute_count = (self.committed_count..announced_count)
             .find(|&count| self.compute_row_count(count) > self.committed_row_count)
-            .unwrap_or(self.count_announced())
-    }
-
-    /// Returns the `attribute_count` for which to build views, or `None` if rows must be published
-    /// first. The views of a new attribute are built while loads continue.
-    pub fn compute_backfill_count(&self) -> Option<u32> {
-        if !self.is_restoring() {
-            return Some(self.count_announced());
-        }
-        Some(self.compute_max_count()).filter(|&count| count > self.committed_count)
+            .unwrap_or(announced_count);
+        Content { row_count: self.compute_row_count(attribute_count), attribute_count }
     }
 
     /// Returns whether a reset or a disaster has voided the commitment to any of the attributes.
@@ -59,13 +46,11 @@ impl PendingAttributes {
         self.first_rows.iter().any(Option::is_some)
     }
 
-    /// Returns the value for a root that can add no row, and therefore no attribute.
-    pub fn without_new_rows(&self) -> Self {
-        Self { stored_row_count: self.committed_row_count, first_rows: Vec::new(), ..*self }
-    }
-
-    fn count_announced(&self) -> u32 {
-        self.committed_count + self.first_rows.len() as u32
+    /// Returns the most rows of a root with `attribute_count`.
+    fn compute_row_count(&self, attribute_count: u32) -> u64 {
+        let omitted = &self.first_rows[(attribute_count - self.committed_count) as usize..];
+        let row_count = omitted.iter().flatten().copied().fold(self.stored_row_count, u64::min);
+        row_count.max(self.committed_row_count)
     }
 }
 
@@ -126,17 +111,16 @@ impl Publisher {
     }
 
     /// Describes the attributes of `record` that the newest root lacks, with `stored_row_count`
-    /// rows or more. With `blocks_loads`, no load without these attributes commits from now on.
+    /// rows or more. No load without these attributes commits from now on.
     pub(super) async fn list_pending_attributes(
         &mut self,
         record: &OwnerRecord,
         stored_row_count: u64,
-        blocks_loads: bool,
     ) -> Result<PendingAttributes, OwnerError> {
         let root = self.head.as_ref().map(|head| head.version.root()).or(record.current_root());
         let pending = PendingAttributes {
             committed_count: root.map_or(0, |root| root.attribute_count),
-            committed_row_count: root.map_or(0, |root| root.row_count),
+            committed_row_count: root.map_or(0, |root| root.count_appended_rows()),
             stored_row_count,
             first_rows: Vec::new(),
         };
@@ -148,9 +132,7 @@ impl Publisher {
         let attribute_count = record.attributes.len() as u32;
         let version = SchemaVersion { reset_count: record.reset_count, attribute_count };
         let read_first_rows = move |store: &mut RowStore| {
-            if blocks_loads {
-                store.require_schema_version(version);
-            }
+            store.require_schema_version(version);
             let first_rows = ids.into_iter().map(|id| store.find_first_row(id)).collect();
             Ok(PendingAttributes { stored_row_count: store.row_count(), first_rows, ..pending })
         };

@@ -1,5 +1,4 @@
-//! Restates a logged request in terms of raw values. An owner receives no SQL, only the cells of a
-//! view to prove.
+//! Restates a logged request in terms of raw values. An owner receives no SQL, only scans.
 
 use std::collections::{BTreeMap, BTreeSet};
 

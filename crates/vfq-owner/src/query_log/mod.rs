@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use vfq_core::base_schema::{BASE_ATTRIBUTE_COUNT, build_base_schema};
-use vfq_core::encoding::{count_encoded_bytes, decode, encode};
+use vfq_core::encoding::{count_encoded_bytes, decode, encode, serialize_bytes};
 use vfq_core::ids::{AttributeId, MemberId, ViewId};
 use vfq_core::row_scan::RowScan;
 use vfq_core::scan::Scan;
@@ -27,7 +27,7 @@ use vfq_core::view::ViewDefinition;
 use vfq_files::FileError;
 use vfq_files::disk::{Disk, LocalDisk};
 use vfq_files::record_log::{HEADER_BYTES, read_file_length, scan_records, write_record_at};
-use vfq_protocol::proofs::{MissingReason, ProofRequest, append_item, decode_items};
+use vfq_protocol::proofs::{MissingReason, append_item, decode_items};
 use vfq_protocol::rounds::{LaneRequest, expand_scan};
 
 pub use self::names::fetch_member_names;
@@ -53,17 +53,17 @@ pub struct LoggedQuery {
     pub analyst: MemberId,
     /// The version that the request named.
     pub version: u64,
-    /// The requested cells, or `None` if the request was malformed.
+    /// The requested cells of a view. Only earlier releases have logged those.
     pub scan: Option<Scan>,
     /// The view that `scan` reads, if the owner knew it.
     pub view: Option<Arc<LoggedView>>,
-    /// In place of `scan`: the row scan of a round, with the attributes that it reads.
+    /// The requested scan with the attributes that it reads, unless it was malformed.
     pub row_scan: Option<(RowScan, BTreeMap<AttributeId, Attribute>)>,
     /// The reason that the owner sent no proof.
     pub refusal: Option<MissingReason>,
 }
 
-/// A view's definition. Each file holds those that it refers to, since views expire.
+/// A view's definition, in the log of an earlier release.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoggedView {
     /// The definition.
@@ -74,6 +74,7 @@ pub struct LoggedView {
 
 #[derive(Serialize, Deserialize)]
 struct LogRecord<'a> {
+    /// Empty, except in the records of earlier releases.
     new_views: Vec<(ViewId, LoggedView)>,
     /// Concatenated [`LogEntry`] values.
     #[serde(borrow, with = "serde_bytes")]
@@ -89,11 +90,19 @@ type NewAttributes = Vec<(AttributeId, Attribute)>;
 struct LogEntry<'a> {
     time_ms: u64,
     #[serde(borrow)]
-    request: ProofRequest<'a>,
+    request: Request<'a>,
     outcome: LoggedOutcome,
 }
 
-/// The first two variants have the encoding of an optional reason, which earlier files hold.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Request<'a> {
+    analyst: MemberId,
+    version: u64,
+    #[serde(serialize_with = "serialize_bytes")]
+    scan: &'a [u8],
+}
+
+/// Only earlier releases have written the first two variants, for the scans of views.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum LoggedOutcome {
     Proved,
@@ -136,7 +145,7 @@ impl LogEntry<'_> {
         views: &BTreeMap<ViewId, Arc<LoggedView>>,
         attributes: &BTreeMap<AttributeId, Attribute>,
     ) -> LoggedQuery {
-        let ProofRequest { analyst, version, scan: bytes } = self.request;
+        let Request { analyst, version, scan: bytes } = self.request;
         let (scan, row_scan, refusal): (Option<Scan>, Option<RowScan>, _) = match self.outcome {
             LoggedOutcome::Proved => (decode(bytes).ok(), None, None),
             LoggedOutcome::ProofRefused(reason) => (decode(bytes).ok(), None, Some(reason)),
@@ -230,21 +239,17 @@ impl QueryBuffer {
         }
     }
 
-    /// Adds one request.
-    pub fn record_request(&self, request: ProofRequest, refusal: Option<MissingReason>) {
-        let outcome = refusal.map_or(LoggedOutcome::Proved, LoggedOutcome::ProofRefused);
-        self.push_entries([(request, outcome)], &BTreeSet::new());
-    }
-
-    /// Adds one request whose bytes are a row scan. `scan` is their decoding, if they have one.
+    /// Adds one request for a row proof.
     pub fn record_row_scan(
         &self,
-        request: ProofRequest,
-        scan: Option<&RowScan>,
+        analyst: MemberId,
+        version: u64,
+        scan: &RowScan,
         refusal: Option<MissingReason>,
     ) {
         let mut attributes = BTreeSet::new();
-        scan.inspect(|scan| add_announced_attributes(scan, &mut attributes));
+        add_announced_attributes(scan, &mut attributes);
+        let request = Request { analyst, version, scan: &encode(scan) };
         self.push_entries([(request, LoggedOutcome::RowScan(refusal))], &attributes);
     }
 
@@ -258,7 +263,7 @@ impl QueryBuffer {
     ) {
         let entries = task.scans.iter().enumerate().flat_map(|(index, assigned)| {
             assigned.analysts.iter().map(move |&analyst| {
-                let request = ProofRequest { analyst, version, scan: assigned.scan };
+                let request = Request { analyst, version, scan: assigned.scan };
                 (request, LoggedOutcome::CompressedRowScan(get_refusal(index, analyst)))
             })
         });
@@ -267,7 +272,7 @@ impl QueryBuffer {
 
     fn push_entries<'a>(
         &self,
-        entries: impl IntoIterator<Item = (ProofRequest<'a>, LoggedOutcome)>,
+        entries: impl IntoIterator<Item = (Request<'a>, LoggedOutcome)>,
         attributes: &BTreeSet<AttributeId>,
     ) {
         let mut state = self.state.lock();
@@ -317,9 +322,7 @@ pub(crate) fn add_announced_attributes(scan: &RowScan, attributes: &mut BTreeSet
 
 #[derive(Default)]
 struct LogWriter {
-    /// The views that this process has defined in the current file.
-    defined_views: BTreeSet<ViewId>,
-    /// The same for attributes.
+    /// The attributes that this process has defined in the current file.
     defined_attributes: BTreeSet<AttributeId>,
     /// The attributes that the entries in progress read.
     used_attributes: BTreeSet<AttributeId>,
@@ -339,9 +342,9 @@ impl LogWriter {
                 self.dropped_count = 0;
                 continue;
             };
-            self.clear_definitions();
+            self.defined_attributes.clear();
             match (error, decode_entries(entries).count()) {
-                // The definitions of the entries' views do not fit one file together.
+                // The entries do not fit one file together.
                 (FileError::Invalid { .. }, 2..) => {
                     parts = split_entries(entries, 1).chain(parts).collect()
                 }
@@ -365,7 +368,7 @@ impl LogWriter {
         let (mut length, mut record) =
             (read_file_length(&path)?, self.encode_record(context, entries));
         if !fits_after(length, &record) {
-            self.clear_definitions();
+            self.defined_attributes.clear();
             (length, record) = (0, self.encode_record(context, entries));
             if !fits_after(0, &record) {
                 let reason =
@@ -381,24 +384,9 @@ impl LogWriter {
         Ok(())
     }
 
-    fn clear_definitions(&mut self) {
-        self.defined_views.clear();
-        self.defined_attributes.clear();
-    }
-
     fn encode_record(&mut self, context: &Context, entries: &[u8]) -> Vec<u8> {
-        // An encoded scan starts with its view.
-        let view_ids = decode_entries(entries)
-            .filter(|entry| {
-                matches!(entry.outcome, LoggedOutcome::Proved | LoggedOutcome::ProofRefused(_))
-            })
-            .filter_map(|entry| decode_items(entry.request.scan).next()?.ok());
-        let new_ids: BTreeSet<ViewId> =
-            view_ids.filter(|id| !self.defined_views.contains(id)).collect();
-        let new_views: Vec<_> =
-            new_ids.into_iter().filter_map(|id| Some((id, describe_view(context, id)?))).collect();
-        self.defined_views.extend(new_views.iter().map(|(id, _)| id));
-        let record = LogRecord { new_views, entries, dropped_count: self.dropped_count };
+        let record =
+            LogRecord { new_views: Vec::new(), entries, dropped_count: self.dropped_count };
         if self.used_attributes.is_subset(&self.defined_attributes) {
             return encode(&record);
         }
@@ -422,25 +410,6 @@ fn split_entries(mut entries: &[u8], part_bytes: usize) -> impl Iterator<Item = 
         let end = (entries.len() > part_bytes).then(|| ends.find(|&end| end >= part_bytes));
         entries.split_off(..end.flatten().unwrap_or(entries.len())).filter(|part| !part.is_empty())
     })
-}
-
-fn describe_view(context: &Context, id: ViewId) -> Option<LoggedView> {
-    let state = context.coordinators.watch_state().borrow().clone()?;
-    let view = match state.catalog().get_view(id) {
-        Some(record) => record.view.clone(),
-        None => context
-            .handler
-            .served
-            .read()
-            .iter()
-            .find_map(|version| version.views.get(id))?
-            .view()
-            .clone(),
-    };
-    let schema = state.catalog().attributes();
-    let attributes =
-        view.definition.attributes().into_iter().map(|id| (id, schema[id.index()].clone()));
-    Some(LoggedView { definition: view.definition.clone(), attributes: attributes.collect() })
 }
 
 fn decode_entries(entries: &[u8]) -> impl Iterator<Item = LogEntry<'_>> {

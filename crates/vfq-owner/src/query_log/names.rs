@@ -11,7 +11,7 @@ use vfq_net::{Link, LinkOptions};
 use vfq_protocol::{Request, Response};
 
 use crate::config::OwnerConfig;
-use crate::coordinator_list::read_known_endpoints;
+use crate::coordinators::read_known_endpoints;
 use crate::error::OwnerError;
 use crate::identity::Identity;
 

@@ -1,7 +1,7 @@
 //! The row-proof service: proves scans against the committed rows of any recent version.
 //!
 //! Each coordinator has a [`FairQueue`] for each priority, and proofs run on threads of their own.
-//! So nothing that analysts ask for delays rounds or tree proofs, and the requests of one analyst
+//! So nothing that analysts ask for delays rounds, and the requests of one analyst
 //! or one coordinator are refused or slowed only on its own account.
 
 mod fair_queue;
@@ -13,34 +13,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio_util::sync::CancellationToken;
-use vfq_catalog::disclosure::to_row_scan;
-use vfq_core::encoding::encode;
 use vfq_core::hash::hash_value;
-use vfq_core::ids::AttributeId;
 use vfq_core::keys::{PublicKey, Signed};
-use vfq_core::level::Level;
-use vfq_core::root::{OwnerRoot, RowCommitment};
-use vfq_core::row_scan::{CellCodec, Partition, RowGrouping, RowScan};
-use vfq_core::schema::Attribute;
+use vfq_core::root::OwnerRoot;
+use vfq_core::row_scan::RowScan;
 use vfq_core::state::Catalog;
-use vfq_core::value_set::ValueSet;
-use vfq_core::view::ViewDefinition;
-use vfq_protocol::proofs::{MissingReason, ProofRequest};
-use vfq_protocol::row_proofs::{
-    MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCANS, Priority, ProvedCells, RowProofTask, decode_scans,
-};
-use vfq_row_proof::RootContext;
-use vfq_verify::VerifiedOwnerState;
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::{MAX_PROVED_SCANS, Priority, RowProofTask, decode_scans};
 
 use self::fair_queue::FairQueue;
-use self::jobs::{JobResult, JobTable};
+use self::jobs::JobTable;
 use self::memory_budget::MemoryBudget;
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::link_tasks::run_on_each_link;
-use crate::segments::SegmentStore;
-use crate::storage::commitment_history::find_commitment;
+use crate::version_proof::prove_version;
 use crate::workers::Queue;
 
 /// The most proofs of each [`Priority`] that run at once for one coordinator.
@@ -61,7 +48,7 @@ pub async fn serve_row_proofs(context: Arc<Context>) {
 }
 
 impl RowProofService {
-    /// Returns the encoded [`ProvedCells`] for `task`, or `None` if its analyst has filled `queue`.
+    /// Returns the encoded `ProvedCells` for `task`, or `None` if its analyst has filled `queue`.
     async fn answer_task(
         &self,
         coordinator_key: PublicKey,
@@ -81,12 +68,8 @@ impl RowProofService {
             self.context.handler.query_buffer.as_ref().filter(|_| result != Ok(None))
         {
             for scan in scans.iter() {
-                let request = ProofRequest {
-                    analyst: task.analyst,
-                    version: task.version,
-                    scan: &encode(scan),
-                };
-                query_buffer.record_row_scan(request, Some(scan), result.as_ref().err().copied());
+                let refusal = result.as_ref().err().copied();
+                query_buffer.record_row_scan(task.analyst, task.version, scan, refusal);
             }
             query_buffer.wait_for_write().await;
         }
@@ -112,8 +95,7 @@ impl RowProofService {
         let Some(slot) = queue.request_slot(task.analyst) else {
             return Ok(None);
         };
-        let charges =
-            scans.iter().map(|scan| (scan.compute_digest(), has_view(scan, state.catalog())));
+        let charges = scans.iter().map(RowScan::compute_digest);
         limits.analyst_limit.charge_row_proof(task.analyst, task.version, charges)?;
 
         let request = (task.version, state.record().reset_count, &task.scans);
@@ -132,8 +114,16 @@ impl RowProofService {
                 (task.version, scans.clone(), job.cancellation.clone());
             let memory = self.memory.clone();
             let proof = context.run_job(select_queue(task.priority), move |context| {
-                let result =
-                    prove_version(context, &state, version, root, &scans, &cancellation, &memory);
+                let reserve_memory = |size_bytes| memory.reserve_bytes(size_bytes, &cancellation);
+                let result = prove_version(
+                    context,
+                    &state,
+                    version,
+                    root,
+                    &scans,
+                    &cancellation,
+                    reserve_memory,
+                );
                 if let Err(OwnerError::InvalidFile(_)) = result {
                     context.scrub_request.notify_one();
                 }
@@ -152,15 +142,11 @@ impl RowProofService {
         limits.upload_limit.borrow_bytes(reply.len()).await.map(|()| Some(reply))
     }
 
-    /// Applies the disclosure limits, which do not withhold what a committed view discloses.
+    /// Applies the disclosure limits.
     fn check_scan(&self, scan: &RowScan, catalog: &Catalog) -> Result<(), MissingReason> {
         let (schema, policy) = (catalog.attributes(), &self.context.config.disclosure);
         scan.validate(schema).or(Err(MissingReason::InvalidScan))?;
-        let mut views = catalog.views().iter().map(|record| &record.view.definition);
-        let is_allowed = policy.allows_scan(scan, schema, &catalog.limits().disclosure)
-            || views.any(|view| {
-                determines_scan(view, scan, schema) && policy.allows_view(view, schema)
-            });
+        let is_allowed = policy.allows_scan(scan, schema, &catalog.limits().disclosure);
         is_allowed.then_some(()).ok_or(MissingReason::Declined)
     }
 }
@@ -171,105 +157,6 @@ fn select_queue(priority: Priority) -> Queue {
         Priority::Save => Queue::SaveProof,
         Priority::Background => Queue::BulkProof,
     }
-}
-
-/// Returns whether a view has every attribute of `scan`.
-fn has_view(scan: &RowScan, catalog: &Catalog) -> bool {
-    let attributes = scan.attributes();
-    let mut views = catalog.views().iter().map(|record| to_row_scan(&record.view.definition));
-    views.any(|view| attributes.is_subset(&view.attributes()))
-}
-
-/// Returns whether the cells of `view` determine those of `scan`.
-fn determines_scan(view: &ViewDefinition, scan: &RowScan, schema: &[Attribute]) -> bool {
-    let list_levels = |attribute| {
-        let dimensions =
-            view.dimensions.iter().filter(move |dimension| dimension.attribute == attribute);
-        dimensions.map(|dimension| dimension.level)
-    };
-    let is_aligned = |attribute: AttributeId, set: &ValueSet| {
-        let domain = schema[attribute.index()].value_type.domain();
-        list_levels(attribute).any(|level| set.to_level(&domain, level).is_some())
-    };
-    let determines_group = |&RowGrouping { attribute, ref partition }: &RowGrouping| match partition
-    {
-        Partition::Level(coarser) => list_levels(attribute).any(|level| level.refines(*coarser)),
-        Partition::Week => list_levels(attribute).any(|level| level == Level::Exact),
-        Partition::Classes(classes) => (classes.boundaries.iter())
-            .all(|boundary| is_aligned(attribute, &ValueSet::range(boundary.clone(), None))),
-    };
-    let mut is_determined = view.filter.is_true()
-        && scan.measures.iter().all(|measure| view.measures.contains(measure))
-        && scan.groups.iter().all(determines_group);
-    scan.filter.visit_sets(&mut |attribute, set| {
-        is_determined = is_determined && is_aligned(attribute, set)
-    });
-    is_determined
-}
-
-fn prove_version(
-    context: &Context,
-    state: &VerifiedOwnerState,
-    version: u64,
-    root: Option<Signed<OwnerRoot>>,
-    scans: &[RowScan],
-    cancellation: &CancellationToken,
-    memory: &MemoryBudget,
-) -> Result<JobResult, OwnerError> {
-    let commitment = match (get_commitment(context, version, state.record().reset_count)?, root) {
-        (None, Some(root)) if root.body.version == version => {
-            recover_commitment(context, state, root)?
-        }
-        (commitment, _) => commitment,
-    };
-    let Some(commitment) = commitment else {
-        return Ok(Err(MissingReason::UnknownVersion));
-    };
-    let (network, owner, schema) =
-        (state.catalog().network(), state.record().id(), state.catalog().attributes());
-    let store = SegmentStore { context, schema, cancellation };
-    let proved = store.read_segments(&commitment, 0..usize::MAX, |rows| {
-        let row_count = rows.layout.row_count();
-        let root = RootContext { network, owner, version, row_count, commitment: commitment.hash };
-        let is_cancelled = || cancellation.is_cancelled();
-        let reserve_memory = |size_bytes| memory.reserve_bytes(size_bytes, cancellation);
-        rows.prove_scans_with_limits(&root, schema, scans, is_cancelled, reserve_memory)
-    })?;
-    let cells = scans.iter().zip(&proved.cells).map(|(scan, cells)| {
-        CellCodec::new(scan, schema).expect("the scan is valid").encode_cells(cells).into()
-    });
-    let reply = encode(&ProvedCells { cells: cells.collect(), proof: proved.proof.into() });
-    let is_deliverable = reply.len() <= MAX_PROVED_CELLS_BYTES;
-    Ok(is_deliverable.then(|| reply.into_boxed_slice().into()).ok_or(MissingReason::TooLarge))
-}
-
-fn get_commitment(
-    context: &Context,
-    version: u64,
-    reset_count: u32,
-) -> Result<Option<RowCommitment>, OwnerError> {
-    let served = context.handler.served.read().get_version(version).cloned();
-    match served.filter(|served| served.reset_count == reset_count) {
-        Some(served) => Ok(served.root().row_commitment.clone()),
-        None => Ok(find_commitment(&context.config.data_directory, version, reset_count)?),
-    }
-}
-
-/// Returns the commitment of an analyst's `root`, if this owner has signed that over a prefix of its
-/// logged rows.
-fn recover_commitment(
-    context: &Context,
-    state: &VerifiedOwnerState,
-    root: Signed<OwnerRoot>,
-) -> Result<Option<RowCommitment>, OwnerError> {
-    let (network, public_key) = (state.catalog().network(), context.identity.key.public_key());
-    if root.verify(network, &public_key).is_err()
-        || root.body.row_count > state.record().row_count()
-    {
-        return Ok(None);
-    }
-    let row_log = context.access_rows(|store| store.read_row_log(0..root.body.row_count))?;
-    Ok(root.body.row_commitment.filter(|_| row_log.root() == root.body.row_log_root))
 }
 
 fn report_failure(error: &OwnerError) -> MissingReason {

@@ -1,27 +1,37 @@
-//! The `versions` file: each signed root, with the steps that derive its trees from its
-//! predecessor's. Trees are deterministic, so these steps and the rows reproduce every hash.
+//! The `versions` file: the write that publishes each recent version.
+//!
+//! A restarted owner sends the newest write again, which yields its receipt, so that a restart
+//! needs no new version.
 
-use std::collections::BTreeSet;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::encoding::{decode, encode};
+use vfq_core::encoding::encode;
 use vfq_core::entry::RootUpdate;
-use vfq_core::ids::ViewId;
 use vfq_core::root::OwnerRoot;
 use vfq_files::FileError;
 use vfq_files::disk::Disk;
 use vfq_files::record_log::{RecordWriter, scan_records};
+use vfq_protocol::proofs::decode_items;
 
 use super::commitment_history::add_missing_commitments;
-use super::snapshot::{StoredView, get_snapshot_path, list_snapshots};
+use crate::clock::read_wall_clock_ms;
 
 const FILE_NAME: &str = "versions";
 const TEMPORARY_FILE_NAME: &str = "versions.tmp";
+/// Starts the name of each file in which earlier releases stored views.
+const LEGACY_SNAPSHOT_PREFIX: &str = "snapshot";
+/// At most one version is unconfirmed, so the logged one is among this many last records.
+const NEWEST_VERSION_COUNT: usize = 2;
+/// The age limit of a fresh checkpoint.
+const FRESH_PERIOD: Duration = Duration::from_secs(10);
+/// The file is trimmed once it exceeds twice its last trimmed length by this much.
+const MAX_GROWTH_BYTES: u64 = 64 << 10;
 
-/// One version. Its trees are its predecessor's without `removed_views` and with `added_views`,
-/// each then extended to the root's `row_count` in one merge.
+/// One version. In the records of earlier releases, changes of views follow these fields.
 #[derive(Serialize, Deserialize)]
 pub struct VersionRecord {
     /// The write that publishes the version. A retry must send the same bytes.
@@ -30,10 +40,6 @@ pub struct VersionRecord {
     pub reset_count: u32,
     /// The wall clock at creation. It only decides how many old versions a restart restores.
     pub created_at_ms: u64,
-    /// The views that the version drops.
-    pub removed_views: BTreeSet<ViewId>,
-    /// The new views, each with the number of rows that it was first built from.
-    pub added_views: Vec<(StoredView, u64)>,
 }
 
 impl VersionRecord {
@@ -48,25 +54,40 @@ pub fn read_journal(directory: &Path) -> Result<(Vec<VersionRecord>, u64), FileE
     let path = directory.join(FILE_NAME);
     let (mut records, mut length) = (Vec::new(), 0);
     scan_records(&path, |extent, payload| {
-        records.push(decode(payload).map_err(|error| FileError::invalid(&path, error))?);
+        let record = decode_items(payload).next().and_then(Result::ok);
+        records.push(record.ok_or_else(|| FileError::invalid(&path, "a record is malformed"))?);
         length = extent.byte_range().end;
         Ok(())
     })?;
     Ok((records, length))
 }
 
-/// The writer of the journal. It also deletes the snapshots that the journal no longer needs.
+/// Returns the last of `records`, from the oldest that a fresh checkpoint may still name.
+///
+/// A version was superseded before the version after its successor was created. A wrong wall clock
+/// can only exclude the owner from queries at checkpoints that precede its restart.
+pub fn select_recent_records(records: &[VersionRecord]) -> &[VersionRecord] {
+    let now_ms = read_wall_clock_ms();
+    let ages = records.iter().rev().map(|record| record.created_at_ms.abs_diff(now_ms));
+    let recent_count =
+        ages.take_while(|&age_ms| Duration::from_millis(age_ms) < FRESH_PERIOD).count();
+    &records[records.len().saturating_sub(recent_count + NEWEST_VERSION_COUNT)..]
+}
+
+/// The writer of the journal.
 pub struct Journal {
     disk: Arc<dyn Disk>,
     directory: PathBuf,
-    /// `None` after a compaction, which may or may not have replaced the file if it failed.
+    /// `None` after a trim, which may or may not have replaced the file if it failed.
     writer: Option<RecordWriter>,
+    length: u64,
+    trimmed_length: u64,
 }
 
 impl Journal {
     /// Opens the journal in `directory`, and makes the records that it holds durable.
     pub fn open(disk: Arc<dyn Disk>, directory: PathBuf) -> Result<Self, FileError> {
-        let mut journal = Self { disk, directory, writer: None };
+        let mut journal = Self { disk, directory, writer: None, length: 0, trimmed_length: 0 };
         journal.get_or_open_writer()?;
         Ok(journal)
     }
@@ -74,13 +95,14 @@ impl Journal {
     /// Durably appends `record`.
     pub fn append(&mut self, record: &VersionRecord) -> Result<(), FileError> {
         let writer = self.get_or_open_writer()?;
-        writer.append(&encode(record))?;
-        writer.sync()
+        let extent = writer.append(&encode(record))?;
+        writer.sync()?;
+        self.length = extent.byte_range().end;
+        Ok(())
     }
 
-    /// Replaces all records with `record`, which has no predecessor.
+    /// Replaces all records with `record`, which does not follow the last of them.
     pub fn restart(&mut self, record: &VersionRecord) -> Result<(), FileError> {
-        self.remove_snapshots(u64::MAX)?;
         // The disk may have no space until the records are gone.
         let (disk, directory) = (&*self.disk, &self.directory);
         if let Err(error) = read_journal(directory)
@@ -88,32 +110,37 @@ impl Journal {
         {
             tracing::warn!(%error, "cannot keep the commitments of the replaced versions");
         }
-        self.writer = Some(self.open_writer(FILE_NAME, 0)?);
+        (self.writer, self.trimmed_length) = (Some(self.open_writer(FILE_NAME, 0)?), 0);
         self.append(record)
     }
 
-    /// Deletes the records and snapshots before `snapshot_version`, which has a snapshot.
-    pub fn compact(&mut self, snapshot_version: u64) -> Result<(), FileError> {
-        let (records, _) = read_journal(&self.directory)?;
-        if let Some(index @ 1..) =
-            records.iter().position(|record| record.root().version == snapshot_version)
-        {
-            add_missing_commitments(&*self.disk, &self.directory, &records, None)?;
-            let mut writer = self.open_writer(TEMPORARY_FILE_NAME, 0)?;
-            for record in &records[index..] {
-                writer.append(&encode(record))?;
-            }
-            self.writer = None;
-            writer.rename(&self.directory.join(FILE_NAME))?;
+    /// Deletes the records that no restart needs, if the file has grown enough.
+    pub fn trim_if_due(&mut self) -> Result<(), FileError> {
+        if self.length <= 2 * self.trimmed_length + MAX_GROWTH_BYTES {
+            return Ok(());
         }
-        self.remove_snapshots(snapshot_version)
+        let (records, _) = read_journal(&self.directory)?;
+        add_missing_commitments(&*self.disk, &self.directory, &records, None)?;
+        let mut writer = self.open_writer(TEMPORARY_FILE_NAME, 0)?;
+        for record in select_recent_records(&records) {
+            self.trimmed_length = writer.append(&encode(record))?.byte_range().end;
+        }
+        (self.writer, self.length) = (None, self.trimmed_length);
+        writer.rename(&self.directory.join(FILE_NAME))
     }
 
-    fn remove_snapshots(&self, end_version: u64) -> Result<(), FileError> {
-        list_snapshots(&self.directory)?.range(..end_version).try_for_each(|&version| {
-            let path = get_snapshot_path(&self.directory, version);
-            self.disk.remove(&path).map_err(FileError::with_path(&path))
-        })
+    /// Deletes the views that an earlier release has stored. They hold aggregates of old rows.
+    pub fn remove_legacy_snapshots(&self) -> Result<(), FileError> {
+        let remove_files = || {
+            for entry in fs::read_dir(&self.directory)? {
+                let entry = entry?;
+                if entry.file_name().to_string_lossy().starts_with(LEGACY_SNAPSHOT_PREFIX) {
+                    self.disk.remove(&entry.path())?;
+                }
+            }
+            Ok(())
+        };
+        remove_files().map_err(FileError::with_path(&self.directory))
     }
 
     fn get_or_open_writer(&mut self) -> Result<&mut RecordWriter, FileError> {

@@ -2,31 +2,35 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use vfq_core::encoding::{decode, encode};
+use vfq_core::encoding::{count_encoded_bytes, decode, encode};
 use vfq_core::entry::Write;
 use vfq_core::ids::MemberId;
+use vfq_core::round::{Lane, LaneId, Opening, ResultLeaf, RoundId};
 use vfq_net::frame::FrameError;
 use vfq_net::{Connection, Listener, RequestAssembler};
 use vfq_protocol::limits::MAX_CLIENT_FRAME_BYTES;
-use vfq_protocol::proofs::{MissingReason, Outcome, ProofRequest, decode_items};
+use vfq_protocol::mac::MacTag;
+use vfq_protocol::proofs::{MissingReason, Outcome, decode_items};
+use vfq_protocol::rounds::{AssignedScan, LaneRequest, LaneTask, compress_scan};
 use vfq_protocol::row_proofs::{ProvedCells, RowProofTask, TaskCommand, TaskId, TaskReport};
 use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage, SyncRequest,
 };
 use vfq_replica::Rejection;
 use vfq_replica::authenticate_write;
-use vfq_replica::testing::TestRegistry;
+use vfq_replica::testing::{TestRegistry, derive_key};
 
 pub const ANALYST: MemberId = MemberId(1);
 
-pub type ProofResult = Result<Vec<u8>, MissingReason>;
+/// The encoded cells of one scan in a round.
+pub type ScanResult = Result<Vec<u8>, MissingReason>;
 
 /// What a coordinator does with a submitted write.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -55,6 +59,7 @@ pub struct Coordinators {
     pub nonce_delay: Mutex<Duration>,
     /// The number of further requests with row-proof reports that get no response.
     pub ignored_report_count: AtomicUsize,
+    round_count: AtomicU64,
     registry: Mutex<TestRegistry>,
     notices: watch::Sender<u64>,
     connections: Mutex<Vec<Arc<OwnerConnection>>>,
@@ -66,7 +71,7 @@ pub struct Coordinators {
 struct OwnerConnection {
     coordinator_index: usize,
     is_serving: AtomicBool,
-    requests: mpsc::UnboundedSender<(Vec<u8>, oneshot::Sender<ProofResult>)>,
+    requests: mpsc::UnboundedSender<(Vec<u8>, oneshot::Sender<ScanResult>)>,
 }
 
 impl Coordinators {
@@ -78,6 +83,7 @@ impl Coordinators {
             evidence_delay: Mutex::default(),
             nonce_delay: Mutex::default(),
             ignored_report_count: AtomicUsize::new(0),
+            round_count: AtomicU64::new(0),
             registry: Mutex::new(registry),
             notices: watch::Sender::new(0),
             connections: Mutex::default(),
@@ -104,17 +110,17 @@ impl Coordinators {
     }
 
     /// Asks the newest serving connection.
-    pub async fn request_proof(&self, version: u64, scan: &[u8]) -> ProofResult {
-        self.request_proof_through(&[0, 1], version, scan).await
+    pub async fn request_result(&self, version: u64, scan: &[u8]) -> ScanResult {
+        self.request_result_through(&[0, 1], version, scan).await
     }
 
     /// Asks the newest serving connection of the coordinators with `indexes`.
-    pub async fn request_proof_through(
+    pub async fn request_result_through(
         &self,
         indexes: &[usize],
         version: u64,
         scan: &[u8],
-    ) -> ProofResult {
+    ) -> ScanResult {
         let is_usable = |connection: &&Arc<OwnerConnection>| {
             indexes.contains(&connection.coordinator_index)
                 && connection.is_serving.load(Ordering::Relaxed)
@@ -122,7 +128,15 @@ impl Coordinators {
         };
         let connection = self.connections.lock().iter().rfind(is_usable).cloned();
         let (sender, receiver) = oneshot::channel();
-        let request = encode(&ProofRequest { analyst: ANALYST, version, scan });
+        let round = RoundId(self.round_count.fetch_add(1, Ordering::Relaxed));
+        let scan = &compress_scan(scan);
+        let task = LaneTask {
+            lane: LaneId { round, lane: Lane::Fast },
+            leader_key: derive_key("leader", 0).public_key(),
+            scan_count: 1,
+            scans: vec![AssignedScan { position: 0, scan, analysts: [ANALYST][..].into() }],
+        };
+        let request = encode(&LaneRequest { version, task });
         connection.ok_or(MissingReason::Offline)?.requests.send((request, sender)).ok();
         receiver.await.unwrap_or(Err(MissingReason::Offline))
     }
@@ -189,7 +203,7 @@ impl Coordinators {
         self.connections.lock().push(connection.clone());
         let mut notices = self.notices.subscribe();
         let mut assembler = RequestAssembler::default();
-        let mut reply_senders = VecDeque::new();
+        let (mut reply_senders, mut outcomes) = (VecDeque::new(), Vec::new());
         let (command_sender, mut commands) = mpsc::unbounded_channel();
         let (mut subscription, mut delayed_messages) = (None, JoinSet::new());
         let (mut upload_id, mut uploads) = (None, JoinSet::new());
@@ -203,7 +217,7 @@ impl Coordinators {
                 _ = notices.changed() => ServerMessage::StateChanged(*notices.borrow()),
                 Some((request, reply_sender)) = requests.recv() => {
                     reply_senders.push_back(reply_sender);
-                    ServerMessage::ProofRequests(request.into())
+                    ServerMessage::LaneRequests(Lane::Fast, request.into())
                 }
                 message = reader.read_message(MAX_CLIENT_FRAME_BYTES) => match message? {
                     ClientMessage::Ping => ServerMessage::Pong,
@@ -252,8 +266,13 @@ impl Coordinators {
                         connection.is_serving.store(is_serving, Ordering::Relaxed);
                         continue;
                     }
-                    ClientMessage::Owner(OwnerMessage::Outcomes(outcomes)) => {
-                        for outcome in decode_items(&outcomes) {
+                    ClientMessage::Owner(OwnerMessage::LaneOutcomesPart(_, part)) => {
+                        outcomes.extend(part);
+                        continue;
+                    }
+                    ClientMessage::Owner(OwnerMessage::LaneOutcomes(_, part)) => {
+                        outcomes.extend(part);
+                        for outcome in decode_items(&std::mem::take(&mut outcomes)) {
                             reply_senders.pop_front().unwrap().send(convert_outcome(outcome.unwrap())).ok();
                         }
                         continue;
@@ -356,9 +375,19 @@ pub async fn serve_without_registry(mut listener: Listener<()>) {
     }
 }
 
-fn convert_outcome(outcome: Outcome) -> ProofResult {
+fn convert_outcome(outcome: Outcome) -> ScanResult {
     match outcome {
-        Outcome::Proof(proof) => Ok(proof.to_vec()),
+        Outcome::Proof(reply) => {
+            let header: (MacTag, Vec<MemberId>) = decode_items(reply).next().unwrap().unwrap();
+            match decode(&reply[count_encoded_bytes(&header) + Opening::SIGNATURE_BYTES..]).unwrap()
+            {
+                ResultLeaf::Cells(_, cells) => Ok(cells.to_vec()),
+                ResultLeaf::Refused(_, refusal) | ResultLeaf::Withheld(_, refusal) => {
+                    Err(refusal.into())
+                }
+                ResultLeaf::Absent => panic!("the reply lacks the scan"),
+            }
+        }
         Outcome::Missing(reason) => Err(reason),
         outcome => panic!("only a coordinator reports {outcome:?}"),
     }

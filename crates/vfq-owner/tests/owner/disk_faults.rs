@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SEX};
 use vfq_owner::{Disk, LocalDisk, OwnerError, OwnerHandle, OwnerOptions, start_owner};
 use vfq_protocol::proofs::MissingReason;
 use vfq_rows::RowBatch;
@@ -156,7 +156,7 @@ async fn retry_operation<T>(
     }
 }
 
-/// Loads `batches` with a new view between them, and counts the acknowledged rows.
+/// Loads `batches` with an announcement between them, and counts the acknowledged rows.
 async fn run_scenario(
     network: &Network,
     owner: &OwnerHandle,
@@ -166,7 +166,7 @@ async fn run_scenario(
     for batch in batches {
         retry_operation(async || load_batch(owner, batch).await).await?;
         *acknowledged_rows += batch.row_count as u64;
-        network.wait_for_view(&network.declare_view(define_view(&[AGE]))).await;
+        network.wait_for_attribute(network.log_announcement("weight")).await;
     }
     Ok(())
 }
@@ -176,7 +176,7 @@ async fn run_case(fault: Fault, fault_index: usize) -> bool {
     println!("{fault:?} at operation {fault_index}");
     let (network, batches) = (Network::start(), generate_batches::<2>());
     let disk = Arc::new(FaultyDisk { fault, fault_index, state: Mutex::default() });
-    let options = OwnerOptions { disk: disk.clone(), max_replay_cost: 0, ..build_options() };
+    let options = OwnerOptions { disk: disk.clone(), ..build_options() };
     let mut acknowledged_rows = 0;
     let owner = start_owner(network.config.clone(), options).await.unwrap();
     tokio::select! {
@@ -246,7 +246,7 @@ async fn reports_that_it_cannot_publish_until_its_disk_has_space() {
     assert_eq!(owner.get_status().publication_error, None);
 
     disk.state.lock().is_full = true;
-    let view = network.declare_view(define_view(&[AGE]));
+    let id = network.log_announcement("weight");
     wait_until(|| owner.get_status().publication_error.is_some()).await;
     let first_failure_count = disk.state.lock().operation_count;
     wait_until(|| {
@@ -255,7 +255,7 @@ async fn reports_that_it_cannot_publish_until_its_disk_has_space() {
     })
     .await;
     disk.state.lock().is_full = false;
-    network.wait_for_view(&view).await;
+    network.wait_for_attribute(id).await;
     wait_until(|| owner.get_status().publication_error.is_none()).await;
 }
 
@@ -288,16 +288,16 @@ async fn version_that_has_left_the_journal_stays_provable_after_a_power_loss() {
     let (network, batches) = (Network::start(), generate_batches::<1>());
     let (fault, state) = (Fault::PowerLoss, Mutex::default());
     let disk = Arc::new(FaultyDisk { fault, fault_index: usize::MAX, state });
-    let options = OwnerOptions { disk: disk.clone(), ..build_options() };
+    let scrub_interval = Duration::from_millis(20);
+    let options = OwnerOptions { disk: disk.clone(), scrub_interval, ..build_options() };
     let owner = network.start_owner_with(options).await;
     let root = load_batch(&owner, &batches[0]).await.unwrap().root().clone();
     load_batch(&owner, &generate_batch(1)).await.unwrap();
     // The version after a repair replaces the journal.
     flip_bit(&network.get_path("rows"), 20);
-    network.declare_view(define_view(&[DIAGNOSIS_CODE, SEX]));
     wait_until(|| owner.get_status().row_loss.is_some()).await;
     await_with_timeout(async {
-        while network.coordinators.request_proof(0, &[]).await != Err(MissingReason::Offline) {}
+        while network.coordinators.request_result(0, &[]).await != Err(MissingReason::Offline) {}
     })
     .await;
     load_batch(&owner, &batches[0]).await.unwrap();
@@ -318,7 +318,7 @@ async fn known_issue_query_log_is_synced_before_an_answer() {
     let options = OwnerOptions { disk: disk.clone(), ..build_options() };
     let owner = start_owner(network.config.clone(), options).await.unwrap();
     load_batch(&owner, &generate_batches::<1>()[0]).await.unwrap();
-    network.request_cells(&network.get_view(SEX_VIEW), network.get_root().version).await.unwrap();
+    network.request_cells(network.get_root().version).await.unwrap();
     let is_synced = disk.state.lock().synced_inodes.contains_key(&network.get_path("queries"));
     assert!(is_synced, "known issue: a power failure loses answered queries");
 }

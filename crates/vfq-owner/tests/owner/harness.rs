@@ -1,6 +1,5 @@
 //! A network with one enrolled owner, seeded rows, and a check of answers against those rows.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
@@ -15,17 +14,17 @@ use tempfile::TempDir;
 use tokio::task::JoinSet;
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX, SEXES, build_base_schema};
 use vfq_core::encoding::encode;
-use vfq_core::entry::{Action, Role};
+use vfq_core::entry::{Action, Role, Write};
 use vfq_core::format_version::FormatVersion;
-use vfq_core::ids::{AttributeId, OwnerId, ViewId};
+use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::Signed;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::root::OwnerRoot;
-use vfq_core::scan::{Grouping, Scan};
-use vfq_core::state::{Catalog, OwnerRecord, StandingView};
+use vfq_core::row_scan::{CellCodec, Cells, Partition, RowGrouping, RowScan};
+use vfq_core::schema::find_attribute;
+use vfq_core::state::{Catalog, OwnerRecord};
 use vfq_core::value::Value;
-use vfq_core::view::{Dimension, View, ViewDefinition};
 pub use vfq_files::fixtures::copy_directory;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::{Endpoint, Listener};
@@ -37,19 +36,14 @@ use vfq_protocol::proofs::MissingReason;
 use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_rows::{Column, RowBatch};
 use vfq_verify::Trust;
-use vfq_verify::proof::{ProofInput, ScanVerifier};
 
-use crate::coordinator::{Coordinators, ProofResult, WriteHandling};
+use crate::coordinator::{Coordinators, ScanResult, WriteHandling};
+use crate::restore::define_integer;
 
 pub const OWNER: OwnerId = OwnerId(0);
-/// The standing view by sex. Views 1 and 2 are by code, and by age and sex.
-pub const SEX_VIEW: ViewId = ViewId(0);
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 static WORKERS: LazyLock<Arc<WorkerPool>> = LazyLock::new(|| WorkerPool::new(4));
-
-/// The count and the measure sums of each cell.
-type Cells = BTreeMap<Vec<Value>, (u64, Vec<i128>)>;
 
 pub struct Network {
     pub coordinators: Arc<Coordinators>,
@@ -67,10 +61,6 @@ impl Network {
         let mut genesis = build_genesis(1);
         genesis.format_version = format_version;
         let network_id = genesis.network();
-        let dimension_lists = [&[SEX][..], &[DIAGNOSIS_CODE], &[AGE, SEX]];
-        genesis.views = Vec::from_iter((0..).zip(dimension_lists).map(|(slot, attributes)| {
-            StandingView { definition: define_view(attributes), slot, estimated_cell_count: 100 }
-        }));
         let (mut listeners, mut endpoints) = (Vec::new(), Vec::new());
         for (index, member) in (0..).zip(&mut genesis.members[2..]) {
             let (socket, key) =
@@ -132,10 +122,6 @@ impl Network {
         self.coordinators.read_registry(|registry| registry.state().catalog().clone())
     }
 
-    pub fn get_view(&self, id: ViewId) -> Arc<View> {
-        self.get_catalog().get_view(id).unwrap().view.clone()
-    }
-
     pub fn set_write_handling(&self, handling: WriteHandling) {
         *self.coordinators.write_handling.lock() = [handling; 2];
     }
@@ -146,28 +132,15 @@ impl Network {
         self.coordinators.update_registry(|registry| registry.submit_action(action, &key)).unwrap();
     }
 
-    pub fn declare_view(&self, definition: ViewDefinition) -> Arc<View> {
-        self.submit_action(Action::DeclareStandingView(StandingView {
-            definition: definition.clone(),
-            slot: 3,
-            estimated_cell_count: 100,
-        }));
-        self.get_catalog().find_view(&definition).unwrap().view.clone()
+    /// Requests the cells by sex in a round, once the owner is connected and serving.
+    pub async fn request_cells(&self, version: u64) -> ScanResult {
+        self.request_result(version, &encode(&group_by(&[SEX]))).await
     }
 
-    pub async fn wait_for_view(&self, view: &View) {
-        wait_until(|| self.get_record().has_view(view)).await;
-    }
-
-    /// Requests the proof of every cell of `view`, once the owner is connected and serving.
-    pub async fn request_cells(&self, view: &View, version: u64) -> ProofResult {
-        self.request_proof(version, &encode(&build_full_scan(view))).await
-    }
-
-    pub async fn request_proof(&self, version: u64, scan: &[u8]) -> ProofResult {
+    pub async fn request_result(&self, version: u64, scan: &[u8]) -> ScanResult {
         await_with_timeout(async {
             loop {
-                match self.coordinators.request_proof(version, scan).await {
+                match self.coordinators.request_result(version, scan).await {
                     Err(MissingReason::Offline) => sleep_between_polls().await,
                     result => return result,
                 }
@@ -176,42 +149,65 @@ impl Network {
         .await
     }
 
-    /// Asserts that the logged root, in every view that it holds, commits to exactly `batches`.
+    /// Asserts that rounds and a row proof at the logged root have exactly the rows of `batches`.
     pub async fn assert_committed_rows(&self, batches: &[RowBatch]) {
-        let (record, catalog) = (self.get_record(), self.get_catalog());
-        let root = record.current_root().unwrap();
+        let (record, root) = (self.get_record(), self.get_root());
         assert_eq!(root.row_count, count_rows(batches));
-        assert!(record.has_view(&self.get_view(SEX_VIEW)));
-        for view in
-            catalog.views().iter().map(|entry| &entry.view).filter(|view| record.has_view(view))
-        {
-            self.assert_view_rows(view, root, batches).await;
+        let held = record.attributes.iter().take(root.attribute_count as usize);
+        let announced = held.map(|announced| vec![announced.attribute]);
+        for attributes in [vec![DIAGNOSIS_CODE], vec![AGE, SEX]].into_iter().chain(announced) {
+            let scan = group_by(&attributes);
+            let cells = self.request_result(root.version, &encode(&scan)).await.unwrap();
+            self.assert_cells(&scan, &cells, batches);
         }
+        self.assert_proved_rows(&root, batches).await;
     }
 
-    pub async fn assert_view_rows(&self, view: &Arc<View>, root: &OwnerRoot, batches: &[RowBatch]) {
-        let proof = self.request_cells(view, root.version).await.unwrap();
-        assert_proof_rows(view, root, &proof, batches);
+    /// Asserts that `encoded_cells` are the result of `scan` on `batches`, and returns that.
+    pub fn assert_cells(
+        &self,
+        scan: &RowScan,
+        encoded_cells: &[u8],
+        batches: &[RowBatch],
+    ) -> Cells {
+        let mut expected = Cells::new();
+        batches.iter().for_each(|batch| batch.add_to_cells(scan, &mut expected));
+        let codec = CellCodec::new(scan, self.get_catalog().attributes()).unwrap();
+        assert_eq!(
+            codec.decode_cells(encoded_cells, u32::MAX.into()).unwrap(),
+            expected,
+            "{scan:?}"
+        );
+        expected
     }
-}
 
-/// Asserts that `proof` shows the cells of `batches` to be all cells of `view` under `root`.
-pub fn assert_proof_rows(view: &Arc<View>, root: &OwnerRoot, proof: &[u8], batches: &[RowBatch]) {
-    let mut verifier = ScanVerifier::new(view, &build_full_scan(view)).unwrap();
-    assert_eq!(verifier.verify_batch(&[ProofInput { root, partition: 0, proof }]), [Ok(())]);
-    let cells = verifier.finish().into_iter().map(|(key, aggregate)| {
-        (key.values, (aggregate.count, aggregate.measures.iter().map(|total| total.sum).collect()))
-    });
-    assert_eq!(cells.collect::<Cells>(), scan_rows(&view.definition, batches), "view {}", view.id);
+    /// Logs the announcement of an integer attribute, which the owner then adds to a new root.
+    pub fn log_announcement(&self, name: &str) -> AttributeId {
+        let write = Write::sign_announcement(
+            OWNER,
+            define_integer(name),
+            self.get_catalog().network(),
+            &derive_key("owner", OWNER.0),
+        );
+        self.coordinators.update_registry(|registry| registry.submit(&write)).unwrap();
+        find_attribute(self.get_catalog().attributes(), name).unwrap()
+    }
+
+    pub async fn wait_for_attribute(&self, id: AttributeId) {
+        wait_until(|| self.get_record().has_attribute(id)).await;
+    }
 }
 
 pub fn build_options() -> OwnerOptions {
     OwnerOptions { workers: Some(WORKERS.clone()), ..OwnerOptions::default() }
 }
 
-pub fn define_view(attributes: &[AttributeId]) -> ViewDefinition {
-    let dimensions = attributes.iter().map(|&id| Dimension::new(id, Level::Exact)).collect();
-    ViewDefinition { dimensions, measures: vec![DISPENSE_AMOUNT], filter: Predicate::TRUE }
+/// Returns the scan that counts and sums all rows by `attributes`.
+pub fn group_by(attributes: &[AttributeId]) -> RowScan {
+    let partition = Partition::Level(Level::Exact);
+    let groups =
+        attributes.iter().map(|&attribute| RowGrouping { attribute, partition: partition.clone() });
+    RowScan { filter: Predicate::TRUE, groups: groups.collect(), measures: vec![DISPENSE_AMOUNT] }
 }
 
 /// Returns batches of different sizes: batch `n` has `100 * (n + 1)` rows.
@@ -283,34 +279,4 @@ pub async fn wait_until(condition: impl Fn() -> bool) {
 
 async fn sleep_between_polls() {
     tokio::time::sleep(Duration::from_millis(5)).await;
-}
-
-fn build_full_scan(view: &View) -> Scan {
-    let dimensions = (0..).zip(&view.definition.dimensions);
-    let groups =
-        dimensions.map(|(index, dimension)| Grouping { dimension: index, level: dimension.level });
-    Scan { view: view.id, filter: Predicate::TRUE, groups: groups.collect() }
-}
-
-fn scan_rows(definition: &ViewDefinition, batches: &[RowBatch]) -> Cells {
-    let mut cells = Cells::new();
-    for (batch, row_index) in
-        batches.iter().flat_map(|batch| (0..batch.row_count).map(move |index| (batch, index)))
-    {
-        let get_value = |attribute| batch.get_value(attribute, row_index);
-        if !definition.filter.evaluate(&|attribute, set| set.contains(&get_value(attribute))) {
-            continue;
-        }
-        let key = definition
-            .dimensions
-            .iter()
-            .map(|dimension| dimension.level.apply(&get_value(dimension.attribute)));
-        let (count, sums) =
-            cells.entry(key.collect()).or_insert((0, vec![0; definition.measures.len()]));
-        *count += 1;
-        for (sum, &measure) in sums.iter_mut().zip(&definition.measures) {
-            *sum += i128::from(get_value(measure).as_integer().unwrap_or(0));
-        }
-    }
-    cells
 }

@@ -2,19 +2,20 @@
 
 use std::fs;
 
-use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT};
+use vfq_core::base_schema::DISPENSE_AMOUNT;
+use vfq_core::encoding::encode;
 use vfq_core::predicate::Predicate;
+use vfq_core::row_scan::RowScan;
 use vfq_core::value_set::ValueSet;
-use vfq_core::view::ViewDefinition;
-use vfq_owner::{OwnerOptions, audit_owner};
+use vfq_owner::audit_owner;
 use vfq_protocol::proofs::MissingReason;
 
 use crate::harness::*;
-use crate::oversight::list_queries;
+use crate::query_log::list_queries;
 
 const DISK_BYTES: u64 = 1 << 20;
-/// The upload limit counts this much for each reply, besides its proof.
-const REPLY_OVERHEAD_BYTES: u64 = 36;
+/// The upload limit counts this much for each reply to one scan, besides its cells.
+const REPLY_OVERHEAD_BYTES: u64 = 134;
 
 fn measure_directory(network: &Network) -> u64 {
     let entries = fs::read_dir(&network.config.data_directory).unwrap();
@@ -25,8 +26,7 @@ fn measure_directory(network: &Network) -> u64 {
 async fn owner_at_its_disk_limit_refuses_loads_and_keeps_publishing_and_answering() {
     let mut network = Network::start();
     network.config.limits.disk_bytes = Some(DISK_BYTES);
-    let owner =
-        network.start_owner_with(OwnerOptions { max_replay_cost: 0, ..build_options() }).await;
+    let owner = network.start_owner().await;
     let (mut accepted, mut refused) = (Vec::new(), Vec::new());
     for row_count in [300_000, 50_000, 50_001, 50_002, 50_003, 10_000, 10_001, 10_002, 10_003] {
         let batch = generate_batch(row_count);
@@ -40,7 +40,7 @@ async fn owner_at_its_disk_limit_refuses_loads_and_keeps_publishing_and_answerin
         assert!(measure_directory(&network) <= DISK_BYTES);
     }
     assert!(accepted.len() >= 2 && refused.len() >= 2, "{} accepted", accepted.len());
-    network.wait_for_view(&network.declare_view(define_view(&[AGE]))).await;
+    network.wait_for_attribute(network.log_announcement("weight")).await;
     network.assert_committed_rows(&accepted).await;
     owner.shutdown().await;
 
@@ -56,7 +56,7 @@ async fn query_log_stays_within_its_limit_and_keeps_the_latest_requests() {
     network.config.limits.query_log_bytes = 2_000;
     let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
     for version in 100..400 {
-        network.request_cells(&network.get_view(SEX_VIEW), version).await.unwrap_err();
+        network.request_cells(version).await.unwrap_err();
     }
     owner.shutdown().await;
     let sizes = ["queries", "queries.old"].map(|name| read_file_length(&network.get_path(name)));
@@ -66,34 +66,35 @@ async fn query_log_stays_within_its_limit_and_keeps_the_latest_requests() {
 }
 
 #[tokio::test]
-async fn query_log_keeps_the_latest_request_if_the_requested_views_exceed_its_limit() {
+async fn query_log_keeps_the_latest_request_if_the_requested_scans_exceed_its_limit() {
     let mut network = Network::start();
     network.config.limits.query_log_bytes = 2_000;
-    let views = [1, 2, 3, 4].map(|offset: i64| {
-        let amounts = (0..60).map(|index| ValueSet::single((10 * index + offset).into()));
+    let scans = [1, 2, 3, 4].map(|offset: i64| {
+        let amounts = (0..120).map(|index| ValueSet::single((10 * index + offset).into()));
         let filter = Predicate::In(DISPENSE_AMOUNT, ValueSet::union_all(&Vec::from_iter(amounts)));
-        network.declare_view(ViewDefinition { filter, ..define_view(&[]) })
+        RowScan { filter, ..group_by(&[]) }
     });
     let owner = network.start_loaded_owner(&[]).await;
-    for view in &views {
-        network.request_cells(view, 1).await.unwrap();
+    for scan in &scans {
+        network.request_result(1, &encode(scan)).await.unwrap();
     }
     owner.shutdown().await;
-    let latest_view = list_queries(&network).pop().unwrap().view.unwrap();
-    assert_eq!(latest_view.definition, views[3].definition);
+    let queries = list_queries(&network);
+    assert!(queries.len() < scans.len());
+    assert_eq!(queries.last().unwrap().row_scan.as_ref().unwrap().0, scans[3]);
 }
 
 #[tokio::test]
-async fn owner_above_its_bandwidth_limit_refuses_proofs_and_still_publishes() {
+async fn owner_above_its_bandwidth_limit_refuses_results_and_still_publishes() {
     let mut network = Network::start();
     network.config.limits.upload_bytes_per_second = Some(100);
     let (start_time, batches) = (std::time::Instant::now(), generate_batches::<2>());
     let owner = network.start_loaded_owner(&batches[..1]).await;
-    let (view, version) = (network.get_view(SEX_VIEW), network.get_root().version);
+    let version = network.get_root().version;
     let (mut sent_bytes, mut reply_bytes) = (0, 0);
     let reason = loop {
-        match network.request_cells(&view, version).await {
-            Ok(proof) => reply_bytes = REPLY_OVERHEAD_BYTES + proof.len() as u64,
+        match network.request_cells(version).await {
+            Ok(cells) => reply_bytes = REPLY_OVERHEAD_BYTES + cells.len() as u64,
             Err(reason) => break reason,
         }
         sent_bytes += reply_bytes;

@@ -44,34 +44,35 @@ async fn begin_load(network: &Network, label: &str) -> (ControlClient, bool) {
 
 #[tokio::test]
 async fn answers_at_superseded_versions_before_and_after_a_restart() {
-    for max_replay_cost in [u64::MAX, 10_000, 0] {
-        let (network, batches) = (Network::start(), generate_batches::<4>());
-        let options = OwnerOptions { max_replay_cost, ..build_options() };
-        let start_time = std::time::Instant::now();
-        let mut owner = network.start_owner_with(options.clone()).await;
-        let mut publications = Vec::new();
-        for batch in &batches {
-            publications.push(load_batch(&owner, batch).await.unwrap());
-        }
-        // A version is retained for 60 s, and restored while a fresh checkpoint can name it.
-        for retention_seconds in [60, 10] {
-            for (index, publication) in publications.iter().enumerate() {
-                let (view, root) = (network.get_view(SEX_VIEW), publication.root());
-                match network.request_cells(&view, root.version).await {
-                    Ok(proof) => assert_proof_rows(&view, root, &proof, &batches[..=index]),
-                    Err(reason) => {
-                        assert_eq!(reason, MissingReason::UnknownVersion);
-                        assert!(start_time.elapsed().as_secs() >= retention_seconds);
-                    }
+    let (network, batches) = (Network::start(), generate_batches::<4>());
+    let start_time = std::time::Instant::now();
+    let mut owner = network.start_owner().await;
+    let mut publications = Vec::new();
+    for batch in &batches {
+        publications.push(load_batch(&owner, batch).await.unwrap());
+    }
+    // A version is retained for 60 s, and restored while a fresh checkpoint can name it.
+    for retention_seconds in [60, 10] {
+        for (index, publication) in publications.iter().enumerate() {
+            let root = publication.root();
+            match network.request_cells(root.version).await {
+                Ok(cells) => drop(network.assert_cells(
+                    &group_by(&[vfq_core::base_schema::SEX]),
+                    &cells,
+                    &batches[..=index],
+                )),
+                Err(reason) => {
+                    assert_eq!(reason, MissingReason::UnknownVersion);
+                    assert!(start_time.elapsed().as_secs() >= retention_seconds);
                 }
             }
-            owner.shutdown().await;
-            owner = network.start_owner_with(options.clone()).await;
-            let publication = await_with_timeout(owner.wait_until_ready()).await.unwrap();
-            assert_eq!(publication.root(), publications[3].root());
         }
-        network.assert_committed_rows(&batches).await;
+        owner.shutdown().await;
+        owner = network.start_owner().await;
+        let publication = await_with_timeout(owner.wait_until_ready()).await.unwrap();
+        assert_eq!(publication.root(), publications[3].root());
     }
+    network.assert_committed_rows(&batches).await;
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Runs real owners against scripted coordinators and the registry's real admission rules.
 
-mod catalog;
+mod attributes;
+mod audits;
 mod coordinator;
 mod disk_faults;
 mod epochs;
@@ -9,8 +10,8 @@ mod harness;
 mod limits;
 mod loads;
 mod network_faults;
-mod oversight;
 mod publication_limits;
+mod query_log;
 mod recovery;
 mod released_clients;
 mod restore;

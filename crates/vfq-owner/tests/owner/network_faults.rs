@@ -11,7 +11,6 @@ use vfq_core::entry::Write;
 use vfq_core::keys::Signed;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
-use vfq_core::scan::Scan;
 use vfq_net::{Endpoint, Listener};
 use vfq_owner::{Availability, ControlClient, LoadId, OwnerError, OwnerOptions};
 use vfq_protocol::proofs::MissingReason;
@@ -101,13 +100,13 @@ async fn catches_up_after_being_offline_or_stalled() {
         let (network, batches) = (Network::start(), generate_batches::<2>());
         let owner = network.start_loaded_owner(&batches[..1]).await;
         owner.set_availability(outage);
-        let view = network.declare_view(define_view(&[]));
+        let id = network.log_announcement("weight");
         load_batch_until(&owner, &batches[1], || owner.get_status().retained_version_count == 3)
             .await;
         assert_eq!(network.get_root().row_count, 100);
 
         owner.set_availability(Availability::Online);
-        network.wait_for_view(&view).await;
+        network.wait_for_attribute(id).await;
         network.assert_committed_rows(&batches).await;
     }
 }
@@ -150,23 +149,23 @@ async fn answers_nothing_after_ten_seconds_without_a_fresh_checkpoint() {
     let network = Network::start();
     let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
     let version = network.get_root().version;
-    network.request_cells(&network.get_view(SEX_VIEW), version).await.unwrap();
+    network.request_cells(version).await.unwrap();
     let node_keys =
         network.coordinators.update_registry(|registry| std::mem::take(&mut registry.node_keys));
     tokio::time::sleep(Duration::from_secs(10)).await;
-    let scan = encode(&Scan { view: SEX_VIEW, filter: Predicate::TRUE, groups: Vec::new() });
+    let scan = encode(&group_by(&[]));
     assert_eq!(
-        network.coordinators.request_proof(version, &scan).await.err(),
+        network.coordinators.request_result(version, &scan).await.err(),
         Some(MissingReason::Offline)
     );
     let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
     assert!(network.request_row_proof(ANALYST, version, &scans).await.is_err());
 
     network.coordinators.update_registry(|registry| registry.node_keys = node_keys);
-    network.request_proof(version, &scan).await.unwrap();
+    network.request_result(version, &scan).await.unwrap();
 }
 
-/// Lets the owner's lease expire, and requests a tree proof through coordinator 0 and a row proof.
+/// Lets the owner's lease expire, and requests a result through coordinator 0 and a row proof.
 /// Then the registry gets `change` and seals nonces again. Returns each failure with its delay.
 async fn request_proofs_before_a_renewal(
     network: &Network,
@@ -176,12 +175,12 @@ async fn request_proofs_before_a_renewal(
     let node_keys =
         network.coordinators.update_registry(|registry| std::mem::take(&mut registry.node_keys));
     tokio::time::sleep(Duration::from_secs(10)).await;
-    let scan = encode(&Scan { view: SEX_VIEW, filter: Predicate::TRUE, groups: Vec::new() });
+    let scan = encode(&group_by(&[]));
     let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
     let start_time = Instant::now();
     let add_delay = |failure: Option<_>| failure.map(|report| (report, start_time.elapsed()));
-    let (tree_failure, row_failure, ()) = tokio::join!(
-        (network.coordinators.request_proof_through(&[0], version, &scan))
+    let (round_failure, row_failure, ()) = tokio::join!(
+        (network.coordinators.request_result_through(&[0], version, &scan))
             .map(|result| add_delay(result.err().map(TaskReport::Missing))),
         network.request_row_proof(ANALYST, version, &scans).map(|result| add_delay(result.err())),
         async {
@@ -192,7 +191,7 @@ async fn request_proofs_before_a_renewal(
             });
         }
     );
-    [tree_failure, row_failure]
+    [round_failure, row_failure]
 }
 
 /// After a pause of the owner, the renewal comes some milliseconds after the waiting requests.
@@ -234,11 +233,11 @@ async fn renewal_that_revokes_a_coordinator_refuses_its_waiting_request() {
         });
         (is_refused, owner.get_status().coordinators.len())
     };
-    let (([is_tree_proof_refused, _], _), without_coordinators) =
+    let (([is_result_refused, _], _), without_coordinators) =
         tokio::join!(run_case(1), run_case(2));
     // An owner keeps its links if no coordinator is left, so no closing link can hide a proof.
     assert_eq!(without_coordinators, ([true, true], 2));
-    assert!(is_tree_proof_refused);
+    assert!(is_result_refused);
 }
 
 #[tokio::test]
@@ -253,10 +252,10 @@ async fn checkpoint_of_a_slow_registry_renews_the_lease() {
             tokio::time::sleep(Duration::from_millis(500)).await;
         }
     };
-    let scan = encode(&Scan { view: SEX_VIEW, filter: Predicate::TRUE, groups: Vec::new() });
+    let scan = encode(&group_by(&[]));
     let wait_for_proof = async {
         tokio::time::sleep(Duration::from_secs(10)).await;
-        while network.coordinators.request_proof(version, &scan).await.is_err() {
+        while network.coordinators.request_result(version, &scan).await.is_err() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };

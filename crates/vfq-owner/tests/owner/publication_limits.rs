@@ -20,8 +20,11 @@ async fn owner_replaces_a_journaled_root_with_too_many_segments_and_merges_to_ma
     let (network, batches) = (Network::start(), generate_batches::<12>());
     let owner = network.start_loaded_owner(&batches[..4]).await;
     network.set_write_handling(WriteHandling::Drop);
-    let view_bytes = owner.get_status().view_bytes;
-    load_batch_until(&owner, &batches[4], || owner.get_status().view_bytes != view_bytes).await;
+    let version_count = owner.get_status().retained_version_count;
+    load_batch_until(&owner, &batches[4], || {
+        owner.get_status().retained_version_count > version_count
+    })
+    .await;
     owner.shutdown().await;
 
     network.set_write_handling(WriteHandling::Forward);
@@ -88,4 +91,27 @@ async fn owner_publishes_a_merge_whose_upload_takes_longer_than_the_request_time
 async fn timeout_of_a_merge_grows_although_the_other_coordinator_fails_first() {
     let write_handling = [WriteHandling::Forward, WriteHandling::Drop];
     publish_delayed_merge(Duration::from_secs(7), write_handling).await;
+}
+
+#[tokio::test]
+async fn journal_keeps_only_recent_versions_and_older_ones_stay_provable() {
+    let (network, batches) = (Network::start(), Vec::from_iter((1..=270).map(generate_batch)));
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    let first_root = network.get_root();
+    load_batch(&owner, &batches[1]).await.unwrap();
+    load_batch(&owner, &batches[2]).await.unwrap();
+    // A restart restores the versions of the last 10 s.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    for batch in &batches[3..] {
+        load_batch(&owner, batch).await.unwrap();
+    }
+    owner.shutdown().await;
+    let journal = std::fs::read(network.get_path("versions")).unwrap();
+    assert!(!journal.windows(32).any(|bytes| bytes == first_root.previous_root.0));
+
+    let logged_root = network.get_root();
+    let _owner = network.start_loaded_owner(&[]).await;
+    assert_eq!(network.get_root(), logged_root);
+    network.assert_committed_rows(&batches).await;
+    network.assert_proved_rows(&first_root, &batches[..1]).await;
 }

@@ -5,13 +5,10 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use futures::StreamExt;
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SEX};
 use vfq_core::entry::{Action, Write};
 use vfq_core::keys::Signed;
 use vfq_files::write_secret_key;
-use vfq_owner::{
-    Availability, OwnerConfig, OwnerError, OwnerHandle, OwnerOptions, RowLoss, start_owner,
-};
+use vfq_owner::{Availability, OwnerConfig, OwnerError, OwnerHandle, RowLoss, start_owner};
 use vfq_protocol::proofs::MissingReason;
 use vfq_replica::testing::derive_key;
 
@@ -25,7 +22,7 @@ async fn assert_missing_rows(network: &Network, owner: &OwnerHandle, missing_row
     let expected = RowLoss::Missing { missing_rows, logged_row_count: root.row_count };
     wait_until(|| owner.get_status().row_loss.is_some()).await;
     assert_eq!(owner.wait_until_ready().await, Err(OwnerError::RowsLost(expected)));
-    let result = network.coordinators.request_proof(root.version, &[]).await;
+    let result = network.coordinators.request_result(root.version, &[]).await;
     assert!(matches!(result, Err(MissingReason::Offline | MissingReason::DataLost)), "{result:?}");
 }
 
@@ -112,14 +109,16 @@ async fn damage_found_while_running_is_repaired_by_reloading_one_file() {
     let (network, batches) = (Network::start(), generate_batches::<3>());
     let (owner, offset) = load_with_offset(&network, &batches).await;
     flip_bit(&network.get_path("rows"), offset + COLUMN_OFFSET);
-    let view = network.declare_view(define_view(&[DIAGNOSIS_CODE, SEX]));
+    // The merge that follows this load reads the damaged rows.
+    let later_batch = generate_batch(20_000);
+    load_batch(&owner, &later_batch).await.ok();
     assert_missing_rows(&network, &owner, 100..300).await;
 
     let expected = OwnerError::ReloadTooLong { missing_rows: 100..300 };
     assert_eq!(load_batch(&owner, &generate_batch(201)).await, Err(expected));
     load_batch(&owner, &batches[1]).await.unwrap();
-    network.wait_for_view(&view).await;
-    network.assert_committed_rows(&batches).await;
+    load_batch(&owner, &later_batch).await.unwrap();
+    network.assert_committed_rows(&[&batches[..], &[later_batch]].concat()).await;
 }
 
 #[tokio::test]
@@ -127,12 +126,6 @@ async fn recovers_from_a_flipped_bit_or_truncation_anywhere_in_any_file() {
     let run_case = async |file_name: &str, percent: u64, truncates: bool| {
         println!("{file_name} at {percent}%, truncates: {truncates}");
         let (network, batches) = (Network::start(), generate_batches::<3>());
-        // Version 3 of 4 gets a snapshot.
-        network.start_loaded_owner(&batches[..2]).await.shutdown().await;
-        let owner =
-            network.start_owner_with(OwnerOptions { max_replay_cost: 0, ..build_options() }).await;
-        await_with_timeout(owner.wait_until_ready()).await.unwrap();
-        owner.shutdown().await;
         network.start_loaded_owner(&batches).await.shutdown().await;
         let path = network.get_path(file_name);
         let offset = (read_file_length(&path) - 1) * percent / 100;
@@ -152,7 +145,7 @@ async fn recovers_from_a_flipped_bit_or_truncation_anywhere_in_any_file() {
         await_with_timeout(owner.wait_until_ready()).await.unwrap();
         network.assert_committed_rows(&batches).await;
     };
-    let cases = ["rows", "versions", "snapshot-3"].into_iter().flat_map(|file_name| {
+    let cases = ["rows", "versions", "commitments"].into_iter().flat_map(|file_name| {
         (0..=100).step_by(10).flat_map(move |percent| {
             [false, true].map(|truncates| run_case(file_name, percent, truncates))
         })
@@ -191,7 +184,7 @@ async fn second_process_with_other_rows_neither_publishes_nor_answers() {
 
     // The coordinators learn that the copy has stopped serving, and use the original again.
     await_with_timeout(async {
-        while network.request_proof(0, &[]).await == Err(MissingReason::DataLost) {}
+        while network.request_result(0, &[]).await == Err(MissingReason::DataLost) {}
     })
     .await;
     network.assert_committed_rows(&batches[..2]).await;
@@ -201,7 +194,7 @@ async fn second_process_with_other_rows_neither_publishes_nor_answers() {
 async fn second_process_with_the_same_rows_takes_over() {
     let (network, batches) = (Network::start(), generate_batches::<2>());
     let [original, copy] = start_two_processes(&network).await;
-    network.wait_for_view(&network.declare_view(define_view(&[AGE]))).await;
+    network.wait_for_attribute(network.log_announcement("weight")).await;
     original.shutdown().await;
     copy.set_availability(Availability::Online);
     load_batch(&copy, &batches[1]).await.unwrap();
@@ -210,8 +203,9 @@ async fn second_process_with_the_same_rows_takes_over() {
 
 /// Returns the path of the replaced key.
 pub fn rotate_owner_key(network: &mut Network) -> PathBuf {
-    let (new_key, mut enrollment) =
-        (derive_key("rotated", 0), network.get_record().enrollment.body);
+    let mut enrollment = network.get_record().enrollment.body;
+    let new_key = derive_key("rotated", enrollment.sequence as u32);
+    let new_key_file = network.directory.path().join(format!("key-{}", enrollment.sequence));
     (enrollment.public_key, enrollment.sequence) = (new_key.public_key(), enrollment.sequence + 1);
     let enrollment =
         Signed::sign(enrollment, network.get_catalog().network(), &derive_key("steward", 0));
@@ -219,8 +213,7 @@ pub fn rotate_owner_key(network: &mut Network) -> PathBuf {
         .coordinators
         .update_registry(|registry| registry.submit(&Write::EnrollOwner(enrollment)))
         .unwrap();
-    let original_key_file =
-        std::mem::replace(&mut network.config.key_file, network.directory.path().join("new-key"));
+    let original_key_file = std::mem::replace(&mut network.config.key_file, new_key_file);
     write_secret_key(&network.config.key_file, &new_key).unwrap();
     original_key_file
 }

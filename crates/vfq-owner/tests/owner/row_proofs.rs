@@ -7,16 +7,13 @@ use futures::future::join_all;
 use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SEX};
 use vfq_core::encoding::encode;
 use vfq_core::entry::Action;
-use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::{AttributeId, MemberId};
 use vfq_core::keys::Signed;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::root::OwnerRoot;
-use vfq_core::row_scan::{CellCodec, Cells, Partition, RowGrouping, RowScan};
-use vfq_core::state::OwnerStatus;
+use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
 use vfq_core::value_set::ValueSet;
-use vfq_core::view::{Dimension, ViewDefinition};
 use vfq_owner::{OwnerHandle, OwnerOptions, audit_owner};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::{Priority, ProvedCells, RowProofRequest, RowProofTask, TaskReport};
@@ -26,7 +23,7 @@ use vfq_verify::build_root_context;
 
 use crate::coordinator::ANALYST;
 use crate::harness::*;
-use crate::oversight::list_queries;
+use crate::query_log::list_queries;
 use crate::recovery::rotate_owner_key;
 
 /// Enough for a segment file.
@@ -56,12 +53,10 @@ impl Network {
 
     /// Asserts that the owner proves `scan` at `root` to have the cells of `batches`.
     async fn assert_proved_scan(&self, root: &OwnerRoot, scan: RowScan, batches: &[RowBatch]) {
-        let (catalog, mut expected) = (self.get_catalog(), Cells::new());
-        batches.iter().for_each(|batch| batch.add_to_cells(&scan, &mut expected));
-        let codec = CellCodec::new(&scan, catalog.attributes()).unwrap();
         let scans = &[scan];
         let reply = self.request_row_proof(ANALYST, root.version, scans).await.unwrap();
-        assert_eq!(codec.decode_cells(&reply.cells[0], root.row_count).unwrap(), expected);
+        let (catalog, expected) =
+            (self.get_catalog(), self.assert_cells(&scans[0], &reply.cells[0], batches));
         let context = build_root_context(catalog.network(), root).unwrap();
         let claim = ScanClaim { context, scans, cells: &[expected], proof: &reply.proof };
         assert_eq!(verify_scans(catalog.attributes(), &claim), Ok(()));
@@ -182,18 +177,7 @@ async fn reset_owner_commits_to_other_rows_at_the_same_indexes() {
 }
 
 #[tokio::test]
-async fn owner_commits_by_itself_after_an_upgrade() {
-    let (network, batches) =
-        (Network::with_format_version(FormatVersion::V1), generate_batches::<2>());
-    let _owner = network.start_loaded_owner(&batches).await;
-    assert_eq!(network.get_root().row_commitment, None);
-    network.submit_action(Action::Upgrade(FormatVersion::V2));
-    wait_until(|| network.get_record().get_status() == OwnerStatus::Active).await;
-    network.assert_proved_rows(&network.get_root(), &batches).await;
-}
-
-#[tokio::test]
-async fn applies_disclosure_limits_except_to_what_a_view_discloses_and_logs_requests() {
+async fn applies_disclosure_limits_and_logs_requests() {
     let (mut network, batches) = (Network::start(), generate_batches::<2>());
     network.config.disclosure.allow_single_age = false;
     let owner = network.start_loaded_owner(&batches).await;
@@ -207,12 +191,7 @@ async fn applies_disclosure_limits_except_to_what_a_view_discloses_and_logs_requ
         assert_eq!(result, Err(TaskReport::Missing(expected)));
     }
 
-    let dimensions =
-        vec![Dimension::new(SEX, Level::Exact), Dimension::new(AGE, Level::Bucket(10))];
-    network
-        .wait_for_view(&network.declare_view(ViewDefinition { dimensions, ..define_view(&[]) }))
-        .await;
-    network.assert_proved_scan(&root, oldest_age, &batches).await;
+    network.assert_proved_scan(&root, build_scan(SEX, select_ages_from(100)), &batches).await;
     let result =
         network.request_row_proof(ANALYST, root.version, &[build_scan(AGE, Predicate::TRUE)]).await;
     assert_eq!(result, Err(TaskReport::Missing(MissingReason::Declined)));
@@ -285,14 +264,20 @@ async fn superseded_version_stays_provable_after_a_restore_of_rows() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a replaced key's version is lost")]
-async fn known_issue_version_stays_provable_after_a_rotation_and_a_restore() {
-    let (mut network, batches) = (Network::start(), generate_batches::<2>());
+async fn version_stays_provable_after_a_rotation_and_a_restore() {
+    let (mut network, batches) = (Network::start(), generate_batches::<3>());
     let owner = network.start_loaded_owner(&batches[..1]).await;
-    let (root, scans) = (network.get_record().root.unwrap(), &[build_scan(SEX, Predicate::TRUE)]);
-    load_batch(&owner, &batches[1]).await.unwrap();
+    let first_root = network.get_record().root.unwrap();
+    owner.shutdown().await;
     network.config.row_secret_file = Some(rotate_owner_key(&mut network));
+    let owner = network.start_loaded_owner(&batches[..2]).await;
+    let second_root = network.get_record().root.unwrap();
+    load_batch(&owner, &batches[2]).await.unwrap();
+    rotate_owner_key(&mut network);
     let _owner = network.restore_owner(owner, &["rows"]).await;
-    let refusal = network.request_cells_of_root(scans, &root).await.err();
-    assert_eq!(refusal, None, "known issue: a replaced key's version is lost");
+    let scans = &[build_scan(SEX, Predicate::TRUE)];
+    for (root, batch_count) in [(first_root, 1), (second_root, 2)] {
+        let cells = network.request_cells_of_root(scans, &root).await.unwrap();
+        network.assert_cells(&scans[0], &cells[0], &batches[..batch_count]);
+    }
 }

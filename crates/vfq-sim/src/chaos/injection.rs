@@ -29,9 +29,6 @@ const FAULTS_FORMAT: FileFormat = FileFormat { magic: b"vfq-faults", version: 1 
 const FAULTS_EXTENSION: &str = "faults";
 /// The longest wait for a process to read its faults.
 const INJECTION_TIMEOUT: Duration = Duration::from_secs(120);
-/// At most about 30 appends of 250 rows. Runs are short, and faults should meet replays, snapshots
-/// and journal compaction.
-const MAX_REPLAY_COST: u64 = 750_000_000;
 
 /// The faults in force in one process.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -163,7 +160,6 @@ impl Hooks for Instrumentation {
 
     fn configure_owner(&self, owner: OwnerId, options: &mut OwnerOptions) {
         options.interceptor = Some(self.owners[&owner].clone());
-        options.max_replay_cost = MAX_REPLAY_COST;
         options.disk = Arc::new(FaultyDisk { owner, faults: self.faults.clone() });
     }
 

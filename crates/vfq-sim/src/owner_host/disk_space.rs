@@ -1,7 +1,6 @@
-//! Decides which recomputable files of its simulated owners a machine has the disk space for.
+//! Decides whether a machine has the disk space for the segments of its simulated owners.
 //!
-//! Segments make row proofs fast, and snapshots a restart. For 4,000 owners, each take tens of
-//! gigabytes.
+//! Segments make row proofs fast. For 4,000 owners, they take tens of gigabytes.
 
 use std::ops::Range;
 
@@ -13,8 +12,6 @@ use walkdir::WalkDir;
 use crate::cluster::ClusterDirectory;
 
 const SEGMENT_BYTES_PER_ROW: u64 = 9;
-/// A snapshot takes up to 10 bytes a row, and an owner briefly holds two.
-const SNAPSHOT_BYTES_PER_ROW: u64 = 20;
 
 /// Returns options under which `owner_ids` fit the disk share of one of `host_count` hosts.
 pub(super) fn select_storage_options(
@@ -31,10 +28,6 @@ pub(super) fn select_storage_options(
         row_count += directory.dataset().owner(id).row_count();
     }
     let mut options = OwnerOptions::default();
-    if row_count * (SEGMENT_BYTES_PER_ROW + SNAPSHOT_BYTES_PER_ROW) > usable_bytes {
-        tracing::warn!("the disk has no space for snapshots, so a restart will rebuild the views");
-        options.max_replay_cost = u64::MAX;
-    }
     if row_count * SEGMENT_BYTES_PER_ROW > usable_bytes {
         tracing::warn!(
             "the disk has no space for segments, so each row proof will seal them again"

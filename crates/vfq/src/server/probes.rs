@@ -127,6 +127,9 @@ impl Probe for OwnerHandle {
         if let Some(error) = status.publication_error {
             bail!("the owner cannot publish: {error}");
         }
+        if let Some(reason) = status.wait_reason.filter(|_| !status.is_ready) {
+            bail!(reason);
+        }
         ensure!(status.is_ready, "the owner cannot answer at its logged root yet");
         match status.registry_status {
             Some(OwnerStatus::Suspended) => bail!("the registry has suspended the owner"),
@@ -140,21 +143,33 @@ impl Probe for OwnerHandle {
     fn read_gauges(&self) -> Vec<Gauge> {
         let status = self.get_status();
         let connected = status.coordinators.iter().filter(|coordinator| coordinator.is_connected);
-        let unpublished_count = status.stored_row_count.saturating_sub(status.committed_row_count);
         vec![
             ("vfq_owner_version", "The latest logged version.", status.version as f64),
-            ("vfq_owner_rows", "The rows in that version.", status.committed_row_count as f64),
+            ("vfq_owner_rows", "The live rows in that version.", status.committed_row_count as f64),
             (
                 "vfq_owner_unpublished_rows",
                 "The stored rows that no logged version has.",
-                unpublished_count as f64,
+                status.count_unpublished_rows() as f64,
             ),
-            ("vfq_owner_views", "The views in the newest version.", status.view_count as f64),
-            ("vfq_owner_view_bytes", "The memory of the views.", status.view_bytes as f64),
             (
-                "vfq_owner_declined_views",
-                "The views that exceed a limit.",
-                status.declined_views.len() as f64,
+                "vfq_owner_retractions",
+                "The rows retracted up to that version.",
+                status.committed_retraction_count as f64,
+            ),
+            (
+                "vfq_owner_pending_retractions",
+                "The retractions that no compaction has purged.",
+                status.pending_retraction_count as f64,
+            ),
+            (
+                "vfq_owner_retractable_rows",
+                "The rows left in the retraction quota.",
+                status.retractable_row_count as f64,
+            ),
+            (
+                "vfq_owner_waiting",
+                "1 if the next version waits for the registry or the steward.",
+                status.wait_reason.is_some().into(),
             ),
             ("vfq_owner_coordinators", "The connected coordinators.", connected.count() as f64),
         ]

@@ -8,12 +8,12 @@ use crate::exit::{CommandResult, Failure, FailureKind};
 
 pub async fn run_audit(arguments: &ReportArguments) -> CommandResult {
     let report = audit_owner(arguments.config.read()?, None).await.map_err(classify_error)?;
-    let AuditReport { checkpoint_size, root, view_count, findings } = &report;
+    let AuditReport { checkpoint_size, root, findings } = &report;
     let subject =
         format!("version {} of owner {} in checkpoint {checkpoint_size}", root.version, root.owner);
     let table = match findings.is_empty() {
         true => format!(
-            "{subject} passed: its row log and {view_count} views match the {} stored rows",
+            "{subject} passed: its row log and row commitment match the {} stored rows",
             root.row_count
         ),
         false => findings.iter().map(|finding| format!("{finding}\n")).collect(),

@@ -19,8 +19,9 @@ fn write_status(output: &mut impl Write, status: &Status) -> fmt::Result {
     let state = match (&status.row_loss, status.registry_status) {
         (Some(loss), _) => format!("not answering: {loss}"),
         (None, None) => "waiting for a fresh checkpoint".to_owned(),
+        (None, Some(_)) if status.wait_reason.is_some() && !status.is_ready => "waiting".to_owned(),
         (None, Some(_)) if status.publication_error.is_some() => "cannot publish".to_owned(),
-        (None, Some(_)) if !status.is_ready => "building or publishing its views".to_owned(),
+        (None, Some(_)) if !status.is_ready => "indexing or publishing its rows".to_owned(),
         (None, Some(registry_status)) => format!("ready (registry status: {registry_status:?})"),
     };
     writeln!(output, "owner        {}", status.owner_id)?;
@@ -37,11 +38,14 @@ fn write_status(output: &mut impl Write, status: &Status) -> fmt::Result {
     )?;
     writeln!(
         output,
-        "views        {} in {:.1} MB, {} declined",
-        status.view_count,
-        status.view_bytes as f64 / 1e6,
-        status.declined_views.len()
+        "retractions  {} committed, {} not yet compacted, {} left in the quota",
+        status.committed_retraction_count,
+        status.pending_retraction_count,
+        status.retractable_row_count
     )?;
+    if let Some(reason) = status.wait_reason {
+        writeln!(output, "waiting      {reason}")?;
+    }
     for coordinator in &status.coordinators {
         let state = if coordinator.is_connected { "connected" } else { "connecting" };
         writeln!(

@@ -14,9 +14,10 @@ use tokio::time::{sleep, timeout};
 use vfq_files::FileFormat;
 use vfq_net::{Endpoint, Link};
 
+use super::Coordinators;
+use super::sync::list_endpoints;
 use crate::config::OwnerConfig;
 use crate::context::Context;
-use crate::coordinators::{Coordinators, list_endpoints};
 use crate::workers::Queue;
 
 const LIST_FILE: &str = "coordinators";
@@ -95,7 +96,7 @@ async fn check_list(coordinators: &Coordinators, enrolled: Vec<Endpoint>) {
     }
 }
 
-pub async fn ask_fallbacks(coordinators: &Coordinators, enrolled: &[Endpoint]) {
+pub(super) async fn ask_fallbacks(coordinators: &Coordinators, enrolled: &[Endpoint]) {
     let ask = async |link: Link| {
         timeout(CHECK_TIMEOUT + LATE_RESPONSE_TIMEOUT, coordinators.refresh_list(&link)).await?
     };

@@ -1,49 +1,22 @@
-//! Challenges, the on-site audit and the query log.
+//! The query log.
 
 use std::pin::pin;
 use std::process::Command;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::time::timeout;
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX};
+use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SEX};
 use vfq_core::encoding::encode;
-use vfq_core::entry::{Action, ChallengeRequest};
-use vfq_core::format_version::FormatVersion;
-use vfq_core::ids::ViewId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::{Cells, RowScan};
-use vfq_core::scan::{Grouping, Scan};
+use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
-use vfq_core::view::{View, ViewDefinition};
-use vfq_owner::{Finding, Interceptor, LoggedQuery, OwnerOptions, audit_owner, read_query_log};
+use vfq_owner::{LoggedQuery, OwnerOptions, read_query_log};
 use vfq_protocol::proofs::MissingReason;
-use vfq_rows::{Column, RowBatch};
-use vfq_verify::build_root_context;
-use vfq_verify::fraud::ChallengeTask;
 
 use crate::coordinator::ANALYST;
 use crate::harness::*;
-
-/// Changes the amount of the first row in the view by sex.
-struct AmountForger;
-
-impl Interceptor for AmountForger {
-    fn alter_view_rows(&self, view: &View, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
-        let mut batch = batch.clone();
-        let Column::Integers(amounts) = batch.columns.get_mut(&DISPENSE_AMOUNT)? else {
-            return None;
-        };
-        amounts[0] = 1_000_000;
-        (view.id == SEX_VIEW && first_row == 0).then_some(batch)
-    }
-}
-
-async fn list_findings(network: &Network) -> Vec<Finding> {
-    audit_owner(network.config.clone(), None).await.unwrap().findings
-}
 
 fn describe_query(query: &LoggedQuery) -> String {
     let definition = query.build_definition();
@@ -62,124 +35,16 @@ pub fn list_queries(network: &Network) -> Vec<LoggedQuery> {
 }
 
 #[tokio::test]
-async fn answers_challenges_of_version_1_and_withdraws_only_declined_views() {
-    let mut network = Network::with_format_version(FormatVersion::V1);
-    network.config.disclosure.max_dimensions = 1;
-    let _owner = network.start_loaded_owner(&generate_batches::<2>()).await;
-    for (view, key) in [(SEX_VIEW, vec!["F".into()]), (ViewId(2), vec![50.into(), "F".into()])] {
-        network.submit_action(Action::ChallengeV1 { owner: OWNER, view, keys: vec![key] });
-        wait_until(|| network.get_record().challenges.get_open_v1().is_none()).await;
-    }
-    assert_eq!(network.get_record().withdrawn_views, [ViewId(2)]);
-}
-
-#[tokio::test]
-async fn answers_a_challenge_whose_upload_takes_longer_than_the_first_timeout() {
-    let network = Network::start();
-    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
-    let root = network.get_root();
-    // The answer has the scan, whose 3,000 codes add 2.4 s to the first timeout of 5 s.
-    let codes = ValueSet::from_iter(
-        (0..3_000).map(|index| Value::from(format!("absent{index:04}").as_str())),
-    );
-    let filter = Predicate::in_set(DIAGNOSIS_CODE, codes);
-    let task = ChallengeTask {
-        salt: [0; 32],
-        context: build_root_context(network.get_catalog().network(), &root).unwrap(),
-        commitment: root.row_commitment.unwrap(),
-        scan: RowScan { filter, groups: Vec::new(), measures: Vec::new() },
-    };
-    let request = network.coordinators.read_registry(|registry| registry.build_challenge(OWNER));
-    let encrypted_task = request.owner_key.encrypt_bytes(&encode(&(&task, 1u8))).unwrap().into();
-    let claim_digest = task.hash_cells(&Cells::new());
-    *network.coordinators.evidence_delay.lock() = Duration::from_secs(8);
-    network.submit_action(Action::Challenge(ChallengeRequest {
-        encrypted_task,
-        claim_digest,
-        ..request
-    }));
-    wait_until(|| network.get_record().challenges.list_open().count() == 0).await;
-}
-
-#[tokio::test]
-async fn builds_an_on_demand_view_that_becomes_standing() {
-    let network = Network::with_format_version(FormatVersion::V1);
-    let action = Action::DeclareView { definition: define_view(&[AGE]), estimated_cell_count: 10 };
-    let key = vfq_replica::testing::derive_key("analyst", 0);
-    network.coordinators.update_registry(|registry| registry.submit_action(action, &key)).unwrap();
-    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
-    let previous = owner.get_status();
-    let view = network.declare_view(define_view(&[AGE]));
-    assert_eq!(previous.declined_views, [view.id]);
-    wait_until(|| owner.get_status().view_count == previous.view_count + 1).await;
-}
-
-#[tokio::test]
-async fn audit_passes_an_honest_owner_and_reports_other_rows() {
-    let mut network = Network::start();
-    let _owner = network.start_loaded_owner(&generate_batches::<3>()).await;
-    network.wait_for_view(&network.declare_view(define_view(&[AGE]))).await;
-    let report = audit_owner(network.config.clone(), None).await.unwrap();
-    assert_eq!((report.root, report.view_count, report.findings), (network.get_root(), 4, vec![]));
-
-    flip_bit(&network.get_path("rows"), 20);
-    assert!(matches!(list_findings(&network).await[..], [Finding::UnreadableRows(_)]));
-
-    let other_network = Network::start();
-    other_network.start_loaded_owner(&[generate_batch(600)]).await.shutdown().await;
-    network.config.data_directory = other_network.config.data_directory.clone();
-    assert_eq!(
-        list_findings(&network).await,
-        [Finding::RowLogMismatch, Finding::RowCommitmentMismatch, Finding::ViewsNotReproducible]
-    );
-}
-
-#[tokio::test]
-async fn audit_finds_one_false_value_with_or_without_a_snapshot() {
-    for (max_replay_cost, expected) in
-        [(u64::MAX, Finding::ViewsNotReproducible), (1, Finding::FalseView(SEX_VIEW))]
-    {
-        let network = Network::start();
-        let options = OwnerOptions {
-            interceptor: Some(Arc::new(AmountForger)),
-            max_replay_cost,
-            ..build_options()
-        };
-        let owner = network.start_owner_with(options).await;
-        load_batch(&owner, &generate_batch(100)).await.unwrap();
-        // A version gets no snapshot while an earlier one is being written.
-        let first_version = network.get_root().version;
-        let has_snapshot = |version| network.get_path(&format!("snapshot-{version}")).exists();
-        await_with_timeout(async {
-            let is_written = || {
-                max_replay_cost > 1
-                    || (first_version..=network.get_root().version).any(has_snapshot)
-            };
-            for row_count in 101.. {
-                if timeout(Duration::from_secs(1), wait_until(is_written)).await.is_ok() {
-                    break;
-                }
-                load_batch(&owner, &generate_batch(row_count)).await.unwrap();
-            }
-        })
-        .await;
-        owner.shutdown().await;
-        assert_eq!(list_findings(&network).await, [expected]);
-    }
-}
-
-#[tokio::test]
 async fn query_log_describes_each_request() {
     let network = Network::start();
     let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
-    let filter = Predicate::In(DIAGNOSIS_CODE, ValueSet::with_prefix("E11"));
-    let view = network.declare_view(ViewDefinition { filter, ..define_view(&[SEX, AGE]) });
-    network.wait_for_view(&view).await;
-    let scan = encode(&Scan {
-        view: view.id,
-        filter: Predicate::In(0, [Value::Null, "F".into()].into_iter().collect()),
-        groups: vec![Grouping { dimension: 1, level: Level::Bucket(10) }],
-    });
+    let filter = Predicate::and([
+        Predicate::In(DIAGNOSIS_CODE, ValueSet::with_prefix("E11")),
+        Predicate::In(SEX, [Value::Null, "F".into()].into_iter().collect()),
+    ]);
+    let groups =
+        vec![RowGrouping { attribute: AGE, partition: Partition::Level(Level::Bucket(10)) }];
+    let scan = encode(&RowScan { filter, groups, ..group_by(&[]) });
     let version = network.get_root().version;
     let description = "SELECT FLOOR(age / 10) * 10, COUNT(*), SUM(dispense_amount) FROM records \
                        WHERE (diagnosis_code >= 'E11' AND diagnosis_code < 'E12') \
@@ -190,7 +55,7 @@ async fn query_log_describes_each_request() {
         (version, &[0xff], Some(MissingReason::InvalidScan), ""),
     ];
     for (version, scan, refusal, _) in cases {
-        assert_eq!(network.request_proof(version, scan).await.err(), refusal);
+        assert_eq!(network.request_result(version, scan).await.err(), refusal);
     }
     owner.shutdown().await;
 
@@ -207,28 +72,28 @@ async fn query_log_describes_each_request() {
 #[tokio::test]
 async fn query_log_keeps_the_newest_requests_within_its_limit() {
     let mut network = Network::start();
-    network.config.limits.query_log_bytes = 4_000;
+    network.config.limits.query_log_bytes = 8_000;
     for first_version in (0..400).step_by(50) {
         // After a slow write, requests would share records, which moves the files' boundaries.
         let owner = network.start_owner_with(build_options_without_log_timeout()).await;
         for version in first_version..first_version + 50 {
-            network.request_cells(&network.get_view(SEX_VIEW), version).await.ok();
+            network.request_cells(version).await.ok();
         }
         owner.shutdown().await;
     }
     let sizes =
         ["queries", "queries.old"].map(|file_name| read_file_length(&network.get_path(file_name)));
-    assert!(sizes[0] + sizes[1] <= 4_000, "{sizes:?}");
+    assert!(sizes[0] + sizes[1] <= 8_000, "{sizes:?}");
     let queries = list_queries(&network);
-    assert!(queries.len() >= 100 && queries.iter().all(|query| query.view.is_some()));
+    assert!(queries.len() >= 100 && queries.iter().all(|query| query.row_scan.is_some()));
     assert!(queries.iter().map(|query| query.version).eq(400 - queries.len() as u64..400));
 }
 
 /// Returns the time from a request to its reply.
 async fn measure_reply_time(network: &Network) -> Duration {
-    let (view, version) = (network.get_view(SEX_VIEW), network.get_root().version);
+    let version = network.get_root().version;
     let start_time = Instant::now();
-    network.request_cells(&view, version).await.unwrap();
+    network.request_cells(version).await.unwrap();
     start_time.elapsed()
 }
 
@@ -246,11 +111,11 @@ async fn query_is_logged_before_it_is_answered_and_the_wait_blocks_no_runtime_th
         let owner = network.start_owner_with(build_options_without_log_timeout()).await;
         await_with_timeout(owner.wait_until_ready()).await.unwrap();
         load_batch(&owner, &generate_batch(100)).await.unwrap();
-        let (view, version) = (network.get_view(SEX_VIEW), network.get_root().version);
+        let version = network.get_root().version;
         let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
         let send_request = async || match is_row_proof {
             true => drop(network.request_row_proof(ANALYST, version, &scans).await.unwrap()),
-            false => drop(network.request_cells(&view, version).await.unwrap()),
+            false => drop(network.request_cells(version).await.unwrap()),
         };
         for request_count in 1..=20 {
             send_request().await;
@@ -331,7 +196,7 @@ async fn answers_while_a_write_to_the_query_log_blocks() {
     let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
     let [log_path, fifo_path] = ["queries", "fifo"].map(|file_name| network.get_path(file_name));
     assert!(Command::new("mkfifo").arg(&log_path).status().unwrap().success());
-    let (view, version) = (network.get_view(SEX_VIEW), network.get_root().version);
+    let version = network.get_root().version;
     let (answered_sender, answered_receiver) = std::sync::mpsc::channel();
     // A blocked link can stop the runtime's timers, so a thread measures the timeout.
     let reader = std::thread::spawn(move || {
@@ -340,13 +205,13 @@ async fn answers_while_a_write_to_the_query_log_blocks() {
         (is_answered, std::fs::File::options().read(true).write(true).open(fifo_path).unwrap())
     });
     for _ in 0..20 {
-        network.request_cells(&view, version).await.unwrap();
+        network.request_cells(version).await.unwrap();
     }
     answered_sender.send(()).ok();
     let (is_answered, _fifo) = reader.join().unwrap();
     assert!(is_answered, "the replies waited for the blocked write");
 
-    network.request_cells(&view, version).await.unwrap();
+    network.request_cells(version).await.unwrap();
     owner.shutdown().await;
     let mut logged_count = 0;
     let dropped_count = read_query_log(&network.config.data_directory, |_| {

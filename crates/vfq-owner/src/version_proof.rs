@@ -1,0 +1,85 @@
+//! Proves scans against the committed rows of one version, which need not be in memory.
+
+use bytes::Bytes;
+use tokio_util::sync::CancellationToken;
+use vfq_core::encoding::encode;
+use vfq_core::keys::Signed;
+use vfq_core::root::{OwnerRoot, RowCommitment};
+use vfq_core::row_scan::{CellCodec, RowScan};
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::{MAX_PROVED_CELLS_BYTES, ProvedCells};
+use vfq_row_proof::RootContext;
+use vfq_verify::VerifiedOwnerState;
+
+use crate::context::Context;
+use crate::error::OwnerError;
+use crate::segments::SegmentStore;
+use crate::storage::commitment_history::find_commitment;
+
+/// Returns the encoded [`ProvedCells`] of `scans` at `version`, whose `root` an analyst may supply.
+pub fn prove_version<Guard>(
+    context: &Context,
+    state: &VerifiedOwnerState,
+    version: u64,
+    root: Option<Signed<OwnerRoot>>,
+    scans: &[RowScan],
+    cancellation: &CancellationToken,
+    reserve_memory: impl Fn(usize) -> Guard + Sync,
+) -> Result<Result<Bytes, MissingReason>, OwnerError> {
+    let commitment = match (get_commitment(context, version, state.record().reset_count)?, root) {
+        (None, Some(root)) if root.body.version == version => {
+            recover_commitment(context, state, root)?
+        }
+        (commitment, _) => commitment,
+    };
+    let Some(commitment) = commitment else {
+        return Ok(Err(MissingReason::UnknownVersion));
+    };
+    let (network, owner, schema) =
+        (state.catalog().network(), state.record().id(), state.catalog().attributes());
+    let store = SegmentStore { context, schema, cancellation };
+    let proved = store.read_segments(&commitment, 0..usize::MAX, |rows| {
+        let row_count = rows.layout.row_count();
+        let root = RootContext { network, owner, version, row_count, commitment: commitment.hash };
+        let is_cancelled = || cancellation.is_cancelled();
+        rows.prove_scans_with_limits(&root, schema, scans, is_cancelled, &reserve_memory)
+    })?;
+    let cells = scans.iter().zip(&proved.cells).map(|(scan, cells)| {
+        CellCodec::new(scan, schema).expect("the scan is valid").encode_cells(cells).into()
+    });
+    let reply = encode(&ProvedCells { cells: cells.collect(), proof: proved.proof.into() });
+    let is_deliverable = reply.len() <= MAX_PROVED_CELLS_BYTES;
+    Ok(is_deliverable.then(|| reply.into_boxed_slice().into()).ok_or(MissingReason::TooLarge))
+}
+
+fn get_commitment(
+    context: &Context,
+    version: u64,
+    reset_count: u32,
+) -> Result<Option<RowCommitment>, OwnerError> {
+    let served = context.handler.served.read().get_version(version).cloned();
+    match served.filter(|served| served.reset_count == reset_count) {
+        Some(served) => Ok(served.root().row_commitment.clone()),
+        None => Ok(find_commitment(&context.config.data_directory, version, reset_count)?),
+    }
+}
+
+/// Returns the commitment of an analyst's `root`, if this owner has signed that over a prefix of its
+/// logged rows.
+fn recover_commitment(
+    context: &Context,
+    state: &VerifiedOwnerState,
+    root: Signed<OwnerRoot>,
+) -> Result<Option<RowCommitment>, OwnerError> {
+    let (record, row_count) = (state.record(), root.body.count_appended_rows());
+    // The row secret is the first key, which the log lacks if it was replaced in an earlier format.
+    let own_keys = [context.identity.key.public_key(), context.identity.row_secret_public_key];
+    let mut keys = own_keys.iter().chain(&record.previous_keys);
+    if row_count > record.count_appended_rows()
+        || !keys.any(|key| root.verify(state.catalog().network(), key).is_ok())
+    {
+        return Ok(None);
+    }
+    let row_log = context.access_rows(|store| store.read_row_log(0..row_count))?;
+    Ok(root.body.row_commitment.filter(|_| row_log.root() == root.body.row_log_root))
+}
