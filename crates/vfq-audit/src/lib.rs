@@ -197,7 +197,7 @@ impl Auditor {
         let scans = Vec::from_iter(claims.iter().map(|claim| claim.scan().clone()));
         let cost_us = estimate_proving_cost_us(&scans, claims[0].root.signed.body.row_count);
         let cost = Duration::from_micros(cost_us).saturating_sub(reserved_cost);
-        let claim_sizes = claims.iter().map(|claim| count_encoded_bytes(&claim.opening));
+        let claim_sizes = claims.iter().map(|claim| count_encoded_bytes(&claim.logged));
         let downloaded_bytes = stats.answer_bytes + claim_sizes.sum::<usize>() as u64;
         self.throttle.charge_cost(cost + stats.verify_cpu_time, downloaded_bytes);
         let outcome = match finding {

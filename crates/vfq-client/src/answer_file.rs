@@ -12,13 +12,14 @@ use vfq_core::keys::{PublicKey, Signable, Signed};
 use vfq_core::state::Principal;
 use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat, write_atomically};
-use vfq_sql::{parse_released_query, parse_saved_query};
+use vfq_sql::parse_query;
 use vfq_verify::answer::{
-    AnswerVerifier, CommittedAnswer, CoveragePolicy, PROVE_ALL, PROVE_NONE, ReportedReason,
-    RoundContributions, SavedRoundScan, ScanContributions, Statement, VerifiedAnswer,
-    validate_request, version1,
+    AnswerVerifier, CommittedAnswer, CoveragePolicy, ReportedReason, RoundContributions,
+    SavedRoundScan, Statement, VerifiedAnswer, validate_request,
 };
-use vfq_verify::row_proof::{RowProof, RowProofInput, verify_row_proofs};
+use vfq_verify::row_proof::{
+    RowProof, RowProofError, RowProofInput, VerifiedRowProof, verify_row_proofs,
+};
 use vfq_verify::{Trust, VerifiedState};
 
 use crate::answer::Origin;
@@ -27,11 +28,7 @@ use crate::row_proofs::ROW_PROOF_BATCH_SIZE;
 use crate::{Answer, AnswerStats, QueryError};
 
 /// The format of a file that holds one signed [`SavedAnswer`].
-pub const ANSWER_FORMAT: FileFormat = FileFormat { magic: b"vfq-answer\n", version: 3 };
-/// The format of a file that holds one signed [`SavedAnswerV2`].
-pub const ANSWER_FORMAT_V2: FileFormat = FileFormat { version: 2, ..ANSWER_FORMAT };
-/// The format of a file that holds one [`SavedAnswerV1`].
-pub const ANSWER_FORMAT_V1: FileFormat = FileFormat { version: 1, ..ANSWER_FORMAT };
+pub const ANSWER_FORMAT: FileFormat = FileFormat { magic: b"vfq-answer\n", version: 4 };
 
 /// The inputs of an answer. Results are not stored: verification recomputes them.
 ///
@@ -46,9 +43,7 @@ pub struct SavedAnswer {
     pub policy: CoveragePolicy,
     /// The statements with their plans.
     pub statements: Vec<Statement>,
-    /// The contributions to each view scan.
-    pub scans: Vec<ScanContributions>,
-    /// The contributions to each scan of the round.
+    /// The contributions to each scan.
     pub round_scans: Vec<SavedRoundScan>,
     /// The excluded owners, some of which may have contributed.
     pub exclusions: Vec<(OwnerId, ReportedReason)>,
@@ -58,26 +53,8 @@ pub struct SavedAnswer {
     pub row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
 }
 
-/// A [`SavedAnswer`] that was accepted under an earlier rule, which required fewer row proofs.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct SavedAnswerV2(pub SavedAnswer);
-
-/// The unsigned predecessor of [`SavedAnswer`].
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the fields are those of SavedAnswer")]
-pub struct SavedAnswerV1 {
-    pub state: StateUpdate,
-    pub policy: CoveragePolicy,
-    pub statements: Vec<version1::SavedStatement>,
-    pub scans: Vec<ScanContributions>,
-}
-
 impl Signable for SavedAnswer {
-    const DOMAIN: &'static str = "vfq/saved-answer/v3";
-}
-
-impl Signable for SavedAnswerV2 {
-    const DOMAIN: &'static str = "vfq/saved-answer/v2";
+    const DOMAIN: &'static str = "vfq/saved-answer/v4";
 }
 
 impl Answer {
@@ -116,30 +93,17 @@ pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, Query
     let mut stats = AnswerStats { answer_bytes: content.len() as u64, ..AnswerStats::default() };
     let mut worker_cpu_time = Duration::ZERO;
     let (verified, author) = measure_cpu_time(&mut stats.verify_cpu_time, || {
-        if let Ok(saved) = ANSWER_FORMAT_V1.decode::<SavedAnswerV1>(&content) {
-            return Ok((saved.verify(trust)?, None));
-        }
-        let (saved, format) = match ANSWER_FORMAT_V2.decode::<Signed<SavedAnswerV2>>(&content) {
-            Ok(signed) => {
-                check_signature(
-                    &signed,
-                    &signed.body.0.author,
-                    &ANSWER_FORMAT_V2,
-                    &content,
-                    trust,
-                )?;
-                (signed.body.0, ANSWER_FORMAT_V2)
-            }
-            Err(_) => {
-                let signed: Signed<SavedAnswer> =
-                    ANSWER_FORMAT.decode(&content).map_err(report_invalid)?;
-                check_signature(&signed, &signed.body.author, &ANSWER_FORMAT, &content, trust)?;
-                (signed.body, ANSWER_FORMAT)
-            }
+        let mut verify_proofs = |state: &VerifiedState, inputs: &[RowProofInput]| {
+            verify_in_parallel(state, inputs, &mut worker_cpu_time)
         };
-        saved
-            .verify(format.version, trust, &mut worker_cpu_time)
-            .map(|(verified, author)| (verified, Some(author)))
+        if let Some(result) =
+            vfq_legacy::answer::verify_answer_file(&content, trust, &mut verify_proofs)
+        {
+            return result.map_err(|error| report_invalid(format!("{error:#}")));
+        }
+        let (verified, author) =
+            SavedAnswer::decode_file(&content, trust)?.verify(trust, &mut worker_cpu_time)?;
+        Ok((verified, Some(author)))
     })?;
     stats.verify_cpu_time += worker_cpu_time;
     stats.latency = start.elapsed();
@@ -158,7 +122,6 @@ impl SavedAnswer {
             state: summary.state.to_update(),
             policy: summary.policy,
             statements: summary.statements.iter().map(|other| other.statement.clone()).collect(),
-            scans: answer.list_view_scans().cloned().collect(),
             round_scans: answer.list_round_scans().map(RoundContributions::to_saved).collect(),
             exclusions: answer.list_saved_exclusions(),
             max_unproved_share: answer.get_saved_share(),
@@ -166,9 +129,24 @@ impl SavedAnswer {
         }
     }
 
+    /// Decodes the `content` of a file, and checks that its `author` has signed it.
+    fn decode_file(content: &[u8], trust: &Trust) -> Result<Self, QueryError> {
+        let signed: Signed<Self> = ANSWER_FORMAT.decode(content).map_err(report_invalid)?;
+        // The signature covers the canonical encoding, and decoding also accepts others.
+        if ANSWER_FORMAT.encode(&signed) != content {
+            return Err(report_invalid("the file has been edited: its encoding is not canonical"));
+        }
+        if signed.verify(trust.network(), &signed.body.author).is_err() {
+            return Err(report_invalid(
+                "the file has been edited, or belongs to another network: its analyst's signature \
+                 does not match",
+            ));
+        }
+        Ok(signed.body)
+    }
+
     fn verify(
         self,
-        format_version: u16,
         trust: &Trust,
         worker_cpu_time: &mut Duration,
     ) -> Result<(VerifiedAnswer, MemberId), QueryError> {
@@ -177,7 +155,6 @@ impl SavedAnswer {
             state,
             policy,
             statements,
-            scans,
             round_scans,
             exclusions,
             max_unproved_share,
@@ -195,70 +172,27 @@ impl SavedAnswer {
             return Err(report_invalid(format!("the signing key {author} belongs to no analyst")));
         };
         let parse_statement = |statement: Statement| {
-            let query =
-                parse_saved_query(&statement.sql, state.catalog().attributes(), format_version);
+            let query = parse_query(&statement.sql, state.catalog().attributes());
             query.map(|query| (statement, query)).map_err(report_invalid)
         };
         let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;
         let committed = AnswerVerifier::new(&state, policy, statements).and_then(|mut verifier| {
-            if format_version == ANSWER_FORMAT_V2.version {
-                verifier.ignore_reset_roots();
-            }
             verifier.add_saved_exclusions(&exclusions);
-            verifier.add_saved_contributions(scans)?;
             verifier.add_saved_results(trust, round_scans)?;
             verifier.into_committed().require_proofs(max_unproved_share)
         });
         let mut committed = committed.map_err(report_invalid)?;
-        *worker_cpu_time += add_row_proofs(&mut committed, row_proofs)?;
-        // Such a file keeps its values, but loses a bound that its row proofs do not establish.
-        if format_version == ANSWER_FORMAT_V2.version
-            && max_unproved_share != PROVE_ALL
-            && !committed.list_missing_proofs().map_err(report_invalid)?.is_empty()
-        {
-            committed = committed.require_proofs(PROVE_NONE).map_err(report_invalid)?;
-        }
+        add_row_proofs(&mut committed, row_proofs, worker_cpu_time)?;
         Ok((committed.finish().map_err(report_invalid)?, author))
     }
 }
 
-impl SavedAnswerV1 {
-    fn verify(self, trust: &Trust) -> Result<VerifiedAnswer, QueryError> {
-        let Self { state, policy, statements, scans } = self;
-        validate_request(policy, statements.len()).map_err(report_invalid)?;
-        let state = VerifiedState::advance(trust, None, &state).map_err(report_invalid)?;
-        let parse_statement = |statement: version1::SavedStatement| {
-            let query = parse_released_query(&statement.sql, state.catalog().attributes());
-            query.map(|query| (statement, query)).map_err(report_invalid)
-        };
-        let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;
-        version1::verify_answer(&state, policy, statements, scans).map_err(report_invalid)
-    }
-}
-
-/// Checks that `author` has signed `content`, which `format` has decoded as `signed`.
-fn check_signature(
-    signed: &Signed<impl Signable>,
-    author: &PublicKey,
-    format: &FileFormat,
-    content: &[u8],
-    trust: &Trust,
-) -> Result<(), QueryError> {
-    // The signature covers the canonical encoding, and decoding also accepts others.
-    if format.encode(signed) != content {
-        return Err(report_invalid("the file has been edited: its encoding is not canonical"));
-    }
-    signed.verify(trust.network(), author).map_err(|_| {
-        report_invalid("the file has been edited, or belongs to another network: its analyst's signature does not match")
-    })
-}
-
-/// Verifies the `row_proofs` of each statement on all cores, and returns the CPU time of the
-/// other threads.
+/// Verifies the `row_proofs` of each statement, and adds them to `answer`.
 fn add_row_proofs(
     answer: &mut CommittedAnswer,
     row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
-) -> Result<Duration, QueryError> {
+    worker_cpu_time: &mut Duration,
+) -> Result<(), QueryError> {
     let mut inputs = Vec::new();
     for (statement, proofs) in answer.statements().iter().zip(row_proofs) {
         for (scans, owners) in statement.group_owners(proofs.keys().copied()) {
@@ -269,8 +203,22 @@ fn add_row_proofs(
             }));
         }
     }
-    let verify_batch =
-        |batch: &[RowProofInput]| verify_row_proofs(answer.state(), batch.to_vec(), 1);
+    let results = verify_in_parallel(answer.state(), &inputs, worker_cpu_time);
+    for (RowProofInput { owner, .. }, result) in inputs.iter().zip(results) {
+        let report_error =
+            |error| report_invalid(format!("the row proof of owner {owner} is rejected: {error}"));
+        answer.add_row_proof(&result.map_err(report_error)?);
+    }
+    Ok(())
+}
+
+/// Verifies `inputs` on all cores, and adds the CPU time of the other threads to `worker_cpu_time`.
+fn verify_in_parallel(
+    state: &VerifiedState,
+    inputs: &[RowProofInput],
+    worker_cpu_time: &mut Duration,
+) -> Vec<Result<VerifiedRowProof, RowProofError>> {
+    let verify_batch = |batch: &[RowProofInput]| verify_row_proofs(state, batch.to_vec(), 1);
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let thread_count = core_count.min(inputs.len().div_ceil(ROW_PROOF_BATCH_SIZE));
     let verify_batches = |task_count| match task_count {
@@ -281,12 +229,8 @@ fn add_row_proofs(
     let mut own_time = Duration::ZERO;
     let (results, cpu_time): (Vec<_>, _) =
         measure_cpu_time(&mut own_time, || measure_in_pool(thread_count, verify_batches));
-    for (RowProofInput { owner, .. }, result) in inputs.iter().zip(results.into_iter().flatten()) {
-        let report_error =
-            |error| report_invalid(format!("the row proof of owner {owner} is rejected: {error}"));
-        answer.add_row_proof(&result.map_err(report_error)?);
-    }
-    Ok(cpu_time.saturating_sub(own_time))
+    *worker_cpu_time += cpu_time.saturating_sub(own_time);
+    results.into_iter().flatten().collect()
 }
 
 fn report_invalid(error: impl ToString) -> QueryError {

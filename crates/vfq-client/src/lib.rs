@@ -23,10 +23,7 @@ mod settings;
 mod synchronizer;
 
 pub use answer::{Answer, AnswerStats};
-pub use answer_file::{
-    ANSWER_FORMAT, ANSWER_FORMAT_V1, ANSWER_FORMAT_V2, SavedAnswer, SavedAnswerV1, SavedAnswerV2,
-    verify_answer_file, verify_saved_answer,
-};
+pub use answer_file::{ANSWER_FORMAT, SavedAnswer, verify_answer_file, verify_saved_answer};
 pub use checks::Finding;
 pub use clock::{BootClock, Clock};
 pub use config::ClientConfig;

@@ -3,49 +3,57 @@
 use vfq_client::{ANSWER_FORMAT, Answer, AnswerStats, SavedAnswer, verify_answer_file};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::keys::Signed;
+use vfq_core::row_scan::{CellCodec, Cells};
+use vfq_plan::{EvaluationError, Plan, bind_plan};
 use vfq_replica::testing::derive_key;
 use vfq_report::build_reports;
-use vfq_sql::{PlanOptions, parse_query, plan_query};
-use vfq_verify::answer::{AnswerVerifier, CoveragePolicy, CoverageScope, Statement};
+use vfq_sql::{check_plan, parse_query};
+use vfq_verify::answer::{
+    AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, SavedRoundScan, Statement,
+};
 
 use crate::Target;
-use crate::fixture::{FIXTURE, Fixture};
+use crate::fixture::{FIXTURE, Fixture, verify_state};
 use crate::text::STATEMENTS;
-use crate::trees::prove_scan;
 
 /// An input is the content of an answer file without its header, signature and checksum.
 pub const SAVED_ANSWER: Target =
     Target { name: "saved_answer", build_seeds: build_answers, check_input: check_answer };
 
-/// Answers `sql` from the fixture's owners, or returns `None` if it needs a round.
+/// Answers `sql` from the fixture's owners, or returns `None` if it needs a finer plan.
 ///
 /// # Panics
-/// If the verifier rejects the planner's plan or an honest proof.
+/// If the verifier rejects the planner's plan or an honest result.
 pub fn run_query(sql: &str) -> Result<Option<Answer>, String> {
-    let Fixture { state, views, .. } = &*FIXTURE;
-    let query =
-        parse_query(sql, state.catalog().attributes()).map_err(|error| error.to_string())?;
-    let planned = plan_query(&query, state, &PlanOptions::default());
-    let plan = planned.map_err(|error| error.to_string())?.plan;
-    if plan.is_on_demand() {
-        return Ok(None);
-    }
+    let Fixture { state, rows, trust, .. } = &*FIXTURE;
+    let schema = state.catalog().attributes();
+    let query = parse_query(sql, schema).map_err(|error| error.to_string())?;
+    check_plan(&query, Plan::OnDemand, state).map_err(|error| error.to_string())?;
+    let (mut registry, plan) =
+        (FIXTURE.registry.clone(), bind_plan(&query, &Plan::OnDemand, state).unwrap());
+    let round = registry.open_scans(plan.row_scans.iter().map(|bound| &bound.scan));
 
-    let statement = Statement::new(sql, plan);
+    let statements = vec![(Statement::new(sql, Plan::OnDemand), query)];
     let policy = CoveragePolicy { min_coverage: 0.0, scope: CoverageScope::default() };
-    let mut verifier = AnswerVerifier::new(state, policy, vec![(statement, query)]).unwrap();
-    for index in 0..verifier.scans().len() {
-        let scan = &verifier.scans()[index];
-        let proof = prove_scan(views, &scan.bound().scan);
-        let proofs = Vec::from_iter(
-            scan.slots().list_missing().map(|(owner, _)| (owner, proof.clone().into())),
-        );
-        assert!(
-            verifier.add_contributions(index, proofs).is_empty(),
-            "an honest proof is rejected"
-        );
-    }
-    let verified = verifier.finish().map_err(|error| error.to_string())?;
+    let verifier = AnswerVerifier::new(&verify_state(&registry), policy, statements);
+    let mut verifier = verifier.map_err(|error| error.to_string())?;
+    let scans = verifier.round_scans().iter().map(|collected| {
+        let (scan, mut cells) = (&collected.bound().scan, Cells::new());
+        rows.add_to_cells(scan, &mut cells);
+        let bytes = CellCodec::new(scan, schema).unwrap().encode_cells(&cells);
+        let cells = collected.slots().list_missing().map(|(owner, _)| (owner, bytes.clone()));
+        SavedRoundScan {
+            results: Some(registry.log_cells(&round, scan, cells)),
+            failures: Vec::new(),
+        }
+    });
+    verifier.add_saved_results(trust, scans.collect()).expect("an honest result is accepted");
+    let verified = match verifier.finish() {
+        Err(AnswerError::Evaluation { error: EvaluationError::NeedsRefinement(_), .. }) => {
+            return Ok(None);
+        }
+        result => result.map_err(|error| error.to_string())?,
+    };
     Ok(Some(Answer::new(verified, AnswerStats::default(), &derive_key("analyst", 0))))
 }
 

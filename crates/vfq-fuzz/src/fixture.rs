@@ -9,7 +9,6 @@ use vfq_core::sync::SyncScope;
 use vfq_replica::testing::TestRegistry;
 use vfq_rows::RowBatch;
 use vfq_sim::data::{Dataset, DatasetConfig};
-use vfq_tree::{ViewBuilder, ViewMap};
 use vfq_verify::{Trust, VerifiedState};
 
 /// The first of two owners, which have committed the same rows.
@@ -26,7 +25,6 @@ pub struct Fixture {
     /// The state after an announcement and both owners' first roots.
     pub state: VerifiedState,
     pub rows: RowBatch,
-    pub views: ViewMap,
     pub root: OwnerRoot,
 }
 
@@ -38,23 +36,15 @@ impl Fixture {
         let dataset = Dataset::new(DatasetConfig::default()).unwrap();
         let rows = dataset.owner(OWNER).generate_appended_rows(0, ROW_COUNT);
         registry.announce_attribute(OWNER, Attribute::new("smoker", ValueType::Boolean)).unwrap();
-        let views = build_views(&registry, &rows);
-        let (root, _) = registry.build_root(OWNER, ROW_COUNT as u64, views.slot_hashes());
+        let (root, _) = registry.build_root(OWNER, ROW_COUNT as u64, Default::default());
         for owner in [OWNER, OwnerId(1)] {
-            registry.publish_root(owner, root.row_count, root.view_slots()).unwrap();
+            registry.publish_root(owner, root.row_count, Default::default()).unwrap();
         }
-        Self { state: verify_state(&registry), registry, trust, first_state, rows, views, root }
+        Self { state: verify_state(&registry), registry, trust, first_state, rows, root }
     }
 }
 
 pub fn verify_state(registry: &TestRegistry) -> VerifiedState {
     let trust = Trust::from_catalog(registry.state().catalog());
     VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Full, 0)).unwrap()
-}
-
-fn build_views(registry: &TestRegistry, rows: &RowBatch) -> ViewMap {
-    let records = registry.state().catalog().views().iter();
-    let empty_views: ViewMap =
-        records.map(|record| ViewBuilder::new(record.view.clone()).finish()).collect();
-    empty_views.append_rows(rows)
 }

@@ -5,6 +5,7 @@
 mod answers;
 mod data_files;
 mod fixture;
+mod legacy;
 mod messages;
 mod registry;
 mod rounds;
@@ -12,7 +13,6 @@ mod row_proofs;
 mod row_scans;
 mod stored_files;
 mod text;
-mod trees;
 
 /// One decoder, with the code that consumes its result.
 pub struct Target {
@@ -34,10 +34,8 @@ pub const TARGETS: &[Target] = &[
     registry::LOG_LEAF,
     registry::STATE_UPDATE,
     registry::CHECKPOINT_NOTE,
-    trees::SCAN,
-    trees::PROOF,
-    trees::TREE_SNAPSHOT,
-    trees::FRAUD_PROOF,
+    legacy::LEGACY_ANSWER,
+    legacy::LEGACY_FRAUD_PROOF,
     row_scans::ROW_SCAN,
     rounds::ROUND_RESULTS,
     answers::SAVED_ANSWER,

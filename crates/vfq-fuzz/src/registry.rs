@@ -1,23 +1,16 @@
 //! Writes, log leaves, state updates and checkpoints.
 
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE};
 use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{Action, MemberEnrollment, OwnerEnrollment, Role, Write};
-use vfq_core::ids::{MemberId, OwnerId, ViewId};
+use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
-use vfq_core::level::Level;
-use vfq_core::predicate::Predicate;
 use vfq_core::schema::Attribute;
-use vfq_core::state::{OwnerState, RegistryState, StandingView};
+use vfq_core::state::{OwnerState, RegistryState};
 use vfq_core::sync::{Nonce, StateUpdate, SyncScope};
-use vfq_core::value::Value;
-use vfq_core::value_set::ValueSet;
-use vfq_core::view::{Dimension, ViewDefinition};
 use vfq_replica::testing::derive_key;
 use vfq_replica::verify_evidence;
 use vfq_row_proof::{Layout, encode_transition};
-use vfq_tree::ViewBuilder;
 use vfq_verify::{SyncError, VerifiedCheckpoint, VerifiedOwnerState, VerifiedState};
 
 use crate::Target;
@@ -47,28 +40,21 @@ pub fn build_writes() -> Vec<Write> {
     let role = Role::Coordinator { address: "127.0.0.1:0".into() };
     let new_member = MemberEnrollment::new(MemberId(4), new_key, "name", role);
     let new_owner = OwnerEnrollment::new(OwnerId(2), new_key, "clinic", "west", 1000);
-    let (next_root, row_log_proof) = registry.build_root(OWNER, root.row_count, root.view_slots());
+    let (next_root, row_log_proof) = registry.build_root(OWNER, root.row_count, Default::default());
     let mut root_update = registry.sign_usable_root(next_root, row_log_proof, &owner);
     if let Write::UpdateRoot(update) = &mut root_update {
         update.row_transition.proof = encode_transition(&Layout::default(), None, &[]).into();
     }
-    let codes = ValueSet::range(Value::Text("E10".into()), Some(Value::Text("K".into())));
-    let definition = ViewDefinition {
-        dimensions: vec![
-            Dimension::new(SERVICE_DATE, Level::Quarter),
-            Dimension::new(AGE, Level::Bucket(7)),
-        ],
-        measures: vec![DISPENSE_AMOUNT],
-        filter: Predicate::In(DIAGNOSIS_CODE, codes),
-    };
-    let standing_view = StandingView { definition, slot: 3, estimated_cell_count: 10 };
     let mut writes = vec![
         root_update,
         Write::EnrollMember(Signed::sign(new_member, network, &steward)),
         Write::EnrollOwner(Signed::sign(new_owner, network, &steward)),
         Write::sign_request(Action::Challenge(registry.build_challenge(OWNER)), catalog, &analyst),
-        Write::sign_request(Action::DeclareStandingView(standing_view), catalog, &steward),
-        Write::sign_request(Action::RetireView(ViewId(1)), catalog, &steward),
+        Write::sign_request(
+            Action::SetRetractionQuota { owner: OWNER, row_count: Some(7) },
+            catalog,
+            &steward,
+        ),
         Write::sign_request(Action::ResetOwner(OWNER), catalog, &steward),
     ];
     writes.extend(catalog.attributes().iter().map(|attribute| {
@@ -97,11 +83,6 @@ fn check_write(input: &[u8]) -> Option<()> {
     let delta =
         decode(&encode(&state.delta_since(initial.tree_size()))).expect("the delta decodes");
     assert_eq!(RegistryState::apply_delta(Some(initial), &delta).unwrap().root(), state.root());
-    for record in state.catalog().views() {
-        if initial.catalog().get_view(record.view.id).is_none() {
-            ViewBuilder::new(record.view.clone()).finish().append_rows(&FIXTURE.rows);
-        }
-    }
     Some(())
 }
 

@@ -1,7 +1,7 @@
 //! Plans, and the check that a plan computes its query.
 //!
-//! A plan only chooses views, or the resolution of histograms. [`bind_plan`] derives the scans from
-//! the query, so no plan, however it was made, can change what the result means.
+//! A plan only chooses the resolution of histograms. [`bind_plan`] derives the scans from the
+//! query, so no plan, however it was made, can change what the result means.
 
 mod arithmetic;
 mod differences;
@@ -27,13 +27,12 @@ use self::key_mapping::KeyMapping;
 pub use self::owner_classes::MAX_OWNER_CLASSES;
 pub use self::subquery::{Decomposition, Quantity, Subquery};
 use crate::query::Query;
-use vfq_core::ids::{AttributeId, OwnerId, ViewId};
+use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::row_scan::RowScan;
-use vfq_core::scan::Scan;
 use vfq_core::schema::Attribute;
 use vfq_core::state::RegistryState;
 use vfq_core::value::Value;
-use vfq_core::view::{MAX_MEASURES, View};
+use vfq_core::view::MAX_MEASURES;
 
 /// A quantity, with the index of the aggregate filter that selects its rows, if any.
 type Source = (Option<usize>, Quantity);
@@ -41,8 +40,6 @@ type Source = (Option<usize>, Quantity);
 /// The planner's choices.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Plan {
-    /// Owners prove scans of these views, one for each of [`Decomposition::subqueries`].
-    Views(Vec<ViewId>),
     /// Owners evaluate the row scans, and commit their results in a round.
     OnDemand,
     /// Like `OnDemand`, with this resolution for each of [`Query::list_histograms`].
@@ -58,25 +55,12 @@ pub struct BoundPlan {
     pub required_attributes: BTreeSet<AttributeId>,
     /// The scans. Their targets can lack an attribute.
     pub row_scans: Vec<BoundRowScan>,
-    /// For [`Plan::Views`], the scan of a view that totals the same rows as each of `row_scans`.
-    pub view_scans: Vec<BoundScan>,
     /// The quantities that the result takes from each of `row_scans`.
     sources: Vec<Vec<Source>>,
     query: Query,
     schema: Arc<Vec<Attribute>>,
     partitions: Vec<Vec<Value>>,
     keys: KeyMapping,
-}
-
-/// A scan with its view and the owners that must prove it.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct BoundScan {
-    /// The view that `scan` reads.
-    pub view: Arc<View>,
-    /// What each target proves.
-    pub scan: Scan,
-    /// The owners, ascending, each with its partition.
-    pub targets: Vec<(OwnerId, u32)>,
 }
 
 /// A row scan with the owners that must answer it.
@@ -103,17 +87,11 @@ pub enum PlanError {
         "the conditions on owner columns produce more than {MAX_OWNER_CLASSES} distinct row filters"
     )]
     TooManyOwnerClasses,
-    /// The plan has the first number of views, and the query the second number of subqueries.
-    #[error("the plan names {0} views, expected {1}")]
-    WrongViewCount(usize, usize),
     /// The resolutions do not match the query's histograms.
     #[error(
         "the plan needs one resolution of at most {MAX_HISTOGRAM_BOUNDARIES} boundaries for each histogram"
     )]
     InvalidResolutions,
-    /// The view is not in the catalog or cannot serve its subquery.
-    #[error("view {0} does not serve the query")]
-    UnsuitableView(ViewId),
 }
 
 impl Plan {
@@ -126,16 +104,6 @@ impl Plan {
                 .for_each(|(resolution, other)| resolution.merge(other));
         }
     }
-
-    /// Returns whether owners answer in a round.
-    pub fn is_on_demand(&self) -> bool {
-        !matches!(self, Self::Views(_))
-    }
-
-    /// Returns the views that the plan reads.
-    pub fn views(&self) -> &[ViewId] {
-        if let Self::Views(views) = self { views } else { &[] }
-    }
 }
 
 /// Derives the scans with which `plan` computes `query`.
@@ -147,24 +115,8 @@ pub fn bind_plan(
     let resolutions =
         if let Plan::Refined(resolutions) = plan { Some(&resolutions[..]) } else { None };
     let decomposition = Decomposition::with_resolutions(query, state, resolutions)?;
-    let Plan::Views(views) = plan else {
-        let scan_indexes = assign_row_scans(&decomposition.subqueries);
-        return Ok(BoundPlan::new(query, decomposition, &scan_indexes));
-    };
-    if views.len() != decomposition.subqueries.len() {
-        return Err(PlanError::WrongViewCount(views.len(), decomposition.subqueries.len()));
-    }
-    let (mut view_scans, mut scan_indexes) = (Vec::new(), Vec::new());
-    for (subquery, &id) in decomposition.subqueries.iter().zip(views) {
-        let view = &state.catalog().get_view(id).ok_or(PlanError::UnsuitableView(id))?.view;
-        let scan = subquery.build_scan(view).ok_or(PlanError::UnsuitableView(id))?;
-        let targets = decomposition.owner_classes[subquery.owner_class].clone();
-        let bound = BoundScan { view: view.clone(), scan, targets };
-        let shared_index = view_scans.iter().position(|earlier| *earlier == bound);
-        scan_indexes.push(shared_index.unwrap_or(view_scans.len()));
-        view_scans.extend(shared_index.is_none().then_some(bound));
-    }
-    Ok(BoundPlan { view_scans, ..BoundPlan::new(query, decomposition, &scan_indexes) })
+    let scan_indexes = assign_row_scans(&decomposition.subqueries);
+    Ok(BoundPlan::new(query, decomposition, &scan_indexes))
 }
 
 impl BoundPlan {
@@ -197,7 +149,6 @@ impl BoundPlan {
             selected_owners,
             required_attributes: query.list_attributes(),
             row_scans,
-            view_scans: Vec::new(),
             sources,
             query: query.clone(),
             schema,

@@ -1,4 +1,4 @@
-//! Splits a query into the parts that one view each can serve.
+//! Splits a query into the parts that one row scan each can total.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,14 +9,12 @@ use super::{PlanError, Resolution, Source};
 use crate::query::{ColumnUse, Query, Term};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
-use vfq_core::scan::{Grouping, Scan};
+use vfq_core::row_scan::{RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::state::OwnerValues;
 use vfq_core::state::RegistryState;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
-use vfq_core::view::View;
 
 /// A query as a list of subqueries. It depends only on the query and the registry state.
 #[derive(Debug, Clone)]
@@ -112,50 +110,9 @@ impl Subquery {
             if let Quantity::Measure(id) = self.quantity { vec![id] } else { Vec::new() };
         RowScan { filter: self.filter.clone(), groups: self.groups.clone(), measures }
     }
-
-    /// Returns the scan of `view` that totals exactly the subquery's rows, if there is one.
-    pub fn build_scan(&self, view: &View) -> Option<Scan> {
-        let definition = &view.definition;
-        if !self.quantity.is_held_by(view) {
-            return None;
-        }
-        let groups = self.groups.iter().map(|group| {
-            let index = definition.find_dimension(group.attribute)?;
-            let Partition::Level(level) = group.partition else { return None };
-            let grouping = Grouping { dimension: index as u8, level };
-            definition.dimensions[index].level.refines(level).then_some(grouping)
-        });
-        let groups = groups.collect::<Option<_>>()?;
-
-        // The view must hold every matching row, and its keys must decide the other conditions.
-        let (conditions, view_conditions) =
-            (self.filter.conjuncts(), definition.filter.conjuncts());
-        let is_implied = |required| conditions.iter().any(|condition| implies(condition, required));
-        if !view_conditions.iter().all(is_implied) {
-            return None;
-        }
-        let remaining = conditions.iter().filter(|condition| !view_conditions.contains(condition));
-        let key_conditions = remaining.map(|condition| {
-            condition.substitute(&mut |attribute, set| {
-                let index = definition.find_dimension(attribute)?;
-                let keys = set.to_level(
-                    &view.dimension_types[index].domain(),
-                    definition.dimensions[index].level,
-                )?;
-                Some(Predicate::in_set(index as u8, keys))
-            })
-        });
-        let filter = Predicate::and(key_conditions.collect::<Option<Vec<_>>>()?);
-        Some(Scan { view: view.id, filter, groups })
-    }
 }
 
 impl Quantity {
-    /// Returns whether the totals of `view` include this quantity.
-    pub fn is_held_by(self, view: &View) -> bool {
-        !matches!(self, Self::Measure(id) if !view.definition.measures.contains(&id))
-    }
-
     /// Returns the quantity from which `term` is computed.
     pub(super) fn for_term(term: Term, schema: &[Attribute]) -> Self {
         match term.attribute() {
@@ -165,16 +122,6 @@ impl Quantity {
             Some(id) => Self::Values(id),
             None => Self::Rows,
         }
-    }
-}
-
-/// Returns true only if every row that satisfies `condition` satisfies `required`.
-fn implies(condition: &Predicate<AttributeId>, required: &Predicate<AttributeId>) -> bool {
-    match (condition, required) {
-        (Predicate::In(left, subset), Predicate::In(right, superset)) => {
-            left == right && subset.is_subset(superset)
-        }
-        _ => condition == required,
     }
 }
 
@@ -206,7 +153,7 @@ fn validate_query(query: &Query, schema: &[Attribute]) -> Result<(), PlanError> 
     if is_valid { Ok(()) } else { Err(PlanError::InvalidQuery) }
 }
 
-/// Saved plans name one view for each of these, so neither the list nor its order may change.
+/// Saved answers hold the scans of these, so neither the list nor its order may change.
 fn list_sources(query: &Query, schema: &[Attribute]) -> BTreeSet<Source> {
     let aggregates = (query.list_aggregates().into_iter())
         .map(|(filter_index, term)| (filter_index, Quantity::for_term(term, schema)));

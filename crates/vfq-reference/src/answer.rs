@@ -9,12 +9,11 @@ use crate::binding::{Statement, bind_statement};
 use crate::cells::{MAX_SCAN_GROUPS, decode_cells};
 use crate::checkpoint::Trust;
 use crate::format::ReportedReason::OtherStatement;
-use crate::format::{Extensible, Reports, Root, RootStatus, RowProof, SavedAnswer, decode_file};
+use crate::format::{Reports, Root, RootStatus, RowProof, SavedAnswer, decode_file};
 use crate::proof_rule::{Groups, list_required_owners};
 use crate::round::verify_round_results;
 use crate::row_proof::verify_row_proof;
 use crate::state::Registry;
-use crate::tree::verify_tree_proofs;
 
 const MAX_STATEMENTS: usize = 64;
 const MAX_SCANS: usize = 1_024;
@@ -51,9 +50,9 @@ pub struct StatementResult {
 
 /// Verifies the saved answer `file` for the network that `trust` describes.
 pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
-    let (signed, version) = decode_file(file)?;
+    let signed = decode_file(file)?;
     let saved = &signed.body;
-    signed.verify(&format!("vfq/saved-answer/v{version}"), trust.network(), saved.author)?;
+    signed.verify("vfq/saved-answer/v4", trust.network(), saved.author)?;
     for share in [saved.min_coverage, saved.max_unproved_share] {
         ensure!((0.0..=1.0).contains(&share), "the share {share} is outside 0 to 1");
     }
@@ -66,12 +65,11 @@ pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     let count = saved.statements.len();
     ensure!((1..=MAX_STATEMENTS).contains(&count), "the answer has {count} statements");
     ensure!(saved.row_proofs.len() == count, "each statement needs one list of row proofs");
-    let statements =
-        saved.statements.iter().map(|(sql, plan)| bind_statement(sql, plan, registry, version));
+    let statements = saved.statements.iter().map(|(sql, plan)| bind_statement(sql, plan, registry));
     let statements = statements.collect::<Result<_>>()?;
 
     let (excluded, proved) = Default::default();
-    let mut verifier = Verifier { saved, version, registry, statements, excluded, proved };
+    let mut verifier = Verifier { saved, registry, statements, excluded, proved };
     verifier.exclude_by_state();
     verifier.verify_contributions()?;
     for (index, proofs) in saved.row_proofs.iter().enumerate() {
@@ -81,16 +79,9 @@ pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
         }
     }
     verifier.exclude_reported();
-    let compute_results = |share| -> Result<_> {
-        Ok((
-            share,
-            (0..count).map(|index| verifier.compute_result(index, share)).collect::<Result<_>>()?,
-        ))
-    };
-    let (max_unproved_share, statements) = match compute_results(saved.max_unproved_share) {
-        Err(_) if version == 2 && saved.max_unproved_share > 0.0 => compute_results(1.0)?,
-        results => results?,
-    };
+    let max_unproved_share = saved.max_unproved_share;
+    let statements = (0..count).map(|index| verifier.compute_result(index, max_unproved_share));
+    let statements = statements.collect::<Result<_>>()?;
     Ok(Answer {
         author,
         checkpoint: (saved.state.checkpoint.size, saved.state.checkpoint.root),
@@ -101,8 +92,6 @@ pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
 
 struct Verifier<'a> {
     saved: &'a SavedAnswer,
-    /// The format version of the file.
-    version: u8,
     registry: &'a Registry<'a>,
     statements: Vec<Statement<'a>>,
     /// The first reason to exclude each owner. It applies to all statements.
@@ -121,8 +110,8 @@ impl Verifier<'_> {
                 ("challenge_overdue", record.has_overdue_challenge()),
                 ("no_root", record.get_root().is_none() || record.get_lost_row_count().is_some()),
                 ("no_row_commitment", record.root_status == RootStatus::LacksRowCommitment),
+                ("compaction_pending", record.is_compaction_pending()),
                 ("missing_attribute", self.lacks_attribute(owner)),
-                ("missing_view", self.lacks_view(owner)),
             ];
             if let Some((reason, _)) = reasons.into_iter().find(|&(_, applies)| applies) {
                 self.excluded.insert(owner, reason);
@@ -132,9 +121,7 @@ impl Verifier<'_> {
 
     /// Returns the root that gives `owner` its rows and attributes in the denominators of coverage.
     fn get_counted_root(&self, owner: OwnerId) -> Option<&Root> {
-        let record = self.registry.get_owner(owner);
-        let (Extensible::Plain(last) | Extensible::Extended(last, _)) = &record.root.as_ref()?.body;
-        if self.version == 2 { record.get_root() } else { Some(last) }
+        Some(&self.registry.get_owner(owner).root.as_ref()?.body)
     }
 
     /// A reset owner has `no_root` first, so the counted root also decides `missing_attribute`.
@@ -143,35 +130,23 @@ impl Verifier<'_> {
         let plans = plans.filter(|plan| plan.selected_owners.contains(&owner));
         let mut attributes = plans.flat_map(|plan| &plan.required_attributes);
         let (record, root) = (self.registry.get_owner(owner), self.get_counted_root(owner));
-        let attribute_count = root.map_or(0, |root| root.attribute_count);
+        let attribute_count = root.map_or(0, |root| root.get_attribute_count());
         let committed = record.announced.iter().take(attribute_count as usize);
         attributes.any(|&attribute| {
             !record.holds_attribute(attribute) && committed.clone().all(|&(id, ..)| id != attribute)
         })
     }
 
-    fn lacks_view(&self, owner: OwnerId) -> bool {
-        self.statements.iter().any(|Statement { plan, view_scans, .. }| {
-            let mut scans = list_scans(plan, owner).filter_map(|(index, _)| view_scans.get(index));
-            scans.any(|scan| !self.registry.get_owner(owner).holds_view(scan.view))
-        })
-    }
-
     /// Step 4.
     fn verify_contributions(&mut self) -> Result<()> {
-        let SavedAnswer { view_scans, round_scans, exclusions, .. } = self.saved;
-        ensure!(view_scans.len() + round_scans.len() <= MAX_SCANS, "over {MAX_SCANS} scans");
-        let (mut trees, mut rounds) = (view_scans.iter(), round_scans.iter());
+        let SavedAnswer { round_scans, exclusions, .. } = self.saved;
+        ensure!(round_scans.len() <= MAX_SCANS, "over {MAX_SCANS} scans");
+        let mut rounds = round_scans.iter();
         let registry = self.registry;
-        for Statement { plan, view_scans, contributions, .. } in &mut self.statements {
-            for (index, BoundRowScan { scan, targets }) in plan.row_scans.iter().enumerate() {
-                let (cells, failures) = if let Some(view_scan) = view_scans.get(index) {
-                    let (proofs, failures) = trees.next().context("a view scan is missing")?;
-                    (verify_tree_proofs(proofs, view_scan, &scan.measures, registry)?, failures)
-                } else {
-                    let (results, failures) = rounds.next().context("a round scan is missing")?;
-                    (verify_round_results(results.as_ref(), scan, registry)?, failures)
-                };
+        for Statement { plan, contributions, .. } in &mut self.statements {
+            for BoundRowScan { scan, targets } in &plan.row_scans {
+                let (results, failures) = rounds.next().context("a scan is missing")?;
+                let cells = verify_round_results(results.as_ref(), scan, registry)?;
                 let mut missing = BTreeSet::from_iter(targets.iter().map(|&(owner, _)| owner));
                 missing.retain(|owner| !self.excluded.contains_key(owner));
                 for (owner, _) in &cells {
@@ -181,7 +156,7 @@ impl Verifier<'_> {
                 contributions.push(cells.into_iter().collect());
             }
         }
-        ensure!(trees.len() + rounds.len() == 0, "the file has a surplus scan");
+        ensure!(rounds.len() == 0, "the file has a surplus scan");
         Ok(())
     }
 
@@ -220,7 +195,6 @@ impl Verifier<'_> {
     /// Step 6.
     fn exclude_reported(&mut self) {
         let mut reports = self.saved.exclusions.clone();
-        reports.extend(self.saved.view_scans.iter().flat_map(|(_, failures)| failures));
         reports.extend(self.saved.round_scans.iter().flat_map(|(_, failures)| failures));
         reports.sort();
         for (owner, reason) in reports {
@@ -258,6 +232,7 @@ impl Verifier<'_> {
         }
         let coverage = self.compute_coverage(&plan.selected_owners, &included);
         let is_covered = coverage.iter().all(|&share| share >= self.saved.min_coverage);
+        ensure!(!included.is_empty() || excluded.is_empty(), "coverage has no owner");
         ensure!(is_covered, "coverage {coverage:?} is below {}", self.saved.min_coverage);
 
         let scans = list_groups(statement, &included);

@@ -11,16 +11,16 @@ use vfq_sql::model::{Attribute, AttributeId, Level, OwnerId, Predicate, Resoluti
 
 use crate::hashing::{Hash, Key, Signature, Signed, encode};
 
-/// Decodes `file`, which must be the only encoding of its content. Also returns its version.
-pub fn decode_file(file: &[u8]) -> Result<(Signed<SavedAnswer>, u8)> {
+/// Decodes `file`, which must be the only encoding of its content.
+pub fn decode_file(file: &[u8]) -> Result<Signed<SavedAnswer>> {
     let (content, checksum) = file.split_last_chunk().context("the file has no checksum")?;
     ensure!(blake3::hash(content).as_bytes() == checksum, "the checksum does not match");
-    let Some([version @ (2 | 3), 0, body @ ..]) = content.strip_prefix(b"vfq-answer\n") else {
-        bail!("the file is not a saved answer of version 2 or 3");
+    let Some([4, 0, body @ ..]) = content.strip_prefix(b"vfq-answer\n") else {
+        bail!("the file is not a saved answer of version 4");
     };
     let answer = postcard::from_bytes(body)?;
     ensure!(encode(&answer) == body, "the encoding is not canonical");
-    Ok((answer, *version))
+    Ok(answer)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,7 +30,6 @@ pub struct SavedAnswer {
     pub min_coverage: f64,
     pub counts_only_holders: bool,
     pub statements: Vec<(String, Plan)>,
-    pub view_scans: Vec<(TreeProofs, Reports)>,
     pub round_scans: Vec<(Option<RoundResults>, Reports)>,
     pub exclusions: Reports,
     pub max_unproved_share: f64,
@@ -39,12 +38,10 @@ pub struct SavedAnswer {
 
 #[derive(Serialize, Deserialize)]
 pub enum Plan {
-    Views(Vec<u32>),
     OnDemand,
     Refined(Vec<Resolution>),
 }
 
-pub type TreeProofs = Vec<(OwnerId, Vec<u8>)>;
 /// The encoded cells of each scan, and the encoded proof.
 pub type RowProof = (Vec<Vec<u8>>, Vec<u8>);
 pub type Reports = Vec<(OwnerId, ReportedReason)>;
@@ -164,8 +161,10 @@ pub enum CrossCheckStatus {
     Failed,
 }
 
-type Limits = ([u32; 3], [u64; 5]);
+/// The extension is the length of a period.
+type Limits = (Flagged<u64>, [u32; 2], [u64; 5]);
 
+/// Only the state root depends on it.
 #[derive(Serialize, Deserialize)]
 pub struct View {
     pub id: u32,
@@ -211,12 +210,14 @@ pub struct OwnerEnrollment {
 pub struct Owner {
     pub enrollment: Signed<OwnerEnrollment>,
     pub enrollment_log_index: u64,
-    pub root: Option<Signed<Extensible<Root, RowCommitment>>>,
+    pub root: Option<Signed<Root>>,
     pub root_log_index: u64,
     pub root_enrollment: Option<Signed<OwnerEnrollment>>,
     /// The attribute, the first row and the log index of each announcement.
     pub announced: Vec<(AttributeId, u64, u64)>,
-    pub reset_count: u32,
+    /// The extension is the retraction limits, the replaced keys, and the `reset_count` of a
+    /// discarded root.
+    pub reset_count: Flagged<(RetractionLimits, Vec<Key>, Option<u32>)>,
     pub root_status: RootStatus,
     /// The log index and the `reset_count` of each suspension.
     pub suspensions: Vec<(u64, u32)>,
@@ -249,20 +250,112 @@ pub enum ChallengeStatus<T> {
     Answered(T),
 }
 
-#[derive(Serialize, Deserialize, Clone)]
+type RetractionLimits = (Option<u64>, Option<[u64; 3]>, u64, Vec<(u64, u64)>);
+
+/// The format version in `version` selects the form of `content`.
+#[derive(Serialize, Clone)]
 pub struct Root {
     pub owner: OwnerId,
     pub version: VersionedNumber,
     previous: Hash,
+    /// The number of live rows.
     pub row_count: u64,
     row_log: Hash,
-    pub view_count: u32,
-    pub attribute_count: u32,
-    pub slots: [Hash; 21],
+    content: RootContent,
 }
 
+#[derive(Serialize, Clone)]
+#[serde(untagged)]
+enum RootContent {
+    V1(ViewCommitment),
+    V2(ViewCommitment, RowCommitment),
+    /// The attribute count, the commitment, and the sizes of the retraction segments.
+    V4((u32, RowCommitment, Counters, Vec<u32>)),
+}
+
+/// The view count, the attribute count and the slots.
+type ViewCommitment = (u32, u32, [Hash; 21]);
 /// The commitment and the sizes of its segments.
 type RowCommitment = (Hash, Vec<u32>);
+
+#[derive(Serialize, Deserialize, Clone, Copy, Default)]
+pub struct Counters {
+    pub retracted_count: u64,
+    pub purged_count: u64,
+    pub page_count: u64,
+    compaction: Option<(Hash, u32, [u8; 32])>,
+}
+
+impl Root {
+    pub fn get_attribute_count(&self) -> u32 {
+        match self.content {
+            RootContent::V1((_, count, _))
+            | RootContent::V2((_, count, _), _)
+            | RootContent::V4((count, ..)) => count,
+        }
+    }
+
+    pub fn get_commitment(&self) -> Option<&Hash> {
+        match &self.content {
+            RootContent::V1(_) => None,
+            RootContent::V2(_, (hash, _)) | RootContent::V4((_, (hash, _), ..)) => Some(hash),
+        }
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        match self.content {
+            RootContent::V4((_, _, counters, _)) => counters,
+            _ => Counters::default(),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Root {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(3, RootVisitor)
+    }
+}
+
+struct RootVisitor;
+
+impl<'de> Visitor<'de> for RootVisitor {
+    type Value = Root;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an owner root")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Root, A::Error> {
+        let fields = &mut fields;
+        let (owner, version, previous, row_count, row_log) = read_field(fields)?;
+        let content = match version {
+            Extensible::Plain(_) => RootContent::V1(read_field(fields)?),
+            Extensible::Extended(_, (2, _)) => {
+                RootContent::V2(read_field(fields)?, read_field(fields)?)
+            }
+            Extensible::Extended(_, (4, _)) => RootContent::V4(read_field(fields)?),
+            Extensible::Extended(..) => return Err(A::Error::custom("unknown root format")),
+        };
+        Ok(Root { owner, version, previous, row_count, row_log, content })
+    }
+}
+
+fn read_field<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or(A::Error::custom("a field is missing"))
+}
+
+/// A 32-bit number. If bit 32 is set, an extension follows.
+pub type Flagged<Extension> = Extensible<FlaggedNumber, Extension>;
+
+#[derive(Serialize, Deserialize, Clone)]
+pub struct FlaggedNumber(u64);
+
+impl<E> Flagged<E> {
+    pub fn get_value(&self) -> u32 {
+        let (Self::Plain(number) | Self::Extended(number, _)) = self;
+        number.0 as u32
+    }
+}
 
 /// A positive number, or else 0, the format version and the number.
 pub type VersionedNumber = Extensible<u64, (u8, u64)>;
@@ -291,9 +384,9 @@ impl HasExtension for NamedKeys {
     }
 }
 
-impl HasExtension for Root {
+impl HasExtension for FlaggedNumber {
     fn has_extension(&self) -> bool {
-        matches!(self.version, Extensible::Extended(..))
+        self.0 >> 32 == 1
     }
 }
 
@@ -317,11 +410,11 @@ impl<'de, B: DeserializeOwned + HasExtension, E: DeserializeOwned> Visitor<'de>
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
-        let base: B = fields.next_element()?.ok_or(A::Error::missing_field("base"))?;
+        let base: B = read_field(&mut fields)?;
         if !base.has_extension() {
             return Ok(Extensible::Plain(base));
         }
-        let extension = fields.next_element()?.ok_or(A::Error::missing_field("extension"))?;
+        let extension = read_field(&mut fields)?;
         Ok(Extensible::Extended(base, extension))
     }
 }

@@ -8,9 +8,8 @@
 //! | `answer`, `format` | saved-answers.md |
 //! | `hashing`, `checkpoint`, `state` | log-format.md |
 //! | `binding` | saved-answers.md, "Binding" |
-//! | `bits`, `tree` | proof-format.md |
 //! | `round` | rounds.md, "Formats" |
-//! | `cells` | row-index.md, "Encoding of cells" |
+//! | `bits`, `cells` | row-index.md, "Encoding of cells" |
 //! | `proof_rule` | trust-model.md, "When a row proof is required" |
 //! | `row_proof` | row-proofs.md |
 
@@ -27,7 +26,6 @@ mod proof_rule;
 mod round;
 mod row_proof;
 mod state;
-mod tree;
 
 pub use answer::{Answer, StatementResult, verify_answer};
 pub use checkpoint::Trust;
@@ -35,7 +33,5 @@ pub use checkpoint::Trust;
 /// The steps that tests compare with their optimized counterparts, one at a time.
 #[doc(hidden)]
 pub mod steps {
-    pub use crate::binding::bind_view;
     pub use crate::cells::decode_cells;
-    pub use crate::tree::read_tree_proof;
 }

@@ -115,19 +115,16 @@ impl Owner {
         }
         let Some(signed) = &self.root else { return Ok(()) };
         signed.verify(ROOT_DOMAIN, trust.network(), signer.body.key)?;
-        let (Extensible::Plain(root) | Extensible::Extended(root, _)) = &signed.body;
+        let root = &signed.body;
         ensure!(root.owner == id, "the root is of another owner");
         let max_rows = signer.body.max_rows.min(MAX_ROW_COUNT);
         ensure!(root.row_count <= max_rows, "row_count {} exceeds {max_rows}", root.row_count);
-        if let Extensible::Extended(_, (3, _)) = root.version {
-            bail!("no root has format version 3");
-        }
-        root.version.get_number().map(drop)
+        Ok(())
     }
 
     /// Returns the root, unless the owner has logged none since its enrollment or reset.
     pub fn get_root(&self) -> Option<&Root> {
-        let (Extensible::Plain(root) | Extensible::Extended(root, _)) = &self.root.as_ref()?.body;
+        let root = &self.root.as_ref()?.body;
         let is_reset = matches!(
             self.root_status,
             RootStatus::Reset | RootStatus::Incomplete { is_reset: true, .. }
@@ -135,10 +132,11 @@ impl Owner {
         (!is_reset).then_some(root)
     }
 
-    /// Returns the `row_count` of a root that the log has lost, until the owner reaches it again.
+    /// Returns the most live rows of a root that the log has lost, until the owner reaches it again.
     pub fn get_lost_row_count(&self) -> Option<u64> {
         let RootStatus::Incomplete { row_count, .. } = self.root_status else { return None };
-        Some(row_count)
+        let retracted_count = self.get_root().map_or(0, |root| root.get_counters().retracted_count);
+        Some(row_count.saturating_sub(retracted_count))
     }
 
     pub fn compute_root_digest(&self, network: Hash) -> Option<Hash> {
@@ -146,7 +144,12 @@ impl Owner {
     }
 
     pub fn is_suspended(&self) -> bool {
-        self.suspensions.iter().any(|&(_, reset_count)| reset_count == self.reset_count)
+        self.suspensions.iter().any(|&(_, reset_count)| reset_count == self.reset_count.get_value())
+    }
+
+    pub fn is_compaction_pending(&self) -> bool {
+        let counters = self.get_root().map(Root::get_counters).unwrap_or_default();
+        counters.retracted_count > counters.purged_count && counters.page_count > 1 << 20
     }
 
     pub fn has_overdue_challenge(&self) -> bool {
@@ -160,22 +163,16 @@ impl Owner {
     }
 
     pub fn holds_attribute(&self, attribute: AttributeId) -> bool {
-        let attribute_count = self.get_root().map_or(0, |root| root.attribute_count);
+        let attribute_count = self.get_root().map_or(0, |root| root.get_attribute_count());
         let mut announced = self.announced.iter().take(attribute_count as usize);
         attribute.0 < BASE_ATTRIBUTE_COUNT || announced.any(|&(id, ..)| id == attribute)
-    }
-
-    pub fn holds_view(&self, view: &View) -> bool {
-        self.get_root().is_some_and(|root| view.id < root.view_count)
-            && view.list_attributes().into_iter().all(|attribute| self.holds_attribute(attribute))
-            && !self.withdrawn_views.contains(&view.id)
     }
 }
 
 impl VersionedNumber {
     pub fn get_number(&self) -> Result<u64> {
         match *self {
-            Self::Plain(number) | Self::Extended(_, (2 | 3, number)) => Ok(number),
+            Self::Plain(number) | Self::Extended(_, (2..=4, number)) => Ok(number),
             Self::Extended(_, (version, _)) => bail!("unknown format version {version}"),
         }
     }

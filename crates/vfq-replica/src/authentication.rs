@@ -5,14 +5,12 @@
 //! `apply_write` checks what can change, such as whether that challenge is still open.
 
 use vfq_core::encoding::decode;
-use vfq_core::entry::{Action, ChallengeAnswerV1, EvidenceSubject, Request, RootUpdate, Write};
+use vfq_core::entry::{Action, EvidenceSubject, Request, RootUpdate, Write};
+use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signed;
 use vfq_core::state::{Catalog, RegistryState};
 use vfq_row_proof::verify_transition;
-use vfq_verify::fraud::{
-    AnswerEvidence, ChallengeEvidence, EvidenceError, FraudProof, LoggedRoot, get_view,
-    verify_scan, version1,
-};
+use vfq_verify::fraud::{AnswerEvidence, ChallengeEvidence, EvidenceError, FraudProof, LoggedRoot};
 use vfq_verify::{Trust, build_root_context};
 
 use crate::challenge_rules::check_challenged_root;
@@ -31,8 +29,20 @@ pub fn authenticate_write(state: &RegistryState, write: &Write) -> Result<(), Re
 pub fn verify_evidence(state: &RegistryState, write: &Write) -> Result<(), Rejection> {
     match write {
         Write::UpdateRoot(update) => verify_row_transition(state, update),
-        Write::AnswerChallengeV1(answer) => verify_challenge_answer_v1(state, &answer.body),
-        Write::Request(request) => verify_fraud_report(state.catalog(), &request.body.action),
+        _ if state.catalog().format_version() < FormatVersion::V4 => {
+            vfq_legacy::verify_logged_evidence(state, write)
+                .map_err(|error| reject_evidence(format!("{error:#}")))
+        }
+        Write::Request(Signed {
+            body: Request { action: Action::ReportFraud { subject, evidence }, .. },
+            ..
+        }) => verify_fraud_proof(state.catalog(), subject, evidence),
+        // Their evidence opens views. Admission also refuses them.
+        Write::AnswerChallengeV1(_)
+        | Write::Request(Signed {
+            body: Request { action: Action::ReportFraudV1 { .. }, .. },
+            ..
+        }) => Err(reject_evidence("the evidence is of format version 1")),
         _ => Ok(()),
     }
 }
@@ -85,34 +95,6 @@ fn verify_row_transition(state: &RegistryState, update: &RootUpdate) -> Result<(
         }
         None => Ok(()),
     }
-}
-
-fn verify_challenge_answer_v1(
-    state: &RegistryState,
-    answer: &ChallengeAnswerV1,
-) -> Result<(), Rejection> {
-    let challenge = (state.get_owner(answer.owner).and_then(|record| record.challenges.as_v1()))
-        .filter(|challenge| challenge.entry_index == answer.challenge_index)
-        .ok_or(Rejection::UnknownChallenge(answer.challenge_index))?;
-    if let Some(proof) = &answer.proof {
-        let view = get_view(state.catalog(), challenge.scan.view).map_err(reject_evidence)?;
-        verify_scan(view, &challenge.scan, &answer.root.body, proof).map_err(reject_evidence)?;
-    }
-    Ok(())
-}
-
-fn verify_fraud_report(catalog: &Catalog, action: &Action) -> Result<(), Rejection> {
-    let trust = &Trust::from_catalog(catalog);
-    check_match(match action {
-        Action::ReportFraud { subject, evidence } => {
-            return verify_fraud_proof(catalog, subject, evidence);
-        }
-        Action::ReportFraudV1 { subject, evidence } => {
-            let proof: version1::FraudProof = decode(evidence).map_err(reject_evidence)?;
-            proof.verify(trust, catalog).map(|_| proof.to_subject() == *subject)
-        }
-        _ => return Ok(()),
-    })
 }
 
 fn verify_fraud_proof(

@@ -3,6 +3,8 @@
 //! It runs the real admission rules and builds updates with the coordinator's code. It checks
 //! signatures, but not the evidence in fraud reports and challenge answers.
 
+mod results;
+
 use vfq_catalog::default_views::{CatalogSize, build_default_views};
 use vfq_core::checkpoint::{Checkpoint, NodeSignature, SignedCheckpoint, VerifierKey};
 use vfq_core::entry::{

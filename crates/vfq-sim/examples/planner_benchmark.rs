@@ -1,4 +1,4 @@
-//! Times parsing, planning and binding at 4,000 owners and about 1,500 views.
+//! Times parsing, planning and binding at 4,000 owners.
 //!
 //! Run it with `cargo run --release -p vfq-sim --example planner_benchmark [ATTRIBUTE_COUNT]`.
 
@@ -6,17 +6,16 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use vfq_catalog::default_views::CatalogSize;
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_plan::bind_plan;
+use vfq_plan::{Plan, bind_plan};
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_sim::workload::{QueryClass, StatementGenerator};
-use vfq_sql::{PlanOptions, parse_query, plan_query};
+use vfq_sql::{check_plan, parse_query};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -29,15 +28,13 @@ fn main() -> Result<()> {
     let mut generator = StatementGenerator::new(Dataset::new(DatasetConfig::default())?, 1);
     let registry = build_registry()?;
     let state = registry.state();
-    println!("Mean times with {} views", state.catalog().views().len());
     for class in [QueryClass::Standard, QueryClass::CodeSet, QueryClass::Wide, QueryClass::Heavy] {
         let [mut parsing, mut planning, mut binding] = [Duration::ZERO; 3];
         for _ in 0..QUERY_COUNT {
             let sql = generator.generate_statement(class).sql;
             let query =
                 add_to_mean(&mut parsing, || parse_query(&sql, state.catalog().attributes()))?;
-            let planned =
-                add_to_mean(&mut planning, || plan_query(&query, state, &PlanOptions::default()))?;
+            let planned = add_to_mean(&mut planning, || check_plan(&query, Plan::OnDemand, state))?;
             black_box(add_to_mean(&mut binding, || bind_plan(&query, &planned.plan, state))?);
         }
         println!("{class:?}: parse {parsing:.0?}, plan {planning:.0?}, bind {binding:.0?}");
@@ -46,7 +43,7 @@ fn main() -> Result<()> {
 }
 
 fn build_registry() -> Result<TestRegistry> {
-    let mut registry = TestRegistry::with_catalog(OWNER_COUNT, CatalogSize::Full);
+    let mut registry = TestRegistry::new(OWNER_COUNT);
     let attribute_count =
         std::env::args().nth(1).map_or(Ok(DEFAULT_ATTRIBUTE_COUNT), |count| count.parse())?;
     let network = registry.state().network();

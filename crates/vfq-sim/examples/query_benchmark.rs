@@ -35,7 +35,7 @@ use vfq_protocol::Response;
 use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig};
-use vfq_sql::{PlanOptions, parse_query, plan_query};
+use vfq_sql::{check_plan, parse_query};
 use vfq_verify::answer::{AnswerVerifier, CoveragePolicy, CoverageScope, Statement};
 use vfq_verify::round::{LaneVerifier, ReceivedResult, VerifiedRound};
 use vfq_verify::{Trust, VerifiedState};
@@ -286,7 +286,7 @@ impl Session {
         let mut figures = Figures::default();
         let statements = figures.measure_time("plan", || {
             let query = parse_query(sql, self.state.catalog().attributes())?;
-            plan_query(&query, &self.state, &PlanOptions { standing_only: false })?;
+            check_plan(&query, Plan::OnDemand, &self.state)?;
             let statements = vec![(Statement::new(sql, Plan::OnDemand), query)];
             AnswerVerifier::new(&self.state, POLICY, statements.clone())?;
             Ok(statements)

@@ -1,4 +1,4 @@
-//! Translates SQL to queries, and chooses the views that serve them.
+//! Translates SQL to queries, and applies the limits on their scans.
 //!
 //! The parser is trusted: it defines what a statement means. The planner is not, because
 //! [`vfq_plan::bind_plan`] checks its choices.
@@ -6,7 +6,7 @@
 pub mod model;
 mod parser;
 mod planner;
-mod view_sql;
+mod scan_sql;
 
 pub use parser::{
     BoundSql, Dialect, MAX_LITERALS, MAX_SQL_BYTES, Parameter, ParameterType,
@@ -15,7 +15,6 @@ pub use parser::{
     parse_saved_query, split_statements,
 };
 pub use planner::{
-    MAX_ANSWER_BYTES, PlanOptions, PlannedQuery, PlanningError, check_on_demand_plan, check_plan,
-    estimate_proof_bytes, estimate_result_bytes, estimate_view_cells, plan_query,
+    MAX_ANSWER_BYTES, PlannedQuery, PlanningError, check_plan, estimate_result_bytes,
 };
-pub use view_sql::{describe_scan, describe_view, parse_view};
+pub use scan_sql::{describe_scan, describe_view};

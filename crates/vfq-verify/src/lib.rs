@@ -26,19 +26,16 @@
 //! | --- | --- | --- |
 //! | `trust`, `checkpoint`, `fork` | A quorum signed the log, and it extends the known one | `encoding`, `hash`, `ids`, `keys`, `merkle`, `checkpoint`, `entry`, `sync` |
 //! | `state`, `records`, `owner_summary` | The last leaf seals this catalog and these signed owner roots | `state`, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate`, `view` |
-//! | [`proof`] | A root commits to these totals for one scan | `scan`, `aggregate`, `tree_format`, `batch_hash`, `interner` |
 //! | [`round`] | The log holds these signed cells for one row scan, and no others | `round`, `row_scan`, `owner_set`, `assignment` |
 //! | [`answer`] | The scans compute the query, over exactly the listed owners | `query`, `plan`, `table` |
 //! | [`fraud`] | An owner has contradicted or proved its claim | No others |
 #![forbid(unsafe_code)]
 
 pub mod answer;
-pub mod bounds;
 mod checkpoint;
 mod fork;
 pub mod fraud;
 mod owner_summary;
-pub mod proof;
 mod records;
 mod root_context;
 pub mod round;
@@ -54,3 +51,6 @@ pub use owner_summary::OwnerSummary;
 pub use root_context::build_root_context;
 pub use state::{SyncError, VerifiedOwnerState, VerifiedState, verify_sealed_state};
 pub use trust::Trust;
+
+/// The most groups in the totals of one scan.
+pub const MAX_SCAN_GROUPS: usize = 1 << 20;

@@ -13,8 +13,10 @@ pub struct OwnerSummary {
     pub status: OwnerStatus,
     /// The version of the current root, or 0.
     pub version: u64,
-    /// [`OwnerRecord::get_confirmed_row_count`], which for an active owner is that of its root.
+    /// The live rows of the current root, and those that a lost later root has appended.
     pub row_count: u64,
+    /// Whether pending retractions make the row proofs of the current root too large.
+    pub is_compaction_pending: bool,
     /// The digest of the latest root.
     pub root_digest: Option<Hash>,
 }
@@ -24,7 +26,11 @@ impl OwnerSummary {
         Self {
             status: record.get_status(),
             version: record.current_root().map_or(0, |root| root.version),
-            row_count: record.get_confirmed_row_count(),
+            row_count: record.row_count()
+                + (record.get_confirmed_row_count() - record.count_appended_rows()),
+            is_compaction_pending: record.current_root().is_some_and(|root| {
+                root.counters.count_pending_retractions() > 0 && root.counters.page_count > 1 << 20
+            }),
             root_digest,
         }
     }

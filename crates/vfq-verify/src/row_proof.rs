@@ -13,7 +13,7 @@ use vfq_row_proof::{
     ProvedCells, RootContext, ScanClaim, VerifyError, verify_scan_batch, verify_scans,
 };
 
-use crate::proof::MAX_SCAN_GROUPS;
+use crate::MAX_SCAN_GROUPS;
 use crate::{VerifiedState, build_root_context};
 
 /// An owner's cells for some scans, and the proof that its committed rows yield them.
@@ -103,7 +103,7 @@ impl RowProof {
     }
 
     /// Verifies the proof by itself, and returns the cells of each of `scans`.
-    pub(crate) fn verify(
+    pub fn verify(
         &self,
         context: RootContext,
         scans: &[RowScan],

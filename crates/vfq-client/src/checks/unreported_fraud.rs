@@ -4,12 +4,14 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use vfq_files::{FileError, FileFormat, create_private_directory};
+use vfq_legacy::fraud::version2;
 use vfq_replica::Rejection;
 use vfq_verify::fraud::FraudProof;
 
 use crate::QueryError;
 
-const FORMAT: FileFormat = FileFormat { magic: b"vfq-unreported-fraud", version: 1 };
+const FORMAT: FileFormat = FileFormat { magic: b"vfq-unreported-fraud", version: 2 };
+const LEGACY_FORMAT: FileFormat = FileFormat { version: 1, ..FORMAT };
 const EXTENSION: &str = "proof";
 
 /// The fraud proofs without a receipt. With a session file, they outlast the process.
@@ -27,8 +29,7 @@ impl UnreportedFraud {
         let paths = entries.map(|entry| entry.path());
         let proofs = paths.filter(|path| path.extension() == Some(EXTENSION.as_ref()));
         let proofs = proofs.filter_map(|path| {
-            FORMAT
-                .read(&path)
+            read_proof(&path)
                 .inspect_err(|error| tracing::warn!(%error, "cannot read a fraud proof"))
                 .ok()
         });
@@ -63,6 +64,13 @@ impl UnreportedFraud {
             std::fs::remove_file(get_path(directory, proof)).ok();
         }
     }
+}
+
+fn read_proof(path: &Path) -> Result<FraudProof, FileError> {
+    let Ok(legacy) = LEGACY_FORMAT.read::<version2::FraudProof>(path) else {
+        return FORMAT.read(path);
+    };
+    legacy.to_current().ok_or_else(|| FileError::invalid(path, "the proof opens a removed view"))
 }
 
 fn get_path(directory: &Path, proof: &FraudProof) -> PathBuf {

@@ -11,8 +11,8 @@ use vfq_core::round::MAX_REQUEST_BYTES;
 use vfq_core::row_scan::CellCodec;
 use vfq_protocol::limits::MAX_PROOF_BYTES;
 use vfq_protocol::rounds::{MAX_CELL_BYTES, MAX_LEAF_OVERHEAD_BYTES};
+use vfq_verify::MAX_SCAN_GROUPS;
 use vfq_verify::answer::{AnswerVerifier, ReportedReason, Slots};
-use vfq_verify::proof::MAX_SCAN_GROUPS;
 use vfq_verify::round::VerifiedRound;
 
 use super::MAX_CHECKPOINT_AGE;

@@ -1,9 +1,6 @@
 //! Owners without a usable root in the denominators of coverage.
 
-use vfq_client::{
-    ANSWER_FORMAT, ANSWER_FORMAT_V2, ErrorKind, QueryError, SavedAnswer, SavedAnswerV2,
-    verify_answer_file,
-};
+use vfq_client::{ErrorKind, QueryError, verify_answer_file};
 use vfq_core::entry::{Action, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
@@ -32,17 +29,6 @@ async fn reset_owner_counts_with_the_rows_of_its_last_root() {
         let groups = report.compute_coverage_by(&answer.summary().state, |_| "all");
         assert_eq!((report.coverage.rows, groups["all"].rows), (0.5, 0.5));
     }
-}
-
-#[tokio::test]
-async fn reset_owner_has_no_rows_in_a_file_of_version_2() {
-    let network = start_with_reset_owner();
-    let (session, key) = (network.connect().await, derive_key("analyst", 0));
-    let content = session.query(COUNT_ALL, &require_coverage(0.5)).await.unwrap().encode_file();
-    let mut saved = ANSWER_FORMAT.decode::<Signed<SavedAnswer>>(&content).unwrap().body;
-    saved.policy.min_coverage = 0.95;
-    let signed = Signed::sign(SavedAnswerV2(saved), session.trust().network(), &key);
-    verify_answer_file(ANSWER_FORMAT_V2.encode(&signed).into(), session.trust()).unwrap();
 }
 
 #[tokio::test]

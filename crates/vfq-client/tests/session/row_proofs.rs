@@ -504,7 +504,7 @@ async fn one_statement_of_a_group_is_saved_without_the_others_but_with_their_exc
     let group = session.query_group(&[COUNT_CHOLERA, COUNT_DIABETES], &require_share(SHARE)).await;
     let content = group.unwrap().select_statement(1).unwrap().encode_file();
     let saved: Signed<SavedAnswer> = ANSWER_FORMAT.decode(&content).unwrap();
-    assert_eq!((saved.body.statements.len(), saved.body.scans.len()), (1, 1));
+    assert_eq!((saved.body.statements.len(), saved.body.round_scans.len()), (1, 1));
     assert_eq!(saved.body.row_proofs, [Default::default()]);
     let answer = verify_answer_file(content, session.trust()).unwrap();
     assert_eq!(

@@ -3,17 +3,18 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use vfq_client::{
-    ANSWER_FORMAT, ANSWER_FORMAT_V1, Answer, Basis, ErrorKind, SavedAnswer, SavedAnswerV1,
-    verify_answer_file, verify_saved_answer,
+    ANSWER_FORMAT, Answer, ErrorKind, SavedAnswer, verify_answer_file, verify_saved_answer,
 };
+use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{SecretKey, Signed};
-use vfq_files::fixtures::get_fixture_path;
+use vfq_core::round::LogProof;
 use vfq_replica::testing::derive_key;
 use vfq_verify::Trust;
 use vfq_verify::answer::ReportedReason;
-use vfq_verify::answer::version1::SavedStatement;
+use vfq_verify::round::SavedResults;
 
 use crate::network::*;
 
@@ -63,19 +64,18 @@ async fn rejects_altered_truncated_and_extended_files() {
 #[tokio::test]
 async fn rejects_forgeries_with_a_valid_checksum() {
     type Forgery = fn(&mut SavedAnswer);
-    let forgeries: [(&str, Forgery); 10] = [
-        ("already contributed", |saved| saved.scans[0].proofs.extend_from_within(..1)),
-        ("does not expect", |saved| saved.scans[0].proofs[0].0 = OwnerId(OWNER_COUNT)),
-        ("owner 2", |saved| saved.scans[0].proofs[0].0 = OwnerId(2)),
-        ("owner 0", |saved| saved.scans[0].proofs[0].1.truncate(1)),
-        ("missing proofs", |saved| drop(saved.scans[0].proofs.pop())),
+    let forgeries: [(&str, Forgery); 9] = [
+        ("already contributed", |saved| get_batches(saved).extend_from_within(..1)),
+        ("malformed", |saved| get_batches(saved)[0].1[0].1.truncate(1)),
+        ("invalid signature", |saved| get_batches(saved)[0].1.swap(0, 1)),
+        ("missing proofs", |saved| drop(get_batches(saved).pop())),
         ("missing proofs", |saved| {
-            (saved.scans[0].failures, saved.exclusions) = Default::default()
+            (saved.round_scans[0].failures, saved.exclusions) = Default::default()
         }),
-        ("2 scans", |saved| drop(saved.scans.pop())),
+        ("2 scans", |saved| drop(saved.round_scans.pop())),
         ("min_coverage", |saved| saved.policy.min_coverage = 0.99),
         ("min_coverage", |saved| saved.policy.min_coverage = f64::NAN),
-        ("plan", |saved| saved.statements[0].sql += " AND service_date = '2026-01-01'"),
+        ("does not hold scan", |saved| saved.statements[0].sql += " AND age = 7"),
     ];
     let network = MockNetwork::start();
     let (_, path, trust) = save_answer(&network).await;
@@ -85,6 +85,18 @@ async fn rejects_forgeries_with_a_valid_checksum() {
         forge(&mut forged);
         assert_rejected(sign_file(forged, &derive_key("analyst", 0), &trust), &trust, expected);
     }
+}
+
+fn get_batches(saved: &mut SavedAnswer) -> &mut Vec<(LogProof, Vec<(Hash, Bytes)>)> {
+    &mut saved.round_scans[0].results.as_mut().unwrap().batches
+}
+
+/// Replaces the result of owner 0 for the second scan with a reported failure.
+fn remove_first_owner(saved: &mut SavedAnswer, answer: &Answer) {
+    let scan = answer.list_round_scans().nth(1).unwrap();
+    saved.round_scans[1].results =
+        SavedResults::new(&scan.results()[1..], &scan.scan().compute_digest());
+    saved.round_scans[1].failures.insert(0, (OwnerId(0), ReportedReason::Declined));
 }
 
 pub fn sign_file(saved: SavedAnswer, key: &SecretKey, trust: &Trust) -> Vec<u8> {
@@ -100,67 +112,27 @@ pub fn assert_rejected(content: Vec<u8>, trust: &Trust, expected: &str) {
 #[tokio::test]
 async fn holder_cannot_remove_an_owner() {
     let network = MockNetwork::start();
-    let (_, path, trust) = save_answer(&network).await;
+    let (answer, path, trust) = save_answer(&network).await;
     let mut edited: Signed<SavedAnswer> = ANSWER_FORMAT.read(&path).unwrap();
-    edited.body.scans[1].proofs.remove(0);
-    edited.body.scans[1].failures.insert(0, (OwnerId(0), ReportedReason::Declined));
+    remove_first_owner(&mut edited.body, &answer);
     assert_rejected(ANSWER_FORMAT.encode(&edited), &trust, "has been edited");
     for role in ["holder", "owner", "coordinator", "steward"] {
         let content = sign_file(edited.body.clone(), &derive_key(role, 0), &trust);
         assert_rejected(content, &trust, "belongs to no analyst");
     }
-
-    let SavedAnswer { state, policy, statements, scans, .. } = edited.body;
-    let statements = statements.into_iter().map(|statement| SavedStatement {
-        views: statement.plan.views().to_vec(),
-        sql: statement.sql,
-        cross_checks: Vec::new(),
-        prefix_bound: None,
-    });
-    let unsigned = SavedAnswerV1 { state, policy, statements: statements.collect(), scans };
-    assert_rejected(ANSWER_FORMAT_V1.encode(&unsigned), &trust, "must be signed");
 }
 
 #[tokio::test]
 async fn counts_an_owner_in_no_scan_if_it_is_missing_from_one() {
     let network = MockNetwork::start();
-    let (_, path, trust) = save_answer(&network).await;
+    let (answer, path, trust) = save_answer(&network).await;
     let mut saved = ANSWER_FORMAT.read::<Signed<SavedAnswer>>(&path).unwrap().body;
-    saved.scans[1].proofs.remove(0);
-    saved.scans[1].failures.insert(0, (OwnerId(0), ReportedReason::Declined));
+    remove_first_owner(&mut saved, &answer);
     let content = sign_file(saved, &derive_key("analyst", 0), &trust);
     let answer = verify_answer_file(content.into(), &trust).unwrap();
     let row_count = count_rows_except(&[0, 2]);
     assert_eq!(get_counts(&answer), [row_count / 2, row_count]);
     assert_eq!(list_exclusions(&answer), ["0 declined", "2 offline"]);
-}
-
-fn read_version1_fixture(name: &str) -> (Answer, SavedAnswerV1, Trust) {
-    let [path, trust_path] =
-        [name, "trust.toml"].map(|name| get_fixture_path("answers-v1").join(name));
-    let trust = vfq_files::read_toml(&trust_path).unwrap();
-    (verify_saved_answer(&path, &trust).unwrap(), ANSWER_FORMAT_V1.read(&path).unwrap(), trust)
-}
-
-#[test]
-fn version1_fixture_excludes_the_owners_that_failed_a_cross_check() {
-    let (answer, mut saved, trust) = read_version1_fixture("cross-check.vfq");
-    assert_eq!((get_counts(&answer), answer.basis()), (vec![252], Basis::OnDemandBounded));
-    assert_eq!(list_exclusions(&answer), ["1 cross_check_failed", "2 cross_check_failed"]);
-
-    let statement = &mut saved.statements[0];
-    statement.cross_checks[0].view = statement.views[0];
-    assert_rejected(ANSWER_FORMAT_V1.encode(&saved), &trust, "cannot cross-check");
-}
-
-#[test]
-fn version1_fixture_ranks_codes_by_prefix_bounds() {
-    let (answer, mut saved, trust) = read_version1_fixture("prefix-bound.vfq");
-    let counts = answer.table().rows.iter().map(|row| row.record_counts[1]);
-    assert_eq!(Vec::from_iter(counts), [48_080, 24_320, 16_080]);
-
-    saved.statements[0].sql += "0";
-    assert_rejected(ANSWER_FORMAT_V1.encode(&saved), &trust, "unopened prefix");
 }
 
 #[tokio::test]

@@ -21,7 +21,6 @@ use self::columns::{Column, Columns, list_groups, locate_columns};
 use self::commitment::{Chunk, PrunedTree};
 use self::formula::build_formula;
 use crate::cells::MAX_SCAN_GROUPS;
-use crate::format::Extensible;
 use crate::hashing::{Hash, hash_value};
 use crate::state::Registry;
 
@@ -54,7 +53,8 @@ pub fn verify_row_proof(
     registry: &Registry,
 ) -> Result<()> {
     let root = registry.get_owner(owner).root.as_ref().map(|signed| &signed.body);
-    let Some(Extensible::Extended(root, (commitment, _))) = root else {
+    let Some((root, commitment)) = root.and_then(|root| Some((root, root.get_commitment()?)))
+    else {
         bail!("no row commitment")
     };
     let ((0, trees, arguments), []) = postcard::take_from_bytes::<ScanProof>(proof)? else {

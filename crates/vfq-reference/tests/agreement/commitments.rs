@@ -1,11 +1,10 @@
-//! Mutated trees and cells that an owner has committed, so that only the decoders can reject them.
+//! Mutated cells that an owner has committed, so that only the decoders can reject them.
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use vfq_core::aggregate::{Aggregate, MeasureTotal};
 use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, PAYER};
-use vfq_core::encoding::{decode, encode};
-use vfq_core::hash::Hash;
+use vfq_core::encoding::encode;
 use vfq_core::ids::AttributeId;
 use vfq_core::ids::OwnerId;
 use vfq_core::level::Level;
@@ -13,80 +12,20 @@ use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{CellCodec, Cells, Partition, RowGrouping, RowScan};
 use vfq_core::schema::Domain;
 use vfq_core::value::Value;
-use vfq_core::view::View;
-use vfq_plan::Decomposition;
-use vfq_reference::steps::{bind_view, decode_cells, read_tree_proof};
-use vfq_sql::parse_query;
-use vfq_verify::answer::Statement;
-use vfq_verify::proof::{ProofError, ProofInput, ScanVerifier};
+use vfq_reference::steps::decode_cells;
 
 use crate::mutate_byte;
 use crate::mutations::run_seeded_cases;
 use crate::network::NETWORK;
 use crate::valid_answers::plan_statements;
 
-/// Two owners with few rows, because a mutation of a short proof is more often well formed.
-const OWNERS: [OwnerId; 2] = [OwnerId(3), OwnerId(5)];
-
-#[test]
-fn mutated_trees_get_equal_outcomes_and_cells() {
-    let plans = plan_statements().map(|statement| NETWORK.bind_statement(&statement));
-    let scans = plans.flat_map(|plan| plan.view_scans.into_iter().zip(plan.row_scans));
-    let (scans, schema) = (Vec::from_iter(scans), NETWORK.schema());
-    run_seeded_cases(20_000, |random, case| {
-        let ((bound, row_scan), owner) =
-            (scans.choose(random).unwrap(), OWNERS.choose(random).unwrap());
-        let mut proof = Vec::new();
-        NETWORK.owners[owner].views.prove(&bound.scan, &mut proof).unwrap();
-        mutate_bytes(&mut proof, random);
-        let record = NETWORK.registry.state().get_owner(*owner).unwrap();
-        let mut root = record.current_root().unwrap().clone();
-        let view = decode(&encode_view(&bound.view)).unwrap();
-        let scan = bind_view(&row_scan.scan, &view, schema).unwrap();
-        let reference = read_tree_proof(&proof, &scan, schema, root.row_count);
-        if let Ok((slot_hash, _)) = reference {
-            root.legacy_views.as_mut().unwrap().slots[usize::from(bound.view.slot)] =
-                Hash(slot_hash);
-        }
-        let reference = reference.and_then(|(_, cells)| cells);
-        let mut verifier = ScanVerifier::new(&bound.view, &bound.scan).unwrap();
-        let input = ProofInput { root: &root, partition: 0, proof: &proof };
-        match (verifier.verify_batch(&[input]).remove(0), reference) {
-            (Ok(()), Ok(cells)) => {
-                let groups =
-                    verifier.finish().into_iter().map(|(key, totals)| (key.values, totals));
-                assert_eq!(encode(&Vec::from_iter(groups)), encode(&cells), "{case}");
-                true
-            }
-            (Err(error), Err(_)) if error != ProofError::RootMismatch => false,
-            (fast, reference) => panic!("{case}: {fast:?}, but {:?}", reference.map(drop)),
-        }
-    });
-}
-
-#[test]
-fn each_view_serves_the_same_subqueries() {
-    let (state, schema, mut served_count) = (NETWORK.registry.state(), NETWORK.schema(), 0);
-    for Statement { sql, .. } in plan_statements() {
-        let query = parse_query(&sql, schema).unwrap();
-        for subquery in Decomposition::new(&query, state).unwrap().subqueries {
-            for record in state.catalog().views() {
-                let view = decode(&encode_view(&record.view)).unwrap();
-                let reference = bind_view(&subquery.build_row_scan(), &view, schema);
-                let reference = reference.map(|scan| (scan.filter, scan.groups));
-                let fast = subquery.build_scan(&record.view).map(|scan| (scan.filter, scan.groups));
-                assert_eq!(encode(&fast), encode(&reference), "{sql} on view {}", record.view.id);
-                served_count += usize::from(fast.is_some());
-            }
-        }
-    }
-    assert!(served_count > 100, "only {served_count} pairs are served");
-}
+/// It has few rows, because a mutation of short cells is more often well formed.
+const OWNER: OwnerId = OwnerId(5);
 
 #[test]
 fn mutated_cells_get_equal_outcomes_and_values() {
     let scans = plan_statements().flat_map(|other| NETWORK.bind_statement(&other).row_scans);
-    let inputs = scans.map(|bound| (NETWORK.encode_cells(OWNERS[1], &bound.scan), bound.scan));
+    let inputs = scans.map(|bound| (NETWORK.encode_cells(OWNER, &bound.scan), bound.scan));
     let inputs = Vec::from_iter(inputs);
     run_seeded_cases(20_000, |random, case| {
         let (mut bytes, scan) = inputs.choose(random).unwrap().clone();
@@ -147,11 +86,6 @@ fn generate_cells(random: &mut impl Rng) -> (RowScan, Cells) {
         cells.insert(key, Aggregate { count, measures: measures.collect() });
     }
     (scan, cells)
-}
-
-/// Returns the row of `view` in the catalog, with zeros for the fields that no verifier reads.
-pub fn encode_view(view: &View) -> Vec<u8> {
-    encode(&(view.id, view.slot, &view.definition, [0u8; 3]))
 }
 
 fn mutate_bytes(bytes: &mut Vec<u8>, random: &mut impl Rng) {

@@ -3,18 +3,14 @@
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vfq_client::{ANSWER_FORMAT, ANSWER_FORMAT_V2, SavedAnswer, SavedAnswerV2};
 use vfq_core::base_schema::{AGE, DAYS_SUPPLY, DISPENSE_AMOUNT, PAYER, SEX};
-use vfq_core::keys::Signed;
 use vfq_core::value::Value;
 use vfq_plan::Plan;
 use vfq_plan::table::Cell;
-use vfq_replica::testing::derive_key;
 use vfq_rows::{Column, RowBatch};
 use vfq_verify::answer::{AnswerError, CommittedAnswer, PROVE_ALL, Statement};
 
 use crate::network::{DISHONEST_OWNER, FalseRows, NETWORK, Network};
-use crate::{build_trust, compare_on_file, compare_verifiers};
 
 const SHARE: f64 = 0.05;
 const FROM: &str = "FROM records WHERE owner_id > 0 AND age IS NOT NULL";
@@ -194,27 +190,4 @@ fn false_record_that_prolongs_a_search_needs_a_proof() {
         answer.set_refinement_count(&sql, 4);
         assert!(needs_proof(&answer, share).unwrap());
     }
-}
-
-#[test]
-fn file_of_version_2_loses_only_a_bound_that_its_proofs_do_not_establish() {
-    let sql = "SELECT owner_id, COUNT(*) FROM records WHERE owner_id > 0 GROUP BY 1 LIMIT 99";
-    let mut saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(sql)]);
-    let sign_version_2 = |saved: &SavedAnswer| {
-        Signed::sign(
-            SavedAnswerV2(saved.clone()),
-            build_trust().network(),
-            &derive_key("analyst", 0),
-        )
-    };
-    let verify_file = |file: Vec<u8>| compare_on_file(&file, &build_trust(), sql);
-    saved.max_unproved_share = 0.5;
-    assert!(compare_verifiers(&saved, sql).unwrap_err()[0].contains("needs a row proof"));
-    let answer = verify_file(ANSWER_FORMAT_V2.encode(&sign_version_2(&saved))).unwrap();
-    assert_eq!(answer.max_unproved_share, 1.0);
-    saved.max_unproved_share = PROVE_ALL;
-    assert!(verify_file(ANSWER_FORMAT_V2.encode(&sign_version_2(&saved))).is_err());
-    saved.max_unproved_share = 1.0;
-    let errors = verify_file(ANSWER_FORMAT.encode(&sign_version_2(&saved))).unwrap_err();
-    assert!(errors[0].contains("signature does not match"), "{errors:?}");
 }

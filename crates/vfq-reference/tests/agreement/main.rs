@@ -2,7 +2,6 @@
 
 mod commitments;
 mod false_contributions;
-mod limits;
 mod mutations;
 mod network;
 mod valid_answers;

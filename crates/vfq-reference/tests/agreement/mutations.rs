@@ -100,7 +100,8 @@ fn mutated_catalogs_that_a_quorum_seals_get_equal_outcomes() {
     });
 }
 
-/// Seals the state of `saved`, if it has a root, and returns whether both verifiers accept.
+/// Seals the state of `saved`, if it has a root, and returns whether both verifiers accept it and
+/// expect the same owners. No round has that state, so every owner is reported as offline.
 fn seal_and_compare(mut saved: SavedAnswer, case: &str) -> bool {
     let Ok(state) = RegistryState::apply_delta(None, &saved.state.delta) else { return false };
     let (mut seal, mut log) = (saved.state.checkpoint.seal, NETWORK.registry.log().clone());
@@ -108,7 +109,16 @@ fn seal_and_compare(mut saved: SavedAnswer, case: &str) -> bool {
     log.push(LogHasher::hash_leaf(&seal.to_leaves()[0]));
     let signed = NETWORK.registry.sign_checkpoint(&log);
     saved.state.checkpoint = SealedCheckpoint::build(&log, signed, seal).unwrap();
-    compare_verifiers(&saved, case).is_ok()
+    for scan in &mut saved.round_scans {
+        let batches = scan.results.take().unwrap().batches;
+        let owners = batches.iter().flat_map(|(proof, _)| proof.owners.iter());
+        scan.failures.extend(owners.map(|owner| (owner, ReportedReason::Offline)));
+        scan.failures.sort();
+    }
+    let Err(errors) = compare_verifiers(&saved, case) else { return true };
+    let [fast, reference] = errors.each_ref().map(|error| error.contains("no owner"));
+    assert_eq!(fast, reference, "{case}: {errors:?}");
+    fast
 }
 
 #[test]
@@ -180,34 +190,32 @@ fn mutate_structure(saved: &mut SavedAnswer, random: &mut ChaCha8Rng) {
     let reason =
         *[Offline, Timeout, TooManyGroups, NoRowProof, OtherStatement].choose(random).unwrap();
     let owner = OwnerId(*[0, 1, 3, 5, 12, 15, OWNER_COUNT].choose(random).unwrap());
-    let (Some(scan), Some(round_scan)) = (saved.scans.first_mut(), saved.round_scans.first_mut())
-    else {
-        return;
-    };
+    let Some(scan) = saved.round_scans.choose_mut(random) else { return };
     match random.random_range(0..20) {
-        0 => mutate_list(&mut scan.proofs, random),
-        1 => mutate_list(&mut scan.failures, random),
+        0 | 1 => mutate_list(&mut scan.failures, random),
         2..6 => {
-            scan.proofs.retain(|proof| proof.0 != owner);
+            if let Some(results) = &mut scan.results {
+                results.batches.retain(|(proof, _)| !proof.owners.contains(owner));
+            }
             scan.failures.retain(|failure| failure.0 != owner);
             let reports = if random.random() { &mut scan.failures } else { &mut saved.exclusions };
             reports.insert(0, (owner, reason));
         }
         6..9 => saved.exclusions.push((owner, reason)),
         9 => {
-            round_scan.results = None;
-            round_scan.failures =
+            scan.results = None;
+            scan.failures =
                 (0..random.random_range(3..5)).map(|id| (OwnerId(id), reason)).collect();
         }
         10 | 11 => {
-            let Some(results) = &mut round_scan.results else { return };
+            let Some(results) = &mut scan.results else { return };
             match (random.random_range(0..3), results.batches.choose_mut(random)) {
                 (0, Some((proof, _))) => mutate_list(&mut proof.siblings, random),
                 (1, Some((_, openings))) => mutate_list(openings, random),
                 _ => mutate_list(&mut results.batches, random),
             }
         }
-        12 => mutate_list(&mut saved.scans, random),
+        12 => mutate_list(&mut saved.round_scans, random),
         13 => mutate_list(&mut saved.statements, random),
         14 => mutate_list(&mut saved.row_proofs, random),
         15 => {

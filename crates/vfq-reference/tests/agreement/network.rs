@@ -1,4 +1,4 @@
-//! An in-memory network with the real registry rules, tree builder and row prover.
+//! An in-memory network with the real registry rules and row prover.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -21,18 +21,16 @@ use vfq_core::round::{
 };
 use vfq_core::row_scan::{CellCodec, Cells, RowScan};
 use vfq_core::schema::{Attribute, CodeSystem, Domain, ValueType};
-use vfq_core::state::StandingView;
 use vfq_core::sync::SyncScope;
 use vfq_core::value::Value;
 use vfq_plan::{BoundPlan, EvaluationError, Plan, bind_plan};
 use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_row_proof::{BlindingKey, CommittedRows, Layout, SealedSegment, prove_scans, seal_segment};
 use vfq_rows::{Column, RowBatch};
-use vfq_sql::{PlanOptions, parse_query, parse_view, plan_query};
-use vfq_tree::{ViewBuilder, ViewMap};
+use vfq_sql::parse_query;
 use vfq_verify::answer::{
     AnswerError, AnswerVerifier, CommittedAnswer, CoveragePolicy, CoverageScope, ReportedReason,
-    SavedRoundScan, ScanContributions, Statement,
+    SavedRoundScan, Statement,
 };
 use vfq_verify::round::SavedResults;
 use vfq_verify::row_proof::RowProof;
@@ -49,20 +47,12 @@ const ROTATED_OWNER: OwnerId = OwnerId(3);
 pub const DISHONEST_OWNER: OwnerId = OwnerId(5);
 /// The owners below this announce attributes.
 const HOLDER_COUNT: u32 = 8;
-/// Its root precedes the last view.
-const OUTDATED_OWNER: OwnerId = OwnerId(11);
 const OFFLINE_OWNER: OwnerId = OwnerId(12);
 const SUSPENDED_OWNER: OwnerId = OwnerId(13);
 const CHALLENGED_OWNER: OwnerId = OwnerId(14);
 const RESET_OWNER: OwnerId = OwnerId(15);
 const REVOKED_OWNER: OwnerId = OwnerId(16);
 const EMPTY_OWNER: OwnerId = OwnerId(17);
-
-const EXTRA_VIEWS: [&str; 3] = [
-    "SELECT ward, test_code, SUM(days_supply), SUM(age) FROM records GROUP BY 1, 2",
-    "SELECT is_urgent, dispense_amount, COUNT(*) FROM records GROUP BY 1, 2",
-    "SELECT days_supply, payer, SUM(age) FROM records WHERE sex = 'F' GROUP BY 1, 2",
-];
 
 pub static NETWORK: LazyLock<Network> = LazyLock::new(Network::new);
 
@@ -82,7 +72,6 @@ pub struct FalseRows {
 }
 
 pub struct Owner {
-    pub views: ViewMap,
     claimed_rows: RowBatch,
     layout: Layout,
     segments: [SealedSegment; 2],
@@ -106,13 +95,7 @@ impl Network {
             }
         }
         let mut network = Self { registry, owners: BTreeMap::new(), false_rows: None };
-        network.publish_root(OUTDATED_OWNER);
-        for sql in EXTRA_VIEWS {
-            let definition = parse_view(sql, network.schema()).unwrap();
-            let view = StandingView { definition, slot: 15, estimated_cell_count: 100 };
-            network.registry.submit_action(Action::DeclareStandingView(view), &steward).unwrap();
-        }
-        let owners = (0..EMPTY_OWNER.0).map(OwnerId).filter(|&owner| owner != OUTDATED_OWNER);
+        let owners = (0..EMPTY_OWNER.0).map(OwnerId);
         owners.for_each(|owner| network.publish_root(owner));
 
         network.enroll_again(REVOKED_OWNER, |enrollment| enrollment.is_revoked = true);
@@ -136,11 +119,7 @@ impl Network {
     }
 
     pub fn plan_statement(&self, sql: &str) -> Statement {
-        let query = parse_query(sql, self.schema()).unwrap();
-        let plan = |standing_only| {
-            plan_query(&query, self.registry.state(), &PlanOptions { standing_only })
-        };
-        Statement::new(sql, plan(true).or_else(|_| plan(false)).unwrap().plan)
+        Statement::new(sql, Plan::OnDemand)
     }
 
     pub fn bind_statement(&self, Statement { sql, plan }: &Statement) -> BoundPlan {
@@ -170,8 +149,8 @@ impl Network {
     /// Collects the contributions to the plans of `statements`, without refining them.
     pub fn run_plans(&self, statements: Vec<Statement>) -> (SavedAnswer, CommittedAnswer) {
         let (mut registry, mut round) = (self.registry.clone(), Round::default());
-        let on_demand = statements.iter().filter(|statement| statement.plan.is_on_demand());
-        let scans = on_demand.flat_map(|statement| self.bind_statement(statement).row_scans);
+        let scans =
+            statements.iter().flat_map(|statement| self.bind_statement(statement).row_scans);
         for (index, bound) in scans.enumerate() {
             // The other analysts' scans give each leaf siblings.
             let scans = [vec![0xff], vec![0xfe], encode(&bound.scan)].into_iter();
@@ -186,20 +165,11 @@ impl Network {
         let queries = statements.iter().map(|statement| (statement.clone(), parse(statement)));
         let mut verifier = AnswerVerifier::new(&state, policy, queries.collect()).unwrap();
 
-        let mut targets = verifier.list_slots().map(|slots| {
+        let targets = verifier.list_slots().map(|slots| {
             let owners = slots.list_missing().map(|(owner, _)| (owner, ReportedReason::Offline));
             owners.partition::<Vec<_>, _>(|&(owner, _)| owner != OFFLINE_OWNER)
         });
-        let (mut scans, mut round_scans) = (Vec::new(), Vec::new());
-        for bound in statements.iter().flat_map(|other| self.bind_statement(other).view_scans) {
-            let (owners, failures) = targets.next().unwrap();
-            let proofs = owners.into_iter().map(|(owner, _)| {
-                let mut proof = Vec::new();
-                self.owners[&owner].views.prove(&bound.scan, &mut proof).unwrap();
-                (owner, proof.into())
-            });
-            scans.push(ScanContributions { proofs: proofs.collect(), failures });
-        }
+        let mut round_scans = Vec::new();
         let row_scans =
             Vec::from_iter(verifier.round_scans().iter().map(|scan| &scan.bound().scan));
         let lanes = Lane::ALL.map(|lane| LaneId { round: round_id, lane });
@@ -211,7 +181,6 @@ impl Network {
             round_scans.push(SavedRoundScan { results: Some(results), failures });
         }
 
-        verifier.add_saved_contributions(scans.clone()).unwrap();
         verifier.add_saved_results(&build_trust(), round_scans.clone()).unwrap();
         let saved = SavedAnswer {
             author: derive_key("analyst", 0).public_key(),
@@ -219,7 +188,6 @@ impl Network {
             policy,
             row_proofs: vec![BTreeMap::new(); statements.len()],
             statements,
-            scans,
             round_scans,
             exclusions: Vec::new(),
             max_unproved_share: 1.0,
@@ -227,7 +195,7 @@ impl Network {
         (saved, verifier.into_committed())
     }
 
-    /// Returns the answer to a statement on views and to one in a round, which select few owners.
+    /// Returns the answer to two statements, which select few owners.
     pub fn collect_mixed_answer(&self) -> SavedAnswer {
         self.collect_answer(vec![
             self.plan_statement("SELECT sex, COUNT(*) FROM records WHERE owner_id IN (0, 3, 5, 12, 15) GROUP BY 1"),
@@ -314,27 +282,19 @@ impl Network {
         let (state, schema) = (self.registry.state(), self.schema());
         let rows = generate_rows(schema, owner, 0);
         let claimed_rows = generate_rows(schema, owner, (owner == DISHONEST_OWNER).into());
-        let views = state.catalog().views().iter().map(|record| &record.view);
-        let has_column = |attribute| rows.columns.contains_key(&attribute);
-        let views = views.filter(|view| view.definition.attributes().into_iter().all(has_column));
-        let views = ViewMap::from_iter(views.map(|view| {
-            let mut builder = ViewBuilder::new(view.clone());
-            builder.add_rows(&claimed_rows);
-            builder.finish()
-        }));
         let (key, row_count) =
             (BlindingKey::derive(&[7; 32], state.network(), owner), rows.row_count as u64);
         let ranges = [0..row_count - 9, row_count - 9..row_count];
         let segments = ranges.map(|range| seal_segment(&key, schema, &rows, range).unwrap());
         let layout =
             Layout { segments: segments.iter().map(|other| other.summary.clone()).collect() };
-        let (mut root, proof) = self.registry.build_root(owner, row_count, views.slot_hashes());
+        let (mut root, proof) = self.registry.build_root(owner, row_count, Default::default());
         let segment_row_counts = [row_count as u32 - 9, 9].into();
         root.row_commitment =
             Some(RowCommitment { hash: layout.compute_commitment(), segment_row_counts });
         let write = self.registry.sign_usable_root(root, proof, &derive_key("owner", owner.0));
         self.registry.submit(&write).unwrap();
-        self.owners.insert(owner, Arc::new(Owner { views, claimed_rows, layout, segments }));
+        self.owners.insert(owner, Arc::new(Owner { claimed_rows, layout, segments }));
     }
 
     fn enroll_again(&mut self, owner: OwnerId, edit: fn(&mut OwnerEnrollment)) {

@@ -7,30 +7,23 @@ use vfq_core::entry::{Action, OwnerRestoration, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
-use vfq_core::sync::SyncScope;
-use vfq_core::value::Value;
 use vfq_files::fixtures::get_fixture_path;
 use vfq_plan::Plan;
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::answer::{CoverageScope, ReportedReason, Statement};
 
-use crate::network::{DISHONEST_OWNER, LARGE_OWNER, NETWORK, Network};
-use crate::{compare_on_file, compare_verifiers};
+use crate::compare_verifiers;
+use crate::network::{DISHONEST_OWNER, LARGE_OWNER, NETWORK, Network, OWNER_COUNT};
 
 pub fn plan_statements() -> impl Iterator<Item = Statement> {
     include_str!("statements.sql").lines().map(|sql| NETWORK.plan_statement(sql))
 }
 
 #[test]
-fn views_rounds_and_row_proofs_give_equal_results() {
-    let (mut view_plan_count, mut reasons) = (0, BTreeSet::new());
+fn rounds_and_row_proofs_give_equal_results() {
+    let mut reasons = BTreeSet::new();
     for statement in plan_statements() {
         let sql = statement.sql.clone();
-        if !statement.plan.is_on_demand() {
-            view_plan_count += 1;
-            let saved = NETWORK.collect_answer(vec![Statement::new(&sql, Plan::OnDemand)]);
-            compare_verifiers(&saved, &sql).unwrap();
-        }
         let mut saved = NETWORK.collect_answer(vec![statement]);
         for owner in [LARGE_OWNER, OwnerId(1), DISHONEST_OWNER] {
             NETWORK.add_row_proof(&mut saved, 0, owner);
@@ -39,10 +32,9 @@ fn views_rounds_and_row_proofs_give_equal_results() {
         assert_eq!(result.proved[..2], [0, 1].map(OwnerId), "{sql}");
         reasons.extend(result.excluded.into_iter().map(|(_, reason)| reason));
     }
-    assert!(view_plan_count >= 12, "only {view_plan_count} statements read views");
     assert_eq!(
         Vec::from_iter(reasons).join(" "),
-        "challenge_overdue cross_check_failed missing_attribute missing_view no_root offline suspended"
+        "challenge_overdue cross_check_failed missing_attribute no_root offline suspended"
     );
 }
 
@@ -87,19 +79,14 @@ fn rule_for_row_proofs_names_the_same_owners() {
         (0.9, "COUNT(*)", "AND age = 7"),
     ] {
         let sql = format!("SELECT {outputs} FROM records WHERE owner_id > 0 {clauses}");
-        let statements = [NETWORK.plan_statement(&sql), Statement::new(&sql, Plan::OnDemand)];
-        let [planned_count, round_count] = statements.map(|statement| {
-            let mut saved = NETWORK.collect_answer(vec![statement]);
-            saved.max_unproved_share = share;
-            while let Err([fast, reference]) = compare_verifiers(&saved, &sql) {
-                assert!(fast.ends_with(&reference), "{sql}: {fast:?} differs from {reference:?}");
-                let owner = reference.split(' ').find_map(|word| word.parse().ok()).unwrap();
-                NETWORK.add_row_proof(&mut saved, 0, OwnerId(owner));
-            }
-            saved.row_proofs[0].len()
-        });
-        assert_eq!(planned_count, round_count, "{sql}");
-        proved_counts.push(planned_count);
+        let mut saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(&sql)]);
+        saved.max_unproved_share = share;
+        while let Err([fast, reference]) = compare_verifiers(&saved, &sql) {
+            assert!(fast.ends_with(&reference), "{sql}: {fast:?} differs from {reference:?}");
+            let owner = reference.split(' ').find_map(|word| word.parse().ok()).unwrap();
+            NETWORK.add_row_proof(&mut saved, 0, OwnerId(owner));
+        }
+        proved_counts.push(saved.row_proofs[0].len());
     }
     assert_eq!(proved_counts, [4, 1, 2, 2, 2, 11, 3, 5, 0]);
 }
@@ -131,31 +118,41 @@ fn owner_with_a_lost_root_counts_against_coverage_with_the_lost_rows() {
 
 #[test]
 fn upgraded_network_in_a_later_epoch_gives_equal_exclusions() {
-    let mut registry = TestRegistry::with_format_version(2, FormatVersion::V1);
-    for owner in [0, 1].map(OwnerId) {
-        registry.publish_root(owner, 10, Default::default()).unwrap();
+    let (mut registry, steward) = (
+        TestRegistry::with_format_version(OWNER_COUNT, FormatVersion::V1),
+        derive_key("steward", 0),
+    );
+    for (owner, version) in [(0, FormatVersion::V2), (1, FormatVersion::V3), (2, FormatVersion::V4)]
+    {
+        registry.publish_root(OwnerId(owner), 10, Default::default()).unwrap();
+        registry.submit_action(Action::Upgrade(version), &steward).unwrap();
     }
-    let (steward, catalog) = (derive_key("steward", 0), registry.state().catalog().clone());
-    let view = &catalog.views()[0].view;
-    let keys = vec![vec![Value::Null; view.domains.len()]];
-    let challenge = Action::ChallengeV1 { owner: OwnerId(1), view: view.id, keys };
-    registry.submit_action(challenge, &steward).unwrap();
-    registry.advance_clock(310_000);
-    let state_before_upgrade = registry.build_update(SyncScope::Full, 0);
-    registry.submit_action(Action::Upgrade(FormatVersion::V2), &steward).unwrap();
+    let catalog = registry.state().catalog().clone();
     let mut key_set = catalog.key_set().body.clone();
     (key_set.sequence, key_set.epoch.number) = (1, 1);
     let key_set = Signed::sign(key_set, catalog.network(), &steward);
     registry.submit(&Write::InstallKeySet(key_set)).unwrap();
+    let quota = Action::SetRetractionQuota { owner: OwnerId(1), row_count: Some(7) };
+    registry.submit_action(quota, &steward).unwrap();
 
-    let network = Network { registry, owners: Default::default(), false_rows: None };
-    let mut saved = network.collect_answer(plan_statements().take(1).collect());
-    let excluded = compare_verifiers(&saved, "after").unwrap().statements.remove(0).excluded;
-    assert_eq!(excluded[0], (OwnerId(0), "no_row_commitment".into()));
-    saved.state = state_before_upgrade;
-    saved.scans[0].failures.push((OwnerId(0), ReportedReason::Offline));
-    let excluded = compare_verifiers(&saved, "before").unwrap().statements.remove(0).excluded;
-    assert_eq!(excluded[1], (OwnerId(1), "challenge_overdue".into()));
+    let network = Network { registry, ..NETWORK.clone() };
+    let statement =
+        network.plan_statement("SELECT COUNT(*) FROM records WHERE age > 200 AND owner_id < 3");
+    let saved = network.collect_answer(vec![statement]);
+    let result = compare_verifiers(&saved, "upgraded").unwrap().statements.remove(0);
+    assert_eq!(result.excluded, [(OwnerId(0), "no_row_commitment".into())]);
+    assert_eq!(result.included, [1, 2].map(OwnerId));
+}
+
+#[test]
+fn both_refuse_an_answer_from_which_every_owner_is_excluded() {
+    let sql = "SELECT COUNT(*) FROM records WHERE owner_id = 1";
+    let mut saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(sql)]);
+    saved.exclusions.push((OwnerId(1), ReportedReason::NoRowProof));
+    assert_eq!(saved.policy.min_coverage, 0.0);
+    assert!(
+        compare_verifiers(&saved, sql).unwrap_err().iter().all(|error| error.contains("no owner"))
+    );
 }
 
 #[test]
@@ -163,19 +160,6 @@ fn reads_the_trust_file_that_a_cluster_writes() {
     let text = fs::read_to_string(get_fixture_path("network-v1/cluster/trust.toml")).unwrap();
     assert!(toml::from_str::<vfq_reference::Trust>(&text).is_ok());
     assert!(toml::from_str::<vfq_reference::Trust>(&format!("{text}min_signature = 4")).is_err());
-}
-
-#[test]
-fn version_2_answer_fixture_verifies() {
-    let paths = ["answers-v2/trust.toml", "answers-v2/answer.vfq"].map(get_fixture_path);
-    let trust = toml::from_slice(&fs::read(&paths[0]).unwrap()).unwrap();
-    let answer = compare_on_file(&fs::read(&paths[1]).unwrap(), &trust, "fixture").unwrap();
-    let rows = answer.statements.iter().flat_map(|result| &result.table.rows);
-    let cells = Vec::from_iter(rows.flat_map(|row| &row.cells).map(ToString::to_string));
-    assert_eq!(cells.join(" "), "F 5091 M 5019 U 5023 NULL 2107 50881");
-    assert_eq!(answer.statements[0].proved, [0, 3].map(OwnerId));
-    assert_eq!(answer.statements[0].excluded[0], (OwnerId(5), "cross_check_failed".into()));
-    assert_eq!(answer.statements[1].proved, [0, 1, 2, 3].map(OwnerId));
 }
 
 #[test]

@@ -68,7 +68,7 @@ async fn a_group_has_one_checkpoint_and_one_owner_set_across_trees_and_lanes() {
         assert_eq!(round.state().checkpoint(), answer.checkpoint());
         round.find_scan(&contributions.scan().compute_digest()).unwrap().0
     });
-    assert_eq!((answer.list_view_scans().count(), Vec::from_iter(lanes)), (1, Lane::ALL.into()));
+    assert_eq!(Vec::from_iter(lanes), [Lane::Fast, Lane::Fast, Lane::Slow]);
     assert_eq!(list_exclusions(&answer), ["1 offline"]);
     assert!(answer.summary().statements.iter().all(|other| other.owners.included.len() == 2));
     assert_eq!(answer.included().next(), Some(&appended.update.root.body));

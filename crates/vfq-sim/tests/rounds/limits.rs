@@ -173,7 +173,7 @@ async fn known_issue_owner_far_slower_than_the_estimate_is_not_excluded() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn the_group_limit_drops_the_owner_with_the_most_cells_not_bytes() {
     let mut settings = ClusterSettings::for_tests(2);
-    let row_count = vfq_verify::proof::MAX_SCAN_GROUPS as u64;
+    let row_count = vfq_verify::MAX_SCAN_GROUPS as u64;
     (settings.dataset.min_rows, settings.dataset.max_rows) = (row_count, row_count);
     let codec = build_amount_codec();
     let encode_cells = |cell_count: u64, max_step: u64| {

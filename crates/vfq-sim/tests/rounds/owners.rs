@@ -14,7 +14,7 @@ use vfq_owner::{Interceptor, LoggedQuery, OwnerConfig, OwnerHandle, OwnerOptions
 use vfq_protocol::proofs::MissingReason;
 use vfq_sim::cluster::ClusterSettings;
 use vfq_sim::data::{Dataset, DatasetConfig};
-use vfq_verify::proof::MAX_SCAN_GROUPS;
+use vfq_verify::MAX_SCAN_GROUPS;
 
 use crate::faults::LostPaths;
 use crate::limits::query_until_timely;

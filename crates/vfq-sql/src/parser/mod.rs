@@ -87,11 +87,6 @@ pub fn parse_saved_query(
     translate_sql(sql, Scope { is_legacy: format_version < 3, ..Scope::new(schema) })
 }
 
-/// Like [`parse_query`], but also accepts the dimensions that only a view can have.
-pub(crate) fn parse_view_query(sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
-    translate_sql(sql, Scope { is_view: true, ..Scope::new(schema) })
-}
-
 /// Rejects a valid statement in which SQLAlchemy has written `a // b` as `a / b`.
 ///
 /// Only the layout distinguishes that from a rate: SQLAlchemy writes the outputs on one line that

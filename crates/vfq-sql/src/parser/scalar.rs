@@ -43,8 +43,6 @@ pub(super) struct Alias {
 pub(super) struct Scope<'a> {
     pub schema: &'a [Attribute],
     pub table_name: &'a str,
-    /// Whether the statement defines a view.
-    pub is_view: bool,
     /// The aliases of the outputs resolved so far.
     pub aliases: Vec<Alias>,
     /// The number of tests so far of a function that is not monotonic.
@@ -73,7 +71,6 @@ impl<'a> Scope<'a> {
         Self {
             schema,
             table_name: "",
-            is_view: false,
             dialect: Dialect::default(),
             aliases: Vec::new(),
             recurring_field_tests: Cell::default(),
@@ -205,9 +202,6 @@ impl<'a> Scope<'a> {
             (name, [Some(date)]) if let Some(part) = find_date_part(name) => {
                 self.resolve_field(part, date)
             }
-            ("log_bucket", [Some(number), Some(start)]) if self.is_view => {
-                self.resolve_logarithmic_bucket(number, start)
-            }
             _ => return Ok(None),
         };
         scalar.map(Some)
@@ -273,20 +267,6 @@ impl<'a> Scope<'a> {
             return Ok(None);
         };
         Ok(find_date_part(&name))
-    }
-
-    fn resolve_logarithmic_bucket(&self, number: &Expr, start: &Expr) -> Translation<Scalar> {
-        let column = self.resolve_numeric_column(number)?;
-        let value_type = column.get_type(self.schema);
-        if let Literal::Number(start) = Literal::require(start)?
-            && let stored_start = scale_number(start, value_type.numeric_scale().unwrap_or(0))
-            && stored_start.is_integer()
-            && let Ok(level) = stored_start.try_into().map(Level::Logarithmic)
-            && level.is_valid_for(value_type)
-        {
-            return Ok(Scalar::new(column, level));
-        }
-        Err(Diagnostic::unsupported(start, "a positive value of the column's type"))
     }
 
     /// Resolves `floor * factor`, or returns `None` unless it is `FLOOR(column / factor) * factor`.

@@ -1,31 +1,17 @@
 //! Applies the disclosure and size limits to the row scans of a query.
 
 mod cost;
-mod selectivity;
 
-use vfq_catalog::cardinality::{REFERENCE_ROW_COUNT, estimate_cell_count};
 use vfq_catalog::disclosure::{DisclosureError, check_scan};
-use vfq_core::schema::Attribute;
 use vfq_core::state::RegistryState;
 use vfq_core::tree_format::MAX_PROOF_BYTES;
-use vfq_core::view::ViewDefinition;
 use vfq_plan::query::Query;
 use vfq_plan::{Plan, PlanError, bind_plan};
 
-use self::cost::CostModel;
-use self::selectivity::estimate_filter_share;
-
-pub use self::cost::{estimate_proof_bytes, estimate_result_bytes};
+pub use self::cost::estimate_result_bytes;
 
 /// The largest estimated answer that is fetched.
 pub const MAX_ANSWER_BYTES: u64 = 256_000_000;
-
-/// The analyst's choices that affect planning.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct PlanOptions {
-    /// Has no effect.
-    pub standing_only: bool,
-}
 
 /// The result of planning.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -58,30 +44,19 @@ pub enum PlanningError {
     },
 }
 
-/// Checks the first plan of `query`.
-pub fn plan_query(
-    query: &Query,
-    state: &RegistryState,
-    _options: &PlanOptions,
-) -> Result<PlannedQuery, PlanningError> {
-    check_plan(query, Plan::OnDemand, state)
-}
-
-pub use self::check_plan as check_on_demand_plan;
-
 /// Checks that owners disclose the scans of `plan`, and that the answer fits the size limits.
 pub fn check_plan(
     query: &Query,
     plan: Plan,
     state: &RegistryState,
 ) -> Result<PlannedQuery, PlanningError> {
-    let (catalog, costs) = (state.catalog(), CostModel::new(state));
+    let catalog = state.catalog();
     // Disclosure is judged on the first plan, so that a search does not fail in a later step.
     for subquery in vfq_plan::Decomposition::new(query, state)?.subqueries {
         check_scan(catalog.limits().disclosure, &subquery.build_row_scan(), catalog.attributes())?;
     }
     let scans = bind_plan(query, &plan, state)?.row_scans.into_iter();
-    let sizes = scans.map(|bound| (costs.estimate_result_bytes(&bound.scan), bound.targets.len()));
+    let sizes = scans.map(|bound| (estimate_result_bytes(&bound.scan, state), bound.targets.len()));
     check_size(PlannedQuery::new(plan, sizes))
 }
 
@@ -91,12 +66,6 @@ fn check_size(planned: PlannedQuery) -> Result<PlannedQuery, PlanningError> {
         return Err(PlanningError::TooLarge { estimated_bytes });
     }
     Ok(planned)
-}
-
-/// Estimates the cells of a view at a typical owner. Every attribute must be in `schema`.
-pub fn estimate_view_cells(definition: &ViewDefinition, schema: &[Attribute]) -> u64 {
-    let row_count = REFERENCE_ROW_COUNT * estimate_filter_share(&definition.filter, schema);
-    estimate_cell_count(&definition.dimensions, schema, row_count).ceil() as u64
 }
 
 impl PlannedQuery {

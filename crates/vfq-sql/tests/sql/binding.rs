@@ -1,8 +1,8 @@
-//! `bind_plan` is what stops a saved answer from pairing its SQL with the wrong views.
+//! `bind_plan` derives the scans and their owners from the query alone.
 
 use vfq_core::base_schema::AGE;
 use vfq_core::entry::{OwnerEnrollment, Write};
-use vfq_core::ids::{AttributeId, OwnerId, ViewId};
+use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::Signed;
 use vfq_core::level::Level;
 use vfq_plan::query::{GroupExpression, Query, QueryColumn, Scalar, Term};
@@ -10,56 +10,6 @@ use vfq_plan::{MAX_OWNER_CLASSES, Plan, PlanError, bind_plan};
 use vfq_replica::testing::derive_key;
 
 use crate::network::{Network, format_count};
-
-#[test]
-fn accepts_a_view_only_if_it_determines_the_result() {
-    const YEAR: &str = "GROUP BY DATE_TRUNC('year', service_date)";
-    for (view_clauses, query_clauses, is_valid) in [
-        (YEAR, "WHERE service_date >= '2020-01-01'", true),
-        (YEAR, "WHERE service_date > '2020-01-01'", false),
-        (YEAR, "GROUP BY DATE_TRUNC('quarter', service_date)", false),
-        (YEAR, "GROUP BY sex", false),
-        ("GROUP BY FLOOR(age / 4) * 4", "GROUP BY FLOOR(age / 8) * 8", true),
-        ("GROUP BY FLOOR(age / 4) * 4", "GROUP BY FLOOR(age / 10) * 10", false),
-        ("GROUP BY LEFT(drug_code, 2)", "WHERE drug_code LIKE 'A1%'", true),
-        ("GROUP BY LEFT(drug_code, 3)", "WHERE drug_code = 'A10'", false),
-        ("GROUP BY LEFT(drug_code, 2)", "WHERE drug_code <= 'A1'", false),
-        ("WHERE age > 50", "WHERE age >= 51", true),
-        ("WHERE age > 50", "", false),
-        ("WHERE age > 50", "WHERE age > 60", false),
-        ("WHERE age > 50 GROUP BY age", "WHERE age > 60", true),
-        ("WHERE age > 50 GROUP BY age", "WHERE age > 40", false),
-        ("WHERE age > 50 GROUP BY age", "WHERE age > 60 OR age IS NULL", false),
-        ("WHERE age > 50 GROUP BY sex", "WHERE age > 50 AND sex = 'F'", true),
-        ("WHERE age > 50 GROUP BY sex", "WHERE age > 50 OR sex = 'F'", false),
-        ("WHERE age > 50 OR sex = 'F'", "WHERE sex = 'F' OR age > 50", true),
-        ("WHERE age > 50 OR sex = 'F'", "WHERE sex = 'F'", false),
-    ] {
-        let mut network = Network::new(1);
-        let view = network.declare_view(view_clauses);
-        let query = network.parse_query(&format_count(query_clauses));
-        let error = bind_plan(&query, &Plan::Views(vec![view]), network.registry.state()).err();
-        let expected = (!is_valid).then_some(PlanError::UnsuitableView(view));
-        assert_eq!(error, expected, "`{view_clauses}` for `{query_clauses}`");
-    }
-}
-
-#[test]
-fn rejects_a_missing_measure_an_unknown_view_and_a_wrong_view_count() {
-    let mut network = Network::new(1);
-    let (view, unknown) = (network.declare_view(""), ViewId(u32::MAX));
-    let query = network.parse_query("SELECT SUM(age), COUNT(*) FROM records");
-    for (views, expected) in [
-        (vec![view, view], PlanError::UnsuitableView(view)),
-        (vec![unknown, view], PlanError::UnsuitableView(unknown)),
-        (vec![view], PlanError::WrongViewCount(1, 2)),
-    ] {
-        assert_eq!(
-            bind_plan(&query, &Plan::Views(views), network.registry.state()).unwrap_err(),
-            expected
-        );
-    }
-}
 
 #[test]
 fn rejects_a_query_that_does_not_match_the_schema() {
@@ -77,22 +27,21 @@ fn rejects_a_query_that_does_not_match_the_schema() {
     for edit in edits {
         let mut query = network.parse_query(&format_count("GROUP BY age"));
         edit(&mut query);
-        let result = bind_plan(&query, &Plan::Views(vec![ViewId(0)]), network.registry.state());
+        let result = bind_plan(&query, &Plan::OnDemand, network.registry.state());
         assert_eq!(result.unwrap_err(), PlanError::InvalidQuery);
     }
 }
 
 #[test]
 fn owner_conditions_select_owners_and_their_scans() {
-    let mut network = Network::new(4);
-    let view = network.declare_view("GROUP BY age");
+    let network = Network::new(4);
     let query =
         network.parse_query(&format_count("WHERE owner_id <> 3 AND (owner_id = 1 OR age > 50)"));
-    let plan = bind_plan(&query, &Plan::Views(vec![view; 2]), network.registry.state()).unwrap();
+    let plan = bind_plan(&query, &Plan::OnDemand, network.registry.state()).unwrap();
     assert_eq!(plan.selected_owners, [0, 1, 2].map(OwnerId));
-    assert_eq!(plan.view_scans[0].targets, [(OwnerId(0), 0), (OwnerId(2), 0)]);
-    assert_eq!(plan.view_scans[1].targets, [(OwnerId(1), 0)]);
-    assert_eq!([0, 1].map(|index| plan.view_scans[index].scan.filter.is_true()), [false, true]);
+    assert_eq!(plan.row_scans[0].targets, [(OwnerId(0), 0), (OwnerId(2), 0)]);
+    assert_eq!(plan.row_scans[1].targets, [(OwnerId(1), 0)]);
+    assert_eq!([0, 1].map(|index| plan.row_scans[index].scan.filter.is_true()), [false, true]);
 }
 
 #[test]

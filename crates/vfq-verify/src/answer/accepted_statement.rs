@@ -13,10 +13,9 @@ use vfq_plan::{BoundPlan, Evaluation, EvaluationError};
 
 use super::proof_rule::{PROVE_ALL, PROVE_NONE, ProofRule};
 use super::scan_summary::ScanSummary;
-use super::{AnswerError, RoundContributions, ScanContributions, Statement};
+use super::{AnswerError, RoundContributions, Statement};
 use crate::VerifiedState;
-use crate::fraud::{Claim, ClaimOpening, LoggedRoot};
-use crate::proof::{ProofInput, ScanVerifier};
+use crate::fraud::Claim;
 use crate::row_proof::{AppendedRows, VerifiedRowProof};
 
 const ACCEPTED: &str = "the same scan and contributions were accepted before";
@@ -34,7 +33,6 @@ pub struct AcceptedStatement {
     pub(super) statement: Statement,
     pub(super) plan: Arc<BoundPlan>,
     pub(super) state: VerifiedState,
-    pub(super) view_scans: Vec<ScanContributions>,
     pub(super) round_scans: Vec<RoundContributions>,
     pub(super) row_proofs: BTreeMap<OwnerId, VerifiedRowProof>,
     /// For each owner with a row proof of an earlier root, what that proof does not cover.
@@ -45,18 +43,20 @@ pub struct AcceptedStatement {
     pub(super) refinement_count: usize,
 }
 
+/// One owner's encoded cells of one scan, with the owner's partition and live rows.
+struct Contribution<'a> {
+    partition: u32,
+    cells: &'a Bytes,
+    row_count: u64,
+}
+
 impl AcceptedStatement {
     /// Returns the scans.
     pub fn plan(&self) -> &BoundPlan {
         &self.plan
     }
 
-    /// Returns the tree proofs of each scan, if the plan reads views.
-    pub fn view_scans(&self) -> &[ScanContributions] {
-        &self.view_scans
-    }
-
-    /// Returns the results of each scan, if owners have answered in a round.
+    /// Returns the results of each scan.
     pub fn round_scans(&self) -> &[RoundContributions] {
         &self.round_scans
     }
@@ -92,14 +92,9 @@ impl AcceptedStatement {
     /// Returns what `owner` has committed to each of its scans, as evidence.
     pub fn list_claims(&self, owner: OwnerId) -> Vec<Claim> {
         let build_claim = |index: usize| {
-            let scan = &self.plan.row_scans[index].scan;
-            let Some(bound) = self.plan.view_scans.get(index) else {
-                let mut results = self.round_scans[index].results().iter();
-                return Claim::from_result(results.find(|result| result.owner() == owner)?, scan);
-            };
-            let proof = self.find_contribution(index, owner)?.1.clone();
-            let opening = ClaimOpening::View { view: bound.view.id, scan: scan.clone(), proof };
-            Some(Claim { root: LoggedRoot::from_state(&self.state, owner)?, opening })
+            let results = self.round_scans[index].results();
+            let result = results.iter().find(|result| result.owner() == owner)?;
+            Claim::from_result(result, &self.plan.row_scans[index].scan)
         };
         self.list_scan_indexes(owner).into_iter().filter_map(build_claim).collect()
     }
@@ -193,8 +188,9 @@ impl AcceptedStatement {
         included: &[OwnerId],
     ) -> Vec<OwnerId> {
         let omits_rows = |summary: &ScanSummary, owners: &[OwnerId]| {
-            let inputs = owners.iter().filter_map(|&owner| self.find_input(scan_index, owner));
-            summary.count_records() < inputs.map(|input| input.root.row_count).sum()
+            let inputs =
+                owners.iter().filter_map(|&owner| self.find_contribution(scan_index, owner));
+            summary.count_records() < inputs.map(|input| input.row_count).sum()
         };
         // No contribution exceeds its owner's row count, so a complete total clears every owner.
         if !self.plan.row_scans[scan_index].scan.filter.is_true() || !omits_rows(summary, included)
@@ -228,15 +224,11 @@ impl AcceptedStatement {
         summary: &ScanSummary,
         owners: impl Iterator<Item = OwnerId>,
     ) -> Vec<OwnerId> {
-        if self.round_scans.is_empty() {
-            return owners.collect();
-        }
         let (mut accumulator, mut thresholds) = (self.create_accumulator(scan_index), Vec::new());
         let thresholds_by_key = rule.list_count_thresholds(summary);
         let is_candidate = |&owner: &OwnerId| {
-            let Some(input) = self.find_input(scan_index, owner) else { return false };
-            let total_count =
-                accumulator.add_cells(input.partition, input.proof, input.root.row_count);
+            let Some(input) = self.find_contribution(scan_index, owner) else { return false };
+            let total_count = accumulator.add_cells(input.partition, input.cells, input.row_count);
             let new_keys = accumulator.group_keys()[thresholds.len()..].iter();
             thresholds.extend(new_keys.map(|key| *thresholds_by_key.get(key).unwrap_or(&u64::MAX)));
             rule.is_large_total(total_count.expect(ACCEPTED))
@@ -265,16 +257,10 @@ impl AcceptedStatement {
 
     /// Reads the contributions of `owners` to one scan again.
     fn summarize_scan(&self, scan_index: usize, owners: &[OwnerId]) -> ScanSummary {
-        let inputs = owners.iter().filter_map(|&owner| self.find_input(scan_index, owner));
-        if let Some(bound) = self.plan.view_scans.get(scan_index) {
-            let mut verifier = ScanVerifier::new(&bound.view, &bound.scan).expect(ACCEPTED);
-            let results = verifier.verify_batch(&Vec::from_iter(inputs));
-            results.into_iter().for_each(|result| result.expect(ACCEPTED));
-            return ScanSummary::from(verifier).select_measures(&self.plan, scan_index);
-        }
+        let inputs = owners.iter().filter_map(|&owner| self.find_contribution(scan_index, owner));
         let mut accumulator = self.create_accumulator(scan_index);
-        let counts = inputs.map(|ProofInput { root, partition, proof }| {
-            accumulator.add_cells(partition, proof, root.row_count).expect(ACCEPTED)
+        let counts = inputs.map(|Contribution { row_count, partition, cells }| {
+            accumulator.add_cells(partition, cells, row_count).expect(ACCEPTED)
         });
         ScanSummary {
             max_owner_count: counts.max().unwrap_or(0),
@@ -288,17 +274,12 @@ impl AcceptedStatement {
         CellAccumulator::new(CellCodec::new(scan, schema).expect(ACCEPTED))
     }
 
-    fn find_input(&self, scan_index: usize, owner: OwnerId) -> Option<ProofInput<'_>> {
-        let (partition, proof) = self.find_contribution(scan_index, owner)?;
-        Some(ProofInput { root: self.state.get_owner(owner)?.current_root()?, partition, proof })
-    }
-
-    /// Returns the partition of `owner`, and its tree proof or its encoded cells.
-    fn find_contribution(&self, scan_index: usize, owner: OwnerId) -> Option<(u32, &Bytes)> {
-        let scan =
-            self.view_scans.get(scan_index).unwrap_or_else(|| self.round_scans[scan_index].cells());
-        let partition = find_entry(&self.plan.row_scans[scan_index].targets, owner)?;
-        Some((*partition, find_entry(&scan.proofs, owner)?))
+    fn find_contribution(&self, scan_index: usize, owner: OwnerId) -> Option<Contribution<'_>> {
+        Some(Contribution {
+            partition: *find_entry(&self.plan.row_scans[scan_index].targets, owner)?,
+            cells: find_entry(&self.round_scans[scan_index].cells().proofs, owner)?,
+            row_count: self.state.owner_summaries()[owner.index()].row_count,
+        })
     }
 }
 

@@ -1,4 +1,4 @@
-//! The only constructor of [`VerifiedAnswer`]: adds the row proofs that an answer needs.
+//! Adds the row proofs that an answer needs, and constructs the [`VerifiedAnswer`].
 
 use std::sync::Arc;
 
@@ -6,10 +6,9 @@ use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScan;
 
 use super::accepted_statement::Outcome;
-use super::coverage::{Participant, exclude_owner, is_holder};
 use super::{
-    AcceptedStatement, AnswerError, AnswerSummary, Basis, CoveragePolicy, CoverageReport,
-    ExclusionReason, PROVE_ALL, PROVE_NONE, ReportedReason, StatementSummary, VerifiedAnswer,
+    AcceptedStatement, AnswerError, AnswerSummary, Basis, CoveragePolicy, ExclusionReason,
+    PROVE_ALL, PROVE_NONE, Participants, ReportedReason, StatementSummary, VerifiedAnswer,
 };
 use crate::VerifiedState;
 use crate::row_proof::VerifiedRowProof;
@@ -19,8 +18,7 @@ use crate::row_proof::VerifiedRowProof;
 pub struct CommittedAnswer {
     pub(super) state: VerifiedState,
     pub(super) policy: CoveragePolicy,
-    /// Indexed by owner id.
-    pub(super) participants: Vec<Option<Participant>>,
+    pub(super) participants: Participants,
     pub(super) statements: Vec<AcceptedStatement>,
     pub(super) max_unproved_share: f64,
     /// For each statement, its result and the owners that the rule names. An exclusion clears it.
@@ -43,6 +41,9 @@ impl CommittedAnswer {
         if !(PROVE_ALL..=PROVE_NONE).contains(&max_unproved_share) {
             return Err(AnswerError::InvalidShare(max_unproved_share));
         }
+        if self.statements.is_empty() {
+            return Err(AnswerError::LegacyAnswer);
+        }
         self.discard_earlier_proofs();
         Ok(Self { max_unproved_share, ..self })
     }
@@ -60,14 +61,8 @@ impl CommittedAnswer {
         self.discard_earlier_proofs();
         let statement = self.statements.swap_remove(index);
         // An owner that lacks an attribute of another statement now counts against coverage.
-        for (record, participant) in self.state.owners().zip(&mut self.participants) {
-            let mut attributes = statement.plan.required_attributes.iter();
-            if let Some(participant) = participant {
-                participant.is_in_scope |= attributes.all(|&id| is_holder(record, id));
-            }
-        }
-        let coverage =
-            CoverageReport::new(&statement.plan.selected_owners, &self.participants).coverage;
+        self.participants.add_holders_to_scope(&self.state, &statement.plan);
+        let coverage = self.participants.build_report(&statement.plan.selected_owners).coverage;
         self.policy.min_coverage = self.policy.min_coverage.min(coverage.owners).min(coverage.rows);
         Self { statements: vec![statement], ..self }
     }
@@ -128,7 +123,7 @@ impl CommittedAnswer {
 
     /// Returns why `owner` is excluded, if it is.
     pub fn get_exclusion(&self, owner: OwnerId) -> Option<ExclusionReason> {
-        self.participants.get(owner.index())?.as_ref()?.exclusion
+        self.participants.get_exclusion(owner)
     }
 
     /// Returns the results, unless coverage is too low or a row proof is missing.
@@ -138,7 +133,12 @@ impl CommittedAnswer {
         }
         let tables =
             self.evaluations.drain(..).map(|(table, _)| table).collect::<Result<_, _>>()?;
-        Ok(VerifiedAnswer { summary: self.summarize(), tables, committed: self })
+        Ok(VerifiedAnswer {
+            summary: self.summarize(),
+            tables,
+            committed: self,
+            legacy_checkpoints: Vec::new(),
+        })
     }
 
     /// Keeps only the row proofs of the answer's own roots.
@@ -152,7 +152,7 @@ impl CommittedAnswer {
             self.evaluations.clear();
             self.statements.iter_mut().for_each(|statement| statement.summaries = None);
         }
-        exclude_owner(&mut self.participants, owner, reason);
+        self.participants.exclude_owner(owner, reason);
     }
 
     fn evaluate_statements(&mut self) -> Result<(), AnswerError> {
@@ -185,7 +185,7 @@ impl CommittedAnswer {
     }
 
     fn summarize_statement(&self, accepted: &AcceptedStatement) -> StatementSummary {
-        let owners = CoverageReport::new(&accepted.plan.selected_owners, &self.participants);
+        let owners = self.participants.build_report(&accepted.plan.selected_owners);
         let proved = accepted.row_proofs.keys().copied();
         let proved =
             Vec::from_iter(proved.filter(|owner| owners.included.binary_search(owner).is_ok()));
@@ -199,9 +199,7 @@ impl CommittedAnswer {
         StatementSummary {
             statement: accepted.statement.clone(),
             attributes: accepted.plan.required_attributes.clone(),
-            basis: if !accepted.statement.plan.is_on_demand() {
-                Basis::Standing
-            } else if proved == owners.included {
+            basis: if proved == owners.included {
                 Basis::OnDemandExact
             } else if self.max_unproved_share < PROVE_NONE {
                 Basis::OnDemandBounded

@@ -6,9 +6,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use vfq_core::entry::OwnerEnrollment;
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::state::{OwnerRecord, RegistryState};
+use vfq_core::state::RegistryState;
 
-use super::{Exclusion, ExclusionReason};
+use super::Exclusion;
 
 /// The coverage below which an answer is refused.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub enum CoverageScope {
     Holders,
 }
 
-/// A number of owners, and of their logged rows.
+/// A number of owners, and of their live rows.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct OwnerTotals {
     /// The number of owners.
@@ -65,27 +65,19 @@ pub struct CoverageReport {
     pub coverage: Coverage,
 }
 
-/// What an answer knows about one owner that has not been revoked.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Participant {
-    /// The version of the current root, or 0 if there is none.
-    pub version: u64,
-    /// The `row_count` of the last logged root, even if a reset has discarded it.
-    pub row_count: u64,
-    pub exclusion: Option<ExclusionReason>,
-    pub is_in_scope: bool,
-}
-
 impl CoveragePolicy {
-    /// Returns whether both fractions of `coverage` reach the threshold.
+    /// Returns whether both fractions of `coverage` reach the threshold. No threshold admits an
+    /// answer from which every owner is excluded, whose counts would all be 0.
     pub fn is_met_by(&self, coverage: &Coverage) -> bool {
-        coverage.owners >= self.min_coverage && coverage.rows >= self.min_coverage
+        coverage.owners > 0.0
+            && coverage.owners >= self.min_coverage
+            && coverage.rows >= self.min_coverage
     }
 }
 
 impl Coverage {
     /// Adds up the owners in scope, each given as its row count and whether it is included.
-    fn compute(owners: impl IntoIterator<Item = (u64, bool)>) -> Self {
+    pub(super) fn compute(owners: impl IntoIterator<Item = (u64, bool)>) -> Self {
         let (mut included, mut in_scope) = (OwnerTotals::default(), OwnerTotals::default());
         for (row_count, is_included) in owners {
             in_scope.add_owner(row_count);
@@ -117,35 +109,13 @@ impl OwnerTotals {
 }
 
 impl CoverageReport {
-    /// `participants` is indexed by owner id.
-    pub(super) fn new(selected_owners: &[OwnerId], participants: &[Option<Participant>]) -> Self {
-        let selected =
-            selected_owners.iter().filter_map(|&owner| Some((owner, participants[owner.index()]?)));
-        let (mut included, mut excluded) = (Vec::with_capacity(selected_owners.len()), Vec::new());
-        for (owner, Participant { row_count, exclusion, is_in_scope, .. }) in selected.clone() {
-            match exclusion {
-                None => included.push(owner),
-                Some(reason) => excluded.push(Exclusion { owner, reason, row_count, is_in_scope }),
-            }
-        }
-        let in_scope = selected.filter(|(_, participant)| participant.is_in_scope);
-        let mut coverage = Coverage::compute(
-            in_scope
-                .map(|(_, participant)| (participant.row_count, participant.exclusion.is_none())),
-        );
-        // With no holder of the attributes the scope is empty, yet every owner was left out.
-        if included.is_empty() && !excluded.is_empty() {
-            (coverage.owners, coverage.rows) = (0.0, 0.0);
-        }
-        Self { included, excluded, coverage }
-    }
-
     /// Returns the most that the excluded owners could add to any count: their logged rows.
     pub fn count_excluded_rows(&self) -> u64 {
         self.excluded.iter().fold(0, |total, exclusion| total.saturating_add(exclusion.row_count))
     }
 
-    /// Returns how many rows of included owners predate `attribute`, and so hold NULL in it.
+    /// Returns an upper bound on the live rows of included owners that predate `attribute`, and so
+    /// hold NULL in it.
     pub fn count_predating_rows(&self, state: &RegistryState, attribute: AttributeId) -> u64 {
         let records = self.included.iter().filter_map(|&owner| state.get_owner(owner));
         records.filter_map(|record| record.count_predating_rows(attribute)).sum()
@@ -172,30 +142,5 @@ impl CoverageReport {
             .into_iter()
             .map(|(key, owners)| (key.to_owned(), Coverage::compute(owners)))
             .collect()
-    }
-}
-
-impl Participant {
-    /// Of several reasons, the least is kept. So a verified reason prevails over a reported one.
-    pub fn exclude(&mut self, reason: ExclusionReason) {
-        self.exclusion = Some(self.exclusion.map_or(reason, |earlier| earlier.min(reason)));
-    }
-}
-
-/// Returns whether the last logged root holds `attribute`, even if a reset has discarded that root.
-pub(super) fn is_holder(record: &OwnerRecord, attribute: AttributeId) -> bool {
-    let attribute_count = record.root.as_ref().map_or(0, |root| root.body.attribute_count);
-    let mut committed = record.attributes.iter().take(attribute_count as usize);
-    record.has_attribute(attribute) || committed.any(|announced| announced.attribute == attribute)
-}
-
-/// Excludes `owner` if it is among `participants`, which are indexed by owner id.
-pub(super) fn exclude_owner(
-    participants: &mut [Option<Participant>],
-    owner: OwnerId,
-    reason: ExclusionReason,
-) {
-    if let Some(Some(participant)) = participants.get_mut(owner.index()) {
-        participant.exclude(reason);
     }
 }

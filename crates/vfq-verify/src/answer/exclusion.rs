@@ -12,7 +12,7 @@ pub struct Exclusion {
     pub owner: OwnerId,
     /// Why the owner is excluded. That it is excluded is always verified.
     pub reason: ExclusionReason,
-    /// The `row_count` of the owner's last logged root, even after a reset, or 0 if it has none.
+    /// The live rows of the owner's last logged root, even after a reset, or 0 if it has none.
     pub row_count: u64,
     /// Whether the owner counts against coverage.
     pub is_in_scope: bool,
@@ -29,9 +29,11 @@ pub enum ExclusionReason {
     NoRoot,
     /// The owner has not committed to its rows since the network's upgrade.
     NoRowCommitment,
+    /// The owner's root has pending retractions, and too many pages to prove a scan with them.
+    CompactionPending,
     /// The owner's root lacks an attribute that the query reads.
     MissingAttribute,
-    /// The owner's root lacks a view that the plan reads.
+    /// In a saved answer before version 4, the owner's root lacks a view that the plan reads.
     MissingView,
     /// The owner's row proof contradicts the contribution that it has committed to.
     CrossCheckFailed,
@@ -58,7 +60,7 @@ pub enum ReportedReason {
     OwnerError,
     /// The owner's proof exceeds the size limit.
     ProofTooLarge,
-    /// The result exceeded [`MAX_SCAN_GROUPS`](crate::proof::MAX_SCAN_GROUPS), and the owner was
+    /// The result exceeded [`MAX_SCAN_GROUPS`](crate::MAX_SCAN_GROUPS), and the owner was
     /// among those with the most contributions to it.
     TooManyGroups,
     /// The owner's coordinators did not reply in time.
@@ -113,6 +115,7 @@ impl fmt::Display for ExclusionReason {
             Self::ChallengeOverdue => "challenge_overdue",
             Self::NoRoot => "no_root",
             Self::NoRowCommitment => "no_row_commitment",
+            Self::CompactionPending => "compaction_pending",
             Self::MissingAttribute => "missing_attribute",
             Self::MissingView => "missing_view",
             Self::CrossCheckFailed => "cross_check_failed",

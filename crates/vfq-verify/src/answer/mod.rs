@@ -6,26 +6,24 @@
 //! are too large to accept without one. Freshness needs a clock and is the caller's concern.
 
 mod accepted_statement;
-mod bound_statement;
 mod committed;
 mod coverage;
 mod exclusion;
+mod participants;
 mod proof_rule;
 mod refinements;
-mod scan_proofs;
 mod scan_results;
 mod scan_summary;
 mod slots;
 mod verified;
 mod verifier;
-pub mod version1;
 
 pub use accepted_statement::AcceptedStatement;
 pub use committed::{CommittedAnswer, MissingProofs};
 pub use coverage::{Coverage, CoveragePolicy, CoverageReport, CoverageScope, OwnerTotals};
 pub use exclusion::{Exclusion, ExclusionReason, ReportedReason};
+pub use participants::{Participant, Participants};
 pub use proof_rule::{MAX_UNPROVED_RECORDS, PROVE_ALL, PROVE_NONE};
-pub use scan_proofs::ScanProofs;
 pub use scan_results::{RoundContributions, SavedRoundScan, ScanResults};
 pub use slots::{ContributionError, ScanContributions, Slots};
 pub use verified::{AnswerSummary, Assurance, Basis, Statement, StatementSummary, VerifiedAnswer};

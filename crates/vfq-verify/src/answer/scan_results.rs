@@ -11,8 +11,8 @@ use vfq_plan::BoundRowScan;
 use super::scan_summary::ScanSummary;
 use super::slots::Slots;
 use super::{ContributionError, ReportedReason, ScanContributions};
+use crate::MAX_SCAN_GROUPS;
 use crate::VerifiedState;
-use crate::proof::MAX_SCAN_GROUPS;
 use crate::round::{SavedResults, SignedResult, VerifiedResult};
 
 /// What the targets of one row scan contributed to an answer.
@@ -210,7 +210,7 @@ impl ScanResults {
     fn rebuild_totals(&mut self) {
         (self.accumulator, self.max_owner_count) = (CellAccumulator::new(self.codec.clone()), 0);
         self.unlogged_cells = Vec::new();
-        let filled = self.slots.list_filled_except(&[]);
+        let filled = self.slots.list_contributions();
         let filled = filled.map(|(owner, partition, cells)| (owner, partition, cells.clone()));
         for (owner, partition, cells) in Vec::from_iter(filled) {
             let result = self.accumulate_cells(owner, partition, &cells);

@@ -4,9 +4,6 @@ use std::collections::BTreeMap;
 
 use vfq_core::row_scan::{Cells, GroupSummary, MeasureMagnitude};
 use vfq_core::scan::{GroupKey, GroupTotals};
-use vfq_plan::BoundPlan;
-
-use crate::proof::ScanVerifier;
 
 /// What some owners have contributed to one scan.
 #[derive(Debug, Clone)]
@@ -14,15 +11,6 @@ pub(super) struct ScanSummary {
     pub groups: BTreeMap<GroupKey, GroupSummary>,
     /// The greatest total count of any one owner.
     pub max_owner_count: u64,
-}
-
-impl From<ScanVerifier> for ScanSummary {
-    fn from(verifier: ScanVerifier) -> Self {
-        Self {
-            max_owner_count: verifier.max_owner_count(),
-            groups: verifier.into_groups().collect(),
-        }
-    }
 }
 
 impl ScanSummary {
@@ -39,19 +27,6 @@ impl ScanSummary {
         });
         let max_owner_count = cells.values().map(|cell| cell.count).sum();
         Self { groups: groups.collect(), max_owner_count }
-    }
-
-    /// Keeps only those measures of the view scan with `scan_index` that its row scan has.
-    pub fn select_measures(mut self, plan: &BoundPlan, scan_index: usize) -> Self {
-        let selected = &plan.row_scans[scan_index].scan.measures;
-        let measures = plan.view_scans[scan_index].view.definition.measures.iter().enumerate();
-        for (index, _) in measures.rev().filter(|(_, id)| !selected.contains(id)) {
-            for group in self.groups.values_mut() {
-                group.total.measures.remove(index);
-                group.magnitudes.remove(index);
-            }
-        }
-        self
     }
 
     /// Returns the total count of all groups.

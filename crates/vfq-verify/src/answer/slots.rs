@@ -1,13 +1,11 @@
 //! Tracks which targets of one scan have contributed, so that each counts at most once.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use vfq_core::ids::OwnerId;
 use vfq_core::round::Refusal;
 use vfq_core::row_scan::CellError;
 
 use super::ReportedReason;
-use crate::proof::ProofError;
 
 /// The reason that a contribution is not counted.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -18,8 +16,6 @@ pub enum ContributionError {
     #[error("the owner has already contributed to the scan")]
     Duplicate,
     #[error(transparent)]
-    Proof(#[from] ProofError),
-    #[error(transparent)]
     Cells(#[from] CellError),
     #[error("the result belongs to the round of another checkpoint")]
     OtherRound,
@@ -27,10 +23,10 @@ pub enum ContributionError {
     Refused(Refusal),
 }
 
-/// What the targets of one scan contributed, in the form in which it is saved.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// What the targets of one scan contributed.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ScanContributions {
-    /// The tree proofs of a view scan, or the cells of a round scan, by ascending owner id.
+    /// The encoded cells, by ascending owner id.
     pub proofs: Vec<(OwnerId, Bytes)>,
     /// The other targets, by ascending owner id.
     pub failures: Vec<(OwnerId, ReportedReason)>,
@@ -82,7 +78,7 @@ impl Slots {
 
     /// Iterates over the contributions, by ascending owner id.
     pub fn list_filled(&self) -> impl Iterator<Item = (OwnerId, &Bytes)> {
-        self.list_filled_except(&[]).map(|(owner, _, contribution)| (owner, contribution))
+        self.list_contributions().map(|(owner, _, contribution)| (owner, contribution))
     }
 
     /// Iterates over the owners whose contributions are still expected, by ascending id.
@@ -105,13 +101,10 @@ impl Slots {
         })
     }
 
-    /// Iterates over the partition and the contribution of all owners but the ascending `excluded`.
-    pub(super) fn list_filled_except(
-        &self,
-        excluded: &[OwnerId],
-    ) -> impl Iterator<Item = (OwnerId, u32, &Bytes)> {
+    /// Iterates over the partition and the contribution of each owner that has one.
+    pub(super) fn list_contributions(&self) -> impl Iterator<Item = (OwnerId, u32, &Bytes)> {
         let owners = (0..self.0.len() as u32).map(OwnerId);
-        owners.filter(|owner| excluded.binary_search(owner).is_err()).filter_map(|owner| {
+        owners.filter_map(|owner| {
             let (partition, contribution) = self.get_contribution(owner)?;
             Some((owner, partition, contribution))
         })

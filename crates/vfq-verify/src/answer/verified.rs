@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::root::OwnerRoot;
+use vfq_core::state::OwnerRecord;
 use vfq_plan::Plan;
 use vfq_plan::table::ResultTable;
 
 use super::{
     AcceptedStatement, CommittedAnswer, Coverage, CoveragePolicy, CoverageReport, Exclusion,
-    ExclusionReason, PROVE_NONE, ReportedReason, RoundContributions, ScanContributions,
+    ExclusionReason, PROVE_NONE, Participants, ReportedReason, RoundContributions,
 };
-use crate::proof::MAX_SCAN_GROUPS;
+use crate::MAX_SCAN_GROUPS;
 use crate::{VerifiedCheckpoint, VerifiedState};
 
 /// A statement with the client's choices for answering it.
@@ -20,7 +21,7 @@ use crate::{VerifiedCheckpoint, VerifiedState};
 pub struct Statement {
     /// The SQL text.
     pub sql: String,
-    /// Where owners take their contributions from.
+    /// The resolution of its histograms.
     pub plan: Plan,
 }
 
@@ -41,7 +42,7 @@ pub enum Basis {
     OnDemandBounded,
     /// On-demand results, each with a row proof.
     OnDemandExact,
-    /// Standing views only.
+    /// Standing views, which only saved answers before version 4 have read.
     Standing,
 }
 
@@ -49,7 +50,7 @@ pub enum Basis {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Assurance {
-    /// Each is in a hash tree whose signed root is in the log. Some have no row proof.
+    /// Each is signed and logged. Some have no row proof, or there is no contribution.
     Committed,
     /// Each also equals the statement's result on its owner's committed rows.
     Proved,
@@ -86,9 +87,13 @@ pub struct StatementSummary {
 }
 
 impl StatementSummary {
-    /// Returns whether every included owner has a row proof.
+    /// Returns whether the result includes owners, and each has a row proof.
     pub fn assurance(&self) -> Assurance {
-        if self.proved == self.owners.included { Assurance::Proved } else { Assurance::Committed }
+        if self.proved == self.owners.included && !self.proved.is_empty() {
+            Assurance::Proved
+        } else {
+            Assurance::Committed
+        }
     }
 }
 
@@ -101,9 +106,29 @@ pub struct VerifiedAnswer {
     pub(super) summary: AnswerSummary,
     pub(super) tables: Vec<ResultTable>,
     pub(super) committed: CommittedAnswer,
+    /// The checkpoints that log the results of an answer whose contributions are not kept.
+    pub(super) legacy_checkpoints: Vec<VerifiedCheckpoint>,
 }
 
 impl VerifiedAnswer {
+    /// Holds what `vfq-legacy` has verified. Nothing else may call this, because it checks nothing.
+    /// Such an answer has no [`Self::statements`].
+    pub fn from_legacy_results(
+        summary: AnswerSummary,
+        tables: Vec<ResultTable>,
+        legacy_checkpoints: Vec<VerifiedCheckpoint>,
+    ) -> Self {
+        let committed = CommittedAnswer {
+            state: summary.state.clone(),
+            policy: summary.policy,
+            participants: Participants::new(&summary.state, summary.policy.scope, &[]),
+            statements: Vec::new(),
+            max_unproved_share: summary.max_unproved_share,
+            evaluations: Vec::new(),
+        };
+        Self { summary, tables, committed, legacy_checkpoints }
+    }
+
     /// Returns the checkpoint, the statements and their owners.
     pub fn summary(&self) -> &AnswerSummary {
         &self.summary
@@ -119,12 +144,7 @@ impl VerifiedAnswer {
         self.committed.statements()
     }
 
-    /// Iterates over the contributions to the view scans of all statements.
-    pub fn list_view_scans(&self) -> impl Iterator<Item = &ScanContributions> {
-        self.statements().iter().flat_map(AcceptedStatement::view_scans)
-    }
-
-    /// Iterates over the contributions to the scans that owners answered in a round.
+    /// Iterates over the contributions to the scans of all statements.
     pub fn list_round_scans(&self) -> impl Iterator<Item = &RoundContributions> {
         self.statements().iter().flat_map(AcceptedStatement::round_scans)
     }
@@ -159,12 +179,26 @@ impl VerifiedAnswer {
 
     /// Returns whether every included owner of every statement has a row proof.
     pub fn is_proved(&self) -> bool {
-        self.summary.statements.iter().all(|statement| statement.assurance() == Assurance::Proved)
+        self.summary
+            .statements
+            .iter()
+            .all(|statement| statement.proved == statement.owners.included)
     }
 
     /// Returns the checkpoint.
     pub fn checkpoint(&self) -> &VerifiedCheckpoint {
         self.summary.state.checkpoint()
+    }
+
+    /// Returns the answer's checkpoint and those that log its results, by ascending size. The later
+    /// ones extend the first, but could still begin a fork.
+    pub fn list_checkpoints(&self) -> Vec<&VerifiedCheckpoint> {
+        let results = self.list_round_scans().flat_map(RoundContributions::results);
+        let mut checkpoints = Vec::from_iter(results.map(|result| result.checkpoint()));
+        checkpoints.extend(self.legacy_checkpoints.iter().chain([self.checkpoint()]));
+        checkpoints.sort_by_key(|checkpoint| (checkpoint.size(), checkpoint.root()));
+        checkpoints.dedup_by_key(|checkpoint| checkpoint.root());
+        checkpoints
     }
 
     /// Returns the result.
@@ -195,14 +229,29 @@ impl VerifiedAnswer {
     /// Returns the owners included in any statement whose roots a fraud proof in `current`
     /// discredits, each with the log index of that proof. A later reset does not hide it.
     pub fn list_discredited_owners(&self, current: &VerifiedState) -> Vec<(OwnerId, u64)> {
+        let owners = self.pair_included_records(current).filter_map(|(record, later)| {
+            Some((record.id(), later.find_suspension(record.reset_count)?.entry_index))
+        });
+        owners.collect()
+    }
+
+    /// Returns the owners included in any statement that the steward has reset up to `current`,
+    /// which withdraws the rows that the answer counts.
+    pub fn list_reset_owners(&self, current: &VerifiedState) -> Vec<OwnerId> {
+        let records = self.pair_included_records(current);
+        let reset = records.filter(|(record, later)| later.reset_count > record.reset_count);
+        reset.map(|(record, _)| record.id()).collect()
+    }
+
+    /// Iterates over the included owners, each with its record then and in `current`.
+    fn pair_included_records<'a>(
+        &'a self,
+        current: &'a VerifiedState,
+    ) -> impl Iterator<Item = (&'a OwnerRecord, &'a OwnerRecord)> {
         let AnswerSummary { state, statements, .. } = &self.summary;
         let included: BTreeSet<_> =
             statements.iter().flat_map(|statement| &statement.owners.included).collect();
-        let find_proof = |&owner| {
-            let reset_count = state.get_owner(owner)?.reset_count;
-            Some((owner, current.get_owner(owner)?.find_suspension(reset_count)?.entry_index))
-        };
-        included.into_iter().filter_map(find_proof).collect()
+        included.into_iter().filter_map(|&id| state.get_owner(id).zip(current.get_owner(id)))
     }
 }
 
@@ -223,12 +272,14 @@ impl AnswerSummary {
 
     /// Returns the message of a refusal.
     pub fn describe_refusal(&self) -> String {
-        let coverage =
-            self.find_uncovered_statement().map(|other| other.owners.coverage.to_string());
-        let (coverage, min_coverage) = (coverage.unwrap_or_default(), self.policy.min_coverage);
-        let mut message = format!(
-            "refused: the answer would cover {coverage}, below min_coverage {min_coverage}"
-        );
+        let (statement, min_coverage) = (self.find_uncovered_statement(), self.policy.min_coverage);
+        let coverage = statement.map(|other| other.owners.coverage.to_string()).unwrap_or_default();
+        let reason = if statement.is_some_and(|other| other.owners.included.is_empty()) {
+            "and no min_coverage admits an answer from no owner".to_owned()
+        } else {
+            format!("below min_coverage {min_coverage}")
+        };
+        let mut message = format!("refused: the answer would cover {coverage}, {reason}");
         let mut exclusions = self.statements.iter().flat_map(|other| &other.owners.excluded);
         let too_many_groups = ExclusionReason::Reported(ReportedReason::TooManyGroups);
         if exclusions.any(|exclusion| exclusion.reason == too_many_groups) {

@@ -1,26 +1,20 @@
 //! Collects the contributions that owners have committed to.
 
-use bytes::Bytes;
-use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use std::sync::Arc;
+
 use vfq_core::ids::OwnerId;
 use vfq_core::round::LogOrder;
 use vfq_core::row_scan::RowScanError;
-use vfq_core::scan::ScanError;
-use vfq_core::state::{OwnerRecord, OwnerStatus, RootState};
 use vfq_plan::query::Query;
-use vfq_plan::table::ResultTable;
-use vfq_plan::{EvaluationError, PlanError};
+use vfq_plan::{BoundPlan, EvaluationError, PlanError, bind_plan};
 
-use super::bound_statement::{BoundStatement, ScanList};
-use super::coverage::{Participant, exclude_owner, is_holder};
-use super::scan_summary::ScanSummary;
 use super::{
     AcceptedStatement, AnswerSummary, CommittedAnswer, ContributionError, CoveragePolicy,
-    CoverageReport, CoverageScope, ExclusionReason, PROVE_NONE, ReportedReason, SavedRoundScan,
-    ScanContributions, ScanProofs, ScanResults, Slots, Statement, VerifiedAnswer,
+    ExclusionReason, PROVE_NONE, Participants, ReportedReason, SavedRoundScan, ScanResults, Slots,
+    Statement, VerifiedAnswer,
 };
 use crate::round::{RoundError, SignedResult, VerifiedResult};
-use crate::{OwnerSummary, Trust, VerifiedState};
+use crate::{Trust, VerifiedState};
 
 /// The most statements in one answer.
 pub const MAX_STATEMENTS: usize = 64;
@@ -47,8 +41,10 @@ pub enum AnswerError {
     Plan(PlanError),
     #[error("{error}")]
     Evaluation { sql: String, error: EvaluationError },
-    #[error(transparent)]
-    Scan(#[from] ScanError),
+    #[error(
+        "row proofs cannot be added to a saved answer of an earlier format; run the query again"
+    )]
+    LegacyAnswer,
     #[error(transparent)]
     RowScan(#[from] RowScanError),
     #[error(transparent)]
@@ -67,10 +63,10 @@ pub enum AnswerError {
 pub struct AnswerVerifier {
     state: VerifiedState,
     policy: CoveragePolicy,
-    statements: Vec<BoundStatement>,
-    /// Indexed by owner id, with the exclusions that follow from the state alone.
-    participants: Vec<Option<Participant>>,
-    scans: Vec<ScanProofs>,
+    statements: Vec<(Statement, BoundPlan)>,
+    /// With the exclusions that follow from the state, and those that a saved answer lists.
+    participants: Participants,
+    /// The scans of all statements, in order.
     round_scans: Vec<ScanResults>,
 }
 
@@ -93,93 +89,34 @@ impl AnswerVerifier {
         statements: Vec<(Statement, Query)>,
     ) -> Result<Self, AnswerError> {
         validate_request(policy, statements.len())?;
-        let mut scans = ScanList::default();
-        let statements = (statements.into_iter())
-            .map(|(statement, query)| BoundStatement::new(statement, &query, state, &mut scans))
-            .collect::<Result<Vec<_>, _>>()?;
-        Self::with_scans(state, policy, statements, scans)
-    }
-
-    pub(super) fn with_scans(
-        state: &VerifiedState,
-        policy: CoveragePolicy,
-        statements: Vec<BoundStatement>,
-        mut scans: ScanList,
-    ) -> Result<Self, AnswerError> {
-        let participants = assess_owners(state, policy.scope, &statements, &scans);
-        let view_targets = scans.view_scans.iter_mut().map(|scan| &mut scan.targets);
-        for targets in
-            view_targets.chain(scans.round_scans.iter_mut().map(|scan| &mut scan.targets))
-        {
-            targets.retain(|(owner, _)| {
-                participants[owner.index()].is_some_and(|other| other.exclusion.is_none())
-            });
+        let bind_statement = |(statement, query): (Statement, Query)| {
+            let plan = bind_plan(&query, &statement.plan, state).map_err(AnswerError::Plan)?;
+            Ok((statement, plan))
+        };
+        let statements =
+            statements.into_iter().map(bind_statement).collect::<Result<Vec<_>, AnswerError>>()?;
+        let plans = Vec::from_iter(statements.iter().map(|(_, plan)| plan));
+        let scans = plans.iter().flat_map(|plan| &plan.row_scans);
+        if scans.clone().count() > MAX_SCANS {
+            return Err(AnswerError::TooManyScans);
         }
-        let view_scans = scans.view_scans.into_iter().map(|scan| ScanProofs::new(state, scan));
-        let round_scans = scans.round_scans.into_iter().map(|scan| ScanResults::new(state, scan));
-        Ok(Self {
-            state: state.clone(),
-            scans: view_scans.collect::<Result<_, _>>()?,
-            round_scans: round_scans.collect::<Result<_, _>>()?,
-            policy,
-            statements,
-            participants,
-        })
+        let participants = Participants::new(state, policy.scope, &plans);
+        let round_scans = scans.cloned().map(|mut scan| {
+            scan.targets.retain(|&(owner, _)| participants.get_exclusion(owner).is_none());
+            ScanResults::new(state, scan)
+        });
+        let round_scans = round_scans.collect::<Result<_, _>>()?;
+        Ok(Self { state: state.clone(), policy, statements, participants, round_scans })
     }
 
-    /// Returns the scans that owners answer with tree proofs.
-    pub fn scans(&self) -> &[ScanProofs] {
-        &self.scans
-    }
-
-    /// Returns the scans that owners answer in a round.
+    /// Returns the scans of all statements.
     pub fn round_scans(&self) -> &[ScanResults] {
         &self.round_scans
     }
 
-    /// Iterates over the progress of the scans of both kinds.
+    /// Iterates over the progress of the scans.
     pub fn list_slots(&self) -> impl Iterator<Item = &Slots> {
-        (self.scans.iter().map(ScanProofs::slots))
-            .chain(self.round_scans.iter().map(ScanResults::slots))
-    }
-
-    /// Returns the version of the root that a proof from `owner` must match.
-    pub fn get_version(&self, owner: OwnerId) -> Option<u64> {
-        self.participants.get(owner.index())?.map(|participant| participant.version)
-    }
-
-    /// Verifies `contributions` to one scan as a batch, and returns the invalid ones.
-    pub fn add_contributions(
-        &mut self,
-        scan_index: usize,
-        contributions: impl IntoIterator<Item = (OwnerId, Bytes)>,
-    ) -> Vec<(OwnerId, ContributionError)> {
-        self.scans[scan_index].add_contributions(contributions)
-    }
-
-    /// Records why the contribution of `owner` to one scan is missing, if it is.
-    pub fn report_failure(&mut self, scan_index: usize, owner: OwnerId, reason: ReportedReason) {
-        self.scans[scan_index].slots.report_failure(owner, reason);
-    }
-
-    /// Adds the result of [`VerifiedAnswer::list_view_scans`]. Every proof must be valid, and every
-    /// missing one must be listed.
-    pub fn add_saved_contributions(
-        &mut self,
-        saved: Vec<ScanContributions>,
-    ) -> Result<(), AnswerError> {
-        if saved.len() != self.scans.len() {
-            return Err(AnswerError::ScanCount { expected: self.scans.len(), actual: saved.len() });
-        }
-        for (index, (scan, saved)) in self.scans.iter_mut().zip(saved).enumerate() {
-            if let Some((owner, error)) = scan.add_contributions(saved.proofs).into_iter().next() {
-                return Err(AnswerError::Contribution { owner, error });
-            }
-            if !scan.slots.report_saved_failures(&saved.failures) {
-                return Err(AnswerError::UnreportedExclusion(index));
-            }
-        }
-        Ok(())
+        self.round_scans.iter().map(ScanResults::slots)
     }
 
     /// Adds the cells that `result` has for one of [`Self::round_scans`].
@@ -200,7 +137,7 @@ impl AnswerVerifier {
         self.round_scans[scan_index].prepare_result(result);
     }
 
-    /// Like [`Self::report_failure`], for one of [`Self::round_scans`].
+    /// Records why the result of `owner` for one of [`Self::round_scans`] is missing, if it is.
     pub fn report_result_failure(
         &mut self,
         scan_index: usize,
@@ -210,7 +147,8 @@ impl AnswerVerifier {
         self.round_scans[scan_index].slots.report_failure(owner, reason);
     }
 
-    /// Like [`Self::add_saved_contributions`], for [`VerifiedAnswer::list_round_scans`].
+    /// Adds the saved form of [`VerifiedAnswer::list_round_scans`]. Every result must be valid, and
+    /// every missing one must be listed.
     pub fn add_saved_results(
         &mut self,
         trust: &Trust,
@@ -239,21 +177,10 @@ impl AnswerVerifier {
     /// arrived whose reason satisfies `is_expected`.
     pub fn is_coverage_met(&self, is_expected: impl Fn(ReportedReason) -> bool) -> bool {
         let participants = self.exclude_missing_owners(is_expected);
-        self.statements.iter().all(|statement| {
-            let report = CoverageReport::new(&statement.plan.selected_owners, &participants);
+        self.statements.iter().all(|(_, plan)| {
+            let report = participants.build_report(&plan.selected_owners);
             self.policy.is_met_by(&report.coverage)
         })
-    }
-
-    /// Returns whether an owner would be excluded for a reason that can be specific to a view, so
-    /// that it may still contribute in a round.
-    pub fn has_view_failure(&self) -> bool {
-        use ReportedReason::{BandwidthLimit, Declined, OwnerError, ProofTooLarge, TooManyGroups};
-        let mut failures = self.scans.iter().flat_map(|scan| scan.slots.list_failures());
-        let mut participants = self.participants.iter().flatten();
-        failures.any(|(_, reason)| {
-            matches!(reason, Declined | BandwidthLimit | OwnerError | ProofTooLarge | TooManyGroups)
-        }) || participants.any(|other| other.exclusion == Some(ExclusionReason::MissingView))
     }
 
     /// Returns the results without requiring any row proof.
@@ -264,24 +191,14 @@ impl AnswerVerifier {
     /// Excludes every owner that lacks a contribution.
     pub fn into_committed(self) -> CommittedAnswer {
         let participants = self.exclude_missing_owners(|_| false);
-        let excluded = list_excluded_owners(&participants);
+        let excluded = Vec::from_iter(participants.list_excluded());
         // An excluded owner has rarely contributed, so adding up again is better than subtracting.
         let are_totals_valid =
             self.list_slots().all(|slots| !excluded.iter().any(|&owner| slots.is_filled(owner)));
-        let mut view_scans = Vec::from_iter(self.scans.into_iter().map(Some));
         let mut round_scans = self.round_scans.into_iter();
-        let accept_statement = |bound: BoundStatement| {
-            let BoundStatement { statement, plan, view_scan_range, round_scan_range } = bound;
-            let proofs = view_scans[view_scan_range].iter_mut().filter_map(Option::take);
-            let (mut summaries, view_scans): (Vec<_>, _) = (proofs
-                .map(ScanProofs::finish)
-                .enumerate())
-            .map(|(index, (summary, proofs))| (summary.select_measures(&plan, index), proofs))
-            .unzip();
-            let results = round_scans.by_ref().take(round_scan_range.len());
-            let (round_summaries, round_scans): (Vec<_>, _) =
-                results.map(ScanResults::finish).unzip();
-            summaries.extend(round_summaries);
+        let accept_statement = |(statement, plan): (Statement, BoundPlan)| {
+            let results = round_scans.by_ref().take(plan.row_scans.len());
+            let (summaries, round_scans) = results.map(ScanResults::finish).unzip();
             AcceptedStatement {
                 state: self.state.clone(),
                 summaries: are_totals_valid.then_some(summaries),
@@ -289,8 +206,7 @@ impl AnswerVerifier {
                 appended_rows: Default::default(),
                 refinement_count: 0,
                 statement,
-                plan,
-                view_scans,
+                plan: Arc::new(plan),
                 round_scans,
             }
         };
@@ -307,117 +223,18 @@ impl AnswerVerifier {
     /// Adds the result of [`VerifiedAnswer::list_saved_exclusions`], before any contribution.
     pub fn add_saved_exclusions(&mut self, exclusions: &[(OwnerId, ReportedReason)]) {
         for &(owner, reason) in exclusions {
-            self.exclude_owner(owner, ExclusionReason::Reported(reason));
-            let view_slots = self.scans.iter_mut().map(|scan| &mut scan.slots);
-            (view_slots.chain(self.round_scans.iter_mut().map(|scan| &mut scan.slots)))
-                .for_each(|slots| slots.report_failure(owner, reason));
+            self.participants.exclude_owner(owner, ExclusionReason::Reported(reason));
+            self.round_scans.iter_mut().for_each(|scan| scan.slots.report_failure(owner, reason));
         }
     }
 
-    /// Applies the rule of saved answers before version 3: a reset owner has no rows, and holds no
-    /// announced attribute.
-    pub fn ignore_reset_roots(&mut self) {
-        for (record, participant) in self.state.owners().zip(&mut self.participants) {
-            if let (RootState::Reset, Some(participant)) = (record.root_state, participant) {
-                let plans = self.statements.iter().map(|statement| &statement.plan);
-                let plans = plans.filter(|plan| plan.selected_owners.contains(&record.id()));
-                let mut attributes = plans.flat_map(|plan| &plan.required_attributes);
-                participant.row_count = 0;
-                participant.is_in_scope = self.policy.scope == CoverageScope::All
-                    || attributes.all(|&attribute| record.has_attribute(attribute));
-            }
-        }
-    }
-
-    /// Excludes `owner` whatever it has contributed.
-    pub(super) fn exclude_owner(&mut self, owner: OwnerId, reason: ExclusionReason) {
-        exclude_owner(&mut self.participants, owner, reason);
-    }
-
-    /// Computes the result of a `statement` on views, over the owners that are now included.
-    pub(super) fn compute_view_table(
-        &self,
-        statement: &BoundStatement,
-    ) -> Result<ResultTable, AnswerError> {
-        let excluded = list_excluded_owners(&self.exclude_missing_owners(|_| false));
-        let scans = self.scans[statement.view_scan_range.clone()].iter();
-        let summaries = scans.map(|scan| scan.summarize_except(&excluded)).enumerate();
-        let select_totals = |(index, summary): (_, ScanSummary)| {
-            summary.select_measures(&statement.plan, index).to_totals()
-        };
-        let evaluation =
-            statement.plan.evaluate(&Vec::from_iter(summaries.map(select_totals)), &|_, _, _| 0);
-        let sql = statement.statement.sql.clone();
-        evaluation.table.map_err(|error| AnswerError::Evaluation { sql, error })
-    }
-
-    fn exclude_missing_owners(
-        &self,
-        is_expected: impl Fn(ReportedReason) -> bool,
-    ) -> Vec<Option<Participant>> {
+    fn exclude_missing_owners(&self, is_expected: impl Fn(ReportedReason) -> bool) -> Participants {
         let mut participants = self.participants.clone();
         for (owner, reason) in self.list_slots().flat_map(Slots::list_failures) {
             if reason == ReportedReason::TooManyGroups || !is_expected(reason) {
-                exclude_owner(&mut participants, owner, ExclusionReason::Reported(reason));
+                participants.exclude_owner(owner, ExclusionReason::Reported(reason));
             }
         }
         participants
     }
-}
-
-/// Returns the excluded owners in ascending order.
-fn list_excluded_owners(participants: &[Option<Participant>]) -> Vec<OwnerId> {
-    let owners = (0..).map(OwnerId).zip(participants);
-    owners.filter_map(|(owner, other)| other.as_ref()?.exclusion.map(|_| owner)).collect()
-}
-
-/// Finds the owners that cannot contribute, whatever they send.
-fn assess_owners(
-    state: &VerifiedState,
-    scope: CoverageScope,
-    statements: &[BoundStatement],
-    scans: &ScanList,
-) -> Vec<Option<Participant>> {
-    let get_record = |owner| state.get_owner(owner).expect("a plan selects only enrolled owners");
-    let mut participants =
-        Vec::from_iter(state.owner_summaries().iter().zip(state.owners()).map(assess_status));
-    for BoundStatement { plan, .. } in statements {
-        let attributes = plan.required_attributes.iter();
-        for &attribute in attributes.filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT) {
-            for &owner in &plan.selected_owners {
-                if let Some(participant) = &mut participants[owner.index()]
-                    && !get_record(owner).has_attribute(attribute)
-                {
-                    participant.exclude(ExclusionReason::MissingAttribute);
-                    participant.is_in_scope &=
-                        scope == CoverageScope::All || is_holder(get_record(owner), attribute);
-                }
-            }
-        }
-    }
-    for scan in &scans.view_scans {
-        for &(owner, _) in &scan.targets {
-            if !get_record(owner).has_view(&scan.view) {
-                exclude_owner(&mut participants, owner, ExclusionReason::MissingView);
-            }
-        }
-    }
-    participants
-}
-
-fn assess_status((summary, record): (&OwnerSummary, &OwnerRecord)) -> Option<Participant> {
-    let &OwnerSummary { status, version, mut row_count, .. } = summary;
-    // The rows of a reset owner still exist, and the answer lacks them.
-    if row_count == 0 {
-        row_count = record.root.as_ref().map_or(0, |root| root.body.row_count);
-    }
-    let exclusion = match status {
-        OwnerStatus::Active => None,
-        OwnerStatus::NoRowCommitment => Some(ExclusionReason::NoRowCommitment),
-        OwnerStatus::NoRoot => Some(ExclusionReason::NoRoot),
-        OwnerStatus::ChallengeOverdue => Some(ExclusionReason::ChallengeOverdue),
-        OwnerStatus::Suspended => Some(ExclusionReason::Suspended),
-        OwnerStatus::Revoked => return None,
-    };
-    Some(Participant { version, row_count, exclusion, is_in_scope: true })
 }

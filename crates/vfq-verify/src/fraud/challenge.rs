@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::{ChallengeAnswer, ChallengeRequest, EvidenceSubject};
+use vfq_core::entry::{ChallengeAnswer, ChallengeRequest};
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::predicate::Predicate;
@@ -92,7 +92,7 @@ impl ChallengeEvidence {
             }
         };
         Ok(ChallengeRequest {
-            subject: EvidenceSubject { views: Vec::new(), ..claim.to_subject() },
+            subject: claim.to_subject(),
             owner_key,
             encrypted_task: task.encrypt(&owner_key).ok_or(EvidenceError::InvalidOwnerKey)?.into(),
             claim_digest: task.hash_cells(&cells),

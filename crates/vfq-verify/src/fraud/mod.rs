@@ -7,24 +7,16 @@
 mod challenge;
 mod claim;
 mod logged_root;
-pub mod version1;
-
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::encode;
 use vfq_core::entry::{Action, EvidenceSubject};
-use vfq_core::ids::ViewId;
-use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{Cells, RowScan};
-use vfq_core::scan::{Scan, ScanError};
 use vfq_core::state::Catalog;
-use vfq_core::view::{MAX_DIMENSIONS, View};
 
 pub use self::challenge::{AnswerEvidence, ChallengeEvidence, ChallengeTask, bound_reply_bytes};
-pub use self::claim::{Claim, ClaimOpening, VerifiedClaim, derive_view_scan};
+pub use self::claim::{Claim, VerifiedClaim};
 pub use self::logged_root::LoggedRoot;
-use crate::proof::{ProofError, ProofInput, ScanVerifier};
 use crate::round::RoundError;
 use crate::row_proof::{RowProof, RowProofError};
 use crate::{SyncError, Trust};
@@ -64,16 +56,6 @@ pub enum EvidenceError {
     RootNotLogged(u64),
     #[error("no enrolled key of the owner signed version {0}")]
     InvalidSignature(u64),
-    #[error("the roots belong to different owners, or a reset lies between them")]
-    UnrelatedRoots,
-    #[error("the subset's version {subset_version} is above the superset's {superset_version}")]
-    VersionOrder { subset_version: u64, superset_version: u64 },
-    #[error("the region has {0} ranges, above the limit of {MAX_DIMENSIONS}")]
-    RegionTooLarge(usize),
-    #[error("view {0} is not in the catalog")]
-    UnknownView(ViewId),
-    #[error("view {0} does not determine the cells of the scan")]
-    UnsuitableView(ViewId),
     #[error("the evidence combines different owner roots or scans")]
     UnrelatedCells,
     #[error("the evidence does not match its write")]
@@ -83,10 +65,6 @@ pub enum EvidenceError {
     #[error("the owner's key is not a curve point")]
     InvalidOwnerKey,
     #[error(transparent)]
-    Scan(#[from] ScanError),
-    #[error(transparent)]
-    Proof(#[from] ProofError),
-    #[error(transparent)]
     Result(#[from] RoundError),
     #[error(transparent)]
     RowProof(#[from] RowProofError),
@@ -95,7 +73,7 @@ pub enum EvidenceError {
 }
 
 impl FraudProof {
-    /// Verifies the proof. `catalog` must be verified, and must still hold the proof's views.
+    /// Verifies the proof. `catalog` must be verified.
     pub fn verify(&self, trust: &Trust, catalog: &Catalog) -> Result<VerifiedFraud, EvidenceError> {
         let (claim, scan) = (self.claim.verify(trust, catalog)?, self.claim.scan());
         let other_cells = match &self.contradiction {
@@ -127,7 +105,6 @@ impl FraudProof {
         let mut subject = self.claim.to_subject();
         if let Contradiction::Claim(other) = &self.contradiction {
             let other = other.to_subject();
-            subject.views.extend(other.views);
             subject.key_set_sequence = subject.key_set_sequence.min(other.key_set_sequence);
         }
         subject
@@ -139,22 +116,4 @@ impl VerifiedFraud {
     pub fn cells(&self) -> [&Cells; 2] {
         [self.claim.cells(), &self.other_cells]
     }
-}
-
-/// Verifies one owner's `proof` of `scan` against `root`, and returns the verifier that holds
-/// its groups.
-pub fn verify_scan(
-    view: &Arc<View>,
-    scan: &Scan,
-    root: &OwnerRoot,
-    proof: &[u8],
-) -> Result<ScanVerifier, EvidenceError> {
-    let mut verifier = ScanVerifier::new(view, scan)?;
-    verifier.verify_batch(&[ProofInput { root, partition: 0, proof }]).remove(0)?;
-    Ok(verifier)
-}
-
-/// Returns the view `id` that evidence names.
-pub fn get_view(catalog: &Catalog, id: ViewId) -> Result<&Arc<View>, EvidenceError> {
-    catalog.get_view(id).map(|record| &record.view).ok_or(EvidenceError::UnknownView(id))
 }

@@ -1,38 +1,59 @@
 use std::ops::Range;
 
-use bytes::Bytes;
-use vfq_core::base_schema::DISPENSE_AMOUNT;
 use vfq_core::entry::{Action, OwnerEnrollment, Write};
-use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
-use vfq_core::predicate::Predicate;
-use vfq_core::scan::Scan;
-use vfq_plan::Plan;
+use vfq_core::root::RowCounters;
+use vfq_core::row_scan::CellCodec;
+use vfq_plan::{Plan, bind_plan};
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_sql::parse_query;
 use vfq_verify::answer::{
-    AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, Statement, VerifiedAnswer,
+    AnswerError, AnswerVerifier, Assurance, ContributionError, CoveragePolicy, CoverageScope,
+    RoundContributions, Statement, VerifiedAnswer,
 };
-use vfq_verify::proof::MAX_SCAN_GROUPS;
+use vfq_verify::round::VerifiedResult;
+use vfq_verify::{MAX_SCAN_GROUPS, Trust};
 
-use crate::{publish_values, start_registry, verify_state};
+use crate::{OWNER, SLOTS, verify_state};
 
 const SQL: &str = "SELECT COUNT(*) FROM records GROUP BY dispense_amount";
-const GROUP_LIMIT: i64 = MAX_SCAN_GROUPS as i64;
+const GROUP_LIMIT: u64 = MAX_SCAN_GROUPS as u64;
 
-/// Commits one owner for each of `ranges`, with a row for each amount in it. Returns the registry
-/// and each owner's proof for [`SQL`].
-fn commit_owners(ranges: &[Range<i64>]) -> (TestRegistry, Vec<(OwnerId, Bytes)>) {
-    let mut registry = start_registry(ranges.len() as u32, DISPENSE_AMOUNT);
-    let scan = Scan::select_cells(&registry.state().catalog().views()[0].view, Predicate::TRUE);
-    let mut proofs = Vec::new();
-    for (owner, amounts) in (0..).map(OwnerId).zip(ranges) {
-        let views = publish_values(&mut registry, owner, amounts.clone().map(Into::into));
-        let mut proof = Vec::new();
-        views.prove(&scan, &mut proof).unwrap();
-        proofs.push((owner, proof.into()));
+/// Returns a registry with an owner for each of `ranges`, which has a row for each number in it.
+fn commit_owners(ranges: &[Range<u64>]) -> TestRegistry {
+    let mut registry = TestRegistry::new(ranges.len() as u32);
+    for (owner, range) in (0..).map(OwnerId).zip(ranges) {
+        registry.publish_root(owner, range.end - range.start, SLOTS).unwrap();
     }
-    (registry, proofs)
+    registry
+}
+
+/// Logs a round in which each owner counts one row of [`SQL`] for each key number in its range.
+fn run_round(registry: &mut TestRegistry, ranges: &[Range<u64>]) -> Vec<VerifiedResult> {
+    let query = parse_query(SQL, registry.state().catalog().attributes()).unwrap();
+    let scan =
+        bind_plan(&query, &Plan::OnDemand, registry.state()).unwrap().row_scans.remove(0).scan;
+    let (round, state) = (registry.open_scans([&scan]), verify_state(registry));
+    let codec = CellCodec::new(&scan, state.catalog().attributes()).unwrap();
+    let cells = (0..).map(OwnerId).zip(ranges).map(|(owner, range)| {
+        let mut bytes = Vec::new();
+        codec.encode_records(&Vec::from_iter(range.clone().flat_map(|key| [key, 1])), &mut bytes);
+        (owner, bytes)
+    });
+    let (saved, trust) =
+        (registry.log_cells(&round, &scan, cells), Trust::from_catalog(state.catalog()));
+    saved.verify(&trust, &state, scan.compute_digest(), &mut Default::default()).unwrap()
+}
+
+/// Publishes a root of [`OWNER`] that retracts `retracted_count` rows and has `page_count` pages.
+fn retract_rows(registry: &mut TestRegistry, retracted_count: u64, page_count: u64) {
+    let row_count = registry.state().get_owner(OWNER).unwrap().row_count();
+    let (mut root, proof) = registry.build_root(OWNER, row_count, SLOTS);
+    root.row_count -= retracted_count;
+    root.counters = RowCounters { retracted_count, page_count, ..root.counters };
+    root.retraction_segment_row_counts = [retracted_count as u32].into();
+    registry.submit(&registry.sign_usable_root(root, proof, &derive_key("owner", 0))).unwrap();
 }
 
 pub fn bind_statement(
@@ -46,7 +67,7 @@ pub fn bind_statement(
 }
 
 fn create_verifier(registry: &TestRegistry, min_coverage: f64) -> AnswerVerifier {
-    let statement = Statement::new(SQL, Plan::Views(vec![ViewId(0)]));
+    let statement = Statement::new(SQL, Plan::OnDemand);
     bind_statement(registry, statement, min_coverage).unwrap()
 }
 
@@ -59,22 +80,22 @@ fn list_exclusions(answer: &VerifiedAnswer) -> Vec<String> {
 fn excludes_the_owners_with_the_most_groups_in_any_order_of_arrival() {
     let half = GROUP_LIMIT / 2;
     // Owner 1 exceeds the limit by itself. Owners 3 and 4 do so only together with a third owner.
-    let (registry, proofs) =
-        commit_owners(&[-20..0, 0..GROUP_LIMIT + 1, -30..-10, 0..half, half..GROUP_LIMIT]);
-    for (order, batch_size) in [([0, 1, 2, 3, 4], 5), ([4, 3, 2, 1, 0], 1), ([1, 3, 4, 0, 2], 2)] {
+    let ranges = [11..31, 30..GROUP_LIMIT + 31, 1..21, 30..half + 30, half + 30..GROUP_LIMIT + 30];
+    let mut registry = commit_owners(&ranges);
+    let results = run_round(&mut registry, &ranges);
+    for order in [[0, 1, 2, 3, 4], [4, 3, 2, 1, 0], [1, 3, 4, 0, 2]] {
         let mut verifier = create_verifier(&registry, 0.0);
-        for batch in order.map(|index| proofs[index].clone()).chunks(batch_size) {
-            assert_eq!(verifier.add_contributions(0, batch.to_vec()), []);
-        }
-        assert_eq!(verifier.scans()[0].slots().list_missing().count(), 0, "{order:?}");
+        order.iter().for_each(|&index| verifier.add_result(0, &results[index]).unwrap());
+        assert_eq!(verifier.round_scans()[0].slots().list_missing().count(), 0, "{order:?}");
         let answer = verifier.finish().unwrap();
         assert_eq!(list_exclusions(&answer), [1, 3, 4].map(|id| format!("{id} too_many_groups")));
         let counts = answer.table().rows.iter().map(|row| row.record_counts[0]);
         assert_eq!(Vec::from_iter(counts), [[1; 10], [2; 10], [1; 10]].concat());
 
         let mut offline_verifier = create_verifier(&registry, 0.0);
+        let scans = answer.list_round_scans().map(RoundContributions::to_saved).collect();
         offline_verifier
-            .add_saved_contributions(answer.list_view_scans().cloned().collect())
+            .add_saved_results(&Trust::from_catalog(registry.state().catalog()), scans)
             .unwrap();
         let saved = offline_verifier.finish().unwrap();
         assert_eq!((saved.table(), saved.excluded()), (answer.table(), answer.excluded()));
@@ -85,11 +106,12 @@ fn excludes_the_owners_with_the_most_groups_in_any_order_of_arrival() {
 fn refuses_a_result_to_which_all_owners_add_too_many_groups() {
     let share = GROUP_LIMIT / 8;
     let ranges = Vec::from_iter((0..10).map(|index| index * share..(index + 1) * share));
-    let (registry, proofs) = commit_owners(&ranges);
+    let mut registry = commit_owners(&ranges);
+    let results = run_round(&mut registry, &ranges);
     let mut verifier = create_verifier(&registry, 0.8);
-    verifier.add_contributions(0, proofs[..8].to_vec());
+    results[..8].iter().for_each(|result| verifier.add_result(0, result).unwrap());
     assert!(verifier.is_coverage_met(|_| false), "a scan may have exactly MAX_SCAN_GROUPS groups");
-    verifier.add_contributions(0, proofs[8..].to_vec());
+    results[8..].iter().for_each(|result| verifier.add_result(0, result).unwrap());
     assert!(!verifier.is_coverage_met(|_| true), "no retry can help");
     let error = verifier.finish().unwrap_err();
     assert!(matches!(error, AnswerError::Refused(_)));
@@ -98,7 +120,8 @@ fn refuses_a_result_to_which_all_owners_add_too_many_groups() {
 
 #[test]
 fn counts_only_active_owners_and_leaves_revoked_ones_out_of_coverage() {
-    let (mut registry, proofs) = commit_owners(&[0..1, 0..2, 0..3, 0..4]);
+    let ranges = [0..1, 0..2, 0..3, 0..4];
+    let mut registry = commit_owners(&ranges);
     let steward_key = derive_key("steward", 0);
     let enrollment = registry.state().get_owner(OwnerId(1)).unwrap().enrollment.body.clone();
     let revocation = OwnerEnrollment { sequence: 1, is_revoked: true, ..enrollment };
@@ -110,9 +133,10 @@ fn counts_only_active_owners_and_leaves_revoked_ones_out_of_coverage() {
     }
     registry.advance_clock(11 * registry.state().catalog().limits().challenge_timeout_ms);
 
+    let results = run_round(&mut registry, &ranges);
     let mut verifier = create_verifier(&registry, 0.125);
-    let rejections = verifier.add_contributions(0, proofs);
-    assert_eq!(Vec::from_iter(rejections.iter().map(|(owner, _)| owner.0)), [1, 2, 3]);
+    let rejections = results.iter().filter(|result| verifier.add_result(0, result).is_err());
+    assert_eq!(Vec::from_iter(rejections.map(|result| result.owner().0)), [1, 2, 3]);
     let answer = verifier.finish().unwrap();
     assert_eq!(list_exclusions(&answer), ["2 challenge_overdue", "3 no_root"]);
     assert_eq!((answer.coverage().owners, answer.coverage().rows), (1.0 / 3.0, 0.125));
@@ -128,5 +152,51 @@ fn report_on_the_owner_prevails_over_a_failure_of_the_other_coordinator() {
         for reason in [Offline, RateLimit] {
             assert_eq!([reason.combine(failure), failure.combine(reason)], [reason; 2]);
         }
+    }
+}
+
+#[test]
+fn no_threshold_admits_an_answer_from_which_every_owner_is_excluded() {
+    let verifier = create_verifier(&commit_owners(&[0..1, 0..2]), 0.0);
+    assert!(!verifier.is_coverage_met(|_| false));
+    let error = verifier.finish().unwrap_err();
+    assert!(matches!(error, AnswerError::Refused(_)));
+    assert!(
+        error.to_string().ends_with("no min_coverage admits an answer from no owner"),
+        "{error}"
+    );
+}
+
+#[test]
+fn statement_that_selects_no_owner_is_not_labelled_as_proved() {
+    let sql = "SELECT COUNT(*) FROM records WHERE owner_id = 0 AND owner_id = 1";
+    let verifier =
+        bind_statement(&commit_owners(&[0..1, 0..2]), Statement::new(sql, Plan::OnDemand), 1.0);
+    let answer = verifier.unwrap().finish().unwrap();
+    assert_eq!(answer.table().rows[0].cells[0].to_string(), "0");
+    assert_eq!(answer.summary().statements[0].assurance(), Assurance::Committed);
+}
+
+#[test]
+fn bounds_cells_and_coverage_by_the_live_rows() {
+    let mut registry = commit_owners(&[0..10, 0..14]);
+    retract_rows(&mut registry, 4, 1);
+    let results = run_round(&mut registry, &[0..7, 0..14]);
+    let mut verifier = create_verifier(&registry, 0.0);
+    assert!(matches!(verifier.add_result(0, &results[0]), Err(ContributionError::Cells(_))));
+    verifier.add_result(0, &results[1]).unwrap();
+    let answer = verifier.finish().unwrap();
+    assert_eq!((answer.excluded()[0].row_count, answer.coverage().rows), (6, 0.7));
+}
+
+#[test]
+fn excludes_an_owner_whose_pending_retractions_make_its_row_proofs_too_large() {
+    for (page_count, expected) in [(1 << 20, &[][..]), ((1 << 20) + 1, &["0 compaction_pending"])] {
+        let mut registry = commit_owners(&[0..10, 0..14]);
+        retract_rows(&mut registry, 4, page_count);
+        let results = run_round(&mut registry, &[0..6, 0..14]);
+        let mut verifier = create_verifier(&registry, 0.0);
+        results.iter().for_each(|result| drop(verifier.add_result(0, result)));
+        assert_eq!(list_exclusions(&verifier.finish().unwrap()), expected);
     }
 }

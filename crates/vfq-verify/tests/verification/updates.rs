@@ -81,27 +81,20 @@ fn update_carries_only_changed_roots() {
 }
 
 #[test]
-fn patch_spans_several_versions_and_carries_only_unknown_hashes() {
+fn update_spans_several_versions_and_carries_only_the_last_root() {
     let (mut registry, trust, first) = start_session();
-    let (mut states, mut slots) = (vec![first], SLOTS);
-    for slot_index in 0..3 {
-        slots[slot_index] = Hash([0xab; 32]);
-        registry.publish_root(OWNER, 10, slots).unwrap();
-        let update = registry.build_update(SyncScope::Full, 0);
-        states.push(VerifiedState::advance(&trust, None, &update).unwrap());
+    let mut states = vec![first];
+    for row_count in 11..14 {
+        registry.publish_root(OWNER, row_count, SLOTS).unwrap();
+        states.push(crate::verify_state(&registry));
     }
-    let measure_patch = |known: &VerifiedState| {
-        let update = registry.build_update(SyncScope::Full, known.tree_size());
-        let next = VerifiedState::advance(&trust, Some(known), &update).unwrap();
+    let sizes = [0, 1, 2].map(|index| {
+        let update = registry.build_update(SyncScope::Full, states[index].tree_size());
+        let next = VerifiedState::advance(&trust, Some(&states[index]), &update).unwrap();
         assert_eq!(next.get_owner(OWNER), registry.state().get_owner(OWNER));
         encode(&update.delta.records).len()
-    };
-    let [three_behind, two_behind, one_behind] =
-        [0, 1, 2].map(|index| measure_patch(&states[index]));
-    assert!(one_behind < 120, "{one_behind} bytes");
-    assert_eq!(three_behind - two_behind, 32);
-    // A party that has skipped a version also lacks `previous_root`, and its mask is longer.
-    assert!((64..72).contains(&(two_behind - one_behind)));
+    });
+    assert!(sizes.iter().all(|&size| size == sizes[0] && size < 200), "{sizes:?} bytes");
 }
 
 #[test]

@@ -47,12 +47,7 @@ impl MonitorCommand {
         let mut answers = Vec::new();
         for path in &self.answer_files {
             let answer = verify_saved_answer(path, &trust)?;
-            // The checkpoints of results extend the answer's, but could still begin a fork.
-            let results = answer.list_round_scans().flat_map(|scan| scan.results());
-            let mut checkpoints = Vec::from_iter(results.map(|result| result.checkpoint()));
-            checkpoints.push(answer.checkpoint());
-            checkpoints.sort_by_key(|checkpoint| (checkpoint.size(), checkpoint.root()));
-            checkpoints.dedup_by_key(|checkpoint| checkpoint.root());
+            let checkpoints = answer.list_checkpoints();
             answers.extend(checkpoints.into_iter().map(|other| (path.display(), other.clone())));
         }
         let mut monitor = match self.state_file.as_deref().map(read_progress) {

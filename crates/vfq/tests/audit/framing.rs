@@ -14,7 +14,7 @@ use vfq_core::state::OwnerStatus;
 use vfq_owner::Availability;
 use vfq_replica::Rejection;
 use vfq_replica::testing::derive_key;
-use vfq_verify::fraud::{Claim, ClaimOpening, Contradiction, EvidenceError, FraudProof};
+use vfq_verify::fraud::{Claim, Contradiction, EvidenceError, FraudProof};
 use vfq_verify::round::RoundError;
 
 use crate::network::{CODE_SQL, GROUPED_SQL, Network, OWNER, wait_for};
@@ -117,9 +117,7 @@ async fn holder_of_a_replaced_key_can_forge_neither_a_result_nor_a_root() {
         .unwrap();
 
     let mut forged = claim.clone();
-    let ClaimOpening::Result(logged) = &mut forged.opening else {
-        panic!("a round gives the claim")
-    };
+    let logged = &mut forged.logged;
     let (result, mut root) = (&mut logged.result.clone(), logged.result.root.body);
     (result.cells, result.position, result.scan_count, result.path) =
         (Vec::new(), 0, 1, Vec::new());
@@ -175,12 +173,12 @@ async fn no_altered_byte_changes_the_cells_of_a_claim() {
     for sql in [CODE_SQL, GROUPED_SQL] {
         let (claim, state) = (network.get_claim(sql).await, network.session.state());
         let verify_claim = |claim: &Claim| claim.verify(network.session.trust(), state.catalog());
-        let (bytes, expected) = (encode(&claim.opening), verify_claim(&claim).unwrap());
+        let (bytes, expected) = (encode(&claim.logged), verify_claim(&claim).unwrap());
         for index in 0..bytes.len() {
             let mut altered = bytes.clone();
             altered[index] ^= 1 << (index % 8);
-            let Ok(opening) = decode(&altered) else { continue };
-            let altered = Claim { opening, root: claim.root.clone() };
+            let Ok(logged) = decode(&altered) else { continue };
+            let altered = Claim { logged, root: claim.root.clone() };
             let is_changed = verify_claim(&altered).is_ok_and(|actual| actual != expected);
             assert!(!is_changed || altered.scan() != claim.scan(), "byte {index} for {sql}");
         }

@@ -1,6 +1,6 @@
 //! `vfq evidence`: checks a file that proves a fork of the registry or an owner's fraud.
 
-mod version1;
+mod legacy;
 
 use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
@@ -10,20 +10,19 @@ use vfq_client::FORK_EVIDENCE_FORMAT;
 use vfq_core::aggregate::Aggregate;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
-use vfq_core::row_scan::{Partition, RowGrouping};
+use vfq_core::row_scan::{Cells, Partition, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::state::Catalog;
 use vfq_core::sync::{StateUpdate, SyncScope};
 use vfq_core::value::{Value, format_decimal};
 use vfq_files::{FileError, FileFormat, create_private_directory, read_toml, write_atomically};
-use vfq_verify::fraud::{ClaimOpening, Contradiction, EvidenceError, FraudProof};
+use vfq_verify::fraud::{Contradiction, EvidenceError, FraudProof};
 use vfq_verify::{ForkEvidence, Trust, VerifiedOwnerState, VerifiedState};
 
 use crate::exit::{CommandResult, Failure, FailureKind};
 
-/// Holds a fraud proof, and a state update with the catalog that defines its views.
-const FRAUD_EVIDENCE_FORMAT: FileFormat = FileFormat { magic: b"vfq-fraud\n", version: 2 };
-const FRAUD_EVIDENCE_FORMAT_V1: FileFormat = FileFormat { version: 1, ..FRAUD_EVIDENCE_FORMAT };
+/// Holds a fraud proof, and a state update with the catalog that defines its attributes.
+const FRAUD_EVIDENCE_FORMAT: FileFormat = FileFormat { magic: b"vfq-fraud\n", version: 3 };
 
 #[derive(clap::Args)]
 pub struct EvidenceCommand {
@@ -56,8 +55,7 @@ impl EvidenceCommand {
     }
 }
 
-/// Writes `proof` to a file in `directory`, and describes the outcome. `state` must hold the
-/// proof's views.
+/// Writes `proof` to a file in `directory`, and describes the outcome.
 pub fn save_fraud_evidence(directory: &Path, proof: &FraudProof, state: &VerifiedState) -> String {
     let root = &proof.claim.root.signed.body;
     let update = state
@@ -80,31 +78,44 @@ pub fn describe_fraud(
     catalog: &Catalog,
     proof: &FraudProof,
 ) -> Result<String, EvidenceError> {
-    let (fraud, scan) = (proof.verify(trust, catalog)?, proof.claim.scan());
-    let [claimed, other] = fraud.cells();
-    let key = claimed.keys().chain(other.keys()).find(|&key| claimed.get(key) != other.get(key));
-    let key = key.expect("the cells of a fraud proof differ");
-    let [claimed, other] = [claimed, other].map(|cells| {
-        describe_total(catalog, &scan.measures, &cells.get(key).cloned().unwrap_or_default())
-    });
-    let groups =
-        scan.groups.iter().zip(key).map(|(group, key)| describe_group(catalog, group, key));
-    let filter_columns = scan.filter.columns().into_iter();
-    let filters = filter_columns
-        .map(|id| format!("a condition on {}", catalog.attributes()[id.index()].name));
-    let source = match &proof.claim.opening {
-        ClaimOpening::View { view, .. } => format!("view {view}"),
-        ClaimOpening::Result(logged) => format!("round {}", logged.result.root.body.lane.round),
+    let finding = Finding {
+        scan: proof.claim.scan(),
+        version: proof.claim.root.signed.body.version,
+        source: format!("round {}", proof.claim.logged.result.root.body.lane.round),
+        has_row_proof: matches!(proof.contradiction, Contradiction::RowProof(..)),
     };
-    let other_source = match proof.contradiction {
-        Contradiction::RowProof(..) => "its row proof",
-        Contradiction::Claim(_) => "another of its results",
-    };
-    let (rows, version) =
-        (describe_rows(groups.chain(filters)), proof.claim.root.signed.body.version);
-    Ok(format!(
-        "for {rows}, {source} at version {version} ({claimed}) contradicts {other_source} ({other})"
-    ))
+    Ok(finding.describe(catalog, proof.verify(trust, catalog)?.cells()))
+}
+
+/// What a fraud proof is about.
+struct Finding<'a> {
+    scan: &'a RowScan,
+    version: u64,
+    /// Where the owner made its claim.
+    source: String,
+    has_row_proof: bool,
+}
+
+impl Finding<'_> {
+    fn describe(&self, catalog: &Catalog, [claimed, other]: [&Cells; 2]) -> String {
+        let Self { scan, version, source, has_row_proof } = self;
+        let key =
+            claimed.keys().chain(other.keys()).find(|&key| claimed.get(key) != other.get(key));
+        let key = key.expect("the cells of a fraud proof differ");
+        let [claimed, other] = [claimed, other].map(|cells| {
+            describe_total(catalog, &scan.measures, &cells.get(key).cloned().unwrap_or_default())
+        });
+        let groups =
+            scan.groups.iter().zip(key).map(|(group, key)| describe_group(catalog, group, key));
+        let filter_columns = scan.filter.columns().into_iter();
+        let filters = filter_columns
+            .map(|id| format!("a condition on {}", catalog.attributes()[id.index()].name));
+        let other_source = if *has_row_proof { "its row proof" } else { "another of its results" };
+        let rows = describe_rows(groups.chain(filters));
+        format!(
+            "for {rows}, {source} at version {version} ({claimed}) contradicts {other_source} ({other})"
+        )
+    }
 }
 
 /// A failed write is part of the description, because it must not hide the finding.
@@ -150,8 +161,8 @@ fn format_value(Attribute { value_type, .. }: &Attribute, value: &Value) -> Stri
 }
 
 fn verify_fraud(trust: &Trust, bytes: &[u8]) -> anyhow::Result<String> {
-    if let Ok(evidence) = FRAUD_EVIDENCE_FORMAT_V1.decode(bytes) {
-        return version1::verify_fraud(trust, evidence);
+    if let Some(result) = legacy::verify_fraud(trust, bytes) {
+        return result;
     }
     let (proof, update): (FraudProof, StateUpdate) =
         FRAUD_EVIDENCE_FORMAT.decode(bytes).map_err(|reason| anyhow!(reason))?;

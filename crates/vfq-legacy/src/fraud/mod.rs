@@ -1,0 +1,4 @@
+//! Fraud proofs that can open views.
+
+pub mod version1;
+pub mod version2;

@@ -1,0 +1,132 @@
+//! Describes scans as the statements whose results they are.
+
+use vfq_catalog::disclosure::to_row_scan;
+use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
+use vfq_core::predicate::Predicate;
+use vfq_core::row_scan::{Classes, Partition, RowGrouping, RowScan};
+use vfq_core::schema::{Attribute, Domain, ValueType};
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
+use vfq_core::view::{Dimension, ViewDefinition};
+
+/// Returns the statement whose result is the view. Every attribute must be in `schema`.
+pub fn describe_view(definition: &ViewDefinition, schema: &[Attribute]) -> String {
+    describe_scan(&to_row_scan(definition), schema)
+}
+
+/// Returns the statement whose result is the cells of `scan`, which must be valid for `schema`.
+pub fn describe_scan(
+    RowScan { filter, groups, measures }: &RowScan,
+    schema: &[Attribute],
+) -> String {
+    let keys = groups.iter().map(|grouping| describe_grouping(grouping, schema));
+    let sums = measures.iter().map(|id| format!("SUM({})", schema[id.index()].name));
+    let outputs: Vec<_> = keys.chain(["COUNT(*)".to_owned()]).chain(sums).collect();
+    let mut sql = format!("SELECT {} FROM records", outputs.join(", "));
+    if !filter.is_true() {
+        let conditions = filter.conjuncts().iter();
+        let conditions: Vec<_> =
+            conditions.map(|condition| describe_filter(condition, schema)).collect();
+        sql += &format!(" WHERE {}", conditions.join(" AND "));
+    }
+    if !groups.is_empty() {
+        sql += " GROUP BY ALL";
+    }
+    sql
+}
+
+fn describe_grouping(
+    RowGrouping { attribute: id, partition }: &RowGrouping,
+    schema: &[Attribute],
+) -> String {
+    let attribute = &schema[id.index()];
+    match partition {
+        Partition::Level(level) => describe_dimension(Dimension::new(*id, *level), schema),
+        Partition::Week => format!("DATE_TRUNC('week', {})", attribute.name),
+        Partition::Classes(Classes { boundaries, classes }) => {
+            let starts = [&Value::Null].into_iter().chain(boundaries);
+            let cases = starts.zip(classes).enumerate().map(|(index, (start, class))| {
+                let range = ValueSet::range(start.clone(), boundaries.get(index).cloned());
+                format!("WHEN {} THEN {class} ", describe_set(attribute, &range))
+            });
+            format!("CASE {}END", String::from_iter(cases))
+        }
+    }
+}
+
+fn describe_dimension(dimension: Dimension, schema: &[Attribute]) -> String {
+    let Attribute { name, value_type, .. } = &schema[dimension.attribute.index()];
+    match dimension.level {
+        Level::Exact => name.clone(),
+        Level::Prefix(length) => format!("LEFT({name}, {length})"),
+        Level::Year => format!("DATE_TRUNC('year', {name})"),
+        Level::Quarter => format!("DATE_TRUNC('quarter', {name})"),
+        Level::Month => format!("DATE_TRUNC('month', {name})"),
+        Level::Bucket(width) => {
+            format!("FLOOR({name} / {0}) * {0}", value_type.format_value(&width.into()))
+        }
+        Level::Logarithmic(start) => {
+            format!("LOG_BUCKET({name}, {})", value_type.format_value(&start.into()))
+        }
+    }
+}
+
+fn describe_filter(filter: &Predicate<AttributeId>, schema: &[Attribute]) -> String {
+    let describe_all =
+        |operands: &[_]| operands.iter().map(|operand| describe_filter(operand, schema)).collect();
+    match filter {
+        Predicate::In(id, set) => describe_set(&schema[id.index()], set),
+        Predicate::And(operands) => join_conditions(describe_all(operands), " AND ", "TRUE"),
+        Predicate::Or(operands) => join_conditions(describe_all(operands), " OR ", "FALSE"),
+    }
+}
+
+fn describe_set(Attribute { name, value_type, .. }: &Attribute, set: &ValueSet) -> String {
+    let format_literal = |value: &Value| match value_type.format_value(value) {
+        text if value_type.is_text() || *value_type == ValueType::Date => {
+            format!("'{}'", text.trim_end_matches('\0').replace('\'', "''"))
+        }
+        number => number,
+    };
+    // A text boundary that ends in NUL is the successor of the text before it.
+    let format_bound = |value: &Value, [at, after]: [&str; 2]| {
+        let operator =
+            if value.as_text().is_some_and(|text| text.ends_with('\0')) { after } else { at };
+        format!("{name} {operator} {}", format_literal(value))
+    };
+    let (mut alternatives, mut members) = (Vec::new(), Vec::new());
+    if set.contains(&Value::Null) {
+        alternatives.push(format!("{name} IS NULL"));
+    }
+    if let Domain::Enumerated(values) = value_type.domain() {
+        members.extend(values.into_iter().map(Value::Text).filter(|value| set.contains(value)));
+    } else {
+        for (start, end) in set.intersection(&ValueSet::non_null()).ranges() {
+            if end == start.successor().as_ref() {
+                members.push(start.clone());
+                continue;
+            }
+            let lower = (*start != Value::MIN_NON_NULL).then(|| format_bound(start, [">=", ">"]));
+            let bounds = lower.into_iter().chain(end.map(|end| format_bound(end, ["<", "<="])));
+            alternatives.push(join_conditions(
+                bounds.collect(),
+                " AND ",
+                &format!("{name} IS NOT NULL"),
+            ));
+        }
+    }
+    if !members.is_empty() {
+        let literals: Vec<_> = members.iter().map(format_literal).collect();
+        alternatives.push(format!("{name} IN ({})", literals.join(", ")));
+    }
+    join_conditions(alternatives, " OR ", "FALSE")
+}
+
+fn join_conditions(conditions: Vec<String>, separator: &str, identity: &str) -> String {
+    match conditions.as_slice() {
+        [] => identity.to_owned(),
+        [condition] => condition.clone(),
+        _ => format!("({})", conditions.join(separator)),
+    }
+}
