@@ -62,6 +62,8 @@ pub enum CoordinatorBehavior {
     ReplayRound,
     /// Refuses every request for a round as overload.
     RefuseRounds,
+    /// Refuses every request for results as overload.
+    RefuseResults,
     /// Submits each owner's signed result root of the previous round in place of the current one.
     OccupyPositions,
     /// Reports that owners are still working on the row proofs that they have sent.
@@ -144,7 +146,8 @@ impl FaultHook for DishonestCoordinator {
             {
                 Interception::Answer(Ok(Response::Round(round)))
             }
-            (Some(RefuseRounds), Request::JoinRound { .. }) => {
+            (Some(RefuseRounds), Request::JoinRound { .. })
+            | (Some(RefuseResults), Request::GetResults(_)) => {
                 Interception::Answer(Err(RequestError::Overloaded("no capacity".into())))
             }
             (Some(DenyRequests), _) => Interception::Answer(Err(RequestError::Forbidden)),

@@ -7,35 +7,6 @@ use vfq_protocol::row_proofs::RowProofOutcome;
 use crate::network::*;
 
 #[tokio::test]
-#[should_panic(expected = "known issue: one coordinator hides healthy owners")]
-async fn known_issue_one_coordinator_hides_owners_while_the_other_is_late() {
-    let network = MockNetwork::start();
-    let session = network.connect().await;
-    // Owners whose first coordinator has answered honestly meet the coverage.
-    network.lock().behaviors = [Behavior::Honest, Behavior::Silent];
-    network.lock().before_next_proof =
-        Some(|backend| backend.behaviors[0] = Behavior::ClaimsOffline);
-    let answer = session.query(COUNT_ALL, &require_coverage(0.1)).await.ok();
-    assert!(
-        answer.is_none_or(|answer| answer.excluded().is_empty()),
-        "known issue: one coordinator hides healthy owners"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a lost link excludes a healthy owner")]
-async fn known_issue_lost_link_excludes_no_owner_while_its_other_coordinator_is_overloaded() {
-    let network = MockNetwork::start();
-    let session = network.connect().await;
-    network.lock().behaviors = [Behavior::LosesOneOwner, Behavior::Overloaded];
-    let answer = session.query(COUNT_ALL, &require_coverage(0.9)).await.ok();
-    assert!(
-        answer.is_none_or(|answer| answer.excluded().is_empty()),
-        "known issue: a lost link excludes a healthy owner"
-    );
-}
-
-#[tokio::test]
 #[should_panic(expected = "known issue: a colluding coordinator delays every query")]
 async fn known_issue_each_query_waits_for_an_owner_that_colludes_with_a_coordinator() {
     let network = MockNetwork::start();

@@ -1,10 +1,12 @@
 //! Runs real sessions over TLS against mock coordinators, which can misbehave.
+//!
+//! Coordinators and owners that misbehave within a round are real servers, in the tests of `vfq-sim`.
 
 mod answers;
 mod coverage;
 mod exclusion_limits;
-mod faults;
 mod history;
+mod mock_round;
 mod network;
 mod row_proofs;
 mod saved_answers;

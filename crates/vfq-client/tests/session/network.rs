@@ -1,4 +1,4 @@
-//! Two mock coordinators in front of an in-memory registry and owners with real trees.
+//! Two mock coordinators in front of an in-memory registry and owners with real row commitments.
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -34,8 +34,9 @@ use vfq_row_proof::{
     BlindingKey, CommittedRows, Layout, RootContext, SealedSegment, prove_scans, seal_segment,
 };
 use vfq_rows::{Column, RowBatch};
-use vfq_tree::{ViewBuilder, ViewMap};
 use vfq_verify::{Trust, build_root_context};
+
+use crate::mock_round::MockRounds;
 
 pub const OWNER_COUNT: u32 = 20;
 pub const COUNT_ALL: &str = "SELECT COUNT(*) FROM records";
@@ -43,7 +44,7 @@ pub const CODES: [&str; 3] = ["E11.9", "I10", "J45.909"];
 /// The date of each owner's first row: 2026-01-01.
 const FIRST_DATE: i64 = 20_454;
 
-/// How a mock coordinator behaves.
+/// How a mock coordinator behaves. The variants that name proofs concern only row proofs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Behavior {
     Honest,
@@ -51,14 +52,10 @@ pub enum Behavior {
     Silent,
     Overloaded,
     ClaimsOffline,
-    /// Is honest, but has lost its link to owner 0.
-    LosesOneOwner,
     ClaimsLate,
     DropsProofs,
     AltersProofs,
-    DuplicatesProofs,
     SwapsProofs,
-    SendsOldVersions,
     /// Has not reached the session's checkpoint, and sends the first one.
     Lagging,
     /// Sends the latest checkpoint without sealing the nonce.
@@ -87,17 +84,13 @@ impl Clock for ManualClock {
 #[derive(Default)]
 pub struct MockOwner {
     pub is_offline: bool,
-    pub alters_proofs: bool,
     /// Whether it gives a row proof only for a request that includes the root.
     pub has_lost_versions: bool,
     /// What both coordinators report in place of a row proof.
     pub row_proof_outcome: Option<RowProofOutcome>,
-    /// Whether both coordinators omit the owner from their replies.
-    pub is_omitted: bool,
-    /// The rows from which a dishonest owner builds its views.
+    /// The rows from which a dishonest owner computes its results.
     pub false_rows: Option<RowBatch>,
     rows: RowBatch,
-    versions: BTreeMap<u64, ViewMap>,
     pub segments: BTreeMap<u64, (RootContext, SealedSegment)>,
 }
 
@@ -111,7 +104,7 @@ pub struct Backend {
     /// While this is true, both coordinators close every connection.
     pub is_down: watch::Sender<bool>,
     pub clock: Arc<ManualClock>,
-    /// Runs once, when the next request for proofs arrives.
+    /// Runs once, when the next request for results arrives.
     pub before_next_proof: Option<fn(&mut Backend)>,
     /// Runs once, when the next request for row proofs arrives.
     pub before_next_row_proof: Option<BackendHook>,
@@ -127,6 +120,7 @@ pub struct Backend {
     /// The number of requests that carried a challenge.
     pub challenge_count: usize,
     first_registry: TestRegistry,
+    rounds: MockRounds,
 }
 
 pub struct MockNetwork {
@@ -159,6 +153,7 @@ impl MockNetwork {
         let backend = Arc::new(Mutex::new(Backend {
             first_registry: registry.clone(),
             registry,
+            rounds: MockRounds::default(),
             owners: (0..OWNER_COUNT).map(|_| MockOwner::default()).collect(),
             behaviors: [Behavior::Honest; 2],
             is_down: watch::Sender::new(false),
@@ -223,24 +218,17 @@ impl Backend {
 
     pub fn publish_root(&mut self, owner: u32) {
         let mock = &mut self.owners[owner as usize];
-        let trees = self.registry.state().catalog().views().iter().map(|record| {
-            let mut builder = ViewBuilder::new(record.view.clone());
-            builder.add_rows(mock.false_rows.as_ref().unwrap_or(&mock.rows));
-            builder.finish()
-        });
-        let views: ViewMap = trees.collect();
         let row_count = mock.rows.row_count as u64;
         let (network, id) = (self.registry.state().network(), OwnerId(owner));
         let key = BlindingKey::derive(&[7; 32], network, id);
         let segment = seal_segment(&key, &build_base_schema(), &mock.rows, 0..row_count).unwrap();
         let hash = Layout { segments: vec![segment.summary.clone()] }.compute_commitment();
-        let (mut root, proof) = self.registry.build_root(id, row_count, views.slot_hashes());
+        let (mut root, proof) = self.registry.build_root(id, row_count, Default::default());
         root.row_commitment =
             Some(RowCommitment { hash, segment_row_counts: [row_count as u32].into() });
         mock.segments.insert(root.version, (build_root_context(network, &root).unwrap(), segment));
         let write = self.registry.sign_usable_root(root, proof, &derive_key("owner", owner));
         self.registry.submit(&write).unwrap();
-        mock.versions.insert(mock.versions.len() as u64 + 1, views);
     }
 
     fn handle_sync(&mut self, behavior: Behavior, request: SyncRequest) -> Response {
@@ -249,7 +237,6 @@ impl Backend {
             hook();
         }
         self.sync_count += 1;
-        self.update_outdated_roots();
         let mut update = match behavior {
             Behavior::Lagging => self.first_registry.build_update(scope, 0),
             Behavior::IgnoresNonces => self.registry.build_update(scope, known_size),
@@ -265,19 +252,6 @@ impl Backend {
             hook(self);
         }
         Response::State(Box::new(update))
-    }
-
-    /// Publishes a root for at most half of the owners, among those whose roots lack a view.
-    fn update_outdated_roots(&mut self) {
-        let state = self.registry.state().clone();
-        let roots = state.owners().filter_map(|record| record.active_root());
-        let outdated = roots.filter(|root| {
-            root.view_count() < state.catalog().view_count()
-                && !self.owners[root.owner.index()].is_offline
-        });
-        for root in outdated.take(OWNER_COUNT as usize / 2).collect::<Vec<_>>() {
-            self.publish_root(root.owner.0);
-        }
     }
 
     fn prove_rows(
@@ -356,6 +330,21 @@ fn handle_request(
         (Behavior::Silent, _) => None,
         (Behavior::Overloaded, _) => Some(Err(RequestError::Overloaded("mock".into()))),
         (behavior, Request::Sync(request)) => Some(Ok(backend.handle_sync(behavior, request))),
+        (_, Request::JoinRound { request, known_size }) => {
+            let Backend { registry, owners, rounds, .. } = backend;
+            let rows = owners.iter().map(|mock| mock.false_rows.as_ref().unwrap_or(&mock.rows));
+            Some(Ok(rounds.join_round(registry, &request.body, known_size, &Vec::from_iter(rows))))
+        }
+        (_, Request::GetResults(request)) => {
+            if let Some(hook) = backend.before_next_proof.take() {
+                hook(backend);
+            }
+            let is_offline = |owner: OwnerId| backend.owners[owner.index()].is_offline;
+            for response in backend.rounds.list_results(&request, is_offline) {
+                responder.send(response);
+            }
+            Some(Ok(Response::Done))
+        }
         (Behavior::DropsProofs, Request::ProveRows(_)) => Some(Ok(Response::Done)),
         (behavior, Request::ProveRows(request)) => {
             let received = (coordinator_index, request.targets.clone());
@@ -416,7 +405,7 @@ pub fn count_rows_except(excluded: &[u32]) -> u64 {
     (0..OWNER_COUNT).filter(|owner| !excluded.contains(owner)).map(get_row_count).sum()
 }
 
-/// Returns options under which an answer depends only on tree proofs.
+/// Returns options under which an answer depends on no row proof.
 pub fn require_coverage(min_coverage: f64) -> QueryOptions {
     QueryOptions { min_coverage, max_unproved_share: PROVE_NONE, ..QueryOptions::default() }
 }

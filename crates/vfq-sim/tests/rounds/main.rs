@@ -1,5 +1,6 @@
 //! Rounds on a whole network in one process.
 
+mod exclusions;
 mod faults;
 mod forks;
 mod isolation;

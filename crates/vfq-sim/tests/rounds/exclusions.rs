@@ -1,0 +1,220 @@
+//! Which reports of two coordinators exclude an owner.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use strum::VariantArray;
+use vfq_client::{ErrorKind, QueryOptions, Session};
+use vfq_coordinator::{CoordinatorOptions, FaultHook, Interception};
+use vfq_core::ids::OwnerId;
+use vfq_owner::{Availability, OwnerOptions};
+use vfq_protocol::proofs::{MissingReason, Outcome};
+use vfq_protocol::{Request, Response};
+use vfq_sim::cluster::{ClusterSettings, InProcessCluster};
+use vfq_sim::dishonest_coordinator::CoordinatorBehavior::{self, *};
+use vfq_sim::dishonest_coordinator::DishonestCoordinator;
+use vfq_sim::dishonest_owner::{DishonestOwner, OwnerBehavior};
+use vfq_sim::hooks::Hooks;
+
+use crate::{OWNER_COUNT, list_exclusions, skip_row_proofs};
+
+const OWNER: OwnerId = OwnerId(3);
+
+/// What one coordinator sends in place of the outcome of [`OWNER`].
+#[derive(Clone, Copy)]
+enum Replacement {
+    Nothing,
+    Offline,
+}
+
+#[derive(Default)]
+struct CoordinatorFaults {
+    coordinator: DishonestCoordinator,
+    replacement: Mutex<Option<Replacement>>,
+}
+
+#[derive(Default)]
+struct Faults {
+    coordinators: [Arc<CoordinatorFaults>; 2],
+    owner: Arc<DishonestOwner>,
+}
+
+struct FaultyNetwork {
+    cluster: InProcessCluster,
+    session: Session,
+    faults: Arc<Faults>,
+}
+
+impl FaultHook for CoordinatorFaults {
+    fn intercept_request(&self, request: &mut Request) -> Interception {
+        self.coordinator.intercept_request(request)
+    }
+
+    fn alter_response(&self, response: &mut Response) {
+        if let Some(replacement) = *self.replacement.lock()
+            && let Response::Results(chunks) = response
+        {
+            for chunk in chunks {
+                let items = chunk.outcomes.iter().flatten().filter_map(|item| match replacement {
+                    _ if item.0 != OWNER => Some(item),
+                    Replacement::Nothing => None,
+                    Replacement::Offline => Some((OWNER, Outcome::Missing(MissingReason::Offline))),
+                });
+                chunk.outcomes = items.collect();
+            }
+        }
+        self.coordinator.alter_response(response);
+    }
+
+    fn alter_registry_request(&self, request: &mut Request) {
+        // A coordinator without the result of an owner has no root of it to log.
+        if let (Request::SubmitResultRoots(_, roots), Some(_)) =
+            (&mut *request, *self.replacement.lock())
+        {
+            roots.retain(|root| root.owner != OWNER);
+        }
+        self.coordinator.alter_registry_request(request);
+    }
+
+    fn alter_lane_request(&self, version: &mut u64, task: &mut Vec<u8>) {
+        self.coordinator.alter_lane_request(version, task);
+    }
+}
+
+impl Hooks for Faults {
+    fn configure_coordinator(&self, name: &str, options: &mut CoordinatorOptions) {
+        options.fault_hook = Some(self.coordinators[usize::from(name != "coordinator-0")].clone());
+    }
+
+    fn configure_owner(&self, owner: OwnerId, options: &mut OwnerOptions) {
+        if owner == OWNER {
+            options.interceptor = Some(self.owner.clone());
+        }
+    }
+}
+
+impl FaultyNetwork {
+    /// Returns after an honest answer, once the coordinators report absent owners as offline.
+    async fn start() -> Self {
+        let (settings, faults) =
+            (ClusterSettings::for_tests(OWNER_COUNT), Arc::<Faults>::default());
+        let cluster = InProcessCluster::start_with(settings, Default::default(), faults.clone());
+        let cluster = cluster.await.unwrap();
+        while !cluster.coordinators.iter().all(|coordinator| coordinator.is_warmed_up()) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let network = Self { session: cluster.connect_analyst(0).await.unwrap(), cluster, faults };
+        assert_eq!(network.query_exclusions(1.0).await, Ok(Vec::new()));
+        network
+    }
+
+    fn set_behaviors(&self, behaviors: [Option<CoordinatorBehavior>; 2]) {
+        for (faults, behavior) in self.faults.coordinators.iter().zip(behaviors) {
+            faults.coordinator.set_behavior(behavior);
+        }
+    }
+
+    fn replace_outcome(&self, coordinator_index: usize, replacement: Replacement) {
+        *self.faults.coordinators[coordinator_index].replacement.lock() = Some(replacement);
+    }
+
+    /// Returns the exclusions of an answer, which must count exactly the other owners' rows.
+    async fn query_exclusions(&self, min_coverage: f64) -> Result<Vec<String>, ErrorKind> {
+        self.query_with(&skip_row_proofs(min_coverage)).await
+    }
+
+    async fn query_with(&self, options: &QueryOptions) -> Result<Vec<String>, ErrorKind> {
+        let answer = self.session.query("SELECT COUNT(*) FROM records", options).await;
+        let answer = answer.map_err(|error| error.kind())?;
+        let row_count: u64 = answer.included().map(|root| root.row_count).sum();
+        assert_eq!(answer.table().rows[0].cells[0].to_string(), row_count.to_string());
+        Ok(list_exclusions(&answer))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_faulty_coordinator_neither_adds_an_exclusion_nor_blocks_a_true_one() {
+    let check_behavior = async |&behavior| {
+        let mut network = FaultyNetwork::start().await;
+        network.cluster.owners.append_rows(OwnerId(0)).await.unwrap();
+        network.cluster.owners.set_availability(OWNER, Availability::Offline);
+        while network.query_exclusions(0.1).await != Ok(vec!["3 offline".into()]) {}
+        for behaviors in [[Some(behavior), None], [None, Some(behavior)]] {
+            network.set_behaviors([None; 2]);
+            network.session = network.cluster.connect_analyst(0).await.unwrap();
+            network.set_behaviors(behaviors);
+            let actual = network.query_exclusions(0.1).await;
+            assert_eq!(actual, Ok(vec!["3 offline".into()]), "{behaviors:?}");
+        }
+    };
+    let behaviors = futures::stream::iter(CoordinatorBehavior::VARIANTS);
+    behaviors.for_each_concurrent(6, check_behavior).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lists_an_owner_whose_reply_or_cells_are_invalid() {
+    use OwnerBehavior::*;
+    let network = FaultyNetwork::start().await;
+    network.cluster.owners.append_rows(OWNER).await.unwrap();
+    for (behavior, expected) in [
+        (AlterReplies, "3 invalid_proof"),
+        (TruncateReplies, "3 invalid_proof"),
+        (OversizeReplies, "3 proof_too_large"),
+        (AnswerFromOlderVersion, "3 invalid_proof"),
+        (CountUnloggedRows, "3 invalid_proof"),
+        (SignMalformedCells, "3 invalid_proof"),
+    ] {
+        network.faults.owner.set_behavior(Some(behavior));
+        assert_eq!(network.query_exclusions(0.5).await, Ok(vec![expected.into()]), "{behavior:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_overload_as_unavailable_rather_than_as_low_coverage() {
+    let network = FaultyNetwork::start().await;
+    for behavior in [RefuseRounds, RefuseResults] {
+        network.set_behaviors([Some(behavior); 2]);
+        assert_eq!(
+            network.query_exclusions(0.9).await,
+            Err(ErrorKind::Unavailable),
+            "{behavior:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn contribution_that_both_coordinators_lose_excludes_no_owner() {
+    let network = FaultyNetwork::start().await;
+    (0..2).for_each(|index| network.replace_outcome(index, Replacement::Nothing));
+    assert_eq!(network.query_exclusions(0.5).await, Err(ErrorKind::Unavailable));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn invalid_result_blocks_no_answer_while_the_other_coordinator_drops_it() {
+    let network = FaultyNetwork::start().await;
+    network.faults.owner.set_behavior(Some(OwnerBehavior::TruncateReplies));
+    network.replace_outcome(0, Replacement::Nothing);
+    assert_eq!(network.query_exclusions(0.5).await, Ok(vec!["3 unreachable".into()]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: one coordinator hides healthy owners")]
+async fn known_issue_one_coordinator_hides_owners_while_the_other_is_late() {
+    let network = FaultyNetwork::start().await;
+    network.replace_outcome(0, Replacement::Offline);
+    network.set_behaviors([None, Some(StaySilent)]);
+    let exclusions = network.query_exclusions(0.1).await.unwrap_or_default();
+    assert!(exclusions.is_empty(), "known issue: one coordinator hides healthy owners");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: a lost link excludes a healthy owner")]
+async fn known_issue_lost_link_excludes_no_owner_while_its_other_coordinator_is_overloaded() {
+    let network = FaultyNetwork::start().await;
+    network.replace_outcome(0, Replacement::Offline);
+    network.set_behaviors([None, Some(RefuseResults)]);
+    let exclusions = network.query_exclusions(0.5).await.unwrap_or_default();
+    assert!(exclusions.is_empty(), "known issue: a lost link excludes a healthy owner");
+}
