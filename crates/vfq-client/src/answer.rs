@@ -1,12 +1,15 @@
 //! Verified answers, with their cost and their origin.
 
 use std::ops::Deref;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::SecretKey;
 use vfq_verify::answer::VerifiedAnswer;
+use vfq_verify::row_proof::VerifiedRowProof;
 
 /// A verified answer, and what it cost to obtain.
 #[derive(Debug, Clone)]
@@ -16,6 +19,10 @@ pub struct Answer {
     /// The cost.
     pub stats: AnswerStats,
     pub(crate) origin: Origin,
+    /// A time after that of every checkpoint in the answer.
+    pub(crate) accepted_at: Instant,
+    /// The row proofs that attempts to certify the answer, or one of its statements, have received.
+    pub(crate) kept_proofs: Arc<Mutex<Vec<VerifiedRowProof>>>,
 }
 
 #[derive(Debug, Clone)]
@@ -48,7 +55,15 @@ pub struct AnswerStats {
 impl Answer {
     /// Returns an answer that the analyst with `key` has accepted, and signs when it is saved.
     pub fn new(verified: VerifiedAnswer, stats: AnswerStats, key: &SecretKey) -> Self {
-        Self { verified, stats, origin: Origin::Session(Box::new(key.clone())) }
+        Self::with_origin(verified, stats, Origin::Session(Box::new(key.clone())))
+    }
+
+    pub(crate) fn with_origin(
+        verified: VerifiedAnswer,
+        stats: AnswerStats,
+        origin: Origin,
+    ) -> Self {
+        Self { verified, stats, origin, accepted_at: Instant::now(), kept_proofs: Arc::default() }
     }
 
     /// Returns only the statement with `index`, over the same owners, so that saving it discloses
@@ -56,13 +71,14 @@ impl Answer {
     pub fn select_statement(&self, index: usize) -> Option<Self> {
         match &self.origin {
             _ if self.tables().len() == 1 => Some(self.clone()),
-            Origin::Session(key) => {
+            Origin::Session(_) => {
                 let verified = self.to_committed().select_statement(index).finish();
-                Some(Self::new(
-                    verified.expect("each statement of an answer is valid"),
-                    self.stats,
-                    key,
-                ))
+                Some(Self {
+                    verified: verified.expect("each statement of an answer is valid"),
+                    origin: self.origin.clone(),
+                    kept_proofs: self.kept_proofs.clone(),
+                    ..*self
+                })
             }
             Origin::File { .. } => None,
         }

@@ -107,7 +107,7 @@ pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, Query
     })?;
     stats.verify_cpu_time += worker_cpu_time;
     stats.latency = start.elapsed();
-    Ok(Answer { verified, stats, origin: Origin::File { content, author } })
+    Ok(Answer::with_origin(verified, stats, Origin::File { content, author }))
 }
 
 impl SavedAnswer {

@@ -1,23 +1,42 @@
-//! The clocks that the client reads. None of them is a wall clock.
+//! The clocks that the client reads.
 
 use std::fmt::Debug;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
+use vfq_net::DualInstant;
 
 /// The clock on which a session measures the age of its nonces.
 pub trait Clock: Debug + Send + Sync {
-    /// Returns the time since an arbitrary origin. It never decreases and includes suspend.
+    /// Returns the time since an arbitrary origin. It never decreases, and includes the time for
+    /// which the machine was suspended or paused.
     fn now(&self) -> Duration;
 }
 
-/// `CLOCK_BOOTTIME`. Unlike [`std::time::Instant`], it advances while the machine is suspended.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct BootClock;
+/// Advances between two readings by [`DualInstant::duration_since`], the longer of the boot clock's
+/// and the wall clock's interval. So a wrong wall clock can only make a checkpoint seem older.
+#[derive(Debug)]
+pub struct DualClock(Mutex<(DualInstant, Duration)>);
 
-impl Clock for BootClock {
+impl DualClock {
+    fn advance_to(&self, read_instant: impl FnOnce() -> DualInstant) -> Duration {
+        let (previous, time) = &mut *self.0.lock();
+        let current = read_instant();
+        *time += current.duration_since(std::mem::replace(previous, current));
+        *time
+    }
+}
+
+impl Default for DualClock {
+    fn default() -> Self {
+        Self(Mutex::new((DualInstant::now(), Duration::ZERO)))
+    }
+}
+
+impl Clock for DualClock {
     fn now(&self) -> Duration {
-        read_clock(ClockId::Boottime)
+        self.advance_to(DualInstant::now)
     }
 }
 
@@ -35,7 +54,7 @@ pub(crate) fn measure_in_pool<T: Send>(
     thread_count: usize,
     operation: impl Fn(usize) -> T + Sync,
 ) -> (T, Duration) {
-    let (pool_time, mut own_time) = (parking_lot::Mutex::new(Duration::ZERO), Duration::ZERO);
+    let (pool_time, mut own_time) = (Mutex::new(Duration::ZERO), Duration::ZERO);
     let run_thread = |thread: rayon::ThreadBuilder| {
         thread.run();
         *pool_time.lock() += read_clock(ClockId::ThreadCPUTime);
@@ -55,6 +74,19 @@ fn read_clock(id: ClockId) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn counts_a_pause_even_after_the_wall_clock_was_set_back() {
+        let (start, minute) = (DualInstant::now(), Duration::from_secs(60));
+        let clock = DualClock(Mutex::new((start, Duration::ZERO)));
+        // A pause, a step back by an hour within one minute, and a second pause.
+        let readings = [(0, 61), (1, 2), (1, 4)].map(|(boot_minutes, wall_minutes)| {
+            let boot_time = start.boot_time + boot_minutes * minute;
+            let wall_time = start.wall_time - 60 * minute + wall_minutes * minute;
+            clock.advance_to(|| DualInstant { boot_time, wall_time })
+        });
+        assert_eq!(readings, [minute, 2 * minute, 4 * minute]);
+    }
 
     #[test]
     fn measures_the_cpu_time_of_every_thread_of_a_pool() {

@@ -1,6 +1,8 @@
 //! The errors of a session.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
@@ -11,6 +13,8 @@ use vfq_verify::ForkEvidence;
 use vfq_verify::answer::{AnswerError, AnswerSummary, ExclusionReason};
 
 use crate::AnswerStats;
+
+const MAX_LISTED_OWNERS: usize = 10;
 
 /// The reason that an operation of a session has no result.
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +36,11 @@ pub enum QueryError {
     InvalidAnswer(String),
     #[error("the answer cannot be proved with its values: {}", describe_unproved(.0))]
     Unproved(Vec<(OwnerId, ExclusionReason)>),
+    #[error(
+        "the answer lacks the row proofs of {} after {timeout:?}: they are offline or busy",
+        describe_owners(.owners)
+    )]
+    ProofsPending { owners: BTreeSet<OwnerId>, timeout: Duration },
     #[error(transparent)]
     Input(FileError),
     #[error(transparent)]
@@ -109,9 +118,10 @@ impl QueryError {
             Self::Unproved(owners) if owners.iter().any(|(_, reason)| reason.is_verified()) => {
                 ErrorKind::Verification
             }
-            Self::Unavailable(_) | Self::Overloaded(_) | Self::Unproved(_) => {
-                ErrorKind::Unavailable
-            }
+            Self::Unavailable(_)
+            | Self::Overloaded(_)
+            | Self::Unproved(_)
+            | Self::ProofsPending { .. } => ErrorKind::Unavailable,
             Self::Rejected(rejection) if rejection.retry_after_ms().is_some() => {
                 ErrorKind::Unavailable
             }
@@ -130,6 +140,14 @@ fn describe_unproved(owners: &[(OwnerId, ExclusionReason)]) -> String {
         _ => format!("owner {owner} gave no row proof"),
     });
     Vec::from_iter(descriptions).join(", ")
+}
+
+fn describe_owners(owners: &BTreeSet<OwnerId>) -> String {
+    let listed = Vec::from_iter(owners.iter().take(MAX_LISTED_OWNERS).map(OwnerId::to_string));
+    match owners.len() - listed.len() {
+        0 => format!("owners {}", listed.join(", ")),
+        other_count => format!("owners {} and {other_count} more", listed.join(", ")),
+    }
 }
 
 fn describe_path(path: &Option<PathBuf>) -> String {

@@ -25,7 +25,7 @@ mod synchronizer;
 pub use answer::{Answer, AnswerStats};
 pub use answer_file::{ANSWER_FORMAT, SavedAnswer, verify_answer_file, verify_saved_answer};
 pub use checks::Finding;
-pub use clock::{BootClock, Clock};
+pub use clock::{Clock, DualClock};
 pub use config::ClientConfig;
 pub use error::{ErrorKind, QueryError};
 pub use query::{DEFAULT_MAX_UNPROVED_SHARE, MAX_CHECKPOINT_AGE, Progress, QueryOptions};

@@ -24,13 +24,13 @@ use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 
 use crate::backlog::Backlog;
 use crate::checks::BackgroundChecks;
-use crate::clock::{BootClock, Clock};
+use crate::clock::{Clock, DualClock};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::rounds::ResultWindow;
 use crate::row_proofs::{ProofWindow, Reservation};
 use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
-use crate::{ClientConfig, QueryError};
+use crate::{Answer, ClientConfig, QueryError};
 
 /// An operation that finds the state older than this syncs before it starts.
 const MAX_INITIAL_AGE: Duration = Duration::from_secs(5);
@@ -60,7 +60,7 @@ impl Default for SessionOptions {
         Self {
             sync_interval: Some(Duration::from_secs(2)),
             request_timeout: Duration::from_secs(10),
-            clock: Arc::new(BootClock),
+            clock: Arc::new(DualClock::default()),
             #[cfg(feature = "simulation")]
             link_shape: None,
             check_interval: Some(Duration::from_secs(60)),
@@ -183,6 +183,16 @@ impl Session {
             && self.synchronizer().fetch_prefix_root(state.checkpoint(), size).await? == root)
     }
 
+    /// Returns once a disaster recovery would keep the checkpoints of `answer`, which a sync
+    /// guarantees and a round does not. It must precede [`Answer::save`], unless
+    /// [`Self::certify_answer`] has returned the answer.
+    pub async fn replicate_checkpoints(&self, answer: &Answer) -> Result<(), QueryError> {
+        if answer.is_saved() {
+            return Ok(());
+        }
+        self.synchronizer().sync_after(answer.accepted_at).await
+    }
+
     /// Submits `write` until a checkpoint includes it. The session's later queries see it.
     ///
     /// After [`QueryError::Unavailable`], the write may still take effect.
@@ -293,7 +303,7 @@ async fn submit_write(
         is_exhaustive: false,
     };
     let attempt = |link: Link| async move {
-        let receipt = link.submit_with_evidence(write.clone(), evidence.clone()).await?;
+        let receipt = link.submit_paced(write.clone(), evidence.clone()).await?;
         verify_receipt(&synchronizer.trust, write, &receipt)
             .map_err(|error| QueryError::Unavailable(format!("invalid receipt: {error}")))
     };
@@ -309,21 +319,5 @@ async fn sync_periodically(synchronizer: Arc<Synchronizer>, interval: Duration) 
         } else if let Err(error) = synchronizer.verify_noted_checkpoints().await {
             tracing::debug!("cannot check the checkpoints of results: {error}");
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Each query first waits for the reports of stored fraud proofs.
-    #[test]
-    #[should_panic(expected = "known issue: a fraud report can outlast every query")]
-    fn known_issue_stored_fraud_report_ends_before_the_query_timeout() {
-        let report_timeout = compute_upload_timeout(EVIDENCE_BYTE_TIME * 528_000);
-        assert!(
-            report_timeout < crate::QueryOptions::default().timeout,
-            "known issue: a fraud report can outlast every query"
-        );
     }
 }

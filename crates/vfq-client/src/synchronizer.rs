@@ -62,6 +62,8 @@ pub(crate) struct Synchronizer {
     latest: watch::Sender<Option<Snapshot>>,
     noted_checkpoints: Mutex<Vec<VerifiedCheckpoint>>,
     stats: Mutex<SyncStats>,
+    /// When the latest successful sync sent its nonce. Rounds do not count.
+    last_sync_time: Mutex<Option<std::time::Instant>>,
     /// The evidence that stopped the session, and the file that holds it.
     fork: OnceLock<(Box<ForkEvidence>, Option<PathBuf>)>,
     /// The epoch that stopped the session, because its history lacks the session's checkpoint.
@@ -86,6 +88,7 @@ impl Synchronizer {
             latest: watch::Sender::default(),
             noted_checkpoints: Mutex::default(),
             stats: Mutex::default(),
+            last_sync_time: Mutex::default(),
             fork: OnceLock::new(),
             new_epoch: OnceLock::new(),
         }
@@ -131,14 +134,32 @@ impl Synchronizer {
             }
         };
         self.check_history()?;
-        let known = match self.get_latest() {
-            Some(latest) if is_fresh(&latest) => return Ok(latest),
-            latest => latest.map(|latest| latest.state),
-        };
+        match self.get_latest() {
+            Some(latest) if is_fresh(&latest) => Ok(latest),
+            _ => self.run_sync().await,
+        }
+    }
+
+    /// Returns once a sync that began after `time` has succeeded. [`Self::sync`] alone can return
+    /// the state of a concurrent round instead.
+    pub async fn sync_after(&self, time: std::time::Instant) -> Result<(), QueryError> {
+        let _guard = self.sync_lock.lock().await;
+        if *self.last_sync_time.lock() < Some(time) {
+            self.check_history()?;
+            self.run_sync().await?;
+        }
+        Ok(())
+    }
+
+    /// The caller must hold `sync_lock`.
+    async fn run_sync(&self) -> Result<Snapshot, QueryError> {
+        let known = self.get_latest().map(|latest| latest.state);
         let is_first_sync = known.is_none();
         let known = self.read_session_file(known).await?;
+        let start_time = std::time::Instant::now();
         let snapshot = self.fetch_snapshot(known.as_ref()).await?;
         self.adopt_snapshot(&snapshot, known.as_ref()).await?;
+        *self.last_sync_time.lock() = Some(start_time);
         if is_first_sync {
             // Coordinators can prove a fork only against a checkpoint of their own history.
             self.migrate_result_checkpoint().await?;

@@ -1,11 +1,15 @@
 //! Sends a large request in parts, between which other messages pass.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::Instant;
 use vfq_core::encoding::{decode, encode};
+use vfq_core::entry::Write;
 use vfq_core::state::CONCURRENT_CHALLENGE_COUNT;
+use vfq_core::sync::Receipt;
 
 use crate::{Link, LinkError};
 use vfq_protocol::limits::{MAX_EVIDENCE_BYTES, SERVER_IDLE_TIMEOUT};
@@ -16,6 +20,10 @@ const MAX_BUFFERED_BYTES: usize = CONCURRENT_CHALLENGE_COUNT * MAX_EVIDENCE_BYTE
 const MAX_INCOMPLETE_REQUESTS: usize = 64;
 /// The size of the parts of an [`UploadQueue`].
 pub(crate) const UPLOAD_PART_BYTES: usize = 16 << 10;
+/// The sizes of the parts of [`Link::submit_paced`]. The least takes 130 ms at 128 kbit/s.
+const PACED_PART_BYTES: RangeInclusive<usize> = 2 << 10..=1 << 20;
+/// The time for which such a part may occupy the link, beyond the shortest round trip.
+const MAX_PACED_PART_TIME: Duration = Duration::from_millis(100);
 /// The identifier of each part of an upload but the last. A link ignores the responses to it.
 const LEADING_PART_ID: RequestId = RequestId(u64::MAX);
 
@@ -69,6 +77,36 @@ impl Link {
         request: &Request,
         part_bytes: usize,
     ) -> Result<Response, LinkError> {
+        self.send_parts(request, part_bytes, |_, _| part_bytes).await
+    }
+
+    /// Like [`Self::submit_with_evidence`], but delays other messages only briefly at any link rate.
+    /// Each part has the size that takes [`MAX_PACED_PART_TIME`] at the rate of the previous one.
+    pub async fn submit_paced(&self, write: Write, evidence: Bytes) -> Result<Receipt, LinkError> {
+        let request = match evidence.is_empty() {
+            true => Request::Submit(write.into()),
+            false => Request::SubmitWithEvidence(write.into(), evidence),
+        };
+        let (min_bytes, max_bytes) = PACED_PART_BYTES.into_inner();
+        let mut min_round_trip = Duration::MAX;
+        let resize_part = |part_bytes: usize, round_trip: Duration| {
+            min_round_trip = min_round_trip.min(round_trip);
+            let factor = MAX_PACED_PART_TIME.div_duration_f64(round_trip - min_round_trip).min(2.0);
+            ((part_bytes as f64 * factor) as usize).clamp(min_bytes, max_bytes)
+        };
+        match self.send_parts(&request, min_bytes, resize_part).await? {
+            Response::Receipt(receipt) => Ok(*receipt),
+            _ => Err(LinkError::UnexpectedResponse),
+        }
+    }
+
+    /// `resize_part` maps the size and the round-trip time of a part to the size of the next.
+    async fn send_parts(
+        &self,
+        request: &Request,
+        mut part_bytes: usize,
+        mut resize_part: impl FnMut(usize, Duration) -> usize,
+    ) -> Result<Response, LinkError> {
         let (mut remainder, transfer_id) = (Bytes::from(encode(request)), rand::random());
         let size_bytes = remainder.len();
         loop {
@@ -76,10 +114,12 @@ impl Link {
             let bytes = remainder.split_to(part_bytes.min(remainder.len()));
             let is_last = remainder.is_empty();
             let part = RequestPart { transfer_id, offset, bytes, is_last };
+            let start_time = Instant::now();
             let response = self.call(Request::Part(part)).await?;
             if is_last {
                 return Ok(response);
             }
+            part_bytes = resize_part(part_bytes, start_time.elapsed());
         }
     }
 }

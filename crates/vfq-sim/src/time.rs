@@ -3,16 +3,19 @@
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
-use vfq_client::{BootClock, Clock};
+use vfq_net::DualInstant;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Returns the milliseconds since 1970. Setting the wall clock after the first call has no effect.
 pub fn read_unix_time_ms() -> u64 {
     static BOOT_TIME: LazyLock<Duration> = LazyLock::new(|| {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(BootClock.now())
+        SystemTime::UNIX_EPOCH
+            .elapsed()
+            .unwrap_or_default()
+            .saturating_sub(DualInstant::now().boot_time)
     });
-    (*BOOT_TIME + BootClock.now()).as_millis() as u64
+    (*BOOT_TIME + DualInstant::now().boot_time).as_millis() as u64
 }
 
 /// Sleeps until `unix_time_ms`.

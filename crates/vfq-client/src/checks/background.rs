@@ -8,12 +8,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
 use vfq_core::ids::OwnerId;
 use vfq_replica::{CHALLENGES_PER_MINUTE, Rejection};
 use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::CommittedAnswer;
-use vfq_verify::fraud::Claim;
+use vfq_verify::fraud::{Claim, FraudProof};
 
 use super::Finding;
 use super::stored_schedule::StoredSchedule;
@@ -36,14 +37,20 @@ pub(crate) struct BackgroundChecks {
     /// The owners with an unfinished check or challenge.
     checked_owners: Arc<Mutex<BTreeSet<OwnerId>>>,
     pub(super) unreported_fraud: UnreportedFraud,
+    /// The repeated submissions of those proofs.
+    stored_reports: TaskTracker,
 }
 
 impl BackgroundChecks {
     pub fn new(interval: Option<Duration>, session_file: Option<&Path>) -> Self {
         let schedule =
             interval.map(|interval| (interval, (Instant::now() + draw_delay(interval)).into()));
+        // A closed tracker still accepts tasks, and its `wait` returns whenever it has none.
+        let stored_reports = TaskTracker::new();
+        stored_reports.close();
         Self {
             schedule,
+            stored_reports,
             stored_schedule: Mutex::new(session_file.map(StoredSchedule::new)),
             disconnected_owners: Mutex::default(),
             checked_owners: Arc::default(),
@@ -74,6 +81,27 @@ impl BackgroundChecks {
 }
 
 impl Session {
+    /// Waits until each stored fraud proof that a query has submitted again has a receipt or has
+    /// failed. No query waits for them, so a program can call this before it exits.
+    pub async fn wait_for_stored_reports(&self) {
+        self.background_checks().stored_reports.wait().await;
+    }
+
+    /// Starts to submit the fraud proofs that earlier queries could not report.
+    pub(super) fn start_stored_reports(&self) {
+        let BackgroundChecks { unreported_fraud, stored_reports, .. } = self.background_checks();
+        for proof in unreported_fraud.take_proofs() {
+            self.spawn_fraud_report(stored_reports, proof);
+        }
+    }
+
+    pub(super) fn spawn_fraud_report(&self, tracker: &TaskTracker, proof: FraudProof) {
+        let session = self.clone();
+        tracker.spawn(async move {
+            log_finding(proof.claim.owner(), session.record_fraud(&session.state(), proof).await);
+        });
+    }
+
     /// Starts the check of a random contribution to `answer`, if one is due.
     pub(crate) fn sample_contribution(&self, answer: &CommittedAnswer) {
         let Some((interval, next_time)) = &self.background_checks().schedule else { return };

@@ -15,10 +15,10 @@ use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, OwnerRecord};
 use vfq_protocol::row_proofs::HEARTBEAT_INTERVAL;
 use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::answer::CommittedAnswer;
-use vfq_verify::fraud::{Claim, FraudProof};
+use vfq_verify::fraud::Claim;
 use vfq_verify::row_proof::VerifiedRowProof;
 
-use super::background::{MAX_CHECKED_OWNERS, log_finding};
+use super::background::MAX_CHECKED_OWNERS;
 use super::{Finding, find_fraud};
 use crate::row_proofs::ProofFetch;
 use crate::{ExclusionReason, Session};
@@ -43,16 +43,14 @@ pub(crate) struct PendingProofs<'a> {
 }
 
 impl<'a> QueryReports<'a> {
-    /// Starts with the fraud proofs that earlier queries could not report.
+    /// Also starts the reports that earlier queries have stored, for which it never waits.
     pub fn new(session: &'a Session) -> Self {
         let reports =
             Self { session, fraud_reports: TaskTracker::new(), challenges: TaskTracker::new() };
         // A closed tracker still accepts tasks, and its `wait` returns whenever it has none.
         reports.fraud_reports.close();
         reports.challenges.close();
-        for proof in session.background_checks().unreported_fraud.take_proofs() {
-            reports.start_fraud_report(proof);
-        }
+        session.start_stored_reports();
         reports
     }
 
@@ -68,7 +66,7 @@ impl<'a> QueryReports<'a> {
             let claims = list_claims(answer, owner);
             let claims = self.session.select_valid_claims(answer.state(), &claims);
             if let Some(fraud) = find_fraud(answer.state(), &claims, proof) {
-                self.start_fraud_report(fraud);
+                self.session.spawn_fraud_report(&self.fraud_reports, fraud);
             }
         }
     }
@@ -113,13 +111,6 @@ impl<'a> QueryReports<'a> {
                 "a challenge or a fraud report has no receipt after {RECEIPT_TIMEOUT:?}"
             );
         }
-    }
-
-    fn start_fraud_report(&self, proof: FraudProof) {
-        let session = self.session.clone();
-        self.fraud_reports.spawn(async move {
-            log_finding(proof.claim.owner(), session.record_fraud(&session.state(), proof).await);
-        });
     }
 }
 

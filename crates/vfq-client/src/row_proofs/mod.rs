@@ -1,5 +1,6 @@
 //! Obtains the row proofs that an answer needs, and excludes the owners that give none.
 
+mod certification;
 mod fetch;
 mod limits;
 mod task;
@@ -11,7 +12,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use vfq_core::ids::OwnerId;
-use vfq_core::state::Principal;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::Priority;
 use vfq_verify::answer::{
@@ -26,9 +26,7 @@ use self::task::TaskFailure;
 pub(crate) use self::window::{ProofWindow, Reservation};
 use crate::checks::{PendingProofs, QueryReports};
 use crate::clock::measure_cpu_time;
-use crate::{
-    Answer, AnswerStats, DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryError, QueryOptions, Session,
-};
+use crate::{AnswerStats, DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryError, QueryOptions, Session};
 
 /// The most row proofs that one thread verifies together.
 pub(crate) const ROW_PROOF_BATCH_SIZE: usize = 64;
@@ -306,49 +304,5 @@ impl<'a> RowProofs<'a> {
         }
         self.reports.wait_for_receipts().await;
         Ok(())
-    }
-}
-
-impl Session {
-    /// Returns `answer` with a row proof from every included owner, at its own checkpoint. Owners
-    /// can give one for 24 hours. Of `options`, only the timeout and the callback apply.
-    ///
-    /// The values never change: if an owner does not prove its contribution, this fails.
-    pub async fn certify_answer(
-        &self,
-        answer: &Answer,
-        options: &QueryOptions,
-    ) -> Result<Answer, QueryError> {
-        if answer.is_proved() {
-            return Ok(answer.clone());
-        }
-        self.require_analyst()?;
-        let author = answer.summary().state.find_principal(&self.key().public_key());
-        if !matches!(author, Some(Principal::Analyst(_))) {
-            return Err(QueryError::Denied(
-                "the session's key was not enrolled at the answer's checkpoint; run the query again".into(),
-            ));
-        }
-        let (start, mut stats) = (Instant::now(), answer.stats);
-        let committed = answer.to_committed().require_proofs(PROVE_ALL);
-        let mut committed = committed.map_err(QueryError::InvalidRequest)?;
-        let options = QueryOptions { max_unproved_share: PROVE_ALL, ..options.clone() };
-        let last_progress = Mutex::default();
-        let mut row_proofs = RowProofs::new(self, &options, &last_progress);
-        let completion = row_proofs.complete_answer(&mut committed, &mut stats);
-        let result = options.run_with_timeout(&last_progress, completion).await;
-        row_proofs.finish_reports().await;
-        let result = result??;
-
-        let included = answer.summary().statements.iter().flat_map(|other| &other.owners.included);
-        let failures: BTreeSet<_> =
-            included.filter_map(|&owner| Some((owner, committed.get_exclusion(owner)?))).collect();
-        if !failures.is_empty() {
-            return Err(QueryError::Unproved(failures.into_iter().collect()));
-        }
-        let verified =
-            result.and_then(|()| committed.finish()).map_err(QueryError::InvalidRequest)?;
-        stats.latency += start.elapsed();
-        Ok(Answer::new(verified, stats, self.key()))
     }
 }

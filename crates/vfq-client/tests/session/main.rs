@@ -3,6 +3,7 @@
 //! Coordinators and owners that misbehave within a round are real servers, in the tests of `vfq-sim`.
 
 mod answers;
+mod certification;
 mod coverage;
 mod exclusion_limits;
 mod history;

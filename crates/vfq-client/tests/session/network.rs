@@ -126,7 +126,7 @@ pub struct Backend {
 pub struct MockNetwork {
     pub config: ClientConfig,
     pub directory: TempDir,
-    pub servers: Vec<AbortOnDropHandle<()>>,
+    _servers: Vec<AbortOnDropHandle<()>>,
     backend: Arc<Mutex<Backend>>,
 }
 
@@ -177,7 +177,7 @@ impl MockNetwork {
         write_secret_key(&key_file, &derive_key("analyst", 0)).unwrap();
         write_toml(&trust_file, &Trust::new(ORIGIN, steward_key.public_key())).unwrap();
         let config = ClientConfig { key_file, trust_file, session_file: None, coordinators };
-        Self { config, directory, servers: servers.collect(), backend }
+        Self { config, directory, _servers: servers.collect(), backend }
     }
 
     pub fn with_session_file(mut self) -> Self {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use parking_lot::Mutex;
-use vfq_client::{BootClock, Clock, ErrorKind, QueryOptions, Session, SessionOptions};
+use vfq_client::{Clock, DualClock, ErrorKind, QueryOptions, Session, SessionOptions};
 use vfq_core::ids::MemberId;
 use vfq_core::state::Principal;
 use vfq_files::read_secret_key;
@@ -46,9 +46,12 @@ pub(super) struct CommandLineAnalyst {
     config_file: PathBuf,
 }
 
-/// A boot clock that can jump ahead of the timers, as it does when a machine is suspended.
+/// A clock that can jump ahead of the timers, as it does when a machine is suspended.
 #[derive(Debug, Default)]
-pub(super) struct SuspendableClock(Mutex<Duration>);
+pub(super) struct SuspendableClock {
+    clock: DualClock,
+    offset: Mutex<Duration>,
+}
 
 /// Returns a query that opens every owner's cells, and waits for all owners that can answer.
 pub(super) fn build_probe_request() -> QueryRequest {
@@ -143,12 +146,12 @@ impl QueryClient for CommandLineAnalyst {
 
 impl SuspendableClock {
     pub fn advance(&self, duration: Duration) {
-        *self.0.lock() += duration;
+        *self.offset.lock() += duration;
     }
 }
 
 impl Clock for SuspendableClock {
     fn now(&self) -> Duration {
-        BootClock.now() + *self.0.lock()
+        self.clock.now() + *self.offset.lock()
     }
 }

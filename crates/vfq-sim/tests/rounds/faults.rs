@@ -56,7 +56,7 @@ async fn a_slow_statement_delays_no_fast_one_even_on_one_connection() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_group_has_one_checkpoint_and_one_owner_set_across_trees_and_lanes() {
+async fn a_group_has_one_checkpoint_and_one_owner_set_across_lanes() {
     let network = Network::start(ClusterSettings::for_tests(3)).await;
     network.cluster.owners.set_availability(OwnerId(1), Availability::Offline);
     let appended = network.cluster.owners.append_rows(OwnerId(0)).await.unwrap();

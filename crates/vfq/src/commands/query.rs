@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::time::timeout;
 use vfq_client::{ExclusionReason, QueryOptions, QuerySettings, Session};
 use vfq_report::{Report, build_refusal_reports, build_reports};
 
@@ -16,6 +17,8 @@ use crate::process::block_on;
 
 /// Longer than the library's default, because a command already takes about this long to sync.
 const GRACE_PERIOD_MS: u16 = 250;
+/// How long the command stays, after it has printed its answer, for the reports of earlier queries.
+const STORED_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct QueryCommand {
@@ -63,7 +66,14 @@ impl QueryCommand {
         let options = self.build_options()?;
         block_on(async {
             let session = open_session(&self.config.path, Some(options.timeout)).await?;
-            self.run_query(&session, options).await
+            let result = self.run_query(&session, options).await;
+            if timeout(STORED_REPORT_TIMEOUT, session.wait_for_stored_reports()).await.is_err() {
+                print_diagnostic(
+                    "note: a fraud proof of an earlier query is not reported yet; `vfq audit --once` \
+                     submits it and waits",
+                );
+            }
+            result
         })
     }
 
@@ -90,6 +100,7 @@ impl QueryCommand {
             }
             Ok(answer) => {
                 if let Some(path) = &self.save {
+                    session.replicate_checkpoints(&answer).await?;
                     answer.save(path)?;
                 }
                 let reports = build_reports(&answer, self.output.min_cell_count);

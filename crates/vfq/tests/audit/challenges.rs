@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use vfq_client::{
-    AnswerStats, ExclusionReason, Finding, PROVE_ALL, QueryError, QueryOptions, SessionOptions,
+    AnswerStats, ClientConfig, ExclusionReason, Finding, MAX_CHECKPOINT_AGE, PROVE_ALL, QueryError,
+    QueryOptions, Session, SessionOptions,
 };
 use vfq_core::encoding::{count_encoded_bytes, encode};
 use vfq_core::entry::{Action, ChallengeRequest, MAX_WRITE_BYTES, Write};
@@ -128,6 +130,38 @@ async fn analyst_reports_fraud_whose_upload_takes_longer_than_the_request_timeou
     let link_shape = Some(LinkShape::new(Duration::ZERO, Some(bits_per_second), None));
     let options = SessionOptions { link_shape, ..Network::build_options() };
     network.connect_analyst(1, options).await.report_fraud(&proof).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_fraud_report_blocks_no_query_and_is_logged_over_a_faster_link() {
+    let mut network = Network::start(2).await;
+    let proof = build_fraud(&mut network, 40).await;
+    let mut config = ClientConfig::read(&network.directory.path().join("analyst.toml")).unwrap();
+    config.session_file = Some(network.directory.path().join("session"));
+    let connect = async |bits_per_second| {
+        let link_shape = Some(LinkShape::new(Duration::ZERO, bits_per_second, None));
+        let options = SessionOptions { link_shape, ..Network::build_options() };
+        Session::connect_with(&config, options).await.unwrap()
+    };
+    // The upload takes over 25 s.
+    let slow_rate = Some(128_000);
+    assert!(count_encoded_bytes(&proof) > 400_000, "{} bytes", count_encoded_bytes(&proof));
+    let (first, state) = (connect(slow_rate).await, network.session.state());
+    assert!(first.record_fraud(&state, proof).now_or_never().is_none());
+    drop(first);
+
+    let sql = "SELECT sex, COUNT(*) FROM records WHERE owner_id = 1 GROUP BY sex";
+    let options = QueryOptions { timeout: MAX_CHECKPOINT_AGE, ..Default::default() };
+    let second = connect(slow_rate).await;
+    for _ in 0..3 {
+        assert!(second.query(sql, &options).await.unwrap().is_proved());
+    }
+    assert_eq!(network.get_record().await.get_status(), OwnerStatus::Active);
+
+    let third = connect(None).await;
+    third.query(sql, &options).await.unwrap();
+    third.wait_for_stored_reports().await;
+    assert_eq!(network.get_record().await.get_status(), OwnerStatus::Suspended);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -314,7 +348,9 @@ async fn owner_whose_link_fails_silently_before_its_row_proof_is_not_challenged(
     network.owners[0].set_availability(Availability::Stalled);
     // A loaded coordinator may read the last bytes late.
     tokio::time::sleep(vfq_protocol::limits::PING_TIMEOUT).await;
-    let (options, mut stats) = (QueryOptions::default(), AnswerStats::default());
+    // This exceeds the time in which coordinators report the failed link.
+    let options = QueryOptions { timeout: Duration::from_secs(20), ..Default::default() };
+    let mut stats = AnswerStats::default();
     let (result, finding) = tokio::join!(
         network.session.certify_answer(&answer, &options),
         network.session.check_claims(state, &claims, &mut stats)

@@ -53,7 +53,7 @@ async fn audit_suspends_a_dishonest_owner_and_writes_checkable_evidence() {
 
     network.corrupt_owner(Forger::change_sex()).await;
     assert!(run_command(&network, audit, 4).await.contains("suspended at log index"));
-    let evidence = "evidence --trust trust.toml owner-0-version-2.fraud";
+    let evidence = "evidence --trust trust.toml owner-0-version-1.fraud";
     assert!(run_command(&network, evidence, 0).await.contains("owner 0 committed to false cells"));
     assert!(run_command(&network, verify, 4).await.contains("includes owner 0"));
     let report = run_command(&network, &format!("{verify} --format json"), 4).await;
@@ -72,7 +72,7 @@ async fn audit_suspends_a_dishonest_owner_and_writes_checkable_evidence() {
     )
     .await;
 
-    let path = network.directory.path().join("owner-0-version-2.fraud");
+    let path = network.directory.path().join("owner-0-version-1.fraud");
     std::fs::write(&path, &std::fs::read(&path).unwrap()[..1_000]).unwrap();
     run_command(&network, evidence, 4).await;
 }
@@ -198,7 +198,7 @@ async fn audit_does_not_pass_an_owner_that_declines_scans_within_its_disclosure_
     let mut network = Network::start(1).await;
     for owner in [DeclinedScans(|_| true), DeclinedScans(|scan| scan.filter == Predicate::TRUE)] {
         network.corrupt_owner(owner).await;
-        network.get_claim(CODE_SQL).await;
+        network.wait_until_serving().await;
         let output = run_command(&network, "audit --config analyst.toml --once", 5).await;
         assert!(output.contains("owner 0: no valid result arrived for"), "{output}");
     }

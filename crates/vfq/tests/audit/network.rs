@@ -53,7 +53,7 @@ pub struct Network {
     dataset: Dataset,
     endpoints: Vec<Endpoint>,
     workers: Arc<WorkerPool>,
-    _servers: (Registry, Vec<Coordinator>),
+    servers: (Registry, Vec<Coordinator>),
 }
 
 pub async fn wait_for<T>(future: impl Future<Output = T>) -> T {
@@ -160,7 +160,7 @@ impl Network {
             ..Default::default()
         })
         .unwrap();
-        let _servers = (registry, coordinators);
+        let servers = (registry, coordinators);
         let mut network = Self {
             session,
             owners: Vec::new(),
@@ -171,7 +171,7 @@ impl Network {
             dataset,
             endpoints,
             workers: WorkerPool::new(4),
-            _servers,
+            servers,
         };
         let owners = (0..owner_count).map(|owner| network.start_owner(OwnerId(owner), |_, _| ()));
         network.owners = join_all(owners).await;
@@ -222,6 +222,18 @@ impl Network {
                 .await
                 .unwrap();
         }
+    }
+
+    /// Waits until both coordinators have a serving connection of every owner.
+    pub async fn wait_until_serving(&self) {
+        let is_serving =
+            |other: &Coordinator| other.get_status().serving_owner_count == self.owners.len();
+        wait_for(async {
+            while !self.servers.1.iter().all(is_serving) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        })
+        .await;
     }
 
     /// Returns the claim of `OWNER` about the only scan of `sql`.

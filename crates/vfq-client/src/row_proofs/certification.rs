@@ -1,0 +1,163 @@
+//! Adds a row proof from every included owner to an answer whose values must not change.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use vfq_core::ids::OwnerId;
+use vfq_core::state::Principal;
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::Priority;
+use vfq_verify::answer::{CommittedAnswer, MissingProofs, PROVE_ALL, ReportedReason};
+use vfq_verify::row_proof::VerifiedRowProof;
+
+use super::ProofFetch;
+use super::limits::{check_circuit_limits, check_proof_limits, check_request_size};
+use super::task::TaskFailure;
+use crate::checks::{PendingProofs, QueryReports};
+use crate::clock::measure_cpu_time;
+use crate::{Answer, AnswerStats, Progress, QueryError, QueryOptions, Session};
+
+/// The delay before owners that were offline or overloaded are asked again.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// One call of [`Session::certify_answer`].
+struct Certification<'a> {
+    session: &'a Session,
+    answer: &'a Answer,
+    options: &'a QueryOptions,
+    reports: QueryReports<'a>,
+    /// `answer` with the proofs so far.
+    committed: CommittedAnswer,
+    stats: AnswerStats,
+}
+
+impl Session {
+    /// Returns `answer` with a row proof from every included owner, at its own checkpoint, and ready
+    /// to be saved. Owners can give one for 24 hours. Of `options`, only the timeout and the
+    /// callback apply.
+    ///
+    /// It waits for offline owners until the timeout. `answer` keeps each proof that arrives, so a
+    /// later call asks only the other owners. The values never change: if an owner refuses or
+    /// contradicts its contribution, this fails.
+    pub async fn certify_answer(
+        &self,
+        answer: &Answer,
+        options: &QueryOptions,
+    ) -> Result<Answer, QueryError> {
+        if answer.is_proved() {
+            self.replicate_checkpoints(answer).await?;
+            return Ok(answer.clone());
+        }
+        self.require_analyst()?;
+        let author = answer.summary().state.find_principal(&self.key().public_key());
+        if !matches!(author, Some(Principal::Analyst(_))) {
+            return Err(QueryError::Denied(
+                "the session's key was not enrolled at the answer's checkpoint; run the query again".into(),
+            ));
+        }
+        let (start, committed) = (Instant::now(), answer.to_committed().require_proofs(PROVE_ALL));
+        let mut certification = Certification {
+            session: self,
+            answer,
+            options,
+            reports: QueryReports::new(self),
+            committed: committed.map_err(QueryError::InvalidRequest)?,
+            stats: answer.stats,
+        };
+        let result = timeout(options.timeout, certification.add_missing_proofs()).await;
+        certification.reports.wait_for_receipts().await;
+        let Ok(result) = result else {
+            let owners = list_owners(&certification.list_missing_proofs()?).collect();
+            return Err(QueryError::ProofsPending { owners, timeout: options.timeout });
+        };
+        result?;
+        self.replicate_checkpoints(answer).await?;
+        let Certification { committed, mut stats, .. } = certification;
+        stats.latency += start.elapsed();
+        Ok(Answer::new(committed.finish().map_err(QueryError::InvalidRequest)?, stats, self.key()))
+    }
+}
+
+impl Certification<'_> {
+    async fn add_missing_proofs(&mut self) -> Result<(), QueryError> {
+        for proof in self.answer.kept_proofs.lock().iter() {
+            self.committed.add_row_proof(proof);
+        }
+        let mut missing = self.list_missing_proofs()?;
+        let proof_count = list_owners(&missing).count();
+        missing.iter().try_for_each(|missing| check_request_size(&missing.scans))?;
+        self.stats.row_proof_count += proof_count;
+        while !missing.is_empty() {
+            self.fetch_proofs(&missing, proof_count).await?;
+            missing = self.list_missing_proofs()?;
+            if !missing.is_empty() {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the proof of an included owner has contradicted its contribution.
+    fn list_missing_proofs(&mut self) -> Result<Vec<MissingProofs>, QueryError> {
+        let statements = self.answer.summary().statements.iter();
+        let included = statements.flat_map(|statement| &statement.owners.included);
+        let excluded: BTreeSet<_> = included
+            .filter_map(|&owner| Some((owner, self.committed.get_exclusion(owner)?)))
+            .collect();
+        if !excluded.is_empty() {
+            return Err(QueryError::Unproved(excluded.into_iter().collect()));
+        }
+        self.committed.list_missing_proofs().map_err(QueryError::InvalidRequest)
+    }
+
+    /// Asks once for the `missing` ones of `proof_count` proofs. Fails if an owner refuses.
+    async fn fetch_proofs(
+        &mut self,
+        missing: &[MissingProofs],
+        proof_count: usize,
+    ) -> Result<(), QueryError> {
+        let Self { session, answer, options, reports, committed, stats } = self;
+        let (state, mut cpu_time) = (&answer.summary().state, Duration::ZERO);
+        // An owner that is offline has not finished, so only proofs count as progress.
+        let finished_count = AtomicUsize::new(proof_count - list_owners(missing).count());
+        let report_progress = |_| {
+            let finished_count = finished_count.load(Ordering::Relaxed);
+            let progress = Progress { finished_count, proof_count };
+            options.on_progress.iter().for_each(|on_progress| on_progress(progress));
+        };
+        let fetch = ProofFetch::new(session, state, missing.to_vec(), Priority::Save);
+        let mut pending = PendingProofs { reports, answer: committed, fetch };
+        let add_proof = |proof: &VerifiedRowProof| {
+            measure_cpu_time(&mut cpu_time, || reports.add_row_proof(pending.answer, proof));
+            answer.kept_proofs.lock().push(proof.clone());
+            finished_count.fetch_add(1, Ordering::Relaxed);
+        };
+        let mut failures = pending.fetch.run(stats, report_progress, add_proof).await.failures;
+        drop(pending);
+        stats.verify_cpu_time += cpu_time;
+        reports.wait_for_fraud_reports().await;
+
+        failures.retain(|_, failure| !failure.is_disconnection());
+        for (&(index, _), &failure) in &failures {
+            if failure == TaskFailure::Owner(MissingReason::InvalidScan) {
+                check_circuit_limits(state.catalog().attributes(), &missing[index].scans)?;
+            }
+        }
+        let scans = failures.keys().map(|&(index, owner)| (owner, missing[index].scans.clone()));
+        reports.challenge_owners(committed, scans.collect());
+        for ((index, owner), failure) in failures {
+            let TaskFailure::Owner(reason) = failure else { continue };
+            if reason == MissingReason::TooLarge {
+                check_proof_limits(session, committed, owner, &missing[index].scans)?;
+            }
+            committed.report_exclusion(owner, ReportedReason::NoRowProof);
+        }
+        Ok(())
+    }
+}
+
+fn list_owners(missing: &[MissingProofs]) -> impl Iterator<Item = OwnerId> {
+    missing.iter().flat_map(|missing| missing.owners.iter().copied())
+}
