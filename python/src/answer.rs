@@ -6,6 +6,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyList;
 use serde_json::json;
 use vfq_client::{ErrorKind, verify_saved_answer};
+use vfq_core::ids::OwnerId;
 use vfq_files::read_toml;
 use vfq_report::{ReportTable, build_reports, report_discredited_owners};
 
@@ -18,6 +19,8 @@ use crate::values::convert_rows;
 pub struct Answer {
     pub answer: vfq_client::Answer,
     min_cell_count: Option<u64>,
+    /// The included owners that have been reset since, if a later state was checked.
+    reset_owners: Option<Vec<OwnerId>>,
 }
 
 #[pyclass(frozen, module = "vfq._native")]
@@ -35,6 +38,7 @@ pub fn verify_answer(
     let trust = read_toml(&trust_file).map_err(report_usage_error)?;
     let answer =
         python.detach(|| verify_saved_answer(&answer_file, &trust)).map_err(convert_query_error)?;
+    let mut reset_owners = None;
     if let Some(session) = session.map(Session::get_open_session).transpose()? {
         let current = wait_for_future(python, async move { session.sync().await })?
             .map_err(convert_query_error)?;
@@ -44,13 +48,14 @@ pub fn verify_answer(
         if let Some(owner) = report_discredited_owners(&answer, &current).first() {
             return Err(report_failure(ErrorKind::Verification, owner));
         }
+        reset_owners = Some(answer.list_reset_owners(&current));
     }
-    Ok(Answer::new(answer, min_cell_count))
+    Ok(Answer { answer, min_cell_count, reset_owners })
 }
 
 impl Answer {
     pub fn new(answer: vfq_client::Answer, min_cell_count: Option<u64>) -> Self {
-        Self { answer, min_cell_count }
+        Self { answer, min_cell_count, reset_owners: None }
     }
 }
 
@@ -58,7 +63,13 @@ impl Answer {
 impl Answer {
     fn build_reports(&self, python: Python<'_>) -> Vec<Report> {
         python.detach(|| {
-            build_reports(&self.answer, self.min_cell_count).into_iter().map(Report).collect()
+            let reports = build_reports(&self.answer, self.min_cell_count).into_iter();
+            reports
+                .map(|mut report| {
+                    self.reset_owners.iter().for_each(|owners| report.add_reset_owners(owners));
+                    Report(report)
+                })
+                .collect()
         })
     }
 
@@ -112,6 +123,7 @@ impl Report {
             "coverage_by_kind": report.coverage_by_kind,
             "max_excluded_count": report.max_excluded_count,
             "predating_rows": report.predating_rows,
+            "warnings": report.warnings,
             "stats": report.stats,
         });
         header.to_string()

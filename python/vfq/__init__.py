@@ -20,7 +20,15 @@ from ._types import (
     QueryOptions,
     Stats,
 )
-from .errors import CoverageError, Error, SqlError, UnavailableError, UsageError, VerificationError
+from .errors import (
+    CoverageError,
+    Error,
+    ResultWarning,
+    SqlError,
+    UnavailableError,
+    UsageError,
+    VerificationError,
+)
 
 __version__ = _get_version("vfq")
 
@@ -37,6 +45,7 @@ __all__ = [
     "Progress",
     "QueryOptions",
     "Report",
+    "ResultWarning",
     "Session",
     "SqlError",
     "Stats",

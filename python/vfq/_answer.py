@@ -1,5 +1,6 @@
 """A statement's verified result."""
 
+import warnings
 from collections.abc import Callable
 from dataclasses import asdict
 from functools import cached_property
@@ -9,7 +10,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 from . import _native
 from ._report import Report
 from ._types import FilePath, Progress, Row
-from .errors import UsageError, translate_failures
+from .errors import ResultWarning, UsageError, translate_failures
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -40,6 +41,8 @@ class Answer(Report):
         columns = report.list_columns()
         self.columns = [name for name, _ in columns]
         self.column_types = [column_type for _, column_type in columns]
+        for message in self.warnings:
+            warnings.warn(message, ResultWarning, stacklevel=2)
 
     @cached_property
     def rows(self) -> list[Row]:

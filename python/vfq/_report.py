@@ -19,8 +19,9 @@ class Report:
         max_unproved_share: The share of a value that an owner without a row proof could add.
         saved_by: For a saved answer, the name of the analyst who signed it.
         max_excluded_count: The most that the excluded owners could add to any count.
-        predating_rows: For each announced attribute that was read, the covered rows that predate
-            it and so hold NULL.
+        predating_rows: For each announced attribute that was read, the most covered rows that
+            predate it and so hold NULL.
+        warnings: Why the result may not be what was meant. Each is also a `ResultWarning`.
     """
 
     def __init__(self, report: _native.Report) -> None:
@@ -39,6 +40,7 @@ class Report:
         self.coverage_by_kind = _parse_coverage_groups(header["coverage_by_kind"])
         self.max_excluded_count: int = header["max_excluded_count"]
         self.predating_rows: dict[str, int] = header["predating_rows"]
+        self.warnings: list[str] = header["warnings"]
         self.stats = Stats(stats["answer_bytes"], stats["verify_ms"], stats["latency_ms"])
 
     @cached_property

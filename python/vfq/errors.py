@@ -8,6 +8,10 @@ from . import _native
 from ._report import Report
 
 
+class ResultWarning(UserWarning):
+    """A result is verified, but omits subcodes or includes an owner that has since been reset."""
+
+
 class Error(Exception):
     """The base class, and any failure of no other kind, such as a key that is not enrolled."""
 

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use super::result_group::{ResultGroup, TermError, Totals};
 use super::{BoundPlan, BoundRowScan, Plan, Quantity, Source};
@@ -59,7 +60,7 @@ type Failure<'a> = (EvaluationError, Vec<&'a ResultGroup<'a>>);
 
 impl BoundPlan {
     /// Returns the query that the plan computes.
-    pub fn query(&self) -> &Query {
+    pub fn query(&self) -> &Arc<Query> {
         &self.query
     }
 
@@ -224,7 +225,7 @@ impl BoundPlan {
 
     /// Returns the formulas on which `HAVING` or `ORDER BY` depends.
     fn list_selecting_formulas(&self) -> Vec<Formula> {
-        let Query { having, order, formulas, .. } = &self.query;
+        let Query { having, order, formulas, .. } = &*self.query;
         let mut terms = BTreeSet::from_iter(order.iter().map(|key| key.term));
         terms.extend(having.columns().into_iter().flat_map(HavingColumn::terms));
         let mut selecting = Vec::new();

@@ -57,7 +57,7 @@ pub struct BoundPlan {
     pub row_scans: Vec<BoundRowScan>,
     /// The quantities that the result takes from each of `row_scans`.
     sources: Vec<Vec<Source>>,
-    query: Query,
+    query: Arc<Query>,
     schema: Arc<Vec<Attribute>>,
     partitions: Vec<Vec<Value>>,
     keys: KeyMapping,
@@ -150,7 +150,7 @@ impl BoundPlan {
             required_attributes: query.list_attributes(),
             row_scans,
             sources,
-            query: query.clone(),
+            query: Arc::new(query.clone()),
             schema,
             partitions,
             keys,

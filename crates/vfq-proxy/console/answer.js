@@ -41,6 +41,9 @@ export function createStatementCard(statement, { chartSource, showsSql, actions 
   );
   const card = createElement("section", { class: "card statement" }, heading);
   card.append(createElement("pre", { class: showsSql ? "" : "if-outdated" }, statement.sql));
+  for (const warning of statement.warnings) {
+    card.append(createElement("p", { class: "card message warning", role: "note" }, warning));
+  }
   if (table) card.append(createResult(table, chartSource));
   card.append(createCoverage(statement), createDetails(statement));
   return card;

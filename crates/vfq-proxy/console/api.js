@@ -52,6 +52,7 @@ import { getMinCellCount } from "./settings.js";
  * @property {number} owner_count
  * @property {ExcludedOwner[]} excluded
  * @property {[label: string, text: string][]} summary
+ * @property {string[]} warnings
  * @property {number} latency_ms
  * @property {Table | null} table
  */

@@ -5,6 +5,7 @@ mod grid;
 mod listing;
 mod summary;
 mod table;
+mod warnings;
 
 use std::collections::BTreeMap;
 
@@ -46,7 +47,28 @@ pub struct Report {
     pub excluded: Vec<ExcludedOwner>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub discredited: Option<Vec<DiscreditedOwner>>,
+    /// The included owners that have been reset since, if a later state was checked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reset_since: Option<Vec<OwnerId>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
     pub stats: StatsReport,
+}
+
+impl Report {
+    /// Records the result of `VerifiedAnswer::list_reset_owners`, and warns of those that this
+    /// statement includes.
+    pub fn add_reset_owners(&mut self, owners: &[OwnerId]) {
+        let is_included = |owner: &OwnerId| self.included.owners.binary_search(owner).is_ok();
+        let owners = Vec::from_iter(owners.iter().copied().filter(is_included));
+        if !owners.is_empty() {
+            self.warnings.push(format!(
+                "included owners reset since, which withdraws the rows that this answer counts: {}",
+                summary::format_ids(&Vec::from_iter(owners.iter().map(|owner| owner.0)))
+            ));
+        }
+        self.reset_since = Some(owners);
+    }
 }
 
 /// The checkpoint of an answer.
@@ -201,6 +223,8 @@ fn build_report(
         },
         excluded: excluded.collect(),
         discredited: None,
+        reset_since: None,
+        warnings: warnings::list_code_warnings(&statement.query, state.catalog().attributes()),
         stats: StatsReport {
             answer_bytes: stats.answer_bytes,
             verify_ms: stats.verify_cpu_time.as_micros() as f64 / 1e3,

@@ -39,7 +39,7 @@ impl Report {
         for (name, row_count) in self.predating_rows.iter().filter(|(_, count)| **count > 0) {
             lines.push((
                 "Note",
-                format!("{row_count} covered rows predate {name} and hold NULL in it"),
+                format!("up to {row_count} covered rows predate {name} and hold NULL in it"),
             ));
         }
         if let Some(masking) = self.table.as_ref().and_then(|table| table.masking.as_ref()) {
@@ -53,6 +53,7 @@ impl Report {
                 format!("included owners discredited since: {}", format_ids(&ids)),
             ));
         }
+        lines.extend(self.warnings.iter().map(|warning| ("Warning", warning.clone())));
         if self.table.is_some() {
             lines.push(("Freshness", self.describe_freshness()));
             let source =
@@ -76,7 +77,9 @@ impl Report {
     /// Says who has a row proof, and what the others could have done.
     pub fn describe_assurance(&self) -> Vec<String> {
         let (proved_count, owner_count) = (self.included.proved.len(), self.included.owners.len());
-        if self.assurance == Assurance::Proved {
+        if owner_count == 0 {
+            return vec!["the result includes no owner".into()];
+        } else if self.assurance == Assurance::Proved {
             return vec![
                 "every included owner has proved its contribution against its rows".into(),
             ];
@@ -147,7 +150,7 @@ fn describe_exclusions(report: &Report) -> Vec<String> {
 }
 
 /// Lists the ascending `ids`, with runs written as ranges.
-fn format_ids(ids: &[u32]) -> String {
+pub(crate) fn format_ids(ids: &[u32]) -> String {
     let runs = ids.chunk_by(|left, right| left + 1 == *right).map(|run| match run {
         [first, .., last] => format!("{first}-{last}"),
         _ => run[0].to_string(),

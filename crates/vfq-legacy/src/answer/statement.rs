@@ -163,6 +163,7 @@ impl BoundStatement {
         });
         StatementSummary {
             statement: self.statement.clone(),
+            query: self.plan.query().clone(),
             attributes: self.plan.required_attributes.clone(),
             basis,
             proved: owners.included.iter().copied().filter(|id| self.proved.contains(id)).collect(),

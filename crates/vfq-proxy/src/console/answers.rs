@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use hyper::StatusCode;
 use parking_lot::Mutex;
 use vfq_client::Answer;
+use vfq_core::ids::OwnerId;
 use vfq_report::DiscreditedOwner;
 use vfq_report::Report;
 use vfq_report::build_reports;
@@ -27,6 +28,8 @@ pub(super) struct RetainedAnswer {
     pub answer: Answer,
     /// For an uploaded answer, the included owners that a later fraud proof discredits.
     pub discredited: Option<Vec<DiscreditedOwner>>,
+    /// For an uploaded answer, the included owners that have been reset since.
+    pub reset_owners: Option<Vec<OwnerId>>,
     pub note: Option<String>,
     /// The same values as `answer`, with everything that its file needs, once it has been saved.
     pub saved: OnceLock<Answer>,
@@ -63,7 +66,14 @@ impl RetainedAnswer {
     pub fn new(answer: Answer) -> Self {
         // A counter would name another answer after a restart of the proxy.
         let id = hex::encode(rand::random::<[u8; 8]>());
-        Self { id, answer, discredited: None, note: None, saved: OnceLock::new() }
+        Self {
+            id,
+            answer,
+            discredited: None,
+            reset_owners: None,
+            note: None,
+            saved: OnceLock::new(),
+        }
     }
 
     pub fn build_outcome(&self, min_cell_count: Option<u64>) -> Outcome {
@@ -71,10 +81,8 @@ impl RetainedAnswer {
         Outcome {
             answer_id: Some(self.id.clone()),
             min_cell_count,
-            statements: (reports.iter().zip(self.answer.statements()))
-                .map(|(report, statement)| {
-                    StatementView::new(report, Some(statement.plan().query()))
-                })
+            statements: (reports.iter().zip(&self.answer.summary().statements))
+                .map(|(report, statement)| StatementView::new(report, Some(&statement.query)))
                 .collect(),
             error: self.discredited.as_deref().and_then(ErrorView::from_discredited),
             note: self.note.clone(),
@@ -92,7 +100,10 @@ impl RetainedAnswer {
 
     fn build_reports(&self, min_cell_count: Option<u64>) -> Vec<Report> {
         let mut reports = build_reports(self.saved.get().unwrap_or(&self.answer), min_cell_count);
-        reports.iter_mut().for_each(|report| report.discredited.clone_from(&self.discredited));
+        for report in &mut reports {
+            report.discredited.clone_from(&self.discredited);
+            self.reset_owners.iter().for_each(|owners| report.add_reset_owners(owners));
+        }
         reports
     }
 }

@@ -140,6 +140,7 @@ impl Console {
             _ => retained.note = Some(OFFLINE_NOTE.to_owned()),
         }
         retained.discredited = Some(report_discredited_owners(&retained.answer, &session.state()));
+        retained.reset_owners = Some(retained.answer.list_reset_owners(&session.state()));
         Ok(retained)
     }
 }

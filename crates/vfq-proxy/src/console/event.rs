@@ -56,6 +56,7 @@ pub(super) struct StatementView {
     owner_count: u64,
     excluded: Vec<ExcludedOwner>,
     summary: Vec<(&'static str, String)>,
+    warnings: Vec<String>,
     latency_ms: f64,
     table: Option<TableView>,
 }
@@ -155,6 +156,7 @@ impl StatementView {
             owner_count: report.coverage.in_scope.owner_count,
             excluded: excluded.collect(),
             summary: summary.map(|(label, text)| (label, escape_for_terminal(&text))).collect(),
+            warnings: report.warnings.iter().map(|text| escape_for_terminal(text)).collect(),
             latency_ms: report.stats.latency_ms,
             table: report
                 .table

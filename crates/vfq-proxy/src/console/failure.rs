@@ -134,6 +134,7 @@ fn explain_refusal(reports: &[Report]) -> ErrorView {
 /// Returns the predicate of a sentence about the owners that are excluded for `reason`.
 fn explain_exclusion(reason: &str) -> &'static str {
     match reason {
+        "compaction_pending" => "must first compact retracted rows.",
         "missing_attribute" => {
             "lacked an attribute of the query: select Holders only to ask those that have it."
         }

@@ -106,7 +106,7 @@ async fn serve_answer_part(
             let report = retained.build_report(statement_index, min_cell_count)?;
             let chart = run_blocking(move || {
                 let schema = retained.answer.summary().state.catalog().attributes();
-                let query = retained.answer.statements()[statement_index].plan().query();
+                let query = &retained.answer.summary().statements[statement_index].query;
                 render_chart(&report, query, schema, measure_index)
             });
             Ok(build_json_response(&chart.await.map_err(HttpError::bad_request)?))

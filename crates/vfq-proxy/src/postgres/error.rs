@@ -161,6 +161,10 @@ pub(super) fn build_notice(message: impl Display) -> PgWireBackendMessage {
     )
 }
 
+pub(super) fn build_warning(message: &str) -> PgWireBackendMessage {
+    PgWireBackendMessage::NoticeResponse(build_fields("WARNING", "01000", message).into())
+}
+
 fn build_fields(severity: &str, code: &str, message: &str) -> ErrorInfo {
     // A message can quote owners and coordinators, and clients print it as it is.
     let mut fields =

@@ -10,7 +10,7 @@ use vfq_report::{Report, build_refusal_reports, build_reports};
 use vfq_sql::{Dialect, SqlError, check_floor_division};
 
 use super::connection::Connection;
-use super::error::{PostgresError, SqlState, build_notice};
+use super::error::{PostgresError, SqlState, build_notice, build_warning};
 use super::results::{ResultSet, convert_columns};
 
 /// The least time between two progress notices.
@@ -52,6 +52,11 @@ impl Connection<'_> {
         if self.settings().sends_notices() {
             for report in &reports {
                 self.transport.queue_message(build_notice(describe_answer(report)));
+            }
+        }
+        if self.settings().sends_warnings() {
+            for warning in reports.iter().flat_map(|report| &report.warnings) {
+                self.transport.queue_message(build_warning(warning));
             }
         }
         let mut results = Vec::new();

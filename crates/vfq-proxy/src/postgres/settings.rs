@@ -66,6 +66,10 @@ impl Settings {
         Ok(settings)
     }
 
+    pub fn sends_warnings(&self) -> bool {
+        !self.stored["client_min_messages"].eq_ignore_ascii_case("error")
+    }
+
     pub fn sends_notices(&self) -> bool {
         let level = self.stored["client_min_messages"].to_ascii_lowercase();
         !matches!(level.as_str(), "warning" | "error")

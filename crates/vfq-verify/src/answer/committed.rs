@@ -198,6 +198,7 @@ impl CommittedAnswer {
         });
         StatementSummary {
             statement: accepted.statement.clone(),
+            query: accepted.plan.query().clone(),
             attributes: accepted.plan.required_attributes.clone(),
             basis: if proved == owners.included {
                 Basis::OnDemandExact

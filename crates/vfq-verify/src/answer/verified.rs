@@ -1,12 +1,14 @@
 //! What verification establishes about an answer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::OwnerRecord;
 use vfq_plan::Plan;
+use vfq_plan::query::Query;
 use vfq_plan::table::ResultTable;
 
 use super::{
@@ -74,6 +76,8 @@ pub struct AnswerSummary {
 pub struct StatementSummary {
     /// The statement.
     pub statement: Statement,
+    /// What it means.
+    pub query: Arc<Query>,
     /// The attributes that it reads.
     pub attributes: BTreeSet<AttributeId>,
     /// What its result rests on.

@@ -1,6 +1,5 @@
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role, RootUpdate, Write};
-use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{PublicKey, SecretKey, Signed};
 use vfq_core::merkle::{LogHasher, TreeHasher};

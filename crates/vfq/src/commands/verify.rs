@@ -16,8 +16,8 @@ pub struct VerifyCommand {
     /// The network's trust file
     #[arg(long, value_name = "FILE")]
     trust: PathBuf,
-    /// Also fetch a current checkpoint as this analyst, and fail if a fraud proof has since
-    /// discredited an included owner
+    /// Also fetch a current checkpoint as this analyst. Warn if an included owner has since been
+    /// reset, and fail if a fraud proof has discredited one
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
@@ -38,7 +38,11 @@ impl VerifyCommand {
                 return Err(Failure::usage(anyhow!("{} names another network", path.display())));
             }
             discredited = report_discredited_owners(&answer, &current);
-            reports.iter_mut().for_each(|report| report.discredited = Some(discredited.clone()));
+            let reset_owners = answer.list_reset_owners(&current);
+            for report in &mut reports {
+                report.discredited = Some(discredited.clone());
+                report.add_reset_owners(&reset_owners);
+            }
         }
         AnswerOutput { shows_statement: true, ..self.output }.print_reports(&reports)?;
         match discredited.into_iter().next() {

@@ -36,7 +36,14 @@ impl AnswerOutput {
                 }
             }
         }
-        output.flush()
+        output.flush()?;
+        // The other formats have them in the summary.
+        if self.format == Format::Json {
+            for warning in reports.iter().flat_map(|report| &report.warnings) {
+                writeln!(io::stderr(), "warning: {}", escape_for_terminal(warning))?;
+            }
+        }
+        Ok(())
     }
 
     fn write_report(&self, report: &Report, output: &mut impl Write) -> io::Result<()> {

@@ -162,3 +162,23 @@ fn bash_completes_a_flag_of_a_subcommand() {
     let output = std::process::Command::new("bash").arg(script.path()).output().unwrap();
     assert_eq!(String::from_utf8(output.stdout).unwrap(), "--min-cell-count\n");
 }
+
+#[test]
+fn warns_of_omitted_subcodes_and_of_a_later_reset() {
+    let cluster = TestCluster::start("--owners 2 --registry-nodes 1");
+    let (path, trust) = (cluster.get_path("answer"), cluster.get_path("trust.toml"));
+    let sql = "SELECT COUNT(*) FROM records WHERE diagnosis_code BETWEEN 'J09' AND 'J18'";
+    let output = cluster.run_query(&["--save", &path], sql);
+    let warning = output.assert_success().parse_json()["warnings"][0].as_str().unwrap().to_owned();
+    assert!(warning.contains("subcodes of J18") && output.stderr.contains(&warning), "{warning}");
+
+    let verify_online = || {
+        let arguments = ["verify", "--trust", &trust, "--format", "json", &path];
+        run_as(&cluster, "analyst.toml", &arguments).assert_success().parse_json()
+    };
+    assert_eq!(verify_online()["reset_since"], json!([]));
+    run_as(&cluster, "steward.toml", &["owner", "reset", "1"]).assert_success();
+    let report = verify_online();
+    assert_eq!((&report["reset_since"], &report["warnings"][0]), (&json!([1]), &json!(warning)));
+    assert!(report["warnings"][1].as_str().unwrap().contains("reset"), "{report}");
+}

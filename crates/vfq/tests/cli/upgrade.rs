@@ -216,7 +216,17 @@ fn assert_answers_keep_their_values(fixture: &str, answer_count: usize) {
     assert_eq!(paths.len(), answer_count);
     let select_members = |reports: Value| {
         let reports = reports.as_array().cloned().unwrap_or_else(|| vec![reports]);
-        let members = ["columns", "rows", "assurance", "coverage", "included", "excluded"];
+        let members = [
+            "sql",
+            "columns",
+            "rows",
+            "basis",
+            "assurance",
+            "checkpoint",
+            "coverage",
+            "included",
+            "excluded",
+        ];
         Vec::from_iter(reports.iter().map(|report| members.map(|name| report[name].clone())))
     };
     for path in paths {
