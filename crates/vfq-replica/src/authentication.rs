@@ -10,8 +10,8 @@ use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signed;
 use vfq_core::state::{Catalog, RegistryState};
 use vfq_row_proof::verify_transition;
+use vfq_verify::Trust;
 use vfq_verify::fraud::{AnswerEvidence, ChallengeEvidence, EvidenceError, FraudProof, LoggedRoot};
-use vfq_verify::{Trust, build_root_context};
 
 use crate::challenge_rules::check_challenged_root;
 use crate::{Rejection, Replica};
@@ -89,12 +89,10 @@ fn verify_row_transition(state: &RegistryState, update: &RootUpdate) -> Result<(
     let logged = state.get_owner(root.owner).and_then(|record| record.root.as_ref());
     // Versions never fall, so such a root is a retry or a conflict, and is never logged.
     let is_outdated = logged.is_some_and(|logged| root.version <= logged.body.version);
-    match build_root_context(state.network(), root).filter(|_| !is_outdated) {
-        Some(context) => {
-            verify_transition(&context, transition.base, &transition.proof).map_err(reject_evidence)
-        }
-        None => Ok(()),
+    if is_outdated || root.row_commitment.is_none() {
+        return Ok(());
     }
+    verify_transition(state.network(), root, transition).map_err(reject_evidence)
 }
 
 fn verify_fraud_proof(

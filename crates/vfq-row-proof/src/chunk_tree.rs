@@ -4,6 +4,7 @@
 //! not read. All trees of a segment have the same shape and bounds.
 
 use std::ops::{Deref, Range};
+use std::sync::Arc;
 
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -15,7 +16,9 @@ use vfq_core::value::{MAX_DATE, MIN_DATE};
 
 use crate::error::{Result, VerifyError, require};
 use crate::generators::{CHUNK_ROW_COUNT, EncodedPoint};
-use crate::layout::{MIN_SORTED_ROW_COUNT, SegmentSummary, count_chunks, validate_segment};
+use crate::layout::{
+    ListKind, MIN_SORTED_ROW_COUNT, SegmentSummary, count_chunks, validate_segment,
+};
 
 /// The attributes that have bounds. The identifier of each is also its slot in column group 0.
 pub const BOUNDED_ATTRIBUTES: [AttributeId; 3] = [DIAGNOSIS_CODE, DRUG_CODE, SERVICE_DATE];
@@ -23,6 +26,9 @@ pub const BOUNDED_ATTRIBUTES: [AttributeId; 3] = [DIAGNOSIS_CODE, DRUG_CODE, SER
 /// date's period of 256 days.
 pub const SUFFIX_BITS: [u32; 3] = [35, 21, 8];
 const MAX_KEYS: [u64; 3] = [(1 << 56) - 1, (1 << 56) - 1, (MAX_DATE - MIN_DATE + 1) as u64];
+
+/// Identifies the column of marks, which a scan proof commits to. No schema has this attribute.
+pub const MARK_ATTRIBUTE: AttributeId = AttributeId(u32::MAX);
 
 /// The least and the greatest key prefix of each of [`BOUNDED_ATTRIBUTES`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -73,10 +79,30 @@ pub enum ItemContent {
 /// A chunk that a proof opens.
 #[derive(Debug, Clone)]
 pub struct ChunkHeader {
+    pub list: ListKind,
+    /// The index of the chunk in its segment.
+    pub index: usize,
     pub row_count: usize,
     pub bounds: Bounds,
-    /// The commitment of each requested column group. It is the identity if the segment has none.
-    pub commitments: Commitments,
+    /// The opened column groups of the segment, and the commitment of each.
+    column_groups: Arc<[u32]>,
+    commitments: Commitments,
+}
+
+impl ChunkHeader {
+    /// Returns the identity if the segment does not list `group`, which must have been requested.
+    pub fn find_commitment(&self, group: u32) -> EncodedPoint {
+        self.column_groups.binary_search(&group).map_or([0; 32], |index| self.commitments[index])
+    }
+
+    /// Returns the least and the greatest key of `attribute`, if the chunk restricts it.
+    pub fn get_key_range(&self, attribute: AttributeId) -> Option<[u64; 2]> {
+        match (attribute, self.list) {
+            (MARK_ATTRIBUTE, ListKind::Rows) => Some([0, 1]),
+            (MARK_ATTRIBUTE, ListKind::Retractions) => Some([2, 3]),
+            _ => self.bounds.get_key_range(attribute),
+        }
+    }
 }
 
 impl Bounds {
@@ -138,6 +164,34 @@ impl TreeNode {
     }
 }
 
+/// Returns, for each of [`BOUNDED_ATTRIBUTES`], the most distinct ranges that contain one key in a
+/// sorted segment of `chunk_count` chunks.
+///
+/// A key is within at most 3 ranges of a sorted run, and each stripe is a run of drugs.
+pub const fn get_max_overlaps(chunk_count: usize) -> [usize; 3] {
+    [9, 3 * ((chunk_count / 2).isqrt() + 6), 4]
+}
+
+/// Checks `headers`, the opened chunks of one segment, against [`get_max_overlaps`]. The verifier
+/// lists an interval for each range that contains a piece, so overlaps multiply its work.
+pub fn check_overlaps(summary: &SegmentSummary, headers: &[ChunkHeader]) -> Result<()> {
+    let max_counts = get_max_overlaps(count_chunks(summary.row_count));
+    for (attribute, max_count) in max_counts.into_iter().enumerate() {
+        let mut ranges = Vec::from_iter(headers.iter().map(|header| header.bounds.0[attribute]));
+        ranges.sort_unstable();
+        ranges.dedup();
+        let mut ends = Vec::from_iter(ranges.iter().map(|&[_, last]| last));
+        ends.sort_unstable();
+        // Range `max_count + index` may start only after `index + 1` ranges have ended.
+        let mut pairs = ends.iter().zip(ranges.iter().skip(max_count));
+        require(
+            pairs.all(|(end, [first, _])| end < first),
+            "the bounds of a segment overlap more than those of sorted rows",
+        )?;
+    }
+    Ok(())
+}
+
 /// Returns whether a proof opens the tree of `group`. That of group 0 authenticates the bounds.
 pub fn is_opened(group: u32, requested_groups: &[u32]) -> bool {
     group == 0 || requested_groups.binary_search(&group).is_ok()
@@ -150,26 +204,25 @@ pub fn split_chunks(chunks: &Range<usize>) -> [Range<usize>; 2] {
 }
 
 impl PrunedTree {
-    /// Recomputes the segment's summary, and appends the opened chunks to `headers`.
+    /// Returns the segment's summary, and the opened chunks as those of a row segment.
     ///
     /// Fails if `is_selected` holds for the bounds of an omitted subtree.
     pub fn open_chunks(
         &self,
         requested_groups: &[u32],
         is_selected: &dyn Fn(&Bounds) -> bool,
-        headers: &mut Vec<ChunkHeader>,
-    ) -> Result<SegmentSummary> {
+    ) -> Result<(SegmentSummary, Vec<ChunkHeader>)> {
         let Self { row_count, ref column_groups, ref other_roots, ref items } = *self;
         validate_segment(row_count, column_groups)?;
         let groups = column_groups.iter().copied();
-        let opened_groups: Vec<_> =
+        let opened_groups: Arc<[_]> =
             groups.filter(|&group| is_opened(group, requested_groups)).collect();
         require(
             opened_groups.len() + other_roots.len() == column_groups.len(),
             "a segment does not have one root for each column group",
         )?;
-        let (mut nodes, mut bounds, mut remaining_count) =
-            (Vec::new(), Bounds::ALL, row_count as usize);
+        let (mut nodes, mut headers, mut bounds, mut index) =
+            (Vec::new(), Vec::new(), Bounds::ALL, 0_usize);
         for item in items {
             bounds = (bounds.apply_changes(item.bounds_changes))
                 .ok_or(VerifyError::Malformed("a bound is out of range"))?;
@@ -191,17 +244,18 @@ impl PrunedTree {
                 "a tree item does not have one element for each opened column group",
             )?;
             if let ItemContent::Chunk(commitments) = &item.content {
-                let find_commitment = |group| {
-                    opened_groups.binary_search(group).map_or([0; 32], |index| commitments[index])
-                };
+                let remaining_count =
+                    (row_count as usize).saturating_sub(index.saturating_mul(CHUNK_ROW_COUNT));
                 headers.push(ChunkHeader {
+                    list: ListKind::Rows,
+                    index,
                     row_count: remaining_count.min(CHUNK_ROW_COUNT),
                     bounds,
-                    commitments: requested_groups.iter().map(find_commitment).collect(),
+                    column_groups: opened_groups.clone(),
+                    commitments: commitments.clone(),
                 });
             }
-            remaining_count =
-                remaining_count.saturating_sub(chunk_count.saturating_mul(CHUNK_ROW_COUNT));
+            index = index.saturating_add(chunk_count);
             nodes.push((chunk_count, node));
         }
         let mut nodes = nodes.as_slice();
@@ -213,7 +267,7 @@ impl PrunedTree {
             |&group: &u32| roots[usize::from(is_opened(group, requested_groups))].next().copied();
         let digests = column_groups.iter().filter_map(take_root).collect();
         let digest = TreeNode { digests, bounds: root.bounds }.compute_segment_digest();
-        Ok(SegmentSummary { row_count, column_groups: column_groups.clone(), digest })
+        Ok((SegmentSummary { row_count, column_groups: column_groups.clone(), digest }, headers))
     }
 }
 

@@ -23,22 +23,34 @@ mod error;
 mod field;
 mod generators;
 mod layout;
+mod marks;
 mod prover;
+mod rewrite;
 mod scan_plan;
 mod scan_proof;
+mod summary_list;
 #[cfg(test)]
 mod tests;
 mod transition;
+mod transition_v1;
 
-pub use self::cost::{bound_proof_bytes, bound_proving_cost_us, estimate_proving_cost_us};
+pub use self::cost::{
+    RootSize, bound_proof_bytes, bound_proving_cost_us, bound_root_proof_bytes,
+    estimate_proving_cost_us, is_compaction_pending,
+};
 pub use self::error::{ProveError, VerifyError};
 pub use self::generators::prepare_generators;
 pub use self::layout::{
-    Layout, MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT, RootContext, SegmentSummary,
+    Layout, ListKind, Lists, MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT, RootContext,
+    SegmentSummary,
 };
 pub use self::prover::{
-    BlindingKey, CommittedRows, InstructionSet, ProvedCells, ProvedMerge, SealedSegment,
-    SegmentSource, encode_transition, prepare_prover, prove_merge, prove_scans, seal_segment,
+    BlindingKey, CommittedRows, InstructionSet, ProvedMerge, RewritePlan, SealedSegment,
+    SegmentLocation, SegmentSource, Transition, build_transition, encode_transition,
+    prepare_prover, prove_merge, prove_rewrite_part, prove_scans, seal_segment,
 };
-pub use self::scan_proof::{ScanClaim, verify_scan_batch, verify_scans};
-pub use self::transition::{MAX_TRANSITION_PROOF_BYTES, verify_transition};
+pub use self::rewrite::{ProvedPart, Rewrite};
+pub use self::scan_proof::{
+    MAX_SCAN_PROOF_BYTES, ProvedCells, ScanClaim, verify_scan_batch, verify_scans,
+};
+pub use self::transition::{Change, MAX_TRANSITION_PROOF_BYTES, is_clearing, verify_transition};

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use vfq_core::base_schema::{DIAGNOSIS_CODE, DRUG_CODE, SERVICE_DATE, build_base_schema};
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -22,18 +23,23 @@ use crate::chunk_tree::Bounds;
 use crate::column::{ColumnFormat, Key, KeySet, count_thresholds, list_formats};
 use crate::error::{Result, VerifyError, require};
 use crate::field::{ONE, Scalar, ZERO, iterate_powers};
+use crate::layout::MAX_GROUP_COUNT;
+use crate::marks::MarkChallenges;
 
 /// The most scans, groupings and filter nodes in one proof. Each can take 10 kB in the prover.
 pub const MAX_NODE_COUNT: u64 = 1 << 16;
+
+/// Among equal rows, a retraction cancels those within their bounds first, in this order.
+const CANCELLATION_ORDER: [AttributeId; 3] = [SERVICE_DATE, DRUG_CODE, DIAGNOSIS_CODE];
 
 /// Valid scans, with their filters on keys.
 pub struct ScanPlan<'a> {
     pub scans: &'a [RowScan],
     /// The filter of each scan.
     pub filters: Vec<Filter>,
-    /// The column groups that the scans read, ascending.
+    /// The column groups that the proof reads, ascending.
     pub column_groups: Vec<u32>,
-    /// The attributes that the scans read, ascending, each in one piece.
+    /// The attributes that the proof reads, ascending, each in one piece.
     pub columns: Vec<Column>,
 }
 
@@ -54,22 +60,36 @@ struct GroupAxis<'a> {
 }
 
 impl<'a> ScanPlan<'a> {
-    pub fn new(schema: &[Attribute], scans: &'a [RowScan]) -> Result<Self> {
+    /// If retractions are pending, `listed_groups` must have the column groups of every segment.
+    pub fn new(
+        schema: &[Attribute],
+        scans: &'a [RowScan],
+        listed_groups: Option<BTreeSet<u32>>,
+    ) -> Result<Self> {
         scans.iter().try_for_each(|scan| scan.validate(schema))?;
         require(
             count_nodes(scans) <= MAX_NODE_COUNT,
             "the scans have over 65,536 conditions and operators",
         )?;
         let attributes: BTreeSet<_> = scans.iter().flat_map(RowScan::attributes).collect();
-        let mut plan =
-            Self { scans, filters: Vec::new(), column_groups: Vec::new(), columns: Vec::new() };
         let schema = &schema[..attributes.last().map_or(0, |last| last.index() + 1)];
-        for format in list_formats(schema, |attribute| attributes.contains(&attribute)) {
-            if plan.column_groups.last() != Some(&format.column_group) {
-                plan.column_groups.push(format.column_group);
-            }
-            plan.columns.push(Column::new(plan.column_groups.len() - 1, format));
+        let mut formats = list_formats(schema, |attribute| attributes.contains(&attribute));
+        if listed_groups.is_some() {
+            let validated = list_validated_attributes(scans);
+            let is_added = |id| validated.contains(&id) && !attributes.contains(&id);
+            formats.extend(list_formats(&build_base_schema(), is_added));
+            formats.sort_by_key(|format| format.attribute);
         }
+        // A row equals a retraction only if the words of all column groups are equal.
+        let mut groups = listed_groups.unwrap_or_default();
+        require(groups.len() <= MAX_GROUP_COUNT, "the segments exceed MAX_GROUP_COUNT")?;
+        groups.extend(formats.iter().map(|format| format.column_group));
+        let column_groups = Vec::from_iter(groups);
+        let create_column = |format: ColumnFormat| {
+            Column::new(column_groups.partition_point(|&group| group < format.column_group), format)
+        };
+        let columns = formats.into_iter().map(create_column).collect();
+        let mut plan = Self { scans, filters: Vec::new(), column_groups, columns };
         plan.filters = scans.iter().map(|scan| plan.encode_filter(&scan.filter)).collect();
         Ok(plan)
     }
@@ -96,10 +116,11 @@ impl<'a> ScanPlan<'a> {
     }
 
     /// Returns the circuit of the scans, and its total over all rows if `cells` are true.
-    /// `transcript` must bind `cells`.
+    /// `transcript` must bind `cells`. With `marks`, only live rows count.
     pub fn build_circuit(
         mut self,
         cells: &[Cells],
+        marks: Option<&MarkChallenges>,
         transcript: &mut Transcript,
     ) -> Result<(Circuit, Scalar)> {
         let has_shape = |(scan, cells): (&RowScan, &Cells)| {
@@ -130,10 +151,12 @@ impl<'a> ScanPlan<'a> {
         let (mut outputs, mut total) = (Vec::new(), ZERO);
         for (index, (axes, cells)) in axes.iter().zip(cells).enumerate() {
             let weight = transcript.draw_challenge();
-            let (formula, scan_total) = self.build_output(index, axes, cells, transcript);
-            outputs.push((weight, formula));
+            let (mut factors, scan_total) = self.list_factors(index, axes, cells, transcript);
+            factors.extend(marks.map(|marks| marks.build_leaf(self.columns.len())));
+            outputs.push((weight, Formula::from_factors(factors, false)));
             total += weight * scan_total;
         }
+        self.columns.extend(marks.map(MarkChallenges::build_column));
         Ok((Circuit { columns: self.columns, outputs }, total))
     }
 
@@ -162,14 +185,14 @@ impl<'a> ScanPlan<'a> {
         axes
     }
 
-    /// Returns the formula of the scan at `index`, and its total if `cells` are true.
-    fn build_output(
+    /// Returns the factors of the scan at `index`, and its total if `cells` are true.
+    fn list_factors(
         &self,
         index: usize,
         axes: &[GroupAxis],
         cells: &Cells,
         transcript: &mut Transcript,
-    ) -> (Formula, Scalar) {
+    ) -> (Vec<Formula>, Scalar) {
         let mut conjuncts: Vec<_> = match &self.filters[index] {
             Filter::And(operands) => operands.iter().collect(),
             filter => vec![filter],
@@ -232,7 +255,7 @@ impl<'a> ScanPlan<'a> {
             factors.push(Formula::Leaf(leaf));
         }
         factors.extend(conjuncts.into_iter().map(|filter| self.build_indicator(filter, false)));
-        (Formula::from_factors(factors, false), terms.into_iter().sum())
+        (factors, terms.into_iter().sum())
     }
 
     /// Returns the formula that is 1 where `filter` differs from `is_negated`, and 0 elsewhere.
@@ -275,6 +298,16 @@ impl Filter {
             }
         }
     }
+}
+
+/// Returns the attributes that precede a filtered one in [`CANCELLATION_ORDER`].
+///
+/// A proof with pending retractions validates them too. Otherwise two proofs that omit different
+/// chunks could each cancel another of two equal rows that lie outside their bounds.
+pub fn list_validated_attributes(scans: &[RowScan]) -> &'static [AttributeId] {
+    let filtered = BTreeSet::from_iter(scans.iter().flat_map(|scan| scan.filter.columns()));
+    let last = CANCELLATION_ORDER.iter().rposition(|attribute| filtered.contains(attribute));
+    &CANCELLATION_ORDER[..last.unwrap_or(0)]
 }
 
 /// Returns the number that [`MAX_NODE_COUNT`] limits.

@@ -1,5 +1,7 @@
-//! Measures sealing, row proofs and merges for one synthetic owner.
+//! Measures sealing, row proofs, merges and compaction for one synthetic owner.
 
+use std::collections::BTreeSet;
+use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -11,15 +13,18 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};
 use vfq_core::base_schema::*;
+use vfq_core::entry::RowTransition;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
+use vfq_core::root::{MAX_SEGMENT_COUNT, OwnerRoot, RowCommitment, RowCounters};
 use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
 use vfq_core::value_set::ValueSet;
 use vfq_plan::{Plan, bind_plan};
 use vfq_replica::testing::TestRegistry;
 use vfq_row_proof::*;
+use vfq_rows::{Column, RowBatch, RowSource};
 use vfq_sim::data::{CodeList, Dataset, DatasetConfig, OwnerData};
 use vfq_sim::workload::{ScheduledQuery, read_workload};
 use vfq_sql::parse_query;
@@ -57,6 +62,9 @@ struct Options {
     /// The number of appends of 250 rows before the scans.
     #[arg(long, default_value_t = 0)]
     appends: u64,
+    /// Retract one row in this many before the scans, and compact after them.
+    #[arg(long)]
+    retraction_interval: Option<u64>,
     /// Selects a supported instruction set. 0 is the fastest.
     #[arg(long, default_value_t = 0)]
     simd: usize,
@@ -73,9 +81,30 @@ type Sample = [f64; 5];
 
 #[derive(Default)]
 struct Version {
-    layout: Layout,
-    segments: Vec<SealedSegment>,
+    layouts: Lists<Layout>,
+    counters: RowCounters,
+    segments: Lists<Vec<SealedSegment>>,
+    cost: TransitionCost,
 }
+
+/// The cost of the transitions since the last report.
+#[derive(Default)]
+struct TransitionCost {
+    seal_ms: f64,
+    prove_ms: f64,
+    verify_ms: f64,
+    proof_sizes: Vec<usize>,
+}
+
+/// The owner's rows whose index is a multiple of `interval`, or else the others, numbered from 0.
+struct RowSubset<'a> {
+    owner: &'a OwnerData,
+    interval: u64,
+    is_retracted: bool,
+}
+
+/// The source of the rows of each list.
+type Sources<'a> = Lists<&'a dyn RowSource>;
 
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
@@ -101,11 +130,38 @@ fn main() -> anyhow::Result<()> {
     println!("generators: {:.1} ms", measure_cpu_ms(prepare_generators).1);
     println!("prover tables: {:.1} ms", measure_cpu_ms(prepare_prover).1);
 
-    let mut version = Version::default().measure_appends("load", &owner, &[options.rows])?;
+    let interval = options.retraction_interval.unwrap_or(u64::MAX);
+    let [retracted, live] =
+        [true, false].map(|is_retracted| RowSubset { owner: &owner, interval, is_retracted });
+    let (mut version, sources) =
+        (Version::default(), Sources { rows: &owner, retractions: &retracted });
+    version.append_rows(sources, ListKind::Rows, options.rows)?;
+    version.print_cost("load");
     if options.appends > 0 {
-        version =
-            version.measure_appends("appends", &owner, &vec![250; options.appends as usize])?;
+        (0..options.appends).try_for_each(|_| version.append_rows(sources, ListKind::Rows, 250))?;
+        version.print_cost("appends");
     }
+    if options.retraction_interval.is_none() {
+        return measure_statements(&version, &options, &dataset);
+    }
+    version.append_rows(sources, ListKind::Retractions, retracted.row_count())?;
+    version.print_cost("retractions");
+    measure_statements(&version, &options, &dataset)?;
+    let count_purged =
+        |rows: Range<u64>| rows.end.div_ceil(interval) - rows.start.div_ceil(interval);
+    let Lists { rows, retractions } = &version.layouts;
+    let purged_counts = Vec::from_iter(rows.list_ranges().into_iter().map(count_purged));
+    let plan = version.layouts.plan_compaction(retractions.segments.len(), &purged_counts);
+    version.rewrite_segments(Sources { rows: &live, ..sources }, &plan)?;
+    version.print_cost("compaction");
+    Ok(())
+}
+
+fn measure_statements(
+    version: &Version,
+    options: &Options,
+    dataset: &Dataset,
+) -> anyhow::Result<()> {
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     println!("| Scan | Prove, ms | Its CPU, ms | kB | Verify, ms | CPU in a batch, ms |");
     if let Some(path) = &options.workload {
@@ -205,62 +261,165 @@ fn add_cpu_ms<T>(total_ms: &mut f64, function: impl FnOnce() -> T) -> T {
     result
 }
 
-fn seal_range(owner: &OwnerData, range: Range<u64>) -> Result<SealedSegment, ProveError> {
-    seal_segment(&BlindingKey::derive(&[1; 32], NETWORK, OWNER), &build_base_schema(), owner, range)
+fn derive_key() -> BlindingKey {
+    BlindingKey::derive(&[1; 32], NETWORK, OWNER)
+}
+
+fn select_rows(batch: &RowBatch, rows: &[usize]) -> RowBatch {
+    let select = |(&attribute, column): (_, &Column)| match column {
+        Column::Integers(values) => {
+            (attribute, Column::Integers(rows.iter().map(|&row| values[row]).collect()))
+        }
+        Column::Texts { dictionary, indexes } => {
+            let indexes = rows.iter().map(|&row| indexes[row]).collect();
+            (attribute, Column::Texts { dictionary: dictionary.clone(), indexes })
+        }
+    };
+    RowBatch { row_count: rows.len(), columns: batch.columns.iter().map(select).collect() }
+}
+
+impl RowSource for RowSubset<'_> {
+    fn row_count(&self) -> u64 {
+        let row_count = RowSource::row_count(self.owner);
+        let retracted_count = row_count.div_ceil(self.interval);
+        if self.is_retracted { retracted_count } else { row_count - retracted_count }
+    }
+
+    fn scan_rows(
+        &self,
+        rows: Range<u64>,
+        attributes: Option<&BTreeSet<AttributeId>>,
+        visit: &mut dyn FnMut(&RowBatch),
+    ) -> io::Result<()> {
+        let find_index = |position: u64| match self.is_retracted {
+            true => position * self.interval,
+            false => position + position / (self.interval - 1) + 1,
+        };
+        let (mut index, end) = (find_index(rows.start), find_index(rows.end - 1) + 1);
+        self.owner.scan_rows(index..end, attributes, &mut |batch| {
+            let is_selected = |&row: &usize| {
+                (index + row as u64).is_multiple_of(self.interval) == self.is_retracted
+            };
+            visit(&select_rows(batch, &Vec::from_iter((0..batch.row_count).filter(is_selected))));
+            index += batch.row_count as u64;
+        })
+    }
 }
 
 impl Version {
     fn get_context(&self) -> RootContext {
-        let (row_count, commitment) = (self.layout.row_count(), self.layout.compute_commitment());
+        let (row_count, commitment) = (self.layouts.row_count(), self.layouts.compute_commitment());
         RootContext { network: NETWORK, owner: OWNER, version: 1, row_count, commitment }
     }
 
-    fn with_rows<T>(&self, function: impl FnOnce(CommittedRows) -> T) -> T {
-        let sources: Vec<_> = self.segments.iter().map(|segment| segment as _).collect();
-        function(CommittedRows { layout: &self.layout, sources: &sources })
+    fn with_rows<T>(&self, function: impl FnOnce(Lists<CommittedRows>) -> T) -> T {
+        let sources =
+            self.segments.map(|list| Vec::from_iter(list.iter().map(|segment| segment as _)));
+        let [rows, retractions] = ListKind::ALL
+            .map(|list| CommittedRows { layout: &self.layouts[list], sources: &sources[list] });
+        function(Lists { rows, retractions })
     }
 
-    fn measure_appends(
-        mut self,
-        name: &str,
-        owner: &OwnerData,
-        row_counts: &[u64],
-    ) -> anyhow::Result<Self> {
-        let ([mut seal_ms, mut prove_ms, mut verify_ms], mut log_bytes) = ([0.0; 3], Vec::new());
-        for row_count in row_counts {
-            let (old, mut merge) = (self.get_context(), None);
-            let ranges = self.layout.plan_append(old.row_count + row_count);
-            if let Some(replaced) = self.layout.find_due_merge() {
-                let range = ranges[replaced.start].start..ranges[replaced.end - 1].end;
-                let merged = add_cpu_ms(&mut seal_ms, || seal_range(owner, range))?;
-                let prove = |rows: CommittedRows| {
-                    prove_merge(NETWORK, OWNER, rows, replaced.clone(), &merged)
-                };
-                merge = Some(add_cpu_ms(&mut prove_ms, || self.with_rows(prove))?);
-                self.segments.splice(replaced, [merged]);
-            }
-            let kept_count = self.segments.len();
-            for range in &ranges[self.layout.segments.len()..] {
-                self.segments.push(add_cpu_ms(&mut seal_ms, || seal_range(owner, range.clone()))?);
-            }
-            let segments: Vec<_> =
-                self.segments.iter().map(|segment| segment.summary.clone()).collect();
-            let proof = encode_transition(&self.layout, merge.as_ref(), &segments[kept_count..]);
-            self.layout = Layout { segments };
-            let (context, old) = (self.get_context(), Some((old.commitment, old.row_count)));
-            add_cpu_ms(&mut verify_ms, || verify_transition(&context, old, &proof))?;
-            log_bytes.push(proof.len());
+    /// The time includes that of generating the rows.
+    fn seal_range(
+        &mut self,
+        sources: Sources,
+        list: ListKind,
+        positions: Range<u64>,
+    ) -> Result<SealedSegment, ProveError> {
+        let (schema, location) =
+            (build_base_schema(), SegmentLocation { list, ..positions.into() });
+        add_cpu_ms(&mut self.cost.seal_ms, || {
+            seal_segment(&derive_key(), &schema, sources[list], location)
+        })
+    }
+
+    /// Appends `added_count` rows to `list`, and then runs any merge that is due.
+    fn append_rows(
+        &mut self,
+        sources: Sources,
+        list: ListKind,
+        added_count: u64,
+    ) -> anyhow::Result<()> {
+        let (layout, mut appended) = (&self.layouts[list], Lists::<Vec<_>>::default());
+        let mut ranges = match list {
+            ListKind::Rows => layout.plan_append(layout.row_count() + added_count),
+            ListKind::Retractions => layout.plan_retractions(layout.row_count() + added_count),
+        };
+        for positions in ranges.split_off(layout.segments.len()) {
+            let segment = self.seal_range(sources, list, positions)?;
+            appended[list].push(segment.summary.clone());
+            self.segments[list].push(segment);
         }
-        let stored_bytes: usize = self.segments.iter().map(|segment| segment.bytes.len()).sum();
+        self.apply_transition(None, &appended)?;
+        let merge = self.layouts.plan_merge(MAX_SEGMENT_COUNT);
+        merge.map_or(Ok(()), |plan| self.rewrite_segments(sources, &plan))
+    }
+
+    fn rewrite_segments(&mut self, sources: Sources, plan: &RewritePlan) -> anyhow::Result<()> {
+        let (mut created, mut start) =
+            (Vec::new(), self.layouts[plan.list].list_ranges()[plan.replaced.start].start);
+        for row_count in &plan.row_counts {
+            created.push(self.seal_range(sources, plan.list, start..start + row_count)?);
+            start += row_count;
+        }
+        let summaries = created.iter().map(|segment| segment.summary.clone()).collect();
+        let rewrite = Rewrite::new(&self.layouts, plan, summaries);
+        let mut old =
+            Vec::from_iter(self.segments[plan.list].splice(plan.replaced.clone(), created.clone()));
+        old.extend(self.segments.retractions.drain(..plan.purged_segment_count));
+        let bytes = Vec::from_iter(old.iter().chain(&created).map(|segment| segment as _));
+        for index in 0..rewrite.count_parts() {
+            let prove =
+                || prove_rewrite_part(&derive_key(), NETWORK, OWNER, &rewrite, &bytes, index);
+            let part = add_cpu_ms(&mut self.cost.prove_ms, prove)?;
+            self.apply_transition(Some(&Change::Rewrite(part)), &Lists::default())?;
+        }
+        Ok(())
+    }
+
+    fn apply_transition(
+        &mut self,
+        change: Option<&Change>,
+        appended: &Lists<Vec<SegmentSummary>>,
+    ) -> anyhow::Result<()> {
+        let (old, base_counters) = (self.get_context(), self.counters);
+        let Transition { layouts, counters, proof } =
+            build_transition(&self.layouts, &base_counters, change, appended)?;
+        (self.layouts, self.counters) = (layouts, counters);
+        self.cost.proof_sizes.push(proof.len());
+        let RootContext { owner, version, row_count, commitment: hash, .. } = self.get_context();
+        let root = OwnerRoot {
+            owner,
+            version,
+            previous_root: Hash::ZERO,
+            row_count,
+            row_log_root: Hash::ZERO,
+            attribute_count: 0,
+            row_commitment: Some(RowCommitment { hash, segment_row_counts: [].into() }),
+            counters,
+            retraction_segment_row_counts: [].into(),
+            legacy_views: None,
+        };
+        let base = Some((old.commitment, old.row_count));
+        let transition = RowTransition { base, base_counters, proof: proof.into() };
+        Ok(add_cpu_ms(&mut self.cost.verify_ms, || verify_transition(NETWORK, &root, &transition))?)
+    }
+
+    fn print_cost(&mut self, name: &str) {
+        let TransitionCost { seal_ms, prove_ms, verify_ms, proof_sizes } =
+            std::mem::take(&mut self.cost);
+        let segments = Vec::from_iter(self.segments.rows.iter().chain(&self.segments.retractions));
+        let stored_bytes: usize = segments.iter().map(|segment| segment.bytes.len()).sum();
         println!(
             "{name}: seal {seal_ms:.0} ms, prove {prove_ms:.0} ms, admit {verify_ms:.0} ms, {} log \
-             bytes (largest {}), {} segments, {:.1} stored bytes a row",
-            log_bytes.iter().sum::<usize>(),
-            log_bytes.iter().max().unwrap_or(&0),
-            self.segments.len(),
-            stored_bytes as f64 / self.layout.row_count() as f64,
+             bytes in {} transitions (largest {}), {} segments, {:.1} stored bytes a row",
+            proof_sizes.iter().sum::<usize>(),
+            proof_sizes.len(),
+            proof_sizes.iter().max().unwrap_or(&0),
+            segments.len(),
+            stored_bytes as f64 / self.layouts.row_count() as f64,
         );
-        Ok(self)
     }
 
     fn measure_scans(

@@ -41,7 +41,14 @@ pub struct RowProofInput {
 pub struct VerifiedRowProof {
     input: RowProofInput,
     context: RootContext,
+    history: RowHistory,
+}
+
+/// What must stay the same for a later root to hold every row of an earlier one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct RowHistory {
     reset_count: u32,
+    retracted_count: u64,
 }
 
 /// The rows that an owner has appended since a row proof, and what it claims that they add.
@@ -150,18 +157,19 @@ impl VerifiedRowProof {
 
     /// Returns whether the proof is of the root that its owner has in `state`.
     pub fn is_current(&self, state: &RegistryState) -> bool {
-        find_root(state, self.input.owner) == Some((self.context, self.reset_count))
+        find_root(state, self.input.owner) == Some((self.context, self.history))
     }
 
     /// Subtracts the proved cells from the `claimed` cells of each scan. Returns `None` unless the
-    /// rows that the owner has appended up to `state` can yield the difference.
+    /// rows that the owner has appended up to `state` can yield the difference, and it has
+    /// retracted none.
     pub(crate) fn subtract_from_claim(
         &self,
         claimed: &[Cells],
         state: &RegistryState,
     ) -> Option<AppendedRows> {
-        let (root, _) = find_root(state, self.input.owner).filter(|(root, reset_count)| {
-            (root.network, *reset_count) == (self.context.network, self.reset_count)
+        let (root, _) = find_root(state, self.input.owner).filter(|(root, history)| {
+            (root.network, *history) == (self.context.network, self.history)
                 && claimed.len() == self.input.scans.len()
         })?;
         let row_count = root.row_count.checked_sub(self.context.row_count)?;
@@ -175,9 +183,14 @@ impl VerifiedRowProof {
     }
 }
 
-fn find_root(state: &RegistryState, owner: OwnerId) -> Option<(RootContext, u32)> {
+fn find_root(state: &RegistryState, owner: OwnerId) -> Option<(RootContext, RowHistory)> {
     let record = state.get_owner(owner)?;
-    Some((build_root_context(state.network(), record.current_root()?)?, record.reset_count))
+    let root = record.current_root()?;
+    let history = RowHistory {
+        reset_count: record.reset_count,
+        retracted_count: root.counters.retracted_count,
+    };
+    Some((build_root_context(state.network(), root)?, history))
 }
 
 /// Returns the proof that `input` is if its argument holds, and its cells.
@@ -185,10 +198,9 @@ fn decode_input(
     state: &VerifiedState,
     input: RowProofInput,
 ) -> Result<(VerifiedRowProof, Vec<Cells>), RowProofError> {
-    let (context, reset_count) =
-        find_root(state, input.owner).ok_or(RowProofError::NoCommitment)?;
+    let (context, history) = find_root(state, input.owner).ok_or(RowProofError::NoCommitment)?;
     let cells = decode_cells(&input, state.catalog().attributes(), context.row_count)?;
-    Ok((VerifiedRowProof { input, context, reset_count }, cells))
+    Ok((VerifiedRowProof { input, context, history }, cells))
 }
 
 fn decode_cells(

@@ -13,20 +13,26 @@ use super::affine::{
 use super::{CHUNK_ROWS, GROUP_SLOTS};
 use crate::hashing::Hash;
 
-const VECTOR_LENGTH: usize = GROUP_SLOTS * CHUNK_ROWS;
-const FOLDED_LENGTH: usize = 72;
+const PAGE_LENGTH: usize = GROUP_SLOTS * CHUNK_ROWS;
+const FOLD_COUNT: usize = 5;
 
-/// `G[0..2304]`, `H` and `U`.
+/// `G[0..2560]`, `H` and `U`.
 pub static GENERATORS: LazyLock<Vec<RistrettoPoint>> = LazyLock::new(|| {
-    let mut bytes = vec![[0; 64]; VECTOR_LENGTH + 2];
+    let mut bytes = vec![[0; 64]; PAGE_LENGTH + 2];
     let hasher = blake3::Hasher::new_derive_key("vfq/row-proof/generators/v1");
     hasher.finalize_xof().fill(bytes.as_flattened_mut());
-    bytes.iter().map(RistrettoPoint::from_uniform_bytes).collect()
+    let (first, rest) = bytes.split_at(2_304);
+    [first, &rest[2..], &rest[..2]]
+        .concat()
+        .iter()
+        .map(RistrettoPoint::from_uniform_bytes)
+        .collect()
 });
 
-/// Committed words. Group `g` has the slots from `9 g` on.
+/// Committed words. Group `g` has the slots from `group_slots g` on.
 pub struct Table {
     pub chunk_count: usize,
+    pub group_slots: usize,
     /// Each group with the page of each chunk.
     pub groups: Vec<(usize, Vec<RistrettoPoint>)>,
 }
@@ -54,11 +60,12 @@ impl Table {
             (compute_eq_table(&point[5..][..chunk_bits]), Vec::new());
         for (group, pages) in &self.groups {
             let mut slots = slot_weights.to_vec();
-            slots.retain(|(slot, _)| slot / GROUP_SLOTS == *group);
-            let mut coefficients = vec![Scalar::ZERO; VECTOR_LENGTH];
+            slots.retain(|(slot, _)| slot / self.group_slots == *group);
+            let mut coefficients = vec![Scalar::ZERO; PAGE_LENGTH];
             for (slot, weight) in &slots {
                 for (row, row_weight) in row_weights.iter().enumerate() {
-                    coefficients[CHUNK_ROWS * (slot % GROUP_SLOTS) + row] += weight * row_weight;
+                    coefficients[CHUNK_ROWS * (slot % self.group_slots) + row] +=
+                        weight * row_weight;
                 }
             }
             if !slots.is_empty() {
@@ -72,6 +79,8 @@ impl Table {
 
 #[derive(Default)]
 pub struct Argument<'a> {
+    /// The slots of a page in the proof's version.
+    pub slot_count: usize,
     unread: &'a [u8],
     hasher: blake3::Hasher,
     variable_count: usize,
@@ -84,8 +93,17 @@ pub struct Argument<'a> {
 }
 
 impl<'a> Argument<'a> {
-    pub fn new(seed: Hash, bytes: &'a [u8]) -> Self {
-        Self { unread: bytes, hasher: blake3::Hasher::new_keyed(&seed), ..Self::default() }
+    pub fn new(seed: Hash, bytes: &'a [u8], slot_count: usize) -> Self {
+        Self {
+            slot_count,
+            unread: bytes,
+            hasher: blake3::Hasher::new_keyed(&seed),
+            ..Self::default()
+        }
+    }
+
+    fn get_vector_length(&self) -> usize {
+        self.slot_count * CHUNK_ROWS
     }
 
     pub fn read_bytes<const N: usize>(&mut self) -> Result<[u8; N]> {
@@ -114,7 +132,8 @@ impl<'a> Argument<'a> {
     fn read_messages(&mut self) -> Result<()> {
         let mut start = self.messages.last().map_or(0, |(variables, _)| variables.end);
         while start < self.variable_count {
-            let end = (start + 1).next_multiple_of(VECTOR_LENGTH).min(self.variable_count);
+            let end =
+                (start + 1).next_multiple_of(self.get_vector_length()).min(self.variable_count);
             let commitment = self.read_point()?;
             self.messages.push((start..end, commitment));
             start = end;
@@ -171,7 +190,7 @@ impl<'a> Argument<'a> {
     pub fn verify_final_relation(mut self) -> Result<()> {
         self.linearize_products()?;
         let (vectors, constant) = self.combine_constraints()?;
-        let (h, u) = (GENERATORS[VECTOR_LENGTH], GENERATORS[VECTOR_LENGTH + 1]);
+        let (h, u) = (GENERATORS[PAGE_LENGTH], GENERATORS[PAGE_LENGTH + 1]);
 
         // Step 4.
         let Opening { mut commitment, mut coefficients } = vectors[0].clone();
@@ -186,8 +205,8 @@ impl<'a> Argument<'a> {
         // Step 5.
         let tau = self.draw()?;
         commitment += tau * (cross_terms - constant * u);
-        let mut generators = GENERATORS[..VECTOR_LENGTH].to_vec();
-        while generators.len() > FOLDED_LENGTH {
+        let mut generators = GENERATORS[..self.get_vector_length()].to_vec();
+        for _ in 0..FOLD_COUNT {
             let (cross_term, challenge) = self.read_cross_term()?;
             commitment += cross_term;
             let half = generators.len() / 2;
@@ -226,11 +245,11 @@ impl<'a> Argument<'a> {
 
     /// Steps 2 and 3: returns inner products and a constant, whose sum must be zero.
     fn combine_constraints(&mut self) -> Result<(Vec<Opening>, Scalar)> {
-        self.allocate_list(FOLDED_LENGTH);
+        let length = self.get_vector_length();
+        self.allocate_list(length >> FOLD_COUNT);
         let weights = list_powers(self.draw()?, self.constraints.len());
         let (mut vectors, mut constant) = (Vec::new(), Scalar::ZERO);
-        let mut coefficients =
-            vec![Scalar::ZERO; self.variable_count.next_multiple_of(VECTOR_LENGTH)];
+        let mut coefficients = vec![Scalar::ZERO; self.variable_count.next_multiple_of(length)];
         for ((function, openings), weight) in self.constraints.drain(..).zip(weights) {
             for (unknown, coefficient) in function.0 {
                 match unknown {
@@ -239,18 +258,19 @@ impl<'a> Argument<'a> {
                 }
             }
             for mut opening in openings {
+                opening.coefficients.truncate(length);
                 opening.coefficients.iter_mut().for_each(|coefficient| *coefficient *= weight);
                 vectors.push(opening);
             }
         }
         let scales = list_powers(self.draw()?, self.messages.len());
-        let mut commitments = vec![RistrettoPoint::default(); coefficients.len() / VECTOR_LENGTH];
+        let mut commitments = vec![RistrettoPoint::default(); coefficients.len() / length];
         for ((variables, message), scale) in self.messages.iter().zip(scales) {
-            commitments[variables.start / VECTOR_LENGTH] += scale * message;
+            commitments[variables.start / length] += scale * message;
             let inverse = scale.invert();
             coefficients[variables.clone()].iter_mut().for_each(|value| *value *= inverse);
         }
-        for (commitment, block) in commitments.into_iter().zip(coefficients.chunks(VECTOR_LENGTH)) {
+        for (commitment, block) in commitments.into_iter().zip(coefficients.chunks(length)) {
             vectors.push(Opening { commitment, coefficients: block.to_vec() });
         }
         Ok((vectors, constant))

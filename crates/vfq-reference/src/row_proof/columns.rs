@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vfq_sql::model::{Attribute, AttributeId, CodeSystem, Domain, Value, ValueSet, ValueType};
 
-use super::GROUP_SLOTS;
 use super::commitment::Bounds;
+use super::{ATTRIBUTE_SLOTS, GROUP_SLOTS};
 use crate::cells::{convert_boundaries, find_least_number, list_radixes};
 
 pub const DATE: AttributeId = AttributeId(0);
@@ -37,7 +37,7 @@ pub fn locate_columns(schema: &[Attribute], attributes: &BTreeSet<AttributeId>) 
             ValueType::Category { values: None } => (8, u64::MAX),
             _ => (1, list_radixes(&value_type.domain())[0] - 1),
         };
-        if slot + word_count > GROUP_SLOTS {
+        if slot + word_count > ATTRIBUTE_SLOTS {
             (group, slot) = (group + 1, 0);
         }
         if attributes.contains(&attribute) {
@@ -49,10 +49,6 @@ pub fn locate_columns(schema: &[Attribute], attributes: &BTreeSet<AttributeId>) 
         slot += word_count;
     }
     columns
-}
-
-pub fn list_groups(columns: &Columns) -> BTreeSet<usize> {
-    columns.values().map(|column| column.group).collect()
 }
 
 impl Column {

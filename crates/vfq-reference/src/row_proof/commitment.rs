@@ -1,6 +1,6 @@
 //! "Segments": the pruned Merkle trees over the committed chunks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::{Context, Result, ensure};
 use curve25519_dalek::RistrettoPoint;
@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use vfq_sql::model::{RowScan, Value, ValueSet};
 
 use super::argument::decode_point;
-use super::columns::{Column, Columns, DATE, DIAGNOSIS, DRUG, list_groups};
+use super::columns::{Column, Columns, DATE, DIAGNOSIS, DRUG, Key};
+use super::marks::MARK;
 use super::{CHUNK_ROWS, hash_named};
 use crate::hashing::Hash;
 
@@ -20,6 +21,7 @@ const FULL_BOUNDS: Bounds = [[0, (1 << 21) - 1], [0, (1 << 35) - 1], [0, 285]];
 pub type Bounds = [[u64; 2]; 3];
 
 pub struct Chunk {
+    pub is_retraction: bool,
     pub row_count: usize,
     pub bounds: Bounds,
     /// The commitment of each opened group. A group that the segment does not list has none.
@@ -50,14 +52,31 @@ struct Subtree {
     digests: Vec<Hash>,
 }
 
+impl Chunk {
+    /// Returns the first and the last key that a row can have in `column`.
+    pub fn find_key_range(&self, column: &Column) -> (Key, Key) {
+        match (column.attribute, self.is_retraction) {
+            (MARK, false) => (vec![0], vec![1]),
+            (MARK, true) => (vec![2], vec![3]),
+            _ => column.find_key_range(self.bounds),
+        }
+    }
+}
+
 impl PrunedTree {
     /// Returns the digest of the segment, and its opened chunks.
-    pub fn open(&self, scans: &[&RowScan], columns: &Columns) -> Result<(Hash, Vec<Chunk>)> {
+    pub fn open(
+        &self,
+        scans: &[&RowScan],
+        columns: &Columns,
+        read_groups: &BTreeSet<usize>,
+        is_retraction: bool,
+    ) -> Result<(Hash, Vec<Chunk>)> {
         let row_count = self.row_count;
         ensure!((1..=MAX_SEGMENT_ROWS).contains(&row_count), "a segment has {row_count} rows");
         let groups = Vec::from_iter(self.column_groups.iter().map(|&group| group as usize));
         ensure!(groups.starts_with(&[0]) && groups.is_sorted_by(usize::lt), "invalid groups");
-        let is_opened = |&group: &usize| group == 0 || list_groups(columns).contains(&group);
+        let is_opened = |&group: &usize| group == 0 || read_groups.contains(&group);
         let (opened, others): (Vec<_>, Vec<_>) = groups.into_iter().partition(is_opened);
         ensure!(self.other_roots.len() == others.len(), "expected {} other roots", others.len());
 
@@ -70,7 +89,12 @@ impl PrunedTree {
                 ItemContent::Chunk(points) => {
                     let pages: Result<Vec<_>> = points.iter().copied().map(decode_point).collect();
                     let pages = opened.iter().copied().zip(pages?).collect();
-                    chunks.push(Chunk { row_count: remaining_rows.min(CHUNK_ROWS), bounds, pages });
+                    chunks.push(Chunk {
+                        is_retraction,
+                        row_count: remaining_rows.min(CHUNK_ROWS),
+                        bounds,
+                        pages,
+                    });
                     (1, points.iter().map(|point| hash_named("chunk", point)).collect())
                 }
                 ItemContent::Omitted { chunk_count, digests } => {
@@ -85,6 +109,7 @@ impl PrunedTree {
             items.push_back(Subtree { chunk_count, bounds, digests });
         }
 
+        check_overlaps(&chunks, row_count.div_ceil(CHUNK_ROWS))?;
         let root = join_items(&mut items, row_count.div_ceil(CHUNK_ROWS))?;
         ensure!(items.is_empty(), "a chunk tree has a surplus item");
         let mut roots = BTreeMap::from_iter(others.iter().zip(&self.other_roots));
@@ -103,6 +128,20 @@ impl PrunedTree {
         let count_below = |key| thresholds.iter().filter(|&threshold| threshold <= key).count();
         count_below(&first) % 2 == 1 || count_below(&first) != count_below(&last)
     }
+}
+
+/// If some prefix is in too many ranges, so is the least prefix of one of them.
+fn check_overlaps(chunks: &[Chunk], chunk_count: usize) -> Result<()> {
+    for (index, max_count) in [9, 3 * (chunk_count / 2).isqrt() + 18, 4].into_iter().enumerate() {
+        let mut greatest_prefixes = Vec::new();
+        for [least, greatest] in BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.bounds[index]))
+        {
+            greatest_prefixes.retain(|&other| other >= least);
+            greatest_prefixes.push(greatest);
+            ensure!(greatest_prefixes.len() <= max_count, "too many bounds contain prefix {least}");
+        }
+    }
+    Ok(())
 }
 
 fn apply_changes(mut bounds: Bounds, changes: &BoundsChanges) -> Option<Bounds> {

@@ -9,6 +9,7 @@ use vfq_sql::model::*;
 use super::affine::list_powers;
 use super::argument::Argument;
 use super::columns::{Column, Columns, Key};
+use super::marks::{MARK, MarkChallenges};
 
 const MAX_FACTORS: usize = 6;
 
@@ -56,6 +57,7 @@ pub fn build_formula(
     scan: &RowScan,
     cells: &Cells,
     columns: &Columns,
+    marks: Option<&MarkChallenges>,
     transcript: &mut Argument,
 ) -> Result<(Formula, Scalar)> {
     let (mut factors, mut terms) = (Vec::new(), Vec::new());
@@ -99,6 +101,11 @@ pub fn build_formula(
         factors.push(Formula::Leaf(vec![Term { attribute: *attribute, steps, key_weight: None }]));
     }
     factors.extend(conjuncts.iter().map(|conjunct| convert_filter(conjunct, false, columns)));
+    if let Some(marks) = marks {
+        let values = [Scalar::ONE, Scalar::ZERO, Scalar::ZERO, marks.unmatched_weight];
+        let steps = (0..).map(|mark| vec![mark]).zip(values).collect();
+        factors.push(Formula::Leaf(vec![Term { attribute: MARK, steps, key_weight: None }]));
+    }
     Ok((build_product(factors, false), cell_sums.iter().sum()))
 }
 

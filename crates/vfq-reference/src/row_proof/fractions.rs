@@ -14,6 +14,8 @@ pub struct Series<'a> {
     pub table: &'a Table,
     /// The numerator and the offset at each position.
     pub fractions: Vec<(Affine, Scalar)>,
+    /// A slot whose word is added to each numerator.
+    pub numerator_slot: Option<usize>,
     pub slot_weights: Vec<(usize, Scalar)>,
 }
 
@@ -59,17 +61,20 @@ fn sum_tree(argument: &mut Argument, series: &[Series], leaf_count: usize) -> Re
     }
 
     // Step 3.
-    let (leaf_numerator, leaf_denominator, openings) = extend_leaves(series, &point);
-    argument.constrain(leaf_numerator - &numerator, Vec::new());
-    argument.constrain(leaf_denominator - &denominator, openings);
+    for ((extension, openings), claim) in
+        extend_leaves(series, &point).into_iter().zip([numerator, denominator])
+    {
+        argument.constrain(extension - &claim, openings);
+    }
     Ok(total)
 }
 
-/// Returns the extension of the numerators at `point`, and that of the denominators with its openings.
-fn extend_leaves(series: &[Series], point: &[Scalar]) -> (Affine, Affine, Vec<Opening>) {
+/// Returns the extensions of the numerators and of the denominators at `point`, with their openings.
+fn extend_leaves(series: &[Series], point: &[Scalar]) -> [(Affine, Vec<Opening>); 2] {
     // The weights add up to 1, so this is the extension if every leaf is 0/1.
     let (mut numerators, mut denominators) = (Affine::default(), Scalar::ONE);
     let (leaf_weights, mut start, mut openings) = (compute_position_weights(point), 0, Vec::new());
+    let mut numerator_openings = Vec::new();
     for table_series in series.chunk_by(|left, right| std::ptr::eq(left.table, right.table)) {
         let (table, mut slot_weights) = (table_series[0].table, Vec::new());
         for series in table_series {
@@ -82,9 +87,12 @@ fn extend_leaves(series: &[Series], point: &[Scalar]) -> (Affine, Affine, Vec<Op
             for &(slot, weight) in &series.slot_weights {
                 slot_weights.push((slot, weight * series_weight));
             }
+            if let Some(slot) = series.numerator_slot {
+                numerator_openings.extend(table.open(&[(slot, series_weight)], point));
+            }
             start += weights.len();
         }
         openings.extend(table.open(&slot_weights, point));
     }
-    (numerators, denominators.into(), openings)
+    [(numerators, numerator_openings), (denominators.into(), openings)]
 }

@@ -4,7 +4,6 @@
 use anyhow::{Result, ensure};
 use curve25519_dalek::Scalar;
 
-use super::GROUP_SLOTS;
 use super::affine::{Affine, list_powers};
 use super::argument::{Argument, Table};
 use super::columns::Column;
@@ -25,8 +24,12 @@ impl KeyTable {
         let [exponent] = argument.read_bytes()?;
         let max_exponent = chunk_count.next_power_of_two().ilog2();
         ensure!(u32::from(exponent) <= max_exponent, "a key table has 2^{exponent} chunks");
-        let mut table = Table { chunk_count: 1 << exponent, groups: Vec::new() };
-        for group in 0..count_slots(column).div_ceil(GROUP_SLOTS) {
+        let mut table = Table {
+            chunk_count: 1 << exponent,
+            group_slots: argument.slot_count,
+            groups: Vec::new(),
+        };
+        for group in 0..count_slots(column).div_ceil(table.group_slots) {
             let pages = (0..table.chunk_count).map(|_| argument.read_point());
             table.groups.push((group, pages.collect::<Result<_>>()?));
         }
@@ -46,6 +49,7 @@ impl KeyTable {
             series.push(Series {
                 table: &self.table,
                 fractions: fractions.collect(),
+                numerator_slot: None,
                 slot_weights,
             });
         };

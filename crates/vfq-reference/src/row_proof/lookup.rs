@@ -30,8 +30,9 @@ pub struct Lookup {
 }
 
 impl Part<'_> {
-    /// Returns the intervals of each column, with weights that are constrained to be true.
-    pub fn run_lookup(&mut self) -> Result<BTreeMap<AttributeId, Lookup>> {
+    /// Returns the intervals of each column, with weights that are constrained to be true. With
+    /// marks, also constrains `mark_sum` to be the sum of their fractions.
+    pub fn run_lookup(&mut self, mark_sum: Affine) -> Result<BTreeMap<AttributeId, Lookup>> {
         let mut lookups = BTreeMap::new();
         for (&attribute, column) in self.columns {
             lookups.insert(attribute, self.read_lookup(column)?);
@@ -51,6 +52,7 @@ impl Part<'_> {
             series.push(Series {
                 table: self.table,
                 fractions,
+                numerator_slot: None,
                 slot_weights: slot_weights.collect(),
             });
             let Some((key_table, entry_counts)) = key_table else {
@@ -69,10 +71,11 @@ impl Part<'_> {
             }
         }
         right_side.extend(limb_counts.into_iter().zip((0u64..).map(|limb| t + Scalar::from(limb))));
+        series.extend(self.marks.map(|marks| marks.build_series(self.table, self.chunks)));
         series.extend(entry_series);
         let left_side = sum_fractions(&mut self.argument, series)?;
         let quotients = right_side.iter().map(|(numerator, divisor)| numerator * divisor.invert());
-        self.argument.constrain(quotients.sum::<Affine>() - &left_side, Vec::new());
+        self.argument.constrain(quotients.sum::<Affine>() + mark_sum - &left_side, Vec::new());
         Ok(lookups)
     }
 
@@ -83,8 +86,10 @@ impl Part<'_> {
         if column.has_key_table() {
             intervals.extend(list_intersections(column, self.chunks));
         } else {
-            let create_interval = |key| Interval { tag: 1, first: vec![key], last: vec![key] };
-            intervals.extend((0..=column.max_word).map(create_interval));
+            for Interval { tag, first, last } in list_intersections(column, self.chunks) {
+                let create_interval = |key| Interval { tag, first: vec![key], last: vec![key] };
+                intervals.extend((first[0]..=last[0]).map(create_interval));
+            }
         }
         let totals = [vec![Affine::default()], argument.allocate_list(intervals.len())].concat();
         let weights = totals.windows(2).map(|pair| pair[1].clone() - &pair[0]);
@@ -101,7 +106,7 @@ impl Part<'_> {
         let (ranges, mut fractions) = (list_ranges(column, self.chunks), Vec::new());
         let weights = compute_position_weights(&self.point);
         for (chunk, weights) in self.chunks.iter().zip(weights.chunks(CHUNK_ROWS)) {
-            let chunk_tag = ranges.range(..=column.find_key_range(chunk.bounds)).count() as u64;
+            let chunk_tag = ranges.range(..=chunk.find_key_range(column)).count() as u64;
             for (row, &weight) in weights.iter().enumerate() {
                 let tag = if row < chunk.row_count { chunk_tag } else { PADDING_TAG };
                 fractions.push((weight.into(), z + Scalar::from(tag)));
@@ -127,7 +132,7 @@ pub fn list_intersections(column: &Column, chunks: &[Chunk]) -> impl Iterator<It
 
 /// Returns the distinct key ranges of `chunks`. Their tags start at 1.
 fn list_ranges(column: &Column, chunks: &[Chunk]) -> BTreeSet<(Key, Key)> {
-    chunks.iter().map(|chunk| column.find_key_range(chunk.bounds)).collect()
+    chunks.iter().map(|chunk| chunk.find_key_range(column)).collect()
 }
 
 /// Computes `[tag, words]`. `alphas` are the powers of α.

@@ -8,31 +8,42 @@ mod formula;
 mod fractions;
 mod key_table;
 mod lookup;
+mod marks;
 mod products;
 
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
 use curve25519_dalek::{RistrettoPoint, Scalar};
+use serde::Deserialize;
 use vfq_sql::model::{Cells, OwnerId, Predicate, RowScan};
 
 use self::argument::{Argument, GENERATORS, Table};
-use self::columns::{Column, Columns, list_groups, locate_columns};
+use self::columns::{Column, Columns, locate_columns};
 use self::commitment::{Chunk, PrunedTree};
 use self::formula::build_formula;
+use self::marks::{MarkChallenges, add_marks, list_validated_attributes};
 use crate::cells::MAX_SCAN_GROUPS;
 use crate::hashing::{Hash, hash_value};
 use crate::state::Registry;
 
 const CHUNK_ROWS: usize = 256;
-const GROUP_SLOTS: usize = 9;
+/// The slots of a page that attributes fill.
+const ATTRIBUTE_SLOTS: usize = 9;
+const GROUP_SLOTS: usize = 10;
+const MAX_GROUP_COUNT: usize = 4_096;
 const MAX_TABLE_CHUNKS: usize = 4_096;
 const MAX_SEGMENT_COUNT: usize = 4_096;
 const MAX_NODE_COUNT: usize = 65_536;
 const MAX_EXTRA_INTERVALS: usize = 1 << 18;
 
-/// The version, the tree of each segment, and the argument of each part.
-type ScanProof<'a> = (u32, Vec<PrunedTree>, Vec<&'a [u8]>);
+#[derive(Deserialize)]
+enum ScanProof<'a> {
+    /// The tree of each segment, and the argument of each part.
+    Version1(Vec<PrunedTree>, #[serde(borrow)] Vec<&'a [u8]>),
+    /// The trees of the rows and of the retractions, the marks, and the arguments.
+    Version2([Vec<PrunedTree>; 2], Vec<[u8; 32]>, #[serde(borrow)] Vec<&'a [u8]>),
+}
 
 /// Some of the opened chunks, and the argument about their rows.
 struct Part<'a> {
@@ -41,6 +52,7 @@ struct Part<'a> {
     chunks: &'a [Chunk],
     /// The pages of `chunks` that hold `columns`.
     table: &'a Table,
+    marks: Option<&'a MarkChallenges>,
     /// The point of the current claims.
     point: Vec<Scalar>,
 }
@@ -57,38 +69,70 @@ pub fn verify_row_proof(
     else {
         bail!("no row commitment")
     };
-    let ((0, trees, arguments), []) = postcard::take_from_bytes::<ScanProof>(proof)? else {
-        bail!("the proof has an unknown version or trailing bytes");
+    let (slot_count, trees, marks, arguments) = match postcard::take_from_bytes(proof)? {
+        (ScanProof::Version1(trees, arguments), []) => {
+            (ATTRIBUTE_SLOTS, [trees, Vec::new()], Vec::new(), arguments)
+        }
+        (ScanProof::Version2(trees, marks, arguments), []) => {
+            (GROUP_SLOTS, trees, marks, arguments)
+        }
+        _ => bail!("the proof has trailing bytes"),
     };
     let node_counts = scans.iter().map(|scan| 1 + scan.groups.len() + count_nodes(&scan.filter));
     ensure!(node_counts.sum::<usize>() <= MAX_NODE_COUNT, "the scans have too many nodes");
     ensure!(cells.iter().all(|cells| cells.len() <= MAX_SCAN_GROUPS), "a scan has too many cells");
 
     // Step 1.
-    ensure!(trees.len() <= MAX_SEGMENT_COUNT, "the proof has too many segments");
-    let attributes = BTreeSet::from_iter(scans.iter().flat_map(|scan| scan.attributes()));
-    let mut columns = locate_columns(&registry.schema, &attributes);
-    let (mut layout, mut row_count, mut chunks) = (hash_named("no-rows", ()), 0, Vec::new());
-    for tree in &trees {
-        let (digest, opened_chunks) = tree.open(scans, &columns)?;
-        layout = hash_named("layout", (layout, tree.row_count, &tree.column_groups, digest));
-        row_count += tree.row_count as u64;
-        chunks.extend(opened_chunks);
+    ensure!(trees.iter().flatten().count() <= MAX_SEGMENT_COUNT, "the proof has too many segments");
+    let mut attributes = BTreeSet::from_iter(scans.iter().flat_map(|scan| scan.attributes()));
+    let mut groups = BTreeSet::new();
+    if !trees[1].is_empty() {
+        attributes.extend(list_validated_attributes(scans));
+        let listed = trees.iter().flatten().flat_map(|tree| &tree.column_groups);
+        groups.extend(listed.map(|&group| group as usize));
+        ensure!(groups.len() <= MAX_GROUP_COUNT, "the segments have too many column groups");
     }
+    let mut columns = locate_columns(&registry.schema, &attributes);
+    groups.extend(columns.values().map(|column| column.group));
+    let (mut chains, mut row_counts, mut chunks) =
+        ([hash_named("no-rows", ()); 2], [0, 0], Vec::new());
+    for (list, trees) in trees.iter().enumerate() {
+        for tree in trees {
+            let (digest, opened_chunks) = tree.open(scans, &columns, &groups, list == 1)?;
+            let summary = (tree.row_count, &tree.column_groups, digest);
+            chains[list] = hash_named("layout", (chains[list], summary));
+            row_counts[list] += tree.row_count as u64;
+            chunks.extend(opened_chunks);
+        }
+    }
+    let layout = if trees[1].is_empty() { chains[0] } else { hash_named("retractions", chains) };
     ensure!(layout == *commitment, "the chunk trees do not match the row commitment");
-    ensure!(row_count == root.row_count, "the segments have {row_count} rows, not row_count");
+    let row_count = root.row_count;
+    ensure!(
+        row_counts[0].checked_sub(row_counts[1]) == Some(row_count),
+        "the rows and retractions of the segments, {row_counts:?}, do not leave row_count"
+    );
 
     // Step 2.
     let context = (registry.trust.network(), owner, root.version.get_number()?, row_count, layout);
     let formats = columns.values().map(|column| (&column.value_type, column.group, column.slot));
-    let digest = hash_named("scans", (context, Vec::from_iter(formats), scans, cells, &trees));
+    let claim = (context, Vec::from_iter(formats), scans, cells);
+    let digest = match slot_count {
+        ATTRIBUTE_SLOTS => hash_named("scans", (claim, &trees[0])),
+        _ => hash_named("marked-scans", (claim, &trees, &marks)),
+    };
+    for cells in cells {
+        let count: u128 = cells.values().map(|totals| u128::from(totals.count)).sum();
+        ensure!(count <= row_count.into(), "a scan counts {count} rows, above row_count");
+    }
 
     // Steps 3 and 4.
-    let mut transcript = Argument::new(digest, &[]);
+    let mut transcript = Argument::new(digest, &[], slot_count);
+    let marks = add_marks(&marks, &mut chunks, &mut columns, &mut groups, &mut transcript)?;
     let (mut formulas, mut total) = (Vec::new(), Scalar::ZERO);
     for (scan, cells) in scans.iter().zip(cells) {
         let weight = transcript.draw()?;
-        let (formula, sum) = build_formula(scan, cells, &columns, &mut transcript)?;
+        let (formula, sum) = build_formula(scan, cells, &columns, marks.as_ref(), &mut transcript)?;
         formulas.push((weight, formula));
         total += weight * sum;
     }
@@ -99,15 +143,17 @@ pub fn verify_row_proof(
     }
 
     // Steps 5 and 6.
-    let parts = divide_chunks(&chunks, leaves.len(), &columns);
+    let parts = divide_chunks(&chunks, leaves.len(), groups.len(), &columns);
     ensure!(arguments.len() == parts.len(), "expected {} arguments", parts.len());
     let mut committed_total = RistrettoPoint::default();
     for (index, (chunks, bytes)) in parts.into_iter().zip(arguments).enumerate() {
-        let mut argument = Argument::new(hash_named("part", (digest, index)), bytes);
+        let mut argument = Argument::new(hash_named("part", (digest, index)), bytes, slot_count);
         let (part_total, message) = argument.read_total()?;
         committed_total += message;
-        let table = &build_table(chunks, &columns);
-        let mut part = Part { argument, columns: &columns, chunks, table, point: Vec::new() };
+        let table = &build_table(chunks, &groups);
+        let marks = marks.as_ref();
+        let mut part =
+            Part { argument, columns: &columns, chunks, table, marks, point: Vec::new() };
         part.constrain_sum(part_total, &formulas)?;
         part.argument.verify_final_relation()?;
     }
@@ -120,8 +166,13 @@ fn count_nodes<C>(filter: &Predicate<C>) -> usize {
     1 + operands.iter().map(count_nodes).sum::<usize>()
 }
 
-fn divide_chunks<'a>(all: &'a [Chunk], leaf_count: usize, columns: &Columns) -> Vec<&'a [Chunk]> {
-    let mut width = 1 + 5 * leaf_count + GROUP_SLOTS * list_groups(columns).len();
+fn divide_chunks<'a>(
+    all: &'a [Chunk],
+    leaf_count: usize,
+    group_count: usize,
+    columns: &Columns,
+) -> Vec<&'a [Chunk]> {
+    let mut width = 1 + 5 * leaf_count + ATTRIBUTE_SLOTS * group_count;
     for column in columns.values().filter(|column| column.has_key_table()) {
         width += 16 + key_table::count_slots(column);
     }
@@ -145,12 +196,12 @@ fn halve_part<'a>(part: &'a [Chunk], columns: &Columns) -> Vec<&'a [Chunk]> {
 }
 
 /// The page of a group that a segment does not list is the identity.
-fn build_table(chunks: &[Chunk], columns: &Columns) -> Table {
-    let groups = list_groups(columns).into_iter().map(|group| {
+fn build_table(chunks: &[Chunk], groups: &BTreeSet<usize>) -> Table {
+    let groups = groups.iter().map(|&group| {
         let get_page = |chunk: &Chunk| chunk.pages.get(&group).copied().unwrap_or_default();
         (group, chunks.iter().map(get_page).collect())
     });
-    Table { chunk_count: chunks.len(), groups: groups.collect() }
+    Table { chunk_count: chunks.len(), group_slots: GROUP_SLOTS, groups: groups.collect() }
 }
 
 /// Computes `hash(name, value)`.

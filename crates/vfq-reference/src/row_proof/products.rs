@@ -11,11 +11,13 @@ use super::{CHUNK_ROWS, Part};
 type Factor = (Formula, Affine);
 
 impl Part<'_> {
-    /// Constrains `total` to be the sum of the weighted `formulas` over the rows of the part.
+    /// Constrains `total` to be the sum of the weighted `formulas` over the rows of the part, and of
+    /// the fractions of any marks.
     pub fn constrain_sum(&mut self, total: Affine, formulas: &[(Scalar, Formula)]) -> Result<()> {
         let position_count = self.table.count_positions() as u64;
         self.point = vec![Scalar::from(2u8).invert(); position_count.ilog2() as usize];
-        let claim = &total * Scalar::from(position_count).invert();
+        let mark_sum = self.marks.map(|_| self.argument.allocate()).unwrap_or_default();
+        let claim = &(total - &mark_sum) * Scalar::from(position_count).invert();
         let mut factors = self.reduce_claim(claim, formulas.to_vec())?;
         while factors.iter().any(|(factor, _)| matches!(factor, Formula::Product { .. })) {
             let weights = list_powers(self.argument.draw()?, factors.len());
@@ -23,7 +25,7 @@ impl Part<'_> {
             let claim = sum_weighted(&values, &weights);
             factors = self.reduce_claim(claim, weights.into_iter().zip(formulas).collect())?;
         }
-        self.constrain_leaves(factors)
+        self.constrain_leaves(factors, mark_sum)
     }
 
     /// Step 2: reduces `claim` on the weighted formulas in `sum` to their factors at a new point.
@@ -59,8 +61,8 @@ impl Part<'_> {
     }
 
     /// Step 4. No factor is a product.
-    fn constrain_leaves(&mut self, factors: Vec<Factor>) -> Result<()> {
-        let lookups = self.run_lookup()?;
+    fn constrain_leaves(&mut self, factors: Vec<Factor>, mark_sum: Affine) -> Result<()> {
+        let lookups = self.run_lookup(mark_sum)?;
         for (factor, value) in factors {
             let Formula::Leaf(terms) = factor else {
                 self.argument.constrain(Affine::from(self.extend_one()) - &value, Vec::new());

@@ -5,15 +5,16 @@ use std::slice;
 
 use ark_ff::Field;
 
+use super::fractions::Series;
 use super::lookup::{Column, Lookup, run_lookups};
 use super::session::{Linear, Session};
 use super::sumcheck::run_sumcheck;
-use super::table::{Pages, Table};
+use super::table::Table;
 use crate::chunk_tree::ChunkHeader;
 use crate::error::Result;
 use crate::field::{HALF, ONE, Scalar, iterate_powers};
 use crate::generators::CHUNK_ROW_BITS;
-use crate::prover::{CircuitWitness, ProductProver};
+use crate::prover::{CircuitWitness, ProductProver, compute_series_sum};
 
 /// The most factors in a product, and so the highest degree of a round polynomial.
 pub const MAX_FACTOR_COUNT: usize = 6;
@@ -97,20 +98,19 @@ impl Circuit {
         self.outputs.iter().map(|(_, output)| output.count_leaves()).sum()
     }
 
-    /// Constrains variable 0 to the weighted sum of the outputs over the rows of `headers`.
-    ///
-    /// `secrets` are the pages of `headers`, and the blinding factor of that variable.
+    /// Constrains variable 0 to the weighted sum of the outputs over the rows of `table`, plus the
+    /// sum of any `series`. The prover passes the `blinding` factor of that variable.
     pub fn commit_total(
         &self,
         session: &mut Session,
         headers: &[ChunkHeader],
-        secrets: Option<(Pages, Scalar)>,
+        table: &Table,
+        series: Option<Series>,
+        blinding: Option<Scalar>,
     ) -> Result<()> {
-        let (pages, blinding) = secrets.unzip();
-        let table = Table::from_headers(session, headers, pages);
         let lookups: Vec<_> =
             self.columns.iter().map(|column| Lookup::new(column, headers)).collect();
-        let witness = session.is_prover().then(|| CircuitWitness::new(&table, &lookups));
+        let witness = session.is_prover().then(|| CircuitWitness::new(table, &lookups));
         let row_mask = table.create_row_mask();
 
         // A multilinear extension at (1/2, ..., 1/2) is the mean over all positions.
@@ -120,9 +120,15 @@ impl Circuit {
         let mut prover =
             witness.as_ref().map(|witness| ProductProver::new(witness, &products, &point));
         let scale = HALF.pow([point.len() as u64]);
-        let total = prover.as_mut().map(|prover| prover.compute_claim() / scale);
-        let mut claim = Linear::default()
-            .add_scaled(scale, &session.allocate_first_variable(total.zip(blinding))?);
+        let series_sum = session.is_prover().then(|| series.iter().map(compute_series_sum).sum());
+        let total = (prover.as_mut().zip(series_sum))
+            .map(|(prover, series_sum): (_, Scalar)| prover.compute_claim() / scale + series_sum);
+        let mut claim = Linear::default().add_scaled(scale, &session.reserve_total());
+        session.commit_total(total.zip(blinding))?;
+        let other_sum = series.map(|series| (series, session.allocate_variable(series_sum)));
+        if let Some((_, sum)) = &other_sum {
+            claim = claim.add_scaled(-scale, sum);
+        }
         let (evaluations, weights, mask_value) = loop {
             let evaluations;
             (evaluations, point) = reduce_products(session, &products, claim, &point, prover)?;
@@ -137,7 +143,8 @@ impl Circuit {
         };
 
         let indexed_columns = witness.as_ref().map(|witness| witness.columns.as_slice());
-        let interval_weights = run_lookups(session, &table, &lookups, indexed_columns, &point)?;
+        let interval_weights =
+            run_lookups(session, table, &lookups, indexed_columns, &point, other_sum)?;
         for (formula, value) in evaluations {
             let (mut expected, mut openings) = (Linear::from_constant(mask_value), Vec::new());
             if let Formula::Leaf(Leaf { steps, slot_weights }) = formula {

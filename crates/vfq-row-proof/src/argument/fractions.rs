@@ -21,12 +21,15 @@ pub struct Series<'a> {
 }
 
 pub enum Numerator<'a> {
-    /// A function without `slot_weights`.
-    Public(RowFunction),
+    Affine(RowFunction),
     /// eq(point, position), with the same point in all series of a sum.
     Eq(&'a [Scalar]),
     /// Variable `start + position`, plus `offset`. The verifier has no `values`.
-    Variables { start: usize, values: Option<&'a [Scalar]>, offset: Scalar },
+    Variables {
+        start: usize,
+        values: Option<&'a [Scalar]>,
+        offset: Scalar,
+    },
 }
 
 /// Returns a function that is constrained to the sum of all fractions of `series`.
@@ -103,10 +106,12 @@ fn constrain_leaves(
     let [mut numerator, mut denominator] =
         claims.map(|claim| Linear::default().add_scaled(-ONE, &claim));
     denominator.constant += ONE;
-    let (chunk_point, mut openings) = (split_point(point).1, Vec::new());
+    let chunk_point = split_point(point).1;
+    let (mut numerator_openings, mut denominator_openings) = (Vec::new(), Vec::new());
     for run in leaves.chunk_by(|(_, left), (_, right)| std::ptr::eq(left.table, right.table)) {
         let table = run[0].1.table;
-        let (weights, mut slot_weights) = (table.compute_weights(point), Vec::new());
+        let weights = table.compute_weights(point);
+        let (mut numerator_slots, mut denominator_slots) = (Vec::new(), Vec::new());
         let table_weight: Scalar = weights.chunks.iter().sum();
         for (first_chunk, series) in run {
             let bits =
@@ -114,10 +119,13 @@ fn constrain_leaves(
             let scale = evaluate_eq(&chunk_point[table.chunk_bits()..], bits);
             let public_sum = table.sum_public_terms(&series.denominator, &weights);
             denominator.constant += scale * (public_sum - table_weight);
-            let terms = series.denominator.slot_weights.iter();
-            slot_weights.extend(terms.map(|&(slot, weight)| (slot, weight * scale)));
+            let scale_term = |&(slot, weight): &(usize, Scalar)| (slot, weight * scale);
+            denominator_slots.extend(series.denominator.slot_weights.iter().map(scale_term));
             let public_sum = match &series.numerator {
-                Numerator::Public(function) => table.sum_public_terms(function, &weights),
+                Numerator::Affine(function) => {
+                    numerator_slots.extend(function.slot_weights.iter().map(scale_term));
+                    table.sum_public_terms(function, &weights)
+                }
                 Numerator::Eq(other_point) => {
                     let other = table.compute_weights(other_point);
                     compute_dot_product(&weights.chunks, &other.chunks)
@@ -132,8 +140,9 @@ fn constrain_leaves(
             };
             numerator.constant += scale * public_sum;
         }
-        openings.extend(table.open_slots(&slot_weights, &weights));
+        numerator_openings.extend(table.open_slots(&numerator_slots, &weights));
+        denominator_openings.extend(table.open_slots(&denominator_slots, &weights));
     }
-    session.constrain_zero(numerator, Vec::new());
-    session.constrain_zero(denominator, openings);
+    session.constrain_zero(numerator, numerator_openings);
+    session.constrain_zero(denominator, denominator_openings);
 }

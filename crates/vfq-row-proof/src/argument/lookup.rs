@@ -105,7 +105,7 @@ impl Column {
 
     /// Returns the value of every word in the least and in the greatest key of `header`.
     fn get_word_range(&self, header: &ChunkHeader) -> [u64; 2] {
-        header.bounds.get_key_range(self.format.attribute).unwrap_or([0, self.format.max_word()])
+        header.get_key_range(self.format.attribute).unwrap_or([0, self.format.max_word()])
     }
 }
 
@@ -185,15 +185,19 @@ impl IntervalWeights {
 
 /// Returns the weights of the intervals of each of `lookups`, where a position of `table` weighs
 /// eq(`point`, position). `point` must be random, so that the weights of a key cannot cancel.
+///
+/// `other_sum` is a further series and its claimed sum, which share the lookups' tree of fractions.
+/// That sum is committed before the poles are drawn, so it cannot absorb an error of the lookups.
 pub fn run_lookups(
     session: &mut Session,
     table: &Table,
     lookups: &[Lookup],
     indexed_columns: Option<&[IndexedColumn]>,
     point: &[Scalar],
+    other_sum: Option<(Series, Linear)>,
 ) -> Result<Vec<IntervalWeights>> {
-    let mut witness =
-        indexed_columns.map(|columns| LookupWitness::new(table, lookups, columns, point));
+    let mut witness = indexed_columns
+        .map(|columns| LookupWitness::new(session.version, table, lookups, columns, point));
     let (mut all_weights, mut key_tables) = (Vec::new(), Vec::new());
     for (index, lookup) in lookups.iter().enumerate() {
         let mut column = witness.as_mut().map(|witness| &mut witness.columns[index]);
@@ -266,6 +270,10 @@ pub fn run_lookups(
             key_series.extend(keys.list_limb_series(limb_pole));
         }
     }
+    if let Some((series, sum)) = other_sum {
+        row_series.push(series);
+        expected = expected.add_scaled(ONE, &sum);
+    }
     row_series.append(&mut key_series);
     let sum = sum_fractions(session, row_series)?;
     session.constrain_zero(expected.add_scaled(-ONE, &sum), Vec::new());
@@ -308,7 +316,7 @@ impl KeyTable {
     fn list_limb_series(&self, pole: Scalar) -> impl Iterator<Item = Series<'_>> {
         self.format.list_limb_slots().map(move |slot| Series {
             table: &self.table,
-            numerator: Numerator::Public(RowFunction { constant: ONE, ..RowFunction::default() }),
+            numerator: Numerator::Affine(RowFunction { constant: ONE, ..RowFunction::default() }),
             denominator: RowFunction {
                 constant: pole,
                 slot_weights: vec![(slot, ONE)],

@@ -2,19 +2,19 @@
 //!
 //! The prover sends no value in the clear. Before each challenge, it sends a blinded commitment
 //! to the variables allocated since the last one. Variable `index` uses generator
-//! `index % PAGE_SIZE`.
+//! `index % block_size`.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::ops::Range;
 
 use rayon::prelude::*;
 use vfq_core::hash::Hash;
 
-use super::inner_product::{Message, Opening, RESPONSE_COUNT, Relation};
+use super::inner_product::{Message, Opening, Relation, count_responses};
 use super::transcript::Transcript;
 use crate::error::Result;
 use crate::field::{ONE, Scalar, ZERO, iterate_powers, sample_scalar};
-use crate::generators::{BLINDING_INDEX, EncodedPoint, PAGE_SIZE};
+use crate::generators::{BLINDING_INDEX, EncodedPoint, ProofVersion};
 use crate::prover::commit_scalars;
 
 /// An affine function of variables.
@@ -27,10 +27,13 @@ pub struct Linear {
 
 /// One run of the argument, by the prover or by the verifier.
 pub struct Session<'a> {
+    pub version: ProofVersion,
     pub transcript: Transcript<'a>,
     /// The pages that openings refer to. The transcript must bind each before it is opened.
     pub page_commitments: Vec<EncodedPoint>,
     variable_count: usize,
+    /// The first variable that the next challenge commits to.
+    first_pending: usize,
     /// The prover's value of each variable.
     values: Vec<Scalar>,
     messages: Vec<Message>,
@@ -60,11 +63,13 @@ impl Linear {
 
 impl<'a> Session<'a> {
     /// Starts a verifier if `argument` is given, and otherwise a prover.
-    pub fn new(seed: Hash, argument: Option<&'a [u8]>) -> Self {
+    pub fn new(version: ProofVersion, seed: Hash, argument: Option<&'a [u8]>) -> Self {
         Self {
+            version,
             transcript: Transcript::new(seed, argument),
             page_commitments: Vec::new(),
             variable_count: 0,
+            first_pending: 0,
             values: Vec::new(),
             messages: Vec::new(),
             linear_constraints: Vec::new(),
@@ -76,17 +81,22 @@ impl<'a> Session<'a> {
         self.transcript.input.is_none()
     }
 
-    /// Allocates variable 0 in a message of its own. `secret` is its value and blinding factor.
-    pub fn allocate_first_variable(&mut self, secret: Option<(Scalar, Scalar)>) -> Result<Linear> {
+    /// Allocates variable 0, which has no value until [`Self::commit_total`].
+    pub fn reserve_total(&mut self) -> Linear {
         assert_eq!(self.variable_count, 0, "a variable is already allocated");
-        let (value, blinding) = secret.unzip();
-        let variable = self.allocate_variable(value);
-        expose_to_tests!(Total(&mut self.values[..]));
-        self.exchange_message(
-            0..1,
-            blinding.map(|blinding| self.commit_variables(0..1, blinding)),
-        )?;
-        Ok(variable)
+        self.first_pending = 1;
+        self.allocate_variable(self.is_prover().then_some(ZERO))
+    }
+
+    /// Commits to variable 0 in a message of its own, so that the totals of several arguments can
+    /// be added. `secret` is its value and blinding factor.
+    pub fn commit_total(&mut self, secret: Option<(Scalar, Scalar)>) -> Result<()> {
+        let message = secret.map(|(value, blinding)| {
+            self.values[0] = value;
+            expose_to_tests!(Total(&mut self.values[..1]));
+            self.commit_variables(0..1, blinding)
+        });
+        self.exchange_message(0..1, message)
     }
 
     /// Returns the indexes of `count` new variables.
@@ -128,7 +138,8 @@ impl<'a> Session<'a> {
 
     /// Commits to every variable allocated so far, and only then derives a challenge.
     pub fn draw_challenge(&mut self) -> Result<Scalar> {
-        let mut start = self.messages.last().map_or(0, |message| message.variables.end);
+        let mut start = replace(&mut self.first_pending, self.variable_count);
+        let block_size = self.version.block_size();
         expose_to_tests!(Variables(crate::tests::Variables {
             values: &mut self.values,
             committed_count: start,
@@ -137,7 +148,7 @@ impl<'a> Session<'a> {
         }));
         let mut ranges = Vec::new();
         while start < self.variable_count {
-            let end = self.variable_count.min((start / PAGE_SIZE + 1) * PAGE_SIZE);
+            let end = self.variable_count.min((start / block_size + 1) * block_size);
             ranges.push(start..end);
             start = end;
         }
@@ -159,10 +170,12 @@ impl<'a> Session<'a> {
     pub fn combine_constraints(mut self) -> Result<Relation<'a>> {
         self.linearize_products()?;
         // Each of these is added to one entry of the halved vector, which makes that uniform.
-        let masks = self.is_prover().then(|| [(); RESPONSE_COUNT].map(|()| sample_scalar()));
-        self.allocate_variables(RESPONSE_COUNT, masks.as_ref().map(|masks| masks.as_slice()));
+        for _ in 0..count_responses(self.version) {
+            self.allocate_variable(self.is_prover().then(sample_scalar));
+        }
         let weights = iterate_powers(self.draw_challenge()?);
         let mut relation = Relation {
+            version: self.version,
             transcript: self.transcript,
             page_commitments: self.page_commitments,
             messages: self.messages,
@@ -190,7 +203,8 @@ impl<'a> Session<'a> {
         variables: Range<usize>,
         blinding: Scalar,
     ) -> (EncodedPoint, Scalar) {
-        let terms = variables.map(|index| (index % PAGE_SIZE, self.values[index]));
+        let block_size = self.version.block_size();
+        let terms = variables.map(|index| (index % block_size, self.values[index]));
         (commit_scalars(terms.chain([(BLINDING_INDEX, blinding)])), blinding)
     }
 

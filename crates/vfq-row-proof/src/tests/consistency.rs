@@ -6,7 +6,7 @@ use rand::Rng;
 use vfq_core::base_schema::{
     AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE, SEX, build_base_schema,
 };
-use vfq_core::encoding::{decode, encode};
+use vfq_core::encoding::encode;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -38,8 +38,8 @@ fn build_announced_row(code: impl Into<Value>) -> (Vec<Attribute>, RowBatch) {
 /// Returns the version in which `merged` replaces the only segment, if its transition is accepted.
 fn replace_segment(owner: &Owner, merged: SealedSegment) -> Result<Owner, VerifyError> {
     let (next, merge) = owner.merge_segments(0..1, merged);
-    let proof = encode_transition(&owner.get_layout(), Some(&merge), &[]);
-    owner.verify_transition(&next.get_context(), &proof).map(|()| next)
+    let proof = owner.encode_transition(Some(&merge), Lists::default());
+    owner.verify_transition(&next.get_state(), &proof).map(|()| next)
 }
 
 /// Returns a strategy that commits to an invalid key of `attribute` in the first row.
@@ -121,8 +121,8 @@ fn rejects_a_tree_that_hides_a_column_group() {
     let (owner, scans) = (Owner::load(&schema, &rows), count_value(ANNOUNCED, "A"));
     let original = owner.assert_proves(&rows, &scans);
     for (group_count, expected) in [(1, CommitmentMismatch), (2, OmittedChunk)] {
-        let mut proof: ScanProof = decode(&original.proof).unwrap();
-        let tree = &mut proof.trees[0];
+        let mut proof = ScanProof::decode(&original.proof).unwrap();
+        let tree = &mut proof.trees.rows[0];
         let ItemContent::Chunk(commitments) = &tree.items[0].content else { unreachable!() };
         let digests = TreeNode::from_chunk(&commitments[..group_count], Bounds::ALL).digests;
         tree.items[0].content = ItemContent::Omitted { chunk_count: 1, digests };

@@ -4,7 +4,7 @@ use std::iter::repeat_n;
 use std::ops::Range;
 
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SERVICE_DATE};
-use vfq_core::encoding::{decode, encode};
+use vfq_core::encoding::encode;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::value::{MAX_DATE, MIN_DATE, Value};
@@ -16,8 +16,9 @@ use super::transitions::{load_halves, verify_merge};
 use super::{Secret, run_malicious_prover};
 use crate::VerifyError::*;
 use crate::chunk_tree::{Bounds, ChunkHeader, ItemContent, PrunedTree, TreeItem, TreeNode};
+use crate::generators::ProofVersion;
 use crate::scan_plan::ScanPlan;
-use crate::scan_proof::{FormatVersion, ScanProof, open_trees};
+use crate::scan_proof::ScanProof;
 use crate::*;
 
 /// The index of the date in [`Bounds`].
@@ -59,14 +60,14 @@ fn replace_key(old_key: u64, new_key: u64) -> impl FnMut(Secret) {
 fn list_headers(owner: &Owner) -> Vec<ChunkHeader> {
     let scans = count_value(AGE, 1);
     let proved = owner.prove_scans(&scans).unwrap();
-    let trees = decode::<ScanProof>(&proved.proof).unwrap().trees;
-    open_trees(&ScanPlan::new(&owner.schema, &scans).unwrap(), &trees).unwrap().1
+    let plan = ScanPlan::new(&owner.schema, &scans, None).unwrap();
+    ScanProof::decode(&proved.proof).unwrap().open_trees(&plan).unwrap().1
 }
 
 /// The length of `headers` must be a power of two.
 fn hash_subtree(headers: &[ChunkHeader]) -> TreeNode {
     match headers.split_at(headers.len() / 2) {
-        ([], [header]) => TreeNode::from_chunk(&header.commitments, header.bounds),
+        ([], [header]) => TreeNode::from_chunk(&[header.find_commitment(0)], header.bounds),
         (left, right) => TreeNode::from_children([left, right].map(hash_subtree)),
     }
 }
@@ -81,7 +82,7 @@ fn omit_subtree(
     bounds.0[DATE] = periods.unwrap_or(bounds.0[DATE]);
     let omitted = ItemContent::Omitted { chunk_count: chunks.len() as u32, digests };
     let mut nodes: Vec<_> = (headers.iter())
-        .map(|header| (header.bounds, ItemContent::Chunk(header.commitments.clone())))
+        .map(|header| (header.bounds, ItemContent::Chunk([header.find_commitment(0)].into())))
         .collect();
     nodes.splice(chunks, [(bounds, omitted)]);
     let items = nodes.into_iter().scan(Bounds::ALL, |previous, (bounds, content)| {
@@ -98,7 +99,9 @@ fn omit_subtree(
 
 /// Verifies a proof without arguments. It is `Malformed` if `tree` is valid and opens a chunk.
 fn verify_tree(owner: &Owner, scans: &[RowScan; 1], tree: PrunedTree) -> Result<(), VerifyError> {
-    let proof = ScanProof { version: FormatVersion::V1, trees: vec![tree], arguments: Vec::new() };
+    let trees = Lists { rows: vec![tree], retractions: Vec::new() };
+    let proof =
+        ScanProof { version: ProofVersion::V2, trees, marks: Vec::new(), arguments: Vec::new() };
     owner.verify_scans(scans, &ProvedCells { cells: vec![Cells::new()], proof: encode(&proof) })
 }
 
@@ -161,7 +164,7 @@ fn never_opens_a_subtree_whose_committed_date_bounds_exclude_a_child() {
     for (chunks, expected) in [(0..32, Err(MISSING_ARGUMENT)), (0..64, Ok(()))] {
         let last_period = headers[chunks.end - 1].bounds.0[DATE][1];
         let tree = omit_subtree(&headers, chunks, Some([1, last_period]));
-        owner.segments[0].summary = tree.open_chunks(&[0], &|_| false, &mut Vec::new()).unwrap();
+        owner.segments[0].summary = tree.open_chunks(&[0], &|_| false).unwrap().0;
         assert_eq!(verify_tree(&owner, &scans, tree), expected);
         let opened = omit_subtree(&headers, 32..64, None);
         assert_eq!(verify_tree(&owner, &scans, opened), Err(CommitmentMismatch));

@@ -15,7 +15,7 @@ use crate::field::{HALF, ONE, Scalar, ZERO, decode_scalar, encode_scalar};
 use crate::generators::PRODUCT_INDEX;
 use crate::prover::Entry;
 use crate::scan_plan::ScanPlan;
-use crate::scan_proof::Statement;
+use crate::scan_proof::{ScanProof, Statement};
 use crate::*;
 
 /// The dates of the rows. Two rows have the counted date, whose key is 11.
@@ -183,10 +183,13 @@ fn rejects_a_commitment_that_changes_an_earlier_variable() {
 #[test]
 fn weights_of_the_total_depend_on_the_cells() {
     let (owner, scans) = (create_owner(), create_scans());
+    let proof = owner.prove_scans(&scans).unwrap().proof;
     let [single, double] = [1, 2].map(|count| {
         let cells = [Cells::from([(Vec::new(), Aggregate { count, ..Aggregate::zero(0) })])];
-        let plan = ScanPlan::new(&owner.schema, &scans).unwrap();
-        Statement::new(&owner.get_context(), plan, &cells, &[], Vec::new()).unwrap().total
+        let plan = ScanPlan::new(&owner.schema, &scans, None).unwrap();
+        Statement::new(&owner.get_context(), plan, &cells, &ScanProof::decode(&proof).unwrap())
+            .unwrap()
+            .total
     });
     assert_ne!(single + single, double);
 }

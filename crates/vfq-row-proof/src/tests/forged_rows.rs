@@ -56,10 +56,10 @@ fn rejects_a_sum_that_includes_padding() {
 
 #[test]
 fn rejects_padding_that_counts_as_a_row() {
-    let owner = load_base_rows(&build_rows(AGE, [Value::Null]));
+    let owner = load_base_rows(&build_rows(AGE, [Value::Null, 1.into()]));
     owner.assert_rejected(&count_value(AGE, Value::Null), |secret| match secret {
         Secret::Cells([cells]) => cells.values_mut().for_each(|cell| cell.count += 1),
-        Secret::Positions(position_entries, _) => position_entries[1] = position_entries[0],
+        Secret::Positions(position_entries, _) => position_entries[2] = position_entries[0],
         _ => {}
     });
 }

@@ -6,7 +6,6 @@ use rand::Rng;
 use vfq_core::base_schema::{
     DIAGNOSIS_CODE, DISPENSE_AMOUNT, DRUG_CODE, SERVICE_DATE, build_base_schema,
 };
-use vfq_core::encoding::decode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
@@ -56,7 +55,7 @@ fn proves_every_transition_of_a_growing_owner() {
     let rows = sampler.sample_rows(150_000);
     let (mut owner, mut merge_count) = (Owner::load(&sampler.schema, &rows.slice(0..0)), 0);
     for step in 0.. {
-        let layout = owner.get_layout();
+        let layout = owner.get_layouts();
         let added_count = match step {
             60 => 20_000,
             0..60 => sampler.rng.random_range(0..20),
@@ -66,7 +65,7 @@ fn proves_every_transition_of_a_growing_owner() {
             break;
         }
         let (next, proof) = owner.append_rows(&rows, layout.row_count() + added_count);
-        assert_eq!(owner.verify_transition(&next.get_context(), &proof), Ok(()), "step {step}");
+        assert_eq!(owner.verify_transition(&next.get_state(), &proof), Ok(()), "step {step}");
         let is_merge = !next.segments.starts_with(&owner.segments);
         assert!(is_merge || proof.len() < 50);
         (owner, merge_count) = (next, merge_count + usize::from(is_merge));
@@ -126,7 +125,7 @@ fn proves_a_wide_disjunction_in_several_parts() {
         |amount: i64| Predicate::In(DISPENSE_AMOUNT, ValueSet::single(amount.into()));
     let filter = Predicate::Or((0..1_000).map(create_operand).collect());
     let proved = load_base_rows(&rows).assert_proves(&rows, &[RowScan { filter, ..scan }]);
-    assert_eq!(decode::<scan_proof::ScanProof>(&proved.proof).unwrap().arguments.len(), 2);
+    assert_eq!(scan_proof::ScanProof::decode(&proved.proof).unwrap().arguments.len(), 2);
 }
 
 #[test]
@@ -155,7 +154,7 @@ fn divides_a_part_whose_bounds_multiply_the_intervals() {
         vec![RowGrouping { attribute: DRUG_CODE, partition: Partition::Level(Level::Exact) }];
     let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
     let proved = load_base_rows(&rows).assert_proves(&rows, &[scan]);
-    assert!(decode::<scan_proof::ScanProof>(&proved.proof).unwrap().arguments.len() > 1);
+    assert!(scan_proof::ScanProof::decode(&proved.proof).unwrap().arguments.len() > 1);
 }
 
 #[test]
@@ -172,7 +171,8 @@ fn omits_chunks_by_either_code_and_by_date() {
         (&build_dated_rows(), count_value(SERVICE_DATE, 300), 21),
     ] {
         let proved = load_base_rows(rows).assert_proves(rows, &scans);
-        let items = decode::<scan_proof::ScanProof>(&proved.proof).unwrap().trees.remove(0).items;
+        let items =
+            scan_proof::ScanProof::decode(&proved.proof).unwrap().trees.rows.remove(0).items;
         let opened =
             items.iter().filter(|item| matches!(item.content, chunk_tree::ItemContent::Chunk(_)));
         assert!(opened.count() <= max_opened_count);
@@ -185,7 +185,7 @@ fn two_arguments_for_one_claim_share_no_element() {
     let owner = load_base_rows(&build_rows(DISPENSE_AMOUNT, [1]));
     let [left, right] = [(); 2].map(|()| {
         let proof = owner.prove_scans(&count_value(DISPENSE_AMOUNT, 1)).unwrap().proof;
-        decode::<scan_proof::ScanProof>(&proof).unwrap().arguments[0][32..].to_vec()
+        scan_proof::ScanProof::decode(&proof).unwrap().arguments[0][32..].to_vec()
     });
     let windows: std::collections::BTreeSet<_> = left.windows(16).collect();
     assert!(!right.windows(16).any(|window| windows.contains(window)));
@@ -237,8 +237,9 @@ fn steps_of_a_scan_do_not_grow_with_the_groups_of_another() {
     let rows = build_rows(DISPENSE_AMOUNT, 0..200);
     let owner = load_base_rows(&rows);
     let cells = owner.assert_proves(&rows, &scans).cells;
-    let plan = scan_plan::ScanPlan::new(&owner.schema, &scans).unwrap();
-    let (circuit, _) = plan.build_circuit(&cells, &mut Transcript::new(Hash::ZERO, None)).unwrap();
+    let plan = scan_plan::ScanPlan::new(&owner.schema, &scans, None).unwrap();
+    let (circuit, _) =
+        plan.build_circuit(&cells, None, &mut Transcript::new(Hash::ZERO, None)).unwrap();
     let Formula::Product { factors, .. } = &circuit.outputs[0].1 else { panic!("not a product") };
     assert!(matches!(&factors[0], Formula::Leaf(leaf) if leaf.steps.len() == 3));
 }

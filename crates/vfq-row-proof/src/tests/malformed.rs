@@ -1,7 +1,7 @@
 //! Valid scan proofs that are altered, or presented for another claim.
 
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SERVICE_DATE};
-use vfq_core::encoding::{decode, encode};
+use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::predicate::Predicate;
@@ -78,7 +78,7 @@ fn rejects_malformed_arguments() {
         (load_base_rows(&build_rows(SERVICE_DATE, [1])), count_value(SERVICE_DATE, 2));
     let original = owner.prove_scans(&scans).unwrap();
     let assert_malformed = |change: fn(&mut Vec<Vec<u8>>), violation| {
-        let proof: ScanProof = decode(&original.proof).unwrap();
+        let proof = ScanProof::decode(&original.proof).unwrap();
         let mut arguments = vec![proof.arguments[0].to_vec()];
         change(&mut arguments);
         let proof = encode(&ScanProof {
@@ -106,10 +106,10 @@ fn rejects_altered_trees() {
     let owner = load_base_rows(&rows);
     let original = owner.assert_proves(&rows, &scans);
     let assert_error = |change: fn(&mut PrunedTree), expected| {
-        let mut proof: ScanProof = decode(&original.proof).unwrap();
+        let mut proof = ScanProof::decode(&original.proof).unwrap();
         // The first chunk is opened, and its 6 siblings are omitted.
-        assert_eq!(proof.trees[0].items.len(), 7);
-        change(&mut proof.trees[0]);
+        assert_eq!(proof.trees.rows[0].items.len(), 7);
+        change(&mut proof.trees.rows[0]);
         let proved = ProvedCells { proof: encode(&proof), ..original.clone() };
         assert_eq!(owner.verify_scans(&scans, &proved), Err(expected));
     };

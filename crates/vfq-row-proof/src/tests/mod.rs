@@ -3,11 +3,15 @@
 mod consistency;
 mod date_bounds;
 mod forged_arguments;
+mod forged_retractions;
 mod forged_rows;
 mod honest;
 mod malformed;
 mod owner;
+mod planning;
 mod random;
+mod retractions;
+mod rewrites;
 mod segments;
 mod transitions;
 mod vectors;
@@ -33,7 +37,13 @@ pub enum Secret<'a> {
     SealedPage(&'a mut Page),
     /// A page that was read for a proof.
     ReadPage(&'a SegmentSummary, &'a mut Page),
+    /// The marks of one chunk. Those of rows come first.
+    Marks(&'a mut [u8]),
+    /// The page of a chunk's marks, with its padding.
+    MarkPage(&'a mut Page),
     Cells(&'a mut [Cells]),
+    /// The cells of the unmatched retractions. The prover stops unless they are empty.
+    UnmatchedCells(&'a mut Vec<Cells>),
     /// The total of a part, as the only element.
     Total(&'a mut [Scalar]),
     Variables(Variables<'a>),

@@ -5,9 +5,11 @@ use std::io;
 use std::ops::Range;
 
 use vfq_core::base_schema::{DIAGNOSIS_CODE, SERVICE_DATE, build_base_schema};
+use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
 use vfq_core::predicate::Predicate;
+use vfq_core::root::RowCounters;
 use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::value::Value;
@@ -15,15 +17,20 @@ use vfq_core::value_set::ValueSet;
 use vfq_rows::{Column, RowBatch, RowSource};
 
 use super::{Secret, run_malicious_prover};
+use crate::prover::assemble_proof;
+use crate::transition::{RootState, verify_states};
 use crate::*;
 
-/// Rows that are read in batches of the given size.
+/// Rows that are read in batches of the given size. Later indexes are purged.
 pub struct BatchedRows<'a>(pub &'a RowBatch, pub usize);
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Owner {
     pub schema: Vec<Attribute>,
     pub segments: Vec<SealedSegment>,
+    pub retractions: Vec<SealedSegment>,
+    /// Without `page_count`, which follows from the segments.
+    pub counters: RowCounters,
 }
 
 impl RowSource for BatchedRows<'_> {
@@ -37,20 +44,21 @@ impl RowSource for BatchedRows<'_> {
         _: Option<&BTreeSet<AttributeId>>,
         visit: &mut dyn FnMut(&RowBatch),
     ) -> io::Result<()> {
-        for start in (rows.start as usize..rows.end as usize).step_by(self.1) {
-            visit(&self.0.slice(start..(start + self.1).min(rows.end as usize)));
+        let end = self.0.row_count.min(rows.end as usize);
+        for start in (rows.start as usize..end).step_by(self.1) {
+            visit(&self.0.slice(start..(start + self.1).min(end)));
         }
         Ok(())
     }
 }
 
 impl Owner {
-    const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
-    const ID: OwnerId = OwnerId(2);
+    pub const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
+    pub const ID: OwnerId = OwnerId(2);
 
     /// Creates an owner that has loaded all of `rows` at once.
     pub fn load(schema: &[Attribute], rows: &RowBatch) -> Self {
-        let empty = Self { schema: schema.to_vec(), segments: Vec::new() };
+        let empty = Self { schema: schema.to_vec(), ..Self::default() };
         empty.append_rows(rows, rows.row_count as u64).0
     }
 
@@ -62,19 +70,41 @@ impl Owner {
         seal_segment(&Self::derive_key(), &self.schema, &BatchedRows(rows, 5_000), range).unwrap()
     }
 
-    pub fn get_layout(&self) -> Layout {
-        Layout { segments: self.segments.iter().map(|segment| segment.summary.clone()).collect() }
+    pub fn seal_retractions(&self, rows: &RowBatch) -> SealedSegment {
+        let (indexes, row_count) = (0..rows.row_count as u64, rows.row_count as u64);
+        let location = SegmentLocation { list: ListKind::Retractions, indexes, row_count };
+        seal_segment(&Self::derive_key(), &self.schema, rows, location).unwrap()
+    }
+
+    pub fn get_lists(&self) -> Lists<&[SealedSegment]> {
+        Lists { rows: &self.segments, retractions: &self.retractions }
+    }
+
+    pub fn get_layouts(&self) -> Lists<Layout> {
+        self.get_lists().map(|segments| Layout { segments: list_summaries(segments) })
+    }
+
+    pub fn get_state(&self) -> RootState {
+        let layouts = self.get_layouts();
+        let counters = RowCounters { page_count: layouts.count_pages(), ..self.counters };
+        RootState {
+            commitment: layouts.compute_commitment(),
+            row_count: layouts.row_count(),
+            counters,
+        }
     }
 
     pub fn get_context(&self) -> RootContext {
-        let layout = self.get_layout();
-        let (row_count, commitment) = (layout.row_count(), layout.compute_commitment());
+        let RootState { row_count, commitment, .. } = self.get_state();
         RootContext { network: Self::NETWORK, owner: Self::ID, version: 4, row_count, commitment }
     }
 
-    pub fn with_rows<T>(&self, function: impl FnOnce(CommittedRows) -> T) -> T {
-        let sources: Vec<_> = self.segments.iter().map(|segment| segment as _).collect();
-        function(CommittedRows { layout: &self.get_layout(), sources: &sources })
+    pub fn with_rows<T>(&self, function: impl FnOnce(Lists<CommittedRows>) -> T) -> T {
+        let (layouts, sources) =
+            (self.get_layouts(), self.get_lists().map(|list| list_sources(list)));
+        let [rows, retractions] = ListKind::ALL
+            .map(|list| CommittedRows { layout: &layouts[list], sources: &sources[list] });
+        function(Lists { rows, retractions })
     }
 
     pub fn prove_scans(&self, scans: &[RowScan]) -> Result<ProvedCells, ProveError> {
@@ -89,41 +119,89 @@ impl Owner {
         verify_scans(&self.schema, &self.create_claim(scans, proved))
     }
 
-    /// Returns the version in which `merged` replaces the segments `replaced`, and its proof.
-    pub fn merge_segments(
+    /// Proves each part of the rewrite of `plan` into `created`, true or not. Also returns the
+    /// version after the last.
+    pub fn prove_rewrite(
         &self,
-        replaced: Range<usize>,
-        merged: SealedSegment,
-    ) -> (Self, ProvedMerge) {
-        let merge = self.with_rows(|rows| {
-            prove_merge(Self::NETWORK, Self::ID, rows, replaced.clone(), &merged)
-        });
+        plan: &RewritePlan,
+        created: &[SealedSegment],
+    ) -> (Self, Vec<ProvedPart>) {
+        let rewrite = Rewrite::new(&self.get_layouts(), plan, list_summaries(created));
         let mut next = self.clone();
-        next.segments.splice(replaced, [merged]);
-        (next, merge.unwrap())
+        let purged = Vec::from_iter(next.retractions.drain(..plan.purged_segment_count));
+        let list =
+            if plan.list == ListKind::Rows { &mut next.segments } else { &mut next.retractions };
+        let replaced = Vec::from_iter(list.splice(plan.replaced.clone(), created.to_vec()));
+        next.counters.purged_count += layout::count_rows(&rewrite.purged);
+        let sources = [&replaced, &purged, created].map(list_sources).concat();
+        let prove_part = |index| {
+            prove_rewrite_part(
+                &Self::derive_key(),
+                Self::NETWORK,
+                Self::ID,
+                &rewrite,
+                &sources,
+                index,
+            )
+        };
+        (next, (0..rewrite.count_parts()).map(|index| prove_part(index).unwrap()).collect())
     }
 
-    /// Returns the version after the due merge and an append up to `row_count`, and its proof.
+    /// Returns the version in which `merged` replaces the row segments `replaced`, and its change.
+    pub fn merge_segments(&self, replaced: Range<usize>, merged: SealedSegment) -> (Self, Change) {
+        let (next, parts) = self.prove_rewrite(&plan_rewrite(replaced, 0), &[merged]);
+        let [part] = parts.try_into().unwrap();
+        (next, Change::Rewrite(part))
+    }
+
+    /// Returns the proof of a transition, valid or not.
+    pub fn encode_transition(
+        &self,
+        change: Option<&Change>,
+        appended: Lists<&[SealedSegment]>,
+    ) -> Vec<u8> {
+        let (counters, appended) =
+            (self.get_state().counters, appended.map(|list| list_summaries(list)));
+        encode(&assemble_proof(&self.get_layouts(), &counters, change, &appended).unwrap().1)
+    }
+
+    /// Returns the version after any due merge of rows and an append up to `row_count`, and its
+    /// proof. No row may be purged.
     pub fn append_rows(&self, rows: &RowBatch, row_count: u64) -> (Self, Vec<u8>) {
-        let (layout, ranges) = (self.get_layout(), self.get_layout().list_ranges());
-        let merge = layout.find_due_merge().map(|replaced| {
-            let range = ranges[replaced.start].start..ranges[replaced.end - 1].end;
-            self.merge_segments(replaced, self.seal_range(rows, range))
-        });
-        let (merged, merge) =
-            merge.map_or((self.clone(), None), |(merged, merge)| (merged, Some(merge)));
-        let (mut next, kept_count) = (merged.clone(), merged.segments.len());
-        for range in merged.get_layout().plan_append(row_count).split_off(kept_count) {
-            next.segments.push(self.seal_range(rows, range));
+        let (layouts, mut next, mut change) = (self.get_layouts(), self.clone(), None);
+        let plan = layouts.plan_merge(vfq_core::root::MAX_SEGMENT_COUNT);
+        if let Some(RewritePlan { list: ListKind::Rows, replaced, row_counts, .. }) = plan {
+            let start = layouts.rows.list_ranges()[replaced.start].start;
+            let merged =
+                self.merge_segments(replaced, self.seal_range(rows, start..start + row_counts[0]));
+            (next, change) = (merged.0, Some(merged.1));
         }
+        let ranges = layouts.rows.plan_append(row_count).split_off(self.segments.len());
+        let added = Vec::from_iter(ranges.into_iter().map(|range| self.seal_range(rows, range)));
         let proof =
-            encode_transition(&layout, merge.as_ref(), &next.get_layout().segments[kept_count..]);
+            self.encode_transition(change.as_ref(), Lists { rows: &added, retractions: &[] });
+        next.segments.extend(added);
         (next, proof)
     }
 
-    pub fn verify_transition(&self, next: &RootContext, proof: &[u8]) -> Result<(), VerifyError> {
-        let RootContext { commitment, row_count, .. } = self.get_context();
-        verify_transition(next, Some((commitment, row_count)), proof)
+    /// Returns the version that has one more retraction segment, and its proof.
+    pub fn append_retractions(&self, segment: SealedSegment) -> (Self, Vec<u8>) {
+        let (mut next, added) = (self.clone(), [segment]);
+        let proof = self.encode_transition(None, Lists { rows: &[], retractions: &added });
+        next.counters.retracted_count += added[0].summary.row_count;
+        next.retractions.extend(added);
+        (next, proof)
+    }
+
+    /// Returns the admitted version that retracts `rows`, whether or not they exist.
+    pub fn retract_rows(&self, rows: &RowBatch) -> Self {
+        let (next, proof) = self.append_retractions(self.seal_retractions(rows));
+        assert_eq!(self.verify_transition(&next.get_state(), &proof), Ok(()));
+        next
+    }
+
+    pub fn verify_transition(&self, next: &RootState, proof: &[u8]) -> Result<(), VerifyError> {
+        verify_states(Self::NETWORK, Self::ID, &self.get_state(), next, proof)
     }
 
     /// Asserts that the owner, following `strategy`, creates a well-formed but invalid proof.
@@ -142,13 +220,45 @@ impl Owner {
             assert!(*cells == expected, "wrong cells for {scan:?}");
         }
         assert_eq!(self.verify_scans(scans, &proved), Ok(()));
-        let row_counts: Vec<_> =
-            self.segments.iter().map(|segment| segment.summary.row_count).collect();
+        let segments = self.segments.iter().chain(&self.retractions);
+        let row_counts = Vec::from_iter(segments.map(|segment| segment.summary.row_count));
+        let RootState { row_count, counters, .. } = self.get_state();
+        let retraction_count = counters.count_pending_retractions();
+        let size = RootSize { row_count, retraction_count, page_count: counters.page_count };
         let cell_count = proved.cells.iter().map(|cells| cells.len() as u32).max().unwrap_or(0);
-        let max_size = bound_proof_bytes(&self.schema, scans, &row_counts, cell_count).unwrap();
+        let max_size =
+            bound_root_proof_bytes(&self.schema, scans, size, &row_counts, cell_count).unwrap();
         assert!(proved.proof.len() as u64 <= max_size);
         proved
     }
+}
+
+pub fn list_summaries(segments: &[SealedSegment]) -> Vec<SegmentSummary> {
+    segments.iter().map(|segment| segment.summary.clone()).collect()
+}
+
+fn list_sources(segments: &[SealedSegment]) -> Vec<&dyn SegmentSource> {
+    segments.iter().map(|segment| segment as _).collect()
+}
+
+/// Returns a plan for rows, without the sizes that only sealing needs.
+pub fn plan_rewrite(replaced: Range<usize>, purged_segment_count: usize) -> RewritePlan {
+    RewritePlan { list: ListKind::Rows, replaced, purged_segment_count, row_counts: Vec::new() }
+}
+
+/// Returns the rows of `rows` with `indexes`.
+pub fn select_rows(rows: &RowBatch, indexes: impl IntoIterator<Item = usize>) -> RowBatch {
+    let indexes = Vec::from_iter(indexes);
+    let select = |(&id, column): (_, &Column)| match column {
+        Column::Integers(values) => {
+            (id, Column::Integers(indexes.iter().map(|&index| values[index]).collect()))
+        }
+        Column::Texts { dictionary, indexes: entries } => {
+            let indexes = indexes.iter().map(|&index| entries[index]).collect();
+            (id, Column::Texts { dictionary: dictionary.clone(), indexes })
+        }
+    };
+    RowBatch { row_count: indexes.len(), columns: rows.columns.iter().map(select).collect() }
 }
 
 /// Returns rows of the base schema in which only `attribute` has `values`.

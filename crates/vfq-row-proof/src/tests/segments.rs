@@ -1,9 +1,6 @@
 //! Sealing, stored segments, the key encoding and the merge policy.
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DRUG_CODE, SERVICE_DATE, build_base_schema};
-use vfq_core::encoding::decode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::predicate::Predicate;
@@ -34,31 +31,38 @@ fn sealing_depends_neither_on_batches_nor_on_later_attributes() {
 fn no_two_different_chunks_share_a_blinding_factor() {
     let (sender, blindings) = std::sync::mpsc::channel();
     let other_key = BlindingKey::derive(&[4; 32], NetworkId(Hash([1; 32])), OwnerId(2));
+    let location = SegmentLocation::from(0..512);
     let cases = [
-        (Owner::derive_key(), 1, 0),
-        (Owner::derive_key(), 2, 0),
-        (Owner::derive_key(), 1, 1),
-        (other_key, 1, 0),
+        (Owner::derive_key(), 1, location.clone()),
+        (Owner::derive_key(), 2, location.clone()),
+        (Owner::derive_key(), 1, (1..513).into()),
+        (
+            Owner::derive_key(),
+            1,
+            SegmentLocation { list: ListKind::Retractions, ..location.clone() },
+        ),
+        (Owner::derive_key(), 1, SegmentLocation { row_count: 511, ..location.clone() }),
+        (other_key, 1, location),
     ];
-    for (key, age, start) in cases {
+    for (key, age, location) in cases {
+        let row_count = location.row_count as usize + location.indexes.start as usize;
         let (schema, rows, sender) =
-            (build_base_schema(), build_rows(AGE, [age; 513]), sender.clone());
-        let segment =
-            seal_segment(&key, &schema, &BatchedRows(&rows, 99), start..start + 512).unwrap();
+            (build_base_schema(), build_rows(AGE, vec![age; row_count]), sender.clone());
+        let segment = seal_segment(&key, &schema, &BatchedRows(&rows, 99), location).unwrap();
         let record_blinding = move |secret: Secret| {
             if let Secret::ReadPage(_, page) = secret {
                 sender.send(page.blinding).unwrap();
             }
         };
-        let owner = Owner { schema, segments: vec![segment] };
+        let owner = Owner { schema, segments: vec![segment], ..Owner::default() };
         run_malicious_prover(record_blinding, || owner.prove_scans(&count_value(AGE, 1))).unwrap();
     }
-    assert_eq!(blindings.try_iter().collect::<std::collections::BTreeSet<_>>().len(), 8);
+    assert_eq!(blindings.try_iter().collect::<std::collections::BTreeSet<_>>().len(), 12);
 }
 
 fn list_bounds_changes(rows: &RowBatch) -> Vec<[Option<(i64, u64)>; 3]> {
     let proved = load_base_rows(rows).assert_proves(rows, &count_value(AGE, Value::Null));
-    let items = decode::<ScanProof>(&proved.proof).unwrap().trees.remove(0).items;
+    let items = ScanProof::decode(&proved.proof).unwrap().trees.rows.remove(0).items;
     items.iter().map(|item| item.bounds_changes).collect()
 }
 
@@ -151,68 +155,5 @@ fn text_thresholds_are_the_least_admitted_texts_at_or_above_them() {
             let threshold = format.encode_threshold(&boundary).map(|key| format.decode_key(&key));
             assert_eq!(threshold.as_ref(), admitted.range(&boundary..).next(), "{boundary:?}");
         }
-    }
-}
-
-/// Returns the number of appends of 257 rows with `group_count` groups that a root can hold, or
-/// `max_count` if that is lower.
-fn count_admitted_appends(group_count: u32, max_count: usize) -> usize {
-    let (mut layout, max_segment_count) = (Layout::default(), 64);
-    let create_segment = |row_count| SegmentSummary {
-        row_count,
-        column_groups: (0..group_count).collect(),
-        digest: Hash::ZERO,
-    };
-    let append_rows = |_: &usize| {
-        if let Some(replaced) = layout.find_limited_merge(u64::MAX, max_segment_count) {
-            let row_count = layout::count_rows(&layout.segments[replaced.clone()]);
-            layout.segments.splice(replaced, [create_segment(row_count)]);
-        }
-        layout.segments.push(create_segment(257));
-        layout.segments.len() <= max_segment_count
-    };
-    (0..max_count).take_while(append_rows).count()
-}
-
-#[test]
-fn long_layout_merges_fewer_segments_than_a_short_one() {
-    assert_eq!(count_admitted_appends(205, 256), 256);
-}
-
-#[test]
-#[should_panic(expected = "known issue: wide appends exhaust the segments")]
-fn known_issue_merges_keep_room_for_any_number_of_wide_appends() {
-    let append_count = count_admitted_appends(205, 1_000);
-    assert_eq!(append_count, 1_000, "known issue: wide appends exhaust the segments");
-}
-
-#[test]
-fn merge_policy_keeps_layouts_short_and_rewrites_rows_rarely() {
-    // The greatest append, the number of column groups, and the expected limits on the number of
-    // segments and on the merged chunks for each append.
-    for (max_added_count, group_count, max_segment_count, max_merged_count) in
-        [(1, 1, 48, 2), (500, 1, 75, 6), (500, 20, 190, 6), (40_000, 1, 400, 250)]
-    {
-        let (mut rng, mut layout, mut merged_count) =
-            (ChaCha8Rng::seed_from_u64(0), Layout::default(), 0);
-        let create_segment = |row_count| SegmentSummary {
-            row_count,
-            column_groups: (0..group_count).collect(),
-            digest: Hash::ZERO,
-        };
-        for _ in 0..5_000 {
-            if let Some(replaced) = layout.find_due_merge() {
-                assert!(layout::can_merge(&layout.segments[replaced.clone()]));
-                let row_count = layout::count_rows(&layout.segments[replaced.clone()]);
-                layout.segments.splice(replaced, [create_segment(row_count)]);
-                merged_count += layout::count_chunks(row_count);
-            }
-            layout.segments.push(create_segment(rng.random_range(1..=max_added_count)));
-            assert!(
-                layout.segments.len() <= max_segment_count,
-                "appends up to {max_added_count}, {group_count} groups"
-            );
-        }
-        assert!(merged_count <= 5_000 * max_merged_count, "{merged_count} merged chunks");
     }
 }

@@ -10,8 +10,8 @@ use vfq_rows::RowBatch;
 use super::owner::{Owner, build_rows, build_sorted_rows, load_base_rows};
 use super::{Secret, run_malicious_prover};
 use crate::VerifyError::*;
-use crate::field::Scalar;
-use crate::transition::{Merge, TransitionProof};
+use crate::field::{Scalar, ZERO};
+use crate::transition::{RootState, TransitionProof, verify_states};
 use crate::*;
 
 const AGES: [i64; 4] = [1, 2, 3, 4];
@@ -22,16 +22,21 @@ pub fn load_halves(rows: &RowBatch) -> Owner {
 }
 
 /// Verifies the proof, by a prover that follows `strategy`, that `merged` replaces all segments.
+/// It commits to a total of zero, true or not.
 pub fn verify_merge(
     owner: &Owner,
     merged: SealedSegment,
-    strategy: impl FnMut(Secret) + 'static,
+    mut strategy: impl FnMut(Secret) + 'static,
 ) -> Result<(), VerifyError> {
+    let strategy = move |secret: Secret| match secret {
+        Secret::Total([total]) => *total = ZERO,
+        secret => strategy(secret),
+    };
     let (next, merge) =
         run_malicious_prover(strategy, || owner.merge_segments(0..owner.segments.len(), merged));
     owner.verify_transition(
-        &next.get_context(),
-        &encode_transition(&owner.get_layout(), Some(&merge), &[]),
+        &next.get_state(),
+        &owner.encode_transition(Some(&merge), Lists::default()),
     )
 }
 
@@ -40,35 +45,33 @@ fn rejects_an_append_that_does_not_extend_the_old_layout() {
     let rows = build_rows(AGE, AGES);
     let owner = load_base_rows(&rows.slice(0..2));
     let (next, proof) = owner.append_rows(&rows, 4);
-    let context = next.get_context();
-    assert_eq!(owner.verify_transition(&context, &proof), Ok(()));
-    assert_eq!(verify_transition(&context, None, &proof), Err(CommitmentMismatch));
-    let first_proof = encode_transition(&Layout::default(), None, &next.get_layout().segments);
-    assert_eq!(verify_transition(&context, None, &first_proof), Ok(()));
-    assert_eq!(owner.verify_transition(&context, &first_proof), Err(CommitmentMismatch));
-    let rewritten = load_halves(&build_rows(AGE, [9, 2, 3, 4])).get_context();
-    for context in [rewritten, RootContext { row_count: 5, ..context }] {
-        assert_eq!(owner.verify_transition(&context, &proof), Err(CommitmentMismatch));
+    let (state, empty) = (next.get_state(), Owner::default());
+    assert_eq!(owner.verify_transition(&state, &proof), Ok(()));
+    assert_eq!(empty.verify_transition(&state, &proof), Err(CommitmentMismatch));
+    let first_proof = empty.encode_transition(None, next.get_lists());
+    assert_eq!(empty.verify_transition(&state, &first_proof), Ok(()));
+    assert_eq!(owner.verify_transition(&state, &first_proof), Err(CommitmentMismatch));
+    let rewritten = load_halves(&build_rows(AGE, [9, 2, 3, 4])).get_state();
+    for state in [rewritten, RootState { row_count: 5, ..state }] {
+        assert_eq!(owner.verify_transition(&state, &proof), Err(CommitmentMismatch));
     }
 }
 
 #[test]
 fn rejects_invalid_appended_segments() {
-    let context = load_base_rows(&RowBatch::default()).get_context();
-    let many_groups = (0..MAX_TRANSITION_PROOF_BYTES as u32).collect();
     for (row_count, column_groups) in [
         (0, vec![0]),
         (MAX_SEGMENT_ROW_COUNT + 1, vec![0]),
         (1, vec![1]),
         (1, vec![0, 2, 1]),
-        (1, many_groups),
+        (1, (0..=layout::MAX_GROUP_COUNT as u32).collect()),
+        (1, (0..MAX_TRANSITION_PROOF_BYTES as u32).collect()),
     ] {
-        let layout = Layout {
-            segments: vec![SegmentSummary { row_count, column_groups, digest: Hash::ZERO }],
-        };
-        let context = RootContext { row_count, commitment: layout.compute_commitment(), ..context };
-        let proof = encode_transition(&Layout::default(), None, &layout.segments);
-        assert!(matches!(verify_transition(&context, None, &proof), Err(Malformed(_))));
+        let summary = SegmentSummary { row_count, column_groups, digest: Hash::ZERO };
+        let segments = vec![SealedSegment { summary, bytes: Vec::new() }];
+        let (empty, next) = (Owner::default(), Owner { segments, ..Owner::default() });
+        let proof = empty.encode_transition(None, next.get_lists());
+        assert!(matches!(empty.verify_transition(&next.get_state(), &proof), Err(Malformed(_))));
     }
 }
 
@@ -91,20 +94,30 @@ fn rejects_a_merge_that_changes_any_slot_or_moves_a_row_into_padding() {
         super::random::Sampler::new(0, super::random::build_wide_schema()[..11].to_vec());
     let rows = sampler.sample_rows(8);
     let owner = Owner::load(&sampler.schema, &rows);
-    for slot in 0..=18 {
+    for slot in 0..=20 {
         let mut group = 0;
         let change_page = move |secret: Secret| {
             if let Secret::SealedPage(page) = secret {
-                if slot == 18 {
+                if slot == 20 {
                     (0..9).for_each(|slot| page.get_slot_mut(slot).swap(7, 8));
-                } else if slot / 9 == group {
-                    page.get_slot_mut(slot % 9)[7] ^= 1;
+                } else if slot / 10 == group {
+                    page.get_slot_mut(slot % 10)[7] ^= 1;
                 }
                 group += 1;
             }
         };
         let merged = run_malicious_prover(change_page, || owner.seal_range(&rows, 0..8));
-        assert_eq!(verify_merge(&owner, merged, |_| {}), Err(InvalidArgument), "slot {slot}");
+        // Stored segments lack the last slot.
+        let (digest, mut group) = (merged.summary.digest, 0);
+        let restore_last_slot = move |secret: Secret| match secret {
+            Secret::ReadPage(summary, page) if summary.digest == digest => {
+                page.get_slot_mut(9)[7] = u64::from(slot == 10 * group + 9);
+                group += 1;
+            }
+            _ => {}
+        };
+        let result = verify_merge(&owner, merged, restore_last_slot);
+        assert_eq!(result, Err(InvalidArgument), "slot {slot}");
     }
 }
 
@@ -132,9 +145,9 @@ fn rejects_a_false_sum_of_fractions_wherever_the_prover_moves_the_error() {
             let Some(last) = variables.values.len().checked_sub(1) else { return };
             // Only numerators change. A layer's last variable is a denominator.
             let mut excluded = vec![last];
-            if variables.committed_count == 0 {
-                let sum: Scalar = variables.values.iter().step_by(3).sum();
-                variables.values[0] -= sum;
+            if variables.committed_count == 1 {
+                let sum: Scalar = variables.values[1..].iter().step_by(3).sum();
+                variables.values[1] -= sum;
             }
             count +=
                 usize::from(count < repair_count && variables.repair_constraint(&mut excluded));
@@ -169,38 +182,50 @@ fn rejects_altered_merges() {
         owner = owner.append_rows(&rows, row_count).0;
     }
     let (next, merge) = owner.merge_segments(1..3, owner.seal_range(&rows, 2..6));
-    let (context, original) =
-        (next.get_context(), encode_transition(&owner.get_layout(), Some(&merge), &[]));
-    assert_eq!(owner.verify_transition(&context, &original), Ok(()));
-    let other_owner = RootContext { owner: OwnerId(9), ..context };
-    assert_eq!(owner.verify_transition(&other_owner, &original), Err(InvalidArgument));
+    let (state, original) =
+        (next.get_state(), owner.encode_transition(Some(&merge), Lists::default()));
+    assert_eq!(owner.verify_transition(&state, &original), Ok(()));
     assert_eq!(
-        load_base_rows(&rows).verify_transition(&context, &original),
+        verify_states(Owner::NETWORK, OwnerId(9), &owner.get_state(), &state, &original),
         Err(CommitmentMismatch)
     );
-    let assert_error = |change: fn(&mut Merge), expected| {
+    assert_eq!(load_base_rows(&rows).verify_transition(&state, &original), Err(CommitmentMismatch));
+    let verify_changed = |change: &dyn Fn(&mut TransitionProof)| {
         let mut proof: TransitionProof = decode(&original).unwrap();
-        change(proof.merge.as_mut().unwrap());
-        assert_eq!(owner.verify_transition(&context, &encode(&proof)), Err(expected));
+        change(&mut proof);
+        owner.verify_transition(&state, &encode(&proof))
     };
-    assert_error(|merge| merge.suffix.clear(), CommitmentMismatch);
-    assert_error(|merge| merge.prefix = Hash::ZERO, CommitmentMismatch);
+    let changes: [fn(&mut TransitionProof); 4] = [
+        |proof| proof.openings.as_mut().unwrap().rows.suffix.clear(),
+        |proof| proof.openings.as_mut().unwrap().rows.prefix = Hash::ZERO,
+        |proof| proof.openings = None,
+        |proof| proof.change = None,
+    ];
+    changes.iter().for_each(|change| assert_eq!(verify_changed(change), Err(CommitmentMismatch)));
+    let assert_error = |change: fn(&mut ProvedPart), expected| {
+        let change_part = |proof: &mut TransitionProof| match &mut proof.change {
+            Some(Change::Rewrite(part)) => change(part),
+            _ => unreachable!(),
+        };
+        assert_eq!(verify_changed(&change_part), Err(expected));
+    };
     assert_error(
-        |merge| merge.proof.trees.merged.row_count -= 1,
-        Malformed("a merge changes row_count"),
+        |part| part.rewrite.created[0].row_count -= 1,
+        Malformed("the row counts of a rewrite do not add up"),
     );
+    assert_error(|part| part.index = 1, Malformed("the index of a part is out of range"));
+    assert_error(|part| part.digest = Hash::ZERO, CommitmentMismatch);
+    assert_error(|part| part.trees.swap(0, 1), CommitmentMismatch);
     assert_error(
-        |merge| merge.proof.trees.merged.column_groups.push(1),
-        Malformed("a merge changes the column groups"),
+        |part| part.trees.truncate(2),
+        Malformed("a part lacks one tree for each segment"),
     );
-    let omit_chunk = |merge: &mut Merge| {
-        let content =
-            chunk_tree::ItemContent::Omitted { chunk_count: 1, digests: [Hash::ZERO].into() };
-        merge.proof.trees.replaced[0].items[0].content = content;
+    let omit_chunk = |part: &mut ProvedPart| {
+        let content = &mut part.trees[0].items[0].content;
+        let chunk_tree::ItemContent::Chunk(commitments) = content else { unreachable!() };
+        let digests =
+            chunk_tree::TreeNode::from_chunk(commitments, chunk_tree::Bounds::ALL).digests;
+        *content = chunk_tree::ItemContent::Omitted { chunk_count: 1, digests };
     };
     assert_error(omit_chunk, OmittedChunk);
-    let enlarge = |merge: &mut Merge| {
-        merge.proof.trees.replaced = vec![merge.proof.trees.merged.clone(); 2_049]
-    };
-    assert_error(enlarge, Malformed("a merge exceeds MAX_MERGED_PAGE_COUNT"));
 }

@@ -16,6 +16,7 @@ use super::owner::{Owner, build_rows, load_base_rows};
 use crate::field::{HALF, ONE, Scalar, ZERO, truncate_to_scalar};
 use crate::generators::{GENERATORS, PAGE_SIZE, sum_multiples};
 use crate::prover::{Page, commit_pages, commit_scalars};
+use crate::transition::{RootState, verify_states};
 use crate::*;
 
 /// The content of `fixtures/row-proofs-v1.bin`.
@@ -26,7 +27,7 @@ struct TestVector {
     scans: Vec<RowScan>,
     cells: Vec<Cells>,
     scan_proof: Vec<u8>,
-    /// The arguments of [`verify_transition`] for a merge into a sorted segment.
+    /// The new root, the base and the proof of a merge into a sorted segment.
     transition: (RootContext, Option<(Hash, u64)>, Vec<u8>),
     /// The rows of `context`, and the bytes of their only segment.
     rows: RowBatch,
@@ -40,7 +41,14 @@ fn row_proof_fixture_verifies() {
         decode(&fs::read(path).unwrap()).unwrap();
     let claim = ScanClaim { context, scans: &scans, cells: &cells, proof: &scan_proof };
     assert_eq!(verify_scans(&schema, &claim), Ok(()));
-    assert_eq!(verify_transition(&transition.0, transition.1, &transition.2), Ok(()));
+    let (new, old, proof) = transition;
+    let [old_state, new_state] =
+        [old.unwrap(), (new.commitment, new.row_count)].map(|(commitment, row_count)| RootState {
+            commitment,
+            row_count,
+            counters: Default::default(),
+        });
+    assert_eq!(verify_states(new.network, new.owner, &old_state, &new_state, &proof), Ok(()));
     let owner = Owner::load(&schema, &rows);
     assert_eq!(owner.get_context(), context);
     assert!(owner.segments[0].bytes == segment);
@@ -81,13 +89,16 @@ fn compare_commitments() {
         let mut pages = vec![Page::default(); page_count];
         for page in &mut pages[page_count / 2..] {
             page.blinding = truncate_to_scalar(rng.random());
-            page.values.fill_with(|| {
+            page.values.resize_with(256 * rng.random_range(1..=10), || {
                 [0, u64::MAX, 0x8080_8080, 1 << 63, rng.random()][rng.random_range(0..5)]
             });
         }
         commit_pages(&mut pages);
         for page in pages {
-            let scalars = page.values.into_iter().map(Scalar::from).chain([page.blinding]);
+            let scalars = (0..10)
+                .flat_map(|slot| page.get_slot(slot))
+                .map(|&word| word.into())
+                .chain([page.blinding]);
             assert_eq!(page.commitment, commit(&Vec::from_iter(scalars)));
         }
     }

@@ -1,0 +1,243 @@
+//! Creates scan proofs from stored segments.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use rayon::prelude::*;
+use vfq_core::encoding::encode;
+use vfq_core::row_scan::{Cells, RowScan};
+use vfq_core::schema::Attribute;
+
+use super::cells::CellBuilder;
+use super::chunks::{
+    OpenedChunk, Selection, build_trees, list_opened_chunks, read_chunks, take_pages,
+};
+use super::marks::{Marks, Matcher, commit_marks, fill_mark_page};
+use super::segment::{SegmentReader, SegmentSource};
+use crate::error::ProveError;
+use crate::field::{ZERO, sample_scalar};
+use crate::generators::ProofVersion;
+use crate::layout::{Layout, Lists, RootContext, list_column_groups};
+use crate::marks::{LIVE, UNMATCHED};
+use crate::scan_plan::ScanPlan;
+use crate::scan_proof::{ProvedCells, ScanProof, Statement};
+
+/// The most pages that are read at once for the cells. The first batch of each list stays in memory
+/// for its proof.
+const MAX_BATCH_PAGE_COUNT: usize = 1 << 12;
+
+/// One list of an owner's segments at one version.
+#[derive(Clone, Copy)]
+pub struct CommittedRows<'a> {
+    /// The segments.
+    pub layout: &'a Layout,
+    /// The bytes of each segment. A source is read only if a proof needs it.
+    pub sources: &'a [&'a dyn SegmentSource],
+}
+
+type IsCancelled<'a> = &'a (dyn Fn() -> bool + Sync);
+
+/// Proves a part while it holds a reservation of the given number of bytes.
+type WithMemory<'a> = &'a (dyn Fn(usize, &mut dyn FnMut() -> ProveResult) -> ProveResult + Sync);
+type ProveResult<T = Vec<u8>> = Result<T, ProveError>;
+
+/// Evaluates `scans` on the live rows of `context`, and proves all results at once.
+///
+/// Like sealing and rewriting, it works on the current `rayon` thread pool.
+pub fn prove_scans<'a>(
+    context: &RootContext,
+    schema: &[Attribute],
+    lists: impl Into<Lists<CommittedRows<'a>>>,
+    scans: &[RowScan],
+) -> Result<ProvedCells, ProveError> {
+    lists.into().prove_scans_with_limits(context, schema, scans, || false, |_| ())
+}
+
+impl<'a> From<CommittedRows<'a>> for Lists<CommittedRows<'a>> {
+    /// Returns the lists of a root without pending retractions.
+    fn from(rows: CommittedRows<'a>) -> Self {
+        static EMPTY: Layout = Layout { segments: Vec::new() };
+        Self { rows, retractions: CommittedRows { layout: &EMPTY, sources: &[] } }
+    }
+}
+
+impl Lists<CommittedRows<'_>> {
+    /// Like [`prove_scans`], but fails within one part of the proof once `is_cancelled` holds.
+    ///
+    /// Before each part it calls `reserve_memory` with the part's bytes, and holds the returned guard
+    /// until the part is proved. `reserve_memory` may block.
+    pub fn prove_scans_with_limits<Guard>(
+        self,
+        context: &RootContext,
+        schema: &[Attribute],
+        scans: &[RowScan],
+        is_cancelled: impl Fn() -> bool + Sync,
+        reserve_memory: impl Fn(usize) -> Guard + Sync,
+    ) -> Result<ProvedCells, ProveError> {
+        let with_memory = |size_bytes, prove_part: &mut dyn FnMut() -> ProveResult| {
+            let _reservation = reserve_memory(size_bytes);
+            prove_part()
+        };
+        // Entering the pool once spares each parallel step the handover to it.
+        rayon::scope(|_| self.prove_in_pool(context, schema, scans, &is_cancelled, &with_memory))
+    }
+
+    fn prove_in_pool(
+        self,
+        context: &RootContext,
+        schema: &[Attribute],
+        scans: &[RowScan],
+        is_cancelled: IsCancelled,
+        with_memory: WithMemory,
+    ) -> ProveResult<ProvedCells> {
+        let layouts = self.map(|list| list.layout.clone());
+        layouts.check_context(context)?;
+        let listed_groups = (!layouts.retractions.segments.is_empty()).then(|| {
+            let segments = layouts.rows.segments.iter().chain(&layouts.retractions.segments);
+            BTreeSet::from_iter(list_column_groups(segments))
+        });
+        let plan = ScanPlan::new(schema, scans, listed_groups)?;
+        let groups = plan.column_groups.clone();
+        let selections = Lists {
+            rows: self.rows.select_chunks(&plan)?,
+            retractions: self.retractions.select_chunks(&plan)?,
+        };
+        let Lists { rows: mut chunks, mut retractions } =
+            selections.map(|selections| list_opened_chunks(selections));
+        #[cfg_attr(not(test), expect(unused_mut))]
+        let (mut cells, marks) = compute_cells(&plan, &mut chunks, &mut retractions, is_cancelled)?;
+        expose_to_tests!(Cells(&mut cells[..]));
+        let trees = Lists {
+            rows: build_trees(selections.rows, &groups, &chunks)?,
+            retractions: build_trees(selections.retractions, &groups, &retractions)?,
+        };
+        chunks.append(&mut retractions);
+        let mark_pages = commit_marks(&marks);
+        let proof = ScanProof {
+            version: ProofVersion::V2,
+            trees,
+            marks: mark_pages.iter().map(|page| page.commitment).collect(),
+            arguments: Vec::new(),
+        };
+        let statement = Statement::new(context, plan, &cells, &proof)?;
+
+        // The blinding factors add up to zero, so the subtotals' commitments add up to the total's.
+        let (mut arguments, mut blinding_sum) = (Vec::new(), ZERO);
+        for (index, part) in statement.parts.iter().enumerate() {
+            let blinding =
+                if index + 1 < statement.parts.len() { sample_scalar() } else { -blinding_sum };
+            blinding_sum += blinding;
+            arguments.push(with_memory(statement.estimate_part_bytes(index), &mut || {
+                check_cancellation(is_cancelled)?;
+                let mut table = take_pages(&mut chunks[part.clone()], &groups)?;
+                if !marks.is_empty() {
+                    let fill_page = |chunk| fill_mark_page(&mark_pages[chunk], &marks[chunk]);
+                    table.push(part.clone().map(fill_page).collect());
+                }
+                Ok(statement.run_part(index, None, Some((table, blinding)))?.write_argument()?)
+            })?);
+        }
+        let arguments = arguments.iter().map(Vec::as_slice).collect();
+        Ok(ProvedCells { cells, proof: encode(&ScanProof { arguments, ..proof }) })
+    }
+}
+
+impl<'a> CommittedRows<'a> {
+    /// [`Lists::prove_scans_with_limits`] for a root without pending retractions.
+    pub fn prove_scans_with_limits<Guard>(
+        self,
+        context: &RootContext,
+        schema: &[Attribute],
+        scans: &[RowScan],
+        is_cancelled: impl Fn() -> bool + Sync,
+        reserve_memory: impl Fn(usize) -> Guard + Sync,
+    ) -> Result<ProvedCells, ProveError> {
+        Lists::from(self).prove_scans_with_limits(
+            context,
+            schema,
+            scans,
+            is_cancelled,
+            reserve_memory,
+        )
+    }
+
+    pub(super) fn list_readers(self) -> ProveResult<Vec<SegmentReader<'a>>> {
+        if self.sources.len() != self.layout.segments.len() {
+            return Err(ProveError::InvalidInput("the numbers of sources and of segments differ"));
+        }
+        let pairs = self.layout.segments.iter().zip(self.sources);
+        Ok(pairs.map(|(summary, &source)| SegmentReader { summary, source }).collect())
+    }
+
+    fn select_chunks(self, plan: &ScanPlan) -> ProveResult<Vec<Selection<'a>>> {
+        let select = |reader: SegmentReader<'a>| {
+            let groups = &reader.summary.column_groups;
+            Ok((reader, reader.select_chunks(&|_, bounds| plan.can_select(groups, bounds))?))
+        };
+        self.list_readers()?.into_par_iter().map(select).collect()
+    }
+}
+
+/// Returns the cells of the live `rows`. Also returns the marks of `rows` and then of
+/// `retractions`, unless those are empty.
+fn compute_cells(
+    plan: &ScanPlan,
+    rows: &mut [OpenedChunk],
+    retractions: &mut [OpenedChunk],
+    is_cancelled: IsCancelled,
+) -> ProveResult<(Vec<Cells>, Vec<Marks>)> {
+    let (mut matcher, mut all_marks) = (Matcher::new(plan.column_groups.len()), Vec::new());
+    visit_batches(plan, retractions, is_cancelled, |batch| matcher.add_retractions(batch))?;
+    let has_marks = !retractions.is_empty();
+    let mut evaluate_scans = |chunks: &mut [OpenedChunk], counted_mark| {
+        let mut builders =
+            Vec::from_iter((0..plan.scans.len()).map(|index| CellBuilder::new(plan, index)));
+        visit_batches(plan, chunks, is_cancelled, |batch| {
+            let marks = match counted_mark {
+                LIVE => matcher.mark_rows(batch),
+                _ => matcher.mark_retractions(batch),
+            };
+            let pages = batch.iter().map(OpenedChunk::get_pages);
+            let marked = Vec::from_iter(pages.zip(marks.iter().map(Vec::as_slice)));
+            (builders.par_iter_mut())
+                .for_each(|builder| builder.add_chunks(&marked, counted_mark, &is_cancelled));
+            if has_marks {
+                all_marks.extend(marks);
+            }
+        })?;
+        ProveResult::Ok(builders.into_par_iter().map(CellBuilder::finish).collect::<Vec<_>>())
+    };
+    let cells = evaluate_scans(rows, LIVE)?;
+    if has_marks {
+        #[cfg_attr(not(test), expect(unused_mut))]
+        let mut unmatched = evaluate_scans(retractions, UNMATCHED)?;
+        expose_to_tests!(UnmatchedCells(&mut unmatched));
+        if !unmatched.iter().all(Cells::is_empty) {
+            return Err(ProveError::UnmatchedRetraction);
+        }
+    }
+    Ok((cells, all_marks))
+}
+
+/// Calls `visit` on consecutive batches of `chunks`, each of which is then in memory.
+fn visit_batches(
+    plan: &ScanPlan,
+    chunks: &mut [OpenedChunk],
+    is_cancelled: IsCancelled,
+    mut visit: impl FnMut(&[OpenedChunk]),
+) -> ProveResult<()> {
+    let batch_size = MAX_BATCH_PAGE_COUNT.div_ceil(plan.column_groups.len().max(1));
+    for (index, batch) in chunks.chunks_mut(batch_size).enumerate() {
+        read_chunks(batch, &plan.column_groups)?;
+        visit(batch);
+        check_cancellation(is_cancelled)?;
+        if index > 0 {
+            batch.iter_mut().for_each(|chunk| chunk.pages = None);
+        }
+    }
+    Ok(())
+}
+
+fn check_cancellation(is_cancelled: IsCancelled) -> io::Result<()> {
+    if is_cancelled() { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) }
+}
