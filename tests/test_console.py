@@ -222,11 +222,14 @@ def test_typing_a_higher_mask_never_lowers_it(page):
 def test_second_click_on_save_does_not_cancel_the_first(page):
     run_query(page, BY_SEX)
     routes = []
-    page.route("**/saved", lambda route: routes.append(route))
+    page.route("**/saved", lambda route: routes.append(route), times=1)
+    failed_requests = []
+    page.on("requestfailed", lambda request: failed_requests.append(request))
     with page.expect_download():
-        page.get_by_role("button", name="Save answer").dblclick()
-        assert len(routes) == 1
-        page.unroute("**/saved")
+        with page.expect_request("**/saved"):
+            page.get_by_role("button", name="Save answer").dblclick()
+        routes[0].continue_()
+    assert failed_requests == []
 
 
 def test_downloads_identify_their_statement(page):

@@ -96,7 +96,7 @@ def test_shows_the_last_answer_of_its_own_connection(connection, proxy, rows_by_
     assert (answer["refused"], answer["owner_coverage"], answer["basis"]) == (
         False,
         23 / 24,
-        "standing",
+        "on_demand_bounded",
     )
     assert [owner["owner_id"] for owner in show_rows(connection, "vfq.excluded")] == [OFFLINE_ID]
     assert len(show_rows(connection, "vfq.included")) == answer["included_count"] == 23

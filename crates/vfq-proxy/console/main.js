@@ -72,7 +72,10 @@ initializeHistory();
 queryForm.addEventListener("submit", reportErrors(submitQuery));
 queryForm.addEventListener("input", markOutdated);
 getElement("login-form", HTMLFormElement).addEventListener("submit", reportErrors(submitToken));
-getElement("cancel", HTMLButtonElement).addEventListener("click", cancelRequest);
+getElement("cancel", HTMLButtonElement).addEventListener("click", (event) => {
+  // This button appears under the pointer between the two clicks of a double click on another one.
+  if (event.detail < 2) cancelRequest();
+});
 getElement("verify", HTMLButtonElement).addEventListener("click", () => answerFile.click());
 answerFile.addEventListener("change", reportErrors(verifyChosenFile));
 window.addEventListener("hashchange", reportErrors(connectToProxy));

@@ -59,12 +59,6 @@ pub(super) enum SessionCommand {
 }
 
 impl Command {
-    /// Returns whether a failed transaction accepts the command.
-    pub fn ends_failure(&self) -> bool {
-        use SessionCommand::{Empty, End, RollbackTo};
-        matches!(self, Self::Session(Empty | End { .. } | RollbackTo(_)))
-    }
-
     /// Classifies `sql`, which holds at most one statement.
     pub fn parse(sql: &str) -> Result<Self, PostgresError> {
         use SessionCommand::*;

@@ -66,11 +66,6 @@ impl<'a> Connection<'a> {
         self.transaction.settings()
     }
 
-    /// Fails if the transaction has failed, and `command` does not end that state.
-    pub fn check_transaction(&self, command: &Command) -> Result<(), PostgresError> {
-        if command.ends_failure() { Ok(()) } else { self.transaction.check_usable() }
-    }
-
     /// Returns when the client terminates. An error closes the connection.
     pub async fn serve_messages(mut self) -> Result<(), PostgresError> {
         self.finish_exchange();
@@ -106,10 +101,7 @@ impl<'a> Connection<'a> {
                 // Otherwise a client could take an earlier answer's coverage for this statement's.
                 if !matches!(
                     error.state,
-                    SqlState::Refused
-                        | SqlState::UnknownSetting
-                        | SqlState::ChangedColumns
-                        | SqlState::FailedTransaction
+                    SqlState::Refused | SqlState::UnknownSetting | SqlState::ChangedColumns
                 ) {
                     self.last_reports.clear();
                 }
@@ -153,14 +145,7 @@ impl<'a> Connection<'a> {
                     .change_settings(*is_local, |settings| settings.set_value(name, &text))?;
                 if value.is_some() { "SET" } else { "RESET" }
             }
-            SessionCommand::ResetAll => {
-                let defaults = &self.login.settings;
-                self.transaction.change_settings(false, |settings| {
-                    settings.clone_from(defaults);
-                    Ok(())
-                })?;
-                "RESET"
-            }
+            SessionCommand::ResetAll => self.reset_settings().map(|()| "RESET")?,
             SessionCommand::Deallocate(Some(name)) => {
                 self.statements.remove(name);
                 "DEALLOCATE"
@@ -169,12 +154,8 @@ impl<'a> Connection<'a> {
                 self.statements.clear();
                 "DEALLOCATE ALL"
             }
-            SessionCommand::DiscardAll if self.transaction.status() != TransactionStatus::Idle => {
-                let message = "DISCARD ALL cannot run inside a transaction block";
-                return Err(PostgresError::new(SqlState::ActiveTransaction, message));
-            }
             SessionCommand::DiscardAll => {
-                self.transaction = Transaction::new(self.login.settings.clone());
+                self.reset_settings()?;
                 self.statements.clear();
                 self.last_reports.clear();
                 "DISCARD ALL"
@@ -182,6 +163,13 @@ impl<'a> Connection<'a> {
         };
         self.queue_completion(tag.to_owned());
         Ok(())
+    }
+
+    fn reset_settings(&mut self) -> Result<(), PostgresError> {
+        self.transaction.change_settings(false, |settings| {
+            settings.clone_from(&self.login.settings);
+            Ok(())
+        })
     }
 
     pub fn queue_rows(
@@ -197,6 +185,7 @@ impl<'a> Connection<'a> {
     }
 
     pub fn queue_completion(&mut self, tag: String) {
+        self.transaction.record_success();
         self.transport.queue_message(Reply::CommandComplete(CommandComplete::new(tag)));
     }
 
@@ -223,7 +212,6 @@ impl<'a> Connection<'a> {
         }
         let sqls: Vec<_> = queries.iter().map(|(_, span)| &script[span.clone()]).collect();
         for (command, span) in &statements {
-            self.check_transaction(command)?;
             match command {
                 Command::Select => {
                     let locate_error = |index: usize, error| {

@@ -262,7 +262,6 @@ impl Connection<'_> {
         let name = execute.name.unwrap_or_default();
         let mut portal = self.portals.remove(&name).ok_or_else(|| report_unknown_portal(&name))?;
         let Portal { statement, bound, columns, rows } = &mut portal;
-        self.check_transaction(&statement.command)?;
         if statement.is_misdescribed.load(Ordering::Relaxed) {
             let message = "JDBC would decode this result with the columns of another statement of the \
                 string: do not use prepareThreshold=-1 or request the string's metadata, \

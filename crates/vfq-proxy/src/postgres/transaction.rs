@@ -16,6 +16,7 @@ pub(super) struct Transaction {
     initial: Settings,
     savepoints: Vec<(String, SettingLayers)>,
     status: TransactionStatus,
+    has_last_statement_failed: bool,
 }
 
 #[derive(Clone)]
@@ -29,7 +30,13 @@ struct SettingLayers {
 impl Transaction {
     pub fn new(settings: Settings) -> Self {
         let current = SettingLayers { session: settings.clone(), effective: settings.clone() };
-        Self { current, initial: settings, savepoints: Vec::new(), status: TransactionStatus::Idle }
+        Self {
+            current,
+            initial: settings,
+            savepoints: Vec::new(),
+            status: TransactionStatus::Idle,
+            has_last_statement_failed: false,
+        }
     }
 
     pub fn settings(&self) -> &Settings {
@@ -61,7 +68,7 @@ impl Transaction {
 
     /// Ends the transaction, and returns whether it has committed.
     pub fn end(&mut self, is_commit: bool) -> bool {
-        let has_committed = is_commit && self.status != TransactionStatus::Error;
+        let has_committed = is_commit && !self.has_last_statement_failed;
         *self =
             Self::new(if has_committed { &self.current.session } else { &self.initial }.clone());
         has_committed
@@ -74,24 +81,14 @@ impl Transaction {
         }
     }
 
-    /// Records that a statement has failed. A block that has changed no setting has nothing to
-    /// undo, so it stays usable, and a client can ask why a query was refused.
+    /// Records the failure of a statement. A commit that follows it rolls back, as in PostgreSQL.
+    /// But a block stays usable, so that a client can ask why a query was refused.
     pub fn record_failure(&mut self) {
-        if self.status == TransactionStatus::Idle {
-            self.end(false);
-        } else if [&self.current.session, &self.current.effective] != [&self.initial; 2] {
-            self.status = TransactionStatus::Error;
-        }
+        self.has_last_statement_failed = true;
     }
 
-    /// Fails if the block accepts only its end or a rollback to a savepoint.
-    pub fn check_usable(&self) -> Result<(), PostgresError> {
-        if self.status == TransactionStatus::Error {
-            let message = "current transaction is aborted, commands ignored until end of \
-                transaction block; commit after SET to keep a setting through later errors";
-            return Err(PostgresError::new(SqlState::FailedTransaction, message));
-        }
-        Ok(())
+    pub fn record_success(&mut self) {
+        self.has_last_statement_failed = false;
     }
 
     pub fn add_savepoint(&mut self, name: &str) -> Result<(), PostgresError> {
@@ -112,7 +109,6 @@ impl Transaction {
         let index = self.find_savepoint(name)?;
         self.savepoints.truncate(index + 1);
         self.current = self.savepoints[index].1.clone();
-        self.status = TransactionStatus::Transaction;
         Ok(())
     }
 

@@ -41,7 +41,7 @@ fn reports_metrics_and_is_not_ready_without_the_tier_that_it_needs() {
         ("registry-0", "\nprocess_resident_memory_bytes "),
         ("coordinator-0", "\nvfq_coordinator_serving_owners 3\n"),
         ("coordinator-0", "\nvfq_coordinator_requests_total{kind=\"submit\",outcome=\"ok\"} "),
-        ("coordinator-0", "\nvfq_coordinator_request_duration_seconds_bucket{kind=\"prove\","),
+        ("coordinator-0", "\nvfq_coordinator_request_duration_seconds_bucket{kind=\"join_round\","),
         ("clinic", "\nvfq_owner_rows 3\n"),
     ] {
         wait_until(expected, || fetch_endpoint(&cluster, name, "/metrics").1.contains(expected));
