@@ -223,13 +223,13 @@ def test_second_click_on_save_does_not_cancel_the_first(page):
     run_query(page, BY_SEX)
     routes = []
     page.route("**/saved", lambda route: routes.append(route), times=1)
-    failed_requests = []
-    page.on("requestfailed", lambda request: failed_requests.append(request))
+    methods = []
+    page.on("request", lambda request: methods.append(request.method))
     with page.expect_download():
         with page.expect_request("**/saved"):
             page.get_by_role("button", name="Save answer").dblclick()
         routes[0].continue_()
-    assert failed_requests == []
+    assert methods.count("POST") == 1
 
 
 def test_downloads_identify_their_statement(page):
