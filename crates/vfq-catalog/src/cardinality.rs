@@ -1,7 +1,7 @@
-//! Estimates of view sizes from the schema alone.
+//! Estimates of the number of groups from the schema alone.
 //!
-//! Owners publish no statistics, so these describe typical health records. They affect only which
-//! view a query uses, never its result. No admission rule uses them, so they can be tuned.
+//! Owners publish no statistics, so these describe typical health records. No result and no rule of
+//! the log depends on them, so they can be tuned.
 
 use vfq_core::base_schema::{DAYS_SUPPLY, DISPENSE_AMOUNT};
 use vfq_core::level::Level;
@@ -19,7 +19,7 @@ const USUAL_MAX_DAYS_SUPPLY: i64 = 90;
 const DAYS_SUPPLY_VALUE_COUNT: f64 = 12.0;
 
 /// Returns the key of `dimension` above which rows are rare, if that is far below its domain's end.
-pub fn estimate_max_key(Dimension { attribute, level }: Dimension) -> Option<i64> {
+fn estimate_max_key(Dimension { attribute, level }: Dimension) -> Option<i64> {
     match attribute {
         DISPENSE_AMOUNT => Some(level.apply_integer(USUAL_MAX_AMOUNT)),
         DAYS_SUPPLY => Some(level.apply_integer(USUAL_MAX_DAYS_SUPPLY)),
@@ -59,7 +59,7 @@ pub fn estimate_key_count(dimension: Dimension, schema: &[Attribute]) -> f64 {
     }
 }
 
-/// Estimates the number of cells that `row_count` rows occupy in a view with `dimensions`.
+/// Estimates the number of cells that `row_count` rows occupy when grouped by `dimensions`.
 pub fn estimate_cell_count(dimensions: &[Dimension], schema: &[Attribute], row_count: f64) -> f64 {
     let key_count: f64 =
         dimensions.iter().map(|&dimension| estimate_key_count(dimension, schema)).product();

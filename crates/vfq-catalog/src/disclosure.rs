@@ -1,23 +1,16 @@
-//! The limit on how finely a view or a row scan may describe an owner's rows.
+//! The limit on how finely a row scan may describe an owner's rows.
 //!
 //! The planner, the registry and each owner apply the same check.
 
-use std::array::from_fn;
-
 use serde::{Deserialize, Serialize};
 use vfq_core::entry::DisclosureLimit;
-use vfq_core::ids::AttributeId;
-use vfq_core::level::Level;
-use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
-use vfq_core::value_set::ValueSet;
 use vfq_core::view::ViewDefinition;
 
 pub use crate::narrowing::{SINGLE_AGE, SINGLE_DAY, narrows_to};
-use crate::narrowing::{find_partition, get_flag, list_ranges};
 
-/// A view or a row scan exceeds a [`DisclosureLimit`].
+/// A row scan exceeds a [`DisclosureLimit`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants and their fields")]
 pub enum DisclosureError {
@@ -31,33 +24,6 @@ pub enum DisclosureError {
     SingleDayAndAge,
 }
 
-/// The log's admission rule for views. Unlike [`check_scan`], it judges each condition alone, and
-/// it cannot change, because logs replay under it. Owners also apply [`check_view_cells`].
-pub fn check_view(
-    limit: DisclosureLimit,
-    definition: &ViewDefinition,
-    schema: &[Attribute],
-) -> Result<(), DisclosureError> {
-    let scan = to_row_scan(definition);
-    let exact = definition.dimensions.iter().filter(|dimension| dimension.level == Level::Exact);
-    let exact_flags =
-        exact.fold(0, |flags, dimension| flags | get_flag(dimension.attribute, schema));
-    let mut alternatives = (0..).zip(list_narrowings(&scan.filter, &scan, schema));
-    let is_too_narrow = alternatives
-        .any(|(flags, exists)| exists && flags | exact_flags == SINGLE_DAY | SINGLE_AGE);
-    apply_limit(limit, &scan, is_too_narrow)
-}
-
-/// Applies [`check_scan`] to a logged view without its measures, which earlier releases did not
-/// limit. Otherwise their views would stop serving.
-pub fn check_view_cells(
-    limit: DisclosureLimit,
-    definition: &ViewDefinition,
-    schema: &[Attribute],
-) -> Result<(), DisclosureError> {
-    check_scan(limit, &RowScan { measures: Vec::new(), ..to_row_scan(definition) }, schema)
-}
-
 /// Checks the dimension count of a valid `scan`, and that no alternative of its filter, together
 /// with a group, determines both the day of a date attribute and the year of age.
 pub fn check_scan(
@@ -65,26 +31,15 @@ pub fn check_scan(
     scan: &RowScan,
     schema: &[Attribute],
 ) -> Result<(), DisclosureError> {
-    apply_limit(limit, scan, narrows_to(scan, schema, SINGLE_DAY | SINGLE_AGE))
-}
-
-fn apply_limit(
-    limit: DisclosureLimit,
-    scan: &RowScan,
-    is_too_narrow: bool,
-) -> Result<(), DisclosureError> {
     let (dimension_count, max_dimensions) = (scan.groups.len(), limit.max_dimensions);
     if dimension_count > max_dimensions {
         return Err(DisclosureError::TooManyDimensions { dimension_count, max_dimensions });
     }
-    if is_too_narrow {
+    if narrows_to(scan, schema, SINGLE_DAY | SINGLE_AGE) {
         return Err(DisclosureError::SingleDayAndAge);
     }
     Ok(())
 }
-
-/// Whether some alternative of a filter has each combination of flags, which is the index.
-type Narrowings = [bool; 4];
 
 /// Returns the scan that has the cells of the view `definition`.
 pub fn to_row_scan(definition: &ViewDefinition) -> RowScan {
@@ -96,57 +51,25 @@ pub fn to_row_scan(definition: &ViewDefinition) -> RowScan {
     RowScan { filter, groups: groups.collect(), measures }
 }
 
-/// Returns the flags of the terms in the disjunctive normal form of `filter`.
-fn list_narrowings(
-    filter: &Predicate<AttributeId>,
-    scan: &RowScan,
-    schema: &[Attribute],
-) -> Narrowings {
-    let build_term = |flags: u8| from_fn(|index| index == usize::from(flags));
-    let list_terms = |operand| list_narrowings(operand, scan, schema);
-    match filter {
-        Predicate::In(attribute, set) if is_narrow(*attribute, set, scan, schema) => {
-            build_term(get_flag(*attribute, schema))
-        }
-        Predicate::In(..) => build_term(0),
-        Predicate::Or(operands) => (operands.iter().map(list_terms))
-            .fold([false; 4], |left, right| from_fn(|index| left[index] || right[index])),
-        Predicate::And(operands) => {
-            operands.iter().map(list_terms).fold(build_term(0), |left, right| {
-                from_fn(|flags| {
-                    (0..4).any(|a| (0..4).any(|b| left[a] && right[b] && a | b == flags))
-                })
-            })
-        }
-    }
-}
-
-/// Returns whether `attribute` has a flag, and `set` and its grouping leave single values of it.
-fn is_narrow(attribute: AttributeId, set: &ValueSet, scan: &RowScan, schema: &[Attribute]) -> bool {
-    if get_flag(attribute, schema) == 0 {
-        return false;
-    }
-    let ranges = list_ranges(set, &schema[attribute.index()].value_type.domain());
-    let find_key = |value: i64| find_partition(attribute, scan).map(|key| key.apply(&value.into()));
-    !ranges.is_empty()
-        && ranges.into_iter().flatten().map(find_key).is_sorted_by(|left, right| left < right)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use vfq_core::base_schema::{AGE, SERVICE_DATE, SEX, build_base_schema};
+    use vfq_core::ids::AttributeId;
+    use vfq_core::level::Level;
+    use vfq_core::predicate::Predicate;
     use vfq_core::row_scan::Classes;
     use vfq_core::value::Value;
+    use vfq_core::value_set::ValueSet;
     use vfq_core::view::Dimension;
 
-    fn check_view(
+    fn check_levels(
         dimensions: &[(AttributeId, Level)],
         filter: Predicate<AttributeId>,
     ) -> Result<(), DisclosureError> {
         let dimensions = dimensions.iter().map(|&(id, level)| Dimension::new(id, level)).collect();
         let definition = ViewDefinition { dimensions, measures: Vec::new(), filter };
-        super::check_view(DisclosureLimit::default(), &definition, &build_base_schema())
+        check_scan(DisclosureLimit::default(), &to_row_scan(&definition), &build_base_schema())
     }
 
     #[test]
@@ -184,16 +107,16 @@ mod tests {
         let (by_day, by_age) = ((SERVICE_DATE, Level::Exact), (AGE, Level::Exact));
         let rejection = Err(DisclosureError::SingleDayAndAge);
 
-        assert_eq!(check_view(&[by_day, by_age], Predicate::TRUE), rejection);
-        assert_eq!(check_view(&[by_day], age()), rejection);
-        assert_eq!(check_view(&[by_age], day()), rejection);
+        assert_eq!(check_levels(&[by_day, by_age], Predicate::TRUE), rejection);
+        assert_eq!(check_levels(&[by_day], age()), rejection);
+        assert_eq!(check_levels(&[by_age], day()), rejection);
         assert_eq!(
-            check_view(&[], Predicate::or([Predicate::and([day(), age()]), female])),
+            check_levels(&[], Predicate::or([Predicate::and([day(), age()]), female])),
             rejection
         );
-        assert_eq!(check_view(&[], Predicate::or([day(), age()])), Ok(()));
-        assert_eq!(check_view(&[by_day, (AGE, Level::Bucket(10))], Predicate::TRUE), Ok(()));
-        assert_eq!(check_view(&[by_age], two_days), Ok(()));
+        assert_eq!(check_levels(&[], Predicate::or([day(), age()])), Ok(()));
+        assert_eq!(check_levels(&[by_day, (AGE, Level::Bucket(10))], Predicate::TRUE), Ok(()));
+        assert_eq!(check_levels(&[by_age], two_days), Ok(()));
     }
 
     #[test]
@@ -203,18 +126,18 @@ mod tests {
             Predicate::In(AGE, ValueSet::range(start.into(), Some(end.into())))
         };
         assert_eq!(
-            check_view(&by_day_and_decade, select_ages(39, 41)),
+            check_levels(&by_day_and_decade, select_ages(39, 41)),
             Err(DisclosureError::SingleDayAndAge)
         );
-        assert_eq!(check_view(&by_day_and_decade, select_ages(38, 42)), Ok(()));
+        assert_eq!(check_levels(&by_day_and_decade, select_ages(38, 42)), Ok(()));
     }
 
     #[test]
     fn rejects_sixth_dimension() {
         let dimensions: Vec<_> = (1..=6).map(|id| (AttributeId(id), Level::Exact)).collect();
-        assert_eq!(check_view(&dimensions[..5], Predicate::TRUE), Ok(()));
+        assert_eq!(check_levels(&dimensions[..5], Predicate::TRUE), Ok(()));
         assert_eq!(
-            check_view(&dimensions, Predicate::TRUE),
+            check_levels(&dimensions, Predicate::TRUE),
             Err(DisclosureError::TooManyDimensions { dimension_count: 6, max_dimensions: 5 })
         );
     }

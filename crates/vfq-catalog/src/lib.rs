@@ -1,4 +1,4 @@
-//! Which views and scans a network has and allows, and what they are expected to cost.
+//! Which scans a network allows, and what they are expected to cost.
 //!
 //! Everything here is computed from the schema alone, and no verified result depends on it.
 

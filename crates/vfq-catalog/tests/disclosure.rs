@@ -6,18 +6,14 @@ use std::ops::Range;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vfq_catalog::disclosure::{
-    SINGLE_AGE, SINGLE_DAY, check_scan, check_view_cells, narrows_to, to_row_scan,
-};
+use vfq_catalog::disclosure::{SINGLE_AGE, SINGLE_DAY, narrows_to};
 use vfq_core::base_schema::{AGE, SERVICE_DATE, SEX, build_base_schema};
-use vfq_core::entry::DisclosureLimit;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Classes, Partition, RowGrouping, RowScan};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
-use vfq_core::view::{Dimension, ViewDefinition};
 
 type Filter = Predicate<AttributeId>;
 
@@ -204,21 +200,4 @@ fn known_issue_last_age_band_counts_as_a_single_age() {
     let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
     let is_narrow = narrows_to(&scan, &build_base_schema(), SINGLE_AGE);
     assert!(is_narrow, "known issue: the band of ages from 110 is a single age");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a logged view sums two ages by day")]
-fn known_issue_logged_view_sums_no_two_ages_by_day() {
-    let definition = ViewDefinition {
-        dimensions: vec![
-            Dimension::new(SERVICE_DATE, Level::Exact),
-            Dimension::new(AGE, Level::Bucket(2)),
-        ],
-        measures: vec![AGE],
-        filter: Predicate::In(AGE, ValueSet::range(0.into(), Some(110.into()))),
-    };
-    let (limit, schema) = (DisclosureLimit::default(), build_base_schema());
-    assert!(check_scan(limit, &to_row_scan(&definition), &schema).is_err());
-    let result = check_view_cells(limit, &definition, &schema);
-    assert!(result.is_err(), "known issue: a logged view sums two ages by day");
 }

@@ -1,9 +1,9 @@
 //! BLAKE3 over many short inputs at once.
 //!
 //! One short input cannot fill a SIMD register, but 16 independent inputs can. [`InputBatch`]
-//! yields the standard hash of each input. [`HashKey::hash_many`] and [`ForestHasher`] are faster,
-//! and yield the standard keyed hash of each input padded with zeros to whole 64-byte blocks. So
-//! their callers must use encodings that stay injective under zero padding.
+//! yields the standard hash of each input. [`HashKey::hash_many`] is faster, and yields
+//! the standard keyed hash of each input padded with zeros to whole 64-byte blocks. So
+//! its callers must use encodings that stay injective under zero padding.
 
 use std::ops::Range;
 
@@ -183,138 +183,6 @@ fn compress_lanes<'a>(
     states
 }
 
-/// Hashes many Merkle trees together, from their deepest level to their roots.
-///
-/// Inputs lie in one buffer. Each input's digest is written to an offset in the same buffer, which
-/// is usually inside the input of its parent.
-pub struct ForestHasher {
-    key: HashKey,
-    /// All zeros from `size_bytes` on.
-    buffer: Vec<u8>,
-    size_bytes: usize,
-    /// Pending inputs by level, then by number of blocks.
-    queues: Vec<Vec<Vec<Job>>>,
-}
-
-#[derive(Clone, Copy)]
-struct Job {
-    input_offset: usize,
-    digest_offset: usize,
-}
-
-impl ForestHasher {
-    /// Creates a hasher without inputs.
-    pub fn new(key: HashKey) -> Self {
-        Self { key, buffer: Vec::new(), size_bytes: 0, queues: Vec::new() }
-    }
-
-    /// Reserves space for the digest of a root, and returns its offset.
-    #[inline]
-    pub fn add_root(&mut self) -> usize {
-        self.allocate(HASH_BYTES)
-    }
-
-    /// Adds an input of `size_bytes` zeros, and returns its offset and the bytes to fill in.
-    ///
-    /// `depth` is `None` for an input that receives no digests. Otherwise it must be less than the
-    /// depth of every input whose `digest_offset` lies inside this one.
-    #[inline(always)]
-    pub fn add_input(
-        &mut self,
-        size_bytes: usize,
-        depth: Option<usize>,
-        digest_offset: usize,
-    ) -> (usize, &mut [u8]) {
-        let padded_size = compute_padded_size(size_bytes);
-        let input_offset = self.allocate(padded_size);
-        let (level, block_count) = (depth.map_or(0, |depth| depth + 1), padded_size / BLOCK_BYTES);
-        let job = Job { input_offset, digest_offset };
-        match self.queues.get_mut(level).and_then(|queues| queues.get_mut(block_count)) {
-            Some(jobs) => jobs.push(job),
-            None => self.create_queue(level, block_count).push(job),
-        }
-        (input_offset, &mut self.buffer[input_offset..input_offset + size_bytes])
-    }
-
-    /// Returns the bytes from the pending input at `offset` on.
-    #[inline(always)]
-    pub fn get_input_mut(&mut self, offset: usize) -> &mut [u8] {
-        &mut self.buffer[offset..self.size_bytes]
-    }
-
-    /// Stores a digest that is already known at `offset`.
-    #[inline(always)]
-    pub fn set_digest(&mut self, offset: usize, digest: &[u8; HASH_BYTES]) {
-        self.buffer[offset..][..HASH_BYTES].copy_from_slice(digest);
-    }
-
-    /// Hashes every pending input.
-    pub fn hash_inputs(&mut self) {
-        let buffer = &mut self.buffer[..];
-        let Some((leaves, levels)) = self.queues.split_first_mut() else { return };
-        for level in [leaves].into_iter().chain(levels.iter_mut().rev()) {
-            for (block_count, jobs) in level.iter_mut().enumerate() {
-                for group in jobs.chunks(LANE_COUNT) {
-                    let inputs = group.iter().map(|job| &buffer[job.input_offset..]);
-                    let digests = self.key.hash_lanes(inputs, block_count * BLOCK_BYTES);
-                    for (job, digest) in group.iter().zip(&digests) {
-                        buffer[job.digest_offset..][..HASH_BYTES].copy_from_slice(digest);
-                    }
-                }
-                jobs.clear();
-            }
-        }
-    }
-
-    /// Returns the digest at `offset`, after [`Self::hash_inputs`].
-    #[inline]
-    pub fn get_digest(&self, offset: usize) -> Hash {
-        Hash(*self.buffer[offset..].first_chunk().expect("offset comes from add_root"))
-    }
-
-    /// Returns the size of all inputs since the last [`Self::clear`].
-    #[inline]
-    pub fn size_bytes(&self) -> usize {
-        self.size_bytes
-    }
-
-    /// Discards all inputs and digests, and keeps the allocations.
-    pub fn clear(&mut self) {
-        self.buffer[..std::mem::take(&mut self.size_bytes)].fill(0);
-        self.queues.iter_mut().flatten().for_each(Vec::clear);
-    }
-
-    /// Like [`Self::clear`], but frees the allocations if the buffer has grown beyond `max_bytes`.
-    pub fn limit_capacity(&mut self, max_bytes: usize) {
-        if self.buffer.len() > max_bytes {
-            *self = Self::new(self.key);
-        }
-        self.clear();
-    }
-
-    #[inline(always)]
-    fn allocate(&mut self, size_bytes: usize) -> usize {
-        let offset = self.size_bytes;
-        self.size_bytes += size_bytes;
-        if self.size_bytes > self.buffer.len() {
-            self.grow_buffer();
-        }
-        offset
-    }
-
-    #[cold]
-    fn grow_buffer(&mut self) {
-        self.buffer.resize(self.size_bytes + self.size_bytes / 4, 0);
-    }
-
-    #[cold]
-    fn create_queue(&mut self, level: usize, block_count: usize) -> &mut Vec<Job> {
-        self.queues.resize_with(self.queues.len().max(level + 1), Vec::new);
-        self.queues[level].resize_with(block_count + 1, Vec::new);
-        &mut self.queues[level][block_count]
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use rand::{RngCore, SeedableRng};
@@ -358,25 +226,6 @@ mod tests {
             batch.add_input(|buffer| [&buffer, input].concat());
             plain.push(Hash(blake3::hash(input).into()));
             keyed.push(Hash(blake3::keyed_hash(&KEY.0, input).into()));
-        }
-    }
-
-    #[test]
-    fn hashes_chains_of_different_depths_together() {
-        let mut hasher = ForestHasher::new(KEY);
-        let mut expected_by_offset = Vec::new();
-        for length in 0..40 {
-            let root_offset = hasher.add_root();
-            let leaf = vec![length as u8; length * 7];
-            let parent_offset = (0..length)
-                .fold(root_offset, |offset, depth| hasher.add_input(32, Some(depth), offset).0);
-            hasher.add_input(leaf.len(), None, parent_offset).1.copy_from_slice(&leaf);
-            let expected = (0..length).fold(hash_padded(&leaf), |hash, _| hash_padded(&hash.0));
-            expected_by_offset.push((root_offset, expected));
-        }
-        hasher.hash_inputs();
-        for (offset, expected) in expected_by_offset {
-            assert_eq!(hasher.get_digest(offset), expected);
         }
     }
 }

@@ -13,7 +13,7 @@ const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Assigns consecutive indexes to distinct tuples of one width, in order of first appearance.
 ///
-/// Tuples of one word are fastest, so callers pack their keys into [`BitField`]s.
+/// Tuples of one word are fastest.
 pub struct TupleInterner {
     width: usize,
     /// A secret of this table, since other parties choose the tuples. No result depends on it.
@@ -23,16 +23,6 @@ pub struct TupleInterner {
     entries: HashTable<(u64, usize)>,
     /// A direct-mapped cache of indexes for [`Self::intern_all`]. Any entry can be wrong.
     cache: Vec<u32>,
-}
-
-/// A range of bits in one word of a tuple.
-#[derive(Debug, Clone, Copy)]
-pub struct BitField {
-    /// The index of the word.
-    pub word_index: usize,
-    /// The greatest value that fits.
-    pub max_value: u64,
-    shift: u32,
 }
 
 impl TupleInterner {
@@ -124,48 +114,6 @@ impl TupleInterner {
             hash_tuple(hash_tuple(self.seed, &[first_word]), other_words)
         });
         index
-    }
-}
-
-impl BitField {
-    /// Packs one field for each of `max_values`, and returns them with the number of words.
-    ///
-    /// Packed tuples have the same lexicographic order as their fields.
-    pub fn allocate(max_values: impl IntoIterator<Item = u64>) -> (Vec<Self>, usize) {
-        let (mut word_index, mut shift) = (0, u64::BITS);
-        let allocate_field = |max_value: u64| {
-            let bit_count = (max_value | 1).ilog2() + 1;
-            if bit_count > shift {
-                (word_index, shift) = (word_index + 1, u64::BITS);
-            }
-            shift -= bit_count;
-            Self { word_index, max_value: u64::MAX >> (u64::BITS - bit_count), shift }
-        };
-        (max_values.into_iter().map(allocate_field).collect(), word_index + 1)
-    }
-
-    /// Returns the field's value, given its `word`.
-    #[inline]
-    pub fn extract_value(&self, word: u64) -> u64 {
-        word >> self.shift & self.max_value
-    }
-
-    /// Returns the field's `word` with the field changed to `value`, which must fit.
-    #[inline]
-    pub fn replace_value(&self, word: u64, value: u64) -> u64 {
-        word & !(self.max_value << self.shift) | value << self.shift
-    }
-
-    /// Returns the field's value in `tuple`.
-    #[inline]
-    pub fn get(&self, tuple: &[u64]) -> u64 {
-        self.extract_value(tuple[self.word_index])
-    }
-
-    /// Changes the field's value in `tuple`.
-    #[inline]
-    pub fn set(&self, tuple: &mut [u64], value: u64) {
-        tuple[self.word_index] = self.replace_value(tuple[self.word_index], value);
     }
 }
 

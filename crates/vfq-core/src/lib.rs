@@ -24,7 +24,6 @@ pub mod scan;
 pub mod schema;
 pub mod state;
 pub mod sync;
-pub mod tree_format;
 pub mod value;
 pub mod value_set;
 pub mod view;

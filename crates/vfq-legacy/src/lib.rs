@@ -12,7 +12,9 @@ mod bounds;
 pub mod fraud;
 mod log;
 mod tree;
+mod view_rules;
 mod view_scan;
 
 pub use log::verify_logged_evidence;
 pub use tree::verify_tree_proof;
+pub use view_rules::{check_view, is_code_set_view};

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::histogram::MAX_STATISTICS_WITH_MARGIN;
 use super::result_group::{ResultGroup, TermError, Totals};
 use super::{BoundPlan, BoundRowScan, Plan, Quantity, Source};
 use crate::query::{
@@ -211,6 +212,13 @@ impl BoundPlan {
         }
         if coarse_groups.is_empty() {
             return Ok(results);
+        }
+        if coarse_ranges.iter().flat_map(BTreeMap::values).sum::<usize>()
+            <= MAX_STATISTICS_WITH_MARGIN
+        {
+            for &(index, range) in coarse_groups.iter().flat_map(|group| &group.nearby_ranges) {
+                coarse_ranges[index].entry(range).or_insert(1);
+            }
         }
         let group_count = results.len() + coarse_groups.len();
         let resolutions = (histograms.iter().zip(&coarse_ranges)).map(|(histogram, ranges)| {

@@ -27,6 +27,12 @@ const MAX_PARTS_PER_RANGE: usize = 64;
 /// each range, and the order statistics of more groups may well share few values.
 const MAX_GROUPS_AT_CAPACITY: usize = 128;
 
+/// Appends between two requests can move an order statistic. So a refinement also divides the
+/// ranges of the values that are up to this many ranks from it,
+const RANK_MARGIN: u64 = 2;
+/// if the search has at most this many statistics, which leaves it enough boundaries.
+pub(super) const MAX_STATISTICS_WITH_MARGIN: usize = 4;
+
 /// How finely a histogram divides the values of its attribute.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Resolution {
@@ -156,7 +162,28 @@ impl Histogram {
         counts: &BTreeMap<&Value, u64>,
         rank: Rank,
     ) -> Result<Value, ValueRange> {
-        let (index, mut cumulative_count) = (rank.find_index(counts.values().sum()), 0);
+        self.find_value_at(counts, rank.find_index(counts.values().sum()))
+    }
+
+    /// Iterates over the ranges of several values that hold the values next to the one with `rank`.
+    pub fn list_nearby_ranges(
+        &self,
+        counts: &BTreeMap<&Value, u64>,
+        rank: Rank,
+    ) -> impl Iterator<Item = ValueRange> {
+        // A minimum or a maximum moves only to a new value.
+        let margin = if matches!(rank, Rank::MIN | Rank::MAX) { 0 } else { RANK_MARGIN };
+        let index = rank.find_index(counts.values().sum());
+        (index.saturating_sub(margin)..=index + margin)
+            .filter_map(|index| self.find_value_at(counts, index).err())
+    }
+
+    fn find_value_at(
+        &self,
+        counts: &BTreeMap<&Value, u64>,
+        index: u64,
+    ) -> Result<Value, ValueRange> {
+        let mut cumulative_count = 0;
         let Some((key, _)) = counts.iter().find(|&(_, count)| {
             cumulative_count += count;
             cumulative_count > index

@@ -43,12 +43,20 @@ pub(super) struct ResultGroup<'a> {
     formulas: Vec<Result<Cell, TermError>>,
     /// The ranges with several values that hold an order statistic, each with its histogram's index.
     pub coarse_ranges: Vec<(usize, ValueRange)>,
+    /// The same for the values next to those statistics.
+    pub nearby_ranges: Vec<(usize, ValueRange)>,
 }
 
 impl<'a> ResultGroup<'a> {
     pub fn new(plan: &'a BoundPlan, keys: &'a [Value], totals: Totals<'a>) -> Self {
-        let mut group =
-            Self { plan, keys, totals, formulas: Vec::new(), coarse_ranges: Vec::new() };
+        let mut group = Self {
+            plan,
+            keys,
+            totals,
+            formulas: Vec::new(),
+            coarse_ranges: Vec::new(),
+            nearby_ranges: Vec::new(),
+        };
         for formula in &plan.query.formulas {
             let cell = group.evaluate_formula(formula);
             group.formulas.push(cell);
@@ -154,11 +162,13 @@ impl<'a> ResultGroup<'a> {
                 };
                 let index =
                     self.plan.keys.find_histogram(source).expect("the counts have a histogram");
-                let value =
-                    self.plan.keys.histograms[index].find_value(counts, rank).map_err(|range| {
-                        self.coarse_ranges.push((index, range));
-                        TermError::CoarseHistogram
-                    })?;
+                let histogram = &self.plan.keys.histograms[index];
+                let value = histogram.find_value(counts, rank).map_err(|range| {
+                    self.coarse_ranges.push((index, range));
+                    let nearby = histogram.list_nearby_ranges(counts, rank);
+                    self.nearby_ranges.extend(nearby.map(|range| (index, range)));
+                    TermError::CoarseHistogram
+                })?;
                 Some(cell_type.convert_value(&value))
             }
             Operation::Arithmetic(operator, left, right) => {

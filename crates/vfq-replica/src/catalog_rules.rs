@@ -6,8 +6,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use vfq_catalog::default_views::is_code_set_view;
-use vfq_catalog::disclosure::check_view;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::encoding::encode;
 use vfq_core::format_version::FormatVersion;
@@ -16,6 +14,7 @@ use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::schema::{Attribute, find_attribute};
 use vfq_core::state::{Catalog, StandingView, ViewKind, ViewRecord};
 use vfq_core::view::{View, ViewDefinition};
+use vfq_legacy::{check_view, is_code_set_view};
 
 use crate::Rejection;
 use crate::attribute_views::build_attribute_views;

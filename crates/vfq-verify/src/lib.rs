@@ -1,4 +1,4 @@
-//! Verification of checkpoints, registry state, proofs, answers and fraud proofs.
+//! Verification of checkpoints, registry state, results, answers and fraud proofs.
 //!
 //! There is no I/O, no clock and no `unsafe`. Types named `Verified*` have private fields and no
 //! `Deserialize`, so only a successful verification constructs them.
@@ -8,7 +8,7 @@
 //! - The steward's key in [`Trust`] decides who is a member and which keys are the registry's.
 //! - A quorum of those keys signs one history, and applies the admission rules. So it decides the
 //!   catalog and which root of each owner is current. It cannot forge a root or an enrollment.
-//! - An owner records true rows. Its trees and proofs are not trusted, and neither is anything
+//! - An owner records true rows. Its results and proofs are not trusted, and neither is anything
 //!   that a coordinator sends or a saved answer holds.
 //! - BLAKE3 and SHA-256 are collision resistant, and Ed25519 is unforgeable.
 //!
@@ -19,16 +19,19 @@
 //!
 //! # Reading order
 //!
-//! Each step uses the results of the earlier ones. The last column names the modules of
-//! [`vfq_core`] that the step is the first to rely on.
+//! Each step uses the results of the earlier ones. The last column names the code of other crates
+//! that the step is the first to rely on. `scripts/count-lines` prints the size of each step.
 //!
-//! | Module | Establishes | Relies on |
-//! | --- | --- | --- |
-//! | `trust`, `checkpoint`, `fork` | A quorum signed the log, and it extends the known one | `encoding`, `hash`, `ids`, `keys`, `merkle`, `checkpoint`, `entry`, `sync` |
-//! | `state`, `records`, `owner_summary` | The last leaf seals this catalog and these signed owner roots | `state`, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate`, `view` |
-//! | [`round`] | The log holds these signed cells for one row scan, and no others | `round`, `row_scan`, `owner_set`, `assignment` |
-//! | [`answer`] | The scans compute the query, over exactly the listed owners | `query`, `plan`, `table` |
-//! | [`fraud`] | An owner has contradicted or proved its claim | No others |
+//! | Step | Modules | Establishes | Relies on |
+//! | --- | --- | --- | --- |
+//! | 1 | `trust`, `checkpoint`, `fork` | A quorum signed the log, and it extends the known one | In [`vfq_core`]: `encoding`, `hash`, `batch_hash`, `ids`, `keys`, `merkle`, `checkpoint`, `entry`, `sync`, `format_version` |
+//! | 2 | `state`, `records`, `owner_summary` | The last leaf seals this catalog and these signed owner roots | `state`, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate` |
+//! | 3 | [`round`] | The log holds these signed cells for one row scan, and no others | `round`, `row_scan`, `scan`, `aggregate`, `interner`, `owner_set`, `assignment` |
+//! | 4 | [`answer`] | The scans compute the query, over exactly the listed owners | [`vfq_plan`] |
+//! | 5 | [`row_proof`], `root_context` | An owner's committed rows yield its cells | [`vfq_row_proof`], without its prover |
+//!
+//! No answer depends on [`fraud`], which shows that an owner has contradicted or proved a claim.
+//! Files of earlier formats are verified by `vfq-legacy`.
 #![forbid(unsafe_code)]
 
 pub mod answer;

@@ -5,6 +5,7 @@
 
 use vfq_core::hash::Hash;
 use vfq_core::state::{OwnerRecord, OwnerStatus};
+use vfq_row_proof::is_compaction_pending;
 
 /// A copy of some fields of an [`OwnerRecord`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,9 +29,7 @@ impl OwnerSummary {
             version: record.current_root().map_or(0, |root| root.version),
             row_count: record.row_count()
                 + (record.get_confirmed_row_count() - record.count_appended_rows()),
-            is_compaction_pending: record.current_root().is_some_and(|root| {
-                root.counters.count_pending_retractions() > 0 && root.counters.page_count > 1 << 20
-            }),
+            is_compaction_pending: record.current_root().is_some_and(is_compaction_pending),
             root_digest,
         }
     }

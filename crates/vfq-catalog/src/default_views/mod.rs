@@ -15,7 +15,7 @@ use vfq_core::base_schema::{
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::schema::Attribute;
 use vfq_core::state::StandingView;
 use vfq_core::view::{Dimension, ViewDefinition};
 
@@ -149,21 +149,6 @@ pub fn build_default_views(size: CatalogSize) -> Vec<StandingView> {
         )
         .map(|(slot, dimensions, measures)| build_view(slot, dimensions, measures, &schema))
         .collect()
-}
-
-/// Returns whether `condition` tests codes and nothing else.
-pub fn is_code_condition(condition: &Predicate<AttributeId>, schema: &[Attribute]) -> bool {
-    let ids = condition.columns();
-    !ids.is_empty()
-        && ids.iter().all(|id| matches!(schema[id.index()].value_type, ValueType::Code { .. }))
-}
-
-/// Returns whether `definition` is one of the [`CODE_SET_VIEWS`] of some code set.
-///
-/// Eviction depends on this function, so changing its result changes the log format.
-pub fn is_code_set_view(definition: &ViewDefinition, schema: &[Attribute]) -> bool {
-    CODE_SET_VIEWS.contains(&(&definition.dimensions, &definition.measures))
-        && is_code_condition(&definition.filter, schema)
 }
 
 fn build_view(

@@ -13,7 +13,7 @@ use vfq_core::state::Principal;
 use vfq_core::sync::StateUpdate;
 use vfq_files::FileFormat;
 use vfq_plan::{Plan, Resolution};
-use vfq_sql::parse_saved_query;
+use vfq_sql::{LiteralRules, parse_legacy_query, parse_query};
 use vfq_verify::answer::{
     AnswerError, AnswerSummary, Basis, CoveragePolicy, ExclusionReason, MAX_SCANS, Participants,
     ReportedReason, VerifiedAnswer, validate_request,
@@ -217,7 +217,12 @@ fn bind_statement(
     version: u16,
     state: &VerifiedState,
 ) -> Result<BoundStatement> {
-    let query = &parse_saved_query(sql, state.catalog().attributes(), version)?;
+    let schema = state.catalog().attributes();
+    let query = &if version == FORMAT_V2.version {
+        parse_legacy_query(sql, schema, LiteralRules::Normalized)?
+    } else {
+        parse_query(sql, schema)?
+    };
     match plan.clone() {
         SavedPlan::Views(views) => BoundStatement::for_views(sql, query, &views, state),
         SavedPlan::OnDemand => BoundStatement::for_round(sql, query, Plan::OnDemand, state),

@@ -11,7 +11,7 @@ use vfq_core::state::{RootState, ViewKind};
 use vfq_core::sync::StateUpdate;
 use vfq_plan::BoundPlan;
 use vfq_plan::table::ResultTable;
-use vfq_sql::parse_released_query;
+use vfq_sql::{LiteralRules, parse_legacy_query};
 use vfq_verify::answer::{
     AnswerError, AnswerSummary, Basis, CoveragePolicy, CoverageScope, ExclusionReason, MAX_SCANS,
     Participants, VerifiedAnswer, validate_request,
@@ -108,7 +108,8 @@ impl UnsignedAnswer {
 impl CheckedStatement {
     fn new(saved: UnsignedStatement, state: &VerifiedState) -> Result<Self> {
         let UnsignedStatement { sql, views, cross_checks, prefix_bound } = saved;
-        let mut query = parse_released_query(&sql, state.catalog().attributes())?;
+        let mut query =
+            parse_legacy_query(&sql, state.catalog().attributes(), LiteralRules::Verbatim)?;
         let mut ranking = None;
         if let Some(PrefixBound { prefix_length, views, opened_prefixes }) = prefix_bound {
             let codes = CodeRanking::new(&query).context(INVALID_PREFIX_BOUND)?;

@@ -39,7 +39,7 @@ pub use self::literal::has_abbreviated_year;
 pub use self::parameters::{BoundSql, Parameter, Template};
 use self::scalar::Scope;
 pub use self::script::split_statements;
-use self::spelling::LiteralRules;
+pub use self::spelling::LiteralRules;
 pub use self::tokens::{MAX_LITERALS, MAX_SQL_BYTES};
 use self::tokens::{estimate_stack_bytes, tokenize_statement};
 
@@ -70,21 +70,14 @@ pub fn parse_query(sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
     Dialect::default().parse_query(sql, schema)
 }
 
-/// Like [`parse_query`], but literals mean what they meant in release 0.1.0, which compared them
-/// as written. Only the answers that it saved need this.
-pub fn parse_released_query(sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
-    let literal_rules = LiteralRules::Verbatim;
-    translate_sql(sql, Scope { literal_rules, is_legacy: true, ..Scope::new(schema) })
-}
-
-/// Like [`parse_query`], with the meaning that `sql` has in a signed saved answer of
-/// `format_version`.
-pub fn parse_saved_query(
+/// Like [`parse_query`], but accepts the ambiguous syntax and literals that it rejects, with the
+/// meanings in `docs/legacy-formats.md`. Only `vfq-legacy` calls this.
+pub fn parse_legacy_query(
     sql: &str,
     schema: &[Attribute],
-    format_version: u16,
+    literal_rules: LiteralRules,
 ) -> Result<Query, SqlError> {
-    translate_sql(sql, Scope { is_legacy: format_version < 3, ..Scope::new(schema) })
+    translate_sql(sql, Scope { literal_rules, is_legacy: true, ..Scope::new(schema) })
 }
 
 /// Rejects a valid statement in which SQLAlchemy has written `a // b` as `a / b`.

@@ -56,7 +56,7 @@ pub(super) struct Scope<'a> {
     /// What literals mean.
     pub literal_rules: LiteralRules,
     /// Whether the statement comes from a saved answer before version 3, whose meaning must not
-    /// change. docs/saved-answers.md lists the differences.
+    /// change. docs/legacy-formats.md lists the differences.
     pub is_legacy: bool,
     /// Whether SQLAlchemy wrote the statement, so that `/` on integers is meant to truncate.
     pub is_from_sqlalchemy: bool,

@@ -10,7 +10,7 @@ const WILDCARDS: [char; 6] = ['*', '?', '%', '_', '[', '-'];
 
 /// What the literals of a statement mean.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum LiteralRules {
+pub enum LiteralRules {
     /// A literal is normalized as ingest does, and one that can match no value is an error.
     Normalized,
     /// As in release 0.1.0, a literal is compared as written, apart from the dot of an ICD code.

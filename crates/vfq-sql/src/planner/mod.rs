@@ -4,14 +4,15 @@ mod cost;
 
 use vfq_catalog::disclosure::{DisclosureError, check_scan};
 use vfq_core::state::RegistryState;
-use vfq_core::tree_format::MAX_PROOF_BYTES;
 use vfq_plan::query::Query;
-use vfq_plan::{Plan, PlanError, bind_plan};
+use vfq_plan::{Decomposition, Plan, PlanError, bind_plan};
 
 pub use self::cost::estimate_result_bytes;
 
 /// The largest estimated answer that is fetched.
 pub const MAX_ANSWER_BYTES: u64 = 256_000_000;
+/// The largest estimated result of one owner and one scan.
+const MAX_RESULT_BYTES: u64 = 4 << 20;
 
 /// The result of planning.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -36,7 +37,7 @@ pub enum PlanningError {
     /// The answer would be too large.
     #[error(
         "the answer would take about {estimated_bytes} bytes; the limits are {MAX_ANSWER_BYTES} \
-         in all and {MAX_PROOF_BYTES} for one owner: use fewer or coarser groups"
+         in all and {MAX_RESULT_BYTES} for one owner: use fewer or coarser groups"
     )]
     TooLarge {
         /// The estimated size of all contributions.
@@ -52,7 +53,7 @@ pub fn check_plan(
 ) -> Result<PlannedQuery, PlanningError> {
     let catalog = state.catalog();
     // Disclosure is judged on the first plan, so that a search does not fail in a later step.
-    for subquery in vfq_plan::Decomposition::new(query, state)?.subqueries {
+    for subquery in Decomposition::new(query, state)?.subqueries {
         check_scan(catalog.limits().disclosure, &subquery.build_row_scan(), catalog.attributes())?;
     }
     let scans = bind_plan(query, &plan, state)?.row_scans.into_iter();
@@ -62,7 +63,7 @@ pub fn check_plan(
 
 fn check_size(planned: PlannedQuery) -> Result<PlannedQuery, PlanningError> {
     let PlannedQuery { estimated_bytes, max_contribution_bytes, .. } = planned;
-    if estimated_bytes > MAX_ANSWER_BYTES || max_contribution_bytes > MAX_PROOF_BYTES as u64 {
+    if estimated_bytes > MAX_ANSWER_BYTES || max_contribution_bytes > MAX_RESULT_BYTES {
         return Err(PlanningError::TooLarge { estimated_bytes });
     }
     Ok(planned)

@@ -1,7 +1,8 @@
 //! The forms of date literals.
 
 use vfq_core::base_schema::build_base_schema;
-use vfq_sql::{parse_query, parse_saved_query};
+use vfq_sql::LiteralRules::Normalized;
+use vfq_sql::{parse_legacy_query, parse_query};
 
 #[test]
 fn rejects_a_comparison_with_a_date_whose_year_is_abbreviated() {
@@ -15,6 +16,6 @@ fn rejects_a_comparison_with_a_date_whose_year_is_abbreviated() {
         let sql = format!("SELECT COUNT(*) FROM records {clause}");
         assert!(parse_query(&sql, &schema).expect_err(&sql).message.contains("YYYY-MM-DD"));
         let expected = parse_query(&sql.replace("'01-", "'0001-"), &schema).unwrap();
-        assert_eq!(parse_saved_query(&sql, &schema, 2), Ok(expected));
+        assert_eq!(parse_legacy_query(&sql, &schema, Normalized), Ok(expected));
     }
 }

@@ -172,8 +172,19 @@ fn search_continues_in_a_group_whose_sort_key_is_known() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: appends prolong the search for a quantile")]
-fn known_issue_quantile_takes_five_requests_while_rows_are_appended() {
+fn few_quantiles_take_five_requests_with_the_ranges_of_nearby_ranks() {
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    for _ in 0..300 {
+        let (group_count, exponent) = (rng.random_range(1..=4), rng.random_range(3.0..8.0));
+        let rows = (0..group_count * 9)
+            .map(|index| (index / 9, 10f64.powf(rng.random_range(2.0..exponent)) as i64));
+        let sql = "SELECT QUANTILE_DISC(dispense_amount, 0.5) FROM records GROUP BY age";
+        assert!(Owner::new(Vec::from_iter(rows)).search_result(sql, Plan::OnDemand).1 <= 5);
+    }
+}
+
+#[test]
+fn quantile_takes_five_requests_while_rows_are_appended() {
     let sql = "SELECT QUANTILE_DISC(dispense_amount, 0.99) FROM records";
     let unfinished = (1_000..1_005).try_fold(Plan::OnDemand, |plan, row_count| {
         let owner = Owner::new((0..row_count).map(|index| (0, 100 * index)));
@@ -182,7 +193,7 @@ fn known_issue_quantile_takes_five_requests_while_rows_are_appended() {
             _ => None,
         }
     });
-    assert!(unfinished.is_none(), "known issue: appends prolong the search for a quantile");
+    assert!(unfinished.is_none(), "appends have prolonged the search");
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use vfq_core::base_schema::build_base_schema;
 use vfq_core::predicate::Predicate;
 use vfq_core::schema::{Attribute, CodeSystem, ValueType};
-use vfq_sql::{parse_query, parse_released_query, parse_saved_query};
+use vfq_sql::LiteralRules::Normalized;
+use vfq_sql::{parse_legacy_query, parse_query};
 
 use crate::network::{Network, format_count};
 
@@ -82,7 +83,7 @@ fn rejects_and_names_a_literal_that_can_match_no_value() {
             assert!(error.message.contains(literal), "{sql}: {error}");
             assert!(error.message.contains(expected_hint), "{sql}: {error}");
             assert_eq!(&sql[error.span.unwrap()], literal);
-            parse_released_query(&sql, &build_schema()).unwrap();
+            parse_legacy_query(&sql, &build_schema(), vfq_sql::LiteralRules::Verbatim).unwrap();
         }
     }
 }
@@ -105,7 +106,7 @@ fn rejects_ambiguous_and_impossible_literals_except_in_saved_answers_of_version_
             [condition, saved_condition].map(|text| format_count(&format!("WHERE {text}")));
         parse_query(&sql, &build_schema()).expect_err(&sql);
         let expected = parse_query(&saved_sql, &build_schema()).unwrap();
-        assert_eq!(parse_saved_query(&sql, &build_schema(), 2), Ok(expected), "{sql}");
+        assert_eq!(parse_legacy_query(&sql, &build_schema(), Normalized), Ok(expected), "{sql}");
     }
 }
 
@@ -165,7 +166,7 @@ fn rejects_an_undotted_bound_with_a_letter_after_the_category() {
         let sql = format_count(&format!("WHERE diagnosis_code {condition}"));
         let error = parse_query(&sql, &build_schema()).expect_err(&sql);
         assert!(error.message.contains(dotted), "{error}");
-        parse_saved_query(&sql, &build_schema(), 2).expect(&sql);
+        parse_legacy_query(&sql, &build_schema(), Normalized).expect(&sql);
     }
     for condition in
         ["BETWEEN 'E10' AND 'E14Z'", "> 'E14Z'", "< 'E14ZZZ'", "BETWEEN 'AAAA' AND 'ZZZZ'"]
@@ -216,7 +217,7 @@ fn normalizes_a_code_that_is_compared_with_a_coalesce_key() {
     ] {
         assert_eq!(list_matches(parse(test).unwrap()), expected, "{test}");
     }
-    let saved = parse_saved_query(&format_sql("IN ('E119', 'I10')"), &build_schema(), 2);
+    let saved = parse_legacy_query(&format_sql("IN ('E119', 'I10')"), &build_schema(), Normalized);
     assert_eq!(list_matches(saved.unwrap()), "I10");
 }
 

@@ -1,6 +1,7 @@
 use vfq_core::base_schema::build_base_schema;
 use vfq_plan::query::Query;
-use vfq_sql::{MAX_LITERALS, MAX_SQL_BYTES, SqlError, parse_query};
+use vfq_sql::LiteralRules::Normalized;
+use vfq_sql::{MAX_LITERALS, MAX_SQL_BYTES, SqlError, parse_legacy_query, parse_query};
 
 fn parse_statement(sql: &str) -> Result<Query, SqlError> {
     parse_query(sql, &build_base_schema())
@@ -267,7 +268,7 @@ fn rejects_a_test_of_a_comparison_without_parentheses() {
         let sql = format_sql(&format!("{comparison} {test}"));
         assert!(parse_query(&sql, &schema).expect_err(&sql).message.contains("parentheses"));
         let expected = parse_query(&format_sql(&format!("({comparison}) {test}")), &schema);
-        assert_eq!(vfq_sql::parse_saved_query(&sql, &schema, 2), Ok(expected.unwrap()));
+        assert_eq!(parse_legacy_query(&sql, &schema, Normalized), Ok(expected.unwrap()));
     }
     parse_query(&format_sql("COUNT(*) > 1 = TRUE AND COUNT(*) + 1 IN (2)"), &schema).unwrap();
 }

@@ -3,7 +3,8 @@
 use vfq_core::base_schema::build_base_schema;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_plan::query::Query;
-use vfq_sql::{parse_query, parse_saved_query, split_statements};
+use vfq_sql::LiteralRules::Normalized;
+use vfq_sql::{parse_legacy_query, parse_query, split_statements};
 
 #[test]
 fn rejects_text_after_a_carriage_return_in_a_comment() {
@@ -11,7 +12,7 @@ fn rejects_text_after_a_carriage_return_in_a_comment() {
         ("SELECT COUNT(*) FROM records -- old\rWHERE age > 64", build_base_schema());
     assert!(parse_query(sql, &schema).unwrap_err().message.contains("carriage return"));
     assert!(split_statements(sql).is_err());
-    assert!(parse_saved_query(sql, &schema, 2).unwrap().filter.is_true());
+    assert!(parse_legacy_query(sql, &schema, Normalized).unwrap().filter.is_true());
     assert!(!parse_query(&sql.replace('\r', "\r\n"), &schema).unwrap().filter.is_true());
 }
 
@@ -25,7 +26,7 @@ fn rejects_an_operator_or_a_column_that_would_be_read_as_an_alias() {
         "SELECT AVG(age) AS age, ROUND(age) FROM records GROUP BY ALL",
     ] {
         parse_query(sql, &schema).expect_err(sql);
-        parse_saved_query(sql, &schema, 2).expect(sql);
+        parse_legacy_query(sql, &schema, Normalized).expect(sql);
     }
     for sql in [
         "SELECT SUM(age) AS isnull, COUNT(*) \"isnull\" FROM records",
@@ -46,7 +47,10 @@ fn group_by_all_omits_outputs_that_read_no_column() {
         let sql = format!("SELECT {outputs}, COUNT(*) FROM records GROUP BY ALL");
         let schema = build_base_schema();
         assert_eq!(parse_query(&sql, &schema).unwrap().groups.len(), group_count, "{sql}");
-        assert_eq!(parse_saved_query(&sql, &schema, 2).unwrap().groups.len(), saved_group_count);
+        assert_eq!(
+            parse_legacy_query(&sql, &schema, Normalized).unwrap().groups.len(),
+            saved_group_count
+        );
     }
 }
 
@@ -65,7 +69,10 @@ fn an_alias_does_not_require_the_attribute_of_its_name() {
             attribute_count,
             "{sql}"
         );
-        assert_eq!(parse_saved_query(sql, &schema, 2).unwrap().list_attributes().len(), 1);
+        assert_eq!(
+            parse_legacy_query(sql, &schema, Normalized).unwrap().list_attributes().len(),
+            1
+        );
     }
 }
 
@@ -81,7 +88,7 @@ fn rejects_text_after_end_and_a_signed_position() {
     ] {
         let sql = format!("SELECT COUNT(*) FROM records {clauses}");
         parse_query(&sql, &schema).expect_err(&sql);
-        parse_saved_query(&sql, &schema, 2).expect(&sql);
+        parse_legacy_query(&sql, &schema, Normalized).expect(&sql);
     }
     parse_query("SELECT COUNT(*) FROM records GROUP BY sex ORDER BY -COUNT(*);;", &schema).unwrap();
 }
@@ -140,7 +147,7 @@ fn cast_without_a_scale_rounds_in_a_saved_answer_of_version_2() {
     for operand in ["1 / AVG(age)", "COUNT(*) * 0.0125", "COUNT(*) / -0.0012"] {
         let sql = format!("SELECT COUNT(*), {operand}::NUMERIC AS n FROM records");
         let expected = parse_output(&format!("{operand}::DECIMAL(18, 3)"));
-        assert_eq!(parse_saved_query(&sql, &build_base_schema(), 2), Ok(expected));
+        assert_eq!(parse_legacy_query(&sql, &build_base_schema(), Normalized), Ok(expected));
     }
 }
 
