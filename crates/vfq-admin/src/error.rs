@@ -7,7 +7,7 @@ use vfq_core::checkpoint::MAX_REGISTRY_KEYS;
 use vfq_core::hash::Hash;
 use vfq_core::keys::PublicKey;
 use vfq_files::FileError;
-use vfq_registry::{KeySetError, RegistryError};
+use vfq_registry::{KeySetError, RegistryError, VerificationError};
 use vfq_replica::Rejection;
 
 const MAX_SHOWN_PROBLEMS: usize = 20;
@@ -97,8 +97,34 @@ pub enum AdminError {
          entries, run `vfq steward recover`"
     )]
     LostCheckpoint(u64),
-    #[error("the registry serves nobody else until the steward runs `vfq steward recover`")]
+    #[error("the registry serves nobody until the steward runs `vfq steward recover`")]
     EpochClosed,
+    #[error("the change is logged, but no copy of the log has it yet, so repeat the command: {0}")]
+    NoCopy(FileError),
+    #[error(
+        "nothing was changed, because coordinators {0:?} have sent no copy of the log, and may hold \
+         confirmed writes; start them, or pass --accept-loss if they cannot return. If they have \
+         been revoked, replace network.vfq with the latest one"
+    )]
+    SilentCoordinators(Vec<String>),
+    #[error(
+        "nothing was changed, because no coordinator has a copy of the log; restore one, or pass \
+         --accept-loss to continue from what the nodes and the steward hold"
+    )]
+    NoCoordinatorCopy,
+    #[error(
+        "the longest copy of the log has tree size {size}, but the steward has seen size \
+         {known_size}; restore log-copy.vfq or a coordinator's copy, or pass --accept-loss. The \
+         registry stays stopped until then"
+    )]
+    ShortCopies { size: u64, known_size: u64 },
+    #[error(
+        "{node_count} registry nodes take part, but a majority is {quorum_size} ({reason}); start \
+         or replace the others, and repeat the command"
+    )]
+    NoMajority { node_count: usize, quorum_size: usize, reason: String },
+    #[error("there is no copy of the log, and that of the node at {address} is invalid: {error}")]
+    InvalidNodeLog { address: String, error: Box<VerificationError> },
     #[error(transparent)]
     KeySet(#[from] KeySetError),
     #[error(transparent)]

@@ -5,7 +5,6 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use vfq_catalog::default_views::{CatalogSize, build_default_views};
 use vfq_core::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet, VerifierKey};
 use vfq_core::entry::{Genesis, Write};
 use vfq_core::ids::NetworkId;
@@ -22,8 +21,9 @@ pub const NETWORK_FILE: &str = "network.vfq";
 
 pub(crate) const NETWORK_FORMAT: FileFormat = FileFormat { magic: b"vfq-network\n", version: 1 };
 
-/// The end index of a key set in an abandoned history of unknown length: TOML's largest integer.
-pub(crate) const UNBOUNDED_END_INDEX: u64 = i64::MAX as u64;
+/// The end index of a key set before an epoch of an earlier release, whose abandoned history had an
+/// unknown length: TOML's largest integer.
+const UNBOUNDED_END_INDEX: u64 = i64::MAX as u64;
 
 /// The content of a network file.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ impl Signable for Network {
 }
 
 impl Network {
-    /// Creates a network whose genesis enrolls `rows`. `configure` sets its limits and views.
+    /// Creates a network whose genesis enrolls `rows`. `configure` sets its limits.
     pub fn create(
         origin: &str,
         steward_key: &SecretKey,
@@ -71,7 +71,6 @@ impl Network {
             public_key: node.public_key,
         });
         let mut genesis = Genesis::new(origin, steward_key, keys.collect());
-        genesis.views = build_default_views(CatalogSize::default());
         configure(&mut genesis);
         for enrollment in membership.iter() {
             match enrollment.sign_write(genesis.network(), steward_key) {
@@ -130,60 +129,62 @@ impl Network {
     }
 
     /// Adopts what the verified `state` holds. The log lacks only the registry's addresses.
-    pub(crate) fn adopt_state(&mut self, state: &RegistryState) {
-        self.membership.adopt_enrollments(state, self.key_set.body.epoch.number);
-        self.adopt_key_set(state);
-    }
-
-    /// Like [`Self::adopt_state`], without the members and the owners.
-    pub(crate) fn adopt_key_set(&mut self, state: &RegistryState) {
+    pub(crate) fn adopt_state(&mut self, state: &Replica) {
+        self.membership.adopt_enrollments(state);
         self.checkpoint_size = state.tree_size();
         let logged_set = state.catalog().key_set();
         // A set whose end the steward has missed ended no later than the current one began.
         let sequence = logged_set.body.sequence.max(self.get_logged_sequence());
-        // That does not hold if a history was abandoned meanwhile.
         let epoch = logged_set.body.epoch;
-        let end_index = if epoch.is_closed || epoch.number > self.key_set.body.epoch.number {
+        let end_index = if !epoch.has_own_origin && epoch > self.key_set.body.epoch {
             UNBOUNDED_END_INDEX
         } else {
             state.catalog().key_set_index()
         };
         self.key_set_end_indexes.resize(sequence as usize, end_index);
         if logged_set.body.sequence >= self.key_set.body.sequence {
-            self.key_set = logged_set.clone();
+            self.set_key_set(logged_set);
         }
+    }
+
+    /// Adopts `key_set`, which need not be logged, if the steward has signed it after the current
+    /// one. Returns whether it has.
+    pub(crate) fn adopt_signed_key_set(&mut self, key_set: &Signed<RegistryKeySet>) -> bool {
+        let is_later = key_set.body.sequence > self.key_set.body.sequence
+            && key_set.verify(self.id(), &self.genesis.body.steward_key).is_ok();
+        if is_later {
+            self.set_key_set(key_set);
+        }
+        is_later
+    }
+
+    /// Returns whether a new epoch may continue from `state`, which was verified without end indexes.
+    ///
+    /// An end index holds for one history, and `state` can be of another. So `state` may exceed it,
+    /// unless a majority of that set's keys has been replaced.
+    pub(crate) fn can_continue_from(&self, state: &RegistryState) -> bool {
+        let (key_set, current) = (&state.catalog().key_set().body, &self.key_set.body);
+        let end_index = self.key_set_end_indexes.get(key_set.sequence as usize);
+        let current_keys = key_set.keys.iter().filter_map(|key| current.find_key(&key.public_key));
+        end_index.is_none_or(|&end_index| state.tree_size() <= end_index)
+            || current_keys.count() >= key_set.quorum_size()
+    }
+
+    fn set_key_set(&mut self, key_set: &Signed<RegistryKeySet>) {
+        self.key_set = key_set.clone();
         // The membership starts with the registry nodes.
         let nodes =
-            self.membership.iter().cloned().zip(&self.key_set.body.keys).map(|(mut node, key)| {
+            self.membership.iter().cloned().zip(&key_set.body.keys).map(|(mut node, key)| {
                 node.party.public_key = key.public_key;
                 node
             });
         Vec::from_iter(nodes).into_iter().for_each(|node| self.membership.insert(node));
     }
 
-    /// Returns whether a recovery may use `state`, which was verified without end indexes.
-    ///
-    /// An end index holds for one history, and `state` can be of the other. So this removes an end
-    /// index that `state` exceeds, unless a majority of that set's keys has been replaced.
-    pub(crate) fn admit_diverged_state(&mut self, state: &RegistryState) -> bool {
-        let key_set = &state.catalog().key_set().body;
-        let end_index = self.key_set_end_indexes.get_mut(key_set.sequence as usize);
-        let Some(end_index) = end_index.filter(|end_index| state.tree_size() > **end_index) else {
-            return true;
-        };
-        let current_keys =
-            key_set.keys.iter().filter_map(|key| self.key_set.body.find_key(&key.public_key));
-        let has_majority = current_keys.count() >= key_set.quorum_size();
-        if has_majority {
-            *end_index = UNBOUNDED_END_INDEX;
-        }
-        has_majority
-    }
-
     /// Returns whether the steward has seen `key_set` in the log.
     pub(crate) fn is_key_set_logged(&self) -> bool {
         let RegistryKeySet { sequence, first_index, .. } = self.key_set.body;
-        // The end indexes before a new epoch are stored before its key set is logged.
+        // A recovery stores its end indexes before it has seen its key set in the log.
         sequence == self.get_logged_sequence()
             && (sequence == 0 || first_index < self.checkpoint_size)
     }

@@ -250,7 +250,8 @@ fn check_succession(
         return Err(AdminError::OutdatedNetworkFile);
     }
     if let Some(Network { key_set, .. }) = previous
-        && *key_set != next.key_set
+        && (&key_set.body.keys, key_set.body.epoch)
+            != (&next.key_set.body.keys, next.key_set.body.epoch)
         && (next.key_set.body.sequence <= key_set.body.sequence
             || next.key_set.body.epoch < key_set.body.epoch)
     {
@@ -259,8 +260,8 @@ fn check_succession(
     Ok(())
 }
 
-/// Fails if `next` moves a node with an earlier statement than that of `previous`. The log has no
-/// trace of a move that was made offline, so a steward from a backup cannot notice it.
+/// Fails if `next` moves a node with an earlier statement than that of `previous`. Earlier releases
+/// signed no key set for a move that was made offline.
 fn check_node_moves(previous: &Network, next: &Network) -> Result<(), AdminError> {
     // The membership starts with the registry nodes.
     let [known_nodes, nodes] =

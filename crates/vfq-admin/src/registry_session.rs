@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
-use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::checkpoint::{Checkpoint, RegistryKeySet};
 use vfq_core::entry::{Entry, Write};
 use vfq_core::hash::Hash;
 use vfq_core::keys::SecretKey;
@@ -17,6 +17,7 @@ use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::{Link, LinkError, RegistryClient};
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_registry::compute_sealed_digest;
+use vfq_registry::log_copy::{CopyRequest, CopyResponse, SignedSnapshot, call_server};
 use vfq_replica::{Replica, SealedReplica};
 use vfq_verify::{Trust, VerifiedCheckpoint, verify_receipt, verify_sealed_state};
 
@@ -32,7 +33,7 @@ pub(crate) struct RegistrySession {
     client: RegistryClient,
     trust: Trust,
     /// The size of the latest checkpoint that the steward has seen.
-    known_size: u64,
+    pub known_size: u64,
     /// The sequence of the key set in the network file.
     key_set_sequence: u32,
 }
@@ -48,33 +49,43 @@ impl RegistrySession {
         }
     }
 
-    /// Accepts a log that is shorter than the steward has seen it, or that has lost the
-    /// replacement of its key set. The caller checks states with [`Network::admit_diverged_state`].
-    pub fn accept_rollback(&mut self) {
-        self.trust.key_set_end_indexes.clear();
-        self.known_size = 0;
-    }
-
-    /// Returns whether the registry reports that the log of `logged` has the checkpoint of `known`,
-    /// whose root is `log_root`.
+    /// Returns whether the registry reports that the log of `logged` has `checkpoint`.
     pub async fn has_checkpoint(
         &self,
-        log_root: Hash,
-        known: &RegistryState,
+        &Checkpoint { size, root, .. }: &Checkpoint,
         logged: &RegistryState,
     ) -> Result<bool, AdminError> {
-        let (known_size, size) = (known.tree_size(), logged.tree_size());
-        Ok(known_size <= size
-            && self.client.prove_consistency(known_size, size).await?.root == log_root)
+        Ok(size <= logged.tree_size()
+            && self.client.prove_consistency(size, logged.tree_size()).await?.root == root)
+    }
+
+    /// Returns a verified snapshot that includes the writes of this session.
+    pub async fn fetch_snapshot(&self) -> Result<SignedSnapshot, AdminError> {
+        let fetch_from = async |link: &Link| {
+            let response = tokio::select! {
+                response = call_server(link, &CopyRequest::ReadSnapshot) => response.ok()?,
+                () = wait_for_state_timeout(link, ATTEMPT_TIMEOUT) => return None,
+            };
+            let CopyResponse::Snapshot(Some(snapshot)) = response else { return None };
+            let checkpoint = snapshot.verify(&self.trust).ok()?;
+            let position = (checkpoint.signed().epoch_number(), checkpoint.size());
+            (position >= (self.trust.epoch, self.known_size)).then_some(*snapshot)
+        };
+        let (links, leader_key) = (self.client.links(), self.client.get_leader_key());
+        let deadline = Instant::now() + STATE_TIMEOUT;
+        for link in links.iter().cycle().skip_while(|link| link.endpoint().public_key != leader_key)
+        {
+            match fetch_from(link).await {
+                Some(snapshot) => return Ok(snapshot),
+                None if Instant::now() < deadline => sleep(RETRY_DELAY).await,
+                None => break,
+            }
+        }
+        Err(build_unavailable_error("no node has sent its latest state"))
     }
 
     /// Returns a verified state that was sealed after this call began.
     pub async fn fetch_state(&self) -> Result<Replica, AdminError> {
-        Ok(self.fetch_root_and_state().await?.1)
-    }
-
-    /// Like [`Self::fetch_state`], with the root of the log at that state.
-    pub async fn fetch_root_and_state(&self) -> Result<(Hash, Replica), AdminError> {
         let deadline = Instant::now() + STATE_TIMEOUT;
         let mut has_node_keys = false;
         loop {
@@ -160,13 +171,13 @@ impl RegistrySession {
         Ok(verified.checkpoint().size())
     }
 
-    async fn request_state(&self) -> Result<(Hash, Replica), AdminError> {
+    async fn request_state(&self) -> Result<Replica, AdminError> {
         // Only the leader accepts this, and the client then asks the same node first.
         self.client.call(Request::SealNonces(Hash::ZERO)).await?;
         let leader_key = self.client.get_leader_key();
         let link = self.client.links().iter().find(|link| link.endpoint().public_key == leader_key);
         let link = link.expect("the leader's key is that of a link");
-        let (log_root, state) = tokio::select! {
+        let state = tokio::select! {
             biased;
             state = self.download_current_state(link) => state?,
             () = wait_for_state_timeout(link, ATTEMPT_TIMEOUT) => {
@@ -179,12 +190,12 @@ impl RegistrySession {
         if size < self.known_size && key_set.epoch.number <= self.trust.epoch {
             return Err(AdminError::RolledBack { size, known_size: self.known_size });
         }
-        Ok((log_root, state))
+        Ok(state)
     }
 
     /// Downloads one node's snapshot, which can be old even on a leader, and replays the log from
     /// there up to a checkpoint that includes a fresh nonce.
-    async fn download_current_state(&self, link: &Link) -> Result<(Hash, Replica), AdminError> {
+    async fn download_current_state(&self, link: &Link) -> Result<Replica, AdminError> {
         let mut feed = link.send_request(Request::Follow);
         let Response::Snapshot { checkpoint, state, mut frontier } =
             feed.receive_response().await.map_err(build_unavailable_error)?
@@ -221,7 +232,7 @@ impl RegistrySession {
                 if verified.map_err(build_unavailable_error)?.root() != frontier.root() {
                     return Err(build_unavailable_error("the log does not match its checkpoint"));
                 }
-                return Ok((frontier.root(), state));
+                return Ok(state);
             }
         }
     }

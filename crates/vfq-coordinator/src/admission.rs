@@ -44,7 +44,7 @@ impl Accounts {
     }
 
     fn find_principal(&self, key: &PublicKey) -> Result<Principal, Refusal> {
-        // A disaster recovery reads the state of the previous run before there is a checkpoint.
+        // A disaster recovery reads the copy of the log before there is a checkpoint.
         if *key == self.steward_key {
             return Ok(Principal::Steward);
         }

@@ -8,16 +8,15 @@ use vfq_net::RegistryClient;
 use vfq_protocol::{Request, Response};
 
 use crate::fan_out::FanOut;
-use crate::mirror::Mirror;
+use crate::mirror::{Copier, Mirror};
 use crate::nonces::NonceBatcher;
 use crate::row_proofs::RowProofRelay;
-use crate::state_file::StateFile;
 
 /// The parts of a coordinator that requests use.
 pub struct Backend {
     pub mirror: Arc<Mirror>,
     pub registry: RegistryClient,
-    pub state_file: Option<Arc<StateFile>>,
+    pub copier: Option<Arc<Copier>>,
     pub nonces: NonceBatcher,
     pub fan_out: FanOut,
     /// The memory that the results of rounds may still take, in bytes.

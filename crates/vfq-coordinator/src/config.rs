@@ -1,6 +1,6 @@
 //! The configuration file of a coordinator.
 
-use std::num::NonZeroU8;
+use std::num::{NonZeroU8, NonZeroU32};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,13 @@ pub struct CoordinatorConfig {
     /// Has no effect. Files from the time of standing views can have it.
     #[serde(default, skip_serializing)]
     pub batch_interval_ms: Option<NonZeroU8>,
+    /// Holds the copy of the log. The default is `secret_key_file` with the extension `log-copy`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log_copy_directory: Option<PathBuf>,
+    /// The newest entries that the copy keeps, in complete files of 1 GiB. The default is 8. It
+    /// keeps at most as much of the tiles, and of the entries' offsets.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log_copy_gib: Option<NonZeroU32>,
     /// The `listen_address` and key of each registry node.
     pub registry_nodes: Vec<Endpoint>,
 }
@@ -45,6 +52,8 @@ impl CoordinatorConfig {
             metrics_listen_address: None,
             shard_count: None,
             batch_interval_ms: None,
+            log_copy_directory: None,
+            log_copy_gib: None,
             registry_nodes,
         }
     }
@@ -54,6 +63,18 @@ impl CoordinatorConfig {
         let mut config: Self = read_toml(path)?;
         config.secret_key_file = resolve_path(path, &config.secret_key_file);
         config.trust_file = resolve_path(path, &config.trust_file);
+        config.log_copy_directory =
+            config.log_copy_directory.map(|directory| resolve_path(path, &directory));
         Ok(config)
+    }
+
+    /// Returns `log_copy_directory`, or its default.
+    pub fn get_log_copy_directory(&self) -> PathBuf {
+        let directory = self.log_copy_directory.clone();
+        directory.unwrap_or_else(|| self.secret_key_file.with_extension("log-copy"))
+    }
+
+    pub(crate) fn get_log_copy_gib(&self) -> NonZeroU32 {
+        self.log_copy_gib.unwrap_or(NonZeroU32::new(8).expect("8 is not 0"))
     }
 }

@@ -1,6 +1,6 @@
 //! The coordinator: mirrors the registry, relays writes, and fans rounds out to owners.
 //!
-//! It needs no durable state, and it is trusted only to keep the aggregates that it relays
+//! Its only durable state is a copy of the log, and it is trusted only to keep the aggregates that it relays
 //! confidential. So it admits only enrolled keys, while everything that it sends is verified by
 //! the receiver.
 
@@ -19,7 +19,6 @@ mod requests;
 mod rounds;
 mod row_proofs;
 mod server;
-mod state_file;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -41,9 +40,8 @@ pub use crate::config::CoordinatorConfig;
 use crate::fan_out::FanOut;
 #[cfg(feature = "simulation")]
 pub use crate::fault::{FaultHook, Interception};
-use crate::mirror::Mirror;
+use crate::mirror::{Copier, Mirror};
 use crate::nonces::NonceBatcher;
-use crate::state_file::StateFile;
 
 /// Settings that a configuration file cannot express.
 #[derive(Default)]
@@ -52,11 +50,8 @@ pub struct CoordinatorOptions {
     pub listener: Option<TcpListener>,
     /// Verified keys that registry nodes may have, besides those in `registry_nodes`.
     pub registry_key_set: Option<RegistryKeySet>,
-    /// The file in which to keep the state for a disaster recovery.
-    pub state_file: Option<PathBuf>,
-    /// Treats the log as incomplete until its epoch is later than that of the first fresh
-    /// checkpoint, and than that of `state_file`, which must be readable.
-    pub awaits_epoch: bool,
+    /// Keeps no copy of the log. Only for tests with a mock registry, which cannot supply one.
+    pub skips_log_copy: bool,
     /// The source of injected faults.
     #[cfg(feature = "simulation")]
     pub fault_hook: Option<Arc<dyn FaultHook>>,
@@ -77,9 +72,9 @@ pub enum CoordinatorError {
     /// The operating system refused a thread or its event queue.
     #[error("cannot start a shard thread: {0}")]
     Thread(io::Error),
-    /// [`CoordinatorOptions::awaits_epoch`] is set without a valid state file.
-    #[error("--await-epoch needs a valid state file; start without it after `vfq steward recover`")]
-    NoStateFile,
+    /// The copy of the log, in the directory given first, cannot be loaded.
+    #[error("cannot open log_copy_directory {}: {}", .0.display(), .1)]
+    LogCopy(PathBuf, io::Error),
 }
 
 /// A snapshot of a coordinator's condition.
@@ -110,14 +105,6 @@ impl Coordinator {
         }
         let key = read_secret_key(&config.secret_key_file)?;
         let trust: Trust = read_toml(&config.trust_file)?;
-        let state_file = options
-            .state_file
-            .map(|path| Arc::new(StateFile::open(path, &trust, options.awaits_epoch)));
-        if options.awaits_epoch
-            && state_file.as_ref().and_then(|file| file.get_previous_state()).is_none()
-        {
-            return Err(CoordinatorError::NoStateFile);
-        }
         let (mirror, round_events) = Mirror::new();
         let accounts = Accounts::new(mirror.clone(), trust.steward_key);
         let (local_address, listener) = options
@@ -129,6 +116,14 @@ impl Coordinator {
 
         let mut tasks = JoinSet::new();
         let registry = RegistryClient::new(&config.registry_nodes, &key);
+        let mut copier = None;
+        if !options.skips_log_copy {
+            let (path, file_count) = (config.get_log_copy_directory(), config.get_log_copy_gib());
+            let result = Copier::open(&path, file_count, &trust, &mirror, &registry).await;
+            let opened =
+                copier.insert(result.map_err(|error| CoordinatorError::LogCopy(path, error))?);
+            tasks.spawn(opened.clone().run(mirror.clone(), registry.clone(), trust.clone()));
+        }
         options.registry_key_set.inspect(|key_set| registry.accept_key_set(key_set));
         tasks.spawn(mirror::follow_registry(mirror.clone(), registry.clone(), trust));
         tasks.spawn(mirror::follow_key_set(mirror.clone(), registry.clone()));
@@ -141,16 +136,13 @@ impl Coordinator {
             nonces: NonceBatcher::start(mirror.clone(), registry.clone(), &mut tasks),
             mirror,
             registry,
-            state_file: state_file.clone(),
+            copier,
             row_proofs: row_proofs::RowProofRelay::default(),
             free_memory_bytes: Arc::new(Semaphore::new(limits::MAX_RESULT_MEMORY_BYTES)),
             open_requests: TaskTracker::new(),
             #[cfg(feature = "simulation")]
             fault_hook: options.fault_hook,
         });
-        if let Some(state_file) = state_file {
-            tasks.spawn(state_file.store_states(backend.clone()));
-        }
         let rounds = Arc::new(rounds::Rounds::new(key.public_key()));
         tasks.spawn(rounds::follow_rounds(backend.clone(), rounds.clone(), round_events));
         tasks.spawn(server::accept_connections(listener, backend.clone(), rounds));
@@ -188,14 +180,9 @@ impl Coordinator {
         self.backend.mirror.get_age()
     }
 
-    /// Returns whether a checkpoint has sealed one of its nonces. Earlier ones can be of any age.
-    pub fn has_seen_fresh_checkpoint(&self) -> bool {
-        self.backend.mirror.get_max_lag() < Duration::MAX
-    }
-
-    /// Returns why its state file makes it refuse queries and roots, if it does.
-    pub fn get_refusal_reason(&self) -> Option<&'static str> {
-        self.backend.state_file.as_ref()?.get_refusal_reason()
+    /// Returns why its copy of the log makes it refuse writes and syncs, if it does.
+    pub fn get_refusal_reason(&self) -> Option<String> {
+        self.backend.copier.as_ref()?.find_problem()
     }
 
     /// Returns whether it has admitted connections for [`limits::WARM_UP_TIME`].

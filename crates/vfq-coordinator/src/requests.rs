@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use tokio::time::timeout;
-use vfq_core::entry::Write;
 use vfq_core::ids::MemberId;
 use vfq_core::round::RoundProof;
 use vfq_core::state::{Principal, RecordsDelta};
@@ -13,6 +12,7 @@ use vfq_core::sync::{NonceProof, PrefixProof, StateUpdate, SyncScope};
 use vfq_net::Responder;
 use vfq_protocol::rounds::RoundUpdate;
 use vfq_protocol::{Request, RequestError, Response, SyncRequest};
+use vfq_registry::log_copy::CopyRequest;
 use vfq_replica::SealedReplica;
 
 use crate::admission::Peer;
@@ -25,30 +25,26 @@ use crate::request_metrics::RequestTimer;
 use crate::rounds::{OpenRound, Rounds, join_round, send_results};
 use crate::row_proofs::ConnectionActivity;
 
-/// How long a receipt waits for the mirror to reach it, so that the writer's next sync sees the
-/// write.
+/// The wait for the mirror to reach a receipt, after which another node is followed.
 const RECEIPT_DELAY_LIMIT: Duration = Duration::from_millis(300);
 
 type RequestResult = Result<Response, RequestError>;
 
 impl Backend {
-    async fn submit_write(&self, request: Request, sender: Principal) -> RequestResult {
-        // `steward recover` could undo these writes. It and revocations bypass the coordinators.
-        if let (Request::Submit(write), Some(state_file)) = (&request, &self.state_file)
-            && matches!(
-                (&**write, sender),
-                (Write::UpdateRoot(_) | Write::AnnounceAttribute(_), _)
-                    | (Write::Request(_), Principal::Steward)
-            )
-        {
-            state_file.require_complete_log().await?;
-        }
+    async fn submit_write(&self, request: Request) -> RequestResult {
         let receipt = self.registry.request_receipt(request).await?;
         let mirrored = self.mirror.wait_for_size(receipt.checkpoint.body.size);
         if timeout(RECEIPT_DELAY_LIMIT, mirrored).await.is_err() {
             self.mirror.report_lag();
         }
+        self.wait_for_copy(receipt.checkpoint.body.size).await?;
         Ok(Response::Receipt(Box::new(receipt)))
+    }
+
+    /// Waits until the first `size` leaves would survive the loss of the registry.
+    async fn wait_for_copy(&self, size: u64) -> Result<(), RequestError> {
+        let Some(copier) = &self.copier else { return Ok(()) };
+        copier.wait_for_size(size).await
     }
 
     pub async fn prove_consistency(
@@ -139,9 +135,8 @@ impl PeerHandler {
             Some(Interception::Answer(result)) => return result,
         }
         let response = match (request, peer.principal) {
-            (Request::GetPreviousState, Principal::Steward) => {
-                let state = backend.state_file.as_ref().and_then(|file| file.get_previous_state());
-                state.map_or(Response::Done, Response::State)
+            (Request::LogCopy(bytes), Principal::Steward) if let Some(copier) = &backend.copier => {
+                copier.answer_request(CopyRequest::decode(&bytes)?, &backend.registry).await?.into()
             }
             (_, Principal::Steward) if backend.mirror.get_latest().is_none() => {
                 return Err(RequestError::Unavailable("the coordinator has no checkpoint".into()));
@@ -155,12 +150,12 @@ impl PeerHandler {
             (Request::ProveConsistency { old_size, new_size }, _) => {
                 Response::Consistency(backend.prove_consistency(old_size, new_size).await?)
             }
-            (request @ Request::Submit(_), sender) => backend.submit_write(request, sender).await?,
-            (request @ Request::SubmitWithEvidence(..), sender) => {
+            (request @ Request::Submit(_), _) => backend.submit_write(request).await?,
+            (request @ Request::SubmitWithEvidence(..), _) => {
                 let _guard = evidence_lock.try_lock().map_err(|_| {
                     RequestError::Overloaded("earlier evidence is still being verified".into())
                 })?;
-                backend.submit_write(request, sender).await?
+                backend.submit_write(request).await?
             }
             (Request::JoinRound { request, known_size }, Principal::Analyst(analyst))
                 if request.body.analyst == analyst =>
@@ -207,9 +202,6 @@ impl PeerHandler {
 
     /// Fails if the mirror could have missed the revocation of the peer.
     async fn require_recent_checkpoint(&self) -> Result<(), RequestError> {
-        if let Some(state_file) = &self.backend.state_file {
-            state_file.require_complete_log().await?;
-        }
         let mirror = &self.backend.mirror;
         if mirror.get_max_lag() <= MAX_MIRROR_AGE {
             return Ok(());
@@ -244,6 +236,7 @@ impl PeerHandler {
             return Err(build_checkpoint_timeout_error(SYNC_TIMEOUT));
         };
         let update = self.build_update(&sealed, scope, known_size, nonce_proof).await?;
+        self.backend.wait_for_copy(sealed.checkpoint.size()).await?;
         Ok(Response::State(Box::new(update)))
     }
 

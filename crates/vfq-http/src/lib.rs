@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::fmt::Display;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,8 @@ use futures::stream::FuturesUnordered;
 use http_body_util::Full;
 pub use hyper::StatusCode;
 use hyper::body::Incoming;
-use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
+use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HOST, HeaderValue};
+use hyper::http::uri::Authority;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request};
@@ -34,8 +36,27 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A response whose body is in memory.
 pub type Response = hyper::Response<Full<Bytes>>;
 
+/// The values of the `Host` header that a server accepts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Hosts {
+    /// Every value.
+    Any,
+    /// `localhost` and IP addresses. A web page can read a response from loopback only under a
+    /// name of its own, by DNS rebinding.
+    Local,
+}
+
 /// Answers each GET or HEAD request on `listener` by calling `handler` with its path.
 pub async fn serve_http<F: Future<Output = Response>>(
+    listener: TcpListener,
+    handler: impl Fn(String) -> F,
+) -> Infallible {
+    serve_http_for(Hosts::Any, listener, handler).await
+}
+
+/// Like [`serve_http`], but refuses requests for other `hosts`.
+pub async fn serve_http_for<F: Future<Output = Response>>(
+    hosts: Hosts,
     listener: TcpListener,
     handler: impl Fn(String) -> F,
 ) -> Infallible {
@@ -44,7 +65,7 @@ pub async fn serve_http<F: Future<Output = Response>>(
         tokio::select! {
             Some(()) = connections.next() => {}
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
-                Ok((stream, _)) => connections.push(serve_connection(stream, &handler)),
+                Ok((stream, _)) => connections.push(serve_connection(stream, hosts, &handler)),
                 Err(_) => sleep(ACCEPT_RETRY_DELAY).await,
             },
         }
@@ -76,9 +97,10 @@ pub fn build_message_response(status: StatusCode, message: impl Display) -> Resp
 
 async fn serve_connection<F: Future<Output = Response>>(
     stream: TcpStream,
+    hosts: Hosts,
     handler: &impl Fn(String) -> F,
 ) {
-    let service = service_fn(|request| answer_request(request, handler));
+    let service = service_fn(|request| answer_request(request, hosts, handler));
     let mut builder = http1::Builder::new();
     builder
         .timer(TokioTimer::new())
@@ -93,11 +115,23 @@ async fn serve_connection<F: Future<Output = Response>>(
 
 async fn answer_request<F: Future<Output = Response>>(
     request: Request<Incoming>,
+    hosts: Hosts,
     handler: &impl Fn(String) -> F,
 ) -> Result<Response, Infallible> {
-    Ok(if [Method::GET, Method::HEAD].contains(request.method()) {
+    Ok(if hosts == Hosts::Local && !request.headers().get(HOST).is_none_or(is_local_host) {
+        let message = "the Host header must be localhost or an IP address";
+        build_message_response(StatusCode::FORBIDDEN, message)
+    } else if [Method::GET, Method::HEAD].contains(request.method()) {
         handler(request.uri().path().to_owned()).await
     } else {
         build_message_response(StatusCode::METHOD_NOT_ALLOWED, "the method must be GET or HEAD")
+    })
+}
+
+fn is_local_host(value: &HeaderValue) -> bool {
+    Authority::try_from(value.as_bytes()).is_ok_and(|authority| {
+        let host = authority.host();
+        host.eq_ignore_ascii_case("localhost")
+            || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
     })
 }

@@ -64,7 +64,7 @@ fn start_monitor() -> (TestRegistry, Monitor) {
 /// Returns a copy of `registry` with a root of `row_count` rows and `seal_count` more seals.
 fn extend_log(registry: &TestRegistry, row_count: u64, seal_count: u64) -> TestRegistry {
     let mut registry = registry.clone();
-    let (root, proof) = registry.build_root(OwnerId(0), row_count, Default::default());
+    let (root, proof) = registry.build_uncommitted_root(OwnerId(0), row_count);
     let write = Write::sign_root(root, proof, registry.state().network(), &derive_key("owner", 0));
     registry.submit(&write).unwrap();
     registry.advance_clock(seal_count * 2_000);
@@ -181,7 +181,7 @@ fn reports_a_rewrite_whose_seals_are_older_than_a_replayed_one() {
 #[test]
 fn reports_invalid_leaves_that_quorum_signed() {
     let (registry, mut monitor) = start_monitor();
-    let (root, proof) = registry.build_root(OwnerId(0), 1, Default::default());
+    let (root, proof) = registry.build_uncommitted_root(OwnerId(0), 1);
     let valid = Write::sign_root(root, proof, monitor.trust.network(), &derive_key("owner", 0));
     let mut forged = valid.clone();
     if let Write::UpdateRoot(update) = &mut forged {
@@ -203,7 +203,7 @@ fn reports_invalid_leaves_that_quorum_signed() {
         Err(MonitorError::Violation(Violation::InvalidLeaf { index: 2, error })) => error,
         result => panic!("expected an invalid leaf, got {result:?}"),
     };
-    let (root, proof) = registry.build_root(OwnerId(0), 1, Default::default());
+    let (root, proof) = registry.build_uncommitted_root(OwnerId(0), 1);
     let unproved = registry.sign_usable_root(root, proof, &derive_key("owner", 0));
     assert!(matches!(
         get_replay_error(unproved.to_leaves()),

@@ -150,9 +150,8 @@ pub enum Request {
         /// Some of the entry's owners.
         owners: OwnerSet,
     },
-    /// From the steward to a coordinator. The result is the [`Response::State`] that it stored
-    /// before its restart, if the log may have lost that, and otherwise [`Response::Done`].
-    GetPreviousState,
+    /// An encoded `vfq_registry::log_copy::CopyRequest`. The result is [`Response::LogCopy`].
+    LogCopy(Bytes),
 }
 
 /// Asks for the changes of the registry's state since a checkpoint.
@@ -214,6 +213,8 @@ pub enum Response {
     Multiproof(Vec<Hash>),
     /// The result of [`Self::compress_log_proof`].
     CompressedLogProof(Bytes),
+    /// An encoded `vfq_registry::log_copy::CopyResponse`.
+    LogCopy(Bytes),
 }
 
 /// A server's reason for not completing a request. It carries no proof, so a caller that must not

@@ -38,13 +38,20 @@ impl Checkpoint {
     pub fn verify(&self, trust: &Trust) -> Result<()> {
         let Self { origin, size, root, key_set, signatures } = self;
         ensure!(trust.version.unwrap_or(1) == 1, "the trust file has an unknown version");
-        ensure!(*origin == trust.origin, "the checkpoint has the origin {origin:?}");
+        let expected_origin = match key_set.body.keys {
+            Extensible::Extended(_, ((number, 2 | 3), _)) => {
+                format!("{}/epoch-{number}", trust.origin)
+            }
+            _ => trust.origin.clone(),
+        };
+        ensure!(*origin == expected_origin, "the checkpoint has the origin {origin:?}");
         key_set.verify("vfq/registry-key-set/v1", trust.network(), trust.steward_key)?;
         let end_index = trust.key_set_end_indexes.get(key_set.body.sequence as usize);
         ensure!(key_set.body.first_index < *size, "checkpoint size {size} precedes its key set");
         ensure!(end_index.is_none_or(|end| size <= end), "the key set ended before size {size}");
         let keys = match &key_set.body.keys {
-            Extensible::Extended(_, ((0, false), _)) => bail!("a key set encodes the first epoch"),
+            Extensible::Extended(_, ((0, 0), _)) => bail!("a key set encodes the first epoch"),
+            Extensible::Extended(_, ((_, 4..), _)) => bail!("the epoch has an unknown flag"),
             Extensible::Plain(keys) | Extensible::Extended(_, (_, keys)) => keys,
         };
         ensure!(are_keys_valid(keys), "the key set is malformed");

@@ -134,8 +134,9 @@ pub struct Checkpoint {
 pub struct KeySet {
     pub sequence: u32,
     pub first_index: u64,
-    /// The keys, or else an empty list, the epoch and the keys.
-    pub keys: Extensible<NamedKeys, ((u32, bool), NamedKeys)>,
+    /// The keys, or else an empty list, the epoch and the keys. The epoch is a number, and flags
+    /// for whether it is closed (1) and whether it has its own origin (2).
+    pub keys: Extensible<NamedKeys, ((u32, u8), NamedKeys)>,
 }
 
 pub type NamedKeys = Vec<(String, Key)>;

@@ -7,7 +7,7 @@ use vfq_core::keys::PublicKey;
 use vfq_files::FileError;
 use vfq_replica::Rejection;
 
-use crate::{KeySetError, RecoveryRefusal};
+use crate::KeySetError;
 
 /// Why a node cannot start, or an operator's command fails.
 #[derive(Debug, thiserror::Error)]
@@ -39,10 +39,6 @@ pub enum RegistryError {
          port has no authentication"
     )]
     ExposedLog(std::net::SocketAddr),
-    #[error("cannot reach the node at {address}: {reason}")]
-    Unreachable { address: String, reason: String },
-    #[error("recovery refused: {0}")]
-    RecoveryRefused(RecoveryRefusal),
     #[error("the registry node has stopped")]
     Stopped,
     #[error(transparent)]

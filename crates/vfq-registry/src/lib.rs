@@ -20,6 +20,7 @@ mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod key_set;
+pub mod log_copy;
 mod mac_keys;
 mod node;
 mod rounds;
@@ -34,8 +35,7 @@ pub use archive::cold_storage::move_to_cold_storage;
 pub use config::{RegistryConfig, read_genesis_file, write_genesis_file};
 pub use error::RegistryError;
 pub use key_set::{KeySetError, sign_next_key_set};
-pub use node::recovery::RecoveryRefusal;
-pub use server::operator::force_recovery;
+pub use node::verification::VerificationError;
 pub use server::{Registry, RegistryListeners, RegistryOptions};
 pub use state_machine::compute_sealed_digest;
 pub use status::{NodeRole, NodeStatus};

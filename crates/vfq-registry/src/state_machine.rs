@@ -13,7 +13,7 @@ use vfq_core::encoding::{DecodeError, count_encoded_bytes, decode, encode, encod
 use vfq_core::entry::{Genesis, MAX_NONCE_ROOTS};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
-use vfq_core::keys::Signed;
+use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::round::{Manifest, ResultRoots, Round};
 use vfq_core::sync::{Nonce, SealedCheckpoint};
 use vfq_replica::{Applied, Rejection, Replica, SealedReplica};
@@ -21,7 +21,7 @@ use vfq_replica::{Applied, Rejection, Replica, SealedReplica};
 use crate::archive::blocks::BlockStore;
 use crate::archive::{Archive, ArchiveHead};
 use crate::rounds::RecentRounds;
-use crate::storage::raft_log::{LogId, RaftEntry, Snapshot};
+use crate::storage::raft_log::{LogId, RaftEntry, RaftLog, Snapshot};
 
 /// The data of one Raft entry.
 #[derive(Default, Serialize, Deserialize)]
@@ -158,6 +158,13 @@ impl SealedLog {
     }
 }
 
+/// The end of a log or of a copy. The greater one is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    pub epoch_number: u32,
+    pub tree_size: u64,
+}
+
 pub(crate) struct StateMachine {
     pub applied_id: LogId,
     pub state: Replica,
@@ -185,6 +192,24 @@ impl StateMachine {
             rounds: RecentRounds::default(),
             archive: Archive { store, head: content.head.clone() },
         }
+    }
+
+    /// Returns where the log ends once the later entries of `log` are applied.
+    pub fn compute_end_position(&self, log: &RaftLog) -> LogPosition {
+        let store = Arc::new(BlockStore::new_discarding());
+        let mut machine = Self::from_content(&self.get_snapshot_content(), store);
+        let mut entries = log.iter_after(self.applied_id.index);
+        // Every stored batch has been decoded before.
+        let _ = entries.try_for_each(|entry| machine.apply_entry(entry).map(drop));
+        let epoch_number = machine.state.catalog().key_set().body.epoch.number;
+        LogPosition { epoch_number, tree_size: machine.state.tree_size() }
+    }
+
+    pub fn list_coordinator_keys(&self) -> Vec<PublicKey> {
+        let members = self.state.members().map(|member| &member.enrollment.body);
+        let coordinators =
+            members.filter(|member| !member.is_revoked && member.address().is_some());
+        coordinators.map(|member| member.public_key).collect()
     }
 
     /// The result has no checkpoint.
@@ -233,7 +258,7 @@ impl StateMachine {
         let (catalog, frontier) = (self.state.catalog(), &self.archive.head.frontier);
         assert_eq!(frontier.size(), self.state.tree_size(), "the state counts every leaf");
         let body = Checkpoint {
-            origin: catalog.origin().to_owned(),
+            origin: catalog.key_set().body.epoch.build_origin(catalog.origin()),
             size: frontier.size(),
             root: frontier.root(),
         };

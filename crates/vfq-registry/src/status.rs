@@ -22,8 +22,6 @@ pub struct NodeStatus {
     pub missing_block_count: u64,
     /// Why the node is out of service, and what an operator can do about it.
     pub problem: Option<String>,
-    /// What the steward must do to complete a disaster recovery. The node itself is ready for that.
-    pub steward_action: Option<String>,
 }
 
 /// The part that a node currently has in the cluster.
@@ -37,8 +35,8 @@ pub enum NodeRole {
     /// It has not proved that its disk is current, so it counts toward no quorum.
     #[default]
     Recovering,
-    /// Recovery cannot finish until missing nodes return or an operator runs
-    /// `vfq registry recover`.
+    /// Recovery cannot finish until missing nodes return or the steward runs
+    /// `vfq steward recover`.
     NeedsOperator,
     /// A disk operation failed. The node reopens its storage until that succeeds.
     StorageFailed,

@@ -121,8 +121,10 @@ impl Replica {
         if next.epoch < current.epoch {
             return Err(Rejection::Malformed("a key set cannot return to an earlier epoch".into()));
         }
-        // A disaster may have cost the log some key sets.
-        let may_skip = next.epoch > current.epoch || next.epoch.is_closed;
+        // A disaster may have cost the log some key sets, and an offline change can replace another.
+        let may_skip = next.epoch > current.epoch
+            || next.epoch.is_closed
+            || self.catalog().format_version() >= FormatVersion::V4;
         let claimed_sequence = if may_skip { next.sequence.into() } else { 0 };
         self.check_key_set(next, (u64::from(current.sequence) + 1).max(claimed_sequence))?;
         // A key's index is its node's identifier in consensus, whose membership is fixed.

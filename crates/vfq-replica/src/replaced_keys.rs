@@ -36,14 +36,18 @@ impl<'de> Deserialize<'de> for ReplacedKeys {
 }
 
 impl Replica {
-    /// Returns each key that was replaced in format version 3 or later, with its former holder.
-    /// No rule refuses these keys, because a recovery can undo an unconfirmed rotation.
+    /// Returns each replaced key with its former holder. The upgrade adds those of formats 1 and 2.
+    /// No rule refuses these keys, because old logs can admit one again.
     pub fn get_replaced_keys(&self) -> &[(PublicKey, Principal)] {
         &self.replaced_keys.entries
     }
 
     pub(crate) fn has_replaced_key_list(&self) -> bool {
         self.catalog().format_version() >= FormatVersion::V3
+    }
+
+    pub(crate) fn list_replaced_keys(&mut self, keys: &[(PublicKey, Principal)]) {
+        keys.iter().for_each(|&entry| self.replaced_keys.push(entry));
     }
 
     pub(crate) fn record_key_change(&mut self, holder: Principal, old: PublicKey, new: PublicKey) {

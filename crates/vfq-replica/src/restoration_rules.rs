@@ -1,4 +1,4 @@
-//! The admission rules for what the steward logs again after a disaster.
+//! The admission rules for what the disaster recovery of format version 3 logged.
 
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::entry::OwnerRestoration;

@@ -230,6 +230,15 @@ impl TestRegistry {
         )
     }
 
+    /// Like [`Self::build_root`], but of format version 1. It needs no proof of a row transition, so
+    /// real nodes and monitors admit it.
+    pub fn build_uncommitted_root(&self, owner: OwnerId, row_count: u64) -> (OwnerRoot, Vec<Hash>) {
+        let (view_count, slots) = (self.state.catalog().view_count(), Default::default());
+        let (root, proof) = self.build_root(owner, row_count, slots);
+        let legacy_views = Some(Box::new(LegacyViews { view_count, slots }));
+        (OwnerRoot { row_commitment: None, legacy_views, ..root }, proof)
+    }
+
     /// Submits the result of [`Self::build_root`] and [`Self::sign_usable_root`].
     pub fn publish_root(
         &mut self,
@@ -309,8 +318,11 @@ impl TestRegistry {
     /// Signs the checkpoint of `log` with every node key in the current key set.
     pub fn sign_checkpoint(&self, log: &MerkleWindow<LogHasher>) -> SignedCheckpoint {
         let catalog = self.state.catalog();
-        let body =
-            Checkpoint { origin: catalog.origin().into(), size: log.size(), root: log.root() };
+        let body = Checkpoint {
+            origin: catalog.key_set().body.epoch.build_origin(catalog.origin()),
+            size: log.size(),
+            root: log.root(),
+        };
         let key_set = catalog.key_set().clone();
         let signatures = self.node_keys.iter().filter_map(|key| {
             Some(NodeSignature {

@@ -57,11 +57,9 @@ impl VerifiedCheckpoint {
     /// Verifies the key set and every signature of `checkpoint`.
     pub fn verify(trust: &Trust, checkpoint: &SignedCheckpoint) -> Result<Self, CheckpointError> {
         let SignedCheckpoint { body, key_set, signatures } = checkpoint;
-        if body.origin != trust.origin {
-            return Err(CheckpointError::WrongOrigin {
-                expected: trust.origin.clone(),
-                actual: body.origin.clone(),
-            });
+        let expected = key_set.body.epoch.build_origin(&trust.origin);
+        if body.origin != expected {
+            return Err(CheckpointError::WrongOrigin { expected, actual: body.origin.clone() });
         }
         if !key_set.body.is_valid() {
             return Err(CheckpointError::MalformedKeySet);

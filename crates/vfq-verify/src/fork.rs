@@ -32,6 +32,8 @@ pub enum ForkError {
     InvalidProof(#[from] MerkleError),
     #[error("the two checkpoints are consistent")]
     NoFork,
+    #[error("the checkpoints are of the epochs {0:?}, which need not be consistent")]
+    DifferentEpochs([u32; 2]),
 }
 
 impl ForkEvidence {
@@ -59,6 +61,10 @@ impl ForkEvidence {
     pub fn verify(&self, trust: &Trust) -> Result<Vec<&VerifierKey>, ForkError> {
         let shorter = VerifiedCheckpoint::verify(trust, &self.shorter)?;
         let longer = VerifiedCheckpoint::verify(trust, &self.longer)?;
+        let epoch_numbers = [&self.shorter, &self.longer].map(SignedCheckpoint::epoch_number);
+        if shorter.body().origin != longer.body().origin {
+            return Err(ForkError::DifferentEpochs(epoch_numbers));
+        }
         Self::detect(&shorter, &longer, &self.prefix_proof)?.ok_or(ForkError::NoFork)?;
         let signed_longer = |key: &&VerifierKey| {
             list_signers(&self.longer).any(|other| other.public_key == key.public_key)

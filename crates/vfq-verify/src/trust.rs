@@ -10,7 +10,7 @@ use vfq_core::state::Catalog;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Trust {
-    /// The name of the log.
+    /// The name of the log. Each epoch after the first appends `/epoch-N` to it.
     pub origin: String,
     /// The key that signs enrollments and registry key sets.
     pub steward_key: PublicKey,

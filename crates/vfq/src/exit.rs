@@ -117,10 +117,15 @@ fn classify_admin_error(error: &AdminError) -> FailureKind {
         AdminError::WrongNetwork(_)
         | AdminError::RolledBack { .. }
         | AdminError::LostCheckpoint(_)
+        | AdminError::ShortCopies { .. }
+        | AdminError::InvalidNodeLog { .. }
         | AdminError::LostEnrollment(_) => FailureKind::Verification,
-        AdminError::Unavailable(_) | AdminError::TooFewReadyNodes { .. } => {
-            FailureKind::Unavailable
-        }
+        AdminError::Unavailable(_)
+        | AdminError::NoCopy(_)
+        | AdminError::SilentCoordinators(_)
+        | AdminError::NoCoordinatorCopy
+        | AdminError::NoMajority { .. }
+        | AdminError::TooFewReadyNodes { .. } => FailureKind::Unavailable,
         _ => FailureKind::Usage,
     }
 }

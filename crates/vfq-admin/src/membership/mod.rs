@@ -100,11 +100,9 @@ impl Membership {
 
     /// Adds `enrollment`, or replaces the one with its identifier.
     pub(crate) fn insert(&mut self, enrollment: Enrollment) {
-        let Enrollment { id, party: Party { name, public_key, role }, .. } = enrollment.clone();
-        // A party whose identifier another has taken can be enrolled again with its key.
+        let Enrollment { id, party: Party { public_key, role, .. }, .. } = enrollment.clone();
         if let Some(previous) = self.enrollments.insert(((&role).into(), id), enrollment)
             && previous.party.public_key != public_key
-            && (previous.party.name == name || previous.is_revoked)
         {
             self.retired_keys.insert(previous.party.public_key, previous.party.name);
         }

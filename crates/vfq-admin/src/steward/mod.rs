@@ -1,9 +1,8 @@
 //! Applies the steward's changes to the log and to the network file.
 
+mod log_copies;
 mod recovery;
-mod recovery_plan;
 mod registry_nodes;
-mod saved_state;
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
@@ -12,7 +11,7 @@ use std::path::{Path, PathBuf};
 use vfq_client::ClientConfig;
 use vfq_core::entry::{Action, Write};
 use vfq_core::format_version::FormatVersion;
-use vfq_core::ids::AttributeId;
+use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::SecretKey;
 use vfq_core::schema::Attribute;
 use vfq_files::{FileError, read_secret_key, read_toml, resolve_path};
@@ -22,6 +21,9 @@ use crate::configuration::update_config_file;
 use crate::party_directory::JOINED_FILE;
 use crate::registry_session::RegistrySession;
 use crate::{AdminError, Change, NETWORK_FILE, Network, Problem, Problems};
+
+/// The most keys in one [`Action::ListReplacedKeys`], which must fit a write.
+const MAX_LISTED_KEYS: usize = 16_384;
 
 /// The steward's key and network file. Only one exists at a time for each key file.
 pub struct Steward {
@@ -70,22 +72,14 @@ impl Steward {
 
     /// Connects to the registry, and brings [`Self::network`] up to date with the log.
     pub async fn connect(&mut self) -> Result<(), AdminError> {
-        let session = RegistrySession::new(&self.network, &self.key);
-        let state = session.fetch_state().await?;
-        if state.catalog().key_set().body.epoch.is_closed {
-            return Err(AdminError::EpochClosed);
+        let (session, state) = self.open_session().await?;
+        // A later epoch has decided which enrollments continue.
+        if state.catalog().key_set().body.epoch.number <= self.network.key_set.body.epoch.number
+            && let Some(lost) = self.network.membership.list_unlogged(&state).pop()
+        {
+            return Err(AdminError::LostEnrollment(lost.party.name));
         }
-        // A conflict with the log only becomes an unlogged enrollment here.
         self.network.adopt_state(&state);
-        let (stored, merged) = (&self.stored_network, &self.network.membership);
-        let is_same_epoch =
-            stored.key_set.body.epoch.number == self.network.key_set.body.epoch.number;
-        let displaced = stored.membership.list_displaced(merged).filter(|_| is_same_epoch);
-        let unlogged = merged.list_unlogged(&state).into_iter().map(|(enrollment, _)| enrollment);
-        if let Some(enrollment) = unlogged.chain(displaced).next() {
-            return Err(AdminError::LostEnrollment(enrollment.party.name.clone()));
-        }
-        self.network.membership.adopt_replaced_keys(&state);
         self.registry = Some((session, state));
         Ok(())
     }
@@ -117,7 +111,8 @@ impl Steward {
                     .await?;
             }
             session.submit_writes(&writes).await?;
-            self.network.adopt_state(&*session.fetch_state().await?);
+            let state = self.store_copy(&session).await?;
+            self.network.adopt_state(&state);
             self.store_network()?;
         }
         Ok(self.network)
@@ -125,63 +120,62 @@ impl Steward {
 
     /// Raises the network to [`FormatVersion::CURRENT`], and returns the version that it had.
     pub async fn upgrade_network(&self) -> Result<FormatVersion, AdminError> {
-        let (mut session, state) = self.open_checked_session().await?;
+        let (mut session, state) = self.open_session().await?;
         let version = state.catalog().format_version();
-        if version < FormatVersion::CURRENT {
-            let action = Action::Upgrade(FormatVersion::CURRENT);
-            session
-                .submit_writes(&[Write::sign_request(action, state.catalog(), &self.key)])
-                .await?;
-        }
-        Ok(version)
+        let upgrade = (version < FormatVersion::CURRENT).then_some(FormatVersion::CURRENT);
+        // Formats 1 and 2 listed no replaced keys, so only the network file knows those.
+        let keys = self.network.membership.list_unlogged_keys(&state);
+        let lists =
+            keys.chunks(MAX_LISTED_KEYS).map(|keys| Action::ListReplacedKeys(keys.to_vec()));
+        let actions = upgrade.map(Action::Upgrade).into_iter().chain(lists);
+        self.submit_actions(&mut session, &state, actions).await.map(|()| version)
+    }
+
+    /// Sets and fills the retraction quota of `owner`. `None` selects the default capacity.
+    pub async fn set_retraction_quota(
+        &self,
+        owner: OwnerId,
+        row_count: Option<u64>,
+    ) -> Result<(), AdminError> {
+        let (mut session, state) = self.open_session().await?;
+        let action = Action::SetRetractionQuota { owner, row_count };
+        self.submit_actions(&mut session, &state, [action]).await
     }
 
     /// Retires all of the attributes with `names` or none, and returns how many were not yet retired.
     ///
     /// An attribute that has taken the name of a retired one must be given as `NAME:ID`.
     pub async fn retire_attributes(&self, names: &[String]) -> Result<usize, AdminError> {
-        let (mut session, state) = self.open_checked_session().await?;
+        let (mut session, state) = self.open_session().await?;
         let ids = Vec::from_iter(select_attributes(state.catalog().attributes(), names)?);
         let count = ids.len();
-        if count > 0 {
-            let write =
-                Write::sign_request(Action::RetireAttributes(ids), state.catalog(), &self.key);
-            session.submit_writes(&[write]).await?;
-        }
-        Ok(count)
+        let action = (count > 0).then_some(Action::RetireAttributes(ids));
+        self.submit_actions(&mut session, &state, action).await.map(|()| count)
     }
 
-    /// Like [`Self::save_state`], with the current state of the registry. Fails unless the log
-    /// provably has the checkpoint that it would replace.
-    pub async fn save_current_state(&self) -> Result<(), AdminError> {
-        let session = RegistrySession::new(&self.network, &self.key);
-        let (log_root, state) = session.fetch_root_and_state().await?;
-        if let Ok(Some((saved_root, saved))) = self.read_saved_state(&state)
-            && !session.has_checkpoint(saved_root, &saved, &state).await?
-        {
-            return Err(AdminError::LostCheckpoint(saved.tree_size()));
-        }
-        Ok(self.save_state(log_root, &state)?)
+    /// Logs `actions`, and stores a copy that has them or an earlier attempt's.
+    async fn submit_actions(
+        &self,
+        session: &mut RegistrySession,
+        state: &Replica,
+        actions: impl IntoIterator<Item = Action>,
+    ) -> Result<(), AdminError> {
+        let sign_action = |action| Write::sign_request(action, state.catalog(), &self.key);
+        session.submit_writes(&Vec::from_iter(actions.into_iter().map(sign_action))).await?;
+        self.store_copy(session).await.map(drop)
     }
 
-    /// Fails if the log has lost the saved state.
-    async fn open_checked_session(&self) -> Result<(RegistrySession, Replica), AdminError> {
-        let session = RegistrySession::new(&self.network, &self.key);
-        let state = session.fetch_state().await?;
-        if let Ok(Some((log_root, saved))) = self.read_saved_state(&state)
-            && self
-                .has_saved_checkpoint(
-                    &session,
-                    self.get_state_file().display(),
-                    log_root,
-                    &saved,
-                    &state,
-                )
-                .await?
-                == Some(false)
-        {
-            return Err(AdminError::LostCheckpoint(saved.tree_size()));
-        }
+    /// Returns the current state. Fails if the log has lost the steward's copy.
+    async fn open_session(&self) -> Result<(RegistrySession, Replica), AdminError> {
+        let mut session = RegistrySession::new(&self.network, &self.key);
+        let state = match session.fetch_state().await {
+            Err(AdminError::Unavailable(_)) if self.network.is_epoch_closed() => {
+                return Err(AdminError::EpochClosed);
+            }
+            result => result?,
+        };
+        session.known_size = state.tree_size();
+        self.check_own_copy(&session, &state).await?;
         Ok((session, state))
     }
 

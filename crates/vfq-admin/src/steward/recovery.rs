@@ -1,280 +1,233 @@
-//! Completes a disaster recovery: logs again what the steward had decided, reports what else is
-//! lost, and only then starts the epoch that makes coordinators and owners follow the log again.
+//! Disaster recovery: starts a new epoch that continues the longest signed copy of the log.
+//!
+//! 1. Read every copy, and refuse if a missing one could hold confirmed writes.
+//! 2. Stop a majority of the nodes, so that the old epoch confirms nothing more.
+//! 3. Select the longest copy, or the most up-to-date log of a node that extends it.
+//! 4. Give the nodes that history, followed by the key set of the new epoch.
+//!
+//! After a failure at any step, the procedure can start again.
 
+use std::fmt::Write as _;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
-use tokio::time::timeout;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout_at};
 use vfq_core::checkpoint::{Epoch, RegistryKeySet};
-use vfq_core::entry::Write;
-use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signed;
-use vfq_core::state::RegistryState;
-use vfq_core::sync::SyncScope;
-use vfq_files::{resolve_path, write_atomically};
-use vfq_net::{Link, LinkOptions};
-use vfq_protocol::{Request, Response, SyncRequest};
-use vfq_replica::Replica;
-use vfq_verify::{CheckpointError, Trust, VerifiedState};
+use vfq_net::hedge::wait_for_state_timeout;
+use vfq_net::{Link, LinkError, RegistryClient};
+use vfq_registry::log_copy::{CopyRequest, CopyResponse, History, call_server};
 
 use super::Steward;
-use super::recovery_plan::RecoveryPlan;
-use crate::network::UNBOUNDED_END_INDEX;
+use super::log_copies::Copies;
+use crate::AdminError;
 use crate::registry_session::RegistrySession;
-use crate::{AdminError, Membership, Party};
 
-/// The time that each coordinator has to send its state.
-const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(20);
-const SYNC_REQUEST: Request =
-    Request::Sync(SyncRequest { scope: SyncScope::Full, known_size: 0, nonce: None });
+/// The wait for a majority of the nodes, and then for the others.
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(10);
+const MINORITY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The timeout of one request to a node, without the time in which its response is arriving.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const ATTEMPT_COUNT: usize = 20;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 impl Steward {
-    /// Accepts the registry's log as it is, restores the steward's changes that it lacks, and starts
-    /// the next epoch. Returns a report, which it also writes beside the configuration.
-    pub async fn recover_network(&mut self) -> Result<String, AdminError> {
-        let mut session = RegistrySession::new(&self.network, &self.key);
-        session.accept_rollback();
-        // A network file from a backup can lack coordinators.
-        let state = self.fetch_surviving_state(&session).await?;
-        let mut epoch_number = self.network.key_set.body.epoch.number;
-        let mut provisional = self.network.membership.clone();
-        provisional.supersede_unconfirmed_revocations(&state, epoch_number);
-        provisional.adopt_enrollments(&state, epoch_number);
-        // In this order, a coordinator is ahead of the registry only if entries are lost.
-        let (mut mirrored_states, mut previous_states) = tokio::join!(
-            self.fetch_coordinator_states(&provisional, SYNC_REQUEST),
-            self.fetch_coordinator_states(&provisional, Request::GetPreviousState)
-        );
-        let mut ignored_states = Vec::new();
-        for states in [&mut mirrored_states, &mut previous_states] {
-            ignored_states
-                .extend(states.extract_if(.., |known| !self.network.admit_diverged_state(known)));
+    /// Starts the next epoch, and returns a report. Unless the caller `accepts_loss`, this fails if
+    /// the epoch might lack a confirmed write.
+    pub async fn recover_network(&mut self, accepts_loss: bool) -> Result<String, AdminError> {
+        let mut copies = self.collect_copies().await;
+        if let Some((_, copy)) = &copies.longest {
+            self.network.adopt_signed_key_set(&copy.get_checkpoint().key_set);
         }
-        let state = self.fetch_surviving_state(&session).await?;
-        // This state was verified when it was saved, so a later replacement of its keys is harmless.
-        let saved_state = self.read_saved_state(&state);
-        let saved = saved_state.as_ref().ok().and_then(Option::as_ref);
-        // Each state has the name of its file, unless it is a coordinator's current one.
-        let state_file = self.get_state_file().display().to_string();
-        let mut known_states =
-            Vec::from_iter(saved.map(|(root, saved)| (*root, saved, Some(state_file.as_str()))));
-        for (states, file_name) in
-            [(&previous_states, Some("a coordinator's *.state file")), (&mirrored_states, None)]
+        let client = RegistryClient::new(&self.network.membership.list_registry_nodes(), &self.key);
+        let (links, epoch_number) = self.find_nodes(&client).await?;
+        // A network file from a backup can list only coordinators that have been replaced since.
+        if !copies.silent_names.is_empty()
+            && let Ok((_, log)) = self.select_history(links.clone(), Copies::default()).await
+            && log.get_state().tree_size() > self.network.checkpoint_size
         {
-            for known in states {
-                known_states.push((known.checkpoint().root(), known.state(), file_name));
-            }
+            self.network.membership.adopt_enrollments(log.get_state());
+            copies = self.collect_copies().await;
         }
-        known_states.sort_by_key(|(_, known, _)| {
-            (known.catalog().key_set().body.epoch.number, known.tree_size())
-        });
-        let (mut lost_states, mut unproved) = (Vec::new(), None);
-        for &(log_root, known, file_name) in &known_states {
-            let key_set = &known.catalog().key_set().body;
-            if key_set.epoch.number < state.catalog().key_set().body.epoch.number {
-                continue;
-            }
-            let is_logged = match file_name {
-                None => Some(session.has_checkpoint(log_root, known, &state).await?),
-                Some(name) => {
-                    self.has_saved_checkpoint(&session, name, log_root, known, &state).await?
-                }
-            };
-            if is_logged.is_none() {
-                unproved = Some((known, file_name));
-            } else if is_logged == Some(false) {
-                // The steward's directory may come from a backup.
-                self.network.membership.adopt_enrollments(known, epoch_number);
-                epoch_number = epoch_number.max(key_set.epoch.number);
-                lost_states.push((known, file_name));
-            }
+        if !accepts_loss && !copies.silent_names.is_empty() {
+            return Err(AdminError::SilentCoordinators(copies.silent_names));
         }
-        // Any coordinator can have confirmed the last writes, and a file can be of an earlier loss.
-        let coordinator_count = provisional.list_coordinators().len();
-        let is_loss_known = lost_states.len() == coordinator_count
-            && lost_states.iter().all(|(_, file_name)| file_name.is_none());
-        let lost_states = select_history_ends(lost_states);
-        let abandoned = lost_states.last().map(|&(lost, _)| lost);
-        // The log comes last, because only it can hold statements that were never confirmed.
-        let reinstated =
-            self.network.membership.supersede_unconfirmed_revocations(&state, epoch_number);
-        self.network.membership.adopt_enrollments(&state, epoch_number);
-        self.network.adopt_key_set(&state);
-        // That can have stored an end index of the shortened log.
-        for (_, known, _) in &known_states {
-            self.network.admit_diverged_state(known);
+        if !accepts_loss && !copies.has_coordinator_copy {
+            return Err(AdminError::NoCoordinatorCopy);
         }
         self.check_node_addresses(&[])?;
+        let links = self.call_majority(links, &[CopyRequest::Stop(epoch_number)]).await?;
+        let links = Vec::from_iter(links.into_iter().map(|(link, _)| link));
 
-        // A request expires relative to the clock of the state that it is signed for.
-        let (state, key) = (self.fetch_surviving_state(&session).await?, self.key.clone());
-        let mut plan = RecoveryPlan::new(state.clone(), &key);
-        for (lost, file_name) in &lost_states {
-            plan.add_line(format_args!(
-                "The log has lost checkpoint {}, which {} holds.",
-                lost.tree_size(),
-                file_name.unwrap_or("a coordinator")
-            ));
+        // The registry may have been running since the first read.
+        if let Some((holder, copy)) = self.collect_copies().await.longest {
+            copies.add_copy(holder, copy);
         }
-        match lost_states.len() {
-            0 => plan.add_line(format_args!(
-                "{} coordinators answered, and none holds a checkpoint that the log lacks.",
-                mirrored_states.len()
-            )),
-            1 => {}
-            _ => plan.add_line(
-                "These are different histories. Check the views, attributes and resets of each.",
-            ),
+        let (source, history) = self.select_history(links.clone(), copies).await?;
+        let (state, known_size) = (history.get_state(), self.network.checkpoint_size);
+        let size = state.tree_size();
+        let is_same_epoch = state.catalog().key_set().body.epoch.number
+            == self.stored_network.key_set.body.epoch.number;
+        if !accepts_loss && is_same_epoch && size < known_size {
+            return Err(AdminError::ShortCopies { size, known_size });
         }
-        if !is_loss_known || lost_states.len() > 1 {
-            plan.add_line(format_args!(
-                "Unknown: later lost writes, if a coordinator has restarted or is silent ({} of \
-                 {coordinator_count} sent a current state). Check the recent suspensions, and any \
-                 upgrade, reset, view or retirement that is newer than this directory's state.vfq. \
-                 An owner that was restored from a backup cannot notice the rows that it lacks, so \
-                 it must load its newer files again.",
-                mirrored_states.len()
-            ));
+        let mut report =
+            format!("Started epoch {epoch_number} at tree size {size}, from {source}.\n");
+        for lost in self.network.membership.list_unlogged(state) {
+            let (role, name) = (lost.party.role.name(), lost.party.name);
+            let change = if lost.is_revoked { "revocation" } else { "latest enrollment" };
+            let _ = writeln!(report, "Lost: the {change} of {role} {name:?}. Repeat it.");
         }
-        if let Err(error) = &saved_state {
-            plan.add_line(format_args!("Ignored: the steward's saved state ({error})."));
-        }
-        for ignored in ignored_states {
-            plan.add_line(format_args!(
-                "Ignored: a coordinator's checkpoint {}, because a majority of its keys was \
-                 replaced at a smaller size. Repeat your recent changes.",
-                ignored.tree_size()
-            ));
-        }
-        for Party { name, role, .. } in reinstated {
-            plan.add_line(format_args!(
-                "Replaced: a revocation of {} {name:?}, by the confirmed rotation of the revoked key.",
-                role.name()
-            ));
-        }
-        lost_states.iter().for_each(|(lost, _)| plan.restore_catalog(lost.catalog()));
-        let mirrored = abandoned.map(Membership::from_state).unwrap_or_default();
-        plan.restore_membership(
-            &self.network.membership,
-            [&self.stored_network.membership, &mirrored],
-        );
-        // A failover must not move a reset among these writes behind the restoration of its owner.
-        session.submit_writes(&plan.take_writes()).await?;
-        // `RestoreOwner` only adds to a record, so it is also right for a state that is logged.
-        let unproved = unproved.filter(|_| state.catalog().format_version() >= FormatVersion::V3);
-        for (known, file_name) in
-            lost_states.into_iter().chain(unproved.filter(|_| abandoned.is_none()))
-        {
-            for lost in known.owners() {
-                match file_name {
-                    None => plan.restore_owner(known, lost),
-                    Some(_) => plan.restore_saved_owner(known, lost),
-                }
-            }
-        }
-        session.submit_writes(&plan.take_writes()).await?;
 
-        let number = self.sign_next_epoch(&state.catalog().key_set().body, abandoned);
-        plan.add_line(format_args!(
-            "Started epoch {number}. Coordinators and owners follow by themselves. Analysts must \
-             run `vfq party join` with the new network file."
-        ));
-        let report_file = resolve_path(&self.config_file, format!("epoch-{number}.txt").as_ref());
-        write_atomically(&report_file, plan.report.as_bytes())?;
-        // A key set is stored before it is sent, so that no other is signed with its sequence.
+        self.network.adopt_state(state);
+        let next = RegistryKeySet {
+            sequence: self.network.key_set.body.sequence + 1,
+            first_index: size,
+            keys: self.network.key_set.body.keys.clone(),
+            epoch: Epoch { number: epoch_number, is_closed: false, has_own_origin: true },
+        };
+        let end_indexes = &mut self.network.key_set_end_indexes;
+        end_indexes.truncate(state.catalog().key_set().body.sequence as usize);
+        end_indexes.resize(next.sequence as usize, size);
+        self.network.key_set = Signed::sign(next, self.network.id(), &self.key);
+        let requests = history.build_requests(&self.network.key_set);
+        self.call_majority(links, &requests.map_err(|error| AdminError::Rejected(error.into()))?)
+            .await?;
         self.store_network()?;
-        session.submit_writes(&[Write::InstallKeySet(self.network.key_set.clone())]).await?;
-        let state = self.fetch_surviving_state(&session).await?;
+
+        // This also tells the coordinators the keys of the epoch.
+        self.collect_copies().await;
+        let state = self.store_copy(&RegistrySession::new(&self.network, &self.key)).await?;
         self.network.adopt_state(&state);
         self.store_network()?;
-        Ok(plan.report)
+        Ok(report)
     }
 
-    /// Adopts a later key set from the coordinators, without the registry. A network file from a
-    /// backup can lack one, and the nodes ignore a key set that does not follow theirs.
-    pub async fn adopt_mirrored_key_set(&mut self) {
-        for mirrored in self.fetch_coordinator_states(&self.network.membership, SYNC_REQUEST).await
+    /// Adopts a later key set from the copies, without the registry. A network file from a backup
+    /// can lack one, and the nodes ignore a key set that does not follow theirs.
+    pub async fn adopt_copied_key_set(&mut self) {
+        if let Some((_, copy)) = self.collect_copies().await.longest
+            && copy.get_checkpoint().key_set.body.sequence > self.network.key_set.body.sequence
         {
-            if mirrored.catalog().key_set().body.sequence > self.network.key_set.body.sequence {
-                self.network.adopt_state(&mirrored);
+            self.network.adopt_state(&copy.sealed.state);
+        }
+    }
+
+    /// Returns the nodes that answer, which are a majority, and the number of the next epoch.
+    async fn find_nodes<'a>(
+        &mut self,
+        client: &'a RegistryClient,
+    ) -> Result<(Vec<&'a Link>, u32), AdminError> {
+        let probe_node = async |link| loop {
+            if let Ok(CopyResponse::Report(report)) = call_server(link, &CopyRequest::PROBE).await {
+                return (link, report);
+            }
+            sleep(RETRY_DELAY).await;
+        };
+        let mut probes = FuturesUnordered::from_iter(client.links().iter().map(probe_node));
+        let (mut links, mut node_indexes, mut epoch_number) = (Vec::new(), Vec::new(), 0);
+        let mut deadline = Instant::now() + MAJORITY_TIMEOUT;
+        while let Ok(Some((link, report))) = timeout_at(deadline, probes.next()).await {
+            if let Some(key_set) = &report.key_set
+                && self.network.adopt_signed_key_set(key_set)
+            {
+                client.accept_key_set(&key_set.body);
+            }
+            if !node_indexes.contains(&report.node_index) {
+                node_indexes.push(report.node_index);
+                links.push(link);
+            }
+            epoch_number = epoch_number.max(report.epoch_number);
+            if links.len() == self.network.key_set.body.quorum_size() {
+                deadline = Instant::now() + MINORITY_TIMEOUT;
             }
         }
+        self.require_majority(links.len(), "the others do not answer".to_owned())?;
+        Ok((links, epoch_number.max(self.network.key_set.body.epoch.number).saturating_add(1)))
     }
 
-    /// Returns the registry's state from a `session` that accepts a rollback.
-    async fn fetch_surviving_state(
-        &mut self,
-        session: &RegistrySession,
-    ) -> Result<Replica, AdminError> {
-        let state = session.fetch_state().await?;
-        if !self.network.admit_diverged_state(&state) {
-            let (sequence, size) = (state.catalog().key_set().body.sequence, state.tree_size());
-            let error = CheckpointError::KeySetOutOfRange { sequence, size };
-            return Err(AdminError::Unavailable(error.to_string()));
-        }
-        Ok(state)
-    }
-
-    /// Returns the state of each coordinator of `membership` that answers `request` with one. The
-    /// states are verified without end indexes.
-    async fn fetch_coordinator_states(
+    /// Returns the history to continue, and a description of its source.
+    async fn select_history(
         &self,
-        membership: &Membership,
-        request: Request,
-    ) -> Vec<VerifiedState> {
-        let trust = &Trust { key_set_end_indexes: Vec::new(), ..self.network.build_trust() };
-        let fetch_state = async |endpoint| {
-            let link = Link::new(endpoint, self.key.clone(), LinkOptions::default());
-            let result = timeout(COORDINATOR_TIMEOUT, link.call(request.clone())).await;
-            let Ok(Ok(Response::State(update))) = result else { return None };
-            VerifiedState::advance(trust, None, &update).ok()
-        };
-        let results = join_all(membership.list_coordinators().into_iter().map(fetch_state));
-        results.await.into_iter().flatten().collect()
-    }
-
-    /// Returns the number of the epoch. `logged` is the key set of the surviving log.
-    fn sign_next_epoch(
-        &mut self,
-        logged: &RegistryKeySet,
-        abandoned: Option<&RegistryState>,
-    ) -> u32 {
-        let current = &self.network.key_set.body;
-        let mirrored = abandoned.map_or(current, |state| &state.catalog().key_set().body);
-        let number = current.epoch.number.max(mirrored.epoch.number) + 1;
-        let next = RegistryKeySet {
-            sequence: current.sequence.max(mirrored.sequence) + 1,
-            first_index: self.network.checkpoint_size,
-            keys: current.keys.clone(),
-            epoch: Epoch { number, is_closed: false },
-        };
-        // The abandoned history can have used `logged` and each later set up to any size. A closed
-        // set signs only the surviving log, and `adopt_state` has covered the sets before it.
-        if !logged.epoch.is_closed || abandoned.is_some() && mirrored.sequence >= logged.sequence {
-            let end_indexes = &mut self.network.key_set_end_indexes;
-            end_indexes.resize(next.sequence as usize, UNBOUNDED_END_INDEX);
-            if let Some(end_index) = end_indexes.get_mut(logged.sequence as usize) {
-                *end_index = UNBOUNDED_END_INDEX;
+        links: Vec<&Link>,
+        Copies { longest, .. }: Copies,
+    ) -> Result<(String, History), AdminError> {
+        let checkpoint = longest.as_ref().map(|(_, copy)| copy.get_checkpoint());
+        let request = CopyRequest::ReadLog(checkpoint.map_or(0, |checkpoint| checkpoint.body.size));
+        let mut node_logs = Vec::new();
+        for (link, response) in self.call_majority(links, &[request]).await? {
+            let CopyResponse::Log(log) = response else { continue };
+            match History::from_node_log(&self.network.genesis, *log) {
+                Ok(log) if self.network.can_continue_from(log.get_signed_state()) => {
+                    node_logs.push(log)
+                }
+                Err(error) if longest.is_none() => {
+                    let address = link.endpoint().address.clone();
+                    return Err(AdminError::InvalidNodeLog { address, error: error.into() });
+                }
+                _ => {}
             }
         }
-        self.network.key_set = Signed::sign(next, self.network.id(), &self.key);
-        number
+        match (History::select_node_log(node_logs, checkpoint), longest) {
+            (Some(history), _) => Ok(("the log of the nodes".to_owned(), history)),
+            (None, Some((holder, copy))) => {
+                Ok((format!("the copy of {holder}"), History::from_copy(copy)))
+            }
+            (None, None) => Err(AdminError::Unavailable("no node has sent a valid log".into())),
+        }
+    }
+
+    /// Sends `requests` to each node in order, and returns the last response of those that complete
+    /// them. Fails unless they are a majority.
+    async fn call_majority<'a>(
+        &self,
+        links: Vec<&'a Link>,
+        requests: &[CopyRequest],
+    ) -> Result<Vec<(&'a Link, CopyResponse)>, AdminError> {
+        let (mut responses, mut reason) = (Vec::new(), String::new());
+        let results = join_all(links.iter().map(|link| call_node(link, requests))).await;
+        for (link, result) in links.into_iter().zip(results) {
+            match result {
+                Ok(response) => responses.push((link, response)),
+                Err(error) => reason = format!("{}: {error}", link.endpoint().address),
+            }
+        }
+        self.require_majority(responses.len(), reason).map(|()| responses)
+    }
+
+    fn require_majority(&self, node_count: usize, reason: String) -> Result<(), AdminError> {
+        let quorum_size = self.network.key_set.body.quorum_size();
+        if node_count < quorum_size {
+            return Err(AdminError::NoMajority { node_count, quorum_size, reason });
+        }
+        Ok(())
     }
 }
 
-/// Keeps the ascending `states` of the last epoch that no later one extends. Two disasters without
-/// a recovery in between abandon two histories.
-fn select_history_ends<T>(states: Vec<(&RegistryState, T)>) -> Vec<(&RegistryState, T)> {
-    let get_epoch = |state: &RegistryState| state.catalog().key_set().body.epoch.number;
-    let mut ends = Vec::<(&RegistryState, T)>::new();
-    for (later, source) in states {
-        ends.retain(|&(earlier, _)| {
-            let changes = later.delta_since(earlier.tree_size());
-            let extended = RegistryState::apply_delta(Some(earlier), &changes);
-            get_epoch(earlier) == get_epoch(later)
-                && !extended.is_ok_and(|state| state.root() == later.root())
-        });
-        ends.push((later, source));
+/// A node closes its connections when it stops serving, so a failed attempt is repeated.
+async fn call_node(link: &Link, requests: &[CopyRequest]) -> Result<CopyResponse, String> {
+    let mut last_error = LinkError::UnexpectedResponse;
+    'attempts: for _ in 0..ATTEMPT_COUNT {
+        let mut last_response = CopyResponse::Done;
+        for request in requests {
+            let result = tokio::select! {
+                result = call_server(link, request) => result,
+                () = wait_for_state_timeout(link, REQUEST_TIMEOUT) => {
+                    return Err(format!("no response within {REQUEST_TIMEOUT:?}"));
+                }
+            };
+            match result {
+                Ok(response) => last_response = response,
+                Err(error) => {
+                    last_error = error;
+                    sleep(RETRY_DELAY).await;
+                    continue 'attempts;
+                }
+            }
+        }
+        return Ok(last_response);
     }
-    ends
+    Err(last_error.to_string())
 }

@@ -57,8 +57,7 @@ impl Steward {
             }
             membership.insert(Enrollment { sequence, ..enrollment.clone() });
         }
-        // Offline, a key set that precedes another closes the epoch, which a move must not cause.
-        if new_keys.is_empty() && (new_names.is_empty() || self.registry.is_none()) {
+        if new_keys.is_empty() && new_names.is_empty() {
             return Ok(());
         }
         let quorum_size = key_set.body.quorum_size();
@@ -85,8 +84,8 @@ impl Steward {
         for (index, name) in new_names {
             next.keys[index].name = name;
         }
-        // If a majority is new, the survivors' log can be of any length and lack any enrollment.
-        if new_keys.len() >= quorum_size || !is_logged || next.epoch.is_closed {
+        // If a majority may be new, the survivors' log can lack confirmed writes.
+        if new_keys.len() >= quorum_size || (!is_logged && !new_keys.is_empty()) {
             (next.first_index, next.epoch.is_closed) = (0, true);
         }
         *key_set = Signed::sign(next, genesis.body.network(), &self.key);

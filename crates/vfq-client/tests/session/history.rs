@@ -215,7 +215,7 @@ fn start_epoch(network: &MockNetwork) {
     let key_set = RegistryKeySet {
         sequence: 1,
         first_index: state.tree_size(),
-        epoch: Epoch { number: 1, is_closed: false },
+        epoch: Epoch { number: 1, ..Epoch::default() },
         ..state.catalog().key_set().body.clone()
     };
     let signed = Signed::sign(key_set, state.network(), &derive_key("steward", 0));

@@ -52,10 +52,13 @@ enum FollowError {
     LogMismatch(u64),
     #[error(transparent)]
     Consistency(#[from] ForkError),
-    #[error(
-        "{0}; if a disaster recovery has lost entries, the steward must run `vfq steward recover`"
-    )]
+    #[error("{0}; if the registry has lost entries, the steward must run `vfq steward recover`")]
     Fork(Box<ForkEvidence>),
+    #[error(
+        "the node lacks checkpoint {0} of this coordinator's copy; if the registry has lost \
+         entries, the steward must run `vfq steward recover`"
+    )]
+    BehindCopy(u64),
 }
 
 /// Publishes the registry's checkpoints to `mirror` until the future is dropped.
@@ -135,7 +138,7 @@ async fn follow_node(
             (Response::Snapshot { checkpoint, state, frontier }, replay) => {
                 check_history(mirror, link, trust, &checkpoint.signed).await?;
                 let replay = replay.insert(start_replica(*state, &frontier));
-                replay.publish_checkpoint(*checkpoint, &frontier, &[], Vec::new())?;
+                replay.publish_checkpoint(*checkpoint, &frontier, (Vec::new(), &[]), Vec::new())?;
             }
             (Response::RoundContent(content), Some(replay)) => {
                 let manifest = content.to_manifest();
@@ -145,7 +148,7 @@ async fn follow_node(
                 check_history(mirror, link, trust, &checkpoint).await?;
             }
             (Response::Entries { leaves, checkpoint }, Some(replay)) => {
-                if !replay.apply_leaves(&leaves, *checkpoint)? {
+                if !replay.apply_leaves(leaves, *checkpoint)? {
                     return Err(FollowError::Superseded);
                 }
             }
@@ -154,35 +157,57 @@ async fn follow_node(
     }
 }
 
-/// Fails if `checkpoint` is ahead of the mirror, in size or in epoch, and does not extend it.
+/// Fails if `checkpoint` is ahead of the mirror, in size or in epoch, and does not extend it. The
+/// first checkpoint must extend the copy on disk, unless it is of a later epoch.
 async fn check_history(
     mirror: &Mirror,
     link: &Link,
     trust: &Trust,
     checkpoint: &SignedCheckpoint,
 ) -> Result<(), FollowError> {
-    let Some(latest) = mirror.get_latest() else { return Ok(()) };
     let verify = |signed| VerifiedCheckpoint::verify(trust, signed).map_err(SyncError::from);
-    let (known, next) = (verify(&latest.checkpoint.signed)?, verify(checkpoint)?);
-    let mut evidence = None;
+    let (latest, next) = (mirror.get_latest(), verify(checkpoint)?);
+    let known = match (&latest, mirror.copied_checkpoint.get()) {
+        (Some(latest), _) => verify(&latest.checkpoint.signed)?,
+        (None, Some(Some(copied)))
+            if checkpoint.epoch_number() <= copied.signed().epoch_number() =>
+        {
+            if next.size() <= copied.size() && next.body() != copied.body() {
+                tokio::time::sleep(FORK_RETRY_DELAY).await;
+                return Err(FollowError::BehindCopy(copied.size()));
+            }
+            copied.clone()
+        }
+        (None, _) => return Ok(()),
+    };
+    let mut result = Ok(None);
     if next.size() > known.size() {
-        let request = Request::ProveConsistency { old_size: known.size(), new_size: next.size() };
-        let Response::Consistency(proof) = link.call(request).await? else {
-            return Err(LinkError::UnexpectedResponse.into());
-        };
-        evidence = ForkEvidence::detect(&known, &next, &proof)?;
-        if evidence.is_none() {
+        result = detect_fork(link, &known, &next).await;
+        if matches!(result, Ok(None)) {
             return Ok(());
         }
     }
+    // A new epoch may lack the tiles for the proof.
     if checkpoint.epoch_number() > known.signed().epoch_number() {
         // Another feed may have reported the epoch already.
         let _ = mirror.next_epoch_key_set.set(checkpoint.key_set.body.clone());
         return Err(SyncError::NewEpoch(checkpoint.epoch_number()).into());
     }
-    let Some(evidence) = evidence else { return Ok(()) };
+    let Some(evidence) = result? else { return Ok(()) };
     tokio::time::sleep(FORK_RETRY_DELAY).await;
     Err(FollowError::Fork(Box::new(evidence)))
+}
+
+async fn detect_fork(
+    link: &Link,
+    known: &VerifiedCheckpoint,
+    next: &VerifiedCheckpoint,
+) -> Result<Option<ForkEvidence>, FollowError> {
+    let request = Request::ProveConsistency { old_size: known.size(), new_size: next.size() };
+    let Response::Consistency(proof) = link.call(request).await? else {
+        return Err(LinkError::UnexpectedResponse.into());
+    };
+    Ok(ForkEvidence::detect(known, next, &proof)?)
 }
 
 /// The state and the end of the log according to one node.
@@ -199,7 +224,7 @@ impl Replay<'_> {
     /// Replays `leaves`, and returns whether `checkpoint` advanced the mirror.
     fn apply_leaves(
         &mut self,
-        leaves: &[Vec<u8>],
+        leaves: Vec<Vec<u8>>,
         checkpoint: SignedCheckpoint,
     ) -> Result<bool, FollowError> {
         let frontier = self.log.frontier();
@@ -208,7 +233,7 @@ impl Replay<'_> {
         leaf_hashes.iter().for_each(|&leaf_hash| self.log.push(leaf_hash));
         let (mut entries, mut round_entries) = (Vec::new(), Vec::new());
         let mut rounds = std::mem::take(&mut self.rounds);
-        for (index, leaf) in (frontier.size()..).zip(leaves) {
+        for (index, leaf) in (frontier.size()..).zip(&leaves) {
             let Some(entry) = self.state.replay_leaf(leaf)? else { continue };
             match entries.push_mut(entry) {
                 Entry::Round(digest) if let Some((content, manifest)) = rounds.remove(digest) => {
@@ -225,14 +250,14 @@ impl Replay<'_> {
             return Err(FollowError::LogMismatch(checkpoint.body.size));
         };
         let checkpoint = SealedCheckpoint::build(&self.log, checkpoint, seal)?;
-        self.publish_checkpoint(checkpoint, &frontier, &leaf_hashes, round_entries)
+        self.publish_checkpoint(checkpoint, &frontier, (leaves, &leaf_hashes), round_entries)
     }
 
     fn publish_checkpoint(
         &self,
         checkpoint: SealedCheckpoint,
         frontier: &Frontier<LogHasher>,
-        leaf_hashes: &[Hash],
+        leaves: (Vec<Vec<u8>>, &[Hash]),
         round_entries: Vec<RoundEntry>,
     ) -> Result<bool, FollowError> {
         let sealed = SealedReplica { checkpoint, state: self.state.clone() };
@@ -260,7 +285,7 @@ impl Replay<'_> {
             }
             .into());
         }
-        Ok(self.mirror.publish_checkpoint(sealed, frontier, leaf_hashes, round_entries))
+        Ok(self.mirror.publish_checkpoint(sealed, frontier, leaves, round_entries))
     }
 }
 
@@ -280,13 +305,18 @@ mod tests {
             let log = MerkleWindow::new(&followed.log().frontier());
             let first_index = log.size() as usize;
             let sealed = known.seal(vec![Hash::ZERO]).clone();
-            assert!(mirror.publish_checkpoint(sealed, &known.log().frontier(), &[], Vec::new()));
+            assert!(mirror.publish_checkpoint(
+                sealed,
+                &known.log().frontier(),
+                (Vec::new(), &[]),
+                Vec::new()
+            ));
 
             followed.seal(vec![Hash([root_byte; 32])]);
             let checkpoint = followed.seal(Vec::new()).checkpoint.signed.clone();
             let mut replay =
                 Replay { mirror: &mirror, trust: &trust, state, log, rounds: BTreeMap::new() };
-            let result = replay.apply_leaves(&followed.leaves()[first_index..], checkpoint);
+            let result = replay.apply_leaves(followed.leaves()[first_index..].to_vec(), checkpoint);
             assert_eq!(result.ok(), expected);
         }
     }

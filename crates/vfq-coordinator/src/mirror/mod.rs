@@ -1,5 +1,6 @@
 //! The coordinator's copy of the registry: the latest sealed state and the recent part of the log.
 
+mod copier;
 mod follower;
 
 use std::ops::Range;
@@ -14,13 +15,18 @@ use vfq_core::merkle::{Frontier, LogHasher, MerkleWindow};
 use vfq_core::round::{EntryProof, Manifest, ResultRoots, Round, RoundId};
 use vfq_core::sync::PrefixProof;
 use vfq_replica::{Replica, SealedReplica};
+use vfq_verify::VerifiedCheckpoint;
 
 use crate::limits::{FOLLOW_TIMEOUT, LOG_WINDOW_LEAVES, MIN_OUTAGE_TIME, REDIAL_TIME};
 
+pub use copier::Copier;
 pub use follower::{follow_key_set, follow_registry};
 
 /// The number of checkpoints by which a subscriber may fall behind without missing one.
 const SUBSCRIPTION_CAPACITY: usize = 16;
+
+/// The number of checkpoints by which the [`Copier`] may fall behind without a new snapshot.
+const LOG_UPDATE_CAPACITY: usize = 256;
 
 /// Holds only verified checkpoints, and never moves to an earlier one.
 pub struct Mirror {
@@ -35,6 +41,16 @@ pub struct Mirror {
     /// The key set of a new epoch that has abandoned the mirror's history.
     pub next_epoch_key_set: SetOnce<RegistryKeySet>,
     round_events: mpsc::UnboundedSender<RoundEvents>,
+    /// The end of the copy on disk at the start. The first checkpoint of its epoch must extend it.
+    copied_checkpoint: OnceLock<Option<VerifiedCheckpoint>>,
+    log_updates: broadcast::Sender<LogUpdate>,
+}
+
+/// A new checkpoint, with the last leaves before it. There are none after a snapshot.
+#[derive(Clone)]
+struct LogUpdate {
+    leaves: Arc<[Vec<u8>]>,
+    sealed: Arc<SealedReplica>,
 }
 
 struct FeedTimes {
@@ -96,6 +112,8 @@ impl Mirror {
             lag_reports: Notify::new(),
             next_epoch_key_set: SetOnce::new(),
             round_events,
+            copied_checkpoint: OnceLock::new(),
+            log_updates: broadcast::Sender::new(LOG_UPDATE_CAPACITY),
         };
         (Arc::new(mirror), receiver)
     }
@@ -194,13 +212,13 @@ impl Mirror {
         Some((self.get_latest()?.state.clone(), self.log.read().frontier()))
     }
 
-    /// Adopts `sealed`, whose log is `frontier` followed by `leaf_hashes`. Returns `false` if it is
+    /// Adopts `sealed`, whose log is `frontier` followed by `leaves`. Returns `false` if it is
     /// not later than the current checkpoint.
     fn publish_checkpoint(
         &self,
         sealed: SealedReplica,
         frontier: &Frontier<LogHasher>,
-        leaf_hashes: &[Hash],
+        (leaves, leaf_hashes): (Vec<Vec<u8>>, &[Hash]),
         mut entries: Vec<RoundEntry>,
     ) -> bool {
         let (mut log, size) = (self.log.write(), sealed.checkpoint.size());
@@ -233,6 +251,8 @@ impl Mirror {
         drop(feed_times);
         self.first_update_time.get_or_init(|| now);
         self.latest.send_replace(Some(sealed.clone()));
+        // Sending fails if the coordinator keeps no copy.
+        let _ = self.log_updates.send(LogUpdate { leaves: leaves.into(), sealed: sealed.clone() });
         // Sending fails only during shutdown.
         let _ = self.round_events.send(RoundEvents { sealed: sealed.clone(), entries });
         // Sending fails if no nonce batch is waiting.

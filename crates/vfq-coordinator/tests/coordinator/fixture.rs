@@ -158,7 +158,8 @@ pub struct Host {
 impl Host {
     pub async fn start_coordinator(&self) -> Coordinator {
         let listener = Some(self.socket.try_clone().unwrap());
-        let options = CoordinatorOptions { listener, ..CoordinatorOptions::default() };
+        let options =
+            CoordinatorOptions { listener, skips_log_copy: true, ..CoordinatorOptions::default() };
         Coordinator::start(self.config.clone(), options).await.unwrap()
     }
 

@@ -1,4 +1,4 @@
-//! Epochs: how the steward declares that a disaster may have cost the log its newest entries.
+//! Epochs: how the steward declares that the log continues from a copy.
 
 use std::fmt;
 
@@ -13,15 +13,36 @@ use crate::format_version::read_field;
 pub struct Epoch {
     /// Rises whenever the steward completes a disaster recovery.
     pub number: u32,
-    /// Whether the registry serves only the steward, until that starts the next epoch. Its state
-    /// may lack revocations until then.
+    /// Whether the nodes sign nothing until the steward starts the next epoch.
     pub is_closed: bool,
+    /// Whether the origin of the epoch's checkpoints names it. False in epoch 0, and in the epochs
+    /// that earlier releases started.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_own_origin: bool,
 }
 
 impl Epoch {
     /// Returns whether no disaster recovery has begun.
     pub fn is_first(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Returns the origin of the epoch's checkpoints, in the network with `network_origin`.
+    pub fn build_origin(&self, network_origin: &str) -> String {
+        match self.has_own_origin {
+            true => format!("{network_origin}/epoch-{}", self.number),
+            false => network_origin.to_owned(),
+        }
+    }
+
+    /// Returns the binary form: the number, and a byte with the two flags from bit 0 on.
+    fn to_fields(self) -> (u32, u8) {
+        (self.number, u8::from(self.is_closed) | u8::from(self.has_own_origin) << 1)
+    }
+
+    fn from_fields((number, flags): (u32, u8)) -> Option<Self> {
+        let (is_closed, has_own_origin) = (flags & 1 != 0, flags & 2 != 0);
+        (flags < 4).then_some(Self { number, is_closed, has_own_origin })
     }
 }
 
@@ -42,7 +63,7 @@ impl Serialize for RegistryKeySet {
         } else if epoch.is_first() && !keys.is_empty() {
             (sequence, first_index, keys).serialize(serializer)
         } else {
-            (sequence, first_index, &keys[..0], epoch, keys).serialize(serializer)
+            (sequence, first_index, &keys[..0], epoch.to_fields(), keys).serialize(serializer)
         }
     }
 }
@@ -70,7 +91,9 @@ impl<'de> Visitor<'de> for KeySetVisitor {
         let (mut epoch, mut keys) =
             (Epoch::default(), read_field::<Vec<VerifierKey>, _>(&mut fields)?);
         if keys.is_empty() {
-            (epoch, keys) = (read_field(&mut fields)?, read_field(&mut fields)?);
+            epoch = Epoch::from_fields(read_field(&mut fields)?)
+                .ok_or_else(|| A::Error::custom("the epoch has an unknown flag"))?;
+            keys = read_field(&mut fields)?;
             if epoch.is_first() && !keys.is_empty() {
                 return Err(A::Error::custom("the first epoch is never encoded"));
             }
@@ -90,10 +113,12 @@ mod tests {
         let keys = vec![VerifierKey { name: "registry-0".into(), public_key: PublicKey([1; 32]) }];
         let first = RegistryKeySet { sequence: 0, first_index: 0, keys, epoch: Epoch::default() };
         assert_eq!(encode(&first), encode(&(0u32, 0u64, &first.keys)));
-        for (number, is_closed) in [(0, false), (0, true), (1, false)] {
-            let key_set = RegistryKeySet { epoch: Epoch { number, is_closed }, ..first.clone() };
+        for fields in [(0, 0), (0, 1), (1, 0), (1, 2), (1, 3)] {
+            let epoch = Epoch::from_fields(fields).unwrap();
+            let key_set = RegistryKeySet { epoch, ..first.clone() };
             assert_eq!(decode::<RegistryKeySet>(&encode(&key_set)).unwrap(), key_set);
         }
         assert!(decode::<RegistryKeySet>(&encode(&([0u8; 5], &first.keys))).is_err());
+        assert!(decode::<RegistryKeySet>(&encode(&([0u8, 0, 0, 1, 4], &first.keys))).is_err());
     }
 }

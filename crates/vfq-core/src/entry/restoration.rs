@@ -1,4 +1,4 @@
-//! What the steward logs again after a disaster has cost the log its newest entries.
+//! What the disaster recovery of format version 3 logged. Nothing creates it, but old logs hold it.
 
 use serde::{Deserialize, Serialize};
 

@@ -166,6 +166,9 @@ pub enum Action {
         /// The capacity in rows, or `None` for the default.
         row_count: Option<u64>,
     },
+    /// Steward only, from format version 4 on: adds keys that were replaced before format version 3
+    /// to the registry's list, each with its former holder.
+    ListReplacedKeys(Vec<(PublicKey, crate::state::Principal)>),
 }
 
 impl Write {

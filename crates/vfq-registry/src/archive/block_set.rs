@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::blocks::{BlockId, Stream};
 
+/// Blocks of the archive, by stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct BlockSet(BTreeMap<Stream, RangeSet<u64>>);
+pub struct BlockSet(BTreeMap<Stream, RangeSet<u64>>);
 
 impl BlockSet {
     pub fn insert(&mut self, stream: Stream, indexes: Range<u64>) {
@@ -26,6 +27,13 @@ impl BlockSet {
 
     pub fn contains(&self, id: BlockId) -> bool {
         self.skip_members(id) != id
+    }
+
+    pub fn intersect(&self, other: &Self) -> Self {
+        let common = self.0.iter().filter_map(|(stream, ranges)| {
+            Some((*stream, ranges.intersection(other.0.get(stream)?).collect()))
+        });
+        Self(common.collect())
     }
 
     /// Returns the first block from `id` on, in its stream, that is not in the set.

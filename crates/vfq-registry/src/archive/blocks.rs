@@ -10,7 +10,7 @@ use vfq_core::encoding::encode;
 
 use super::ArchiveError;
 use super::block_set::BlockSet;
-use crate::storage::directory::{Directory, decode_record};
+use crate::storage::directory::{Directory, NullDisk, decode_record};
 
 /// One block holds exactly one full tile of hashes.
 pub(crate) const BLOCK_SIZE_BYTES: usize = 8192;
@@ -19,7 +19,7 @@ pub(crate) const BLOCK_SIZE_BYTES: usize = 8192;
 pub(super) const RECORD_SIZE_BYTES: usize = BLOCK_SIZE_BYTES + 4;
 
 /// Limits a file to about 1 GiB, or to 1 MiB in unit tests.
-pub(super) const BLOCKS_PER_FILE: u64 = if cfg!(test) { 1 << 7 } else { 1 << 17 };
+pub(crate) const BLOCKS_PER_FILE: u64 = if cfg!(test) { 1 << 7 } else { 1 << 17 };
 
 /// Holds one record: [`MISSING_FORMAT_VERSION`] and the [`BlockSet`] of missing blocks.
 const MISSING_FILE_NAME: &str = "missing.ranges";
@@ -30,7 +30,7 @@ const MAX_DAMAGED_BLOCK_COUNT: usize = 4096;
 
 /// An append-only byte stream. Its contents are the same on every node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Stream {
+pub enum Stream {
     /// The entries, each after its length as a big-endian `u16`, as in a C2SP entry bundle.
     Entries,
     /// For each entry, the offset of its end in `Entries` as a little-endian `u64`.
@@ -40,7 +40,7 @@ pub(crate) enum Stream {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct BlockId {
+pub struct BlockId {
     pub stream: Stream,
     pub index: u64,
 }
@@ -105,6 +105,11 @@ impl BlockStore {
             stored_missing_blocks: Mutex::new(Some(BlockSet::default())),
             cold_blocks: Mutex::default(),
         }
+    }
+
+    /// Creates a store that keeps nothing, for a replay that needs only the archive's head.
+    pub fn new_discarding() -> Self {
+        Self::new(Directory { disk: std::sync::Arc::new(NullDisk), path: Default::default() })
     }
 
     /// Returns another store on the same disk, which also reads unconfirmed blocks.
@@ -238,6 +243,11 @@ impl BlockStore {
             *stored = Some(blocks);
         }
         Ok(())
+    }
+
+    /// Makes the next read of the file of block `id` reach the disk.
+    pub fn evict_file(&self, id: BlockId) {
+        self.directory.evict_file(&id.get_file_name());
     }
 
     pub fn list_damaged_blocks(&self) -> Vec<BlockId> {

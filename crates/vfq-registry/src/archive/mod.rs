@@ -22,11 +22,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use vfq_core::checkpoint::Checkpoint;
 use vfq_core::hash::Hash;
-use vfq_core::merkle::{Frontier, LogHasher, MerkleError, TreeHasher};
+use vfq_core::merkle::{Frontier, LogHasher, MerkleError, NodeReader, TreeHasher, compute_root};
 use vfq_protocol::RequestError;
 
 use blocks::{BLOCK_SIZE_BYTES, BlockId, BlockStore, Stream};
+use tile_reader::TileReader;
 
 /// A tile spans this many levels of the tree.
 pub(crate) const TILE_HEIGHT: u8 = 8;
@@ -56,13 +58,13 @@ impl From<ArchiveError> for RequestError {
 }
 
 /// The part of an archive that is not in its block files.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ArchiveHead {
     pub frontier: Frontier<LogHasher>,
     tails: BTreeMap<Stream, StreamTail>,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct StreamTail {
     block_count: u64,
     /// The bytes after the last complete block.
@@ -77,6 +79,27 @@ impl ArchiveHead {
 
     pub fn list_streams(&self) -> impl Iterator<Item = Stream> {
         self.tails.keys().copied()
+    }
+
+    /// Returns whether the frontier, the partial tiles and the streams' lengths are those of
+    /// `checkpoint`. The scrubber checks the last entries once their block is complete.
+    pub fn matches_checkpoint(&self, &Checkpoint { size, root, .. }: &Checkpoint) -> bool {
+        let archive = Archive { store: Arc::new(BlockStore::new_discarding()), head: self.clone() };
+        let has_valid_length = |(&stream, tail): (&Stream, &StreamTail)| {
+            let expected_length = match stream {
+                Stream::Entries => None,
+                Stream::Offsets => size.checked_mul(8),
+                Stream::Hashes(level) => {
+                    size.unbounded_shr(u32::from(level) * u32::from(TILE_HEIGHT)).checked_mul(32)
+                }
+            };
+            tail.bytes.len() < BLOCK_SIZE_BYTES
+                && tail.block_count <= size.saturating_mul(8).min(1 << 48)
+                && expected_length.is_none_or(|length| length == archive.get_length(stream))
+        };
+        (self.frontier.size(), self.frontier.root()) == (size, root)
+            && self.tails.iter().all(has_valid_length)
+            && compute_root(&TileReader::new(&archive), size).is_ok_and(|actual| actual == root)
     }
 }
 
@@ -103,6 +126,42 @@ impl Archive {
             let indexes = held.get_block_count(stream)..self.head.get_block_count(stream);
             self.store.mark_missing(stream, indexes);
         }
+    }
+
+    /// Marks each block as missing unless the Merkle trees show that `held`, which is of any
+    /// history and has the same store, shares it.
+    pub fn mark_missing_unless_shared(&self, held: &Self) {
+        // Only the partial tiles of the head are known to be of this history.
+        let head = Self { store: Arc::new(BlockStore::new_discarding()), head: self.head.clone() };
+        let readers = [TileReader::new(&head), TileReader::new(held)];
+        let mut shared_size = 0;
+        for level in (0..u64::BITS as u8).rev() {
+            let nodes =
+                readers.each_ref().map(|reader| reader.read_node(level, shared_size >> level));
+            if matches!(nodes, [Ok(own), Ok(held)] if own == held) {
+                shared_size += 1 << level;
+            }
+        }
+        let entries_length = held.read_entry_offset(shared_size).unwrap_or(0);
+        for stream in self.head.list_streams() {
+            let shared_length = match stream {
+                Stream::Entries => entries_length,
+                Stream::Offsets => shared_size * 8,
+                Stream::Hashes(level) => {
+                    shared_size.unbounded_shr(u32::from(level) * u32::from(TILE_HEIGHT)) * 32
+                }
+            };
+            let first_index = shared_length / BLOCK_SIZE_BYTES as u64;
+            self.store.mark_missing(stream, first_index..self.head.get_block_count(stream));
+        }
+    }
+
+    /// Returns the leading blocks from `first` on that are intact, and neither missing nor cold.
+    pub fn read_local_blocks(&self, first: BlockId, max_count: usize) -> Vec<u8> {
+        let end_index = self.head.get_block_count(first.stream);
+        let ids = (first.iter_from().take(max_count))
+            .take_while(|&id| id.index < end_index && self.store.find_local_block(id) == id);
+        ids.map_while(|id| self.store.read_block(id).ok()).collect::<Vec<_>>().concat()
     }
 
     /// Returns the missing blocks within the log. A crash can leave others beyond its end.

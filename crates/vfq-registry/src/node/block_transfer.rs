@@ -39,13 +39,10 @@ pub(super) fn read_requested_blocks(
     // A node of an earlier generation may hold a history that disaster recovery has abandoned.
     let is_same_history = get_generation(machine.applied_id.term) >= generation;
     let end_index = if is_same_history { head.get_block_count(first.stream) } else { 0 };
-    let ids = first
-        .iter_from()
-        .take(block_count.min(MAX_BLOCKS_PER_REQUEST))
-        .take_while(|&id| id.index < end_index && store.find_local_block(id) == id);
-    let blocks: Vec<_> = ids.map_while(|id| store.read_block(id).ok()).collect();
+    let max_count = if is_same_history { block_count.min(MAX_BLOCKS_PER_REQUEST) } else { 0 };
+    let blocks = machine.archive.read_local_blocks(first, max_count);
     if !blocks.is_empty() {
-        return PeerMessage::BlockResponse { first, blocks: blocks.concat().into() };
+        return PeerMessage::BlockResponse { first, blocks: blocks.into() };
     }
     let next = store.find_local_block(BlockId { index: first.index.saturating_add(1), ..first });
     let unconfirmed_tile = match first.stream {
@@ -65,6 +62,14 @@ pub(super) struct BlockTransfer {
     blocks_per_request: usize,
     /// The blocks that no peer had. They must not delay the others.
     unavailable_blocks: BlockSet,
+    /// Every block that has ever been unavailable. A coordinator's copy may supply it.
+    lost_blocks: BlockSet,
+    /// The lost blocks that have been written since.
+    supplied_blocks: BlockSet,
+    /// Supplied blocks that the tree has contradicted. Peers may have copied them, so only the
+    /// coordinators can supply them until `quarantine_end_tick`.
+    quarantined_blocks: BlockSet,
+    quarantine_end_tick: u64,
     tick_count: u64,
 }
 
@@ -95,6 +100,7 @@ impl BlockTransfer {
         environment: &mut dyn Environment,
     ) -> io::Result<()> {
         let (archive, node_count) = (&store.machine.archive, store.settings.get_node_count());
+        self.update_quarantine(archive);
         if let Some(search) = &self.search {
             if self.tick_count < search.deadline_tick {
                 return Ok(());
@@ -110,6 +116,7 @@ impl BlockTransfer {
         {
             let Search { first, next_index, .. } = search;
             self.unavailable_blocks.insert(first.stream, first.index..next_index);
+            self.lost_blocks.insert(first.stream, first.index..next_index);
         }
         self.search = self.search.take().or_else(|| {
             let (first, block_count) = self.select_blocks(archive)?;
@@ -161,9 +168,40 @@ impl BlockTransfer {
                 false => self.blocks_per_request / 2,
             };
             archive.store.write_blocks(first, blocks)?;
+            let ids =
+                first.iter_from().take(blocks.len()).filter(|&id| self.lost_blocks.contains(id));
+            ids.for_each(|id| self.supplied_blocks.insert(id.stream, id.index..id.index + 1));
             archive.store.sync()?;
         }
         Ok(())
+    }
+
+    /// Returns the missing and damaged blocks that no peer had.
+    pub fn list_lost_blocks(&self, archive: &Archive) -> BlockSet {
+        let mut needed = archive.get_missing_blocks();
+        for BlockId { stream, index } in archive.store.list_damaged_blocks() {
+            needed.insert(stream, index..index + 1);
+        }
+        needed.intersect(&self.lost_blocks)
+    }
+
+    /// Durably stores those of a coordinator's `blocks` that are lost. A tile must match the tree.
+    /// The scrubber and each HTTP response check the entries and their offsets.
+    pub fn store_lost_blocks(
+        &mut self,
+        archive: &Archive,
+        first: BlockId,
+        blocks: &[u8],
+    ) -> io::Result<()> {
+        let lost_blocks = self.list_lost_blocks(archive);
+        for (id, block) in first.iter_from().zip(blocks.as_chunks().0) {
+            let is_tile = matches!(id.stream, Stream::Hashes(_));
+            if lost_blocks.contains(id) && (!is_tile || archive.is_valid_tile(id, block)) {
+                archive.store.write_blocks(id, std::slice::from_ref(block))?;
+                self.supplied_blocks.insert(id.stream, id.index..id.index + 1);
+            }
+        }
+        archive.store.sync()
     }
 
     /// Handles a [`PeerMessage::BlockUnavailable`].
@@ -182,6 +220,22 @@ impl BlockTransfer {
         match unconfirmed_tile.filter(|tile| archive.is_valid_tile(first, tile)) {
             Some(tile) => self.store_blocks(archive, first, tile),
             None => Ok(()),
+        }
+    }
+
+    fn update_quarantine(&mut self, archive: &Archive) {
+        if self.tick_count >= self.quarantine_end_tick {
+            self.quarantined_blocks = BlockSet::default();
+        }
+        for (stream, indexes) in
+            self.supplied_blocks.intersect(&archive.store.get_missing_blocks()).iter()
+        {
+            self.supplied_blocks.remove(stream, indexes.clone());
+            self.quarantined_blocks.insert(stream, indexes);
+            self.quarantine_end_tick = self.tick_count + RETRY_INTERVAL_TICKS;
+        }
+        for (stream, indexes) in self.quarantined_blocks.iter() {
+            self.unavailable_blocks.insert(stream, indexes);
         }
     }
 

@@ -7,8 +7,8 @@ use vfq_core::sync::Nonce;
 use super::block_transfer::{BlockTransfer, read_requested_blocks};
 use super::message::{PeerMessage, RaftMessage};
 use super::recovery::{
-    Exemption, Recovery, RecoveryReport, RecoveryRequest, RecoveryTarget, ReportedPhase,
-    get_generation,
+    Recovery, RecoveryReport, RecoveryRequest, RecoveryTarget, ReportedPhase, get_generation,
+    is_stopped,
 };
 use super::replica::{Replica, get_raft_id};
 use super::scrubber::Scrubber;
@@ -31,7 +31,7 @@ pub(super) struct Incarnation {
     nonce: Nonce,
     /// The peer that recovery last asked for its log.
     log_source: Option<usize>,
-    block_transfer: BlockTransfer,
+    pub block_transfer: BlockTransfer,
     scrubber: Scrubber,
     tick_count: u64,
     next_log_request_tick: u64,
@@ -42,19 +42,21 @@ impl Incarnation {
     pub fn open(settings: Arc<NodeSettings>, nonce: Nonce) -> Result<Self, IncarnationError> {
         let (mut store, log, condition) = Store::open(settings)?;
         Ok(match condition {
+            DiskCondition::Current if is_stopped(&log) => {
+                Self::start_recovery(store, log, nonce, LogId::default())
+            }
             DiskCondition::Current => {
                 Self::new(Phase::Active(Box::new(Replica::start(&mut store, log)?)), store, nonce)
             }
-            DiskCondition::Unproved { lost_id } => {
-                Self::start_recovery(store, log, nonce, lost_id, None)
-            }
+            DiskCondition::Unproved { lost_id } => Self::start_recovery(store, log, nonce, lost_id),
         })
     }
 
-    /// Discards all volatile state and enters recovery as a new incarnation.
-    pub fn reenter_recovery(self, nonce: Nonce, exemption: Option<Exemption>) -> Self {
-        let log = self.get_log().clone();
-        Self::start_recovery(self.store, log, nonce, LogId::default(), exemption)
+    /// Discards all volatile state and enters recovery as a new incarnation. `stored_log` is the
+    /// log, if it has been replaced on the disk.
+    pub fn reenter_recovery(self, nonce: Nonce, stored_log: Option<RaftLog>) -> Self {
+        let log = stored_log.unwrap_or_else(|| self.get_log().clone());
+        Self::start_recovery(self.store, log, nonce, LogId::default())
     }
 
     pub fn get_log(&self) -> &RaftLog {
@@ -142,7 +144,7 @@ impl Incarnation {
                 environment.send_message(peer.index, PeerMessage::Pong { tick });
             }
             (PeerMessage::Pong { tick }, Phase::Active(replica)) => {
-                replica.handle_pong(peer.index, tick);
+                replica.handle_pong(peer.index, tick, environment);
             }
             (PeerMessage::PartialMessage, Phase::Active(replica)) => {
                 let is_from_leader = replica.record_transfer(peer.index);
@@ -156,18 +158,22 @@ impl Incarnation {
             (PeerMessage::Redirects(client_keys), Phase::Active(replica)) => {
                 replica.handle_redirects(client_keys);
             }
+            (PeerMessage::SlowLeader(coordinator_key), Phase::Active(replica)) => {
+                replica.handle_complaint(peer.index, coordinator_key);
+            }
+            (PeerMessage::SlowLeaderSteppedDown, Phase::Active(replica)) => {
+                replica.record_step_down();
+            }
             (PeerMessage::RecoveryRequest(request), _) => {
-                self.answer_recovery_request(peer, request, environment)?
+                self.answer_recovery_request(peer, request, environment)
             }
             (PeerMessage::RecoveryReport { nonce, round, report }, Phase::Recovering(recovery)) => {
                 recovery.add_report(peer.index, nonce, round, report);
-                self.store.may_precede_upgrade = recovery.precedes_upgrade();
             }
             (PeerMessage::LogRequest { target, position }, _) => {
                 let log = self.get_log();
-                if log.get_last_id() >= target.last_id
-                    && let Ok(is_contained) = self.store.contains_position(log, &position)
-                {
+                if log.get_last_id() >= target.last_id {
+                    let is_contained = self.store.contains_position(log, &position);
                     let image = is_contained.then(|| self.store.build_image(log, &position));
                     environment
                         .send_message(peer.index, PeerMessage::LogResponse { target, image });
@@ -219,16 +225,19 @@ impl Incarnation {
         }
     }
 
-    fn start_recovery(
-        store: Store,
-        log: RaftLog,
-        nonce: Nonce,
-        lost_id: LogId,
-        exemption: Option<Exemption>,
-    ) -> Self {
+    fn start_recovery(store: Store, log: RaftLog, nonce: Nonce, lost_id: LogId) -> Self {
         tracing::info!(tree_size = store.machine.state.tree_size(), "entering recovery");
         let NodeSettings { node_index, key_set, .. } = &*store.settings;
-        let recovery = Recovery::new(*node_index, &key_set.body, nonce, log, lost_id, exemption);
+        let position = store.machine.compute_end_position(&log);
+        let coordinator_keys = store.machine.list_coordinator_keys();
+        let recovery = Recovery::new(
+            *node_index,
+            &key_set.body,
+            nonce,
+            (log, position),
+            lost_id,
+            coordinator_keys,
+        );
         Self::new(Phase::Recovering(Box::new(recovery)), store, nonce)
     }
 
@@ -237,11 +246,10 @@ impl Incarnation {
         peer: Peer,
         request: RecoveryRequest,
         environment: &mut dyn Environment,
-    ) -> Result<(), IncarnationError> {
-        let RecoveryRequest { nonce, round, exemption } = request;
-        let is_upgraded = self.store.is_upgraded();
+    ) {
+        let RecoveryRequest { nonce, round } = request;
         let report = match &mut self.phase {
-            Phase::Recovering(recovery) => RecoveryReport { is_upgraded, ..recovery.get_report() },
+            Phase::Recovering(recovery) => recovery.get_report(),
             Phase::Active(replica) => {
                 // A replacement's nonce must follow the entry that installs its key. Then the
                 // majority that commits the nonce has also stopped listening to the old key.
@@ -258,18 +266,12 @@ impl Incarnation {
                     phase: ReportedPhase::Active {
                         has_applied_nonce: replica.has_applied_nonce(peer.index, nonce),
                     },
-                    is_upgraded,
+                    position: self.store.machine.compute_end_position(replica.get_log()),
+                    copied_position: Default::default(),
                 }
             }
         };
-        if exemption
-            .as_ref()
-            .is_some_and(|exemption| exemption.generation > get_generation(report.term))
-        {
-            return Err(IncarnationError::Recover(exemption));
-        }
         environment.send_message(peer.index, PeerMessage::RecoveryReport { nonce, round, report });
-        Ok(())
     }
 
     fn advance_recovery(
@@ -282,11 +284,14 @@ impl Incarnation {
         {
             if source == self.store.settings.node_index {
                 let log = recovery.log.clone();
-                return self.leave_recovery(target, log);
+                return self.leave_recovery(target.term, log);
             }
             environment.send_message(
                 source,
-                PeerMessage::LogRequest { target, position: self.store.get_position() },
+                PeerMessage::LogRequest {
+                    target,
+                    position: self.store.get_position(target.last_id),
+                },
             );
             self.log_source = Some(source);
             self.next_log_request_tick = self.tick_count + LOG_REQUEST_TIMEOUT_TICKS;
@@ -303,36 +308,39 @@ impl Incarnation {
     ) -> Result<(), IncarnationError> {
         let Some(mut log) = RaftLog::from_image(image) else { return Ok(()) };
         let (machine, own_log) = (&self.store.machine, self.get_log().clone());
-        let extends_own_log = image.snapshot.last_id == machine.applied_id;
-        let state = match extends_own_log {
-            true => Ok(machine.state.clone()),
-            false => verify_snapshot(
-                &machine.state,
-                self.store.accepts_unsigned_snapshot(),
-                &image.snapshot,
-            ),
+        // Released programs stored snapshots without signatures, which this makes unnecessary.
+        let last_id = image.snapshot.last_id;
+        let extends_own_log =
+            last_id.index >= machine.applied_id.index && own_log.contains_id(last_id);
+        let result = if extends_own_log {
+            let own_entries = own_log.iter_after(machine.applied_id.index).cloned();
+            let shared = Vec::from_iter(own_entries.take_while(|entry| entry.id <= last_id));
+            verify_entries(machine.state.clone(), &shared, &image.entries)
+        } else {
+            verify_snapshot(&machine.state, &image.snapshot)
+                .and_then(|state| verify_entries(state, &[], &image.entries))
         };
-        if let Err(error) = state.and_then(|state| verify_entries(state, &[], &image.entries)) {
+        if let Err(error) = result {
             tracing::error!("the log of node {source} is refused, and may be forged: {error}");
             return Ok(());
         }
         if extends_own_log {
             log = own_log;
-            log.truncate_after(machine.applied_id.index);
+            log.truncate_after(last_id.index);
             assert!(log.update(image.hard_state, &image.entries), "the entries follow the log");
         } else {
             self.store.install_snapshot(&image.snapshot, &own_log)?;
         }
         self.block_transfer.peer = source;
-        self.leave_recovery(target, log)
+        self.leave_recovery(target.term, log)
     }
 
-    fn leave_recovery(
+    pub fn leave_recovery(
         &mut self,
-        target: RecoveryTarget,
+        min_term: u64,
         mut log: RaftLog,
     ) -> Result<(), IncarnationError> {
-        log.hard_state.term = log.hard_state.term.max(target.term);
+        log.hard_state.term = log.hard_state.term.max(min_term);
         // An earlier incarnation may have voted in this term. A vote for itself elects nobody,
         // because a campaign starts a new term.
         log.hard_state.vote = get_raft_id(self.store.settings.node_index);

@@ -99,6 +99,10 @@ pub(crate) enum PeerMessage {
     PartialMessageAck,
     /// To the leader: the sender has redirected the clients with these keys to it.
     Redirects(BTreeSet<PublicKey>),
+    /// To the leader: the sender, or the coordinator with this key, finds it slow.
+    SlowLeader(Option<PublicKey>),
+    /// From the last leader, which has stepped down for such complaints.
+    SlowLeaderSteppedDown,
 }
 
 /// The fields of the library's message that this cluster uses.

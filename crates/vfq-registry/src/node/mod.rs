@@ -11,14 +11,15 @@ pub(crate) mod message;
 mod reachability;
 pub(crate) mod recovery;
 mod replica;
+mod restoration;
 mod round_trips;
 mod scrubber;
 pub(crate) mod sequencer;
 mod signing;
+pub(crate) mod slow_leader;
 mod store;
-mod verification;
+pub(crate) mod verification;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,13 +35,13 @@ use vfq_protocol::RequestError;
 
 use self::incarnation::{Incarnation, Phase};
 use self::message::PeerMessage;
-use self::recovery::{Exemption, RecoveryRefusal};
 use self::replica::Replica;
 use self::sequencer::{AuthenticatedWrite, Sequencer};
 use crate::key_set::check_key_set;
 use crate::state_machine::SealedLog;
 use crate::status::{NodeRole, NodeStatus};
 use crate::storage::directory::Directory;
+use crate::storage::raft_log::RaftLog;
 use crate::storage::usage_marker::UsageMarker;
 
 /// The interval at which the driver calls [`Node::tick`]. It must skip ticks that it misses, so
@@ -112,7 +113,8 @@ struct Peer {
 enum IncarnationError {
     /// The outcome of a disk operation is unknown, so memory may differ from the disk.
     Storage(io::Error),
-    Recover(Option<Exemption>),
+    /// With the log, if it has been replaced on the disk.
+    Recover(Option<RaftLog>),
     Halt(HaltReason),
 }
 
@@ -203,7 +205,6 @@ impl Node {
                 )
             });
         }
-        status.steward_action = self.find_steward_action();
         status
     }
 
@@ -276,23 +277,14 @@ impl Node {
         self.get_sequencer()?.add_nonce_root(client_key, root)
     }
 
-    /// Starts disaster recovery without `missing_nodes`, on an operator's command.
-    pub fn force_recovery(
-        &mut self,
-        missing_nodes: BTreeSet<usize>,
-        environment: &mut dyn Environment,
-    ) -> Result<(), RecoveryRefusal> {
-        let Ok(Incarnation { phase: Phase::Recovering(recovery), .. }) = &self.incarnation else {
-            return Err(RecoveryRefusal::NotNeeded);
-        };
-        let exemption = recovery.create_exemption(missing_nodes)?;
-        tracing::warn!(?exemption, "an operator has started disaster recovery");
-        self.stop_incarnation(IncarnationError::Recover(Some(exemption)), environment);
-        Ok(())
-    }
-
     /// Does the disk writes and sends that the calls since the last flush require.
     pub fn flush(&mut self, environment: &mut dyn Environment) {
+        if self.key_set.body.epoch.is_closed && self.get_replica().is_some() {
+            self.stop_incarnation(IncarnationError::Recover(None), environment);
+        }
+        if let Ok(Incarnation { phase: Phase::Recovering(recovery), .. }) = &mut self.incarnation {
+            recovery.record_key_set(&self.key_set.body);
+        }
         self.run_incarnation(environment, Incarnation::flush);
         if self.get_replica().is_some_and(|replica| std::mem::take(&mut replica.has_new_checkpoint))
         {
@@ -330,8 +322,8 @@ impl Node {
                 error,
                 reopen_tick: self.tick_count + REOPEN_DELAY_TICKS,
             }),
-            IncarnationError::Recover(exemption) => previous.map(|incarnation| {
-                incarnation.reenter_recovery(self.derive_next_nonce(), exemption)
+            IncarnationError::Recover(stored_log) => previous.map(|incarnation| {
+                incarnation.reenter_recovery(self.derive_next_nonce(), stored_log)
             }),
             IncarnationError::Halt(reason) => Err(Outage::Halted(reason)),
         };
@@ -364,19 +356,6 @@ impl Node {
 
     fn get_logged_key_set(&self) -> Option<&Signed<RegistryKeySet>> {
         Some(self.incarnation.as_ref().ok()?.store.machine.state.catalog().key_set())
-    }
-
-    fn find_steward_action(&self) -> Option<String> {
-        let state = &self.incarnation.as_ref().ok()?.store.machine.state;
-        let is_serving = self.checkpoint_tick > 0;
-        let reason = if state.catalog().key_set().body.epoch.is_closed {
-            "the registry serves no coordinator after the replacement of a majority"
-        } else if is_serving && self.key_set.body.first_index > state.tree_size() {
-            "the log is shorter than the steward has seen it, so its key set cannot be logged"
-        } else {
-            return None;
-        };
-        Some(format!("{reason}; the steward must run `vfq steward recover`"))
     }
 
     fn adopt_logged_key_set(&mut self, environment: &mut dyn Environment) {

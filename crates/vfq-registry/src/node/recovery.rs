@@ -9,19 +9,31 @@
 //!    and the most up-to-date log. A committed entry is on a majority of disks, so one of the
 //!    reports covers it unless a majority has lost data.
 //!
-//! An operator can exempt missing nodes from (2). That starts a new *generation*, the high bits of
-//! the term, which makes those nodes recover if they return.
+//! In (2), a majority may have lost data without knowing it. So the adopted log must also reach the
+//! end of each coordinator's copy, and the size at which the steward signed the key set.
+//!
+//! If neither way is open, the steward starts a new epoch. That is a new *generation*, the high bits
+//! of the term. A node whose term has a later generation than its log is *stopped*: it waits for a
+//! log of that generation, and nodes of earlier ones recover when they see its terms.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::keys::PublicKey;
 use vfq_core::sync::Nonce;
 
 use super::count_ticks;
+use crate::state_machine::LogPosition;
 use crate::storage::raft_log::{LogId, RaftLog};
 
 const GENERATION_SHIFT: u32 = 32;
+
+/// The generation of epoch 0. Released programs counted lower generations apart from epochs.
+const EPOCH_GENERATION_OFFSET: u64 = 1 << 16;
+
+/// The wait for coordinators that have not reported their copies. A running one redials sooner.
+const COPY_TIMEOUT_TICKS: u64 = count_ticks(3_000);
 
 const POLL_INTERVAL_TICKS: u64 = count_ticks(100);
 
@@ -32,18 +44,28 @@ pub(super) fn get_generation(term: u64) -> u64 {
     term >> GENERATION_SHIFT
 }
 
-/// An operator's permission to recover without `missing_nodes`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Exemption {
-    pub generation: u64,
-    missing_nodes: BTreeSet<usize>,
+pub(crate) fn get_first_term(epoch_number: u32) -> u64 {
+    (EPOCH_GENERATION_OFFSET + u64::from(epoch_number)) << GENERATION_SHIFT
+}
+
+/// Returns 0 for the terms of a network that [`get_first_term`] has never applied to.
+pub(super) fn get_epoch_number(term: u64) -> u32 {
+    get_generation(term).saturating_sub(EPOCH_GENERATION_OFFSET) as u32
+}
+
+/// Returns whether the steward has stopped the node with `log`.
+pub(super) fn is_stopped(log: &RaftLog) -> bool {
+    precedes_epoch(log.get_last_id(), log.hard_state.term)
+}
+
+fn precedes_epoch(last_id: LogId, term: u64) -> bool {
+    get_epoch_number(last_id.term) < get_epoch_number(term)
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RecoveryRequest {
     pub nonce: Nonce,
     pub round: u64,
-    pub exemption: Option<Exemption>,
 }
 
 /// A node's durable state, as it tells a recovering peer.
@@ -54,8 +76,10 @@ pub(crate) struct RecoveryReport {
     pub term: u64,
     pub last_id: LogId,
     pub phase: ReportedPhase,
-    /// Whether the node has a signed snapshot or format version 3, so that every later one is signed.
-    pub is_upgraded: bool,
+    /// The end of the log with `last_id`.
+    pub position: LogPosition,
+    /// The end of the longest copy that the node knows of.
+    pub copied_position: LogPosition,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,30 +107,16 @@ pub(crate) struct RecoveryTarget {
 pub(crate) enum RecoveryProblem {
     #[error(
         "no majority is out of recovery, and nodes {0:?} do not answer; start them, or, if they \
-         cannot return, run `vfq registry recover --config FILE --missing {list}`",
-        list = .0.iter().map(usize::to_string).collect::<Vec<_>>().join(",")
+         cannot return, run `vfq steward recover`"
     )]
     MissingNodes(BTreeSet<usize>),
     #[error(
         "a majority of nodes has lost entries that no node holds; restore their data directories, \
-         or accept the loss with `vfq registry recover --config FILE`"
+         or run `vfq steward recover`"
     )]
     LostEntries,
-}
-
-/// Why a node refuses an operator's command.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
-pub enum RecoveryRefusal {
-    #[error("the node is not waiting for an operator")]
-    NotNeeded,
-    #[error("the command names nodes {actual:?} as missing, but nodes {expected:?} do not answer")]
-    WrongNodes { expected: BTreeSet<usize>, actual: BTreeSet<usize> },
-    #[error(
-        "{present_count} nodes answer, but a quorum is {quorum_size}; start replacements for the \
-         others on empty data directories"
-    )]
-    NoMajority { present_count: usize, quorum_size: usize },
+    #[error("the steward has ended the epoch, and must run `vfq steward recover`")]
+    Stopped,
 }
 
 struct ReceivedReport {
@@ -128,6 +138,10 @@ pub(super) struct Recovery {
     /// The incarnations in the previous complete round.
     previous_incarnations: Vec<Nonce>,
     has_lost_entries: bool,
+    /// The coordinators that have not reported their copies.
+    silent_coordinators: BTreeSet<PublicKey>,
+    /// What the steward had seen when it signed the latest key set, or `None` if that is closed.
+    key_set_position: Option<LogPosition>,
     tick_count: u64,
 }
 
@@ -136,30 +150,42 @@ impl Recovery {
         node_index: usize,
         key_set: &RegistryKeySet,
         nonce: Nonce,
-        log: RaftLog,
+        (log, position): (RaftLog, LogPosition),
         lost_id: LogId,
-        exemption: Option<Exemption>,
+        coordinator_keys: Vec<PublicKey>,
     ) -> Self {
-        let min_term =
-            exemption.as_ref().map_or(0, |exemption| exemption.generation << GENERATION_SHIFT);
         Self {
             node_index,
             node_count: key_set.keys.len(),
             quorum_size: key_set.quorum_size(),
             own_report: RecoveryReport {
                 incarnation: nonce,
-                term: log.hard_state.term.max(min_term),
+                term: log.hard_state.term,
                 last_id: log.get_last_id(),
                 phase: ReportedPhase::Recovering { lost_id },
-                is_upgraded: false,
+                position,
+                copied_position: LogPosition::default(),
             },
             log,
-            request: RecoveryRequest { nonce, round: 0, exemption },
+            request: RecoveryRequest { nonce, round: 0 },
             reports: BTreeMap::new(),
             previous_incarnations: Vec::new(),
             has_lost_entries: false,
+            silent_coordinators: coordinator_keys.into_iter().collect(),
+            key_set_position: Some(LogPosition::default()),
             tick_count: 0,
         }
+    }
+
+    /// Records that a quorum has signed `position`, which a coordinator's copy ends at.
+    pub fn record_copy(&mut self, coordinator_key: PublicKey, position: LogPosition) {
+        self.silent_coordinators.remove(&coordinator_key);
+        self.own_report.copied_position = self.own_report.copied_position.max(position);
+    }
+
+    pub fn record_key_set(&mut self, RegistryKeySet { first_index, epoch, .. }: &RegistryKeySet) {
+        let position = LogPosition { epoch_number: epoch.number, tree_size: *first_index };
+        self.key_set_position = (!epoch.is_closed).then_some(position);
     }
 
     pub fn get_report(&self) -> RecoveryReport {
@@ -176,69 +202,35 @@ impl Recovery {
         if (nonce, round) != (self.request.nonce, self.request.round) {
             return;
         }
-        // Once the new generation has entries, an exempted node may have rejoined and may hold the
-        // only surviving copy of one.
-        self.request
-            .exemption
-            .take_if(|exemption| get_generation(report.last_id.term) >= exemption.generation);
         self.reports.insert(peer, ReceivedReport { report, round, tick: self.tick_count });
     }
 
     /// Returns a target and a node whose log satisfies it, if the reports determine one.
     pub fn find_target(&mut self) -> Option<(usize, RecoveryTarget)> {
-        self.find_committed_nonce().or_else(|| self.complete_round())
-    }
-
-    /// Returns whether a majority reports, or all peers do, and none of them is upgraded. One
-    /// dishonest peer therefore cannot hide the upgrade from a node that has lost it.
-    pub fn precedes_upgrade(&self) -> bool {
-        self.reports.len() >= self.quorum_size.min(self.list_required_peers().count())
-            && self.reports.values().all(|received| !received.report.is_upgraded)
+        let result = self.find_committed_nonce().or_else(|| self.complete_round());
+        result.filter(|(_, target)| {
+            self.key_set_position.is_some()
+                && !precedes_epoch(target.last_id, target.term.max(self.own_report.term))
+        })
     }
 
     pub fn find_problem(&self) -> Option<RecoveryProblem> {
         let active_count =
             self.iter_recent_reports().filter(|(_, report)| report.is_active()).count();
+        if self.key_set_position.is_none() || is_stopped(&self.log) {
+            return Some(RecoveryProblem::Stopped);
+        }
         if self.tick_count < MISSING_TIMEOUT_TICKS || active_count >= self.quorum_size {
             return None;
         }
-        let mut missing_nodes: BTreeSet<_> = self.list_required_peers().collect();
+        let mut missing_nodes: BTreeSet<_> = self.list_peers().collect();
         for (peer, _) in self.iter_recent_reports() {
             missing_nodes.remove(&peer);
         }
         if !missing_nodes.is_empty() {
-            missing_nodes.extend(
-                self.request.exemption.iter().flat_map(|exemption| &exemption.missing_nodes),
-            );
             return Some(RecoveryProblem::MissingNodes(missing_nodes));
         }
         self.has_lost_entries.then_some(RecoveryProblem::LostEntries)
-    }
-
-    /// Checks an operator's command against what this node observes.
-    pub fn create_exemption(
-        &self,
-        missing_nodes: BTreeSet<usize>,
-    ) -> Result<Exemption, RecoveryRefusal> {
-        let expected = match self.find_problem().ok_or(RecoveryRefusal::NotNeeded)? {
-            RecoveryProblem::MissingNodes(nodes) => nodes,
-            RecoveryProblem::LostEntries => BTreeSet::new(),
-        };
-        let present_count = self.node_count - expected.len();
-        if present_count < self.quorum_size {
-            return Err(RecoveryRefusal::NoMajority {
-                present_count,
-                quorum_size: self.quorum_size,
-            });
-        }
-        if missing_nodes != expected {
-            return Err(RecoveryRefusal::WrongNodes { expected, actual: missing_nodes });
-        }
-        let terms = self.reports.values().map(|received| received.report.term);
-        Ok(Exemption {
-            generation: get_generation(terms.fold(self.own_report.term, u64::max)) + 1,
-            missing_nodes,
-        })
     }
 
     fn find_committed_nonce(&self) -> Option<(usize, RecoveryTarget)> {
@@ -255,10 +247,10 @@ impl Recovery {
         ))
     }
 
-    /// Ends the round if every required peer has answered it.
+    /// Ends the round if every peer has answered it.
     fn complete_round(&mut self) -> Option<(usize, RecoveryTarget)> {
         let mut reports = Vec::new();
-        for peer in self.list_required_peers() {
+        for peer in self.list_peers() {
             let received =
                 self.reports.get(&peer).filter(|received| received.round == self.request.round)?;
             reports.push((peer, received.report));
@@ -275,24 +267,24 @@ impl Recovery {
         let active_count = reports.iter().filter(|(_, report)| report.is_active()).count();
 
         // `max_by_key` returns the last maximum, so this node's own log wins a tie.
-        let &(source, RecoveryReport { last_id, .. }) =
+        let &(source, RecoveryReport { last_id, position, .. }) =
             reports.iter().max_by_key(|(_, report)| report.last_id)?;
         let loss_count =
             reports.iter().filter(|(_, report)| report.has_lost_entries_after(last_id)).count();
-        self.has_lost_entries = loss_count >= self.quorum_size && self.request.exemption.is_none();
-        if !is_stable || active_count >= self.quorum_size || self.has_lost_entries {
+        let copied_position = reports.iter().map(|(_, report)| report.copied_position).max();
+        self.has_lost_entries = loss_count >= self.quorum_size
+            || Some(position) < copied_position.max(self.key_set_position);
+        let awaits_copy =
+            !self.silent_coordinators.is_empty() && self.tick_count < COPY_TIMEOUT_TICKS;
+        if !is_stable || active_count >= self.quorum_size || self.has_lost_entries || awaits_copy {
             return None;
         }
         let term = reports.iter().map(|(_, report)| report.term).max()?;
         Some((source, RecoveryTarget { nonce: self.request.nonce, term, last_id }))
     }
 
-    fn list_required_peers(&self) -> impl Iterator<Item = usize> {
-        let exempted_nodes =
-            self.request.exemption.as_ref().map(|exemption| &exemption.missing_nodes);
-        (0..self.node_count).filter(move |peer| {
-            *peer != self.node_index && exempted_nodes.is_none_or(|nodes| !nodes.contains(peer))
-        })
+    fn list_peers(&self) -> impl Iterator<Item = usize> {
+        (0..self.node_count).filter(|&peer| peer != self.node_index)
     }
 
     fn iter_recent_reports(&self) -> impl Iterator<Item = (usize, &RecoveryReport)> {
@@ -323,9 +315,9 @@ mod tests {
     const NONCE: Nonce = Nonce([0; 32]);
 
     /// Node 0 of 5, on an empty disk.
-    fn start_recovery(exemption: Option<Exemption>) -> Recovery {
+    fn start_recovery() -> Recovery {
         let key_set = build_genesis(0).key_set.body;
-        Recovery::new(0, &key_set, NONCE, RaftLog::default(), LogId::default(), exemption)
+        Recovery::new(0, &key_set, NONCE, Default::default(), LogId::default(), Vec::new())
     }
 
     fn build_report(incarnation: u8, term: u64, last_term: u64, index: u64) -> RecoveryReport {
@@ -335,7 +327,8 @@ mod tests {
             term,
             last_id: LogId { term: last_term, index },
             phase,
-            is_upgraded: false,
+            position: LogPosition::default(),
+            copied_position: LogPosition::default(),
         }
     }
 
@@ -352,7 +345,7 @@ mod tests {
 
     #[test]
     fn adopts_highest_term_and_latest_log_after_two_rounds_without_a_restart() {
-        let mut recovery = start_recovery(None);
+        let mut recovery = start_recovery();
         let mut reports = [(9, 2, 90), (4, 4, 20), (4, 4, 19), (1, 1, 1)]
             .map(|(term, last_term, index)| build_report(1, term, last_term, index));
         assert_eq!(run_round(&mut recovery, &reports), None);
@@ -364,7 +357,7 @@ mod tests {
 
     #[test]
     fn ignores_a_report_for_an_earlier_incarnation() {
-        let mut recovery = start_recovery(None);
+        let mut recovery = start_recovery();
         let phase = ReportedPhase::Active { has_applied_nonce: true };
         let report = RecoveryReport { phase, ..build_report(1, 3, 3, 7) };
         recovery.add_report(1, Nonce([9; 32]), 0, report);
@@ -373,16 +366,14 @@ mod tests {
     }
 
     #[test]
-    fn skips_a_node_only_under_an_exemption_whose_generation_has_no_entries() {
-        let exemption = Exemption { generation: 1, missing_nodes: [4].into() };
-        let cases = [
-            (None, 3, false),
-            (Some(exemption.clone()), 3, true),
-            (Some(exemption), 1 << GENERATION_SHIFT, false),
-        ];
-        for (exemption, term, expected) in cases {
-            let mut recovery = start_recovery(exemption);
-            let reports = [build_report(1, term, term, 7); 3];
+    fn adopts_no_log_that_precedes_a_copy_or_the_epoch_of_a_stopped_node() {
+        let position = LogPosition { epoch_number: 0, tree_size: 9 };
+        for (copied_size, term, expected) in
+            [(9, 3, true), (10, 3, false), (9, get_first_term(1), false)]
+        {
+            let mut recovery = start_recovery();
+            let mut reports = [RecoveryReport { position, ..build_report(1, 3, 3, 7) }; 4];
+            (reports[3].copied_position.tree_size, reports[3].term) = (copied_size, term);
             run_round(&mut recovery, &reports);
             assert_eq!(run_round(&mut recovery, &reports).is_some(), expected);
         }

@@ -16,6 +16,7 @@ use super::reachability::Reachability;
 use super::round_trips::RoundTrips;
 use super::sequencer::Sequencer;
 use super::signing::UnsignedSeals;
+use super::slow_leader::SlowLeader;
 use super::store::Store;
 use super::verification::{VerificationError, verify_snapshot};
 use super::{Environment, IncarnationError, NodeSettings, count_ticks};
@@ -72,6 +73,7 @@ pub(super) struct Replica {
     refused_peers: BTreeMap<usize, u64>,
     round_trips: RoundTrips,
     reachability: Reachability,
+    slow_leader: SlowLeader,
     /// Until this tick, every other node gets to campaign first.
     deferral_end_tick: u64,
     /// The ticks for which the next campaign has been deferred.
@@ -126,6 +128,7 @@ impl Replica {
             refused_peers: BTreeMap::new(),
             round_trips: RoundTrips::default(),
             reachability: Reachability::default(),
+            slow_leader: SlowLeader::default(),
             deferral_end_tick: 0,
             deferred_tick_count: 0,
             tick_count: 0,
@@ -183,8 +186,41 @@ impl Replica {
         }
     }
 
-    pub fn handle_pong(&mut self, peer: usize, ping_tick: u64) {
+    pub fn handle_pong(&mut self, peer: usize, ping_tick: u64, environment: &mut dyn Environment) {
         self.round_trips.add_sample(peer, ping_tick, self.tick_count);
+        let is_slow = self.round_trips.check_slowness(peer, self.settings.get_node_count());
+        if is_slow && self.get_leader_index() == Some(peer) {
+            environment.send_message(peer, PeerMessage::SlowLeader(None));
+        }
+    }
+
+    /// A follower passes a complaint on, because the coordinator's own link to the leader is slow.
+    pub fn handle_coordinator_report(
+        &mut self,
+        coordinator_key: PublicKey,
+        slow_node_indexes: &[usize],
+        environment: &mut dyn Environment,
+    ) {
+        let own_index = self.settings.node_index;
+        let is_complaint = slow_node_indexes.contains(&own_index);
+        self.slow_leader.record_coordinator(coordinator_key, is_complaint, self.tick_count);
+        if let Some(leader) = self.get_leader_index()
+            && leader != own_index
+            && slow_node_indexes.contains(&leader)
+        {
+            environment.send_message(leader, PeerMessage::SlowLeader(Some(coordinator_key)));
+        }
+    }
+
+    pub fn handle_complaint(&mut self, peer: usize, coordinator_key: Option<PublicKey>) {
+        match coordinator_key {
+            Some(key) => self.slow_leader.record_coordinator(key, true, self.tick_count),
+            None => self.slow_leader.record_follower_complaint(peer, self.tick_count),
+        }
+    }
+
+    pub fn record_step_down(&mut self) {
+        self.slow_leader.record_step_down(self.tick_count);
     }
 
     /// Counts the progress of a long message from or to `peer` as the heartbeat that it delays.
@@ -314,9 +350,7 @@ impl Replica {
             message.msg_type = MessageType::MsgAppend;
             (message.index, message.log_term) = (last_id.index, last_id.term);
             message.commit = last_id.index;
-        } else if let Err(error) =
-            verify_snapshot(&store.machine.state, store.accepts_unsigned_snapshot(), &snapshot)
-        {
+        } else if let Err(error) = verify_snapshot(&store.machine.state, &snapshot) {
             return self.refuse_peer(peer, &error);
         } else {
             message.msg_type = MessageType::MsgSnapshot;
@@ -415,16 +449,26 @@ impl Replica {
         self.refused_peers.insert(peer, self.tick_count + REFUSAL_PERIOD_TICKS);
     }
 
-    /// A follower reports the clients that it has redirected, and a leader acts on such reports.
+    /// A follower reports the clients that it has redirected, and a leader acts on such reports
+    /// and on complaints of slowness.
     fn check_reachability(&mut self, environment: &mut dyn Environment) {
         let client_keys = std::mem::take(&mut self.reachability.unreported_clients);
         if self.get_sequencer().is_some() {
             if self.reachability.check_cut_off(self.tick_count) {
                 tracing::warn!("stepping down, because clients reach only the other nodes");
-                let raft = &mut self.raw_node.raft;
-                raft.become_follower(raft.term, raft::INVALID_ID);
-                self.defer_campaigns();
+            } else if self
+                .slow_leader
+                .check_step_down(self.settings.get_node_count(), self.tick_count)
+            {
+                tracing::warn!("stepping down, because the other nodes answer much faster");
+                self.record_step_down();
+                self.settings.broadcast_message(environment, &PeerMessage::SlowLeaderSteppedDown);
+            } else {
+                return;
             }
+            let raft = &mut self.raw_node.raft;
+            raft.become_follower(raft.term, raft::INVALID_ID);
+            self.defer_campaigns();
         } else if let Some(leader) = self.get_leader_index().filter(|_| !client_keys.is_empty()) {
             environment.send_message(leader, PeerMessage::Redirects(client_keys));
         }

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use super::count_ticks;
+use super::slow_leader::{SlownessHistory, is_slower_than_majority};
+use super::{TICK_INTERVAL, count_ticks};
 
 const PING_INTERVAL_TICKS: u64 = count_ticks(200);
 
@@ -16,16 +17,23 @@ const MAX_TIMEOUT_FACTOR: u64 = 4;
 /// The time for which a slow round trip counts.
 const SAMPLE_LIFETIME_TICKS: u64 = count_ticks(20_000);
 
+/// A peer that has not answered for this long counts as neither fast nor slow.
+const SILENCE_TICKS: u64 = count_ticks(1_000);
+
 #[derive(Default)]
 pub(super) struct RoundTrips {
     /// The greatest recent factor of each peer, and the tick at which it expires.
     factors: BTreeMap<usize, (u64, u64)>,
+    /// The ticks at which each peer's latest answered ping was sent and was answered.
+    latest: BTreeMap<usize, (u64, u64)>,
+    histories: BTreeMap<usize, SlownessHistory>,
 }
 
 impl RoundTrips {
     /// Expires old samples, and returns whether a ping is due at `tick`.
     pub fn advance_to(&mut self, tick: u64) -> bool {
         self.factors.retain(|_, (_, expiry_tick)| *expiry_tick > tick);
+        self.latest.retain(|_, (_, pong_tick)| *pong_tick + SILENCE_TICKS > tick);
         tick % PING_INTERVAL_TICKS == 1
     }
 
@@ -35,6 +43,23 @@ impl RoundTrips {
         let sample = (factor.min(MAX_TIMEOUT_FACTOR), tick + SAMPLE_LIFETIME_TICKS);
         let greatest = self.factors.entry(peer).or_default();
         *greatest = sample.max(*greatest);
+        self.latest.insert(peer, (ping_tick, tick));
+    }
+
+    /// Compares the sample that `peer` has just added, and returns whether it has long been slow.
+    pub fn check_slowness(&mut self, peer: usize, node_count: usize) -> bool {
+        let get_delay = |&(ping_tick, pong_tick): &(u64, u64)| {
+            TICK_INTERVAL * pong_tick.saturating_sub(ping_tick) as u32
+        };
+        // This node answers itself at once.
+        let delays = Vec::from_iter(self.latest.values().chain(&[(0, 0)]).map(get_delay));
+        let history = self.histories.entry(peer).or_default();
+        history.add_sample(is_slower_than_majority(
+            get_delay(&self.latest[&peer]),
+            &delays,
+            node_count,
+        ));
+        history.is_sustained()
     }
 
     /// Returns the factor of the timeouts within which a quorum, with this node, answers.

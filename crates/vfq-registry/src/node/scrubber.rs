@@ -4,7 +4,7 @@
 use std::io;
 
 use super::count_ticks;
-use crate::archive::blocks::{BLOCK_SIZE_BYTES, BlockId, Stream};
+use crate::archive::blocks::{BLOCK_SIZE_BYTES, BLOCKS_PER_FILE, BlockId, Stream};
 use crate::archive::{Archive, TILE_WIDTH};
 
 /// 5 MiB a second.
@@ -16,6 +16,8 @@ const COLD_STORAGE_POLL_TICKS: u64 = count_ticks(5_000);
 pub(super) struct Scrubber {
     /// `None` between passes.
     next_block: Option<BlockId>,
+    /// The stream and the index of the file that this pass last dropped from the page cache.
+    evicted_file: Option<(Stream, u64)>,
     tick_count: u64,
     next_pass_tick: u64,
     next_entry_index: u64,
@@ -43,11 +45,16 @@ impl Scrubber {
                 .take_while(|id| id.index < archive.head.get_block_count(id.stream))
         });
         for id in ids.by_ref().take(BLOCKS_PER_TICK) {
+            let file = (id.stream, id.index / BLOCKS_PER_FILE);
+            if self.evicted_file.replace(file) != Some(file) {
+                archive.store.evict_file(id);
+            }
             // A failed read queues the block for repair.
             let _ = archive.store.read_block(id);
         }
         self.next_block = ids.next();
         if self.next_block.is_none() {
+            self.evicted_file = None;
             self.next_pass_tick = self.tick_count + PAUSE_TICKS;
         }
         Ok(())

@@ -4,13 +4,11 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::merkle::compute_root;
 
 use super::recovery::get_generation;
 use super::{HaltReason, IncarnationError, NodeSettings, count_ticks};
-use crate::archive::ArchiveError;
 use crate::archive::blocks::BlockStore;
 use crate::archive::tile_reader::TileReader;
 use crate::state_machine::{Batch, SnapshotContent, StateMachine};
@@ -49,8 +47,6 @@ pub(super) struct Store {
     /// The state at the latest signed checkpoint that this incarnation knows. A peer accepts no
     /// other snapshot, so the log keeps every later entry.
     pub signed_content: SnapshotContent,
-    /// False if the last recovery has not shown that no peer [`Self::is_upgraded`].
-    pub may_precede_upgrade: bool,
     /// The applied index of the snapshot at the start of the write-ahead log.
     snapshot_index: u64,
     /// Whether that snapshot is still the one that was loaded, which may lack a checkpoint.
@@ -103,7 +99,6 @@ impl Store {
             machine,
             snapshot_index: signed_content.last_id.index,
             has_loaded_snapshot: true,
-            may_precede_upgrade: true,
             signed_content,
             wal: WalWriter::default(),
             ticks_until_scrub: SCRUB_INTERVAL_TICKS,
@@ -111,17 +106,6 @@ impl Store {
             tick_count: 0,
         };
         Ok((store, log, condition))
-    }
-
-    /// Returns whether every later snapshot is signed. Only earlier releases wrote unsigned ones,
-    /// and they cannot run beside this one.
-    pub fn is_upgraded(&self) -> bool {
-        self.signed_content.checkpoint.is_some()
-            || self.machine.state.catalog().format_version() >= FormatVersion::V3
-    }
-
-    pub fn accepts_unsigned_snapshot(&self) -> bool {
-        self.may_precede_upgrade && !self.is_upgraded()
     }
 
     /// Makes durable the hard state of `log` and `entries`, which are its last entries.
@@ -154,13 +138,21 @@ impl Store {
         let held = self.machine.archive.clone();
         // These entries may have committed with this node's acknowledgment. They stay on the disk
         // as unconfirmed blocks, so that a snapshot never reduces the number of copies of a block.
+        let is_same_history = self.has_generation_of(snapshot.last_id);
         let skipped_entries = log.iter_after(self.machine.applied_id.index);
-        for entry in skipped_entries.take_while(|entry| entry.id.index <= snapshot.last_id.index) {
+        for entry in skipped_entries
+            .take_while(|entry| is_same_history && entry.id.index <= snapshot.last_id.index)
+        {
             self.machine.apply_entry(entry)?;
         }
         self.signed_content = SnapshotContent::decode(snapshot).map_err(io::Error::other)?;
-        self.machine = StateMachine::from_content(&self.signed_content, held.store);
-        self.machine.archive.mark_missing_after(&held.head);
+        self.machine = StateMachine::from_content(&self.signed_content, held.store.clone());
+        match is_same_history {
+            true => self.machine.archive.mark_missing_after(&held.head),
+            false => self.machine.archive.mark_missing_unless_shared(&held),
+        }
+        // The indexes of two generations are unrelated.
+        self.snapshot_index = self.snapshot_index.min(snapshot.last_id.index);
         self.machine.archive.store.load_cold_blocks()
     }
 
@@ -237,7 +229,16 @@ impl Store {
         LogImage { hard_state: HardState { commit_index, ..log.hard_state }, snapshot, entries }
     }
 
-    pub fn get_position(&self) -> AppliedPosition {
+    /// Returns what this node has applied of the history that ends at `last_id`. Of a later
+    /// generation's, that may be nothing.
+    pub fn get_position(&self, last_id: LogId) -> AppliedPosition {
+        if !self.has_generation_of(last_id) {
+            return AppliedPosition {
+                applied_id: LogId::default(),
+                tree_size: 0,
+                root: Hash::ZERO,
+            };
+        }
         let frontier = &self.machine.archive.head.frontier;
         AppliedPosition {
             applied_id: self.machine.applied_id,
@@ -247,30 +248,23 @@ impl Store {
     }
 
     /// Returns whether this node's history contains another node's `position`. That is false only
-    /// after a disaster recovery that lost committed entries.
-    pub fn contains_position(
-        &self,
-        log: &RaftLog,
-        position: &AppliedPosition,
-    ) -> Result<bool, ArchiveError> {
+    /// if a majority has lost entries without noticing.
+    pub fn contains_position(&self, log: &RaftLog, position: &AppliedPosition) -> bool {
         let archive = &self.machine.archive;
         // Every history starts with the genesis, so an empty node depends on no tile.
         if position.applied_id == LogId::default() {
-            return Ok(true);
+            return true;
         }
         if position.tree_size <= archive.head.frontier.size() {
-            let [own_generation, generation] =
-                [self.machine.applied_id, position.applied_id].map(|id| get_generation(id.term));
-            return match compute_root(&TileReader::new(archive), position.tree_size) {
-                Ok(root) => Ok(root == position.root),
-                // A tile is lost, but Raft replaces no committed entry within one generation.
-                Err(_) if generation == own_generation => Ok(true),
-                Err(error) => Err(error),
-            };
+            // If a tile is lost, Raft has still replaced no committed entry.
+            let root = compute_root(&TileReader::new(archive), position.tree_size);
+            return root.ok().is_none_or(|root| root == position.root);
         }
-        Ok(log
-            .iter_after(self.machine.applied_id.index)
-            .any(|entry| entry.id == position.applied_id))
+        log.iter_after(self.machine.applied_id.index).any(|entry| entry.id == position.applied_id)
+    }
+
+    fn has_generation_of(&self, id: LogId) -> bool {
+        get_generation(self.machine.applied_id.term) == get_generation(id.term)
     }
 
     fn write_mark(&self, log: &RaftLog) -> io::Result<()> {

@@ -6,15 +6,17 @@
 use vfq_core::encoding::{DecodeError, decode};
 use vfq_core::entry::{MAX_NONCE_ROOTS, Write};
 use vfq_core::keys::SignatureBatch;
-use vfq_replica::{Rejection, Replica, verify_evidence};
-use vfq_verify::{SyncError, Trust, verify_sealed_state};
+use vfq_replica::{Rejection, Replica, SealedReplica, verify_evidence};
+use vfq_verify::{SyncError, Trust};
 
-use crate::state_machine::{Batch, SnapshotContent, compute_sealed_digest};
+use crate::log_copy::SignedSnapshot;
+use crate::state_machine::{Batch, SnapshotContent};
 use crate::storage::raft_log::{RaftEntry, Snapshot};
 
-/// Why a node refuses a peer's entries or snapshot.
+/// Why entries or a snapshot are refused.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum VerificationError {
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum VerificationError {
     #[error(transparent)]
     Malformed(#[from] DecodeError),
     #[error("a batch has {0} nonce roots, the limit is {MAX_NONCE_ROOTS}")]
@@ -46,7 +48,7 @@ pub(super) fn decode_batch(data: &[u8]) -> Result<Batch, VerificationError> {
 
 /// Verifies the signature and the evidence of each write in `new_entries` that enters the log, in
 /// the state that precedes it. `stored_entries` lie between `state` and `new_entries`.
-pub(super) fn verify_entries(
+pub(crate) fn verify_entries(
     mut state: Replica,
     stored_entries: &[RaftEntry],
     new_entries: &[RaftEntry],
@@ -80,33 +82,19 @@ pub(super) fn verify_entries(
 }
 
 /// Verifies that a quorum has signed the state and the log of `snapshot`, and returns that state.
-pub(super) fn verify_snapshot(
+pub(crate) fn verify_snapshot(
     own_state: &Replica,
-    accepts_unsigned: bool,
     snapshot: &Snapshot,
 ) -> Result<Replica, VerificationError> {
-    let (catalog, content) = (own_state.catalog(), SnapshotContent::decode(snapshot)?);
-    let Some(checkpoint) = content.checkpoint else {
-        // Earlier releases stored no checkpoint, and their nodes must be able to form a majority.
-        return accepts_unsigned
-            .then_some(content.state)
-            .ok_or(VerificationError::UnsignedSnapshot);
-    };
+    let SnapshotContent { state, head, checkpoint, .. } = SnapshotContent::decode(snapshot)?;
+    let checkpoint = checkpoint.ok_or(VerificationError::UnsignedSnapshot)?;
     let sequence = checkpoint.signed.key_set.body.sequence;
-    if sequence < catalog.key_set().body.sequence {
+    if sequence < own_state.catalog().key_set().body.sequence {
         return Err(VerificationError::ReplacedKeySet(sequence));
     }
-    let sealed = vfq_replica::SealedReplica { checkpoint, state: content.state };
-    let verified = verify_sealed_state(&Trust::from_catalog(catalog), &sealed)?;
-    let frontier = &content.head.frontier;
-    if (verified.size(), verified.root()) != (frontier.size(), frontier.root()) {
-        return Err(VerificationError::LogMismatch);
-    }
-    let sealed_digest = sealed.checkpoint.seal.nonce_roots.last();
-    if compute_sealed_digest(&sealed.state).is_some_and(|digest| Some(&digest) != sealed_digest) {
-        return Err(VerificationError::AdmissionStateMismatch);
-    }
-    Ok(sealed.state)
+    let snapshot = SignedSnapshot { sealed: SealedReplica { checkpoint, state }, head };
+    snapshot.verify(&Trust::from_catalog(own_state.catalog()))?;
+    Ok(snapshot.sealed.state)
 }
 
 #[cfg(test)]
@@ -122,13 +110,17 @@ mod tests {
     use vfq_replica::testing::{TestRegistry, derive_key};
 
     use super::*;
-    use crate::archive::ArchiveHead;
+    use crate::archive::blocks::BlockStore;
+    use crate::archive::{Archive, ArchiveHead};
+    use crate::state_machine::compute_sealed_digest;
     use crate::storage::raft_log::LogId;
 
     /// Returns a snapshot of `state`, with the log and the checkpoint of `registry`.
     fn build_content(registry: &TestRegistry, state: Replica) -> SnapshotContent {
-        let mut head = ArchiveHead::default();
-        head.frontier = registry.log().frontier();
+        let store = BlockStore::new_discarding().into();
+        let mut archive = Archive { store, head: ArchiveHead::default() };
+        archive.append_entries(registry.leaves()).unwrap();
+        let head = archive.head;
         let checkpoint = Some(registry.sealed().checkpoint.clone());
         SnapshotContent { last_id: LogId::default(), state, head, checkpoint }
     }
@@ -143,23 +135,20 @@ mod tests {
         let mut registry = TestRegistry::new(1);
         append_seal(&mut registry);
         let mut content = build_content(&registry, registry.state().clone());
-        assert!(verify_snapshot(registry.state(), true, &content.build_snapshot()).is_ok());
+        assert!(verify_snapshot(registry.state(), &content.build_snapshot()).is_ok());
         content.head = ArchiveHead::default();
-        let result = verify_snapshot(registry.state(), true, &content.build_snapshot());
+        let result = verify_snapshot(registry.state(), &content.build_snapshot());
         assert!(matches!(result, Err(VerificationError::LogMismatch)));
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a node trusts a snapshot of an earlier release")]
-    fn known_issue_node_rejects_an_unsigned_snapshot_before_the_first_checkpoint() {
+    fn node_rejects_an_unsigned_snapshot_before_the_first_checkpoint() {
         let registry = TestRegistry::new(1);
         let forged_state = TestRegistry::new(2).state().clone();
         let content =
             SnapshotContent { checkpoint: None, ..build_content(&registry, forged_state) };
-        assert!(
-            verify_snapshot(registry.state(), true, &content.build_snapshot()).is_err(),
-            "known issue: a node trusts a snapshot of an earlier release"
-        );
+        let result = verify_snapshot(registry.state(), &content.build_snapshot());
+        assert!(matches!(result, Err(VerificationError::UnsignedSnapshot)));
     }
 
     #[test]
@@ -197,9 +186,8 @@ mod tests {
         let reset = Write::sign_request(Action::ResetOwner(OwnerId(0)), initial.catalog(), &key);
         registry.submit(&reset).unwrap();
         append_seal(&mut registry);
-        let verify_state = |state| {
-            verify_snapshot(&initial, true, &build_content(&registry, state).build_snapshot())
-        };
+        let verify_state =
+            |state| verify_snapshot(&initial, &build_content(&registry, state).build_snapshot());
         let mut state = verify_state(registry.state().clone()).unwrap();
         assert!(state.apply_write(&reset).unwrap().leaves.is_empty());
         let result = verify_state(Replica::from((**registry.state()).clone()));

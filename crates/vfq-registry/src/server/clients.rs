@@ -23,6 +23,7 @@ use vfq_replica::verify_detached_evidence;
 
 use super::authentication::Authenticator;
 use super::driver::{DriverHandle, Input};
+use super::log_copy::CopyService;
 use super::rounds::RoundService;
 use crate::archive::split_bundle;
 use crate::archive::tile_reader::TileReader;
@@ -44,9 +45,9 @@ pub(super) fn accept_clients(
     key: &SecretKey,
     socket: std::net::TcpListener,
 ) -> io::Result<impl Future<Output = ()> + use<>> {
-    let latest_log = driver.latest_log.clone();
+    let handle = driver.clone();
     let mut listener = Listener::new(socket, key, move |client_key| {
-        authorize_client(latest_log.borrow().as_deref(), client_key)
+        authorize_client(&handle, handle.get_latest_log().as_deref(), client_key)
     })?;
     let mac_keys = Arc::new(MacKeys::new(key.clone()));
     Ok(async move {
@@ -69,12 +70,18 @@ pub(super) fn accept_clients(
     })
 }
 
-fn authorize_client(log: Option<&SealedLog>, client_key: &PublicKey) -> Result<(), Refusal> {
-    let state = &log.ok_or(Refusal::NotReady)?.sealed.state;
-    match state.find_principal(client_key) {
-        Some(Principal::Coordinator(_)) if state.catalog().key_set().body.epoch.is_closed => {
-            Err(Refusal::NotReady)
-        }
+/// Without a `log`, the node admits the holders of copies, whose reports its recovery needs.
+fn authorize_client(
+    driver: &DriverHandle,
+    log: Option<&SealedLog>,
+    client_key: &PublicKey,
+) -> Result<(), Refusal> {
+    let Some(log) = log else {
+        let is_known = *client_key == driver.steward_key
+            || driver.coordinator_keys.borrow().contains(client_key);
+        return is_known.then_some(()).ok_or(Refusal::NotReady);
+    };
+    match log.sealed.state.find_principal(client_key) {
         Some(Principal::Coordinator(_) | Principal::Steward) => Ok(()),
         _ => Err(Refusal::NotEnrolled),
     }
@@ -88,7 +95,9 @@ async fn serve_client(
     connection: Connection,
 ) {
     let (client_key, mut latest_log) = (connection.peer_key(), driver.latest_log.clone());
+    let copies = CopyService::new(driver.clone(), client_key);
     let handle_request = |request, responder| match request {
+        Request::LogCopy(bytes) => copies.answer_request(bytes).boxed(),
         Request::Submit(write) if write.needs_detached_evidence() => {
             ready(Err(RequestError::Invalid("the write needs detached evidence".into()))).boxed()
         }
@@ -109,9 +118,15 @@ async fn serve_client(
         }
         _ => ready(Err(RequestError::Forbidden)).boxed(),
     };
+    let mut has_served = false;
+    let must_close = |log: &Option<Arc<SealedLog>>| {
+        has_served |= log.is_some();
+        let log = log.as_deref();
+        has_served && (log.is_none() || authorize_client(&driver, log, &client_key).is_err())
+    };
     tokio::select! {
         _ = serve_requests(connection, handle_request) => {}
-        _ = latest_log.wait_for(|log| authorize_client(log.as_deref(), &client_key).is_err()) => {}
+        _ = latest_log.wait_for(must_close) => {}
     }
 }
 
@@ -225,6 +240,7 @@ async fn send_feed(
     let needs_rounds = client_key != *log.sealed.state.catalog().steward_key();
     let is_recent = |&size: &u64| {
         log.archive.count_bytes_after(size).is_ok_and(|count| count <= MAX_RESUMED_BYTES)
+            && log.archive.read_bundle(size.min(log.get_size())..log.get_size()).is_ok()
     };
     let mut sent_size = known_size.filter(is_recent).unwrap_or_else(|| {
         responder.send(Response::Snapshot {

@@ -1,6 +1,5 @@
 //! Runs a [`Node`] on a thread of its own, where it may block on the disk.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
@@ -14,12 +13,14 @@ use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::sync::Nonce;
 use vfq_protocol::RequestError;
 
+use crate::NodeStatus;
+use crate::log_copy::{CopyRequest, CopyResponse};
 use crate::node::message::PeerMessage;
 use crate::node::sequencer::AuthenticatedWrite;
 use crate::node::{Environment, Node, NodeSettings, TICK_INTERVAL};
 use crate::rounds::{AuthenticatedRequest, AuthenticatedRoots};
 use crate::state_machine::SealedLog;
-use crate::{NodeStatus, RecoveryRefusal};
+use crate::storage::raft_log::LogImage;
 
 /// Senders wait while this many inputs are queued.
 const MAX_QUEUED_INPUTS: usize = 256;
@@ -34,13 +35,17 @@ pub(super) enum Input {
     NonceRoot(PublicKey, Hash, oneshot::Sender<Result<(), RequestError>>),
     RoundRequest(AuthenticatedRequest, oneshot::Sender<Result<(), RequestError>>),
     ResultRoots(AuthenticatedRoots, oneshot::Sender<Result<(), RequestError>>),
-    ForceRecovery(BTreeSet<usize>, oneshot::Sender<Result<(), RecoveryRefusal>>),
+    Copy(PublicKey, CopyRequest, oneshot::Sender<Result<CopyResponse, RequestError>>),
+    Restore(LogImage, oneshot::Sender<Result<CopyResponse, RequestError>>),
 }
 
 /// The tasks' side of the driver. The driver stops when every clone is dropped.
 #[derive(Clone)]
 pub(super) struct DriverHandle {
     inputs: mpsc::Sender<Input>,
+    pub steward_key: PublicKey,
+    /// The coordinators that the node admits while it has no checkpoint.
+    pub coordinator_keys: watch::Receiver<Vec<PublicKey>>,
     pub status: watch::Receiver<NodeStatus>,
     pub key_set: watch::Receiver<Signed<RegistryKeySet>>,
     pub latest_log: watch::Receiver<Option<Arc<SealedLog>>>,
@@ -70,6 +75,7 @@ struct ServerEnvironment {
     peer_queues: Vec<mpsc::Sender<PeerMessage>>,
     #[cfg(feature = "simulation")]
     fault_hook: Option<Arc<dyn crate::FaultHook>>,
+    coordinator_keys: watch::Sender<Vec<PublicKey>>,
     status: watch::Sender<NodeStatus>,
     key_set: watch::Sender<Signed<RegistryKeySet>>,
     latest_log: watch::Sender<Option<Arc<SealedLog>>>,
@@ -91,6 +97,7 @@ pub(super) fn start_driver(
         peer_queues,
         #[cfg(feature = "simulation")]
         fault_hook,
+        coordinator_keys: watch::Sender::default(),
         status: watch::Sender::new(NodeStatus { node_index, ..NodeStatus::default() }),
         key_set: watch::Sender::new(settings.key_set.clone()),
         latest_log: watch::Sender::new(None),
@@ -100,6 +107,8 @@ pub(super) fn start_driver(
     };
     let handle = DriverHandle {
         inputs: input_sender,
+        steward_key: settings.genesis.body.steward_key,
+        coordinator_keys: environment.coordinator_keys.subscribe(),
         status: environment.status.subscribe(),
         key_set: environment.key_set.subscribe(),
         latest_log: environment.latest_log.subscribe(),
@@ -128,7 +137,12 @@ async fn run_node(
     loop {
         tokio::select! {
             biased;
-            _ = ticks.tick() => node.tick(environment),
+            _ = ticks.tick() => {
+                node.tick(environment);
+                if environment.latest_log.borrow().is_none() {
+                    replace_if_changed(&environment.coordinator_keys, &node.list_coordinator_keys());
+                }
+            }
             input_count = inputs.recv_many(&mut received, MAX_QUEUED_INPUTS) => if input_count == 0 {
                 return;
             },
@@ -151,9 +165,10 @@ fn handle_input(node: &mut Node, input: Input, environment: &mut ServerEnvironme
         Input::NonceRoot(key, root, reply) => drop(reply.send(node.submit_nonce_root(key, root))),
         Input::RoundRequest(request, reply) => drop(reply.send(node.submit_round_request(request))),
         Input::ResultRoots(roots, reply) => drop(reply.send(node.submit_result_roots(roots))),
-        Input::ForceRecovery(missing_nodes, reply) => {
-            drop(reply.send(node.force_recovery(missing_nodes, environment)))
+        Input::Copy(client_key, request, reply) => {
+            drop(reply.send(node.handle_copy_request(client_key, request, environment)))
         }
+        Input::Restore(image, reply) => drop(reply.send(node.restore_log(&image, environment))),
     }
 }
 
@@ -165,11 +180,6 @@ impl ServerEnvironment {
             && status.problem != self.status.borrow().problem
         {
             tracing::error!(role = ?status.role, "{problem}");
-        }
-        if let Some(action) = &status.steward_action
-            && status.steward_action != self.status.borrow().steward_action
-        {
-            tracing::error!("{action}");
         }
         replace_if_changed(&self.status, &status);
         replace_if_changed(&self.key_set, node.get_key_set());

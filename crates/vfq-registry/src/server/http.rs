@@ -9,8 +9,8 @@ use std::ops::Range;
 use tokio::net::TcpListener;
 use vfq_core::encoding::encode;
 use vfq_http::{
-    Response, StatusCode, TEXT_TYPE, build_immutable_response, build_message_response,
-    build_response, serve_http,
+    Hosts, Response, StatusCode, TEXT_TYPE, build_immutable_response, build_message_response,
+    build_response, serve_http_for,
 };
 
 use super::driver::DriverHandle;
@@ -25,8 +25,10 @@ struct Tile {
     range: Range<u64>,
 }
 
-pub(super) async fn serve_log(driver: DriverHandle, listener: TcpListener) {
-    serve_http(listener, |path| answer_request(&driver, path)).await;
+/// Unless the log `is_public`, a web page must not reach it through a name that resolves to loopback.
+pub(super) async fn serve_log(driver: DriverHandle, listener: TcpListener, is_public: bool) {
+    let hosts = if is_public { Hosts::Any } else { Hosts::Local };
+    serve_http_for(hosts, listener, |path| answer_request(&driver, path)).await;
 }
 
 async fn answer_request(driver: &DriverHandle, path: String) -> Response {

@@ -4,7 +4,7 @@ mod authentication;
 mod clients;
 mod driver;
 mod http;
-pub(crate) mod operator;
+mod log_copy;
 mod peers;
 mod rounds;
 mod settings;
@@ -92,7 +92,11 @@ impl Registry {
         )?);
         if let Some(listener) = listeners.http {
             listener.set_nonblocking(true)?;
-            tasks.spawn(http::serve_log(driver.clone(), listener.try_into()?));
+            tasks.spawn(http::serve_log(
+                driver.clone(),
+                listener.try_into()?,
+                config.is_log_public,
+            ));
         }
         Ok(Self { tasks, status: driver.status, checkpoint_time: driver.checkpoint_time })
     }

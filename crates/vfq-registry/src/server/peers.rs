@@ -3,14 +3,13 @@
 //! A node sends messages only on connections that it dials. The acceptor returns an empty frame at
 //! intervals while data arrives, so the dialer notices a partition without waiting for TCP.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use vfq_core::checkpoint::RegistryKeySet;
@@ -25,8 +24,8 @@ use crate::node::message::PeerMessage;
 pub(super) const MAX_QUEUED_MESSAGES: usize = 1024;
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 
-/// The limit for a [`PeerHandshake`] and its response.
-pub(super) const MAX_HELLO_BYTES: usize = 16 << 10;
+/// The limit for a [`PeerHandshake`].
+const MAX_HELLO_BYTES: usize = 16 << 10;
 
 /// A message can hold a snapshot of the whole state.
 const MAX_MESSAGE_BYTES: usize = vfq_protocol::limits::MAX_SERVER_FRAME_BYTES;
@@ -43,11 +42,9 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 /// The first frame of a connection. A new version of the protocol adds a variant.
 #[derive(Serialize, Deserialize)]
-pub(super) enum PeerHandshake {
+enum PeerHandshake {
     /// [`PeerMessage`]s follow. The key set has the dialer's key.
     Peer(Signed<RegistryKeySet>),
-    /// An operator's command, under a node's key. The response is a `Result<(), RecoveryRefusal>`.
-    ForceRecovery { missing_nodes: BTreeSet<usize> },
 }
 
 /// Starts the thread for the connections between nodes, where no work for clients can delay a
@@ -142,21 +139,13 @@ async fn serve_peer(
     _permit: Option<OwnedSemaphorePermit>,
 ) -> Result<(), FrameError> {
     let peer_key = connection.peer_key();
-    let (mut reader, mut writer) = connection.into_split();
+    let (mut reader, writer) = connection.into_split();
     let hello =
         timeout(PEER_TIMEOUT, read_authorized_hello(&mut driver, &mut reader, peer_key)).await;
-    match hello.map_err(|_| FrameError::Unresponsive)?? {
-        PeerHandshake::Peer(_) => {
-            let Err(error) = receive_messages(&driver, reader, writer, peer_key).await;
-            driver.send_input(Input::Disconnect(peer_key)).await;
-            Err(error)
-        }
-        PeerHandshake::ForceRecovery { missing_nodes } => {
-            let (reply, result) = oneshot::channel();
-            driver.send_input(Input::ForceRecovery(missing_nodes, reply)).await;
-            writer.write_message(&result.await.map_err(|_| FrameError::Closed)?).await
-        }
-    }
+    hello.map_err(|_| FrameError::Unresponsive)??;
+    let Err(error) = receive_messages(&driver, reader, writer, peer_key).await;
+    driver.send_input(Input::Disconnect(peer_key)).await;
+    Err(error)
 }
 
 /// Reads the first frame, and waits until the node's key set has `peer_key`.
@@ -164,14 +153,12 @@ async fn read_authorized_hello(
     driver: &mut DriverHandle,
     reader: &mut FrameReader,
     peer_key: PublicKey,
-) -> Result<PeerHandshake, FrameError> {
-    let hello = reader.read_message(MAX_HELLO_BYTES).await?;
-    if let PeerHandshake::Peer(key_set) = &hello {
-        driver.send_input(Input::Message(peer_key, PeerMessage::KeySet(key_set.clone()))).await;
-    }
+) -> Result<(), FrameError> {
+    let PeerHandshake::Peer(key_set) = reader.read_message(MAX_HELLO_BYTES).await?;
+    driver.send_input(Input::Message(peer_key, PeerMessage::KeySet(key_set))).await;
     let has_key = |key_set: &Signed<RegistryKeySet>| key_set.body.find_key(&peer_key).is_some();
     driver.key_set.wait_for(has_key).await.map_err(|_| FrameError::Closed)?;
-    Ok(hello)
+    Ok(())
 }
 
 async fn receive_messages(

@@ -110,8 +110,10 @@ impl Checker {
         }
 
         let mut state = Replica::from_genesis(genesis).unwrap();
+        let mut epochs = vec![Default::default(); state.tree_size() as usize + 1];
         for leaf in split_bundle(&bundle).skip(state.tree_size() as usize) {
             state.replay_leaf(leaf).map_err(report_unverifiable)?;
+            epochs.push(state.catalog().key_set().body.epoch);
         }
         for log in logs {
             let tiles = TileReader::new(&log.archive);
@@ -129,7 +131,7 @@ impl Checker {
             self.signatures.iter().filter(|(_, size, _)| *size <= tree.size())
         {
             let checkpoint = Checkpoint {
-                origin: genesis.body.origin.clone(),
+                origin: epochs[size as usize].build_origin(&genesis.body.origin),
                 size,
                 root: compute_root(&tree, size).unwrap(),
             };

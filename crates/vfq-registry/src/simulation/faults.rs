@@ -5,15 +5,17 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
-use vfq_core::keys::SecretKey;
+use vfq_core::checkpoint::Epoch;
+use vfq_core::keys::{SecretKey, Signed};
 use vfq_replica::testing::derive_key;
 
 use super::checker::Violation;
 use super::cluster::Cluster;
 use super::host::Host;
 use super::network::Event;
+use crate::log_copy::{CopyRequest, CopyResponse, History, SignedSnapshot};
 use crate::storage::memory_disk::Files;
-use crate::{NodeRole, RecoveryRefusal, WriteFault, sign_next_key_set};
+use crate::{NodeRole, WriteFault, sign_next_key_set};
 
 pub(super) const WRITE_FAULTS: [WriteFault; 3] =
     [WriteFault::DiskFull, WriteFault::NotPersisted, WriteFault::Persisted];
@@ -151,16 +153,72 @@ impl Cluster {
         Ok(majority.drain(1..).collect())
     }
 
-    pub fn force_recovery(
+    /// Sends `request` to node `index`, from the holder of `key`.
+    pub fn send_copy_request(
         &mut self,
         index: usize,
-        missing_nodes: BTreeSet<usize>,
-    ) -> Result<Result<(), RecoveryRefusal>, Violation> {
-        let mut result = Err(RecoveryRefusal::NotNeeded);
+        key: &SecretKey,
+        request: CopyRequest,
+    ) -> Result<Option<CopyResponse>, Violation> {
+        let mut response = None;
         self.step_node(index, |node, effects| {
-            result = node.force_recovery(missing_nodes, effects)
+            response = node.handle_copy_request(key.public_key(), request, effects).ok()
         })?;
-        Ok(result)
+        Ok(response)
+    }
+
+    /// Acts as the steward, who reaches only `indexes` and holds `copy`. Returns whether a majority
+    /// has started the epoch.
+    pub fn start_epoch(
+        &mut self,
+        indexes: &[usize],
+        copy: Option<SignedSnapshot>,
+    ) -> Result<bool, Violation> {
+        let key = derive_key("steward", 0);
+        let (mut key_set, mut epoch_number) = (self.hosts[0].key_set.body.clone(), 1);
+        let mut indexes = indexes.to_vec();
+        for index in std::mem::take(&mut indexes) {
+            if let Some(CopyResponse::Report(report)) =
+                self.send_copy_request(index, &key, CopyRequest::PROBE)?
+            {
+                epoch_number = epoch_number.max(report.epoch_number + 1);
+                indexes.push(index);
+            }
+        }
+        if indexes.len() < key_set.quorum_size() {
+            return Ok(false);
+        }
+        let checkpoint = copy.as_ref().map(|copy| copy.get_checkpoint().clone());
+        let known_size = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.body.size);
+        let mut logs = Vec::new();
+        for &index in &indexes {
+            if self.send_copy_request(index, &key, CopyRequest::Stop(epoch_number))?.is_some()
+                && let Some(CopyResponse::Log(log)) =
+                    self.send_copy_request(index, &key, CopyRequest::ReadLog(known_size))?
+            {
+                logs.push(History::from_node_log(&self.genesis, *log).unwrap());
+            }
+        }
+        if logs.len() < key_set.quorum_size() {
+            return Ok(false);
+        }
+        let history = History::select_node_log(logs, checkpoint.as_ref());
+        let history = history.or(copy.map(History::from_copy)).unwrap();
+        let known_sets = self.hosts.iter().map(|host| &host.key_set.body);
+        key_set = known_sets.max_by_key(|known| known.sequence).unwrap().clone();
+        (key_set.sequence, key_set.first_index) =
+            (key_set.sequence + 1, history.get_state().tree_size());
+        key_set.epoch = Epoch { number: epoch_number, is_closed: false, has_own_origin: true };
+        let key_set = Signed::sign(key_set, self.genesis.body.network(), &key);
+        let (image, mut restored_count) = (history.build_image(&key_set).unwrap(), 0);
+        for index in indexes {
+            // The steward's later key sets follow this one.
+            self.hosts[index].key_set = key_set.clone();
+            self.step_node(index, |node, effects| {
+                restored_count += usize::from(node.restore_log(&image, effects).is_ok())
+            })?;
+        }
+        Ok(restored_count >= key_set.body.quorum_size())
     }
 
     fn restore_backup_behind_partition(&mut self) -> Result<(), Violation> {
@@ -226,12 +284,14 @@ impl Cluster {
         }
         self.restart_after_power_loss(&[missing_node].into());
         self.run_for(5_500)?;
-        if self
-            .force_recovery((missing_node + 1) % self.hosts.len(), [missing_node].into())?
-            .is_ok()
-        {
-            self.count_event("disaster recovery");
+        // The steward repeats the command until it succeeds, so it outlasts disk faults and pauses.
+        for host in &mut self.hosts {
+            (host.paused_until_ms, *host.write_fault.0.lock()) = (0, None);
         }
+        let indexes = Vec::from_iter((0..self.hosts.len()).filter(|&index| index != missing_node));
+        self.run_for(600)?;
+        assert!(self.start_epoch(&indexes, None)?);
+        self.count_event("disaster recovery");
         Ok(())
     }
 

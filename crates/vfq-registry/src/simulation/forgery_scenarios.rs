@@ -50,7 +50,6 @@ fn build_unproved_root(state: &Replica) -> Write {
     let (mut root, _) = registry.build_root(OWNER, 1, [Hash::ZERO; _]);
     let next = state.get_owner(OWNER).unwrap().get_next_root(state.network());
     (root.version, root.previous_root) = (next.version, next.previous_root);
-    root.legacy_views.as_mut().unwrap().view_count = state.catalog().view_count();
     registry.sign_usable_root(root, Vec::new(), &derive_key("owner", 0))
 }
 
@@ -227,7 +226,7 @@ fn follower_stores_no_invalid_batch_without_writes() {
 }
 
 /// Starts node `link.1`, which hears from `honest_peers`, and then from `link.0` that its log ends
-/// at `last_id` and lacks the upgrade. Returns the target with which it asks for that log.
+/// at `last_id`. Returns the target with which it asks for that log.
 fn start_recovery_from(
     cluster: &mut Cluster,
     link: (usize, usize),
@@ -254,7 +253,8 @@ fn start_recovery_from(
         term: last_id.term,
         last_id,
         phase,
-        is_upgraded: false,
+        position: Default::default(),
+        copied_position: Default::default(),
     };
     let report = PeerMessage::RecoveryReport { nonce: request.nonce, round: request.round, report };
     let Some(PeerMessage::LogRequest { target, .. }) = deliver_message(cluster, link, report).pop()

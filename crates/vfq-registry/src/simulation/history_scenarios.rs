@@ -19,7 +19,7 @@ fn get_status(cluster: &Cluster, index: usize) -> NodeStatus {
 }
 
 /// Adds at least one block to each of the streams of [`STREAM_PREFIXES`].
-fn extend_history(cluster: &mut Cluster) -> Result<(), Violation> {
+pub(super) fn extend_history(cluster: &mut Cluster) -> Result<(), Violation> {
     let expected_size = cluster.checker.get_latest_size() + 1_500;
     while cluster.checker.get_latest_size() < expected_size {
         cluster.wait_for_service()?;
@@ -243,9 +243,8 @@ fn fetches_each_block_of_a_truncated_file_in_a_run() -> Result<(), Violation> {
     Ok(())
 }
 
-/// Reboots all nodes on backups of their data directories, and of their key directories if
-/// `restores_key_directory`. Returns whether they all wait for an operator.
-fn reboot_on_old_disks(restores_key_directory: bool) -> bool {
+#[test]
+fn nodes_that_all_reboot_on_old_data_directories_sign_no_fork() {
     let mut cluster = Cluster::start(18, 3).unwrap();
     for index in 0..3 {
         cluster.kill_node(index);
@@ -257,23 +256,9 @@ fn reboot_on_old_disks(restores_key_directory: bool) -> bool {
     for (index, backup) in backups.into_iter().enumerate() {
         cluster.cut_power(index);
         cluster.hosts[index].disk.restore_files(backup);
-        if restores_key_directory {
-            cluster.hosts[index].key_disk = Some(Default::default());
-        }
     }
     cluster.workload = None;
     cluster.end_faults();
-    let result = cluster.run_for(STALL_TIMEOUT_MS);
-    result.is_ok() && cluster.hosts.iter().all(|host| host.latest_log.is_none())
-}
-
-#[test]
-fn nodes_that_all_reboot_on_old_data_directories_sign_no_fork() {
-    assert!(reboot_on_old_disks(false));
-}
-
-#[test]
-#[should_panic(expected = "known issue: nodes that reboot on old disks sign a fork")]
-fn known_issue_nodes_that_all_reboot_on_old_disks_sign_no_fork() {
-    assert!(reboot_on_old_disks(true), "known issue: nodes that reboot on old disks sign a fork");
+    cluster.run_for(STALL_TIMEOUT_MS).unwrap();
+    assert!(cluster.hosts.iter().all(|host| host.latest_log.is_none()));
 }

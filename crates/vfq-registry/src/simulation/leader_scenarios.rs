@@ -8,10 +8,12 @@ use vfq_core::ids::MemberId;
 use vfq_core::keys::PublicKey;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, RoundId};
+use vfq_replica::testing::derive_key;
 
 use super::checker::Violation;
 use super::cluster::Cluster;
 use super::host::Effects;
+use crate::log_copy::CopyRequest;
 use crate::node::message::{PeerMessage, RaftMessage};
 use crate::node::sequencer::AuthenticatedWrite;
 use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
@@ -76,6 +78,78 @@ fn leadership_moves_to_a_node_that_clients_reach() -> Result<(), Violation> {
         assert!(cluster.find_leader() >= Some(first_reachable));
         assert!(get_term(&cluster) <= first_term + first_reachable as u64);
     }
+    Ok(())
+}
+
+#[test]
+fn slow_leader_steps_down_once() -> Result<(), Violation> {
+    let mut cluster = start_cluster()?;
+    let term = get_term(&cluster);
+    // The delay rises too slowly for an election timeout.
+    for delay_ms in [150, 350] {
+        cluster.network.slow_sender = Some((0, delay_ms));
+        cluster.run_for(2_000)?;
+        assert_eq!(get_term(&cluster), term);
+    }
+    cluster.run_for(3_000)?;
+    assert!(matches!(cluster.find_leader(), Some(1..)));
+    cluster.run_for(90_000)?;
+    assert_eq!(get_term(&cluster), term + 1);
+    Ok(())
+}
+
+/// For `duration_ms`, the first `complaint_count` of two coordinators find the leader slow. Their
+/// reports reach only its followers.
+fn complain_about_leader(
+    cluster: &mut Cluster,
+    complaint_count: u32,
+    duration_ms: u64,
+) -> Result<(), Violation> {
+    for _ in 0..duration_ms / 200 {
+        let leader = cluster.find_leader();
+        for (coordinator, index) in (0..10).map(|pair| (pair / 5, pair as usize % 5)) {
+            let slow_node_indexes =
+                Vec::from_iter(leader.filter(|_| coordinator < complaint_count));
+            if !slow_node_indexes.contains(&index) {
+                let report = CopyRequest::Report {
+                    checkpoint: None,
+                    is_copy_stated: false,
+                    slow_node_indexes,
+                };
+                cluster.send_copy_request(
+                    index,
+                    &derive_key("coordinator", coordinator),
+                    report,
+                )?;
+            }
+        }
+        cluster.run_for(200)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn leader_behind_slow_links_steps_down_for_most_coordinators_only() -> Result<(), Violation> {
+    let mut cluster = start_cluster()?;
+    let term = get_term(&cluster);
+    complain_about_leader(&mut cluster, 0, 1_000)?;
+    complain_about_leader(&mut cluster, 1, 10_000)?;
+    assert_eq!(get_term(&cluster), term);
+    for step_down_count in 1..=2 {
+        complain_about_leader(&mut cluster, 2, 200)?;
+        complain_about_leader(&mut cluster, 0, 25_000)?;
+        assert_eq!(get_term(&cluster), term + step_down_count);
+    }
+    Ok(())
+}
+
+#[test]
+fn load_that_slows_every_leader_moves_the_role_once_in_two_minutes() -> Result<(), Violation> {
+    let mut cluster = start_cluster()?;
+    let term = get_term(&cluster);
+    cluster.workload = None;
+    complain_about_leader(&mut cluster, 2, 200_000)?;
+    assert_eq!(get_term(&cluster), term + 2);
     Ok(())
 }
 

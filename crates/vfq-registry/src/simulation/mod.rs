@@ -5,6 +5,7 @@
 
 mod checker;
 mod cluster;
+mod epoch_scenarios;
 mod faults;
 mod forgery_scenarios;
 mod history_scenarios;

@@ -26,6 +26,8 @@ pub(super) struct Network {
     pub fault_probability: f64,
     /// Added to the delay of every message.
     pub min_delay_ms: u64,
+    /// Added to the delay of each message from this node.
+    pub slow_sender: Option<(usize, u64)>,
     /// Whether every transfer of archive blocks is lost.
     pub drops_blocks: bool,
     /// Whether every log that a recovering node asks for is lost.
@@ -67,8 +69,11 @@ impl Network {
         for _ in 0..=u8::from(rng.random_bool(self.fault_probability)) {
             let max_delay_ms =
                 if rng.random_bool(self.fault_probability) { MAX_DELAY_MS } else { 10 };
+            let slow_sender = self.slow_sender.filter(|&(sender, _)| sender == link.0);
             self.schedule_event(
-                self.min_delay_ms + rng.random_range(1..max_delay_ms),
+                self.min_delay_ms
+                    + slow_sender.map_or(0, |(_, delay_ms)| delay_ms)
+                    + rng.random_range(1..max_delay_ms),
                 link.1,
                 Event::Message(sender_key, Box::new(message.clone())),
             );

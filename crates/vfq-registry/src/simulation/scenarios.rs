@@ -4,16 +4,16 @@ use raft::eraftpb::{Message, MessageType};
 use vfq_core::keys::Signed;
 use vfq_replica::testing::derive_key;
 
-use super::checker::{Checker, Violation};
+use super::checker::Violation;
 use super::cluster::Cluster;
 use super::faults::WRITE_FAULTS;
 use super::host::{Effects, Host};
+use crate::NodeRole;
 use crate::node::message::{PeerMessage, RaftMessage};
 use crate::storage::memory_disk::Files;
 use crate::storage::wal::WAL_FILE_NAME;
-use crate::{NodeRole, RecoveryRefusal};
 
-fn wait_for_problem(
+pub(super) fn wait_for_problem(
     cluster: &mut Cluster,
     index: usize,
     expected: &'static str,
@@ -36,60 +36,11 @@ fn old_backup_waits_for_the_nodes_with_the_newest_entries() -> Result<(), Violat
 }
 
 #[test]
-fn nodes_with_abandoned_entries_halt_after_disaster_recovery() -> Result<(), Violation> {
-    let mut cluster = Cluster::start(2, 5)?;
-    let missing_nodes = cluster.hide_newest_entries()?;
-    cluster.workload = None;
-    let restored = cluster.hosts.iter().position(|host| host.is_degraded).unwrap();
-    wait_for_problem(&mut cluster, restored, "do not answer")?;
-    assert_eq!(cluster.force_recovery(restored, missing_nodes.clone())?, Ok(()));
-    let old_checker = std::mem::replace(&mut cluster.checker, Checker::new(&cluster.genesis.body));
-    cluster.wait_until("checkpoint", |cluster| cluster.hosts[restored].latest_log.is_some())?;
-
-    cluster.end_faults();
-    for index in missing_nodes {
-        wait_for_problem(&mut cluster, index, "has diverged")?;
-    }
-    let log = cluster.hosts[restored].latest_log.as_deref().unwrap();
-    assert!(matches!(
-        old_checker.check_final_logs(&cluster.genesis, &[log]),
-        Err(Violation::LostCheckpoint { .. })
-    ));
-    Ok(())
-}
-
-#[test]
-fn logs_a_closed_key_set_although_the_only_survivor_has_missed_another() -> Result<(), Violation> {
-    let mut cluster = Cluster::start(15, 3)?;
-    cluster.kill_node(0);
-    cluster.run_for(3_000)?;
-    cluster.workload = None;
-    let mut key_set = cluster.genesis.body.key_set.body.clone();
-    (key_set.sequence, key_set.epoch.is_closed) = (2, true);
-    let keys = [1, 2].map(|index| (index, derive_key("replacement", index as u32)));
-    keys.iter().for_each(|(index, key)| key_set.keys[*index].public_key = key.public_key());
-    let key_set = Signed::sign(key_set, cluster.genesis.body.network(), &derive_key("steward", 0));
-    for (index, key) in keys {
-        cluster.hosts[index] = Host::new(key, key_set.clone());
-    }
-    cluster.run_for(100)?;
-    cluster.checker = Checker::new(&cluster.genesis.body);
-    cluster.end_faults();
-    cluster.wait_until("checkpoints that ask for the steward", |cluster| {
-        cluster.hosts.iter().all(|host| {
-            host.latest_log.as_ref().is_some_and(|log| log.get_checkpoint().key_set == key_set)
-                && host.node.as_ref().unwrap().get_status().steward_action.is_some()
-        })
-    })
-}
-
-#[test]
 fn minority_neither_serves_nor_accepts_disaster_recovery() -> Result<(), Violation> {
     let mut cluster = Cluster::start(3, 5)?;
     cluster.restart_after_power_loss(&[2, 3, 4].into());
     assert!(matches!(cluster.wait_for_service(), Err(Violation::NoProgress { .. })));
-    let expected = RecoveryRefusal::NoMajority { present_count: 2, quorum_size: 3 };
-    assert_eq!(cluster.force_recovery(0, [2, 3, 4].into())?, Err(expected));
+    assert!(!cluster.start_epoch(&[0, 1], None)?);
     cluster.check_after_faults()
 }
 

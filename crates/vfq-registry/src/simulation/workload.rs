@@ -3,7 +3,6 @@
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use vfq_core::encoding::encode;
 use vfq_core::entry::{Genesis, Write};
-use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::sync::Receipt;
@@ -68,7 +67,7 @@ impl Workload {
             (0..).map(OwnerId).zip(&mut self.owners).filter(|(_, owner)| owner.attempt.is_none())
         {
             let write = owner.unconfirmed_write.get_or_insert_with(|| {
-                let (root, proof) = self.model.build_root(id, 1, [Hash::ZERO; _]);
+                let (root, proof) = self.model.build_uncommitted_root(id, 1);
                 let write = Write::sign_root(root, proof, self.model.state().network(), &owner.key);
                 self.model.apply_write(&write).unwrap();
                 write

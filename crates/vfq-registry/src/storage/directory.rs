@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use vfq_core::encoding::decode;
 use vfq_files::FileError;
-use vfq_files::disk::{Disk, LocalDisk};
+use vfq_files::disk::{Disk, LocalDisk, evict_from_page_cache};
 use vfq_files::record_log::{Framing, RecordWriter, scan_bytes};
 
 /// The framing of every record that a node stores.
@@ -65,6 +65,19 @@ impl Directory {
         write_file().map_err(io::Error::other)
     }
 
+    /// Deletes the file, if it exists.
+    pub fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.access_file(name, |path| match self.disk.read_length(path)? {
+            Some(_) => self.disk.remove(path),
+            None => Ok(()),
+        })
+    }
+
+    /// Drops the clean pages of the file from the page cache. A later read reports any error.
+    pub fn evict_file(&self, name: &str) {
+        let _ = evict_from_page_cache(&self.path.join(name));
+    }
+
     pub fn list_links(&self) -> io::Result<Vec<String>> {
         self.disk.create_directory(&self.path)?;
         self.access_file("", |path| self.disk.list_links(path))
@@ -78,6 +91,39 @@ impl Directory {
     ) -> io::Result<T> {
         let path = self.path.join(name);
         operation(&path).map_err(|error| io::Error::other(FileError::Io { path, error }))
+    }
+}
+
+/// A disk that discards every write and has no files.
+pub(crate) struct NullDisk;
+
+impl Disk for NullDisk {
+    fn write_at(&self, _: &Path, _: u64, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn truncate(&self, _: &Path, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn sync(&self, _: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn rename(&self, _: &Path, _: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn remove(&self, _: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn create_directory(&self, _: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn read_at(&self, _: &Path, _: u64, _: usize) -> io::Result<Vec<u8>> {
+        Err(io::ErrorKind::NotFound.into())
     }
 }
 

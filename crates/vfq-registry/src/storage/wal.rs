@@ -162,6 +162,9 @@ impl WalWriter {
     /// again.
     pub fn scrub_next_part(&mut self, directory: &Directory) -> ScrubResult {
         let offset = self.scrubbed.size_bytes;
+        if offset == 0 {
+            directory.evict_file(WAL_FILE_NAME);
+        }
         let length = (self.written.size_bytes - offset).min(SCRUB_PART_SIZE_BYTES);
         if let Ok(bytes) = directory.read_at(WAL_FILE_NAME, offset as u64, length) {
             self.scrubbed.extend(&bytes);

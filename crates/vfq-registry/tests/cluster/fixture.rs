@@ -6,6 +6,8 @@ use std::fs;
 use vfq_core::encoding::decode;
 use vfq_core::sync::Receipt;
 use vfq_files::fixtures::{copy_directory, get_fixture_path};
+use vfq_registry::read_genesis_file;
+use vfq_replica::testing::TestRegistry;
 
 use crate::harness::{Cluster, submit_write};
 
@@ -22,6 +24,8 @@ async fn registry_resumes_from_the_fixture() {
     fs::copy(get_fixture_path(GENESIS_FILE_NAME), &node.config.genesis_file).unwrap();
     copy_directory(&get_fixture_path("registry"), &node.config.data_directory);
     node.start().await;
+    cluster.model =
+        TestRegistry::from_genesis(read_genesis_file(&node.config.genesis_file).unwrap().body);
 
     let receipt: Receipt = decode(&fs::read(get_fixture_path(RECEIPT_FILE_NAME)).unwrap()).unwrap();
     let [first_write, last_write] = [0, 0].map(|owner| cluster.build_root_update(owner));

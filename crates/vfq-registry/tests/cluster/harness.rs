@@ -10,7 +10,6 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use vfq_core::entry::{Genesis, Write};
-use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{LogHasher, verify_consistency};
@@ -109,7 +108,7 @@ impl Cluster {
     }
 
     pub fn build_root_update(&mut self, owner: u32) -> Write {
-        let (root, proof) = self.model.build_root(OwnerId(owner), 1, [Hash::ZERO; _]);
+        let (root, proof) = self.model.build_uncommitted_root(OwnerId(owner), 1);
         let write =
             Write::sign_root(root, proof, self.genesis.network(), &derive_key("owner", owner));
         self.model.apply_write(&write).unwrap();
@@ -193,9 +192,16 @@ impl TestNode {
 
     /// Returns the status code and the body.
     pub async fn fetch_path(&self, path: &str) -> (u16, Vec<u8>) {
+        self.fetch_path_with_host(path, "localhost").await
+    }
+
+    pub async fn fetch_path_with_host(&self, path: &str, host: &str) -> (u16, Vec<u8>) {
         let mut stream =
             TcpStream::connect(self.config.http_listen_address.as_ref().unwrap()).await.unwrap();
-        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+        stream
+            .write_all(format!("GET {path} HTTP/1.0\r\nHost: {host}\r\n\r\n").as_bytes())
+            .await
+            .unwrap();
         let mut response = Vec::new();
         stream.read_to_end(&mut response).await.unwrap();
         let body = response

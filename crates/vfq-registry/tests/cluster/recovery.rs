@@ -1,12 +1,9 @@
 //! A registry whose nodes stop and lose data. The simulation covers combinations of these faults.
 
-use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 
 use vfq_files::{write_secret_key, write_toml};
-use vfq_registry::{
-    NodeRole, RecoveryRefusal, RegistryError, WriteFault, force_recovery, sign_next_key_set,
-};
+use vfq_registry::{NodeRole, WriteFault, sign_next_key_set};
 use vfq_replica::testing::derive_key;
 
 use crate::harness::{Cluster, OWNER_COUNT, TestNode, wait_for};
@@ -106,28 +103,16 @@ async fn resumes_after_failed_writes_on_every_node() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn needs_an_operator_when_a_node_is_missing_after_power_loss() {
+async fn waits_for_a_node_that_is_missing_after_power_loss() {
     let (mut cluster, receipt) = start_with_history(3).await;
-    let config = cluster.nodes[0].config.clone();
-    let result = force_recovery(&config, BTreeSet::from([2])).await;
-    assert!(matches!(result, Err(RegistryError::RecoveryRefused(RecoveryRefusal::NotNeeded))));
-
     for node in &mut cluster.nodes {
         node.power_off().await;
     }
     for node in &mut cluster.nodes[..2] {
         node.start().await;
     }
-    wait_for_problem(&cluster.nodes[0], "vfq registry recover --config FILE --missing 2").await;
+    wait_for_problem(&cluster.nodes[0], "nodes {2} do not answer").await;
     assert_eq!(cluster.nodes[0].fetch_path("/checkpoint").await.0, 503);
-    let result = force_recovery(&config, BTreeSet::from([1])).await;
-    assert!(matches!(
-        result,
-        Err(RegistryError::RecoveryRefused(RecoveryRefusal::WrongNodes { .. }))
-    ));
-
-    force_recovery(&config, BTreeSet::from([2])).await.unwrap();
-    cluster.assert_extends(&receipt).await;
     cluster.nodes[2].start().await;
     cluster.assert_extends(&receipt).await;
 }

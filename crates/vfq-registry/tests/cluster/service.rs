@@ -1,6 +1,6 @@
 //! A healthy registry, as coordinators, auditors and operators see it.
 
-use vfq_core::checkpoint::{Epoch, SignedCheckpoint};
+use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::entry::{Entry, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
@@ -62,7 +62,7 @@ async fn rejects_invalid_row_transitions_and_verifies_long_ones_only_for_owners(
     let cluster = Cluster::start(1).await;
     let client = cluster.connect_client("coordinator");
     for (role, proof_bytes) in [("owner", 10), ("owner", 10_000), ("analyst", 10_000)] {
-        let (root, proof) = cluster.model.build_root(OwnerId(0), 1, [Hash::ZERO; _]);
+        let (root, proof) = cluster.model.build_uncommitted_root(OwnerId(0), 1);
         let mut write = cluster.model.sign_usable_root(root, proof, &derive_key(role, 0));
         let Write::UpdateRoot(update) = &mut write else { unreachable!() };
         update.row_transition.proof = vec![0; proof_bytes].into();
@@ -137,18 +137,27 @@ async fn rejects_the_enrollment_of_a_small_order_key() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn serves_no_coordinator_while_the_epoch_is_closed() {
+async fn serves_no_checkpoint_while_the_epoch_is_closed() {
     let cluster = Cluster::start(1).await;
     let mut key_set = cluster.genesis.key_set.body.clone();
-    for (number, is_closed) in [(0, true), (1, false)] {
-        (key_set.sequence, key_set.epoch) = (number + 1, Epoch { number, is_closed });
-        let signed =
-            Signed::sign(key_set.clone(), cluster.genesis.network(), &derive_key("steward", 0));
-        submit_write(&cluster.connect_client("steward"), &Write::InstallKeySet(signed))
-            .await
-            .unwrap();
-        let result = connect(&cluster.nodes[0].get_endpoint(), &derive_key("coordinator", 0)).await;
-        assert_eq!(result.is_err(), is_closed);
+    (key_set.sequence, key_set.epoch.is_closed) = (1, true);
+    let signed = Signed::sign(key_set, cluster.genesis.network(), &derive_key("steward", 0));
+    submit_write(&cluster.connect_client("steward"), &Write::InstallKeySet(signed)).await.unwrap();
+    cluster.nodes[0].wait_for_status(|status| status.checkpoint_size.is_none()).await;
+    let endpoint = cluster.nodes[0].get_endpoint();
+    assert!(connect(&endpoint, &derive_key("analyst", 0)).await.is_err());
+    assert!(cluster.connect_client("coordinator").call(Request::Follow).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serves_the_log_under_no_name_that_a_web_page_can_control() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    node.wait_for_status(|status| status.checkpoint_size.is_some()).await;
+    for (host, expected) in
+        [("localhost:80", 200), ("127.0.0.1", 200), ("[::1]:80", 200), ("rebound.example", 403)]
+    {
+        assert_eq!(node.fetch_path_with_host("/checkpoint", host).await.0, expected, "{host}");
     }
 }
 
@@ -251,21 +260,17 @@ async fn refuses_an_inconsistent_configuration() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn peer_port_answers_a_command_only_under_a_registry_key() {
+async fn peer_port_answers_only_the_handshake_of_a_registry_key() {
     let cluster = Cluster::start(1).await;
     let node = &cluster.nodes[0];
     let endpoint =
         Endpoint { address: node.config.peer_listen_address.clone(), ..node.get_endpoint() };
-    // The encoding of a recovery command without missing nodes.
-    let command = [1u8, 0];
-    for (role, frame, is_answered) in [
-        ("registry", command, true),
-        ("registry", [0xff; 2], false),
-        ("coordinator", command, false),
-    ] {
+    for (role, variant_index, is_answered) in
+        [("registry", 0u8, true), ("registry", 1, false), ("coordinator", 0, false)]
+    {
         let (mut reader, mut writer) =
             connect(&endpoint, &derive_key(role, 0)).await.unwrap().into_split();
-        writer.write_message(&frame).await.unwrap();
+        writer.write_message(&(variant_index, &cluster.genesis.key_set)).await.unwrap();
         assert_eq!(reader.read_frame(1024).await.is_ok(), is_answered, "role {role}");
     }
 }

@@ -171,8 +171,9 @@ fn installs_only_valid_next_key_set() {
 }
 
 #[test]
-fn only_a_recovery_skips_key_sets_and_no_key_set_lowers_the_epoch() {
-    let mut registry = TestRegistry::new(0);
+fn only_a_recovery_skips_key_sets_of_format_3_and_no_key_set_lowers_the_epoch() {
+    let mut registry =
+        TestRegistry::with_format_version(0, vfq_core::format_version::FormatVersion::V3);
     for (sequence, number, is_closed, expected) in [
         (2, 0, false, false),
         (2, 0, true, true),
@@ -183,7 +184,10 @@ fn only_a_recovery_skips_key_sets_and_no_key_set_lowers_the_epoch() {
         (5, 0, true, false),
         (5, 1, false, true),
     ] {
-        let (current, epoch) = (registry.state().catalog().key_set(), Epoch { number, is_closed });
+        let (current, epoch) = (
+            registry.state().catalog().key_set(),
+            Epoch { number, is_closed, has_own_origin: false },
+        );
         let next = RegistryKeySet { sequence, epoch, ..current.body.clone() };
         let signed = Signed::sign(next, registry.state().network(), &derive_key("steward", 0));
         let result = registry.apply_write(&Write::InstallKeySet(signed));

@@ -1,9 +1,9 @@
-//! `vfq registry`: runs a node, archives its old entries, and repairs a registry that has lost nodes.
+//! `vfq registry`: runs a node, and archives its old entries.
 
 use std::path::{Path, PathBuf};
 
 use vfq_registry::{
-    Registry, RegistryConfig, RegistryError, RegistryOptions, force_recovery, move_to_cold_storage,
+    Registry, RegistryConfig, RegistryError, RegistryOptions, move_to_cold_storage,
 };
 
 use crate::exit::{CommandResult, Failure, FailureKind, classify_file_error};
@@ -18,15 +18,6 @@ pub enum RegistryCommand {
         /// The node's configuration
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-    },
-    /// Resume without nodes that cannot return. Writes that only they hold are lost
-    Recover {
-        /// The configuration of a running node on this machine that reports needs_operator
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-        /// The indexes of the nodes that this node reports as missing, such as 3,4
-        #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
-        missing: Vec<usize>,
     },
     /// Move old log entries to cold storage. The node may be running
     Archive {
@@ -46,7 +37,6 @@ impl RegistryCommand {
     pub fn run(self) -> CommandResult {
         match self {
             Self::Run { config } => block_on(run_node(&config)),
-            Self::Recover { config, missing } => block_on(recover_cluster(&config, missing)),
             Self::Archive { config, cold_directory, keep } => {
                 archive_entries(&config, &cold_directory, keep)
             }
@@ -61,13 +51,6 @@ async fn run_node(config_file: &Path) -> CommandResult {
         Registry::start(config, RegistryOptions::default()).await.map_err(classify_error)?;
     monitoring.serve_until_signal(&registry).await?;
     registry.shutdown().await;
-    Ok(())
-}
-
-async fn recover_cluster(config_file: &Path, missing_nodes: Vec<usize>) -> CommandResult {
-    let config = RegistryConfig::load(config_file).map_err(classify_error)?;
-    force_recovery(&config, missing_nodes.into_iter().collect()).await.map_err(classify_error)?;
-    print_diagnostic("Recovery has started. `vfq ready` waits until it has finished.");
     Ok(())
 }
 

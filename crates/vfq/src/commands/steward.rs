@@ -8,13 +8,11 @@ use vfq_admin::{
     Change, Enrollment, Membership, NETWORK_FILE, Party, PartyDirectory, PartyRole, Problems,
     Roster, RosterRow, Steward,
 };
-use vfq_catalog::default_views::{CatalogSize, build_default_views};
 use vfq_core::entry::Genesis;
 use vfq_core::format_version::FormatVersion;
-use vfq_core::ids::NetworkId;
+use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_files::read_toml;
 
-use super::session::report_unsaved_state;
 use crate::exit::{CommandResult, Failure};
 use crate::output::{Format, escape_for_terminal, print_diagnostic, print_listing};
 use crate::process::block_on;
@@ -51,7 +49,7 @@ pub enum StewardCommand {
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
-    /// Remove announced attributes from statements, and free their names and views
+    /// Remove announced attributes from statements, and free their names
     Retire {
         /// The steward's configuration
         #[arg(long, value_name = "FILE")]
@@ -67,11 +65,28 @@ pub enum StewardCommand {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// After the registry has lost entries: restore membership, report the loss, and start a new epoch
+    /// Set how many rows an owner may retract, and fill that quota
+    SetRetractionQuota {
+        /// The steward's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The owner, as `vfq owners` lists it
+        owner_id: u32,
+        /// The capacity of the quota
+        #[arg(value_name = "ROWS", required_unless_present = "default")]
+        row_count: Option<u64>,
+        /// Return to the default capacity
+        #[arg(long, conflicts_with = "row_count")]
+        default: bool,
+    },
+    /// After a disaster: start a new epoch that continues the longest copy of the log
     Recover {
         /// The steward's configuration
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// Continue although a copy is missing. Confirmed writes that only it holds are lost
+        #[arg(long)]
+        accept_loss: bool,
     },
     /// List all parties, and the network ID. As CSV, the list is a roster
     List {
@@ -92,9 +107,9 @@ pub struct CreateArguments {
     /// The name of the log, such as vfq.example.org/2027. Never use one for two networks
     #[arg(long)]
     origin: String,
-    /// The first standing views, by what owners can store: basic, compact or full
-    #[arg(long, value_name = "SIZE", default_value_t)]
-    catalog: CatalogSize,
+    /// Ignored, so that scripts for releases with standing views keep working
+    #[arg(long = "catalog", hide = true)]
+    _catalog: Option<String>,
     /// A TOML file with quotas that replace the defaults. They cannot change later
     #[arg(long, value_name = "FILE")]
     limits: Option<PathBuf>,
@@ -132,21 +147,11 @@ impl StewardCommand {
             }
             Self::Rotate { change, rosters, reinstate, offline } => {
                 let rows = rosters.read_rows()?;
-                let is_closed = || {
-                    Ok::<_, Failure>(
-                        !change.dry_run
-                            && Steward::open(&change.config)?.network().is_epoch_closed(),
-                    )
-                };
-                // Repeating an offline replacement online completes it.
-                if !offline && is_closed()? {
-                    block_on(recover_network(&mut Steward::open(&change.config)?))?;
-                }
                 change.apply_plan(offline, |membership| {
                     membership.plan_rotations(&rows, reinstate)
                 })?;
-                if is_closed()? {
-                    print_notice("once the new nodes are ready, run `vfq steward recover`");
+                if !change.dry_run && Steward::open(&change.config)?.network().is_epoch_closed() {
+                    print_notice("start the new nodes, and then run `vfq steward recover`");
                 }
                 Ok(())
             }
@@ -156,7 +161,6 @@ impl StewardCommand {
             Self::Retire { config, names } => block_on(async {
                 let steward = Steward::open(&config)?;
                 let count = steward.retire_attributes(&names).await?;
-                steward.save_current_state().await.unwrap_or_else(report_unsaved_state);
                 Ok(writeln!(
                     stdout(),
                     "Retired {count} attribute{}.",
@@ -164,7 +168,19 @@ impl StewardCommand {
                 )?)
             }),
             Self::Upgrade { config } => block_on(upgrade_network(&config)),
-            Self::Recover { config } => block_on(recover_network(&mut Steward::open(&config)?)),
+            Self::SetRetractionQuota { config, owner_id, row_count, .. } => block_on(async {
+                Steward::open(&config)?.set_retraction_quota(OwnerId(owner_id), row_count).await?;
+                let capacity =
+                    row_count.map_or("the default".into(), |count| format!("{count} rows"));
+                Ok(writeln!(
+                    stdout(),
+                    "Set the retraction quota of owner {owner_id} to {capacity}."
+                )?)
+            }),
+            Self::Recover { config, accept_loss } => block_on(async {
+                let report = Steward::open(&config)?.recover_network(accept_loss).await?;
+                Ok(write!(stdout(), "{report}")?)
+            }),
             Self::List { config, format } => block_on(async {
                 let mut steward = Steward::open(&config)?;
                 steward.connect().await?;
@@ -182,10 +198,7 @@ impl CreateArguments {
     fn create_network(self) -> CommandResult {
         let rows = self.rosters.read_rows()?;
         let limits = self.limits.as_deref().map(read_toml).transpose().map_err(Failure::usage)?;
-        let configure = |genesis: &mut Genesis| {
-            genesis.views = build_default_views(self.catalog);
-            genesis.limits = limits.unwrap_or_default();
-        };
+        let configure = |genesis: &mut Genesis| genesis.limits = limits.unwrap_or_default();
         let network =
             PartyDirectory(&self.directory).create_network(&self.origin, &rows, configure)?;
         print_membership(&network.membership, Format::Table)?;
@@ -203,7 +216,7 @@ impl ChangeArguments {
         let network_file = steward.get_network_file();
         let changes = block_on(async {
             if is_offline {
-                steward.adopt_mirrored_key_set().await;
+                steward.adopt_copied_key_set().await;
             } else {
                 steward.connect().await?;
             }
@@ -244,17 +257,10 @@ impl RosterArguments {
     }
 }
 
-async fn recover_network(steward: &mut Steward) -> CommandResult {
-    let report = steward.recover_network().await?;
-    steward.save_current_state().await.unwrap_or_else(report_unsaved_state);
-    Ok(write!(stdout(), "{report}")?)
-}
-
 async fn upgrade_network(config_file: &Path) -> CommandResult {
     let current = FormatVersion::CURRENT;
     let steward = Steward::open(config_file)?;
     let previous = steward.upgrade_network().await?;
-    steward.save_current_state().await.unwrap_or_else(report_unsaved_state);
     if previous == current {
         return Ok(writeln!(stdout(), "The network already has format version {current}.")?);
     }

@@ -53,9 +53,7 @@ impl Probe for Registry {
             (
                 "vfq_registry_needs_operator",
                 "Whether the node cannot continue by itself.",
-                f64::from(
-                    status.role == NodeRole::NeedsOperator || status.steward_action.is_some(),
-                ),
+                f64::from(status.role == NodeRole::NeedsOperator),
             ),
             (
                 "vfq_registry_damaged_blocks",

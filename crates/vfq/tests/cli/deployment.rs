@@ -52,7 +52,11 @@ impl Deployment {
         deployment.join_and_start(&names);
         deployment.enroll_party("analyst", "alice");
         deployment.enroll_party("owner", "clinic");
-        deployment.join_and_start(&["clinic"]);
+        deployment.start_server("clinic");
+        // An owner serves no network that is not upgraded.
+        if format_version == FormatVersion::CURRENT {
+            deployment.wait_until_ready("clinic");
+        }
         deployment
     }
 
@@ -161,26 +165,16 @@ impl Deployment {
     }
 
     pub fn start_server(&mut self, name: &str) {
-        self.start_server_with(name, &[]);
-    }
-
-    pub fn start_server_with(&mut self, name: &str, flags: &[&str]) {
         let (role, config_file) = (self.parties[name].0, self.get_config_file(name));
         let log_path = self.get_path(&format!("{name}.log"));
         let log = File::options().create(true).append(true).open(log_path).unwrap();
         let mut command = self.build_command(&format!("{role} run --config {config_file}"));
-        command.args(flags);
         let previous = self.servers.insert(name.to_owned(), command.stderr(log).spawn().unwrap());
         assert!(previous.is_none(), "{name} is already running");
     }
 
     pub fn pause_server(&self, name: &str) {
         let command = format!("kill -STOP {}", self.servers[name].id());
-        assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
-    }
-
-    pub fn resume_server(&self, name: &str) {
-        let command = format!("kill -CONT {}", self.servers[name].id());
         assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
     }
 
@@ -233,8 +227,10 @@ impl Deployment {
         }
         self.run_command(&format!("steward rotate {STEWARD} --offline r1.csv r2.csv"))
             .assert_success();
-        self.join_and_start(&NODES[1..]);
-        self.wait_until_ready("r0");
+        for name in &NODES[1..] {
+            self.join_network(name).assert_success();
+            self.start_server(name);
+        }
     }
 
     /// Runs `steward recover`, lets `alice` join the epoch, and returns the report.
@@ -255,7 +251,7 @@ impl Deployment {
         NODES.map(|name| self.get_log_url(name)).join(" ")
     }
 
-    fn get_log_url(&self, name: &str) -> String {
+    pub fn get_log_url(&self, name: &str) -> String {
         format!("http://{}", self.get_address(name, PORT_COUNT - 1))
     }
 

@@ -9,6 +9,7 @@ use vfq_coordinator::CoordinatorConfig;
 use vfq_core::format_version::FormatVersion;
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
+use crate::harness::wait_until;
 
 pub const SQL: &str = "SELECT COUNT(*) FROM records";
 
@@ -34,60 +35,56 @@ pub fn extend_log(deployment: &Deployment) {
     deployment.repeat_command(&format!("steward enroll {STEWARD} many.csv"));
 }
 
-/// Replaces the data directory of the stopped node `target` with `source`.
-fn restore_node_data(deployment: &Deployment, source: &str, target: &str) {
-    let data_directory = deployment.get_path(&format!("{target}/data"));
-    fs::remove_dir_all(&data_directory).unwrap();
-    fs::remove_dir_all(deployment.get_path(&format!("{target}/mark"))).unwrap();
-    fs::rename(deployment.get_path(source), data_directory).unwrap();
-}
-
-/// Returns a network in which r2 is down, and whose log has lost the writes of `write_lost`.
-/// `backup.vfq` is the network file from before those writes.
-pub fn start_with_restored_nodes(write_lost: impl FnOnce(&mut Deployment)) -> Deployment {
-    let mut deployment = Deployment::start(FormatVersion::CURRENT);
-    fs::copy(deployment.get_path("steward/network.vfq"), deployment.get_path("backup.vfq"))
-        .unwrap();
-    lose_node_writes(&mut deployment, write_lost);
-    deployment
-}
-
-/// Stops r2, and restores r0 and r1 from backups that precede `write_lost`.
-pub fn lose_node_writes(deployment: &mut Deployment, write_lost: impl FnOnce(&mut Deployment)) {
-    restore_two_nodes(deployment, |deployment| {
-        write_lost(deployment);
-        deployment.kill_server("r2");
-    });
-}
-
-/// Restores r0 and r1 from backups that precede `write_lost`, which must stop or pause r2.
-pub fn restore_two_nodes(deployment: &mut Deployment, write_lost: impl FnOnce(&mut Deployment)) {
+/// Copies the whole directory of each of the nodes `names`, with its key and its `*.used` file.
+pub fn back_up_nodes(deployment: &mut Deployment, names: &[&str]) {
     deployment.wait_until_all_nodes_are_current();
-    for name in ["r0", "r1"] {
+    for name in names {
         deployment.kill_server(name);
-        let paths = ["/data", ".backup"].map(|end| deployment.get_path(&format!("{name}{end}")));
+        let paths = ["", ".backup"].map(|end| deployment.get_path(&format!("{name}{end}")));
         assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
         deployment.start_server(name);
         deployment.wait_until_ready(name);
     }
-    write_lost(deployment);
-    NODES[..2].iter().for_each(|name| deployment.kill_server(name));
-    for name in ["r0", "r1"] {
-        restore_node_data(deployment, &format!("{name}.backup"), name);
-        deployment.start_server(name);
-    }
-    deployment.repeat_command("registry recover --config r0/registry.toml --missing 2");
-    deployment.wait_until_ready("r0");
 }
 
-/// Replaces r2 after [`start_with_restored_nodes`].
-pub fn replace_missing_node(deployment: &mut Deployment) {
-    // The steward's file lacks the lost enrollments, so that it accepts the shortened log.
-    fs::rename(deployment.get_path("backup.vfq"), deployment.get_path("steward/network.vfq"))
-        .unwrap();
-    fs::remove_dir_all(deployment.get_path("r2")).unwrap();
-    deployment.initialize_party("registry", "r2");
-    deployment.repeat_command(&format!("steward rotate {STEWARD} r2.csv"));
+/// Reboots the nodes `names` on the directories of [`back_up_nodes`]. They cannot notice that.
+pub fn restore_nodes(deployment: &mut Deployment, names: &[&str]) {
+    names.iter().for_each(|name| deployment.kill_server(name));
+    for name in names {
+        fs::remove_dir_all(deployment.get_path(name)).unwrap();
+        fs::rename(deployment.get_path(&format!("{name}.backup")), deployment.get_path(name))
+            .unwrap();
+        fs::remove_dir_all(deployment.get_path(&format!("{name}/mark"))).unwrap();
+        deployment.start_server(name);
+    }
+}
+
+/// Returns a network in which r2 is down, and r0 and r1 lack the writes of `write_lost`.
+pub fn start_with_restored_nodes(write_lost: impl FnOnce(&mut Deployment)) -> Deployment {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    back_up_nodes(&mut deployment, &NODES[..2]);
+    write_lost(&mut deployment);
+    deployment.kill_server("r2");
+    restore_nodes(&mut deployment, &NODES[..2]);
+    deployment
+}
+
+/// Restarts every node without its data directory.
+pub fn erase_nodes(deployment: &mut Deployment) {
+    NODES.iter().for_each(|name| deployment.kill_server(name));
+    for name in NODES {
+        fs::remove_dir_all(deployment.get_path(&format!("{name}/data"))).unwrap();
+        deployment.start_server(name);
+    }
+}
+
+/// Waits until the readiness probe of node `name` asks for `steward recover`.
+pub fn wait_until_recovery_is_required(deployment: &Deployment, name: &str) {
+    wait_until("the readiness probe names `steward recover`", || {
+        let output =
+            deployment.run_command(&format!("ready --timeout 0 --config {name}/registry.toml"));
+        output.assert_exit_code(5).stderr.contains("vfq steward recover")
+    });
 }
 
 /// Returns the `member` of each item that the listing `command` prints.
@@ -97,33 +94,23 @@ pub fn list_values(deployment: &Deployment, command: &str, member: &str) -> Vec<
     listing.as_array().unwrap().iter().map(|item| item.get(member).unwrap().clone()).collect()
 }
 
-pub fn get_state_path(deployment: &Deployment, coordinator: &str) -> PathBuf {
+pub fn get_copy_directory(deployment: &Deployment, coordinator: &str) -> PathBuf {
     let config_file = deployment.get_path(&format!("{coordinator}/coordinator.toml"));
-    CoordinatorConfig::load(&config_file).unwrap().secret_key_file.with_extension("state")
+    CoordinatorConfig::load(&config_file).unwrap().get_log_copy_directory()
 }
 
-/// Kills the coordinators, and removes their state files.
-pub fn erase_coordinators(deployment: &mut Deployment) {
-    for name in COORDINATORS {
-        deployment.kill_server(name);
-        let path = get_state_path(deployment, name);
-        if path.exists() {
-            fs::remove_file(path).unwrap();
-        }
-    }
-}
-
-/// Restarts the coordinators without their state files.
+/// Kills and starts the coordinators, so that only their disks know the log.
 pub fn restart_coordinators(deployment: &mut Deployment) {
-    erase_coordinators(deployment);
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
     COORDINATORS.iter().for_each(|name| deployment.start_server(name));
 }
 
-/// Starts the clinic, and returns the exit code of a load of one row.
-pub fn load_row_after_start(deployment: &mut Deployment) -> Option<i32> {
-    deployment.start_server("clinic");
-    fs::write(deployment.get_path("late.csv"), "age\n9\n").unwrap();
-    deployment
-        .run_command("owner ingest --config clinic/owner.toml --timeout 15 late.csv")
-        .exit_code
+/// Returns the exit code of the first query of `analyst` that is not refused as unavailable.
+pub fn get_query_exit_code(deployment: &Deployment, analyst: &str) -> Option<i32> {
+    let (command, mut exit_code) = (format!("query --config {analyst}/analyst.toml"), None);
+    wait_until("the coordinators answer", || {
+        exit_code = deployment.run_with(&command, &["--min-coverage", "0", SQL]).exit_code;
+        exit_code != Some(5)
+    });
+    exit_code
 }

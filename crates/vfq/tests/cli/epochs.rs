@@ -1,32 +1,36 @@
-//! `vfq steward recover` under further faults. `lost_writes.rs` covers the kinds of writes, and
-//! `coordinator_state.rs` and `steward_state.rs` the files from which it restores them.
+//! The key sets, origins and sessions of a new epoch. `lost_writes.rs` covers the kinds of writes,
+//! and `log_copies.rs` the copies from which an epoch continues.
 
 use std::fs;
 use std::time::Instant;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use vfq_coordinator::limits::WARM_UP_TIME;
+use vfq_core::checkpoint::Checkpoint;
 use vfq_core::format_version::FormatVersion;
+use vfq_monitor::{HttpSource, LogSource};
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
 use crate::disaster::{
-    SQL, extend_log, list_values, replace_missing_node, restart_coordinators,
+    SQL, back_up_nodes, extend_log, list_values, restart_coordinators, restore_nodes,
     start_with_lagging_node, start_with_restored_nodes,
 };
 use crate::harness::wait_until;
 
 #[test]
-fn excludes_an_owner_until_it_has_published_its_lost_rows() {
-    let mut deployment = start_with_lagging_node();
-    deployment.kill_server("clinic");
-    deployment.replace_lost_majority();
-    deployment.recover_network();
-    let command = "query --config alice/analyst.toml --format json --min-coverage 0";
-    let answer = deployment.repeat_with(command, &[SQL]).parse_json();
-    let exclusion = &answer["excluded"][0];
-    assert_eq!([&exclusion["reason"], &exclusion["row_count"]], [&json!("no_root"), &json!(2)]);
-    deployment.start_server("clinic");
-    assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
+fn gives_each_epoch_its_own_origin_and_ends_the_key_set_before_it() {
+    let deployment = Deployment::start(FormatVersion::CURRENT);
+    let source = HttpSource::new(&deployment.get_log_url("r0"));
+    for (number, origin) in [(1, "vfq.test/log/epoch-1"), (2, "vfq.test/log/epoch-2")] {
+        let report = deployment.recover_network();
+        let end_index = deployment.read_network().build_trust().key_set_end_indexes[number - 1];
+        assert!(report.contains(&format!("epoch {number} at tree size {end_index},")), "{report}");
+        wait_until("r0 serves the epoch", || {
+            source.read_file("checkpoint").is_ok_and(|note| {
+                Checkpoint::parse_note(str::from_utf8(&note).unwrap()).unwrap().origin == origin
+            })
+        });
+    }
 }
 
 #[test]
@@ -39,15 +43,19 @@ fn excludes_no_owner_before_it_could_restart_for_a_new_epoch() {
     deployment.recover_network();
     deployment.kill_server("clinic");
     let command = "query --config alice/analyst.toml --format json --min-coverage 0";
-    let answer = deployment.repeat_with(command, &[SQL]).parse_json();
-    assert_eq!(answer["excluded"][0]["reason"], json!("offline"));
+    // An answer from no owner is refused.
+    let mut output = None;
+    wait_until("the query ends", || {
+        output.insert(deployment.run_with(command, &[SQL])).exit_code != Some(5)
+    });
+    let refusal: Value = serde_json::from_str(&output.unwrap().assert_exit_code(3).stdout).unwrap();
+    assert_eq!(refusal["excluded"][0]["reason"], json!("offline"));
     assert!(start_time.elapsed() >= WARM_UP_TIME, "{:?}", start_time.elapsed());
 }
 
 #[test]
-fn verifies_an_answer_at_a_lost_checkpoint_that_no_coordinator_remembers() {
+fn verifies_an_answer_at_a_checkpoint_that_the_nodes_have_lost() {
     let mut deployment = start_with_lagging_node();
-    // The lost history must be longer than the log at the replacement of its key set.
     extend_log(&deployment);
     deployment.query_rows("--save answer", SQL);
     deployment.replace_lost_majority();
@@ -86,116 +94,59 @@ fn keeps_the_end_index_of_a_key_set_that_was_replaced_before_the_epoch() {
 }
 
 #[test]
-fn restores_lost_writes_after_the_replacement_of_a_node() {
-    let mut deployment = start_with_restored_nodes(|deployment| {
-        extend_log(deployment);
-        deployment.ingest_text("clinic", "age\n1\n");
-        deployment.query_rows("--save answer", SQL);
-    });
-    replace_missing_node(&mut deployment);
-    let report = deployment.recover_network();
-    assert!(report.contains("The log has lost checkpoint"), "{report}");
-    deployment.run_command("verify --trust alice/trust.toml answer").assert_success();
-}
-
-#[test]
 fn verifies_a_lost_checkpoint_after_the_offline_replacement_of_a_node() {
     let mut deployment = start_with_restored_nodes(|deployment| {
         extend_log(deployment);
         deployment.ingest_text("clinic", "age\n1\n");
         deployment.query_rows("--save answer", SQL);
     });
-    fs::rename(deployment.get_path("backup.vfq"), deployment.get_path("steward/network.vfq"))
-        .unwrap();
     fs::remove_dir_all(deployment.get_path("r2")).unwrap();
     deployment.initialize_party("registry", "r2");
     deployment.run_command(&format!("steward rotate {STEWARD} --offline r2.csv")).assert_success();
-    deployment.join_and_start(&["r2"]);
+    deployment.join_network("r2").assert_success();
+    deployment.start_server("r2");
     deployment.recover_network();
     deployment.run_command("verify --trust alice/trust.toml answer").assert_success();
-}
-
-/// Returns a network whose log has the result of `write_logged`, and whose steward's file has that
-/// of `write_lost` instead, as if only one node had received the former.
-fn start_with_conflicting_log(
-    write_lost: impl FnOnce(&mut Deployment),
-    write_logged: impl FnOnce(&mut Deployment),
-) -> Deployment {
-    let mut deployment = start_with_restored_nodes(write_lost);
-    let path = deployment.get_path("steward/network.vfq");
-    let latest = fs::read(&path).unwrap();
-    fs::rename(deployment.get_path("backup.vfq"), &path).unwrap();
-    write_logged(&mut deployment);
-    // The log must outgrow the checkpoint in the steward's file.
-    extend_log(&deployment);
-    fs::write(&path, latest).unwrap();
-    deployment
-}
-
-#[test]
-fn restores_an_owner_whose_identifier_the_log_has_given_to_another() {
-    let deployment = start_with_conflicting_log(
-        |deployment| {
-            deployment.enroll_party("owner", "north");
-            deployment.join_and_start(&["north"]);
-            deployment.ingest_text("north", "age\n1\n");
-            deployment.query_rows("", SQL);
-        },
-        |deployment| deployment.enroll_party("owner", "south"),
-    );
-    let report = deployment.recover_network();
-    assert!(report.contains("Restored: the enrollment of owner \"north\"."), "{report}");
-    assert!(report.contains("Lost: the enrollment of owner \"south\""), "{report}");
-    assert_eq!(deployment.query_rows("", SQL), json!([[1]]));
-    deployment.repeat_command(&format!("steward enroll {STEWARD} south.csv"));
-}
-
-#[test]
-fn confirmed_rotation_replaces_an_unconfirmed_revocation() {
-    let deployment = start_with_conflicting_log(
-        |deployment| {
-            deployment.ingest_text("clinic", "age\n1\n");
-            deployment.write_roster("clinic", "party rotate-key --dir clinic");
-            deployment.repeat_command(&format!("steward rotate {STEWARD} clinic.csv"));
-            deployment.kill_server("clinic");
-            deployment.join_and_start(&["clinic"]);
-        },
-        |deployment| drop(deployment.repeat_command(&format!("steward revoke {STEWARD} clinic"))),
-    );
-    let report = deployment.recover_network();
-    assert!(report.contains("Replaced: a revocation of owner \"clinic\""), "{report}");
     assert_eq!(deployment.query_rows("", SQL), json!([[1]]));
 }
 
 #[test]
-fn reports_an_update_that_a_revocation_of_the_same_key_replaces() {
-    let deployment = start_with_conflicting_log(
-        |deployment| {
-            deployment.kill_server("c1");
-            deployment.forget_ports("c1");
-            deployment.enroll_party("coordinator", "c1");
-        },
-        |deployment| drop(deployment.repeat_command(&format!("steward revoke {STEWARD} c1"))),
-    );
-    let report = deployment.repeat_command(&format!("steward recover {STEWARD}"));
-    assert!(report.contains("Lost: the latest enrollment of coordinator \"c1\""), "{report}");
-}
-
-#[test]
-fn repeated_revocation_fails_while_the_log_has_another_statement() {
-    let revocation = format!("steward revoke {STEWARD} alice");
-    let deployment = start_with_conflicting_log(
-        |deployment| drop(deployment.repeat_command(&revocation)),
-        |deployment| {
-            deployment.write_roster("alice", "party rotate-key --dir alice");
-            deployment.repeat_command(&format!("steward rotate {STEWARD} alice.csv"));
-        },
-    );
-    wait_until("the steward refuses", || {
-        let output = deployment.run_command(&revocation);
-        assert_ne!(output.exit_code, Some(0));
-        output.stderr.contains("lacks the latest enrollment of \"alice\"")
+fn accepts_lost_checkpoints_after_an_early_node_replacement() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    back_up_nodes(&mut deployment, &NODES);
+    let steward_files = ["network.vfq", "log-copy.vfq"].map(|name| {
+        let path = deployment.get_path("steward").join(name);
+        (fs::read(&path).unwrap(), path)
     });
+    extend_log(&deployment);
+    deployment.ingest_text("clinic", "age\n1\n");
+    deployment.query_rows("--save answer", SQL);
+    // Nothing tells the nodes or the steward of the loss, so the key set ends at a small size.
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    steward_files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    restore_nodes(&mut deployment, &NODES);
+    deployment.rotate_node_key("r2");
+    COORDINATORS.iter().for_each(|name| deployment.start_server(name));
+    deployment.recover_network();
+    deployment.run_command("verify --trust alice/trust.toml answer").assert_success();
+    assert_eq!(deployment.query_rows("", SQL), json!([[1]]));
+}
+
+#[test]
+fn steward_changes_nothing_in_a_log_that_has_lost_its_revocation() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    back_up_nodes(&mut deployment, &NODES);
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    extend_log(&deployment);
+    deployment.repeat_command(&format!("steward revoke {STEWARD} clinic"));
+    restore_nodes(&mut deployment, &NODES);
+    for command in ["revoke", "retire"] {
+        let output = deployment.run_until_available(&format!("steward {command} {STEWARD} clinic"));
+        output.assert_failure(4, "run `vfq steward recover`");
+    }
+    COORDINATORS.iter().for_each(|name| deployment.start_server(name));
+    deployment.recover_network();
+    assert_eq!(list_values(&deployment, "owners", "status"), [json!("revoked")]);
 }
 
 #[test]
@@ -204,38 +155,8 @@ fn recovers_after_the_loss_of_a_rotation() {
         deployment.rotate_node_key("r2");
         deployment.repeat_command(&format!("steward revoke {STEWARD} clinic"));
     });
-    // The backup has no end index, so it can extend the log beyond that of the lost rotation.
-    let path = deployment.get_path("steward/network.vfq");
-    let latest = fs::read(&path).unwrap();
-    fs::rename(deployment.get_path("backup.vfq"), &path).unwrap();
-    extend_log(&deployment);
-    fs::write(&path, latest).unwrap();
-    let report = deployment.recover_network();
-    assert!(report.contains("Restored: the revocation of owner \"clinic\"."), "{report}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the last key set of an abandoned history has no end")]
-fn known_issue_ends_the_last_key_set_of_an_abandoned_history() {
-    let deployment = Deployment::start(FormatVersion::CURRENT);
     deployment.recover_network();
-    assert!(
-        deployment.read_network().build_trust().key_set_end_indexes[0] < u64::from(u32::MAX),
-        "known issue: the last key set of an abandoned history has no end"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: an early replacement ends the lost history")]
-fn known_issue_accepts_lost_checkpoints_after_an_early_node_replacement() {
-    let mut deployment = start_with_restored_nodes(|_| {});
-    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
-    replace_missing_node(&mut deployment);
-    deployment.recover_network();
-    assert!(
-        deployment.read_network().build_trust().key_set_end_indexes[0] > u64::from(u32::MAX),
-        "known issue: an early replacement ends the lost history"
-    );
+    assert_eq!(list_values(&deployment, "owners", "status"), [json!("revoked")]);
 }
 
 /// Returns a network in which no node has an intact block with its first root and the writes of `prepare`.
@@ -279,15 +200,4 @@ fn owner_loads_rows_although_the_block_of_its_root_is_damaged() {
     deployment.start_server("clinic");
     deployment.ingest_text("clinic", "age\n9\n");
     assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
-}
-
-#[test]
-fn reports_unknown_losses_if_a_coordinator_is_silent() {
-    let mut deployment = start_with_lagging_node();
-    deployment.kill_server("c1");
-    list_values(&deployment, "owners", "status");
-    deployment.replace_lost_majority();
-    let report = deployment.recover_network();
-    assert!(report.contains("which a coordinator holds"), "{report}");
-    assert!(report.contains("Unknown: later lost writes"), "{report}");
 }

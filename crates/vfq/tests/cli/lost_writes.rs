@@ -6,7 +6,7 @@ use std::fs;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
-use serde_json::{Value, json};
+use serde_json::json;
 use vfq_client::{ClientConfig, Session};
 use vfq_core::entry::{Action, OwnerRestoration, Write};
 use vfq_core::format_version::FormatVersion;
@@ -25,8 +25,7 @@ enum WriteKind {
     Load,
     Announcement,
     AttributeRetirement,
-    ViewDeclaration,
-    ViewRetirement,
+    RetractionQuota,
     Reset,
     LoweredMaxRows,
     OwnerEnrollment,
@@ -37,12 +36,11 @@ enum WriteKind {
     Upgrade,
 }
 
-const KINDS: [WriteKind; 11] = [
+const KINDS: [WriteKind; 10] = [
     WriteKind::Load,
     WriteKind::Announcement,
     WriteKind::AttributeRetirement,
-    WriteKind::ViewDeclaration,
-    WriteKind::ViewRetirement,
+    WriteKind::RetractionQuota,
     WriteKind::Reset,
     WriteKind::LoweredMaxRows,
     WriteKind::OwnerEnrollment,
@@ -83,7 +81,9 @@ impl Scenario {
             revoked_analysts: Vec::new(),
             saved_answers: Vec::new(),
         };
-        scenario.load_row("clinic", None);
+        if format_version == FormatVersion::CURRENT {
+            scenario.load_row("clinic", None);
+        }
         scenario
     }
 
@@ -142,7 +142,6 @@ impl Scenario {
     fn prepare_write(&mut self, kind: WriteKind) {
         match kind {
             WriteKind::AttributeRetirement => self.make_write(WriteKind::Announcement),
-            WriteKind::ViewRetirement => self.make_write(WriteKind::ViewDeclaration),
             WriteKind::LoweredMaxRows => {
                 let text = String::from_iter((1..=20).map(|_| "0\n"));
                 self.deployment.ingest_text("clinic", &format!("dispense_amount\n{text}"));
@@ -165,7 +164,6 @@ impl Scenario {
         match kind {
             WriteKind::Load => self.load_row("clinic", None),
             WriteKind::Announcement => {
-                // The owner then needs two roots to publish its rows again.
                 self.load_row("clinic", None);
                 let name = self.create_name("score");
                 self.deployment.repeat_command(&format!(
@@ -178,15 +176,10 @@ impl Scenario {
                 let name = self.attributes.pop().unwrap();
                 self.deployment.repeat_command(&format!("steward retire {STEWARD} {name}"));
             }
-            WriteKind::ViewDeclaration => {
-                let amount = self.create_name("0.");
-                let sql =
-                    format!("SELECT COUNT(*) FROM records WHERE dispense_amount >= 1{amount}");
-                let _ = self.deployment.repeat_with(&format!("view create {STEWARD}"), &[&sql]);
-            }
-            WriteKind::ViewRetirement => {
-                let id = self.list_items("view list", &["view_id"]).pop().unwrap();
-                self.deployment.repeat_command(&format!("view retire {STEWARD} {}", id[0]));
+            WriteKind::RetractionQuota => {
+                let row_count = self.create_name("100");
+                let command = format!("steward set-retraction-quota {STEWARD} 0 {row_count}");
+                self.deployment.repeat_command(&command);
             }
             WriteKind::Reset => (0..2).for_each(|_| self.reset_clinic()),
             WriteKind::LoweredMaxRows => {
@@ -219,22 +212,17 @@ impl Scenario {
         }
     }
 
-    /// Returns the `members` of each item that the listing `command` prints.
-    fn list_items(&self, command: &str, members: &[&str]) -> Vec<Value> {
-        let command = format!("{command} --config alice/analyst.toml --format json");
-        let listing = self.deployment.repeat_with(&command, &[]).parse_json();
-        let select_members = |item: &Value| {
-            Value::from_iter(members.iter().map(|member| item.get(member).unwrap().clone()))
-        };
-        listing.as_array().unwrap().iter().map(select_members).collect()
-    }
-
-    /// Returns what must be equal before and after the disaster.
-    fn describe_state(&self) -> [Vec<Value>; 3] {
-        let mut views = self.list_items("view list", &["definition"]);
-        views.sort_by_key(Value::to_string);
-        let owners = self.list_items("owners", &["status", "reset_count", "row_count"]);
-        [views, owners, self.list_items("attributes", &["name"])]
+    /// Returns what must be equal before and after the disaster: every record of the state.
+    fn describe_state(&self) -> impl PartialEq + std::fmt::Debug + use<> {
+        let config = ClientConfig::read(&self.deployment.get_path("alice/analyst.toml")).unwrap();
+        let (runtime, mut state) = (tokio::runtime::Runtime::new().unwrap(), None);
+        wait_until("a sync succeeds", || {
+            state = runtime.block_on(async { Session::connect(&config).await?.sync().await }).ok();
+            state.is_some()
+        });
+        let state = state.unwrap();
+        let (owners, members) = (state.owners().cloned(), state.members().cloned());
+        (Vec::from_iter(owners), Vec::from_iter(members), state.catalog().attributes().to_vec())
     }
 
     /// Checks the first answer that claims to be complete, and saves it.

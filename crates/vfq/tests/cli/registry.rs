@@ -5,7 +5,6 @@ use vfq_files::write_toml;
 use vfq_registry::{RegistryConfig, read_genesis_file};
 
 use crate::deployment::{Deployment, STEWARD};
-use crate::examples::run_page;
 use crate::harness::{TestCluster, wait_until};
 
 const SQL: &str = "SELECT COUNT(*) FROM records";
@@ -53,10 +52,6 @@ fn answers_queries_while_a_replacement_node_leads() {
 fn recovers_on_command_without_a_node_that_is_missing_after_power_loss() {
     let cluster = TestCluster::start("--owners 4 --registry-nodes 3");
     let (directory, expected) = (cluster.open_directory(), cluster.query_rows(SQL));
-    let run_recover =
-        || cluster.run_command("registry recover --config DIR/registry-0.toml --missing 2");
-    run_recover().assert_failure(1, "not waiting for an operator");
-
     let names = ["registry-0", "registry-1", "registry-2"];
     directory.kill_processes(&names).unwrap();
     for name in &names[..2] {
@@ -64,7 +59,8 @@ fn recovers_on_command_without_a_node_that_is_missing_after_power_loss() {
         std::fs::remove_dir_all(config.mark_directory.unwrap()).unwrap();
         cluster.run_cluster_command(&format!("start {name}")).assert_success();
     }
-    wait_until("the node accepts the command", || run_recover().exit_code == Some(0));
+    let output = cluster.run_command("steward recover --config DIR/steward.toml");
+    assert!(output.assert_success().stdout.contains("from the log of the nodes"));
     wait_until("a query succeeds", || cluster.run_query(&[], SQL).exit_code == Some(0));
     assert_eq!(cluster.query_rows(SQL), expected);
 }
@@ -84,9 +80,4 @@ fn rotates_no_node_key_while_the_other_nodes_are_no_majority() {
     deployment.ingest_text("clinic", "age\n2\n");
     deployment.join_and_start(&["r2"]);
     deployment.rotate_node_key("r0");
-}
-
-#[test]
-fn keeps_a_revocation_and_all_rows_when_a_forced_recovery_loses_writes() {
-    run_page(include_str!("forced_recovery.md")).unwrap();
 }

@@ -4,19 +4,25 @@ use std::fs;
 
 use serde_json::json;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::encoding::decode;
 use vfq_core::format_version::FormatVersion;
+use vfq_core::keys::Signed;
+use vfq_monitor::{HttpSource, LogSource};
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
+use crate::disaster::get_query_exit_code;
 use crate::harness::{Output, wait_until};
 
 const SQL: &str = "SELECT COUNT(*) FROM records";
 
 /// Returns a function that restores the steward's current files.
 fn back_up_steward(deployment: &Deployment) -> impl Fn() + use<> {
-    let files = ["network.vfq", "joined.vfq", "trust.toml", "steward.toml"].map(|name| {
-        let path = deployment.get_path("steward").join(name);
-        (fs::read(&path).unwrap(), path)
-    });
+    let files =
+        ["network.vfq", "joined.vfq", "trust.toml", "steward.toml", "log-copy.vfq"].map(|name| {
+            let path = deployment.get_path("steward").join(name);
+            (fs::read(&path).unwrap(), path)
+        });
     move || files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap())
 }
 
@@ -29,7 +35,7 @@ fn replace_all_coordinators(deployment: &mut Deployment) {
     }
 }
 
-/// Rotates the key of each of `names` twice, and repeats its first rotation from an earlier backup.
+/// Rotates the key of each of `names` twice, upgrades the network, and repeats its first rotation from an earlier backup.
 fn repeat_old_rotations(deployment: &mut Deployment, names: &[&str]) -> Vec<Output> {
     let restore_backup = back_up_steward(deployment);
     for name in names {
@@ -43,6 +49,7 @@ fn repeat_old_rotations(deployment: &mut Deployment, names: &[&str]) -> Vec<Outp
             }
         }
     }
+    deployment.repeat_command(&format!("steward upgrade {STEWARD}"));
     restore_backup();
     let commands = names.iter().map(|name| format!("steward rotate {STEWARD} {name}-replaced.csv"));
     commands.map(|command| deployment.run_until_available(&command)).collect()
@@ -81,7 +88,7 @@ fn recovers_from_a_second_disaster() {
     let mut deployment = start_with_backup_before_epoch();
     deployment.wait_until_all_nodes_are_current();
     deployment.replace_lost_majority();
-    assert!(deployment.recover_network().contains("Started epoch 2."));
+    assert!(deployment.recover_network().contains("Started epoch 2 "));
     assert_eq!(deployment.query_rows("", SQL), json!([[1]]));
     deployment.run_command("verify --trust alice/trust.toml answer").assert_success();
 }
@@ -141,8 +148,8 @@ fn recovers_with_a_backup_that_lacks_every_coordinator() {
     deployment.repeat_command("owners --config bob/analyst.toml");
     restore_backup();
     deployment.replace_lost_majority();
-    let report = deployment.repeat_command(&format!("steward recover {STEWARD}"));
-    assert!(report.contains("Restored: the revocation of analyst \"alice\"."), "{report}");
+    deployment.repeat_command(&format!("steward recover {STEWARD}"));
+    assert_eq!(get_query_exit_code(&deployment, "alice"), Some(1));
 }
 
 #[test]
@@ -155,19 +162,16 @@ fn latest_network_file_updates_the_coordinators_and_the_epoch_of_a_backup() {
     let published = fs::read(&network_file).unwrap();
 
     // The backup of an earlier program has no `joined.vfq`.
-    for (command, argument, has_joined_file) in [
-        ("owner reset", "0", true),
-        ("view create", "SELECT COUNT(*) FROM records WHERE dispense_amount >= 17", false),
-        ("view retire", "0", true),
-        ("steward revoke", "alice", true),
-    ] {
+    for (command, argument, has_joined_file) in
+        [("owner reset", "0", true), ("owner reset", "0", false), ("steward revoke", "alice", true)]
+    {
         restore_backup();
         fs::write(&network_file, &published).unwrap();
         if !has_joined_file {
             fs::remove_file(deployment.get_path("steward/joined.vfq")).unwrap();
         }
         deployment.repeat_with(&format!("{command} {STEWARD}"), &[argument]).assert_success();
-        deployment.repeat_command(&format!("view list {STEWARD}"));
+        deployment.repeat_command(&format!("owners {STEWARD}"));
     }
 }
 
@@ -186,7 +190,7 @@ fn servers_refuse_a_file_that_undoes_an_offline_move() {
     restore_backup();
     deployment.repeat_command(&format!("steward revoke {STEWARD} alice"));
     for name in servers {
-        deployment.join_network(name).assert_failure(2, "move of registry node \"r2\"");
+        deployment.join_network(name).assert_failure(2, "would undo registry key set 1");
     }
     deployment.join_network("clinic").assert_success();
     deployment.repeat_command(&format!("steward rotate {STEWARD} r2.csv"));
@@ -210,27 +214,25 @@ fn servers_accept_an_offline_move_after_a_backup_that_lacks_rotations() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an old backup reverts an offline move")]
-fn known_issue_does_not_revert_an_offline_move_of_a_node() {
+fn does_not_revert_an_offline_move_of_a_node() {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
     let restore_backup = back_up_steward(&deployment);
     deployment.kill_server("r2");
     deployment.forget_ports("r2");
     deployment.initialize_party("registry", "r2");
     deployment.run_command(&format!("steward rotate {STEWARD} --offline r2.csv")).assert_success();
-    let read_addresses = || deployment.read_network().build_registry_config(0).peer_addresses;
-    let expected = read_addresses();
+    // No machine knows of the move until the node has started.
+    deployment.join_network("r2").assert_success();
+    deployment.start_server("r2");
     restore_backup();
-    let mut is_refused = false;
-    wait_until("the steward succeeds or refuses", || {
-        let output = deployment.run_command(&format!("steward revoke {STEWARD} alice"));
-        is_refused = output.stderr.contains("has moved");
-        is_refused || output.exit_code == Some(0)
+    let source = HttpSource::new(&deployment.get_log_url("r0"));
+    wait_until("the nodes have logged the move", || {
+        let key_set =
+            source.read_file("key-set").map(|bytes| decode::<Signed<RegistryKeySet>>(&bytes));
+        key_set.is_ok_and(|key_set| key_set.unwrap().body.sequence == 1)
     });
-    assert!(
-        is_refused || read_addresses() == expected,
-        "known issue: an old backup reverts an offline move"
-    );
+    let output = deployment.run_until_available(&format!("steward revoke {STEWARD} alice"));
+    output.assert_failure(2, "registry node \"r2\" has moved");
 }
 
 #[test]
@@ -242,46 +244,40 @@ fn old_backup_does_not_admit_a_replaced_key_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an old backup admits a replaced key")]
-fn known_issue_old_backup_admits_no_key_that_was_replaced_before_the_upgrade() {
+fn old_backup_admits_no_key_that_was_replaced_before_the_upgrade() {
     let outputs = repeat_old_rotations(&mut Deployment::start(FormatVersion::V2), &["alice"]);
-    assert_ne!(outputs[0].exit_code, Some(0), "known issue: an old backup admits a replaced key");
+    outputs[0].assert_failure(2, "the public key belongs or belonged to");
 }
 
 #[test]
-fn resets_and_changes_views_although_its_files_cannot_be_written() {
-    let deployment = Deployment::start(FormatVersion::CURRENT);
-    // Permissions do not bind root, but no file can replace a directory.
-    fs::remove_file(deployment.get_path("steward/joined.vfq")).unwrap();
-    for name in ["joined.vfq", "state.vfq"] {
-        fs::create_dir(deployment.get_path("steward").join(name)).unwrap();
-    }
-    for command in ["owner reset", "view retire"] {
-        let output = deployment.run_until_available(&format!("{command} {STEWARD} 0"));
-        assert!(output.assert_success().stderr.contains("only a coordinator can restore it"));
-    }
-}
-
-#[test]
-fn saves_its_changes_although_it_reaches_only_coordinators() {
+fn resets_and_sets_quotas_although_its_files_cannot_be_written() {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
-    deployment.repeat_command(&format!("view retire {STEWARD} 0"));
-    deployment.ingest_text("clinic", "age\n1\n");
-    // The nodes do not restart, so they do not listen on the addresses in the steward's file.
+    // Permissions do not bind root, but no file can replace a directory.
+    for path in ["joined.vfq", "log-copy.vfq"].map(|name| deployment.get_path("steward").join(name))
+    {
+        fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    }
+    let quota_command = format!("steward set-retraction-quota {STEWARD} 0 --default");
+    for command in [&format!("owner reset {STEWARD} 0"), &quota_command] {
+        deployment.run_until_available(command).assert_success();
+    }
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    deployment.run_command(&quota_command).assert_failure(5, "no copy of the log has it");
+}
+
+#[test]
+fn logs_the_last_of_several_offline_moves() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
     for name in NODES {
+        deployment.kill_server(name);
         deployment.forget_ports(name);
         deployment.initialize_party("registry", name);
         let command = format!("steward rotate {STEWARD} --offline {name}.csv");
         deployment.run_command(&command).assert_success();
     }
-    let read_state_file = || fs::read(deployment.get_path("steward/state.vfq")).unwrap();
-    let previous_state = read_state_file();
-    // The synchronization that follows a reset can time out.
-    let is_saved = (0..3).any(|_| {
-        deployment.repeat_command(&format!("owner reset {STEWARD} 0"));
-        read_state_file() != previous_state
-    });
-    assert!(is_saved, "no reset was saved in state.vfq");
+    deployment.join_and_start(&NODES);
+    deployment.repeat_command(&format!("steward revoke {STEWARD} alice"));
+    assert_eq!(deployment.read_network().build_trust().key_set_end_indexes.len(), NODES.len());
 }
 
 #[test]

@@ -1,0 +1,162 @@
+//! The steward's own copy of the log, and the coordinators' copies.
+//!
+//! The steward's writes bypass the coordinators, so it stores the signed state after each of them.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use vfq_core::keys::PublicKey;
+use vfq_files::{FileFormat, resolve_path};
+use vfq_net::hedge::wait_for_state_timeout;
+use vfq_net::{Endpoint, Link, LinkOptions};
+use vfq_registry::log_copy::{CopyRequest, CopyResponse, SignedSnapshot, call_server};
+use vfq_replica::Replica;
+
+use super::Steward;
+use crate::registry_session::RegistrySession;
+use crate::{AdminError, Membership};
+
+const COPY_FILE: &str = "log-copy.vfq";
+const COPY_FORMAT: FileFormat = FileFormat { magic: b"vfq-log-copy\n", version: 1 };
+
+/// The time that a coordinator has to answer, without the time in which its copy is arriving.
+const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The result of asking every holder of a copy.
+#[derive(Default)]
+pub(super) struct Copies {
+    /// The longest valid copy of the latest epoch, with a description of its holder.
+    pub longest: Option<(String, SignedSnapshot)>,
+    /// The enrolled coordinators that have not answered.
+    pub silent_names: Vec<String>,
+    pub has_coordinator_copy: bool,
+}
+
+impl Copies {
+    pub fn add_copy(&mut self, holder: String, snapshot: SignedSnapshot) {
+        let position = Some(get_position(&snapshot));
+        if position > self.longest.as_ref().map(|(_, longest)| get_position(longest)) {
+            self.longest = Some((holder, snapshot));
+        }
+    }
+}
+
+impl Steward {
+    /// Fails if the log of `state` provably lacks the end of the steward's copy.
+    pub(super) async fn check_own_copy(
+        &self,
+        session: &RegistrySession,
+        state: &Replica,
+    ) -> Result<(), AdminError> {
+        let epoch_number = state.catalog().key_set().body.epoch.number;
+        let Some(copy) = self.read_own_copy() else { return Ok(()) };
+        let checkpoint = copy.get_checkpoint();
+        // The proof can need a damaged block, which must not prevent a revocation.
+        if checkpoint.epoch_number() >= epoch_number
+            && let Ok(false) = session.has_checkpoint(&checkpoint.body, state).await
+        {
+            return Err(AdminError::LostCheckpoint(checkpoint.body.size));
+        }
+        Ok(())
+    }
+
+    /// Stores the state after the writes of `session`, and returns it. In a read-only directory, it
+    /// waits for a coordinator to store that state.
+    pub(super) async fn store_copy(
+        &self,
+        session: &RegistrySession,
+    ) -> Result<Replica, AdminError> {
+        let snapshot = session.fetch_snapshot().await?;
+        let Err(error) = COPY_FORMAT.write(&self.get_copy_file(), &snapshot) else {
+            return Ok(snapshot.sealed.state);
+        };
+        let deadline = Instant::now() + COORDINATOR_TIMEOUT;
+        while Instant::now() < deadline {
+            let longest = self.collect_copies().await.longest;
+            if longest.is_some_and(|(_, copy)| get_position(&copy) >= get_position(&snapshot)) {
+                return Ok(snapshot.sealed.state);
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Err(AdminError::NoCopy(error))
+    }
+
+    /// Reads the steward's copy, and those of the coordinators in the latest membership known.
+    pub(super) async fn collect_copies(&self) -> Copies {
+        let (mut copies, mut asked_keys) = (Copies::default(), Vec::new());
+        let mut silent_keys = Vec::<PublicKey>::new();
+        if let Some(snapshot) = self.read_own_copy() {
+            copies.add_copy("the steward".to_owned(), snapshot);
+        }
+        loop {
+            // A network file from a backup can lack coordinators.
+            let known = (self.network.key_set.body.epoch.number, self.network.checkpoint_size);
+            let membership = match &copies.longest {
+                Some((_, copy)) if get_position(copy) > known => {
+                    Membership::from_state(&copy.sealed.state)
+                }
+                _ => self.network.membership.clone(),
+            };
+            let get_name = |key| membership.find_key(key).map(|known| known.party.name.clone());
+            let mut endpoints = membership.list_coordinators();
+            let silent = endpoints.iter().filter(|server| silent_keys.contains(&server.public_key));
+            let silent_keys_now = Vec::from_iter(silent.map(|server| server.public_key));
+            endpoints.retain(|server| !asked_keys.contains(&server.public_key));
+            if endpoints.is_empty() {
+                copies.silent_names = silent_keys_now.iter().filter_map(get_name).collect();
+                return copies;
+            }
+            let results = join_all(endpoints.iter().map(|server| self.request_copy(server))).await;
+            for (Endpoint { public_key, .. }, result) in endpoints.iter().zip(results) {
+                asked_keys.push(*public_key);
+                match result {
+                    None => silent_keys.push(*public_key),
+                    Some(None) => {}
+                    Some(Some(snapshot)) => {
+                        copies.has_coordinator_copy = true;
+                        let name = get_name(public_key).unwrap_or_default();
+                        copies.add_copy(format!("coordinator {name:?}"), snapshot);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns `None` unless the coordinator answers, with a valid copy or with none.
+    async fn request_copy(&self, coordinator: &Endpoint) -> Option<Option<SignedSnapshot>> {
+        let link = Link::new(coordinator.clone(), self.key.clone(), LinkOptions::default());
+        let request = CopyRequest::ReadCopy(self.network.key_set.body.clone());
+        let response = tokio::select! {
+            response = call_server(&link, &request) => response.ok()?,
+            () = wait_for_state_timeout(&link, COORDINATOR_TIMEOUT) => return None,
+        };
+        match response {
+            CopyResponse::Snapshot(None) => Some(None),
+            CopyResponse::Snapshot(Some(copy)) => self.is_valid_copy(&copy).then_some(Some(*copy)),
+            _ => None,
+        }
+    }
+
+    /// A damaged file is like a missing one.
+    fn read_own_copy(&self) -> Option<SignedSnapshot> {
+        COPY_FORMAT.read(&self.get_copy_file()).ok().filter(|copy| self.is_valid_copy(copy))
+    }
+
+    fn is_valid_copy(&self, copy: &SignedSnapshot) -> bool {
+        let mut trust = self.network.build_trust();
+        trust.key_set_end_indexes.clear();
+        copy.verify(&trust).is_ok() && self.network.can_continue_from(&copy.sealed.state)
+    }
+
+    fn get_copy_file(&self) -> PathBuf {
+        resolve_path(&self.config_file, COPY_FILE.as_ref())
+    }
+}
+
+fn get_position(snapshot: &SignedSnapshot) -> (u32, u64) {
+    let checkpoint = snapshot.get_checkpoint();
+    (checkpoint.epoch_number(), checkpoint.body.size)
+}

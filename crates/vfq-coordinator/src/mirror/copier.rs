@@ -1,0 +1,197 @@
+//! Stores the mirror's log on disk. Receipts and syncs wait for that, so whatever a party has seen
+//! confirmed survives the loss of every registry node. Rounds do not wait.
+
+use std::convert::Infallible;
+use std::io;
+use std::num::NonZeroU32;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{broadcast, watch};
+use tokio::time::{sleep, timeout};
+use vfq_core::checkpoint::SignedCheckpoint;
+use vfq_net::hedge::wait_for_state_timeout;
+use vfq_net::{Link, RegistryClient};
+use vfq_protocol::RequestError;
+use vfq_registry::log_copy::{
+    CopyRequest, CopyResponse, SharedCopy, SignedSnapshot, call_server, fetch_missing_blocks,
+    report_to_nodes,
+};
+use vfq_verify::{Trust, VerifiedCheckpoint};
+
+use super::{LogUpdate, Mirror};
+use crate::limits::SYNC_TIMEOUT;
+
+/// The delay after a disk error.
+const RELOAD_DELAY: Duration = Duration::from_secs(1);
+/// The delay after a node has sent no usable snapshot.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The wait for a snapshot, without the time in which it is arriving.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Copier {
+    copy: SharedCopy,
+    /// The durable end of the copy, which can be of another history than the mirror's.
+    checkpoint: watch::Sender<Option<SignedCheckpoint>>,
+    /// The durable size of the mirror's log, or the latest disk error.
+    stored_size: watch::Sender<Result<u64, String>>,
+}
+
+impl Copier {
+    /// Loads the copy, and makes `mirror` refuse a log of that epoch which lacks its end.
+    pub async fn open(
+        directory: &Path,
+        max_file_count: NonZeroU32,
+        trust: &Trust,
+        mirror: &Mirror,
+        registry: &RegistryClient,
+    ) -> io::Result<Arc<Self>> {
+        let copy = SharedCopy::open(directory, trust, max_file_count).await?;
+        let checkpoint = read_snapshot(&copy).await?.map(|held| held.get_checkpoint().clone());
+        if let Some(checkpoint) = &checkpoint {
+            // A key set may have ended since, and below this size in another history.
+            let trust = Trust { key_set_end_indexes: Vec::new(), ..trust.clone() };
+            let verified = VerifiedCheckpoint::verify(&trust, checkpoint);
+            mirror.copied_checkpoint.get_or_init(|| verified.ok());
+            registry.accept_key_set(&checkpoint.key_set.body);
+        }
+        let stored_size = watch::Sender::new(Ok(0));
+        Ok(Arc::new(Self { copy, checkpoint: watch::Sender::new(checkpoint), stored_size }))
+    }
+
+    /// Waits until the first `size` leaves of the mirror's log are durable.
+    pub async fn wait_for_size(&self, size: u64) -> Result<(), RequestError> {
+        let mut stored_size = self.stored_size.subscribe();
+        let is_decided = |stored: &Result<u64, _>| stored.as_ref().ok().is_none_or(|&n| n >= size);
+        match timeout(SYNC_TIMEOUT, stored_size.wait_for(is_decided)).await {
+            Ok(Ok(stored)) => stored.clone().map(drop).map_err(RequestError::Unavailable),
+            _ => Err(RequestError::Unavailable(format!(
+                "the copy of the log has not reached tree size {size} within {SYNC_TIMEOUT:?}"
+            ))),
+        }
+    }
+
+    /// Returns why the coordinator can confirm nothing, if that is so.
+    pub fn find_problem(&self) -> Option<String> {
+        match &*self.stored_size.borrow() {
+            Ok(0) => Some("the coordinator has yet to store its copy of the log".to_owned()),
+            stored_size => stored_size.clone().err(),
+        }
+    }
+
+    /// Answers the steward.
+    pub async fn answer_request(
+        &self,
+        request: CopyRequest,
+        registry: &RegistryClient,
+    ) -> Result<CopyResponse, RequestError> {
+        let CopyRequest::ReadCopy(key_set) = request else { return Err(RequestError::Forbidden) };
+        let sequence = self.checkpoint.borrow().as_ref().map(|held| held.key_set.body.sequence);
+        if Some(key_set.sequence) > sequence {
+            registry.accept_key_set(&key_set);
+        }
+        // After a failed write, memory can lack what the disk holds.
+        let needs_reload = self.stored_size.borrow().is_err();
+        let result = self.copy.run(move |store| {
+            if needs_reload {
+                store.reload()?;
+            }
+            Ok(store.get_snapshot().cloned().map(Box::new))
+        });
+        let snapshot =
+            result.await.map_err(|error| RequestError::Unavailable(error.to_string()))?;
+        Ok(CopyResponse::Snapshot(snapshot))
+    }
+
+    /// Keeps the copy current and complete, and reports it to the nodes.
+    pub async fn run(self: Arc<Self>, mirror: Arc<Mirror>, registry: RegistryClient, trust: Trust) {
+        let links = registry.links();
+        let store_updates = async {
+            loop {
+                let Err(error) = self.store_updates(&mirror, links, &trust).await;
+                let problem = format!("cannot store the copy of the log: {error}");
+                if self.stored_size.send_replace(Err(problem.clone())).is_ok() {
+                    tracing::error!("{problem}");
+                }
+                sleep(RELOAD_DELAY).await;
+                while self.copy.run(|store| store.reload()).await.is_err() {
+                    sleep(RELOAD_DELAY).await;
+                }
+            }
+        };
+        tokio::select! {
+            () = store_updates => {}
+            _ = fetch_missing_blocks(links, &self.copy) => {}
+            _ = report_to_nodes(links, Some(&self.copy), self.checkpoint.subscribe()) => {}
+        }
+    }
+
+    async fn store_updates(
+        &self,
+        mirror: &Mirror,
+        links: &[Link],
+        trust: &Trust,
+    ) -> io::Result<Infallible> {
+        let mut updates = mirror.log_updates.subscribe();
+        loop {
+            let snapshot = fetch_snapshot(mirror, links, trust).await;
+            let checkpoint = snapshot.get_checkpoint().clone();
+            let mut end = Some(checkpoint);
+            self.copy.run(|store| store.install_snapshot(snapshot)).await?;
+            while let Some(checkpoint) = end {
+                self.stored_size.send_modify(|size| *size = Ok(checkpoint.body.size));
+                self.checkpoint.send_replace(Some(checkpoint));
+                end = self.store_next_updates(&mut updates).await?;
+            }
+        }
+    }
+
+    /// Stores all waiting updates with one sync. Returns the copy's end, or `None` after a gap.
+    async fn store_next_updates(
+        &self,
+        updates: &mut broadcast::Receiver<LogUpdate>,
+    ) -> io::Result<Option<SignedCheckpoint>> {
+        // An update that the channel has dropped shows as a gap.
+        let mut batch = Vec::from_iter(updates.recv().await.ok());
+        batch.extend(std::iter::from_fn(|| updates.try_recv().ok()));
+        let store_batch = self.copy.run(move |store| {
+            for LogUpdate { leaves, sealed } in batch {
+                if !store.append_leaves(&leaves, &sealed)? {
+                    return Ok(None);
+                }
+            }
+            store.sync()?;
+            Ok(store.get_snapshot().map(|held| held.get_checkpoint().clone()))
+        });
+        store_batch.await
+    }
+}
+
+async fn read_snapshot(copy: &SharedCopy) -> io::Result<Option<SignedSnapshot>> {
+    copy.run(|store| Ok(store.get_snapshot().cloned())).await
+}
+
+/// Returns a snapshot of the mirror's history that includes the mirror's current checkpoint.
+async fn fetch_snapshot(mirror: &Mirror, links: &[Link], trust: &Trust) -> SignedSnapshot {
+    let min_size = mirror.wait_for_size(0).await.checkpoint.size();
+    let fetch_from = async |link| {
+        let response = tokio::select! {
+            response = call_server(link, &CopyRequest::ReadSnapshot) => response.ok()?,
+            () = wait_for_state_timeout(link, SNAPSHOT_TIMEOUT) => return None,
+        };
+        let CopyResponse::Snapshot(Some(snapshot)) = response else { return None };
+        let verified =
+            snapshot.verify(trust).ok().filter(|verified| verified.size() >= min_size)?;
+        let latest = timeout(SNAPSHOT_TIMEOUT, mirror.wait_for_size(verified.size())).await.ok()?;
+        let prefix = mirror.prove_prefix(verified.size(), latest.checkpoint.size())?;
+        (prefix.root == verified.root()).then_some(*snapshot)
+    };
+    for link in links.iter().cycle().skip(rand::random_range(0..links.len())) {
+        if let Some(snapshot) = fetch_from(link).await {
+            return snapshot;
+        }
+        sleep(RETRY_DELAY).await;
+    }
+    unreachable!("a registry has at least one node")
+}

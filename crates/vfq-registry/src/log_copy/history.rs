@@ -1,0 +1,159 @@
+//! Selects the history from which a new epoch continues, and hands it to the nodes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vfq_core::checkpoint::{Checkpoint, RegistryKeySet, SignedCheckpoint};
+use vfq_core::encoding::encode;
+use vfq_core::entry::{Genesis, Write};
+use vfq_core::keys::Signed;
+use vfq_core::merkle::{LogHasher, verify_consistency};
+use vfq_core::sync::PrefixProof;
+use vfq_replica::{Rejection, Replica};
+
+use super::messages::CopyRequest;
+use super::snapshot::SignedSnapshot;
+use crate::archive::blocks::BlockStore;
+use crate::node::recovery::get_first_term;
+use crate::node::verification::{VerificationError, verify_entries, verify_snapshot};
+use crate::state_machine::{Batch, SnapshotContent, StateMachine};
+use crate::storage::raft_log::{HardState, LogId, LogImage, RaftEntry, RaftLog};
+
+const PART_SIZE_BYTES: usize = 512 << 10;
+
+/// A stopped node's signed snapshot and later Raft entries.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NodeLog {
+    pub(crate) image: LogImage,
+    /// From the requested tree size to that of the snapshot, if that is larger and the tiles exist.
+    pub(crate) prefix_proof: Option<PrefixProof>,
+}
+
+/// A verified log from which an epoch can continue.
+pub struct History {
+    start: SnapshotContent,
+    /// The batches after `start`. A node stores no signatures of them, so some may never have
+    /// committed, but all their writes are authentic.
+    batches: Vec<Bytes>,
+    state: Replica,
+    /// The tree sizes and roots that the history is proved to include.
+    prefixes: Vec<(u64, vfq_core::hash::Hash)>,
+    /// The last Raft entry of a node's log.
+    last_id: LogId,
+}
+
+impl History {
+    /// Returns the history of a verified copy.
+    pub fn from_copy(snapshot: SignedSnapshot) -> Self {
+        let SignedSnapshot { sealed, head } = snapshot;
+        let (state, checkpoint) = (sealed.state, Some(sealed.checkpoint));
+        Self::from_content(SnapshotContent { last_id: LogId::default(), state, head, checkpoint })
+    }
+
+    /// Verifies the snapshot and each write of `log`.
+    pub fn from_node_log(
+        genesis: &Signed<Genesis>,
+        NodeLog { image, prefix_proof }: NodeLog,
+    ) -> Result<Self, VerificationError> {
+        let log = RaftLog::from_image(&image).ok_or(VerificationError::NonConsecutiveEntries)?;
+        let blocks = Arc::new(BlockStore::new_discarding());
+        let machine = StateMachine::from_genesis(genesis, blocks.clone());
+        let mut start = machine.expect("the genesis is valid").get_snapshot_content();
+        let content = SnapshotContent::decode(&image.snapshot)?;
+        if content.state.tree_size() == start.state.tree_size() {
+            start.last_id = content.last_id;
+        } else {
+            verify_snapshot(&start.state, &image.snapshot)?;
+            start = content;
+        }
+        verify_entries(start.state.clone(), &[], &image.entries)?;
+        let mut machine = StateMachine::from_content(&start, blocks);
+        let mut history = Self::from_content(start);
+        let (size, root) = history.prefixes[0];
+        let is_valid = |prefix: &PrefixProof| {
+            verify_consistency::<LogHasher>(prefix.size, &prefix.root, size, &root, &prefix.proof)
+                .is_ok()
+        };
+        history
+            .prefixes
+            .extend(prefix_proof.filter(is_valid).map(|proof| (proof.size, proof.root)));
+        for entry in image.entries {
+            if machine.apply_entry(&entry).expect("the batch is valid").is_some() {
+                let frontier = &machine.archive.head.frontier;
+                history.prefixes.push((frontier.size(), frontier.root()));
+                history.batches.push(entry.data);
+            }
+        }
+        Ok(Self { state: machine.state, last_id: log.get_last_id(), ..history })
+    }
+
+    /// Returns the most up-to-date of `node_logs` that includes `checkpoint`, the end of the longest
+    /// copy. A later epoch than that of `checkpoint` has already decided what continues.
+    pub fn select_node_log(
+        node_logs: Vec<Self>,
+        checkpoint: Option<&SignedCheckpoint>,
+    ) -> Option<Self> {
+        let includes_checkpoint = |log: &Self| {
+            let Some(checkpoint) = checkpoint else { return true };
+            let Checkpoint { size, root, .. } = checkpoint.body;
+            log.state.catalog().key_set().body.epoch.number > checkpoint.epoch_number()
+                || log.prefixes.contains(&(size, root))
+        };
+        node_logs.into_iter().filter(includes_checkpoint).max_by_key(|log| log.last_id)
+    }
+
+    /// Returns the state that a quorum has signed, or that of the genesis.
+    pub fn get_signed_state(&self) -> &Replica {
+        &self.start.state
+    }
+
+    /// Returns the state at the end.
+    pub fn get_state(&self) -> &Replica {
+        &self.state
+    }
+
+    /// Returns the requests that make a node, which is stopped for the epoch of `key_set`, continue
+    /// this history with that key set.
+    pub fn build_requests(
+        &self,
+        key_set: &Signed<RegistryKeySet>,
+    ) -> Result<Vec<CopyRequest>, Rejection> {
+        let bytes = Bytes::from(encode(&self.build_image(key_set)?));
+        let build_request = |offset: usize| {
+            let end = bytes.len().min(offset + PART_SIZE_BYTES);
+            let is_last = end == bytes.len();
+            CopyRequest::Restore { offset, bytes: bytes.slice(offset..end), is_last }
+        };
+        Ok((0..bytes.len()).step_by(PART_SIZE_BYTES).map(build_request).collect())
+    }
+
+    pub(crate) fn build_image(
+        &self,
+        key_set: &Signed<RegistryKeySet>,
+    ) -> Result<LogImage, Rejection> {
+        let write = Write::InstallKeySet(key_set.clone());
+        self.state.clone().apply_write(&write)?;
+        let timestamp_ms = self.state.catalog().clone().counters_mut().timestamp_ms;
+        let batch = Batch { writes: vec![encode(&write).into()], timestamp_ms, ..Batch::default() };
+        let term = get_first_term(key_set.body.epoch.number);
+        let batches = self.batches.iter().cloned().chain([batch.encode().into()]);
+        let entries = Vec::from_iter(
+            (2..).zip(batches).map(|(index, data)| RaftEntry { id: LogId { term, index }, data }),
+        );
+        let mut snapshot = self.start.build_snapshot();
+        snapshot.last_id = LogId { term, index: 1 };
+        let hard_state = HardState { term, vote: 0, commit_index: 1 + entries.len() as u64 };
+        Ok(LogImage { hard_state, snapshot, entries })
+    }
+
+    fn from_content(start: SnapshotContent) -> Self {
+        Self {
+            batches: Vec::new(),
+            state: start.state.clone(),
+            prefixes: vec![(start.head.frontier.size(), start.head.frontier.root())],
+            last_id: start.last_id,
+            start,
+        }
+    }
+}

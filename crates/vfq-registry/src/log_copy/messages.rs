@@ -1,0 +1,113 @@
+//! The content of [`Request::LogCopy`] and [`Response::LogCopy`].
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vfq_core::checkpoint::{RegistryKeySet, SignedCheckpoint};
+use vfq_core::encoding::{decode, encode};
+use vfq_core::keys::Signed;
+use vfq_net::{Link, LinkError};
+use vfq_protocol::{Request, RequestError, Response};
+
+use super::history::NodeLog;
+use super::snapshot::SignedSnapshot;
+use crate::archive::block_set::BlockSet;
+use crate::archive::blocks::BlockId;
+
+/// The most blocks in one message: 512 KiB.
+pub(crate) const MAX_BLOCK_COUNT: usize = 64;
+
+/// A request to a registry node, unless it says otherwise.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum CopyRequest {
+    /// The result is [`CopyResponse::Report`].
+    Report {
+        /// The end of the sender's copy, if it has one and the node was last in recovery.
+        checkpoint: Option<Box<SignedCheckpoint>>,
+        /// Whether `checkpoint` states the sender's copy, even if it is `None`.
+        is_copy_stated: bool,
+        /// The nodes that have been answering the sender much more slowly than a majority has.
+        slow_node_indexes: Vec<usize>,
+    },
+    /// The result is the [`CopyResponse::Snapshot`] of the node's latest checkpoint.
+    ReadSnapshot,
+    /// From the steward to a coordinator, which also accepts the nodes of this key set from then
+    /// on. The result is the [`CopyResponse::Snapshot`] of its copy.
+    ReadCopy(RegistryKeySet),
+    /// The result is the leading [`CopyResponse::Blocks`] from `first` on that the node holds.
+    ReadBlocks {
+        /// The first block.
+        first: BlockId,
+        /// A node of an earlier epoch holds another history, and refuses.
+        epoch_number: u32,
+    },
+    /// Supplies consecutive blocks of [`NodeReport::lost_blocks`].
+    WriteBlocks(BlockId, Bytes),
+    /// From the steward: the node durably leaves consensus until the epoch with this number starts.
+    Stop(u32),
+    /// From the steward. The result is [`CopyResponse::Log`], with a proof for this tree size.
+    ReadLog(u64),
+    /// From the steward: a part of the log from which the stopped node continues.
+    Restore {
+        /// The position of `bytes` in the encoded log.
+        offset: usize,
+        /// The content.
+        bytes: Bytes,
+        /// Whether `bytes` complete the log.
+        is_last: bool,
+    },
+}
+
+/// The result of a [`CopyRequest`]. Nothing in it is verified.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum CopyResponse {
+    /// The request has no further result.
+    Done,
+    /// The node's condition.
+    Report(Box<NodeReport>),
+    /// The end of a copy, or `None` if there is no copy.
+    Snapshot(Option<Box<SignedSnapshot>>),
+    /// Consecutive blocks.
+    Blocks(Bytes),
+    /// Everything that a node's write-ahead log holds.
+    Log(Box<NodeLog>),
+}
+
+/// What a node tells coordinators and the steward about itself.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The index of the node's key.
+    pub node_index: usize,
+    /// Whether the node is in recovery.
+    pub is_recovering: bool,
+    /// The latest epoch that the node has been part of, or has been stopped for.
+    pub epoch_number: u32,
+    /// The latest key set that the node knows, which may not be logged.
+    pub key_set: Option<Signed<RegistryKeySet>>,
+    /// Blocks that neither the node nor its peers hold.
+    pub lost_blocks: BlockSet,
+}
+
+impl CopyRequest {
+    /// A [`Self::Report`] that states nothing.
+    pub const PROBE: Self =
+        Self::Report { checkpoint: None, is_copy_stated: false, slow_node_indexes: Vec::new() };
+
+    /// Decodes the content of a [`Request::LogCopy`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, RequestError> {
+        decode(bytes).map_err(|error| RequestError::Invalid(error.to_string()))
+    }
+}
+
+impl From<CopyResponse> for Response {
+    fn from(response: CopyResponse) -> Self {
+        Self::LogCopy(encode(&response).into())
+    }
+}
+
+/// Sends `request` to the node or the coordinator at `link`.
+pub async fn call_server(link: &Link, request: &CopyRequest) -> Result<CopyResponse, LinkError> {
+    match link.call(Request::LogCopy(encode(request).into())).await? {
+        Response::LogCopy(bytes) => decode(&bytes).map_err(|_| LinkError::UnexpectedResponse),
+        _ => Err(LinkError::UnexpectedResponse),
+    }
+}

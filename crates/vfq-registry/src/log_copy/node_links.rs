@@ -1,0 +1,174 @@
+//! What a coordinator exchanges with each registry node, besides the feed.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use vfq_core::checkpoint::SignedCheckpoint;
+use vfq_net::Link;
+
+use super::messages::{CopyRequest, CopyResponse, MAX_BLOCK_COUNT, NodeReport, call_server};
+use super::store::SharedCopy;
+use crate::archive::block_set::BlockSet;
+use crate::archive::blocks::{BLOCK_SIZE_BYTES, BlockId};
+use crate::node::slow_leader::{SlownessHistory, is_slower_than_majority};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The pause between two messages with blocks, which limits them to 5 MiB a second.
+const TRANSFER_DELAY: Duration = Duration::from_millis(100);
+const MISSING_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause before blocks that no node had are requested again.
+const UNAVAILABLE_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+/// The round trips to one node.
+#[derive(Clone, Default)]
+struct Probe {
+    node_index: Option<usize>,
+    /// The latest round trip, or `None` after a failure.
+    round_trip: Option<Duration>,
+    pending_since: Option<Instant>,
+    history: SlownessHistory,
+}
+
+/// Tells each node where the copy ends and which nodes are slow, and supplies the blocks that the
+/// registry has lost. `checkpoint` is the durable end of `copy`.
+pub async fn report_to_nodes(
+    links: &[Link],
+    copy: Option<&SharedCopy>,
+    checkpoint: watch::Receiver<Option<SignedCheckpoint>>,
+) -> Infallible {
+    let probes = Mutex::new(vec![Probe::default(); links.len()]);
+    let serve_node = async |(link_index, link)| {
+        let (sender, reports) = watch::channel(None);
+        tokio::join!(send_reports(link, link_index, &probes, &checkpoint, sender), async {
+            if let Some(copy) = copy {
+                match supply_lost_blocks(link, copy, &checkpoint, reports).await {}
+            }
+        })
+    };
+    let mut node_tasks = join_all(links.iter().enumerate().map(serve_node));
+    loop {
+        let _ = timeout(REPORT_INTERVAL, &mut node_tasks).await;
+        record_slow_nodes(&mut probes.lock());
+    }
+}
+
+/// Completes `copy` from the nodes at `links`, after a snapshot has skipped blocks.
+pub async fn fetch_missing_blocks(links: &[Link], copy: &SharedCopy) -> Infallible {
+    let (mut unavailable, mut retry_time) = (BlockSet::default(), Instant::now());
+    loop {
+        if Instant::now() >= retry_time {
+            (unavailable, retry_time) =
+                (BlockSet::default(), Instant::now() + UNAVAILABLE_RETRY_DELAY);
+        }
+        let skipped = unavailable.clone();
+        let search = copy.run(move |store| {
+            let epoch_number =
+                store.get_snapshot().map(|held| held.get_checkpoint().epoch_number());
+            Ok(store.find_missing_block(&skipped).zip(epoch_number))
+        });
+        let Ok(Some((first, epoch_number))) = search.await else {
+            sleep(MISSING_POLL_INTERVAL).await;
+            continue;
+        };
+        let (request, mut refusal_count) = (CopyRequest::ReadBlocks { first, epoch_number }, 0);
+        // A random first node spreads the reads over the registry.
+        for link in links.iter().cycle().skip(rand::random_range(0..links.len())).take(links.len())
+        {
+            match timeout(REQUEST_TIMEOUT, call_server(link, &request)).await {
+                Ok(Ok(CopyResponse::Blocks(bytes))) if bytes.is_empty() => refusal_count += 1,
+                Ok(Ok(CopyResponse::Blocks(bytes))) => {
+                    refusal_count = 0;
+                    let write = copy.run(move |store| store.write_missing_blocks(first, &bytes));
+                    if let Err(error) = write.await {
+                        tracing::warn!(%error, "cannot store earlier blocks of the log");
+                        sleep(UNAVAILABLE_RETRY_DELAY).await;
+                    }
+                    break;
+                }
+                _ => {}
+            }
+        }
+        if refusal_count > 0 {
+            unavailable.insert(first.stream, first.index..first.index + MAX_BLOCK_COUNT as u64);
+        }
+        sleep(TRANSFER_DELAY).await;
+    }
+}
+
+async fn send_reports(
+    link: &Link,
+    link_index: usize,
+    probes: &Mutex<Vec<Probe>>,
+    checkpoint: &watch::Receiver<Option<SignedCheckpoint>>,
+    reports: watch::Sender<Option<NodeReport>>,
+) -> Infallible {
+    loop {
+        let start_time = Instant::now();
+        probes.lock()[link_index].pending_since = Some(start_time);
+        let is_copy_stated = reports.borrow().as_ref().is_none_or(|report| report.is_recovering);
+        let request = CopyRequest::Report {
+            checkpoint: is_copy_stated.then(|| checkpoint.borrow().clone().map(Box::new)).flatten(),
+            is_copy_stated,
+            slow_node_indexes: (probes.lock().iter())
+                .filter_map(|probe| probe.node_index.filter(|_| probe.history.is_sustained()))
+                .collect(),
+        };
+        let report = match timeout(REQUEST_TIMEOUT, call_server(link, &request)).await {
+            Ok(Ok(CopyResponse::Report(report))) => Some(*report),
+            _ => None,
+        };
+        {
+            let probe = &mut probes.lock()[link_index];
+            probe.node_index = report.as_ref().map(|report| report.node_index).or(probe.node_index);
+            probe.round_trip = report.is_some().then(|| start_time.elapsed());
+            probe.pending_since = None;
+        }
+        reports.send_replace(report);
+        sleep_until(start_time + REPORT_INTERVAL).await;
+    }
+}
+
+fn record_slow_nodes(probes: &mut [Probe]) {
+    let delays = Vec::from_iter(probes.iter().map(|probe| {
+        let pending_time = probe.pending_since.map_or(Duration::ZERO, |time| time.elapsed());
+        probe.round_trip.unwrap_or(REQUEST_TIMEOUT).max(pending_time)
+    }));
+    for (probe, &delay) in probes.iter_mut().zip(&delays) {
+        probe.history.add_sample(is_slower_than_majority(delay, &delays, delays.len()));
+    }
+}
+
+async fn supply_lost_blocks(
+    link: &Link,
+    copy: &SharedCopy,
+    checkpoint: &watch::Receiver<Option<SignedCheckpoint>>,
+    reports: watch::Receiver<Option<NodeReport>>,
+) -> Infallible {
+    loop {
+        sleep(MISSING_POLL_INTERVAL).await;
+        let epoch_number = checkpoint.borrow().as_ref().map(SignedCheckpoint::epoch_number);
+        let report = reports.borrow().clone();
+        let Some(report) = report.filter(|report| Some(report.epoch_number) == epoch_number) else {
+            continue;
+        };
+        for (stream, mut indexes) in report.lost_blocks.iter() {
+            loop {
+                let remaining = indexes.clone();
+                let read = copy.run(move |store| Ok(store.read_blocks(stream, remaining)));
+                let Ok(Some((first @ BlockId { index, .. }, bytes))) = read.await else { break };
+                indexes.start = index + (bytes.len() / BLOCK_SIZE_BYTES) as u64;
+                let request = CopyRequest::WriteBlocks(first, bytes.into());
+                if !matches!(timeout(REQUEST_TIMEOUT, call_server(link, &request)).await, Ok(Ok(_)))
+                {
+                    break;
+                }
+                sleep(TRANSFER_DELAY).await;
+            }
+        }
+    }
+}
