@@ -6,11 +6,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use strum::VariantArray;
-use vfq_client::{ErrorKind, QueryOptions, Session};
+use vfq_client::{ErrorKind, Session};
 use vfq_coordinator::{CoordinatorOptions, FaultHook, Interception};
+use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_owner::{Availability, OwnerOptions};
 use vfq_protocol::proofs::{MissingReason, Outcome};
+use vfq_protocol::rounds::{ResultChunk, ResultsRequest};
 use vfq_protocol::{Request, Response};
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster};
 use vfq_sim::dishonest_coordinator::CoordinatorBehavior::{self, *};
@@ -47,34 +49,35 @@ struct FaultyNetwork {
     faults: Arc<Faults>,
 }
 
+impl CoordinatorFaults {
+    fn build_chunk(&self) -> ResultChunk {
+        let is_offline = matches!(*self.replacement.lock(), Some(Replacement::Offline));
+        let outcome = is_offline.then_some((OWNER, Outcome::Missing(MissingReason::Offline)));
+        ResultChunk { assignment: Hash::ZERO, outcomes: outcome.into_iter().collect() }
+    }
+}
+
 impl FaultHook for CoordinatorFaults {
     fn intercept_request(&self, request: &mut Request) -> Interception {
+        if let Request::GetResults(ResultsRequest { owners, .. }) = request
+            && self.replacement.lock().is_some()
+        {
+            *owners = owners.iter().filter(|&owner| owner != OWNER).collect();
+            if owners.is_empty() {
+                return Interception::Answer(Ok(Response::Results(vec![self.build_chunk()])));
+            }
+        }
         self.coordinator.intercept_request(request)
     }
 
     fn alter_response(&self, response: &mut Response) {
-        if let Some(replacement) = *self.replacement.lock()
-            && let Response::Results(chunks) = response
-        {
-            for chunk in chunks {
-                let items = chunk.outcomes.iter().flatten().filter_map(|item| match replacement {
-                    _ if item.0 != OWNER => Some(item),
-                    Replacement::Nothing => None,
-                    Replacement::Offline => Some((OWNER, Outcome::Missing(MissingReason::Offline))),
-                });
-                chunk.outcomes = items.collect();
-            }
+        if let Response::Results(chunks) = response {
+            chunks.push(self.build_chunk());
         }
         self.coordinator.alter_response(response);
     }
 
     fn alter_registry_request(&self, request: &mut Request) {
-        // A coordinator without the result of an owner has no root of it to log.
-        if let (Request::SubmitResultRoots(_, roots), Some(_)) =
-            (&mut *request, *self.replacement.lock())
-        {
-            roots.retain(|root| root.owner != OWNER);
-        }
         self.coordinator.alter_registry_request(request);
     }
 
@@ -122,10 +125,7 @@ impl FaultyNetwork {
 
     /// Returns the exclusions of an answer, which must count exactly the other owners' rows.
     async fn query_exclusions(&self, min_coverage: f64) -> Result<Vec<String>, ErrorKind> {
-        self.query_with(&skip_row_proofs(min_coverage)).await
-    }
-
-    async fn query_with(&self, options: &QueryOptions) -> Result<Vec<String>, ErrorKind> {
+        let options = &skip_row_proofs(min_coverage);
         let answer = self.session.query("SELECT COUNT(*) FROM records", options).await;
         let answer = answer.map_err(|error| error.kind())?;
         let row_count: u64 = answer.included().map(|root| root.row_count).sum();
