@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use vfq_client::ErrorKind;
+use vfq_client::{ErrorKind, QueryError};
 use vfq_coordinator::{CoordinatorOptions, FaultHook, Interception};
 use vfq_core::ids::OwnerId;
 use vfq_owner::Availability;
@@ -54,13 +54,11 @@ async fn coordinator_that_reaches_no_owner_excludes_none_without_the_other() {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         (0..3).for_each(|owner| cluster.owners.set_availability(OwnerId(owner), availability));
+        let is_without_owners = |error| matches!(error, QueryError::Refused { summary, .. } if summary.statements[0].owners.excluded.len() == 3);
         for sql in ["SELECT COUNT(*) FROM records", SQL] {
             hook.is_overloaded.store(false, Ordering::Relaxed);
             // The reports of both coordinators exclude the owners.
-            while !session
-                .query(sql, &options)
-                .await
-                .is_ok_and(|answer| answer.excluded().len() == 3)
+            while !session.query(sql, &options).await.is_err_and(is_without_owners)
                 || cluster.coordinators[1].get_status().serving_owner_count > 0
             {
                 tokio::time::sleep(Duration::from_millis(100)).await;

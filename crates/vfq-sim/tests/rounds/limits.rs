@@ -228,8 +228,7 @@ async fn results_above_the_reply_limit_exclude_only_an_owner_with_too_few_rows_f
         let resize_cells = |_, cells: &mut Vec<u8>| cells.resize(MAX_CELL_BYTES + 1, 0);
         let (_cluster, session) = start_network(build_settings(row_count), resize_cells).await;
         let result = query_until_timely(&session, AMOUNT_SQL, 0.0).await;
-        let result = result.as_ref().map(list_exclusions).map_err(|error| error.kind());
-        assert_eq!(result, expected);
+        assert_eq!(crate::list_refused_exclusions(result), expected);
     }
 }
 

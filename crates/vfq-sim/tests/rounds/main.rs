@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
-use vfq_client::{Answer, PROVE_NONE, QueryOptions, Session};
+use vfq_client::{Answer, ErrorKind, PROVE_NONE, QueryError, QueryOptions, Session};
 use vfq_coordinator::{CoordinatorOptions, FaultHook};
 use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
@@ -106,4 +106,16 @@ fn skip_row_proofs(min_coverage: f64) -> QueryOptions {
 /// Returns each exclusion of the first statement as `"OWNER REASON"`.
 fn list_exclusions(answer: &Answer) -> Vec<String> {
     answer.excluded().iter().map(|other| format!("{} {}", other.owner, other.reason)).collect()
+}
+
+/// Like [`list_exclusions`], for a query that must be refused because it excludes every owner.
+fn list_refused_exclusions(result: Result<Answer, QueryError>) -> Result<Vec<String>, ErrorKind> {
+    match result {
+        Ok(answer) => panic!("the answer excludes only {:?}", list_exclusions(&answer)),
+        Err(QueryError::Refused { summary, .. }) => {
+            let excluded = summary.statements[0].owners.excluded.iter();
+            Ok(excluded.map(|other| format!("{} {}", other.owner, other.reason)).collect())
+        }
+        Err(error) => Err(error.kind()),
+    }
 }
