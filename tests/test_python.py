@@ -181,11 +181,11 @@ def test_lists_attributes_and_owners(session):
 def test_saving_proves_the_answer_that_was_seen_even_after_close(cluster, tmp_path):
     path, updates = tmp_path / "answer.vfq", []
     with vfq.connect(cluster.config) as session:
-        answer = session.query(build_unserved_sql("E11"), max_unproved_share=0.5)
+        answer = session.query(build_unserved_sql("E11"), max_unproved_share=0.5, timeout=20)
     assert (answer.basis, answer.assurance) == ("on_demand_bounded", "committed")
     with (
         cluster.pause_processes("clinic"),
-        pytest.raises(vfq.UnavailableError, match="owner 22 gave no row proof"),
+        pytest.raises(vfq.UnavailableError, match="offline or busy owners: 22$"),
     ):
         answer.save(path)
     assert not path.exists()

@@ -73,10 +73,6 @@ impl Answer {
         })
     }
 
-    fn is_proved(&self) -> bool {
-        self.answer.is_proved()
-    }
-
     fn select_statement(&self, python: Python<'_>, index: usize) -> PyResult<Self> {
         let answer = python.detach(|| self.answer.select_statement(index)).ok_or_else(|| {
             report_usage_error(

@@ -99,7 +99,9 @@ class Answer(Report):
         """Writes the evidence of this statement for `vfq.verify`. The values never change.
 
         Unless the query had `cross_check=False`, this first fetches a row proof from every included
-        owner. The file shows each owner's exact cells, so only its creator can read it.
+        owner, and waits for offline owners until the query's timeout. The answer keeps the proofs
+        that arrive, so a retry asks only the other owners. The file shows each owner's exact
+        cells, so only its creator can read it.
 
         Args:
             path: The file to write.
@@ -107,12 +109,12 @@ class Answer(Report):
             on_progress: Called on this thread while row proofs arrive.
 
         Raises:
-            UnavailableError: An included owner gave no row proof.
+            UnavailableError: The network is unreachable, or an included owner gave no row proof.
             VerificationError: An owner's rows contradict its contribution.
         """
         with translate_failures():
             proofs = self._proofs if include_group else self._proofs.select_statement(self._index)
-            if self._certify is not None and not proofs.is_proved():
+            if self._certify is not None:
                 proofs = self._certify(proofs, on_progress)
             proofs.save(path)
 

@@ -73,9 +73,8 @@ class Session:
                 session = _native.Session(self._config_file, options)
             return session.certify_answer(answer, options, _wrap_callback(callback))
 
-        certify = None if options.get("cross_check") is False else certify_answer
         reports = enumerate(proofs.build_reports())
-        return [Answer(report, proofs, index, certify) for index, report in reports]
+        return [Answer(report, proofs, index, certify_answer) for index, report in reports]
 
     def list_attributes(self) -> list[Attribute]:
         """Returns the columns that can be queried."""

@@ -195,7 +195,7 @@ impl Auditor {
         let (owner, mut stats) = (claims[0].owner(), AnswerStats::default());
         let finding = self.session.check_claims(state, claims, &mut stats).await;
         let scans = Vec::from_iter(claims.iter().map(|claim| claim.scan().clone()));
-        let cost_us = estimate_proving_cost_us(&scans, claims[0].root.signed.body.row_count);
+        let cost_us = estimate_proving_cost_us(&scans, &claims[0].root.signed.body);
         let cost = Duration::from_micros(cost_us).saturating_sub(reserved_cost);
         let claim_sizes = claims.iter().map(|claim| count_encoded_bytes(&claim.logged));
         let downloaded_bytes = stats.answer_bytes + claim_sizes.sum::<usize>() as u64;

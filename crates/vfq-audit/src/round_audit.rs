@@ -98,9 +98,9 @@ impl Auditor {
         let claim =
             results.choose(&mut rand::rng()).and_then(|result| Claim::from_result(result, scan));
         let Some(claim) = claim else { return Ok(None) };
-        let row_count = claim.root.signed.body.row_count;
+        let root = &claim.root.signed.body;
         let cost =
-            Duration::from_micros(estimate_proving_cost_us(std::slice::from_ref(scan), row_count));
+            Duration::from_micros(estimate_proving_cost_us(std::slice::from_ref(scan), root));
         if !self.throttle.try_reserve_sample_proof(cost) {
             return Ok(None);
         }

@@ -14,7 +14,7 @@ use vfq_core::schema::Attribute;
 use vfq_core::state::{Catalog, OwnerRecord};
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::Dimension;
-use vfq_row_proof::estimate_proving_cost_us;
+use vfq_row_proof::{RootSize, estimate_proving_cost_us};
 
 /// The most estimated cells of a scan. They add to the cost of a row proof.
 const MAX_CELL_COUNT: f64 = 1_000.0;
@@ -39,7 +39,7 @@ pub(super) struct AuditScans {
     /// The first is the unfiltered total. Every disclosure limit allows it, and it selects every
     /// retraction, so its proof shows that `row_count` is the number of live rows.
     pub scans: Vec<RowScan>,
-    row_count: u64,
+    root_size: RootSize,
 }
 
 impl AuditScans {
@@ -47,12 +47,12 @@ impl AuditScans {
     /// distribution is repeated for a random range of ages, because an owner can hide or add rows
     /// only under a filter.
     pub fn draw(catalog: &Catalog, record: &OwnerRecord, rng: &mut impl Rng) -> Self {
-        let (schema, row_count) = (catalog.attributes(), record.row_count());
+        let (schema, root_size) = (catalog.attributes(), get_root_size(record));
         let attributes = (0..).map(AttributeId).take(schema.len());
         let attributes = Vec::from_iter(attributes.filter(|&id| record.has_attribute(id)));
-        let mut audit = Self { scans: vec![build_total_scan(Predicate::TRUE)], row_count };
+        let mut audit = Self { scans: vec![build_total_scan(Predicate::TRUE)], root_size };
         for (index, &id) in attributes.choose_multiple(rng, MAX_ATTRIBUTE_COUNT).enumerate() {
-            let scan = build_distribution_scan(id, schema, row_count);
+            let scan = build_distribution_scan(id, schema, root_size.row_count);
             let filtered =
                 (index == 0).then(|| RowScan { filter: draw_age_filter(rng), ..scan.clone() });
             for scan in [scan].into_iter().chain(filtered) {
@@ -70,13 +70,17 @@ impl AuditScans {
     /// Returns the total of all rows and that of a random range of ages.
     pub fn draw_ungrouped(record: &OwnerRecord, rng: &mut impl Rng) -> Self {
         let scans = [Predicate::TRUE, draw_age_filter(rng)].map(build_total_scan).into();
-        Self { scans, row_count: record.row_count() }
+        Self { scans, root_size: get_root_size(record) }
     }
 
     /// Estimates the owner's CPU time for the row proof.
     pub fn estimate_cost(&self) -> Duration {
-        Duration::from_micros(estimate_proving_cost_us(&self.scans, self.row_count))
+        Duration::from_micros(estimate_proving_cost_us(&self.scans, self.root_size))
     }
+}
+
+fn get_root_size(record: &OwnerRecord) -> RootSize {
+    record.current_root().map(RootSize::from).unwrap_or_default()
 }
 
 fn build_total_scan(filter: Predicate<AttributeId>) -> RowScan {

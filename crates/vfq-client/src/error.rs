@@ -37,7 +37,7 @@ pub enum QueryError {
     #[error("the answer cannot be proved with its values: {}", describe_unproved(.0))]
     Unproved(Vec<(OwnerId, ExclusionReason)>),
     #[error(
-        "the answer lacks the row proofs of {} after {timeout:?}: they are offline or busy",
+        "no row proof within {timeout:?} from these offline or busy owners: {}",
         describe_owners(.owners)
     )]
     ProofsPending { owners: BTreeSet<OwnerId>, timeout: Duration },
@@ -145,8 +145,8 @@ fn describe_unproved(owners: &[(OwnerId, ExclusionReason)]) -> String {
 fn describe_owners(owners: &BTreeSet<OwnerId>) -> String {
     let listed = Vec::from_iter(owners.iter().take(MAX_LISTED_OWNERS).map(OwnerId::to_string));
     match owners.len() - listed.len() {
-        0 => format!("owners {}", listed.join(", ")),
-        other_count => format!("owners {} and {other_count} more", listed.join(", ")),
+        0 => listed.join(", "),
+        other_count => format!("{} and {other_count} more", listed.join(", ")),
     }
 }
 

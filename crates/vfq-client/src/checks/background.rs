@@ -156,8 +156,8 @@ fn draw_delay(mean_delay: Duration) -> Duration {
 
 /// Returns the delay between the check of `claim` and the next one.
 fn draw_delay_after(claim: &Claim, interval: Duration) -> Duration {
-    let (scans, row_count) = ([claim.scan().clone()], claim.root.signed.body.row_count);
-    let cost = Duration::from_micros(estimate_proving_cost_us(&scans, row_count));
+    let (scans, root) = ([claim.scan().clone()], &claim.root.signed.body);
+    let cost = Duration::from_micros(estimate_proving_cost_us(&scans, root));
     draw_delay((cost * CHECK_COST_FACTOR).max(interval))
 }
 

@@ -118,8 +118,9 @@ impl Drop for PendingProofs<'_> {
     fn drop(&mut self) {
         let mut overdue = BTreeMap::new();
         for (owner, scans, online_time) in self.fetch.list_unproved_tasks() {
-            let row_count = self.answer.state().get_owner(owner).map_or(0, OwnerRecord::row_count);
-            let cost = Duration::from_micros(estimate_proving_cost_us(scans, row_count));
+            let root = self.answer.state().get_owner(owner).and_then(OwnerRecord::current_root);
+            let Some(root) = root else { continue };
+            let cost = Duration::from_micros(estimate_proving_cost_us(scans, root));
             // The owner counts as connected until its next heartbeat is due.
             if online_time > cost && self.fetch.start_time.elapsed() > HEARTBEAT_INTERVAL + cost {
                 overdue.insert(owner, scans.clone());

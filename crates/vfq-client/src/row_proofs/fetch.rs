@@ -14,7 +14,7 @@ use vfq_net::{LinkError, ResponseStream};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::{HEARTBEAT_INTERVAL, Priority, RowProofOutcome, RowProofRequest};
 use vfq_protocol::{Request, Response};
-use vfq_row_proof::bound_proving_cost_us;
+use vfq_row_proof::{RootSize, bound_proving_cost_us};
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::MissingProofs;
 use vfq_verify::row_proof::{
@@ -87,10 +87,14 @@ impl<'a> ProofFetch<'a> {
         let (routes, now) = (table.get_routes(Preference::Secondary).into_owned(), Instant::now());
         for (index, missing) in missing.into_iter().enumerate() {
             let records = missing.owners.iter().filter_map(|&owner| state.get_owner(owner));
-            let max_row_count = records.map(OwnerRecord::row_count).max().unwrap_or(0);
+            let roots = records.filter_map(OwnerRecord::current_root).map(RootSize::from);
+            let size = roots.fold(RootSize::default(), |max, size| RootSize {
+                row_count: max.row_count.max(size.row_count),
+                retraction_count: max.retraction_count.max(size.retraction_count),
+                page_count: max.page_count.max(size.page_count),
+            });
             let schema = state.catalog().attributes();
-            let cost =
-                Duration::from_micros(bound_proving_cost_us(schema, &missing.scans, max_row_count));
+            let cost = Duration::from_micros(bound_proving_cost_us(schema, &missing.scans, size));
             for owner in missing.owners {
                 if let Some(&route) = routes.get(owner.index()) {
                     tasks.insert((index, owner), Task::new(route, cost, now));

@@ -87,8 +87,10 @@ impl From<&QueryError> for ErrorView {
             (QueryError::InvalidAnswer(_), _) => build_view("Verification failed")
                 .with_cause("The file is damaged, altered, or not an answer of this network.")
                 .with_advice("Do not use its figures. Ask its author for the original .vfq file."),
-            (QueryError::Unproved(_), _) => build_view("The answer was not saved").with_advice(
-                "Try again if those owners were offline, or run the query again with Prove every owner.",
+            (QueryError::Unproved(_), _) => build_view("The answer was not saved")
+                .with_advice("Run the query again with Prove every owner."),
+            (QueryError::ProofsPending { .. }, _) => build_view("The answer was not saved").with_advice(
+                "Save it again later. The proofs so far are kept, so only those owners are asked.",
             ),
             (QueryError::Denied(_), _) => build_view("Access denied")
                 .with_advice("Ask the steward whether your key is enrolled as an analyst's."),
