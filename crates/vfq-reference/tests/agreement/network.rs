@@ -25,7 +25,10 @@ use vfq_core::sync::SyncScope;
 use vfq_core::value::Value;
 use vfq_plan::{BoundPlan, EvaluationError, Plan, bind_plan};
 use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
-use vfq_row_proof::{BlindingKey, CommittedRows, Layout, SealedSegment, prove_scans, seal_segment};
+use vfq_row_proof::{
+    BlindingKey, CommittedRows, Layout, ListKind, Lists, SealedSegment, SegmentLocation,
+    prove_scans, seal_segment,
+};
 use vfq_rows::{Column, RowBatch};
 use vfq_sql::parse_query;
 use vfq_verify::answer::{
@@ -73,8 +76,8 @@ pub struct FalseRows {
 
 pub struct Owner {
     claimed_rows: RowBatch,
-    layout: Layout,
-    segments: [SealedSegment; 2],
+    layouts: Lists<Layout>,
+    segments: Lists<Vec<SealedSegment>>,
 }
 
 impl Network {
@@ -212,15 +215,17 @@ impl Network {
     }
 
     pub fn prove_scans(&self, owner: OwnerId, scans: &[RowScan]) -> RowProof {
-        let (state, Owner { layout, segments, .. }) =
+        let (state, Owner { layouts, segments, .. }) =
             (self.registry.state(), &*self.owners[&owner]);
         let root = &state.get_owner(owner).unwrap().root.as_ref().unwrap().body;
         let context = build_root_context(state.network(), root).unwrap();
-        let rows = CommittedRows { layout, sources: &[&segments[0], &segments[1]] };
+        let sources = segments.map(|list| Vec::from_iter(list.iter().map(|segment| segment as _)));
+        let [rows, retractions] = ListKind::ALL
+            .map(|list| CommittedRows { layout: &layouts[list], sources: &sources[list] });
         RowProof::new(
             scans,
             self.schema(),
-            prove_scans(&context, self.schema(), rows, scans).unwrap(),
+            prove_scans(&context, self.schema(), Lists { rows, retractions }, scans).unwrap(),
         )
     }
 
@@ -278,23 +283,43 @@ impl Network {
         SavedResults { round: round.clone(), batches: batches.collect() }
     }
 
+    /// An owner with an even identifier has also appended some rows twice, and retracted the copies.
     fn publish_root(&mut self, owner: OwnerId) {
         let (state, schema) = (self.registry.state(), self.schema());
         let rows = generate_rows(schema, owner, 0);
         let claimed_rows = generate_rows(schema, owner, (owner == DISHONEST_OWNER).into());
         let (key, row_count) =
             (BlindingKey::derive(&[7; 32], state.network(), owner), rows.row_count as u64);
-        let ranges = [0..row_count - 9, row_count - 9..row_count];
-        let segments = ranges.map(|range| seal_segment(&key, schema, &rows, range).unwrap());
-        let layout =
-            Layout { segments: segments.iter().map(|other| other.summary.clone()).collect() };
-        let (mut root, proof) = self.registry.build_root(owner, row_count, Default::default());
-        let segment_row_counts = [row_count as u32 - 9, 9].into();
-        root.row_commitment =
-            Some(RowCommitment { hash: layout.compute_commitment(), segment_row_counts });
+        let retracted_count = if owner.0.is_multiple_of(2) { 7 } else { 0 };
+        let mut segments = Lists::<Vec<_>>::default();
+        for (list, indexes) in [
+            (ListKind::Rows, 0..row_count - 9),
+            (ListKind::Rows, row_count - 9..row_count),
+            (ListKind::Rows, 0..retracted_count),
+            (ListKind::Retractions, 0..retracted_count),
+        ] {
+            if !indexes.is_empty() {
+                let location = SegmentLocation { list, ..indexes.into() };
+                segments[list].push(seal_segment(&key, schema, &rows, location).unwrap());
+            }
+        }
+        let layouts = segments.map(|list| Layout {
+            segments: list.iter().map(|segment| segment.summary.clone()).collect(),
+        });
+        let (mut root, proof) =
+            self.registry.build_root(owner, row_count + retracted_count, Default::default());
+        let sizes = layouts
+            .map(|layout| layout.segments.iter().map(|segment| segment.row_count as u32).collect());
+        root.row_commitment = Some(RowCommitment {
+            hash: layouts.compute_commitment(),
+            segment_row_counts: sizes.rows,
+        });
+        (root.row_count, root.retraction_segment_row_counts) = (row_count, sizes.retractions);
+        (root.counters.retracted_count, root.counters.page_count) =
+            (retracted_count, layouts.count_pages());
         let write = self.registry.sign_usable_root(root, proof, &derive_key("owner", owner.0));
         self.registry.submit(&write).unwrap();
-        self.owners.insert(owner, Arc::new(Owner { claimed_rows, layout, segments }));
+        self.owners.insert(owner, Arc::new(Owner { claimed_rows, layouts, segments }));
     }
 
     fn enroll_again(&mut self, owner: OwnerId, edit: fn(&mut OwnerEnrollment)) {

@@ -38,10 +38,10 @@ fn rounds_and_row_proofs_give_equal_results() {
     );
 }
 
-/// The 68 chunks of the large owner form one part up to a width of 2,048, and two parts above it.
+/// The 70 chunks of the large owner form one part up to a width of 2,048, and two parts above it.
 #[test]
 fn row_proofs_are_divided_into_parts_at_the_same_width() {
-    let proof_sizes = [199, 200, 201, 202].map(|pair_count| {
+    let proof_sizes = [196, 197, 198, 199].map(|pair_count| {
         let pairs = (0..pair_count).map(|n| format!("(age = {} AND days_supply = {n})", n % 100));
         let filter = Vec::from_iter(pairs).join(" OR ");
         let sql = format!("SELECT COUNT(*) FROM records WHERE owner_id = 0 AND ({filter})");

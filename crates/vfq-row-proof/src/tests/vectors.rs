@@ -12,7 +12,7 @@ use vfq_core::schema::Attribute;
 use vfq_files::fixtures::get_fixture_path;
 use vfq_rows::RowBatch;
 
-use super::owner::{Owner, build_rows, load_base_rows};
+use super::owner::{BatchedRows, Owner, build_rows, load_base_rows};
 use crate::field::{HALF, ONE, Scalar, ZERO, truncate_to_scalar};
 use crate::generators::{GENERATORS, PAGE_SIZE, sum_multiples};
 use crate::prover::{Page, commit_pages, commit_scalars};
@@ -32,6 +32,51 @@ struct TestVector {
     /// The rows of `context`, and the bytes of their only segment.
     rows: RowBatch,
     segment: Vec<u8>,
+}
+
+/// The content of `fixtures/row-proofs-v2.bin`, for [`Owner::NETWORK`] and [`Owner::ID`].
+#[derive(Deserialize)]
+struct RetractionVector {
+    schema: Vec<Attribute>,
+    /// The rows of `context`. Its only retraction segment holds the first 5.
+    rows: RowBatch,
+    context: RootContext,
+    scans: Vec<RowScan>,
+    cells: Vec<Cells>,
+    scan_proof: Vec<u8>,
+    /// The state after each transition from the empty one, and its proof. They append, retract,
+    /// compact a sorted segment, and clear.
+    transitions: Vec<(RootState, Vec<u8>)>,
+}
+
+#[test]
+fn retraction_fixture_verifies() {
+    let bytes = fs::read(get_fixture_path("row-proofs-v2.bin")).unwrap();
+    let RetractionVector { schema, rows, context, scans, cells, scan_proof, transitions } =
+        decode(&bytes).unwrap();
+    let claim = ScanClaim { context, scans: &scans, cells: &cells, proof: &scan_proof };
+    assert_eq!(verify_scans(&schema, &claim), Ok(()));
+    assert_eq!(Owner::load(&schema, &rows).retract_rows(&rows.slice(0..5)).get_context(), context);
+    let mut old = Owner::default().get_state();
+    for (new, proof) in transitions {
+        assert_eq!(verify_states(Owner::NETWORK, Owner::ID, &old, &new, &proof), Ok(()));
+        old = new;
+    }
+    assert_eq!(old.counters.purged_count, 20_000);
+}
+
+/// An owner rebuilds its segments from the rows, so their blinding is part of the format.
+#[test]
+fn segment_with_purged_rows_matches_the_test_vector() {
+    let owner = load_base_rows(&RowBatch::default());
+    let location = SegmentLocation { row_count: 3, ..(0..5).into() };
+    let rows = build_rows(vfq_core::base_schema::AGE, [1, 2, 3]);
+    let segment =
+        seal_segment(&Owner::derive_key(), &owner.schema, &BatchedRows(&rows, 3), location);
+    assert_eq!(
+        segment.unwrap().summary.digest.to_string(),
+        "e866ea08775857d4fe5c7d7508b5ecceba35597ce12581dbf0c67b29204adbfb"
+    );
 }
 
 #[test]
