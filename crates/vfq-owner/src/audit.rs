@@ -12,10 +12,11 @@ use vfq_core::hash::Hash;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::Catalog;
 use vfq_net::LinkOptions;
-use vfq_row_proof::{Layout, seal_segment};
+use vfq_row_proof::{Layout, Lists, SegmentLocation, seal_segment};
 use vfq_rows::RowSource;
 use vfq_store::{RowLogRange, StoredRows};
 
+use crate::commitment::{Commitment, PurgedRows};
 use crate::config::OwnerConfig;
 use crate::coordinators::{Coordinators, read_known_endpoints};
 use crate::error::OwnerError;
@@ -46,7 +47,9 @@ pub enum Finding {
     UnreadableRows(String),
     #[error("the stored rows do not hash to the logged row log root")]
     RowLogMismatch,
-    #[error("the logged row commitment holds other rows than the stored ones")]
+    #[error("the logged root has {logged_count} retractions, but only {stored_count} are stored")]
+    MissingRetractions { stored_count: u64, logged_count: u64 },
+    #[error("the logged row commitment holds other rows or retractions than the stored ones")]
     RowCommitmentMismatch,
 }
 
@@ -100,19 +103,29 @@ impl AuditReport {
         if compute_row_log_root(rows, identity, root.count_appended_rows())? != root.row_log_root {
             self.findings.push(Finding::RowLogMismatch);
         }
-        if let Some(commitment) = &root.row_commitment {
-            let seal =
-                |range| seal_segment(&identity.blinding_key, catalog.attributes(), rows, range);
-            let layout = Layout {
-                segments: commitment
-                    .list_ranges()
-                    .into_iter()
-                    .map(|range| Ok(seal(range)?.summary))
-                    .collect::<Result<_, OwnerError>>()?,
-            };
-            if layout.compute_commitment() != commitment.hash {
-                self.findings.push(Finding::RowCommitmentMismatch);
-            }
+        let Some(commitment) = Commitment::from_root(root) else { return Ok(()) };
+        let (stored_count, logged_count) =
+            (rows.get_position().retracted_count, root.counters.retracted_count);
+        if stored_count < logged_count {
+            self.findings.push(Finding::MissingRetractions { stored_count, logged_count });
+            return Ok(());
+        }
+        let rows = PurgedRows::new(rows.clone(), commitment.purged_count);
+        let seal_list = |locations: Vec<SegmentLocation>| {
+            let segments = locations.into_iter().map(|location| {
+                let source = rows.select_list(location.list);
+                Ok(seal_segment(&identity.blinding_key, catalog.attributes(), &source, location)?
+                    .summary)
+            });
+            Ok::<_, OwnerError>(Layout { segments: segments.collect::<Result<_, OwnerError>>()? })
+        };
+        let locations = rows.locate_commitment(&commitment);
+        let layouts = Lists {
+            rows: seal_list(locations.rows)?,
+            retractions: seal_list(locations.retractions)?,
+        };
+        if layouts.compute_commitment() != commitment.get_hash() {
+            self.findings.push(Finding::RowCommitmentMismatch);
         }
         Ok(())
     }

@@ -21,6 +21,7 @@ use vfq_row_proof::prove_scans;
 use vfq_verify::fraud::{AnswerEvidence, ChallengeTask};
 use vfq_verify::row_proof::RowProof;
 
+use crate::commitment::Commitment;
 use crate::context::Context;
 use crate::coordinators::{UploadTime, sleep_before_retry};
 use crate::error::OwnerError;
@@ -112,14 +113,16 @@ fn prove_claim(
     if context.withholds_row_proof(CHALLENGER) {
         return Err(refuse("the interceptor withholds the proof"));
     }
-    let stored_row_count = context.access_rows(|store| store.row_count());
-    if stored_row_count < root.row_count {
-        return Err(OwnerError::RowCommitmentMismatch);
-    }
-    let proved = SegmentStore::new(context, schema).read_segments(
-        &task.commitment,
-        0..usize::MAX,
-        |rows| prove_scans(root, schema, rows, scans),
+    let commitment = Commitment {
+        rows: task.commitment.clone(),
+        purged_count: task.counters.purged_count,
+        retraction_segment_row_counts: task.retraction_segment_row_counts.clone(),
+    };
+    let store = SegmentStore::new(context, schema);
+    let proved = store.read_segments(
+        &commitment,
+        |_, _| true,
+        |lists| prove_scans(root, schema, lists, scans),
     )?;
     // A refusal also tells the challenger something about the cells, so it is logged too.
     if let Some(query_buffer) = &context.handler.query_buffer {

@@ -33,6 +33,9 @@ pub struct OwnerConfig {
     /// Where `vfq owner run` serves `/metrics`, `/healthz` and `/readyz`, as `host:port`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_listen_address: Option<String>,
+    /// The days for which a retraction can be undone. Only then are its row's values erased.
+    #[serde(default = "get_default_undo_days")]
+    pub undo_days: u16,
     /// The coordinators to dial first. The owner then follows the list in the registry.
     pub coordinators: Vec<Endpoint>,
     /// The owner declines the scans that this policy does not allow.
@@ -69,8 +72,6 @@ pub struct OwnerOptions {
     pub stores_segments: bool,
     /// The most segments in a root, and at most the registry's limit.
     pub max_segment_count: usize,
-    /// The largest transition proof of a root, and at most the registry's limit.
-    pub max_transition_proof_bytes: usize,
     /// The time between two checks of every checksum in the `rows` file.
     pub scrub_interval: Duration,
     /// The longest time that a reply waits for its entry in the query log. The default is below
@@ -106,6 +107,7 @@ impl OwnerConfig {
             trust_file,
             data_directory,
             metrics_listen_address: None,
+            undo_days: get_default_undo_days(),
             coordinators,
             disclosure: DisclosurePolicy::default(),
             limits: ResourceLimits::default(),
@@ -139,9 +141,12 @@ impl Default for OwnerOptions {
             disk: Arc::new(LocalDisk),
             stores_segments: true,
             max_segment_count: vfq_core::root::MAX_SEGMENT_COUNT,
-            max_transition_proof_bytes: vfq_row_proof::MAX_TRANSITION_PROOF_BYTES,
             scrub_interval: Duration::from_hours(24),
             query_log_timeout: Duration::from_millis(40),
         }
     }
+}
+
+fn get_default_undo_days() -> u16 {
+    30
 }

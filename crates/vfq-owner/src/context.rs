@@ -19,7 +19,7 @@ use crate::identity::Identity;
 use crate::limits::{AnalystLimit, UploadLimit, limit_disk};
 use crate::link_prover::{LinkProver, RequestHandler};
 use crate::query_log::QueryBuffer;
-use crate::segments::SmallSegments;
+use crate::segments::SegmentCache;
 use crate::status::{Publication, WaitReason};
 use crate::storage::directory_lock::DirectoryLock;
 use crate::storage::journal::Journal;
@@ -48,7 +48,7 @@ pub struct Context {
     pub handler: Arc<RequestHandler>,
     pub link_prover: Arc<LinkProver>,
     pub journal: Mutex<Journal>,
-    pub small_segments: SmallSegments,
+    pub segment_cache: Mutex<SegmentCache>,
     /// Held for the duration of a load.
     pub load_lock: Arc<tokio::sync::Mutex<()>>,
     /// Wakes the publisher after a load.
@@ -114,7 +114,7 @@ impl Context {
             .with_state(state, prover.clone()),
             journal: Mutex::new(Journal::open(disk.clone(), directory.clone())?),
             link_prover: prover,
-            small_segments: Mutex::default(),
+            segment_cache: Mutex::default(),
             load_lock: Arc::default(),
             rows_changed: Notify::new(),
             scrub_request: Notify::new(),

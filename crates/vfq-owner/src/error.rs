@@ -65,7 +65,10 @@ pub enum OwnerError {
     NoRoot,
     #[error("the owner has stopped or does not respond")]
     Stopped,
-    #[error("the stored rows and the row secret do not reproduce the signed row commitment")]
+    #[error(
+        "the stored rows and the row secret do not reproduce the signed row commitment; restore \
+         the latest backup of rows, or ask the steward to reset this owner"
+    )]
     RowCommitmentMismatch,
     #[error("the registry has lost the announcement of attribute {name}; {hint}")]
     LostAttribute { name: String, hint: String },

@@ -17,6 +17,7 @@ use crate::config::{OwnerConfig, OwnerOptions};
 use crate::context::{Context, Progress};
 use crate::control::ControlListener;
 use crate::coordinators::{follow_coordinators, sleep_before_retry};
+use crate::erasure::erase_when_due;
 use crate::error::OwnerError;
 use crate::load::{Load, fetch_current_version, wait_until_published};
 use crate::publisher::Publisher;
@@ -54,6 +55,7 @@ pub async fn start_owner(
     context.spawn_task(Publisher::run(context.clone()));
     context.spawn_task(serve_row_proofs(context.clone()));
     context.spawn_task(scrub_periodically(context.clone()));
+    context.spawn_task(erase_when_due(context.clone()));
     context.spawn_task(answer_challenges(context.clone()));
     Ok(OwnerHandle { _stop_on_drop: Arc::new(context.cancellation.clone().drop_guard()), context })
 }

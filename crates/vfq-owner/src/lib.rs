@@ -15,11 +15,13 @@
 mod audit;
 mod challenge;
 mod clock;
+mod commitment;
 mod config;
 mod context;
 mod control;
 mod coordinators;
 mod disclosure;
+mod erasure;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;

@@ -1,31 +1,37 @@
-//! The sealed segments of an owner's rows: those of a commitment, and those of the next one.
+//! The sealed segments of an owner's rows and retractions.
 //!
 //! A segment is a function of its rows and the row secret. So the stored ones are only a cache,
 //! which is checked against a signed commitment before each use, and rebuilt if it fails. A new
-//! segment is never taken from the cache, because its range may once have held other rows.
+//! segment is never taken from the cache, because its location may once have held other rows.
 
 use std::collections::HashMap;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use vfq_core::root::RowCommitment;
 use vfq_core::schema::Attribute;
 use vfq_files::FileError;
 use vfq_row_proof::{
-    CommittedRows, Layout, MIN_SORTED_ROW_COUNT, ProveError, SealedSegment, SegmentSource,
-    SegmentSummary, seal_segment,
+    CommittedRows, Layout, ListKind, Lists, MIN_SORTED_ROW_COUNT, ProveError, SealedSegment,
+    SegmentLocation, SegmentSource, SegmentSummary, seal_segment,
 };
 
+use crate::commitment::{Commitment, PurgedRows};
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::limits::check_space_for_rows;
 use crate::storage::segment_file::{open_segment_file, remove_segment_files, write_segment_file};
 
-/// The segments that are too small for a file, by their rows.
-pub type SmallSegments = Mutex<HashMap<Range<u64>, Arc<SealedSegment>>>;
+/// The part of the cache that is in memory.
+#[derive(Default)]
+pub struct SegmentCache {
+    /// The segments without a file: small ones, and those of retractions.
+    segments: HashMap<SegmentLocation, Arc<SealedSegment>>,
+    /// The longest [`PurgedRows::purged_rows`] so far, whose sort would cost each proof milliseconds.
+    purged_rows: Arc<[u64]>,
+    /// The new segments of the rewrite in progress, which no commitment has yet.
+    pub reserved: Vec<SegmentLocation>,
+}
 
 /// Access to an owner's segments for the duration of one blocking job.
 #[derive(Clone, Copy)]
@@ -36,8 +42,9 @@ pub struct SegmentStore<'a> {
     pub cancellation: &'a CancellationToken,
 }
 
-struct OpenSegment<'a> {
-    summary: SegmentSummary,
+/// A segment with its bytes, unless the job does not read those.
+pub struct OpenSegment<'a> {
+    pub summary: SegmentSummary,
     bytes: Option<Arc<dyn SegmentSource>>,
     /// Whether this job has sealed the segment.
     is_fresh: bool,
@@ -50,45 +57,57 @@ impl<'a> SegmentStore<'a> {
         Self { context, schema, cancellation: &context.cancellation }
     }
 
-    /// Returns the layout of `commitment`.
-    pub fn read_layout(self, commitment: &RowCommitment) -> Result<Layout, OwnerError> {
-        self.read_segments(commitment, 0..0, |rows| Ok(rows.layout.clone()))
+    /// Returns the layouts of `commitment`.
+    pub fn read_layouts(self, commitment: &Commitment) -> Result<Lists<Layout>, OwnerError> {
+        self.read_segments(
+            commitment,
+            |_, _| false,
+            |lists| Ok(lists.map(|rows| rows.layout.clone())),
+        )
     }
 
-    /// Calls `read` on the segments of `commitment`, of which it may read those with indexes in
-    /// `read_indexes`. Repeats the call after sealing any segment that it finds corrupt.
+    /// Calls `read` on the segments of `commitment`, of which it may read those whose list and
+    /// index satisfy `is_read`. Repeats the call after sealing any segment that it finds corrupt.
     pub fn read_segments<T>(
         self,
-        commitment: &RowCommitment,
-        read_indexes: Range<usize>,
-        read: impl Fn(CommittedRows) -> Result<T, ProveError>,
+        commitment: &Commitment,
+        is_read: impl Fn(ListKind, usize) -> bool,
+        read: impl Fn(Lists<CommittedRows>) -> Result<T, ProveError>,
     ) -> Result<T, OwnerError> {
-        let ranges = commitment.list_ranges();
-        let cached = ranges.iter().enumerate().map(|(index, rows)| {
-            self.open_cached(rows)
-                .filter(|segment| segment.bytes.is_some() || !read_indexes.contains(&index))
-        });
-        let mut segments: Vec<_> = cached.collect();
+        let rows = select_rows(self.context, commitment.purged_count);
+        if !rows.rows.get_position().covers(commitment.get_position()) {
+            return Err(OwnerError::RowCommitmentMismatch);
+        }
+        let locations = rows.locate_commitment(commitment);
+        let mut segments =
+            locations.map(|locations| {
+                Vec::from_iter(locations.iter().enumerate().map(|(index, location)| {
+                    self.open_cached(location, is_read(location.list, index))
+                }))
+            });
         loop {
-            for (segment, rows) in segments.iter_mut().zip(&ranges) {
-                if segment.is_none() {
-                    *segment = Some(self.seal_and_store(rows)?);
+            let slots = segments.rows.iter_mut().chain(&mut segments.retractions);
+            for (slot, location) in slots.zip(locations.rows.iter().chain(&locations.retractions)) {
+                if slot.is_none() {
+                    *slot = Some(self.seal_and_store(&rows, location)?);
                 }
             }
-            let layout = Layout {
+            let layouts = segments.map(|segments| Layout {
                 segments: segments
                     .iter()
                     .flatten()
                     .map(|segment| segment.summary.clone())
                     .collect(),
-            };
-            let sources = Vec::from_iter(
-                segments.iter().flatten().map(|segment| segment as &dyn SegmentSource),
-            );
-            let is_committed = layout.compute_commitment() == commitment.hash;
-            let corrupt_digest = match is_committed
-                .then(|| read(CommittedRows { layout: &layout, sources: &sources }))
-            {
+            });
+            let sources = segments.map(|segments| {
+                Vec::from_iter(
+                    segments.iter().flatten().map(|segment| segment as &dyn SegmentSource),
+                )
+            });
+            let [rows, retractions] = [ListKind::Rows, ListKind::Retractions]
+                .map(|list| CommittedRows { layout: &layouts[list], sources: &sources[list] });
+            let is_committed = layouts.compute_commitment() == commitment.get_hash();
+            let corrupt_digest = match is_committed.then(|| read(Lists { rows, retractions })) {
                 Some(Err(ProveError::CorruptSegment { digest })) => Some(digest),
                 Some(result) => return result.map_err(|error| self.convert_error(error)),
                 None => None,
@@ -97,8 +116,8 @@ impl<'a> SegmentStore<'a> {
                 !segment.is_fresh
                     && corrupt_digest.is_none_or(|digest| digest == segment.summary.digest)
             };
-            let suspect_count =
-                segments.iter_mut().filter_map(|segment| segment.take_if(is_suspect)).count();
+            let slots = segments.rows.iter_mut().chain(&mut segments.retractions);
+            let suspect_count = slots.filter_map(|slot| slot.take_if(is_suspect)).count();
             if suspect_count == 0 {
                 return Err(OwnerError::RowCommitmentMismatch);
             }
@@ -109,62 +128,81 @@ impl<'a> SegmentStore<'a> {
         }
     }
 
-    /// Seals and stores the segments of `ranges`, one at a time: each takes up to 400 MB.
-    pub fn add_segments(self, ranges: &[Range<u64>]) -> Result<Vec<SegmentSummary>, OwnerError> {
-        ranges.iter().map(|rows| Ok(self.seal_and_store(rows)?.summary)).collect()
+    /// Seals and stores the segments at `locations`, one at a time: each takes up to 400 MB.
+    pub fn add_segments(
+        self,
+        rows: &PurgedRows,
+        locations: &[SegmentLocation],
+    ) -> Result<Vec<SegmentSummary>, OwnerError> {
+        locations.iter().map(|location| Ok(self.seal_and_store(rows, location)?.summary)).collect()
     }
 
-    /// Seals `rows` without storing the result.
-    pub fn seal_rows(self, rows: &Range<u64>) -> Result<Arc<SealedSegment>, OwnerError> {
+    /// Opens the segment with `summary` that [`Self::add_segments`] has sealed at `location`.
+    pub fn open_added_segment(
+        self,
+        rows: &PurgedRows,
+        location: &SegmentLocation,
+        summary: &SegmentSummary,
+    ) -> Result<OpenSegment<'a>, OwnerError> {
+        let cached = self.open_cached(location, true).filter(|segment| segment.summary == *summary);
+        cached.map_or_else(|| self.seal_and_store(rows, location), Ok)
+    }
+
+    fn seal_and_store(
+        self,
+        rows: &PurgedRows,
+        location: &SegmentLocation,
+    ) -> Result<OpenSegment<'a>, OwnerError> {
         if self.cancellation.is_cancelled() {
             return Err(OwnerError::Stopped);
         }
-        let stored_rows = self.context.access_rows(|store| store.select_rows(rows.clone()));
-        Ok(Arc::new(seal_segment(
-            &self.context.identity.blinding_key,
-            self.schema,
-            &stored_rows,
-            rows.clone(),
-        )?))
+        let (key, source) = (&self.context.identity.blinding_key, rows.select_list(location.list));
+        let sealed = Arc::new(seal_segment(key, self.schema, &source, location.clone())?);
+        if !has_file(location) {
+            self.context.segment_cache.lock().segments.insert(location.clone(), sealed.clone());
+        } else if rows.get_purged_count()
+            >= self.context.access_rows(|store| store.get_erased_count())
+        {
+            // Otherwise the file would bring back values that were erased during the seal.
+            self.write_file(location, &sealed);
+        }
+        let (summary, cancellation) = (sealed.summary.clone(), self.cancellation);
+        Ok(OpenSegment { summary, bytes: Some(sealed), is_fresh: true, cancellation })
     }
 
-    /// Caches `segment`, which holds `rows`. A failure only makes later jobs seal it again.
-    pub fn store_segment(self, rows: &Range<u64>, segment: &Arc<SealedSegment>) {
-        let Context { config, options, small_segments, .. } = self.context;
-        if is_small(rows) {
-            small_segments.lock().insert(rows.clone(), segment.clone());
-            return;
-        }
+    /// A failure only makes later jobs seal `segment` again.
+    fn write_file(self, location: &SegmentLocation, segment: &SealedSegment) {
+        let Context { config, options, .. } = self.context;
         let write_file = |stores_bytes| {
             let (directory, content) =
                 (&config.data_directory, (&segment.summary, &segment.bytes[..]));
-            write_segment_file(&*options.disk, directory, rows, content, stores_bytes)
+            write_segment_file(&*options.disk, directory, location, content, stores_bytes)
                 .map_err(FileError::with_path(directory))
         };
         if options.stores_segments {
             let result = check_space_for_rows(config, segment.bytes.len() as u64);
             let Err(error) = result.and_then(|()| Ok(write_file(true)?)) else { return };
+            let rows = &location.indexes;
             tracing::warn!(%error, ?rows, "cannot store a segment, so each row proof seals it again");
         }
         write_file(false).unwrap_or_else(|error| self.context.report_error(error));
     }
 
-    fn seal_and_store(self, rows: &Range<u64>) -> Result<OpenSegment<'a>, OwnerError> {
-        let sealed = self.seal_rows(rows)?;
-        self.store_segment(rows, &sealed);
-        let (summary, cancellation) = (sealed.summary.clone(), self.cancellation);
-        Ok(OpenSegment { summary, bytes: Some(sealed), is_fresh: true, cancellation })
-    }
-
-    fn open_cached(self, rows: &Range<u64>) -> Option<OpenSegment<'a>> {
-        let (summary, bytes): (_, Option<Arc<dyn SegmentSource>>) = if is_small(rows) {
-            let sealed = self.context.small_segments.lock().get(rows)?.clone();
-            (sealed.summary.clone(), Some(sealed))
-        } else {
-            let (summary, file) = open_segment_file(&self.context.config.data_directory, rows)?;
+    fn open_cached(self, location: &SegmentLocation, needs_bytes: bool) -> Option<OpenSegment<'a>> {
+        let (summary, bytes): (_, Option<Arc<dyn SegmentSource>>) = if has_file(location) {
+            let (summary, file) = open_segment_file(&self.context.config.data_directory, location)?;
             (summary, file.map(|file| Arc::new(file) as _))
+        } else {
+            let sealed = self.context.segment_cache.lock().segments.get(location)?.clone();
+            (sealed.summary.clone(), Some(sealed))
         };
-        Some(OpenSegment { summary, bytes, is_fresh: false, cancellation: self.cancellation })
+        let cancellation = self.cancellation;
+        (bytes.is_some() || !needs_bytes).then_some(OpenSegment {
+            summary,
+            bytes,
+            is_fresh: false,
+            cancellation,
+        })
     }
 
     fn convert_error(self, error: ProveError) -> OwnerError {
@@ -179,15 +217,43 @@ impl SegmentSource for OpenSegment<'_> {
     }
 }
 
-/// Drops the cached segments that `commitment` does not hold.
-pub fn remove_other_segments(
+/// Returns the stored rows without those of the first `purged_count` retractions.
+pub fn select_rows(context: &Context, purged_count: u64) -> PurgedRows {
+    let rows = context.access_rows(|store| store.create_snapshot());
+    let purged_rows = context.segment_cache.lock().purged_rows.clone();
+    if purged_rows.len() as u64 == purged_count {
+        return PurgedRows { rows, purged_rows };
+    }
+    let rows = PurgedRows::new(rows, purged_count);
+    if rows.purged_rows.len() > purged_rows.len() {
+        context.segment_cache.lock().purged_rows = rows.purged_rows.clone();
+    }
+    rows
+}
+
+/// Drops the cached segments that neither `commitment` nor the rewrite in progress holds.
+pub fn remove_other_segments(context: &Context, commitment: &Commitment) -> Result<(), FileError> {
+    let Lists { mut rows, retractions } =
+        select_rows(context, commitment.purged_count).locate_commitment(commitment);
+    let mut cache = context.segment_cache.lock();
+    rows.extend(retractions.into_iter().chain(cache.reserved.iter().cloned()));
+    cache.segments.retain(|location, _| rows.contains(location));
+    drop(cache);
+    remove_files_except(context, &rows)
+}
+
+/// Drops all that the cache has derived from retractions, of which the row store has confirmed the
+/// first `confirmed_count`. Then only the stored ones can reproduce `commitment`.
+pub fn evict_retractions(
     context: &Context,
-    commitment: &RowCommitment,
+    commitment: &Commitment,
+    confirmed_count: u64,
 ) -> Result<(), FileError> {
-    let (ranges, directory) = (commitment.list_ranges(), &context.config.data_directory);
-    context.small_segments.lock().retain(|rows, _| ranges.contains(rows));
-    remove_segment_files(&*context.options.disk, directory, &ranges)
-        .map_err(FileError::with_path(directory))
+    *context.segment_cache.lock() = SegmentCache::default();
+    match commitment.purged_count > confirmed_count {
+        true => remove_files_except(context, &[]),
+        false => Ok(()),
+    }
 }
 
 impl From<ProveError> for OwnerError {
@@ -201,6 +267,16 @@ impl From<ProveError> for OwnerError {
     }
 }
 
-fn is_small(rows: &Range<u64>) -> bool {
-    rows.end - rows.start < MIN_SORTED_ROW_COUNT
+fn remove_files_except(context: &Context, kept: &[SegmentLocation]) -> Result<(), FileError> {
+    let directory = &context.config.data_directory;
+    remove_segment_files(
+        &*context.options.disk,
+        directory,
+        kept.iter().filter(|location| has_file(location)),
+    )
+    .map_err(FileError::with_path(directory))
+}
+
+fn has_file(location: &SegmentLocation) -> bool {
+    location.list == ListKind::Rows && location.row_count >= MIN_SORTED_ROW_COUNT
 }

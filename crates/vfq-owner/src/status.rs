@@ -69,6 +69,17 @@ pub enum WaitReason {
          the steward runs vfq owner reset; it then publishes all stored rows"
     )]
     LostRoot,
+    #[error(
+        "the registry admits one retracting root for each period after a burst of 8, so the stored \
+         changes are published in {} s",
+        delay_ms.div_ceil(1_000)
+    )]
+    RetractionRate { delay_ms: u64 },
+    #[error(
+        "the stored loads retract {row_count} rows, and the quota has {available_count} left; they are \
+         published once it has refilled, or the steward has raised it with SetRetractionQuota"
+    )]
+    RetractionQuota { row_count: u64, available_count: u64 },
 }
 
 /// The connection to one coordinator.

@@ -4,13 +4,14 @@ use bytes::Bytes;
 use tokio_util::sync::CancellationToken;
 use vfq_core::encoding::encode;
 use vfq_core::keys::Signed;
-use vfq_core::root::{OwnerRoot, RowCommitment};
+use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::{MAX_PROVED_CELLS_BYTES, ProvedCells};
 use vfq_row_proof::RootContext;
 use vfq_verify::VerifiedOwnerState;
 
+use crate::commitment::{Commitment, get_position};
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::segments::SegmentStore;
@@ -32,18 +33,26 @@ pub fn prove_version<Guard>(
         }
         (commitment, _) => commitment,
     };
-    let Some(commitment) = commitment else {
+    // After a reset, a root can hold erased rows as NULL, together with their retractions.
+    let logged_count = state.record().current_root().map_or(0, |root| root.counters.purged_count);
+    let min_count = context.access_rows(|store| store.get_erased_count()).min(logged_count);
+    let Some(commitment) = commitment.filter(|commitment| commitment.purged_count >= min_count) else {
         return Ok(Err(MissingReason::UnknownVersion));
     };
     let (network, owner, schema) =
         (state.catalog().network(), state.record().id(), state.catalog().attributes());
     let store = SegmentStore { context, schema, cancellation };
-    let proved = store.read_segments(&commitment, 0..usize::MAX, |rows| {
-        let row_count = rows.layout.row_count();
-        let root = RootContext { network, owner, version, row_count, commitment: commitment.hash };
-        let is_cancelled = || cancellation.is_cancelled();
-        rows.prove_scans_with_limits(&root, schema, scans, is_cancelled, &reserve_memory)
-    })?;
+    let row_count = commitment.get_position().count_live_rows();
+    let root =
+        RootContext { network, owner, version, row_count, commitment: commitment.get_hash() };
+    let proved = store.read_segments(
+        &commitment,
+        |_, _| true,
+        |lists| {
+            let is_cancelled = || cancellation.is_cancelled();
+            lists.prove_scans_with_limits(&root, schema, scans, is_cancelled, &reserve_memory)
+        },
+    )?;
     let cells = scans.iter().zip(&proved.cells).map(|(scan, cells)| {
         CellCodec::new(scan, schema).expect("the scan is valid").encode_cells(cells).into()
     });
@@ -56,10 +65,10 @@ fn get_commitment(
     context: &Context,
     version: u64,
     reset_count: u32,
-) -> Result<Option<RowCommitment>, OwnerError> {
+) -> Result<Option<Commitment>, OwnerError> {
     let served = context.handler.served.read().get_version(version).cloned();
     match served.filter(|served| served.reset_count == reset_count) {
-        Some(served) => Ok(served.root().row_commitment.clone()),
+        Some(served) => Ok(Commitment::from_root(&served.root)),
         None => Ok(find_commitment(&context.config.data_directory, version, reset_count)?),
     }
 }
@@ -70,16 +79,16 @@ fn recover_commitment(
     context: &Context,
     state: &VerifiedOwnerState,
     root: Signed<OwnerRoot>,
-) -> Result<Option<RowCommitment>, OwnerError> {
-    let (record, row_count) = (state.record(), root.body.count_appended_rows());
+) -> Result<Option<Commitment>, OwnerError> {
+    let (record, position) = (state.record(), get_position(&root.body));
     // The row secret is the first key, which the log lacks if it was replaced in an earlier format.
     let own_keys = [context.identity.key.public_key(), context.identity.row_secret_public_key];
     let mut keys = own_keys.iter().chain(&record.previous_keys);
-    if row_count > record.count_appended_rows()
+    if !record.current_root().is_some_and(|logged| get_position(logged).covers(position))
         || !keys.any(|key| root.verify(state.catalog().network(), key).is_ok())
     {
         return Ok(None);
     }
-    let row_log = context.access_rows(|store| store.read_row_log(0..row_count))?;
-    Ok(root.body.row_commitment.filter(|_| row_log.root() == root.body.row_log_root))
+    let row_log = context.access_rows(|store| store.read_row_log(0..position.appended_count))?;
+    Ok(Commitment::from_root(&root.body).filter(|_| row_log.root() == root.body.row_log_root))
 }

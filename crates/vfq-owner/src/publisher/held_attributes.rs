@@ -10,11 +10,10 @@
 use vfq_core::entry::Write;
 use vfq_core::schema::find_attribute;
 use vfq_core::state::OwnerRecord;
-use vfq_store::{RowStore, SchemaVersion, UnloggedAttribute};
+use vfq_store::{RowStore, SchemaVersion, StoredRows, UnloggedAttribute};
 use vfq_verify::VerifiedOwnerState;
 
 use super::Publisher;
-use super::next_version::Content;
 use crate::error::OwnerError;
 use crate::workers::Queue;
 
@@ -32,13 +31,13 @@ pub struct PendingAttributes {
 }
 
 impl PendingAttributes {
-    /// Returns the most that the next root may hold.
-    pub fn select_content(&self) -> Content {
+    /// Returns the most appended rows and attributes that the next root may hold.
+    pub fn find_limits(&self) -> (u64, u32) {
         let announced_count = self.committed_count + self.first_rows.len() as u32;
         let attribute_count = (self.committed_count..announced_count)
             .find(|&count| self.compute_row_count(count) > self.committed_row_count)
             .unwrap_or(announced_count);
-        Content { row_count: self.compute_row_count(attribute_count), attribute_count }
+        (self.compute_row_count(attribute_count), attribute_count)
     }
 
     /// Returns whether a reset or a disaster has voided the commitment to any of the attributes.
@@ -110,31 +109,34 @@ impl Publisher {
         Ok(())
     }
 
-    /// Describes the attributes of `record` that the newest root lacks, with `stored_row_count`
-    /// rows or more. No load without these attributes commits from now on.
+    /// Describes the attributes of `record` that the newest root lacks, with `rows` or later ones.
+    /// No load without these attributes commits from now on.
     pub(super) async fn list_pending_attributes(
         &mut self,
         record: &OwnerRecord,
-        stored_row_count: u64,
-    ) -> Result<PendingAttributes, OwnerError> {
+        rows: StoredRows,
+    ) -> Result<(PendingAttributes, StoredRows), OwnerError> {
         let root = self.head.as_ref().map(|head| head.version.root()).or(record.current_root());
         let pending = PendingAttributes {
             committed_count: root.map_or(0, |root| root.attribute_count),
             committed_row_count: root.map_or(0, |root| root.count_appended_rows()),
-            stored_row_count,
+            stored_row_count: rows.get_position().appended_count,
             first_rows: Vec::new(),
         };
         let announced = record.attributes.iter().skip(pending.committed_count as usize);
         let ids = Vec::from_iter(announced.map(|announced| announced.attribute));
         if ids.is_empty() {
-            return Ok(pending);
+            return Ok((pending, rows));
         }
         let attribute_count = record.attributes.len() as u32;
         let version = SchemaVersion { reset_count: record.reset_count, attribute_count };
         let read_first_rows = move |store: &mut RowStore| {
             store.require_schema_version(version);
             let first_rows = ids.into_iter().map(|id| store.find_first_row(id)).collect();
-            Ok(PendingAttributes { stored_row_count: store.row_count(), first_rows, ..pending })
+            Ok((
+                PendingAttributes { stored_row_count: store.row_count(), first_rows, ..pending },
+                store.create_snapshot(),
+            ))
         };
         self.context.run_job(Queue::Disk, |context| context.access_rows(read_first_rows)).await
     }

@@ -1,4 +1,4 @@
-//! The task that keeps the owner's logged root up to date with its rows and its attributes.
+//! The task that keeps the owner's logged root up to date with its loads and its attributes.
 //!
 //! It is level-triggered: after any event, [`Publisher::advance`] compares the registry's verified
 //! state with the row store and the newest version (the head), and takes the next step. A start, a
@@ -9,7 +9,8 @@ mod head;
 mod held_attributes;
 mod next_version;
 mod restart;
-mod row_commitment;
+mod retraction_limits;
+mod rewrites;
 
 use std::future::pending;
 use std::sync::Arc;
@@ -21,15 +22,20 @@ use vfq_core::ids::AttributeId;
 use vfq_core::keys::Signable;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::{NextRoot, OwnerRecord, OwnerStatus, RootState};
-use vfq_store::RowStore;
+use vfq_store::{LoggedResets, Position, RowStore, StoredRows, VoidedRoot};
 use vfq_verify::VerifiedOwnerState;
 
 use self::head::Head;
-use self::next_version::{Content, create_version};
-use self::row_commitment::{MergeSchedule, count_segments, is_admissible, record_commitment};
+use self::next_version::{Base, Content, create_version};
+use self::retraction_limits::{lacks_retractions, select_position};
+use self::rewrites::{PreparedPart, RewriteSchedule};
+use crate::commitment::{Commitment, get_position};
 use crate::context::Context;
 use crate::error::OwnerError;
+use crate::segments::{SegmentCache, remove_other_segments};
 use crate::status::WaitReason;
+use crate::storage::commitment_history::{HistoryRecord, append_commitment};
+use crate::storage::journal::VersionRecord;
 use crate::workers::Queue;
 
 /// The delay after a failed disk operation.
@@ -44,17 +50,19 @@ const MERGE_SEARCH_DELAY: Duration = Duration::from_secs(5);
 pub struct Publisher {
     context: Arc<Context>,
     /// What a new root must continue from, by the latest verified state or receipt.
-    next_root: NextRoot,
+    base: Base,
     head: Option<Head>,
-    /// The rows that a checkpoint has included. After a disaster or a reset, the log has fewer.
-    confirmed_row_count: u64,
+    /// The loads that a checkpoint has included. After a disaster or a reset, the log has fewer.
+    confirmed_position: Position,
     /// The announced attributes in the state from which `head` continues.
     attribute_ids: Vec<AttributeId>,
     /// Only the first head can come from the journal. A discarded one must not return.
     has_read_journal: bool,
     /// No version is created before this time.
     earliest_version_time: Instant,
-    merges: MergeSchedule,
+    /// The time at which the limits on retraction need a fresh state.
+    sync_time: Option<Instant>,
+    rewrites: RewriteSchedule,
 }
 
 impl Publisher {
@@ -63,53 +71,54 @@ impl Publisher {
         let mut states = context.coordinators.watch_state();
         let state = context.coordinators.wait_for_state(|_| true).await;
         let mut publisher = Self {
-            next_root: state.record().get_next_root(state.catalog().network()),
+            base: Base::from_state(&state),
             context,
             head: None,
-            confirmed_row_count: 0,
+            confirmed_position: Position::default(),
             attribute_ids: Vec::new(),
             has_read_journal: false,
             earliest_version_time: Instant::now(),
-            merges: MergeSchedule::default(),
+            sync_time: None,
+            rewrites: RewriteSchedule::default(),
         };
         loop {
             let state = states.borrow_and_update().clone().expect("a state is never withdrawn");
-            match publisher.advance(&state).await {
+            let result = match publisher.advance(&state).await {
                 Ok(wake_time) => tokio::select! {
-                    () = publisher.wait_for_event(wake_time) => {}
-                    _ = states.changed() => {}
+                    result = publisher.wait_for_event(wake_time) => result,
+                    _ = states.changed() => Ok(()),
                 },
-                Err(error) => publisher.handle_failure(error).await,
+                Err(error) => Err(error),
+            };
+            if let Err(error) = result {
+                publisher.handle_failure(error).await;
             }
         }
     }
 
     /// Takes the next step, and returns the time at which another is due without any event.
     async fn advance(&mut self, state: &VerifiedOwnerState) -> Result<Option<Instant>, OwnerError> {
-        let record = state.record();
-        let next_root = record.get_next_root(state.catalog().network());
-        let is_state_current = next_root.version >= self.next_root.version;
+        let (record, base) = (state.record(), Base::from_state(state));
+        let is_state_current = base.next_root.version >= self.base.next_root.version;
         if is_state_current {
-            self.next_root = next_root;
+            self.base = base;
         }
+        self.sync_time = None;
         self.check_announcements(record);
-        let blocker = find_blocker(state);
-        let row_count = if blocker.is_none() { self.reconcile_rows(state).await? } else { None };
-        self.context.set_wait_reason(blocker);
-        let Some(row_count) = row_count else {
+        self.check_head(record);
+        let Some(rows) = self.reconcile_rows(state).await? else {
             self.discard_head();
             return Ok(None);
         };
         self.reconcile_attributes(state).await?;
-        self.check_head(record);
         if self.head.is_none() {
             if !is_state_current {
-                // Only the state has the logged root.
+                // Only the state tells which attributes the logged root commits to.
                 return Ok(None);
             }
             self.restore_head(state).await?;
         }
-        let pending = self.list_pending_attributes(record, row_count).await?;
+        let (pending, rows) = self.list_pending_attributes(record, rows).await?;
         if !pending.is_restoring() {
             self.report_publication();
         }
@@ -117,71 +126,120 @@ impl Publisher {
             self.context.report_error("the registry has suspended this owner for a fraud proof");
             return Ok(None);
         }
+        if let Some(head) = &self.head
+            && head.get_publication().is_none()
+            && head.get_receipt_deadline().is_none_or(|deadline| Instant::now() < deadline)
+        {
+            return Ok(head.get_receipt_deadline());
+        }
 
-        self.merges.start_merge(&self.context, state.catalog(), &self.next_root);
-        let content = pending.select_content();
-        if let Some(head) = &self.head {
-            let receipt_deadline = head.get_receipt_deadline();
-            let is_published = head.get_publication().is_some();
-            let is_outdated = is_published && Content::from_root(&head.version.root) != content;
-            if !is_outdated && receipt_deadline.is_none_or(|deadline| Instant::now() < deadline) {
-                if is_published {
-                    self.context.set_publication_error(None);
-                }
-                return Ok(receipt_deadline);
+        if let Some(root) = &self.base.root {
+            self.rewrites.start_job(&self.context, state.catalog(), root, &rows);
+        }
+        let (max_row_count, attribute_count) = pending.find_limits();
+        let (position, wait_reason) = select_position(&rows, max_row_count, &self.base, state);
+        self.context.set_wait_reason(wait_reason);
+        self.sync_time = match wait_reason {
+            Some(WaitReason::RetractionRate { delay_ms }) => {
+                Some(Instant::now() + Duration::from_millis(delay_ms))
             }
+            _ => lacks_retractions(state, &self.base).then(Instant::now),
+        };
+        let content = Content { position, attribute_count };
+        let published = self.head.as_ref().and_then(Head::get_publication);
+        if published.is_some_and(|published| Content::from_root(published.root()) == content)
+            && !self.rewrites.needs_version()
+        {
+            self.context.set_publication_error(None);
+            return Ok(None);
         }
         if Instant::now() < self.earliest_version_time {
             return Ok(Some(self.earliest_version_time));
         }
         self.head.iter_mut().for_each(Head::extend_receipt_deadline);
-        self.publish_version(state, content).await?;
+        self.publish_version(state, &rows, content).await?;
         Ok(None)
     }
 
-    async fn wait_for_event(&mut self, wake_time: Option<Instant>) {
+    async fn wait_for_event(&mut self, wake_time: Option<Instant>) -> Result<(), OwnerError> {
         let wake_time = wake_time.into_iter().chain(self.expire_versions()).min();
-        let Self { context, head, next_root, .. } = self;
+        let Self { context, head, base, sync_time, rewrites, .. } = self;
         let receipt = async {
             let Some(head) = head else { return pending().await };
             head.wait_for_receipt().await;
-            *next_root =
-                NextRoot::follow_root(&head.version.root, context.identity.trust.network());
+            let root = head.version.root.clone();
+            let next_root = NextRoot::follow_root(&root, context.identity.trust.network());
+            *base = Base { root: Some(root), next_root };
+        };
+        let sync = async {
+            sleep_until_time(*sync_time).await;
+            context.coordinators.sync_fresh_state().await;
         };
         tokio::select! {
+            result = rewrites.wait_for_job() => result?,
             () = receipt => {}
+            () = sync => {}
             () = context.rows_changed.notified() => {}
-            () = sleep_until(wake_time.unwrap_or_else(Instant::now)), if wake_time.is_some() => {}
+            () = sleep_until_time(wake_time) => {}
         }
+        Ok(())
     }
 
-    /// Returns the number of rows to publish, or `None` if committed rows are lost.
+    /// Returns the stored rows, or `None` if the owner can neither publish nor answer.
     async fn reconcile_rows(
         &mut self,
         state: &VerifiedOwnerState,
-    ) -> Result<Option<u64>, OwnerError> {
-        let (record, epoch_number) = (state.record(), state.catalog().key_set().body.epoch.number);
-        let NextRoot { base_row_count, base_row_log_root, .. } = self.next_root;
-        let published_row_count = record.current_root().map(|_| base_row_count);
-        let reset_count = record.reset_count;
+    ) -> Result<Option<StoredRows>, OwnerError> {
+        let record = state.record();
+        if state.catalog().format_version() < FormatVersion::CURRENT {
+            self.context.set_wait_reason(Some(WaitReason::NetworkUpgrade));
+            return Ok(None);
+        }
+        if let RootState::Incomplete { .. } = record.root_state {
+            self.context.set_wait_reason(Some(WaitReason::LostRoot));
+            return Ok(None);
+        }
+        let (position, row_log_root) =
+            (self.base.get_position(), self.base.next_root.base_row_log_root);
+        let voided = record.discarded_root_reset_count.zip(record.root.as_ref());
+        let resets = LoggedResets {
+            reset_count: record.reset_count,
+            epoch_number: state.catalog().key_set().body.epoch.number,
+            logged: self.base.root.is_some().then_some(position),
+            voided: voided.map(|(reset_count, root)| VoidedRoot {
+                reset_count,
+                retracted_count: root.body.counters.retracted_count,
+            }),
+        };
+        // A head is the logged root or its successor, and has the stored retractions.
+        let has_head = self.head.is_some();
+        if !has_head {
+            self.context.set_wait_reason(None);
+        }
         let reconcile = move |store: &mut RowStore| {
-            if !store.reconcile_resets(reset_count, epoch_number, published_row_count)? {
+            if !store.reconcile_resets(&resets)? {
                 return Ok(None);
             }
-            store.reconcile(base_row_count, base_row_log_root)?;
-            Ok(store.loss().is_none().then(|| (store.row_count(), store.count_confirmed_rows())))
+            store.reconcile(position, row_log_root)?;
+            if has_head {
+                store.confirm_retractions()?;
+            }
+            Ok(store
+                .loss()
+                .is_none()
+                .then(|| (store.create_snapshot(), store.get_confirmed_position())))
         };
         let job = self.context.run_job(Queue::Disk, move |context| context.access_rows(reconcile));
-        let (row_count, confirmed_row_count) = job.await?.unzip();
-        self.confirmed_row_count = confirmed_row_count.unwrap_or(0);
-        Ok(row_count)
+        let (rows, confirmed_position) = job.await?.unzip();
+        self.confirmed_position = confirmed_position.unwrap_or_default();
+        Ok(rows)
     }
 
     /// Returns whether `root` is the logged root, or can still become its successor.
     fn can_continue_from(&self, root: &OwnerRoot, reset_count: u32, record: &OwnerRecord) -> bool {
         let digests =
             [root.compute_digest(self.context.identity.trust.network()), root.previous_root];
-        digests.contains(&self.next_root.previous_root) && reset_count == record.reset_count
+        digests.contains(&self.base.next_root.previous_root) && reset_count == record.reset_count
     }
 
     fn check_head(&mut self, record: &OwnerRecord) {
@@ -190,7 +248,7 @@ impl Publisher {
             return;
         }
         if version.reset_count == record.reset_count {
-            let logged_version = self.next_root.version - 1;
+            let logged_version = self.base.next_root.version - 1;
             self.context.report_error(format_args!(
                 "another process with this owner's key has published version {logged_version}"
             ));
@@ -208,8 +266,10 @@ impl Publisher {
         self.attribute_ids = ids;
     }
 
-    /// Stops serving until there is another head.
+    /// Stops serving until there is another head, which can have other rows.
     fn discard_head(&mut self) {
+        self.rewrites = RewriteSchedule::default();
+        *self.context.segment_cache.lock() = SegmentCache::default();
         if let Some(head) = self.head.take().filter(|head| head.get_publication().is_none()) {
             self.context.handler.served.write().remove_from(head.version.root.version);
         }
@@ -233,33 +293,36 @@ impl Publisher {
     async fn publish_version(
         &mut self,
         state: &VerifiedOwnerState,
+        rows: &StoredRows,
         mut content: Content,
     ) -> Result<(), OwnerError> {
-        let previous = self.head.as_ref().map(|head| head.version.clone());
-        let (context, max_segment_count) = (&self.context, self.context.options.max_segment_count);
-        let has_room =
-            |merge| count_segments(&self.next_root, merge, content.row_count) <= max_segment_count;
-        let merge = match has_room(None) {
-            true => self.merges.take_merge().await?,
-            false => self.merges.wait_for_merge(context, state.catalog(), &self.next_root).await?,
-        };
-        if let Some(head) = &self.head
-            && !has_room(None)
-            && !has_room(merge.as_ref())
+        let max_segment_count = self.context.options.max_segment_count;
+        let excess_count =
+            self.base.count_segments(content.position) as isize - max_segment_count as isize;
+        if let Some(root) = self.base.root.as_ref().filter(|_| excess_count > 0) {
+            self.rewrites.restart_job();
+            self.rewrites.start_job(&self.context, state.catalog(), root, rows);
+        }
+        let part = self.rewrites.take_part().await?;
+        if let Some(root) = &self.base.root
+            && excess_count > part.as_ref().map_or(0, PreparedPart::count_saved_segments)
         {
-            if merge.is_none() && head.get_publication().is_some() {
+            // The loads wait until parts have made room.
+            if part.is_none() && self.head.as_ref().and_then(Head::get_publication).is_some() {
                 self.delay_next_version(MERGE_SEARCH_DELAY);
                 return Err(OwnerError::RootTooLarge);
             }
-            content = Content::from_root(&head.version.root);
+            content = Content::from_root(root);
         }
+        let previous = self.head.as_ref().map(|head| head.version.clone());
         let clock_ms = state.catalog().clock_ms();
-        let (state, next_root) = (state.clone(), self.next_root.clone());
+        let (state, base) = (state.clone(), self.base.clone());
         let job = self.context.run_job(Queue::Foreground, move |context| {
-            create_version(context, &state, next_root, previous.as_deref(), merge, content)
+            let change = part.as_ref().map(|part| &part.change);
+            create_version(context, &state, &base, previous.as_deref(), change, content)
         });
         let (record, version) = job.await?;
-        if !is_admissible(&self.context.options, &record.update) {
+        if !self.is_admissible(record.root()) {
             return Err(OwnerError::RootTooLarge);
         }
         let follows_journal = self.head.as_ref().is_some_and(Head::is_journaled);
@@ -275,10 +338,16 @@ impl Publisher {
         Ok(())
     }
 
+    fn is_admissible(&self, root: &OwnerRoot) -> bool {
+        let max_count = self.context.options.max_segment_count;
+        Commitment::from_root(root)
+            .is_some_and(|commitment| commitment.count_segments() <= max_count)
+    }
+
     /// Serves `head` at once, because a query can name it before its receipt arrives.
     fn set_head(&mut self, head: Head) {
         // An answer must list the owner as excluded, and not count a part of its confirmed rows.
-        if head.version.root.count_appended_rows() >= self.confirmed_row_count {
+        if get_position(&head.version.root).covers(self.confirmed_position) {
             self.context.handler.served.write().insert(head.version.clone());
             self.context.coordinators.set_serving(true);
         }
@@ -288,7 +357,8 @@ impl Publisher {
     /// Drops the versions whose retention has ended, and returns when the next one's does.
     fn expire_versions(&self) -> Option<Instant> {
         let mut served = self.context.handler.served.write();
-        let expired_versions = served.expire_versions(self.next_root.version - 1, Instant::now());
+        let expired_versions =
+            served.expire_versions(self.base.next_root.version - 1, Instant::now());
         if !expired_versions.is_empty() {
             // Freeing an index takes milliseconds, and this thread also serves rounds.
             tokio::task::spawn_blocking(move || drop(expired_versions));
@@ -317,11 +387,26 @@ impl Publisher {
     }
 }
 
-/// Returns what the steward must do before the owner can publish or answer.
-fn find_blocker(state: &VerifiedOwnerState) -> Option<WaitReason> {
-    if state.catalog().format_version() < FormatVersion::CURRENT {
-        return Some(WaitReason::NetworkUpgrade);
+/// Adds the journaled `record` to the history, and drops the segments that it has replaced.
+/// `clock_ms` is the registry's clock.
+fn record_commitment(
+    context: &Context,
+    record: &VersionRecord,
+    clock_ms: u64,
+) -> Result<(), OwnerError> {
+    let (Some(commitment), Some(record)) =
+        (Commitment::from_root(record.root()), HistoryRecord::new(record, Some(clock_ms)))
+    else {
+        return Ok(());
+    };
+    let removal = remove_other_segments(context, &commitment);
+    Ok(append_commitment(&*context.options.disk, &context.config.data_directory, &record)
+        .and(removal)?)
+}
+
+async fn sleep_until_time(time: Option<Instant>) {
+    match time {
+        Some(time) => sleep_until(time).await,
+        None => pending().await,
     }
-    matches!(state.record().root_state, RootState::Incomplete { .. })
-        .then_some(WaitReason::LostRoot)
 }

@@ -2,62 +2,118 @@
 
 use std::sync::Arc;
 
-use vfq_core::entry::RootUpdate;
+use vfq_core::entry::{RootUpdate, RowTransition};
 use vfq_core::keys::Signed;
-use vfq_core::root::OwnerRoot;
+use vfq_core::root::{OwnerRoot, RowCommitment, RowCounters};
 use vfq_core::state::{NextRoot, OwnerState};
+use vfq_row_proof::{
+    Change, Layout, ListKind, Lists, MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT, ProveError,
+    Transition, build_transition,
+};
+use vfq_store::Position;
 
-use super::row_commitment::{PreparedMerge, commit_rows};
 use crate::clock::read_wall_clock_ms;
+use crate::commitment::{Commitment, get_position};
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::row_index::build_index;
-use crate::segments::SegmentStore;
+use crate::segments::{SegmentStore, select_rows};
 use crate::storage::journal::VersionRecord;
 use crate::version::Version;
 
 /// What a version holds.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Content {
-    pub row_count: u64,
+    pub position: Position,
     pub attribute_count: u32,
+}
+
+/// The logged root, and what its successor must continue from.
+#[derive(Clone)]
+pub struct Base {
+    /// `None` before the first root, and after a reset.
+    pub root: Option<OwnerRoot>,
+    pub next_root: NextRoot,
 }
 
 impl Content {
     pub fn from_root(root: &OwnerRoot) -> Self {
-        Self { row_count: root.count_appended_rows(), attribute_count: root.attribute_count }
+        Self { position: get_position(root), attribute_count: root.attribute_count }
     }
 }
 
-/// Creates the version with `content` that continues from `next_root`. The caller must journal the
+impl Base {
+    pub fn from_state(state: &OwnerState) -> Self {
+        let next_root = state.record().get_next_root(state.catalog().network());
+        Self { root: state.record().current_root().cloned(), next_root }
+    }
+
+    pub fn get_position(&self) -> Position {
+        self.root.as_ref().map(get_position).unwrap_or_default()
+    }
+
+    pub fn get_commitment(&self) -> Option<Commitment> {
+        Commitment::from_root(self.root.as_ref()?)
+    }
+
+    /// Returns the number of segments of a successor at `position` that rewrites none.
+    pub fn count_segments(&self, position: Position) -> usize {
+        let Some(commitment) = self.get_commitment() else {
+            return position.count_live_rows().div_ceil(MAX_SEGMENT_ROW_COUNT) as usize;
+        };
+        let logged = self.get_position();
+        let row_segment_count =
+            (position.appended_count - logged.appended_count).div_ceil(MAX_SEGMENT_ROW_COUNT);
+        let retraction_segment_count =
+            (position.retracted_count - logged.retracted_count).div_ceil(MIN_SORTED_ROW_COUNT - 1);
+        commitment.count_segments() + (row_segment_count + retraction_segment_count) as usize
+    }
+}
+
+/// Creates the version with `content` that continues from `base`. The caller must journal the
 /// record before it sends the root.
 pub fn create_version(
     context: &Context,
     state: &OwnerState,
-    next_root: NextRoot,
+    base: &Base,
     previous: Option<&Version>,
-    merge: Option<PreparedMerge>,
-    Content { row_count, attribute_count }: Content,
+    change: Option<&Change>,
+    Content { position, attribute_count }: Content,
 ) -> Result<(VersionRecord, Arc<Version>), OwnerError> {
+    let next_root = &base.next_root;
     let read_row_log = |rows| context.access_rows(|store| store.read_row_log(rows));
     let mut row_log = read_row_log(0..next_root.base_row_count)?;
-    let appended_row_log = read_row_log(next_root.base_row_count..row_count)?;
+    let appended_row_log = read_row_log(next_root.base_row_count..position.appended_count)?;
     let row_log_proof = row_log.prove_extension(&appended_row_log);
     row_log.append(&appended_row_log);
 
+    // Erased rows cannot be sealed, so a first commitment holds only the live ones.
+    let base_counters = match base.get_commitment() {
+        Some(_) => next_root.base_counters,
+        None => {
+            let purged_count = position.retracted_count;
+            RowCounters { retracted_count: purged_count, purged_count, ..RowCounters::default() }
+        }
+    };
     let store = SegmentStore::new(context, state.catalog().attributes());
-    let (row_commitment, row_transition) = commit_rows(store, &next_root, merge, row_count)?;
-    let index = build_index(context, previous, row_count)?;
+    let Transition { layouts, counters, proof } =
+        commit_rows(store, base.get_commitment(), &base_counters, change, position)?;
+    let index = build_index(context, previous, position)?;
+    let row_counts = layouts
+        .map(|layout| layout.segments.iter().map(|segment| segment.row_count as u32).collect());
     let root = OwnerRoot {
         owner: context.identity.owner_id,
         version: next_root.version,
         previous_root: next_root.previous_root,
-        row_count,
+        row_count: position.count_live_rows(),
         row_log_root: row_log.root(),
         attribute_count,
-        row_commitment: Some(row_commitment),
-        counters: Default::default(),
-        retraction_segment_row_counts: Default::default(),
+        row_commitment: Some(RowCommitment {
+            hash: layouts.compute_commitment(),
+            segment_row_counts: row_counts.rows,
+        }),
+        counters,
+        retraction_segment_row_counts: row_counts.retractions,
         legacy_views: None,
     };
     let (key, reset_count) = (&context.identity.key, state.record().reset_count);
@@ -65,8 +121,48 @@ pub fn create_version(
         root: Signed::sign(root.clone(), state.catalog().network(), key),
         public_key: key.public_key(),
         row_log_proof,
-        row_transition,
+        row_transition: RowTransition {
+            base: next_root.get_transition_base(),
+            base_counters,
+            proof: proof.into(),
+        },
     };
     let record = VersionRecord { update, reset_count, created_at_ms: read_wall_clock_ms() };
     Ok((record, Arc::new(Version { root, reset_count, index })))
+}
+
+/// Seals the rows and the retractions between `base` and `position`.
+///
+/// Each new row is sealed even if a new retraction cancels it. A compaction in `change` purges only
+/// earlier rows, so the new segments have the same locations before and after it.
+fn commit_rows(
+    store: SegmentStore,
+    base: Option<Commitment>,
+    base_counters: &RowCounters,
+    change: Option<&Change>,
+    position: Position,
+) -> Result<Transition, OwnerError> {
+    let old = base.map_or_else(|| Ok(Lists::default()), |base| store.read_layouts(&base))?;
+    let rows = select_rows(store.context, base_counters.purged_count);
+    let seal_list = |list, plan_segments: fn(&Layout, u64) -> Vec<_>, end_count: u64| {
+        let ranges: Vec<std::ops::Range<u64>> =
+            plan_segments(&old[list], end_count - base_counters.purged_count);
+        let row_counts =
+            ranges[old[list].segments.len()..].iter().map(|range| range.end - range.start);
+        store.add_segments(&rows, &rows.locate_segments(list, old[list].row_count(), row_counts))
+    };
+    let appended = Lists {
+        rows: seal_list(ListKind::Rows, Layout::plan_append, position.appended_count)?,
+        retractions: seal_list(
+            ListKind::Retractions,
+            Layout::plan_retractions,
+            position.retracted_count,
+        )?,
+    };
+    match build_transition(&old, base_counters, change, &appended) {
+        Err(ProveError::StaleRewrite) => {
+            Ok(build_transition(&old, base_counters, None, &appended)?)
+        }
+        result => Ok(result?),
+    }
 }

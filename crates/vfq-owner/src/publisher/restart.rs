@@ -4,14 +4,17 @@ use std::sync::Arc;
 
 use vfq_core::format_version::FormatVersion;
 use vfq_core::root::OwnerRoot;
+use vfq_core::schema::Attribute;
+use vfq_store::RowStore;
 use vfq_verify::VerifiedOwnerState;
 
 use super::Publisher;
 use super::head::Head;
-use super::row_commitment::is_admissible;
+use crate::commitment::{Commitment, get_position};
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::row_index::build_index;
+use crate::segments::{SegmentStore, evict_retractions, remove_other_segments};
 use crate::storage::commitment_history::add_missing_commitments;
 use crate::storage::journal::{VersionRecord, read_journal, select_recent_records};
 use crate::version::Version;
@@ -23,7 +26,7 @@ impl Publisher {
         &mut self,
         state: &VerifiedOwnerState,
     ) -> Result<(), OwnerError> {
-        let has_confirmed_rows = self.next_root.base_row_count >= self.confirmed_row_count;
+        let has_confirmed_rows = self.base.get_position().covers(self.confirmed_position);
         if !self.has_read_journal {
             let records = self.read_records(state).await?;
             if has_confirmed_rows {
@@ -36,7 +39,12 @@ impl Publisher {
             && has_confirmed_rows
         {
             let versions = self.restore_versions(state, vec![root.clone()]).await?;
-            let version = versions.into_iter().next().ok_or(OwnerError::RowCommitmentMismatch)?;
+            let Some(version) = versions.into_iter().next() else {
+                let reject =
+                    |context: &Context| Ok(context.access_rows(RowStore::reject_retractions)?);
+                self.context.run_job(Queue::Disk, reject).await?;
+                return Err(OwnerError::RowCommitmentMismatch);
+            };
             self.set_head(Head::adopt(version));
         }
         Ok(())
@@ -67,12 +75,12 @@ impl Publisher {
     ) -> Result<(), OwnerError> {
         let Some(newest) = records.last() else { return Ok(()) };
         let (root, update) = (newest.root(), &newest.update);
-        let is_logged = root.version < self.next_root.version;
+        let is_logged = root.version < self.base.next_root.version;
         let is_usable = self.can_continue_from(root, newest.reset_count, state.record())
             && (is_logged || update.public_key == self.context.identity.key.public_key())
             && root.format_version() == FormatVersion::CURRENT
             && root.attribute_count as usize <= state.record().attributes.len()
-            && is_admissible(&self.context.options, update);
+            && self.is_admissible(root);
         if !is_usable {
             return Ok(());
         }
@@ -98,14 +106,19 @@ impl Publisher {
         state: &VerifiedOwnerState,
         roots: Vec<OwnerRoot>,
     ) -> Result<Vec<Arc<Version>>, OwnerError> {
-        let reset_count = state.record().reset_count;
+        let (reset_count, catalog) = (state.record().reset_count, state.catalog().clone());
         let restore = move |context: &Context| {
             let mut versions = Vec::<Arc<Version>>::new();
-            if !has_stored_rows(context, roots.last().expect("there is a root"))? {
+            let newest = roots.last().expect("there is a root");
+            if !has_stored_rows(context, catalog.attributes(), newest)? {
                 return Ok(versions);
             }
-            for root in roots {
-                let index = build_index(context, versions.last().map(Arc::as_ref), root.row_count)?;
+            let erased_count = context.access_rows(|store| store.get_erased_count());
+            // An erased row reads as NULL, so the versions in which it is live are lost.
+            let min_count = erased_count.min(newest.counters.retracted_count);
+            for root in roots.into_iter().filter(|root| root.counters.retracted_count >= min_count) {
+                let index =
+                    build_index(context, versions.last().map(Arc::as_ref), get_position(&root))?;
                 versions.push(Arc::new(Version { root, reset_count, index }));
             }
             Ok(versions)
@@ -114,11 +127,30 @@ impl Publisher {
     }
 }
 
-/// Returns whether `root` commits to the first stored rows.
-fn has_stored_rows(context: &Context, root: &OwnerRoot) -> Result<bool, OwnerError> {
-    let row_count = root.count_appended_rows();
-    context.access_rows(|store| {
-        Ok(row_count <= store.row_count()
-            && store.read_row_log(0..row_count)?.root() == root.row_log_root)
-    })
+/// Returns whether `root` commits to the first stored rows and retractions.
+fn has_stored_rows(
+    context: &Context,
+    schema: &[Attribute],
+    root: &OwnerRoot,
+) -> Result<bool, OwnerError> {
+    let position = get_position(root);
+    let (has_row_log, confirmed_position) = context.access_rows(|store| {
+        let has_row_log = store.get_position().covers(position)
+            && store.read_row_log(0..position.appended_count)?.root() == root.row_log_root;
+        Ok::<_, OwnerError>((has_row_log, store.get_confirmed_position()))
+    })?;
+    let Some(commitment) =
+        Commitment::from_root(root).filter(|_| has_row_log && position.retracted_count > 0)
+    else {
+        return Ok(has_row_log);
+    };
+    // The row log does not cover retractions, so only the row commitment can show a wrong one.
+    evict_retractions(context, &commitment, confirmed_position.retracted_count)?;
+    match SegmentStore::new(context, schema).read_layouts(&commitment) {
+        Err(OwnerError::RowCommitmentMismatch) => return Ok(false),
+        result => result?,
+    };
+    // A crash during an erasure can leave files with erased values.
+    remove_other_segments(context, &commitment).unwrap_or_else(|error| context.report_error(error));
+    Ok(true)
 }

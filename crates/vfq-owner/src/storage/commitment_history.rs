@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::encoding::{decode, encode};
+use vfq_core::encoding::{DecodeError, decode, encode};
 use vfq_core::root::RowCommitment;
 use vfq_core::state::OwnerRecord;
 use vfq_files::FileError;
@@ -17,6 +17,7 @@ use vfq_files::disk::Disk;
 use vfq_files::record_log::{RecordReader, read_file_length, scan_records, write_record_at};
 
 use super::journal::{VersionRecord, read_journal};
+use crate::commitment::Commitment;
 
 /// The least time for which a superseded version stays in the history.
 const RETENTION: Duration = Duration::from_hours(24);
@@ -30,7 +31,7 @@ pub struct HistoryRecord {
     /// The registry's clock, which cannot jump. A time in its future is unknown: earlier programs
     /// stored the wall clock.
     created_at_ms: u64,
-    commitment: RowCommitment,
+    commitment: Commitment,
 }
 
 impl HistoryRecord {
@@ -38,8 +39,19 @@ impl HistoryRecord {
     pub fn new(record: &VersionRecord, clock_ms: Option<u64>) -> Option<Self> {
         let (root, reset_count) = (record.root(), record.reset_count);
         let created_at_ms = clock_ms.unwrap_or(UNKNOWN_TIME);
-        let commitment = root.row_commitment.clone()?;
+        let commitment = Commitment::from_root(root)?;
         Some(Self { version: root.version, reset_count, created_at_ms, commitment })
+    }
+
+    /// The records of earlier releases end before the fields for retractions.
+    fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
+        decode(payload).or_else(|_| {
+            let (version, reset_count, created_at_ms, rows): (_, _, _, RowCommitment) =
+                decode(payload)?;
+            let commitment =
+                Commitment { rows, purged_count: 0, retraction_segment_row_counts: [].into() };
+            Ok(Self { version, reset_count, created_at_ms, commitment })
+        })
     }
 }
 
@@ -66,7 +78,7 @@ pub fn append_commitment(
 /// Returns the age at `clock_ms` of the first record whose time is known.
 fn read_file_age(path: &Path, clock_ms: u64) -> Result<Option<Duration>, FileError> {
     let decode_age =
-        |payload: &[u8]| clock_ms.checked_sub(decode::<HistoryRecord>(payload).ok()?.created_at_ms);
+        |payload: &[u8]| clock_ms.checked_sub(HistoryRecord::decode(payload).ok()?.created_at_ms);
     let mut age_ms = (RecordReader::open(path).ok())
         .and_then(|reader| reader.read_record(reader.locate_first_record()?, decode_age).ok());
     if age_ms.is_none() {
@@ -93,7 +105,7 @@ pub fn add_missing_commitments(
             version: root.version,
             reset_count: owner.reset_count,
             created_at_ms: UNKNOWN_TIME,
-            commitment: root.row_commitment.clone()?,
+            commitment: Commitment::from_root(root)?,
         })
     });
     let records =
@@ -101,8 +113,8 @@ pub fn add_missing_commitments(
     let mut expected = BTreeMap::from_iter(records.map(|record| (record.version, (record, false))));
     for path in list_paths(directory) {
         scan_records(&path, |_, payload| {
-            let stored: HistoryRecord =
-                decode(payload).map_err(|error| FileError::invalid(&path, error))?;
+            let stored =
+                HistoryRecord::decode(payload).map_err(|error| FileError::invalid(&path, error))?;
             if let Some((record, is_stored)) = expected.get_mut(&stored.version) {
                 *is_stored = record.reset_count == stored.reset_count
                     && record.commitment == stored.commitment;
@@ -125,7 +137,7 @@ pub fn find_commitment(
     directory: &Path,
     version: u64,
     reset_count: u32,
-) -> Result<Option<RowCommitment>, FileError> {
+) -> Result<Option<Commitment>, FileError> {
     let journal = read_journal(directory)?.0;
     let mut found = journal
         .iter()
@@ -135,8 +147,8 @@ pub fn find_commitment(
     for path in list_paths(directory).iter().rev() {
         if found.is_none() {
             scan_records(path, |_, payload| {
-                let record: HistoryRecord =
-                    decode(payload).map_err(|error| FileError::invalid(path, error))?;
+                let record = HistoryRecord::decode(payload)
+                    .map_err(|error| FileError::invalid(path, error))?;
                 if record.version == version {
                     found = Some(record);
                 }
@@ -158,13 +170,15 @@ mod tests {
     use super::*;
     use crate::LocalDisk;
 
+    fn build_commitment(version: u64) -> Commitment {
+        let rows =
+            RowCommitment { hash: hash_value("test", &version), segment_row_counts: [2].into() };
+        Commitment { rows, purged_count: version, retraction_segment_row_counts: [1].into() }
+    }
+
     #[test]
     fn keeps_each_version_for_a_day_after_it_is_superseded() {
         let directory = tempfile::tempdir().unwrap();
-        let build_commitment = |version: u64| RowCommitment {
-            hash: hash_value("test", &version),
-            segment_row_counts: [1].into(),
-        };
         let find =
             |version, reset_count| find_commitment(directory.path(), version, reset_count).unwrap();
         for version in 0..100 {
@@ -181,10 +195,7 @@ mod tests {
     fn time_in_the_future_does_not_drop_the_older_file() {
         let directory = tempfile::tempdir().unwrap();
         for (version, hour) in [(1, 500_000), (2, 500_025), (3, 1), (4, 25)] {
-            let commitment = RowCommitment {
-                hash: hash_value("test", &version),
-                segment_row_counts: [1].into(),
-            };
+            let commitment = build_commitment(version);
             let created_at_ms = hour * 3_600_000;
             let record = HistoryRecord { version, reset_count: 0, created_at_ms, commitment };
             append_commitment(&LocalDisk, directory.path(), &record).unwrap();
@@ -196,10 +207,7 @@ mod tests {
     fn damaged_first_record_does_not_drop_the_older_file() {
         let directory = tempfile::tempdir().unwrap();
         let append_version = |version: u64, hour: u64| {
-            let commitment = RowCommitment {
-                hash: hash_value("test", &version),
-                segment_row_counts: [1].into(),
-            };
+            let commitment = build_commitment(version);
             let created_at_ms = hour * 3_600_000;
             let record = HistoryRecord { version, reset_count: 0, created_at_ms, commitment };
             append_commitment(&LocalDisk, directory.path(), &record).unwrap();

@@ -1,4 +1,5 @@
-//! The `segment-START-END` files: the sealed form of the rows with those indexes.
+//! The `segment-START-END` files: the sealed form of the rows with those indexes. If some of
+//! them are purged, the name ends in the number of the others.
 //!
 //! A file is one checksummed record with the segment's summary, followed by the segment's bytes,
 //! which have their own checksums. The bytes are omitted if the disk has no space for them. Both
@@ -13,7 +14,7 @@ use std::path::Path;
 use vfq_core::encoding::{decode, encode};
 use vfq_files::disk::Disk;
 use vfq_files::record_log::{RecordReader, write_record_at};
-use vfq_row_proof::{SegmentSource, SegmentSummary};
+use vfq_row_proof::{SegmentLocation, SegmentSource, SegmentSummary};
 
 const FILE_NAME_PREFIX: &str = "segment-";
 
@@ -29,12 +30,12 @@ impl SegmentSource for SegmentFile {
     }
 }
 
-/// Returns the summary of the segment of `rows`, and its bytes if they are stored.
+/// Returns the summary of the segment at `location`, and its bytes if they are stored.
 pub fn open_segment_file(
     directory: &Path,
-    rows: &Range<u64>,
+    location: &SegmentLocation,
 ) -> Option<(SegmentSummary, Option<SegmentFile>)> {
-    let path = directory.join(get_file_name(rows));
+    let path = directory.join(get_file_name(location));
     let reader = RecordReader::open(&path).ok()?;
     let extent = reader.locate_first_record()?;
     let (summary, size_bytes) = reader.read_record(extent, |payload| decode(payload).ok()).ok()?;
@@ -43,11 +44,11 @@ pub fn open_segment_file(
     Some((summary, has_bytes.then_some(SegmentFile { file, offset })))
 }
 
-/// Replaces the file of the segment of `rows`. It gets the `bytes` only if `stores_bytes`.
+/// Replaces the file of the segment at `location`. It gets the `bytes` only if `stores_bytes`.
 pub fn write_segment_file(
     disk: &dyn Disk,
     directory: &Path,
-    rows: &Range<u64>,
+    location: &SegmentLocation,
     (summary, bytes): (&SegmentSummary, &[u8]),
     stores_bytes: bool,
 ) -> io::Result<()> {
@@ -59,18 +60,18 @@ pub fn write_segment_file(
         if stores_bytes {
             disk.write_at(&temporary_path, extent.byte_range().end, bytes)?;
         }
-        disk.rename(&temporary_path, &directory.join(get_file_name(rows)))
+        disk.rename(&temporary_path, &directory.join(get_file_name(location)))
     };
     write_file().inspect_err(|_| _ = disk.remove(&temporary_path))
 }
 
-/// Deletes every segment file but those of `kept_ranges`.
-pub fn remove_segment_files(
+/// Deletes every segment file but those at `kept_locations`.
+pub fn remove_segment_files<'a>(
     disk: &dyn Disk,
     directory: &Path,
-    kept_ranges: &[Range<u64>],
+    kept_locations: impl Iterator<Item = &'a SegmentLocation>,
 ) -> io::Result<()> {
-    let kept_names: Vec<_> = kept_ranges.iter().map(get_file_name).collect();
+    let kept_names: Vec<_> = kept_locations.map(get_file_name).collect();
     for entry in fs::read_dir(directory)? {
         let name = entry?.file_name().to_string_lossy().into_owned();
         if name.starts_with(FILE_NAME_PREFIX) && !kept_names.contains(&name) {
@@ -80,6 +81,10 @@ pub fn remove_segment_files(
     Ok(())
 }
 
-fn get_file_name(rows: &Range<u64>) -> String {
-    format!("{FILE_NAME_PREFIX}{}-{}", rows.start, rows.end)
+fn get_file_name(location: &SegmentLocation) -> String {
+    let (&Range { start, end }, row_count) = (&location.indexes, location.row_count);
+    match row_count == end - start {
+        true => format!("{FILE_NAME_PREFIX}{start}-{end}"),
+        false => format!("{FILE_NAME_PREFIX}{start}-{end}-{row_count}"),
+    }
 }

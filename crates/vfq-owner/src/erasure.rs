@@ -1,0 +1,156 @@
+//! Decides when the values of retracted rows leave the disk. Every time is the registry's clock.
+//!
+//! A retraction is erased once it can no longer be undone, no provable version holds its row, and
+//! no open challenge names such a version.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+use vfq_core::root::OwnerRoot;
+use vfq_core::state::OwnerState;
+use vfq_files::FileFormat;
+use vfq_store::StoredRows;
+use vfq_verify::fraud::ChallengeTask;
+
+use crate::commitment::Commitment;
+use crate::context::Context;
+use crate::error::OwnerError;
+use crate::load::erase_retractions;
+use crate::segments::remove_other_segments;
+use crate::workers::Queue;
+
+const FILE_NAME: &str = "compactions";
+const FORMAT: FileFormat = FileFormat { magic: b"vfq-compactions\n", version: 1 };
+
+const DAY_MS: u64 = 86_400_000;
+/// The age of a compaction from which the versions before it need not be provable. The registry
+/// admits challenges of them for one day.
+const MIN_COMPACTION_AGE_MS: u64 = 2 * DAY_MS;
+/// An erasure waits until a retraction is this much older than `undo_days`. It then takes all that
+/// are older than `undo_days`, so `rows` is rewritten about once a day at most.
+const BATCH_DELAY_MS: u64 = DAY_MS;
+const FAILURE_DELAY: Duration = Duration::from_secs(60);
+
+/// The time at which the owner first saw a `purged_count` in the log. A lost record only delays
+/// the erasure by [`MIN_COMPACTION_AGE_MS`].
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Compaction {
+    reset_count: u32,
+    purged_count: u64,
+    clock_ms: u64,
+}
+
+/// Erases retractions as they become due. The state changes at least once a minute. Never returns.
+pub async fn erase_when_due(context: Arc<Context>) {
+    let (mut states, mut progress) =
+        (context.coordinators.watch_state(), context.progress.subscribe());
+    loop {
+        let state = states.borrow_and_update().clone();
+        // Only a published root shows that the stored retractions are the logged ones.
+        let is_ready = progress.borrow_and_update().publication.is_some();
+        if let Some(state) = state.filter(|_| is_ready)
+            && let Err(error) = erase_due_retractions(&context, &state).await
+        {
+            context.report_error(format_args!("cannot erase retracted rows: {error}"));
+            sleep(FAILURE_DELAY).await;
+        }
+        tokio::select! {
+            _ = states.changed() => {}
+            _ = progress.changed(), if !is_ready => {}
+        }
+    }
+}
+
+async fn erase_due_retractions(
+    context: &Arc<Context>,
+    state: &OwnerState,
+) -> Result<(), OwnerError> {
+    let root = state.record().current_root().filter(|root| root.counters.purged_count > 0);
+    let Some(root) = root.cloned() else { return Ok(()) };
+    let state = state.clone();
+    let job =
+        context.run_job(Queue::Disk, move |context| count_due_retractions(context, &state, &root));
+    let Some(count) = job.await? else { return Ok(()) };
+    erase_retractions(context, count).await?;
+    tracing::info!(retraction_count = count, "erased retracted rows; replace the backups of rows");
+    // The proof of an older version stores its segments again.
+    let job = context.run_job(Queue::Disk, |context| {
+        let newest = context.handler.served.read().iter().next_back().cloned();
+        let commitment = newest.and_then(|version| Commitment::from_root(&version.root));
+        Ok(commitment.map_or(Ok(()), |commitment| remove_other_segments(context, &commitment))?)
+    });
+    job.await
+}
+
+/// Returns the number of leading retractions to erase, if an erasure is due.
+fn count_due_retractions(
+    context: &Context,
+    state: &OwnerState,
+    root: &OwnerRoot,
+) -> Result<Option<u64>, OwnerError> {
+    let rows = context.access_rows(|store| store.create_snapshot());
+    let (erased_count, clock_ms) = (rows.get_erased_count(), state.catalog().clock_ms());
+    if erased_count >= root.counters.purged_count {
+        return Ok(None);
+    }
+    let current = Compaction {
+        reset_count: state.record().reset_count,
+        purged_count: root.counters.purged_count,
+        clock_ms,
+    };
+    let compactions = record_compaction(context, current, erased_count)?.into_iter();
+    let old_compactions =
+        compactions.filter(|compaction| clock_ms - compaction.clock_ms >= MIN_COMPACTION_AGE_MS);
+    let compacted_count =
+        old_compactions.map(|compaction| compaction.purged_count).max().unwrap_or(0);
+    let challenged_counts = (state.record().challenges.list_open())
+        .filter_map(|challenge| ChallengeTask::decrypt(challenge, &context.identity.key))
+        .map(|task| task.counters.purged_count);
+    let max_count = challenged_counts.fold(compacted_count, u64::min);
+
+    let undo_ms = u64::from(context.config.undo_days) * DAY_MS;
+    let count_older = |age_ms| {
+        count_older_retractions(&rows, erased_count, max_count, clock_ms.checked_sub(age_ms))
+    };
+    Ok((count_older(undo_ms + BATCH_DELAY_MS) > erased_count).then(|| count_older(undo_ms)))
+}
+
+/// Adds `current` to the file unless it has that `purged_count`. Returns the compactions that are
+/// not yet erased, and that the log still has.
+fn record_compaction(
+    context: &Context,
+    current: Compaction,
+    erased_count: u64,
+) -> Result<Vec<Compaction>, OwnerError> {
+    let path = context.config.data_directory.join(FILE_NAME);
+    let mut compactions: Vec<Compaction> = FORMAT.read(&path).unwrap_or_default();
+    compactions.retain(|known| {
+        known.reset_count == current.reset_count
+            && (erased_count + 1..=current.purged_count).contains(&known.purged_count)
+            && known.clock_ms <= current.clock_ms
+    });
+    if compactions.last().is_none_or(|last| last.purged_count < current.purged_count) {
+        compactions.push(current);
+        FORMAT.write(&path, &compactions)?;
+    }
+    Ok(compactions)
+}
+
+/// Returns the first number in `start..end` of a retraction stored after `max_time_ms`, or `end`.
+fn count_older_retractions(
+    rows: &StoredRows,
+    mut start: u64,
+    mut end: u64,
+    max_time_ms: Option<u64>,
+) -> u64 {
+    while start < end {
+        let middle = start.midpoint(end);
+        match max_time_ms.is_some() && rows.get_retraction_time_ms(middle) <= max_time_ms {
+            true => start = middle + 1,
+            false => end = middle,
+        }
+    }
+    start
+}
