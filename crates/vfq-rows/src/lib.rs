@@ -1,7 +1,8 @@
 //! Rows in columnar batches, as ingest produces them and view builders consume them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
+use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -113,6 +114,50 @@ impl Column {
         }
     }
 
+    fn take_rows(&self, offsets: &[u32]) -> Self {
+        fn take<T: Copy>(values: &[T], offsets: &[u32]) -> Vec<T> {
+            offsets.iter().map(|&offset| values[offset as usize]).collect()
+        }
+        match self {
+            Self::Integers(integers) => Self::Integers(take(integers, offsets)),
+            Self::Texts { dictionary, indexes } => {
+                Self::Texts { dictionary: dictionary.clone(), indexes: take(indexes, offsets) }
+            }
+        }
+    }
+
+    /// Joins the columns of the attribute `id` in `batches`, of which `self` is one.
+    fn concatenate(&self, id: AttributeId, batches: &[RowBatch]) -> Self {
+        let (mut integers, mut indexes) = (Vec::new(), Vec::new());
+        let (mut dictionary, mut index_by_value) = (Vec::new(), HashMap::new());
+        let mut intern_value = |value| {
+            *index_by_value.entry(value).or_insert_with(|| {
+                dictionary.push(Value::clone(value));
+                dictionary.len() as u32 - 1
+            })
+        };
+        for batch in batches {
+            match (batch.columns.get(&id), self) {
+                (Some(Self::Integers(values)), _) => integers.extend_from_slice(values),
+                (Some(Self::Texts { dictionary, indexes: batch_indexes }), _) => {
+                    let mut index_map = vec![None; dictionary.len()];
+                    indexes.extend(batch_indexes.iter().map(|&index| {
+                        *index_map[index as usize]
+                            .get_or_insert_with(|| intern_value(&dictionary[index as usize]))
+                    }));
+                }
+                (None, Self::Integers(_)) => {
+                    integers.extend(repeat_n(NULL_INTEGER, batch.row_count))
+                }
+                (None, _) => indexes.extend(repeat_n(intern_value(&Value::Null), batch.row_count)),
+            }
+        }
+        match self {
+            Self::Integers(_) => Self::Integers(integers),
+            Self::Texts { .. } => Self::Texts { dictionary: dictionary.into(), indexes },
+        }
+    }
+
     fn matches_type(&self, value_type: &ValueType) -> bool {
         match (self, value_type.domain()) {
             (Self::Integers(integers), Domain::Integers { min, max }) => {
@@ -158,6 +203,26 @@ impl RowBatch {
     pub fn slice(&self, rows: Range<usize>) -> Self {
         let columns = self.columns.iter().map(|(&id, column)| (id, column.slice(rows.clone())));
         Self { row_count: rows.len(), columns: columns.collect() }
+    }
+
+    /// Copies the rows with `offsets`, in that order. Each must be below `row_count`.
+    pub fn take_rows(&self, offsets: &[u32]) -> Self {
+        let columns = self.columns.iter().map(|(&id, column)| (id, column.take_rows(offsets)));
+        Self { row_count: offsets.len(), columns: columns.collect() }
+    }
+
+    /// Returns the rows of all `batches`, which must match one schema.
+    pub fn concatenate(mut batches: Vec<Self>) -> Self {
+        if batches.len() == 1 {
+            return batches.swap_remove(0);
+        }
+        let columns = BTreeMap::from_iter(batches.iter().flat_map(|batch| &batch.columns));
+        let columns =
+            columns.into_iter().map(|(&id, column)| (id, column.concatenate(id, &batches)));
+        Self {
+            row_count: batches.iter().map(|batch| batch.row_count).sum(),
+            columns: columns.collect(),
+        }
     }
 
     /// Checks every column's length and values against `schema`.

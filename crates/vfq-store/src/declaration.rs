@@ -6,10 +6,10 @@ use vfq_rows::RowBatch;
 
 use crate::load::LoadId;
 
-/// The version of a record, compared lexicographically. An unused part is `i64::MIN`.
-pub type RecordVersion = [i64; 2];
+/// The version of a record, compared lexicographically. An unused part is `i128::MIN`.
+pub type RecordVersion = [i128; 2];
 /// The version of a record that was loaded without version columns. It precedes all others.
-pub const NO_VERSION: RecordVersion = [i64::MIN; 2];
+pub const NO_VERSION: RecordVersion = [i128::MIN; 2];
 
 /// What the input of a load means.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

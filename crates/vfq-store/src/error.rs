@@ -7,6 +7,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use vfq_files::FileError;
 
+use crate::refusal::Refusal;
+
 /// The reason that an operation of the row store failed.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -24,6 +26,12 @@ pub enum StoreError {
     LoadInterrupted,
     #[error("{0}, so the load may or may not be stored")]
     LoadOutcomeUnknown(String),
+    #[error("{0}")]
+    NoSpace(String),
+    #[error("the load would raise row_count above the enrolled max_rows {max_rows}")]
+    TooManyRows { max_rows: u64 },
+    #[error(transparent)]
+    Refused(#[from] Refusal),
 }
 
 /// How the stored rows fall short of those that the registry has logged. The owner answers no query
@@ -33,8 +41,8 @@ pub enum StoreError {
 pub enum RowLoss {
     #[error(
         "committed rows {missing_rows:?} of {logged_row_count} are missing; load their files \
-         again in the original order, each with the release of vfq that first loaded it, or ask \
-         the steward to reset this owner"
+         again in the original order and with the original options, or ask the steward to reset \
+         this owner"
     )]
     Missing { missing_rows: Range<u64>, logged_row_count: u64 },
     #[error(
@@ -42,4 +50,16 @@ pub enum RowLoss {
          files into an empty data directory, or ask the steward to reset this owner"
     )]
     Diverged { logged_row_count: u64 },
+    #[error(
+        "committed retractions {missing_retractions:?} are missing; repeat their loads and undos in \
+         the original order and with the original options"
+    )]
+    MissingRetractions { missing_retractions: Range<u64> },
+    #[error(
+        "the stored rows predate a reset or lack committed retractions, so they may include rows \
+         that were removed since. Restore a later copy, load the later files again in order, or \
+         load a complete export into an empty data directory after a reset. To publish them as they \
+         are, run vfq owner accept-backup after a reset"
+    )]
+    Outdated,
 }

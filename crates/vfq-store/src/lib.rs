@@ -1,30 +1,37 @@
-//! An owner's rows: the `rows` file, atomic loads, and their comparison with the logged row log.
+//! An owner's rows: the `rows` file, the loads that append and retract rows, and their comparison
+//! with the log.
+//!
+//! Rows are never changed. Each has the index at which it was appended, and is *live* until a load
+//! retracts it. `docs/store.md` describes the design.
 
-mod attributes;
-mod bit_packing;
-mod column_codec;
 mod declaration;
+mod engine;
 mod error;
+mod format;
 mod load;
+mod load_index;
+mod load_list;
 mod outcome;
 mod position;
 mod refusal;
 mod row_log;
 mod row_store;
 mod stored_rows;
+#[cfg(test)]
+mod tests;
 
-pub use attributes::UnloggedAttribute;
 pub use declaration::{
     CommitRequest, DateRange, Declaration, GuardLimits, LoadBatch, LoadMode, NO_VERSION,
     RecordVersion,
 };
+pub use engine::{LoadInput, StoreHost, commit_changes, commit_load, erase_retractions, undo_load};
 pub use error::{RowLoss, StoreError};
-pub use load::{
-    ContentHasher, DiscardedLoads, EmptyLoad, LoadDescription, LoadId, LoadStart, StoredLoad,
+pub use load::{ContentHasher, LoadId, StoredLoad};
+pub use outcome::{
+    DateChange, DiscardedLoads, LoadOutcome, LoadSummary, Plan, UndoOutcome, Violation,
 };
-pub use outcome::{DateChange, LoadOutcome, LoadSummary, Plan, UndoOutcome, Violation};
 pub use position::Position;
 pub use refusal::Refusal;
 pub use row_log::{RowHasher, RowLogRange};
-pub use row_store::{EncodedBlock, MAX_BLOCK_ROWS, RowStore, SchemaVersion};
+pub use row_store::{LoggedResets, RowStore, SchemaVersion, UnloggedAttribute, VoidedRoot};
 pub use stored_rows::StoredRows;

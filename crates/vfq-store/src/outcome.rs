@@ -121,6 +121,15 @@ pub struct UndoOutcome {
     pub undone_loads: Vec<LoadSummary>,
 }
 
+/// The result of a discard.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DiscardedLoads {
+    /// The loads.
+    pub loads: Vec<LoadSummary>,
+    /// Truncating the `rows` file to this length undoes the discard and all later changes.
+    pub previous_file_length: u64,
+}
+
 /// Formats days since 1970 for a message.
 pub(crate) fn format_date(date: Option<i64>) -> String {
     let date = date.and_then(|days| chrono::NaiveDate::from_epoch_days(days.try_into().ok()?));

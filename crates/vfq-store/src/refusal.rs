@@ -2,6 +2,7 @@
 #![allow(missing_docs, reason = "the messages describe the variants and their fields")]
 
 use serde::{Deserialize, Serialize};
+use vfq_replica::Rejection;
 
 use crate::declaration::LoadMode;
 use crate::outcome::format_date;
@@ -73,11 +74,8 @@ pub enum Refusal {
     OtherValues { load_number: u64, name: String },
     #[error("load {load_number} ({name}) has used this --load-id, and had other rows")]
     ReusedLabel { load_number: u64, name: String },
-    #[error(
-        "the change retracts {retracted_count} rows, but the owner's quota has {available_count} \
-         left; ask the steward to raise it (SetRetractionQuota, with vfq owner quota)"
-    )]
-    QuotaExceeded { retracted_count: u64, available_count: u64 },
+    #[error(transparent)]
+    QuotaExceeded(Box<Rejection>),
     #[error("there is no load {0}; vfq owner loads lists them")]
     UnknownLoad(u64),
     #[error("load {0} is an undo, or lost its rows; load the files again instead")]

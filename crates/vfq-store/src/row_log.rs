@@ -75,17 +75,10 @@ impl RowLogRange {
 
     /// Hashes and appends the rows of a validated `batch`.
     pub fn append_batch(&mut self, hasher: &RowHasher, batch: &RowBatch) {
-        let mut encoder = RowEncoder::new(batch);
-        let mut leaves = Vec::with_capacity(batch.row_count);
-        for start in (0..batch.row_count).step_by(CHUNK_ROWS) {
-            let first_row_index = (self.rows.end + start as u64) as u32;
-            encoder.encode_rows(start..batch.row_count.min(start + CHUNK_ROWS), first_row_index);
-            leaves.extend(encoder.hash_rows(&hasher.0));
-        }
-        self.push_leaves(&leaves);
+        self.push_leaves(&hasher.hash_leaves(self.rows.end, batch));
     }
 
-    fn push_leaves(&mut self, mut leaves: &[Hash]) {
+    pub(crate) fn push_leaves(&mut self, mut leaves: &[Hash]) {
         while !leaves.is_empty() {
             let level =
                 self.rows.end.trailing_zeros().min(leaves.len().min(SUBTREE_LEAVES).ilog2());
@@ -118,7 +111,29 @@ impl RowHasher {
         Self(HashKey(blake3::derive_key("vfq/row-log-salt/v1", &key_material)))
     }
 
-    /// Derives the key for the fingerprints of source rows.
+    /// Returns the leaves of a validated `batch` whose first row has the index `first_row`.
+    pub(crate) fn hash_leaves(&self, first_row: u64, batch: &RowBatch) -> Vec<Hash> {
+        let mut leaves = Vec::with_capacity(batch.row_count);
+        let get_index = |offset| (first_row + offset as u64) as u32;
+        RowEncoder::new(batch).hash_batch(&self.0, get_index, |hashes| leaves.extend(hashes));
+        leaves
+    }
+
+    /// Returns a keyed hash of the values of each row of a validated `batch`. Key entries store it.
+    pub(crate) fn hash_values(&self, batch: &RowBatch) -> Vec<u128> {
+        let key = HashKey(blake3::derive_key("vfq/row-values/v1", &self.0.0));
+        let mut values = Vec::with_capacity(batch.row_count);
+        let truncate =
+            |hash: Hash| u128::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer"));
+        RowEncoder::new(batch).hash_batch(
+            &key,
+            |_| 0,
+            |hashes| values.extend(hashes.into_iter().map(truncate)),
+        );
+        values
+    }
+
+    /// Derives the secret with which a command hashes the keys of records.
     pub fn derive_source_key(&self) -> [u8; 16] {
         let key = blake3::derive_key("vfq/source-fingerprint-key/v1", &self.0.0);
         *key.first_chunk().expect("a derived key has 32 bytes")
@@ -133,6 +148,7 @@ impl RowHasher {
 
 /// Encodes rows column by column, each row into its own slot of `stride` bytes.
 struct RowEncoder<'a> {
+    row_count: usize,
     columns: Vec<ColumnEncoder<'a>>,
     stride: usize,
     slots: Vec<u8>,
@@ -145,16 +161,29 @@ impl<'a> RowEncoder<'a> {
             batch.columns.iter().map(|(&id, column)| ColumnEncoder::new(id, column)).collect();
         let field_bytes: usize = columns.iter().map(ColumnEncoder::max_field_bytes).sum();
         let stride = compute_padded_size(ROW_INDEX_BYTES + field_bytes) + WORD_BYTES;
-        Self { columns, stride, slots: Vec::new(), lengths: Vec::new() }
+        Self { row_count: batch.row_count, columns, stride, slots: Vec::new(), lengths: Vec::new() }
     }
 
-    fn encode_rows(&mut self, rows: Range<usize>, first_row_index: u32) {
+    /// Passes the hashes of all rows to `visit`, in order. `get_index` maps a row's offset.
+    fn hash_batch(
+        mut self,
+        key: &HashKey,
+        get_index: impl Fn(usize) -> u32,
+        mut visit: impl FnMut(Vec<Hash>),
+    ) {
+        for start in (0..self.row_count).step_by(CHUNK_ROWS) {
+            self.encode_rows(start..self.row_count.min(start + CHUNK_ROWS), &get_index);
+            visit(self.hash_rows(key));
+        }
+    }
+
+    fn encode_rows(&mut self, rows: Range<usize>, get_index: impl Fn(usize) -> u32) {
         self.slots.clear();
         self.slots.resize(rows.len() * self.stride, 0);
         self.lengths.clear();
         self.lengths.resize(rows.len(), ROW_INDEX_BYTES);
-        for (slot, row_index) in self.slots.chunks_exact_mut(self.stride).zip(first_row_index..) {
-            slot[..ROW_INDEX_BYTES].copy_from_slice(&row_index.to_le_bytes());
+        for (slot, offset) in self.slots.chunks_exact_mut(self.stride).zip(rows.clone()) {
+            slot[..ROW_INDEX_BYTES].copy_from_slice(&get_index(offset).to_le_bytes());
         }
         for column in &self.columns {
             let outputs = self.slots.chunks_exact_mut(self.stride).zip(&mut self.lengths);

@@ -198,15 +198,15 @@ pub fn read_file_length(path: &Path) -> Result<u64, FileError> {
 }
 
 /// Reads records at known positions.
-pub struct RecordReader<'a> {
-    path: &'a Path,
+pub struct RecordReader {
+    path: PathBuf,
     file: File,
 }
 
-impl<'a> RecordReader<'a> {
+impl RecordReader {
     /// Opens the file at `path`.
-    pub fn open(path: &'a Path) -> Result<Self, FileError> {
-        Ok(Self { path, file: File::open(path).map_err(FileError::with_path(path))? })
+    pub fn open(path: &Path) -> Result<Self, FileError> {
+        Ok(Self { path: path.into(), file: File::open(path).map_err(FileError::with_path(path))? })
     }
 
     /// Returns the position that the start of the file states for its first record.
@@ -238,10 +238,10 @@ impl<'a> RecordReader<'a> {
                 is_intact.then_some(payload).and_then(decode_payload)
             }
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
-            Err(error) => return Err(FileError::with_path(self.path)(error)),
+            Err(error) => return Err(FileError::with_path(&self.path)(error)),
         };
         value.ok_or_else(|| {
-            FileError::invalid(self.path, format!("damaged record at offset {}", extent.offset))
+            FileError::invalid(&self.path, format!("damaged record at offset {}", extent.offset))
         })
     }
 }

@@ -7,7 +7,7 @@ use vfq_core::encoding::{decode, encode};
 use vfq_core::value::Value;
 use vfq_rows::{Column, NULL_INTEGER};
 
-use crate::bit_packing::PackedIntegers;
+use super::bit_packing::PackedIntegers;
 
 #[derive(Serialize, Deserialize)]
 enum StoredColumn {

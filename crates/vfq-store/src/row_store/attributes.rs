@@ -6,25 +6,33 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
-use vfq_core::state::OwnerState;
+use vfq_core::state::{OwnerRecord, OwnerState};
 use vfq_files::{FileError, FileFormat};
 
-use crate::row_store::RowStore;
-use crate::stored_rows::RowRecord;
+use super::RowStore;
+use crate::format::{HeldAttribute, RowRecord};
 
 /// The file in which earlier programs kept the definitions.
 const LEGACY_FILE_NAME: &str = "attributes";
 const LEGACY_FORMAT: FileFormat = FileFormat { magic: b"vfq-attributes\n", version: 1 };
 
-/// An attribute that the log has shown the owner to hold.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct HeldAttribute {
-    pub definition: Attribute,
-    /// The first row that could have a value, once a logged root has committed to the attribute.
-    pub first_row_index: Option<u64>,
+/// Orders the sets of attributes that an owner's roots commit to.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SchemaVersion {
+    /// The number of resets before the root.
+    pub reset_count: u32,
+    /// The number of announced attributes that the root commits to.
+    pub attribute_count: u32,
+}
+
+impl SchemaVersion {
+    /// Returns the version of the logged root.
+    pub fn from_record(record: &OwnerRecord) -> Self {
+        let attribute_count = record.current_root().map_or(0, |root| root.attribute_count);
+        Self { reset_count: record.reset_count, attribute_count }
+    }
 }
 
 /// An attribute of the `rows` file that the log does not show the owner to hold.
@@ -38,6 +46,27 @@ pub struct UnloggedAttribute {
 }
 
 impl RowStore {
+    /// Aborts the load in progress, and makes later ones wait for a logged root with `version`.
+    pub fn require_schema_version(&mut self, version: SchemaVersion) {
+        self.min_schema_version = self.min_schema_version.max(version);
+        self.abort_load();
+    }
+
+    /// Makes loads wait for no more than `attribute_count` attributes.
+    pub fn limit_required_attributes(&mut self, attribute_count: u32) {
+        let required_count = &mut self.min_schema_version.attribute_count;
+        *required_count = attribute_count.min(*required_count);
+    }
+
+    /// Returns the version that the logged root must have before a load begins. Missing rows can be
+    /// reloaded under any root since the last reset.
+    pub fn get_min_schema_version(&self) -> SchemaVersion {
+        match self.loss() {
+            Some(_) => SchemaVersion { attribute_count: 0, ..self.min_schema_version },
+            None => self.min_schema_version,
+        }
+    }
+
     /// Records the attributes of `state`, except a definition that differs from that of stored
     /// values. Returns the attributes that `state` lacks, by ascending first row.
     pub fn record_attributes(
@@ -90,7 +119,7 @@ impl RowStore {
     }
 
     /// Moves the definitions from the file of earlier programs into the `rows` file.
-    pub(crate) fn import_attributes(&mut self, directory: &Path) -> Result<(), FileError> {
+    pub(super) fn import_attributes(&mut self, directory: &Path) -> Result<(), FileError> {
         let path = directory.join(LEGACY_FILE_NAME);
         let legacy: Vec<(AttributeId, Attribute, u64)> = match LEGACY_FORMAT.read(&path) {
             Err(error) if error.is_not_found() => return Ok(()),

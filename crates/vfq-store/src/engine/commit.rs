@@ -1,0 +1,157 @@
+//! The commit of a load: its checks, its plan, and then its writes.
+
+use vfq_core::hash::hash_value;
+use vfq_rows::RowBatch;
+
+use super::StoreHost;
+use super::guards::list_violations;
+use super::history::History;
+use super::input::{Input, LoadInput};
+use super::planning::SourceState;
+use super::rules::{
+    check_key_columns, check_order, check_undeclared_append, compute_identity, find_duplicate,
+};
+use super::writing::{LoadWriter, write_added_records, write_changed_entries};
+use crate::declaration::{CommitRequest, Declaration, LoadMode};
+use crate::error::StoreError;
+use crate::format::block::MAX_BLOCK_ROWS;
+use crate::format::{DeclaredLoad, LoadHeader, LoadKind, Source};
+use crate::load::{LoadId, StoredLoad};
+use crate::outcome::{LoadOutcome, Plan};
+use crate::position::Position;
+use crate::refusal::Refusal;
+
+/// The hexadecimal digits of a confirm code.
+const CONFIRM_CODE_LENGTH: usize = 12;
+
+/// Compares `input` with the store, and stores the difference unless `request` or a guard forbids.
+pub fn commit_load(
+    host: &impl StoreHost,
+    input: LoadInput,
+    request: &CommitRequest,
+) -> Result<LoadOutcome, StoreError> {
+    let history = History::new(host.access_store(|store| store.create_snapshot()));
+    let (input, input_entries) = input.finish();
+    let declaration = &input.declaration;
+    if let Some(index) = find_duplicate(&history, &input, request)? {
+        // Only equal bytes reproduce a load: a label accepts its rows in any order.
+        let load = history.get_load(index);
+        if !request.is_labeled && !request.is_dry_run && !request.skips_undone && !load.is_empty() {
+            host.access_store(|store| store.mark_replacement(load.get_change_index()))?;
+        }
+        return Ok(LoadOutcome::Duplicate(history.describe_load(index)));
+    }
+    let loads = history.list_source_loads(Some(&declaration.source));
+    check_order(&history, declaration, &loads)?;
+    let source = SourceState::read(&history, &declaration.source, loads)?;
+    check_key_columns(&source, declaration)?;
+    let changes = source.compute_changes(&input, input_entries)?;
+    if declaration.mode.is_none() && !declaration.has_key() && !request.is_labeled {
+        check_undeclared_append(&source, &input, &changes)?;
+    }
+    let (id, retracted_rows) =
+        (compute_identity(declaration, request), changes.retracted_rows.list_members());
+    let mut plan = source.describe_changes(&input, &changes)?;
+    plan.violations = list_violations(&source, &input, &changes, &plan, request.is_labeled)?;
+    plan.confirm_code = compute_confirm_code(id, &input, &plan, &retracted_rows);
+    let is_accepted = match &request.confirm_code {
+        Some(code) => code.eq_ignore_ascii_case(&plan.confirm_code),
+        None => plan.violations.is_empty(),
+    };
+    if !is_accepted && !request.is_dry_run {
+        return Ok(LoadOutcome::Refused(plan));
+    }
+    let writer = LoadWriter::new(host, plan.added_count, retracted_rows)?;
+    if request.is_dry_run {
+        return Ok(LoadOutcome::Planned(plan));
+    }
+
+    // Other options may find rows in an input that has none with these.
+    let has_identity = input.record_count > 0 || declaration.get_mode() != LoadMode::Append;
+    if !has_identity
+        && let Some(&index) = source.loads.iter().find(|&&index| {
+            let header = &history.get_load(index).header;
+            (header.id, &header.name) == (id, &declaration.name)
+        })
+    {
+        return Ok(LoadOutcome::Stored(history.describe_load(index), plan));
+    }
+    writer.check_gap()?;
+    write_added_records(&writer, &input, &changes.added_records)?;
+    let (entry_count, entry_digest) = write_changed_entries(&writer, &changes)?;
+    let Declaration {
+        name, source: source_name, key_columns, is_versioned, range, as_of_us, ..
+    } = declaration.clone();
+    let kind = LoadKind::Declared(DeclaredLoad {
+        mode: declaration.get_mode(),
+        key_columns,
+        is_versioned,
+        range,
+        as_of_us,
+        input_id: request.input_id,
+        input: input.digest,
+        attributes: input.attributes.clone(),
+        base_digest: source.key_chain.digest,
+        entry_digest,
+        entry_count,
+    });
+    let header =
+        LoadHeader { has_identity, ..LoadHeader::new(id, name, Source::Named(source_name), kind) };
+    Ok(LoadOutcome::Stored(writer.commit(header)?, plan))
+}
+
+/// Appends a validated `batch` and retracts `retracted_rows`, unless a load has the identity `id`.
+/// The rows belong to no source, and no guard applies.
+pub fn commit_changes(
+    host: &impl StoreHost,
+    id: LoadId,
+    batch: &RowBatch,
+    retracted_rows: &[u64],
+) -> Result<StoredLoad, StoreError> {
+    let stored = host.access_store(|store| store.create_snapshot());
+    if let Some((index, false)) = stored.loads.find_identity(id) {
+        return Ok(stored.loads[index].describe(index, false).stored);
+    }
+    let Position { appended_count, retracted_count } = stored.get_position();
+    if batch.row_count == 0 && retracted_rows.is_empty() {
+        let (rows, retractions) =
+            (appended_count..appended_count, retracted_count..retracted_count);
+        return Ok(StoredLoad { id, rows, retractions });
+    }
+    let mut rows = Vec::from_iter(retracted_rows.iter().copied());
+    rows.sort_unstable();
+    for (index, &row) in rows.iter().enumerate() {
+        let mut loads = stored.loads.get_chain().iter();
+        if row >= appended_count
+            || rows[..index].last() == Some(&row)
+            || loads.any(|load| load.retracted_rows.binary_search(&(row as u32)).is_ok())
+        {
+            return Err(Refusal::RowNotLive(row).into());
+        }
+    }
+    // The store copies its list of loads while a snapshot shares it.
+    drop(stored);
+    let rows = rows.into_iter().map(|row| row as u32).collect();
+    let writer = LoadWriter::new(host, batch.row_count as u64, rows)?;
+    writer.check_gap()?;
+    let blocks = (0..batch.row_count).step_by(MAX_BLOCK_ROWS);
+    let blocks = Vec::from_iter(
+        blocks.map(|start| (start as u64, start..batch.row_count.min(start + MAX_BLOCK_ROWS))),
+    );
+    writer.write_blocks(&blocks, |rows| Ok(batch.slice(rows.clone())))?;
+    let header = LoadHeader::new(id, String::new(), Source::Detached, LoadKind::Direct);
+    Ok(writer.commit(header)?.stored)
+}
+
+/// The code covers what the load would do, but not the position, which other sources change.
+fn compute_confirm_code(id: LoadId, input: &Input, plan: &Plan, retracted_rows: &[u32]) -> String {
+    let content = (
+        id,
+        &input.declaration.source,
+        input.digest,
+        &plan.dates,
+        &plan.violations,
+        retracted_rows,
+    );
+    hash_value("vfq/confirm-code/v1", &content).to_string()[..CONFIRM_CODE_LENGTH].into()
+}

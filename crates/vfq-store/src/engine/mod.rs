@@ -1,0 +1,44 @@
+//! The load engine: turns a declared input into appends, retractions and key entries.
+//!
+//! The input is spooled as it arrives. At the commit, two hash-partitioned joins compare it with a
+//! snapshot of the store: one by key, which settles the unchanged records, and one by value, which
+//! cancels the remaining rows that are equal. Memory holds a few bits for each row and a few
+//! partitions, and the store is held only for single writes. There is no index besides `rows`.
+
+mod bitmap;
+mod commit;
+mod erasure;
+mod guards;
+mod history;
+mod input;
+mod key_join;
+mod planning;
+mod rules;
+mod scan;
+mod spill;
+mod undo;
+mod writing;
+
+pub use self::commit::{commit_changes, commit_load};
+pub use self::erasure::erase_retractions;
+pub use self::input::LoadInput;
+pub use self::undo::undo_load;
+use crate::error::StoreError;
+use crate::position::Position;
+use crate::row_store::RowStore;
+
+/// The process that holds a store. It runs one function of the engine at a time, and calls
+/// [`RowStore::begin_load`] before and [`RowStore::abort_load`] after each that stores a load.
+pub trait StoreHost: Sync {
+    /// Calls `operation` with exclusive access to the store.
+    fn access_store<T>(&self, operation: impl FnOnce(&mut RowStore) -> T) -> T;
+
+    /// Fails if the registry would reject a load from `start` to `end`.
+    fn check_limits(&self, start: Position, end: Position) -> Result<(), StoreError>;
+
+    /// Fails if the rows that were just written exceed the limit on disk space.
+    fn check_space(&self) -> Result<(), StoreError>;
+
+    /// Returns the registry's clock.
+    fn get_clock_ms(&self) -> u64;
+}

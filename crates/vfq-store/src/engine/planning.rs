@@ -1,0 +1,133 @@
+//! Computes the multiset difference between an input and the rows that it replaces.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+
+use super::bitmap::Bitmap;
+use super::history::{History, KeyChain};
+use super::input::Input;
+use super::key_join::{KeyCounts, KeyJoin};
+use super::scan::{DateCounts, SelectableRows, match_values};
+use super::spill::Spill;
+use crate::declaration::LoadMode;
+use crate::error::StoreError;
+use crate::format::key_entry::KeyEntry;
+use crate::outcome::{DateChange, Plan};
+
+/// One source before a load.
+pub struct SourceState<'a> {
+    pub history: &'a History,
+    /// The indexes of its active loads.
+    pub loads: Vec<usize>,
+    pub key_chain: KeyChain,
+    /// Its live rows.
+    pub rows: Bitmap,
+    pub dates: DateCounts,
+}
+
+/// What a load changes.
+pub struct Changes {
+    pub retracted_rows: Bitmap,
+    pub added_records: Bitmap,
+    /// For each record that takes over a stored row, the index of that row. Empty without a key.
+    pub adopted_rows: Vec<u32>,
+    pub changed_entries: Spill<KeyEntry>,
+    pub added_dates: DateCounts,
+    key_counts: KeyCounts,
+}
+
+impl<'a> SourceState<'a> {
+    /// `loads` are the active loads of `source`.
+    pub fn read(history: &'a History, source: &str, loads: Vec<usize>) -> Result<Self, StoreError> {
+        let rows = history.select_rows(|_, load| load.header.source.get_name() == Some(source));
+        let rows = rows.intersect(&history.live_rows);
+        let dates = history.stored.count_dates(&rows)?;
+        Ok(Self { history, key_chain: history.build_key_chain(&loads), loads, rows, dates })
+    }
+
+    pub fn compute_changes(
+        &self,
+        input: &Input,
+        input_entries: Spill<KeyEntry>,
+    ) -> Result<Changes, StoreError> {
+        let (declaration, stored) = (&input.declaration, &self.history.stored);
+        let dates = self.dates.keys().copied().filter(|&date| declaration.range.contains(date));
+        let dates =
+            BTreeSet::from_iter(dates.filter(|_| declaration.mode == Some(LoadMode::Replace)));
+        let removed_rows = match dates.len() {
+            0 => self.rows.subtract(&self.rows),
+            date_count if date_count == self.dates.len() => self.rows.clone(),
+            _ => stored.select_dates(&self.rows, &dates)?,
+        };
+        let added_records = match declaration.has_key() {
+            true => Bitmap::new(input.record_count),
+            false => input.rows.clone(),
+        };
+        let changed_entries = Spill::new(&input.directory);
+        let join = KeyJoin {
+            history: self.history,
+            input,
+            removed_rows: &removed_rows,
+            added_records: &added_records,
+            changed_entries: &changed_entries,
+        };
+        let key_counts = join.run(input_entries, &self.key_chain.loads)?;
+
+        let record_count = if declaration.has_key() { input.record_count as usize } else { 0 };
+        let adopted_rows = Mutex::new(vec![0; record_count]);
+        let (rows, records) = ((stored, &removed_rows), (input, &added_records));
+        match_values(&input.hasher, &input.directory, rows, records, |pairs| {
+            for &(row, record) in pairs {
+                removed_rows.remove(row);
+                added_records.remove(record);
+            }
+            if record_count > 0 {
+                let mut adopted_rows = adopted_rows.lock();
+                pairs.iter().for_each(|&(row, record)| adopted_rows[record as usize] = row);
+            }
+        })?;
+        Ok(Changes {
+            added_dates: input.count_dates(&added_records)?,
+            retracted_rows: removed_rows,
+            added_records,
+            adopted_rows: adopted_rows.into_inner(),
+            changed_entries,
+            key_counts,
+        })
+    }
+
+    /// Returns the plan without its violations and its code.
+    pub fn describe_changes(&self, input: &Input, changes: &Changes) -> Result<Plan, StoreError> {
+        let Changes { retracted_rows, added_dates, key_counts, .. } = changes;
+        let retracted_dates = self.history.stored.count_dates(retracted_rows)?;
+        let dates = BTreeSet::from_iter(added_dates.keys().chain(retracted_dates.keys()));
+        let dates = dates.into_iter().map(|&date| {
+            let [stored_count, added_count, retracted_count] =
+                [&self.dates, added_dates, &retracted_dates]
+                    .map(|counts| counts.get(&date).copied().unwrap_or(0));
+            DateChange { date, stored_count, added_count, retracted_count }
+        });
+        let loads = self.history.stored.loads.get_chain().iter().enumerate();
+        let earlier_loads = loads.filter_map(|(index, load)| {
+            let row_count = retracted_rows.count_range(load.get_rows());
+            (row_count > 0).then(|| (self.history.describe_load(index), row_count))
+        });
+        let added_count = changes.added_records.count_members();
+        let (kept_count, unmatched_deletion_count) = match input.declaration.has_key() {
+            true => (key_counts.winning_row_count, key_counts.unmatched_deletion_count),
+            false => (input.digest.row_count, input.record_count - input.digest.row_count),
+        };
+        Ok(Plan {
+            input_count: input.record_count,
+            added_count,
+            retracted_count: retracted_rows.count_members(),
+            unchanged_count: kept_count - added_count,
+            superseded_count: key_counts.superseded_count,
+            unmatched_deletion_count,
+            dates: dates.collect(),
+            earlier_loads: earlier_loads.collect(),
+            ..Plan::default()
+        })
+    }
+}
