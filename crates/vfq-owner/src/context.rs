@@ -1,5 +1,6 @@
 //! The resources that the tasks of one owner share.
 
+use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use tokio_util::task::TaskTracker;
 use tracing::{Instrument, Span};
 use vfq_files::create_private_directory;
 use vfq_net::LinkOptions;
-use vfq_store::{RowLoss, RowStore};
+use vfq_store::{LoadSummary, RowLoss, RowStore};
 
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::coordinators::Coordinators;
@@ -20,7 +21,7 @@ use crate::limits::{AnalystLimit, UploadLimit, limit_disk};
 use crate::link_prover::{LinkProver, RequestHandler};
 use crate::query_log::QueryBuffer;
 use crate::segments::SegmentCache;
-use crate::status::{Publication, WaitReason};
+use crate::status::{FileReport, Publication, WaitReason};
 use crate::storage::directory_lock::DirectoryLock;
 use crate::storage::journal::Journal;
 use crate::workers::{Queue, WorkerPool};
@@ -31,6 +32,11 @@ pub struct Progress {
     /// The latest acknowledged version, or `None` while the owner cannot answer at the logged one.
     pub publication: Option<Publication>,
     pub stored_row_count: u64,
+    pub last_loads: Vec<LoadSummary>,
+    /// The revision of the row store from which `last_loads` comes.
+    pub store_revision: (u64, usize),
+    /// By directory.
+    pub file_reports: BTreeMap<String, FileReport>,
     pub row_loss: Option<RowLoss>,
     pub last_error: Option<String>,
     pub publication_error: Option<String>,
@@ -49,7 +55,7 @@ pub struct Context {
     pub link_prover: Arc<LinkProver>,
     pub journal: Mutex<Journal>,
     pub segment_cache: Mutex<SegmentCache>,
-    /// Held for the duration of a load.
+    /// Held while a load is compared and stored.
     pub load_lock: Arc<tokio::sync::Mutex<()>>,
     /// Wakes the publisher after a load.
     pub rows_changed: Notify,
@@ -103,7 +109,11 @@ impl Context {
             shape: options.link_shape.clone(),
             prover: None,
         };
-        let progress = Progress { stored_row_count: row_store.row_count(), ..Progress::default() };
+        let progress = Progress {
+            stored_row_count: row_store.row_count(),
+            last_loads: row_store.list_last_loads(),
+            ..Progress::default()
+        };
         Ok(Self {
             coordinators: Coordinators::new(
                 identity.clone(),
@@ -172,7 +182,7 @@ impl Context {
         }
     }
 
-    /// Returns whether the owner is receiving a load or has an unfinished job.
+    /// Returns whether the owner is storing a load or has an unfinished job.
     pub fn is_busy(&self) -> bool {
         !self.jobs.is_empty() || self.load_lock.try_lock().is_err()
     }
@@ -183,6 +193,10 @@ impl Context {
         let output = operation(&mut store);
         let (row_count, loss) = (store.row_count(), store.loss().cloned());
         self.progress.send_if_modified(|progress| {
+            if progress.store_revision != store.get_revision() {
+                (progress.store_revision, progress.last_loads) =
+                    (store.get_revision(), store.list_last_loads());
+            }
             if progress.row_loss != loss {
                 self.handler.served.write().has_lost_rows = loss.is_some();
                 loss.as_ref().inspect(|loss| tracing::error!("{loss}"));

@@ -8,10 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use vfq_files::FileError;
 use vfq_replica::Rejection;
-use vfq_store::{RowLoss, StoreError};
-
-const GROWN_FILE_HINT: &str = "If a file has grown since its load, first load a copy that has \
-    only the rows it had then";
+use vfq_store::{Refusal, RowLoss, StoreError};
 
 /// The reason that an operation of an owner failed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -39,17 +36,15 @@ pub enum OwnerError {
     RowsLost(RowLoss),
     #[error(
         "the load has more rows than the missing range {missing_rows:?} that it must restore, so it \
-         and any earlier replacement were discarded; load the missing files again from the first. \
-         {GROWN_FILE_HINT}"
+         and any earlier replacement were discarded; load the missing files again from the first"
     )]
     ReloadTooLong { missing_rows: Range<u64> },
     #[error(
         "the stored rows differ from the committed ones, so this load and other uncommitted \
-         replacements were discarded; load the committed files again, in their original order and \
-         with their original options and release of vfq. An uncommitted load from a backup or an \
-         earlier release is kept unless its file was among them, without --load-id; if vfq owner \
-         loads lists a wrong one, remove it with vfq owner discard. If a file was taken back since \
-         the backup, start from an empty data directory instead. {GROWN_FILE_HINT}"
+         replacements were discarded; repeat the committed loads and undos, in their original order \
+         and with their original files and options. An uncommitted load from a backup is kept unless \
+         its file was among them, without --load-id; if vfq owner loads lists a wrong one, remove it \
+         with vfq owner discard"
     )]
     LoadDiscarded,
     #[error("the load was interrupted and stored nothing; repeat it")]
@@ -83,6 +78,8 @@ pub enum OwnerError {
          rows in few segments"
     )]
     RootTooLarge,
+    #[error(transparent)]
+    Refused(Refusal),
 }
 
 impl From<StoreError> for OwnerError {
@@ -93,6 +90,9 @@ impl From<StoreError> for OwnerError {
             StoreError::InvalidInput(reason) => Self::InvalidInput(reason),
             StoreError::RowsLost(loss) => Self::RowsLost(loss),
             StoreError::ReloadTooLong { missing_rows } => Self::ReloadTooLong { missing_rows },
+            StoreError::NoSpace(reason) => Self::Io(reason),
+            StoreError::TooManyRows { max_rows } => Self::TooManyRows { max_rows },
+            StoreError::Refused(refusal) => Self::Refused(refusal),
             StoreError::LoadInterrupted => Self::LoadInterrupted,
             StoreError::LoadOutcomeUnknown(reason) => Self::LoadOutcomeUnknown(reason),
         }

@@ -9,7 +9,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, find_attribute};
 use vfq_replica::Rejection;
 use vfq_rows::RowBatch;
-use vfq_store::{LoadId, LoadStart};
+use vfq_store::LoadId;
 use vfq_verify::VerifiedOwnerState;
 
 use crate::challenge::answer_challenges;
@@ -19,7 +19,7 @@ use crate::control::ControlListener;
 use crate::coordinators::{follow_coordinators, sleep_before_retry};
 use crate::erasure::erase_when_due;
 use crate::error::OwnerError;
-use crate::load::{Load, fetch_current_version, wait_until_published};
+use crate::load::{commit_changes, fetch_current_version, wait_until_published};
 use crate::publisher::Publisher;
 use crate::row_proofs::serve_row_proofs;
 use crate::scrub::scrub_periodically;
@@ -84,16 +84,18 @@ impl OwnerHandle {
         id: LoadId,
         batch: RowBatch,
     ) -> Result<Publication, OwnerError> {
-        let store_batch = || async {
-            match Load::begin(&self.context, id, String::new(), false).await? {
-                LoadStart::New(load) => {
-                    load.append_rows(batch.clone(), Vec::new()).await?.commit(Vec::new()).await
-                }
-                LoadStart::Duplicate(load) => Ok(load.stored),
-            }
-        };
+        self.apply_changes_once(id, batch, Vec::new()).await
+    }
+
+    /// [`Self::append_rows_once`] that also retracts the live rows with the indexes `retracted_rows`.
+    pub async fn apply_changes_once(
+        &self,
+        id: LoadId,
+        batch: RowBatch,
+        retracted_rows: Vec<u64>,
+    ) -> Result<Publication, OwnerError> {
         let stored = loop {
-            match store_batch().await {
+            match commit_changes(&self.context, id, batch.clone(), retracted_rows.clone()).await {
                 Err(OwnerError::LoadInterrupted) => {}
                 result => break result?,
             }
@@ -140,9 +142,6 @@ pub(crate) fn get_status(context: &Context) -> Status {
     let roots = logged_root.into_iter().chain(progress.publication.as_ref().map(Publication::root));
     let root = roots.max_by_key(|root| root.version);
     let counters = root.map(|root| root.counters).unwrap_or_default();
-    let attribute_rows = state.iter().map(|state| state.record()).flat_map(|record| {
-        record.attributes.iter().filter_map(|held| record.find_confirmed_first_row(held.attribute))
-    });
     Status {
         owner_id: context.config.owner_id,
         is_ready: progress.publication.is_some() && progress.row_loss.is_none(),
@@ -154,7 +153,8 @@ pub(crate) fn get_status(context: &Context) -> Status {
         retractable_row_count: (state.as_ref())
             .map_or(0, |state| state.record().count_retractable_rows(state.catalog())),
         stored_row_count: progress.stored_row_count,
-        next_attribute_row: attribute_rows.filter(|&row| row > progress.stored_row_count).min(),
+        last_loads: progress.last_loads.clone(),
+        file_reports: progress.file_reports.values().cloned().collect(),
         row_loss: progress.row_loss.clone(),
         retained_version_count,
         coordinators,

@@ -60,11 +60,9 @@ pub use identity::read_fingerprint_key;
 #[cfg(feature = "simulation")]
 pub use interceptor::Interceptor;
 pub use limits::ResourceLimits;
+pub use load::LoadSchema;
 pub use query_log::{LoggedQuery, LoggedView, fetch_member_names, read_query_log};
-pub use status::{CoordinatorStatus, Publication, Status, WaitReason};
+pub use status::{CoordinatorStatus, FileReport, Publication, Status, WaitReason};
 pub use vfq_files::disk::{Disk, LocalDisk};
-pub use vfq_store::{
-    ContentHasher, DiscardedLoads, EmptyLoad, LoadDescription, LoadId, LoadStart, RowLoss,
-    StoredLoad, StoredRows,
-};
+pub use vfq_store::{ContentHasher, LoadId, RowLoss, StoredLoad, StoredRows};
 pub use workers::WorkerPool;

@@ -28,7 +28,7 @@ fn scrub_rows(context: &Context) -> Result<(), OwnerError> {
     let path = context.config.data_directory.join(ROWS_FILE_NAME);
     evict_from_page_cache(&path).map_err(FileError::with_path(&path))?;
     // The first pass takes no lock, so it can also miss a load that was discarded meanwhile.
-    if !context.access_rows(|store| store.select_rows(0..u64::MAX)).is_intact()? {
+    if !context.access_rows(|store| store.create_snapshot()).is_intact()? {
         context.access_rows(RowStore::rescan)?;
         context.rows_changed.notify_one();
     }

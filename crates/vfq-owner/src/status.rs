@@ -6,7 +6,7 @@ use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::OwnerStatus;
 use vfq_core::sync::Receipt;
-use vfq_store::RowLoss;
+use vfq_store::{LoadSummary, RowLoss};
 
 /// A root, with the verified proof that a checkpoint includes it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,8 +38,10 @@ pub struct Status {
     pub retractable_row_count: u64,
     /// The number of appended rows before the first missing one, whether or not they are live.
     pub stored_row_count: u64,
-    /// The first row after `stored_row_count` that has more attributes. A load ended before it.
-    pub next_attribute_row: Option<u64>,
+    /// The latest load of each source.
+    pub last_loads: Vec<LoadSummary>,
+    /// What `vfq owner watch` has last reported about each directory.
+    pub file_reports: Vec<FileReport>,
     /// Set while the owner lacks committed rows.
     pub row_loss: Option<RowLoss>,
     /// The number of versions that the owner can answer at.
@@ -80,6 +82,17 @@ pub enum WaitReason {
          published once it has refilled, or the steward has raised it with SetRetractionQuota"
     )]
     RetractionQuota { row_count: u64, available_count: u64 },
+}
+
+/// The files of a watched directory that are not loaded.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileReport {
+    /// The path of the directory.
+    pub directory: String,
+    /// The name of each file whose load has failed, and the reason.
+    pub refused: Vec<(String, String)>,
+    /// The names that match no pattern.
+    pub ignored: Vec<String>,
 }
 
 /// The connection to one coordinator.

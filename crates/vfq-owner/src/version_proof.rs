@@ -36,7 +36,8 @@ pub fn prove_version<Guard>(
     // After a reset, a root can hold erased rows as NULL, together with their retractions.
     let logged_count = state.record().current_root().map_or(0, |root| root.counters.purged_count);
     let min_count = context.access_rows(|store| store.get_erased_count()).min(logged_count);
-    let Some(commitment) = commitment.filter(|commitment| commitment.purged_count >= min_count) else {
+    let Some(commitment) = commitment.filter(|commitment| commitment.purged_count >= min_count)
+    else {
         return Ok(Err(MissingReason::UnknownVersion));
     };
     let (network, owner, schema) =

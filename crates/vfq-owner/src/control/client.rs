@@ -1,8 +1,6 @@
 //! A command's side of the control socket.
 
-use std::collections::BTreeSet;
 use std::io::ErrorKind;
-use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -16,15 +14,18 @@ use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_files::FileError;
-use vfq_rows::RowBatch;
-use vfq_store::{DiscardedLoads, EmptyLoad, LoadDescription, LoadId, LoadStart, StoredLoad};
+use vfq_store::{
+    CommitRequest, Declaration, DiscardedLoads, LoadBatch, LoadOutcome, LoadSummary, StoredLoad,
+    UndoOutcome,
+};
 
 use super::server::serve_client;
-use super::{Connection, MAX_LISTED_LOADS, PROTOCOL_VERSION, Request, SocketPath, frame_stream};
+use super::{Connection, PROTOCOL_VERSION, Request, SocketPath, frame_stream};
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::error::OwnerError;
 use crate::handle::{OwnerHandle, start_owner};
-use crate::status::{Publication, Status};
+use crate::load::LoadSchema;
+use crate::status::{FileReport, Publication, Status};
 
 /// The interval between attempts to reach a data directory that is locked but has no socket.
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -109,43 +110,52 @@ impl ControlClient {
         self.send_request(Request::Announce(attribute)).await
     }
 
-    /// Begins the load with the idempotency key `id`, after any load in progress. Returns the
-    /// attributes that its rows may hold.
-    pub async fn begin_load(
-        &mut self,
-        id: LoadId,
-        name: String,
-    ) -> Result<LoadStart<Vec<(AttributeId, Attribute)>>, OwnerError> {
-        self.send_request(Request::BeginLoad { id, name }).await
+    /// Begins a load, and abandons any earlier one of this connection. Other loads may be stored
+    /// until its commit.
+    pub async fn begin_load(&mut self, declaration: Declaration) -> Result<LoadSchema, OwnerError> {
+        self.send_request(Request::BeginLoad(declaration)).await
     }
 
-    /// Adds `batch` to the load, with a fingerprint for each row or with none. An error aborts the load.
-    pub async fn append_rows(
-        &mut self,
-        batch: RowBatch,
-        fingerprints: Vec<u64>,
-    ) -> Result<(), OwnerError> {
-        self.send_request(Request::AppendRows { batch, fingerprints }).await
+    /// Adds `batch` to the load. An error, which may concern an earlier batch, aborts the load.
+    pub async fn append_rows(&mut self, batch: LoadBatch) -> Result<(), OwnerError> {
+        let (record_count, batch) = (batch.rows.row_count as u64, encode(&batch).into());
+        self.send_request(Request::AppendRows { record_count, batch }).await
     }
 
-    /// Makes the load durable together with `summary`. The owner then publishes it whether or not
-    /// this client waits.
-    pub async fn commit_load(&mut self, summary: Vec<u8>) -> Result<StoredLoad, OwnerError> {
-        self.send_request(Request::CommitLoad { summary }).await
+    /// Ends the load. If it is stored, the owner publishes it whether or not this client waits.
+    pub async fn commit_load(&mut self, request: CommitRequest) -> Result<LoadOutcome, OwnerError> {
+        self.send_request(Request::CommitLoad(request)).await
     }
 
-    /// Returns the loads from the one that holds `row_index` to the first missing row.
-    pub async fn list_loads(&mut self, row_index: u64) -> Result<Vec<LoadDescription>, OwnerError> {
-        let mut loads = Vec::<LoadDescription>::new();
+    /// Returns the loads before the first missing one.
+    pub async fn list_loads(&mut self) -> Result<Vec<LoadSummary>, OwnerError> {
+        let mut loads = Vec::new();
         loop {
-            let first_row = loads.last().map_or(row_index, |load| load.stored.rows.end);
-            let page: Vec<LoadDescription> =
-                self.send_request(Request::ListLoads { first_row }).await?;
+            let page: Vec<LoadSummary> =
+                self.send_request(Request::ListLoads { first_index: loads.len() }).await?;
             if page.is_empty() {
                 return Ok(loads);
             }
             loads.extend(page);
         }
+    }
+
+    /// Reverts the load with `number`, and if `cascades` the later loads that may depend on it.
+    pub async fn undo_load(
+        &mut self,
+        number: u64,
+        cascades: bool,
+    ) -> Result<UndoOutcome, OwnerError> {
+        self.send_request(Request::UndoLoad { number, cascades }).await
+    }
+
+    /// Moves the loads with `numbers`, which must be appends without a key, to `source`.
+    pub async fn assign_loads(
+        &mut self,
+        numbers: Vec<u64>,
+        source: String,
+    ) -> Result<(), OwnerError> {
+        self.send_request(Request::AssignLoads { numbers, source }).await
     }
 
     /// While rows are missing, discards the unconfirmed load at `first_row`, and the replacements
@@ -154,56 +164,14 @@ impl ControlClient {
         self.send_request(Request::DiscardLoads { first_row }).await
     }
 
-    /// While rows are missing, lets a mismatch discard the unconfirmed load with `content_id`. The
-    /// caller must have the file with that hash.
-    pub async fn mark_replacement(&mut self, content_id: LoadId) -> Result<(), OwnerError> {
-        self.send_request(Request::MarkReplacement { content_id }).await
+    /// After a reset, lets the owner publish rows that may include some that were removed.
+    pub async fn accept_backup(&mut self) -> Result<(), OwnerError> {
+        self.send_request(Request::AcceptBackup).await
     }
 
-    /// Returns the loads that added no row, in the order of their commits.
-    pub async fn list_empty_loads(&mut self) -> Result<Vec<EmptyLoad>, OwnerError> {
-        let mut loads = Vec::new();
-        loop {
-            let request = Request::ListEmptyLoads { first_index: loads.len() };
-            let page: Vec<EmptyLoad> = self.send_request(request).await?;
-            if page.is_empty() {
-                return Ok(loads);
-            }
-            loads.extend(page);
-        }
-    }
-
-    /// Returns the load that holds each of `row_indexes`, or `None` from the first missing row on.
-    pub async fn describe_loads(
-        &mut self,
-        row_indexes: &[u64],
-    ) -> Result<Vec<Option<LoadDescription>>, OwnerError> {
-        let mut loads = Vec::new();
-        for page in row_indexes.chunks(MAX_LISTED_LOADS) {
-            let request = Request::DescribeLoads { row_indexes: page.into() };
-            loads.append(&mut self.send_request(request).await?);
-        }
-        Ok(loads)
-    }
-
-    /// Passes the `attributes` of the stored `rows` to `visit`, in order, with the fingerprint of
-    /// each row. That is 0 if none was stored.
-    pub async fn read_rows(
-        &mut self,
-        mut rows: Range<u64>,
-        attributes: &BTreeSet<AttributeId>,
-        mut visit: impl FnMut(RowBatch, Vec<u64>),
-    ) -> Result<(), OwnerError> {
-        while !rows.is_empty() {
-            let request = Request::ReadRows { rows: rows.clone(), attributes: attributes.clone() };
-            let batches: Vec<(RowBatch, Vec<u64>)> = self.send_request(request).await?;
-            for (batch, mut fingerprints) in batches {
-                rows.start += batch.row_count as u64;
-                fingerprints.resize(batch.row_count, 0);
-                visit(batch, fingerprints);
-            }
-        }
-        Ok(())
+    /// Replaces what the status says about the report's directory, until the owner stops.
+    pub async fn report_files(&mut self, report: FileReport) -> Result<(), OwnerError> {
+        self.send_request(Request::ReportFiles(report)).await
     }
 
     /// Returns once a checkpoint includes a root that covers `load`.
@@ -236,8 +204,11 @@ impl ControlClient {
             }
             _ => return Err(OwnerError::Stopped),
         }
-        decode(&self.receive_response().await?)
-            .map_err(|error| OwnerError::Io(format!("invalid response from the owner: {error}")))?
+        decode(&self.receive_response().await?).map_err(|error| {
+            OwnerError::Io(format!(
+                "invalid response from the owner, which may be another release: {error}"
+            ))
+        })?
     }
 
     async fn receive_response(&mut self) -> Result<Bytes, OwnerError> {

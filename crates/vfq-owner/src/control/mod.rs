@@ -7,31 +7,28 @@
 mod client;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-mod released;
 mod server;
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
-use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
-use vfq_rows::RowBatch;
-use vfq_store::{LoadId, StoredLoad};
+use vfq_store::{CommitRequest, Declaration, StoredLoad};
 
 pub use self::client::ControlClient;
 pub use self::server::ControlListener;
+use crate::status::FileReport;
 
 const SOCKET_FILE_NAME: &str = "control.sock";
 /// The first byte of every request. The client's timeout and a [`Request`] follow.
-const PROTOCOL_VERSION: u8 = 5;
+const PROTOCOL_VERSION: u8 = 6;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// The most loads in one response.
 const MAX_LISTED_LOADS: usize = 1024;
@@ -42,16 +39,30 @@ type Connection = Framed<UnixStream, LengthDelimitedCodec>;
 enum Request {
     GetStatus,
     Announce(Attribute),
-    BeginLoad { id: LoadId, name: String },
-    AppendRows { batch: RowBatch, fingerprints: Vec<u64> },
-    CommitLoad { summary: Vec<u8> },
+    BeginLoad(Declaration),
+    /// `batch` is an encoded `LoadBatch`, so that a worker can decode it.
+    AppendRows {
+        record_count: u64,
+        batch: Bytes,
+    },
+    CommitLoad(CommitRequest),
     WaitUntilPublished(StoredLoad),
-    ListLoads { first_row: u64 },
-    ReadRows { rows: Range<u64>, attributes: BTreeSet<AttributeId> },
-    DescribeLoads { row_indexes: Vec<u64> },
-    ListEmptyLoads { first_index: usize },
-    DiscardLoads { first_row: u64 },
-    MarkReplacement { content_id: LoadId },
+    ListLoads {
+        first_index: usize,
+    },
+    UndoLoad {
+        number: u64,
+        cascades: bool,
+    },
+    AssignLoads {
+        numbers: Vec<u64>,
+        source: String,
+    },
+    DiscardLoads {
+        first_row: u64,
+    },
+    AcceptBackup,
+    ReportFiles(FileReport),
 }
 
 /// A path to the socket that fits a socket address, which holds only about 100 bytes.

@@ -15,29 +15,24 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use vfq_core::encoding::{decode, encode};
 use vfq_files::FileError;
-use vfq_store::{LoadStart, RowStore};
+use vfq_store::{RowLoss, RowStore};
 
-use super::released::ClientVersion;
 use super::{
-    Connection, MAX_FRAME_BYTES, MAX_LISTED_LOADS, Request, SOCKET_FILE_NAME, SocketPath,
+    Connection, MAX_LISTED_LOADS, PROTOCOL_VERSION, Request, SOCKET_FILE_NAME, SocketPath,
     frame_stream,
 };
-use crate::context::Context;
+use crate::context::{Context, Progress};
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::handle::{announce_attribute, get_status};
-use crate::load::{Load, discard_loads, mark_replacement, wait_until_published};
+use crate::load::{LoadStream, change_store, undo_load, wait_until_published};
 use crate::workers::Queue;
 
 /// Further clients wait in the socket's backlog.
 const MAX_CLIENTS: usize = 256;
-/// A silent client is disconnected after this time, so that its load cannot block all others.
+/// A silent client without a load is disconnected after this time.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// The most rows in one response.
-const MAX_READ_ROWS: u64 = 1 << 18;
-/// An upper bound on the encoding of one value: a text with its dictionary index.
-const MAX_VALUE_BYTES: usize = 80;
 
 /// The listening socket.
 pub struct ControlListener(UnixListener);
@@ -84,10 +79,13 @@ impl ControlListener {
 pub(super) async fn serve_client(context: Arc<Context>, stream: UnixStream) {
     let mut connection = frame_stream(stream);
     let mut load = None;
-    while let Ok(Some(Ok(frame))) = timeout(IDLE_TIMEOUT, connection.next()).await {
+    loop {
+        // The input of a load can be a pipe that is silent for hours.
+        let idle_timeout = if load.is_some() { Duration::MAX } else { IDLE_TIMEOUT };
+        let Ok(Some(Ok(frame))) = timeout(idle_timeout, connection.next()).await else { break };
         let result = match decode_request(&frame) {
-            Ok((version, network_timeout, request)) => tokio::select! {
-                result = handle_request(&context, &mut load, version, request) => result,
+            Ok((network_timeout, request)) => tokio::select! {
+                result = handle_request(&context, &mut load, request) => result,
                 error = send_heartbeats(&context, &mut connection, network_timeout) => Err(error),
             },
             Err(error) => Err(error),
@@ -96,9 +94,6 @@ pub(super) async fn serve_client(context: Arc<Context>, stream: UnixStream) {
         if connection.send(Bytes::from(response)).await.is_err() {
             break;
         }
-    }
-    if let Some(load) = load {
-        load.abort().await.ok();
     }
 }
 
@@ -125,96 +120,74 @@ async fn send_heartbeats(
     OwnerError::Timeout { timeout: network_timeout, cause: status.last_error.or(link_error) }
 }
 
-pub(super) fn decode_request(
-    frame: &[u8],
-) -> Result<(ClientVersion, Duration, Request), OwnerError> {
-    let (&version, request) = frame.split_first().unwrap_or((&0, frame));
-    let version = ClientVersion::from_byte(version)?;
-    let (network_timeout, request) =
-        decode(request).map_err(|error| OwnerError::InvalidInput(error.to_string()))?;
-    Ok((version, network_timeout, request))
+pub(super) fn decode_request(frame: &[u8]) -> Result<(Duration, Request), OwnerError> {
+    let Some((&PROTOCOL_VERSION, request)) = frame.split_first() else {
+        let reason = "the running owner and this command are different releases of vfq; restart \
+                      the owner and any vfq owner watch with the current program";
+        return Err(OwnerError::InvalidInput(reason.into()));
+    };
+    decode(request).map_err(|error| OwnerError::InvalidInput(error.to_string()))
 }
 
 async fn handle_request(
     context: &Arc<Context>,
-    load: &mut Option<Load>,
-    version: ClientVersion,
+    load: &mut Option<LoadStream>,
     request: Request,
 ) -> Result<Vec<u8>, OwnerError> {
-    let result = version.check_request(&request, context.progress.borrow().row_loss.as_ref());
-    // The watcher of an earlier release only refers to the status, and waits indefinitely.
-    result.inspect_err(|_| {
-        context.report_error("refused an earlier release of vfq; restart any vfq owner watch");
-    })?;
     Ok(match request {
-        Request::GetStatus => version.encode_status(&get_status(context)),
+        Request::GetStatus => encode_success(get_status(context)),
         Request::Announce(attribute) => {
             encode_success(announce_attribute(context, attribute).await?)
         }
-        Request::BeginLoad { id, name } => {
+        Request::BeginLoad(declaration) => {
             *load = None;
-            match Load::begin(context, id, name, version != ClientVersion::Current).await? {
-                LoadStart::New(new_load) => {
-                    encode_success(LoadStart::<_>::New(load.insert(new_load).get_attributes()))
-                }
-                LoadStart::Duplicate(earlier) => version.encode_duplicate(earlier),
-            }
+            let (stream, schema) = LoadStream::begin(context, declaration).await?;
+            *load = Some(stream);
+            encode_success(schema)
         }
-        Request::AppendRows { batch, fingerprints } => {
-            let current_load = load.take().ok_or(OwnerError::LoadInterrupted)?;
-            *load = Some(current_load.append_rows(batch, fingerprints).await?);
+        Request::AppendRows { record_count, batch } => {
+            let stream = load.take().ok_or(OwnerError::LoadInterrupted)?;
+            *load = Some(stream.append_batch(record_count, batch).await?);
             encode_success(())
         }
-        Request::CommitLoad { summary } => {
-            encode_success(load.take().ok_or(OwnerError::LoadInterrupted)?.commit(summary).await?)
+        Request::CommitLoad(request) => {
+            encode_success(load.take().ok_or(OwnerError::LoadInterrupted)?.commit(request).await?)
         }
         Request::WaitUntilPublished(stored) => {
-            version.encode_publication(wait_until_published(context, stored).await?)
+            encode_success(wait_until_published(context, stored).await?)
         }
-        Request::ListLoads { first_row } => {
+        Request::ListLoads { first_index } => {
             let job = context.run_job(Queue::Disk, move |context| {
-                Ok(context.access_rows(|store| store.list_loads(first_row, MAX_LISTED_LOADS))?)
+                Ok(context.access_rows(|store| store.list_loads(first_index, MAX_LISTED_LOADS)))
             });
-            let loads = job.await?.into_iter().map(|load| version.convert_load(load));
-            encode_success(Vec::from_iter(loads))
+            encode_success(job.await?)
         }
-        Request::ListEmptyLoads { first_index } => {
-            let list_page = move |store: &mut RowStore| {
-                let loads = store.get_empty_loads().iter().skip(first_index);
-                Ok(encode_success(Vec::from_iter(loads.take(MAX_LISTED_LOADS))))
-            };
-            context.run_job(Queue::Disk, move |context| context.access_rows(list_page)).await?
+        Request::UndoLoad { number, cascades } => {
+            encode_success(undo_load(context, number, cascades).await?)
         }
-        Request::DiscardLoads { first_row } => {
-            *load = None;
-            encode_success(discard_loads(context, first_row).await?)
+        Request::AssignLoads { numbers, source } => encode_success(
+            change_store(context, move |store| store.assign_loads(&numbers, source)).await?,
+        ),
+        Request::DiscardLoads { first_row } => encode_success(
+            change_store(context, move |store| store.discard_replacements(first_row)).await?,
+        ),
+        Request::AcceptBackup => {
+            change_store(context, RowStore::accept_backup).await?;
+            let is_accepted = |progress: &Progress| progress.row_loss != Some(RowLoss::Outdated);
+            encode_success(
+                context.wait_for_progress(|progress| is_accepted(progress).then_some(())).await?,
+            )
         }
-        Request::MarkReplacement { content_id } => {
-            *load = None;
-            encode_success(mark_replacement(context, content_id).await?)
-        }
-        Request::DescribeLoads { row_indexes } => {
-            let job = context.run_job(Queue::Disk, move |context| {
-                let loads = (row_indexes.into_iter().take(MAX_LISTED_LOADS))
-                    .map(|row_index| context.access_rows(|store| store.describe_load(row_index)));
-                Ok(loads.collect::<Result<Vec<_>, _>>()?)
+        Request::ReportFiles(report) => {
+            context.progress.send_if_modified(|progress| {
+                progress.file_reports.insert(report.directory.clone(), report);
+                false
             });
-            let loads = job.await?.into_iter().map(|load| Some(version.convert_load(load?)));
-            encode_success(Vec::from_iter(loads))
-        }
-        Request::ReadRows { rows, attributes } => {
-            let fitting_count = MAX_FRAME_BYTES / MAX_VALUE_BYTES / (attributes.len() + 1);
-            let max_row_count = (fitting_count as u64).clamp(1, MAX_READ_ROWS);
-            let rows = rows.start..rows.end.min(rows.start.saturating_add(max_row_count));
-            let job = context.run_job(Queue::Foreground, move |context| {
-                let stored_rows = context.access_rows(|store| store.select_rows(rows.clone()));
-                Ok(encode_success(stored_rows.read_fingerprinted_rows(rows, &attributes)?))
-            });
-            job.await?
+            encode_success(())
         }
     })
 }
 
-pub(super) fn encode_success(value: impl Serialize) -> Vec<u8> {
+fn encode_success(value: impl Serialize) -> Vec<u8> {
     encode(&Ok::<_, OwnerError>(value))
 }

@@ -116,7 +116,8 @@ impl Publisher {
             let erased_count = context.access_rows(|store| store.get_erased_count());
             // An erased row reads as NULL, so the versions in which it is live are lost.
             let min_count = erased_count.min(newest.counters.retracted_count);
-            for root in roots.into_iter().filter(|root| root.counters.retracted_count >= min_count) {
+            for root in roots.into_iter().filter(|root| root.counters.retracted_count >= min_count)
+            {
                 let index =
                     build_index(context, versions.last().map(Arc::as_ref), get_position(&root))?;
                 versions.push(Arc::new(Version { root, reset_count, index }));

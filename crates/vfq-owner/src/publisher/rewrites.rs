@@ -75,7 +75,9 @@ impl RewriteSchedule {
         let Some(commitment) = Commitment::from_root(root) else { return };
         let is_overdue =
             is_compaction_pending(root) || has_old_retraction(&root.counters, rows, catalog);
-        let has_new_retractions = self.last_job_key.is_some_and(|key| key.1.retracted_count != root.counters.retracted_count);
+        let has_new_retractions = self
+            .last_job_key
+            .is_some_and(|key| key.1.retracted_count != root.counters.retracted_count);
         if (is_overdue || has_new_retractions) && !self.needs_version() {
             // A merge that waits for a load must not delay a compaction.
             self.part = None;
@@ -85,8 +87,7 @@ impl RewriteSchedule {
         }
         let attempt =
             is_overdue.then(|| catalog.clock_ms() / COMPACTION_RETRY_INTERVAL.as_millis() as u64);
-        let (counters, key) =
-            (root.counters, (commitment.get_hash(), root.counters, attempt));
+        let (counters, key) = (root.counters, (commitment.get_hash(), root.counters, attempt));
         if self.last_job_key.replace(key) == Some(key) {
             return;
         }

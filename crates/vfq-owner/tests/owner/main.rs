@@ -13,6 +13,5 @@ mod network_faults;
 mod publication_limits;
 mod query_log;
 mod recovery;
-mod released_clients;
 mod restore;
 mod row_proofs;
