@@ -3,6 +3,7 @@
 //! A retraction is erased once it can no longer be undone, no provable version holds its row, and
 //! no open challenge names such a version.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,7 +32,8 @@ const MIN_COMPACTION_AGE_MS: u64 = 2 * DAY_MS;
 /// An erasure waits until a retraction is this much older than `undo_days`. It then takes all that
 /// are older than `undo_days`, so `rows` is rewritten about once a day at most.
 const BATCH_DELAY_MS: u64 = DAY_MS;
-const FAILURE_DELAY: Duration = Duration::from_secs(60);
+/// The delay after a failure doubles within this range, since an attempt can copy all of `rows`.
+const FAILURE_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::from_hours(1);
 
 /// The time at which the owner first saw a `purged_count` in the log. A lost record only delays
 /// the erasure by [`MIN_COMPACTION_AGE_MS`].
@@ -46,6 +48,7 @@ struct Compaction {
 pub async fn erase_when_due(context: Arc<Context>) {
     let (mut states, mut progress) =
         (context.coordinators.watch_state(), context.progress.subscribe());
+    let mut failure_delay = FAILURE_DELAYS.start;
     loop {
         let state = states.borrow_and_update().clone();
         // Only a published root shows that the stored retractions are the logged ones.
@@ -54,8 +57,11 @@ pub async fn erase_when_due(context: Arc<Context>) {
             && let Err(error) = erase_due_retractions(&context, &state).await
         {
             context.report_error(format_args!("cannot erase retracted rows: {error}"));
-            sleep(FAILURE_DELAY).await;
+            sleep(failure_delay).await;
+            failure_delay = FAILURE_DELAYS.end.min(2 * failure_delay);
+            continue;
         }
+        failure_delay = FAILURE_DELAYS.start;
         tokio::select! {
             _ = states.changed() => {}
             _ = progress.changed(), if !is_ready => {}

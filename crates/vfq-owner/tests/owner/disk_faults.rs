@@ -2,6 +2,7 @@
 //! with every acknowledged row exactly once.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,10 +12,10 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use vfq_owner::{Disk, LocalDisk, OwnerError, OwnerHandle, OwnerOptions, start_owner};
 use vfq_protocol::proofs::MissingReason;
-use vfq_rows::RowBatch;
 
 use crate::coordinator::WriteHandling;
 use crate::harness::*;
+use crate::retractions::Model;
 
 const CONCURRENT_CASES: usize = 16;
 
@@ -156,33 +157,61 @@ async fn retry_operation<T>(
     }
 }
 
-/// Loads `batches` with an announcement between them, and counts the acknowledged rows.
+/// The appended and the retracted rows of each load. The last one causes a compaction.
+const LOADS: [(usize, Range<u64>); 3] = [(100, 0..0), (200, 0..3), (0, 90..130)];
+
+/// Returns the rows after the first `load_count` of [`LOADS`].
+fn build_model(load_count: usize) -> Model {
+    let mut model = Model::default();
+    for (row_count, retracted_rows) in LOADS.into_iter().take(load_count) {
+        model.apply_load(generate_batch(row_count), retracted_rows);
+    }
+    model
+}
+
+/// Runs [`LOADS`] with an announcement between them, and counts the acknowledged ones.
 async fn run_scenario(
     network: &Network,
     owner: &OwnerHandle,
-    batches: &[RowBatch],
-    acknowledged_rows: &mut u64,
+    acknowledged_count: &mut usize,
 ) -> Result<(), OwnerError> {
-    for batch in batches {
-        retry_operation(async || load_batch(owner, batch).await).await?;
-        *acknowledged_rows += batch.row_count as u64;
+    for (index, (row_count, retracted_rows)) in LOADS.into_iter().enumerate() {
+        let batch = generate_batch(row_count);
+        retry_operation(async || {
+            build_model(index).load(owner, batch.clone(), retracted_rows.clone()).await
+        })
+        .await?;
+        *acknowledged_count += 1;
         network.wait_for_attribute(network.log_announcement("weight")).await;
     }
+    network.wait_for_compaction().await;
     Ok(())
+}
+
+/// Advances the clock until the owner has erased every retraction.
+async fn run_erasure(network: &Network) {
+    wait_until(|| network.get_path("compactions").exists()).await;
+    network.jump_clock(Duration::from_hours(32 * 24));
+    wait_until(|| network.count_erased() == 43).await;
 }
 
 /// Returns whether the scenario reached the operation with `fault_index`.
 async fn run_case(fault: Fault, fault_index: usize) -> bool {
     println!("{fault:?} at operation {fault_index}");
-    let (network, batches) = (Network::start(), generate_batches::<2>());
+    let (network, live_rows) = (Network::start(), build_model(LOADS.len()).list_live_rows());
     let disk = Arc::new(FaultyDisk { fault, fault_index, state: Mutex::default() });
     let options = OwnerOptions { disk: disk.clone(), ..build_options() };
-    let mut acknowledged_rows = 0;
+    let mut acknowledged_count = 0;
     let owner = start_owner(network.config.clone(), options).await.unwrap();
+    let scenario = async {
+        run_scenario(&network, &owner, &mut acknowledged_count).await?;
+        run_erasure(&network).await;
+        Ok::<_, OwnerError>(())
+    };
     tokio::select! {
-        result = run_scenario(&network, &owner, &batches, &mut acknowledged_rows) => if !disk.has_crashed() {
+        result = scenario => if !disk.has_crashed() {
             result.unwrap();
-            network.assert_committed_rows(&batches).await;
+            network.assert_committed_rows(&live_rows).await;
         },
         () = wait_until(|| disk.has_crashed()) => {}
     }
@@ -195,15 +224,16 @@ async fn run_case(fault: Fault, fault_index: usize) -> bool {
     network.set_write_handling(WriteHandling::Drop);
     let owner = network.start_owner().await;
     let logged_rows = network.get_record().row_count();
-    assert!(logged_rows >= acknowledged_rows);
+    let mut prefixes =
+        (acknowledged_count..=LOADS.len()).map(|count| build_model(count).list_live_rows());
+    let logged_batches = prefixes.find(|batches| count_rows(batches) == logged_rows).unwrap();
     if network.get_record().current_root().is_some() {
-        let batch_count =
-            (0..=batches.len()).find(|&count| count_rows(&batches[..count]) == logged_rows);
-        network.assert_committed_rows(&batches[..batch_count.unwrap()]).await;
+        network.assert_committed_rows(&logged_batches).await;
     }
     network.set_write_handling(WriteHandling::Forward);
-    run_scenario(&network, &owner, &batches, &mut 0).await.unwrap();
-    network.assert_committed_rows(&batches).await;
+    run_scenario(&network, &owner, &mut 0).await.unwrap();
+    run_erasure(&network).await;
+    network.assert_committed_rows(&live_rows).await;
     owner.shutdown().await;
     disk.has_failed()
 }

@@ -33,7 +33,7 @@ use vfq_owner::{
     start_owner,
 };
 use vfq_protocol::proofs::MissingReason;
-use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
+use vfq_replica::testing::{TestRegistry, build_versioned_genesis, derive_key};
 use vfq_rows::{Column, RowBatch};
 use vfq_verify::Trust;
 
@@ -58,8 +58,7 @@ impl Network {
     }
 
     pub fn with_format_version(format_version: FormatVersion) -> Self {
-        let mut genesis = build_genesis(1);
-        genesis.format_version = format_version;
+        let mut genesis = build_versioned_genesis(1, format_version);
         let network_id = genesis.network();
         let (mut listeners, mut endpoints) = (Vec::new(), Vec::new());
         for (index, member) in (0..).zip(&mut genesis.members[2..]) {
@@ -151,7 +150,8 @@ impl Network {
 
     /// Asserts that rounds and a row proof at the logged root have exactly the rows of `batches`.
     pub async fn assert_committed_rows(&self, batches: &[RowBatch]) {
-        let (record, root) = (self.get_record(), self.get_root());
+        let record = self.get_record();
+        let root = record.current_root().unwrap();
         assert_eq!(root.row_count, count_rows(batches));
         let held = record.attributes.iter().take(root.attribute_count as usize);
         let announced = held.map(|announced| vec![announced.attribute]);
@@ -160,7 +160,7 @@ impl Network {
             let cells = self.request_result(root.version, &encode(&scan)).await.unwrap();
             self.assert_cells(&scan, &cells, batches);
         }
-        self.assert_proved_rows(&root, batches).await;
+        self.assert_proved_rows(root, batches).await;
     }
 
     /// Asserts that `encoded_cells` are the result of `scan` on `batches`, and returns that.

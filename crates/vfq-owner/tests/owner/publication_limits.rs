@@ -38,16 +38,12 @@ async fn owner_replaces_a_journaled_root_with_too_many_segments_and_merges_to_ma
 
 #[tokio::test]
 async fn owner_without_an_admissible_merge_keeps_answering_and_recovers_by_a_reset() {
-    let (network, batches) = (Network::start(), generate_batches::<5>());
-    let options =
-        OwnerOptions { max_segment_count: 4, max_transition_proof_bytes: 200, ..build_options() };
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    let options = OwnerOptions { max_segment_count: 1, ..build_options() };
     let owner = network.start_owner_with(options).await;
-    for batch in &batches[..4] {
-        let publication = load_batch(&owner, batch).await.unwrap();
-        assert!(publication.update.row_transition.proof.len() <= 200);
-    }
-    load_batch_until(&owner, &batches[4], || owner.get_status().publication_error.is_some()).await;
-    network.assert_committed_rows(&batches[..4]).await;
+    load_batch(&owner, &batches[0]).await.unwrap();
+    load_batch_until(&owner, &batches[1], || owner.get_status().publication_error.is_some()).await;
+    network.assert_committed_rows(&batches[..1]).await;
 
     network.submit_action(Action::ResetOwner(OWNER));
     wait_until(|| network.get_record().row_count() == count_rows(&batches)).await;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use futures::StreamExt;
+use vfq_core::base_schema::SEX;
 use vfq_core::entry::{Action, Write};
 use vfq_core::keys::Signed;
 use vfq_files::write_secret_key;
@@ -187,6 +188,9 @@ async fn second_process_with_other_rows_neither_publishes_nor_answers() {
         while network.request_result(0, &[]).await == Err(MissingReason::DataLost) {}
     })
     .await;
+    let cells = network.request_cells(network.get_root().version).await.unwrap();
+    network.assert_cells(&group_by(&[SEX]), &cells, &batches[..2]);
+    copy.shutdown().await;
     network.assert_committed_rows(&batches[..2]).await;
 }
 

@@ -67,7 +67,7 @@ impl Network {
     }
 
     /// Stops `owner`, deletes all of its files but `kept_names`, and starts it again.
-    async fn restore_owner(&self, owner: OwnerHandle, kept_names: &[&str]) -> OwnerHandle {
+    pub async fn restore_owner(&self, owner: OwnerHandle, kept_names: &[&str]) -> OwnerHandle {
         owner.shutdown().await;
         for entry in fs::read_dir(&self.config.data_directory).unwrap().map(Result::unwrap) {
             if !kept_names.iter().any(|&name| entry.file_name() == name) {
@@ -77,7 +77,7 @@ impl Network {
         self.start_loaded_owner(&[]).await
     }
 
-    async fn request_cells_of_root(
+    pub async fn request_cells_of_root(
         &self,
         scans: &[RowScan],
         root: &Signed<OwnerRoot>,

@@ -1,0 +1,184 @@
+//! Compaction and erasure, by a registry clock that the tests advance.
+
+use std::fs;
+use std::time::Duration;
+
+use vfq_core::base_schema::{DIAGNOSIS_CODE, SEX, build_base_schema};
+use vfq_core::entry::Action;
+use vfq_core::value::Value;
+use vfq_owner::{OwnerHandle, StoredRows};
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::TaskReport;
+use vfq_rows::{Column, RowBatch};
+
+use crate::coordinator::WriteHandling;
+use crate::harness::*;
+use crate::retractions::{Model, start_model};
+
+const HOUR: Duration = Duration::from_hours(1);
+const DAY: Duration = Duration::from_hours(24);
+/// The code of the row with the index `RARE_ROW`, and of no other.
+const RARE_CODE: &str = "Q87.41";
+const RARE_ROW: u64 = 7_000;
+
+/// Returns enough rows for a segment file, one of which has [`RARE_CODE`].
+fn generate_rare_row() -> RowBatch {
+    let mut batch = generate_batch(40_000);
+    let codes = (0..batch.row_count).map(|row| match row as u64 {
+        RARE_ROW => Value::from(RARE_CODE),
+        _ => batch.get_value(DIAGNOSIS_CODE, row),
+    });
+    let column =
+        Column::from_values(&build_base_schema()[DIAGNOSIS_CODE.index()].value_type, codes);
+    batch.columns.insert(DIAGNOSIS_CODE, column);
+    batch
+}
+
+impl Network {
+    /// Returns the names of the files in the data directory that hold [`RARE_CODE`].
+    fn search_files(&self) -> Vec<String> {
+        let entries = fs::read_dir(&self.config.data_directory).unwrap().map(Result::unwrap);
+        let has_code = |bytes: Vec<u8>| {
+            bytes.windows(RARE_CODE.len()).any(|text| text == RARE_CODE.as_bytes())
+        };
+        let found = entries.filter(|entry| fs::read(entry.path()).is_ok_and(has_code));
+        let mut names = Vec::from_iter(found.map(|entry| entry.file_name().into_string().unwrap()));
+        names.sort();
+        names
+    }
+
+    /// Advances the clock, and returns once `owner` has had a state with that time.
+    async fn pass_time(&self, owner: &OwnerHandle, interval: Duration) {
+        self.jump_clock(interval);
+        let clock_ms = self.get_catalog().clock_ms();
+        wait_until(|| {
+            owner.get_state().is_some_and(|state| state.catalog().clock_ms() >= clock_ms)
+        })
+        .await;
+    }
+
+    /// Waits until the owner has recorded the time of a compaction.
+    async fn wait_for_recorded_compaction(&self) {
+        self.wait_for_compaction().await;
+        wait_until(|| self.get_path("compactions").exists()).await;
+    }
+
+    pub fn count_erased(&self) -> u64 {
+        StoredRows::open(&self.config.data_directory, None).unwrap().get_erased_count()
+    }
+}
+
+/// Lets background jobs that are due finish, by waiting for a load's publication.
+async fn publish_row(owner: &OwnerHandle, model: &mut Model) {
+    for _ in 0..3 {
+        model.load(owner, generate_batch(1), []).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn retracted_value_leaves_the_disk_after_32_days() {
+    let network = Network::start();
+    let (owner, mut model) = (network.start_loaded_owner(&[]).await, Model::default());
+    model.load(&owner, generate_rare_row(), []).await.unwrap();
+    let (old_root, old_rows) = (network.get_record().root.unwrap(), model.list_live_rows());
+    model.retract(&owner, [RARE_ROW]).await.unwrap();
+    assert_eq!(network.search_files(), ["rows", "segment-0-40000"]);
+
+    network.pass_time(&owner, 30 * DAY - HOUR).await;
+    publish_row(&owner, &mut model).await;
+    assert_eq!(network.get_root().counters.purged_count, 0);
+    network.pass_time(&owner, HOUR).await;
+    network.wait_for_recorded_compaction().await;
+    network.assert_live_rows(&model).await;
+
+    // The age of the compaction survives a restart. A proof stores the old segment again.
+    network.pass_time(&owner, 2 * DAY - HOUR).await;
+    owner.shutdown().await;
+    let owner = network.start_loaded_owner(&[]).await;
+    publish_row(&owner, &mut model).await;
+    let scans = [group_by(&[SEX])];
+    let cells = network.request_cells_of_root(&scans, &old_root).await.unwrap();
+    network.assert_cells(&scans[0], &cells[0], &old_rows);
+    assert_eq!(network.search_files(), ["rows", "segment-0-40000"]);
+
+    network.pass_time(&owner, HOUR).await;
+    wait_until(|| network.search_files().is_empty()).await;
+    let result = network.request_cells_of_root(&[group_by(&[])], &old_root).await;
+    assert_eq!(result, Err(TaskReport::Missing(MissingReason::UnknownVersion)));
+    network.assert_live_rows(&model).await;
+
+    let owner = network.restore_owner(owner, &["rows"]).await;
+    model.load(&owner, generate_batch(9), [RARE_ROW + 1]).await.unwrap();
+    network.assert_live_rows(&model).await;
+    let version = network.get_root().version;
+    network.submit_action(Action::ResetOwner(OWNER));
+    wait_until(|| owner.get_status().version > version).await;
+    network.assert_live_rows(&model).await;
+    assert_eq!(network.search_files(), [""; 0]);
+}
+
+#[tokio::test]
+async fn five_percent_are_compacted_at_once_and_erased_after_undo_days() {
+    let mut network = Network::start();
+    network.config.undo_days = 10;
+    let (owner, mut model) = start_model(&network, 2_000).await;
+    model.retract(&owner, 0..50).await.unwrap();
+    publish_row(&owner, &mut model).await;
+    assert_eq!(network.get_root().counters.purged_count, 0);
+    network.pass_time(&owner, 5 * DAY).await;
+    model.retract(&owner, 50..110).await.unwrap();
+    network.wait_for_recorded_compaction().await;
+
+    for (interval, expected_count) in
+        [(5 * DAY - HOUR, 0), (DAY + HOUR, 50), (4 * DAY - HOUR, 50), (DAY + HOUR, 110)]
+    {
+        network.pass_time(&owner, interval).await;
+        publish_row(&owner, &mut model).await;
+        wait_until(|| network.count_erased() >= expected_count).await;
+        assert_eq!(network.count_erased(), expected_count);
+    }
+    network.assert_live_rows(&model).await;
+}
+
+#[tokio::test]
+async fn open_challenge_delays_the_erasure_of_its_version() {
+    let mut network = Network::start();
+    network.config.undo_days = 0;
+    let (owner, mut model) = start_model(&network, 100).await;
+    model.retract(&owner, [0]).await.unwrap();
+    let (root, rows) = (network.get_root(), model.list_live_rows());
+    model.retract(&owner, 1..20).await.unwrap();
+    network.wait_for_recorded_compaction().await;
+
+    network.set_write_handling(WriteHandling::Drop);
+    let mut cells = Default::default();
+    rows.iter().for_each(|batch| batch.add_to_cells(&group_by(&[SEX]), &mut cells));
+    network.log_challenge(&root, group_by(&[SEX]), &cells);
+    network.pass_time(&owner, 3 * DAY).await;
+    // The restarted owner must prove the challenged version from `rows` again.
+    owner.shutdown().await;
+    assert_eq!(network.count_erased(), 0);
+    network.set_write_handling(WriteHandling::Forward);
+    let _owner = network.start_owner().await;
+    wait_until(|| network.count_erased() == 20).await;
+    assert_eq!(network.get_record().challenges.list_open().count(), 0);
+}
+
+#[tokio::test]
+async fn compaction_of_several_parts_continues_through_loads_and_a_restart() {
+    let network = Network::start();
+    network.set_quota(1 << 20);
+    let (owner, mut model) = start_model(&network, 600_000).await;
+    model.retract(&owner, (0..600_000).step_by(15)).await.unwrap();
+    // The owner proves the next part only after the receipt of the first.
+    network.set_write_handling(WriteHandling::DropReceipt);
+    wait_until(|| network.get_root().counters.compaction.is_some()).await;
+    owner.shutdown().await;
+    assert_eq!(network.get_root().counters.purged_count, 0);
+
+    network.set_write_handling(WriteHandling::Forward);
+    let owner = network.start_loaded_owner(&[]).await;
+    model.load(&owner, generate_batch(10), [1]).await.unwrap();
+    wait_until(|| network.get_root().counters.purged_count >= 40_000).await;
+    network.assert_live_rows(&model).await;
+}
