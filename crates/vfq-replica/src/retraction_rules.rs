@@ -22,7 +22,8 @@ pub(crate) fn admit_retractions(
     if root.legacy_views.is_some() && logged_version > Some(FormatVersion::V3) {
         return reject("the root has an earlier format version than the logged root");
     }
-    if update.row_transition.base_counters != logged {
+    // Without a base, `verify_transition` accepts only counters in which all retractions are purged.
+    if update.row_transition.base.is_some() && update.row_transition.base_counters != logged {
         return reject("the row transition does not start from the logged counters");
     }
     if !(logged.purged_count..=root.counters.retracted_count).contains(&root.counters.purged_count)

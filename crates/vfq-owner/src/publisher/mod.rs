@@ -279,7 +279,11 @@ impl Publisher {
 
     /// Acknowledges the loads in the head, whose confirmation the row store has just recorded.
     fn report_publication(&self) {
-        let Some(publication) = self.head.as_ref().and_then(Head::get_publication) else { return };
+        let publication = self.head.as_ref().and_then(Head::get_publication);
+        let Some(publication) = publication.filter(|known| self.has_confirmed_loads(known.root()))
+        else {
+            return;
+        };
         self.context.progress.send_if_modified(|progress| {
             let is_new = progress.publication.as_ref() != Some(publication);
             if is_new {
@@ -338,6 +342,11 @@ impl Publisher {
         Ok(())
     }
 
+    /// Otherwise an answer must list the owner as excluded, and not count a part of its loads.
+    fn has_confirmed_loads(&self, root: &OwnerRoot) -> bool {
+        get_position(root).covers(self.confirmed_position)
+    }
+
     fn is_admissible(&self, root: &OwnerRoot) -> bool {
         let max_count = self.context.options.max_segment_count;
         Commitment::from_root(root)
@@ -346,8 +355,7 @@ impl Publisher {
 
     /// Serves `head` at once, because a query can name it before its receipt arrives.
     fn set_head(&mut self, head: Head) {
-        // An answer must list the owner as excluded, and not count a part of its confirmed rows.
-        if get_position(&head.version.root).covers(self.confirmed_position) {
+        if self.has_confirmed_loads(&head.version.root) {
             self.context.handler.served.write().insert(head.version.clone());
             self.context.coordinators.set_serving(true);
         }

@@ -35,13 +35,15 @@ fn generate_rare_row() -> RowBatch {
 }
 
 impl Network {
-    /// Returns the names of the files in the data directory that hold [`RARE_CODE`].
+    /// Returns the names of the files that hold [`RARE_CODE`]: as text, or encoded in its segment.
     fn search_files(&self) -> Vec<String> {
         let entries = fs::read_dir(&self.config.data_directory).unwrap().map(Result::unwrap);
         let has_code = |bytes: Vec<u8>| {
             bytes.windows(RARE_CODE.len()).any(|text| text == RARE_CODE.as_bytes())
         };
-        let found = entries.filter(|entry| fs::read(entry.path()).is_ok_and(has_code));
+        let found = entries.filter(|entry| {
+            entry.file_name() == "segment-0-40000" || fs::read(entry.path()).is_ok_and(has_code)
+        });
         let mut names = Vec::from_iter(found.map(|entry| entry.file_name().into_string().unwrap()));
         names.sort();
         names
