@@ -42,9 +42,9 @@ pub(super) fn check_proof_limits(
         let claim = claim.and_then(|claim| claim.verify(session.trust(), catalog).ok());
         claim.map(|claim| claim.cells().clone()).unwrap_or_default()
     }));
-    let size_bytes =
-        bound_reply_bytes(catalog.attributes(), scans, &cells, root.row_count, commitment)
-            .map_err(|error| QueryError::ProofLimit(error.to_string()))?;
+    let segments = [&*commitment.segment_row_counts, &root.retraction_segment_row_counts];
+    let size_bytes = bound_reply_bytes(catalog.attributes(), scans, &cells, root.into(), segments)
+        .map_err(|error| QueryError::ProofLimit(error.to_string()))?;
     let subject = format!("possible size in bytes of the proof of owner {owner}");
     check_limit(&subject, size_bytes as usize, MAX_PROVED_CELLS_BYTES)
 }

@@ -223,8 +223,7 @@ impl Owner {
         let segments = self.segments.iter().chain(&self.retractions);
         let row_counts = Vec::from_iter(segments.map(|segment| segment.summary.row_count));
         let RootState { row_count, counters, .. } = self.get_state();
-        let retraction_count = counters.count_pending_retractions();
-        let size = RootSize { row_count, retraction_count, page_count: counters.page_count };
+        let size = RootSize::new(row_count, &counters);
         let cell_count = proved.cells.iter().map(|cells| cells.len() as u32).max().unwrap_or(0);
         let max_size =
             bound_root_proof_bytes(&self.schema, scans, size, &row_counts, cell_count).unwrap();

@@ -3,7 +3,10 @@
 //! Both hold cells, and an answer can exceed any write. So they are *detached*: the registry's
 //! leader verifies them, and the log receives only a salted digest and an encrypted task.
 
+mod encoding;
+
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{decode, encode};
@@ -11,12 +14,12 @@ use vfq_core::entry::{ChallengeAnswer, ChallengeRequest};
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::predicate::Predicate;
-use vfq_core::root::RowCommitment;
+use vfq_core::root::{RowCommitment, RowCounters};
 use vfq_core::row_scan::{CellCodec, Cells, Partition, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, Catalog, Challenge};
 use vfq_core::value_set::ValueSet;
-use vfq_row_proof::{RootContext, bound_proof_bytes, estimate_proving_cost_us};
+use vfq_row_proof::{RootContext, RootSize, bound_root_proof_bytes, estimate_proving_cost_us};
 
 use super::{Claim, Contradiction, EvidenceError, FraudProof, VerifiedClaim};
 use crate::Trust;
@@ -50,7 +53,7 @@ pub struct ChallengeEvidence {
 }
 
 /// What a challenged owner must prove. Its rows and this suffice, however old the root is.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ChallengeTask {
     /// [`ChallengeEvidence::salt`].
     pub salt: [u8; 32],
@@ -58,6 +61,10 @@ pub struct ChallengeTask {
     pub context: RootContext,
     /// The root's row commitment.
     pub commitment: RowCommitment,
+    /// The root's counters.
+    pub counters: RowCounters,
+    /// The sizes of the root's retraction segments.
+    pub retraction_segment_row_counts: Arc<[u32]>,
     /// The scan.
     pub scan: RowScan,
 }
@@ -81,9 +88,15 @@ impl ChallengeEvidence {
     ) -> Result<ChallengeRequest, EvidenceError> {
         let &Self { ref claim, salt, ref contradiction } = self;
         let VerifiedClaim { context, mut cells } = claim.verify(trust, catalog)?;
-        let commitment = claim.root.signed.body.row_commitment.clone();
-        let commitment = commitment.ok_or(RowProofError::NoCommitment)?;
-        let mut task = ChallengeTask { salt, context, commitment, scan: claim.scan().clone() };
+        let root = &claim.root.signed.body;
+        let mut task = ChallengeTask {
+            salt,
+            context,
+            commitment: root.row_commitment.clone().ok_or(RowProofError::NoCommitment)?,
+            counters: root.counters,
+            retraction_segment_row_counts: root.retraction_segment_row_counts.clone(),
+            scan: claim.scan().clone(),
+        };
         let proving_time_ms = match contradiction.clone() {
             None => task.restrict_to_answer_limit(&mut cells, catalog.attributes())?,
             Some(contradiction) => {
@@ -157,18 +170,20 @@ impl ChallengeTask {
         cells: &Cells,
         schema: &[Attribute],
     ) -> Result<u64, EvidenceError> {
-        let (scans, row_count) = (self.as_scans(), self.context.row_count);
+        let (scans, size) =
+            (self.as_scans(), RootSize::new(self.context.row_count, &self.counters));
         let size_bytes = bound_reply_bytes(
             schema,
             scans,
             std::slice::from_ref(cells),
-            row_count,
-            &self.commitment,
+            size,
+            [&self.commitment.segment_row_counts, &self.retraction_segment_row_counts],
         )?;
         if size_bytes > MAX_ANSWER_BYTES {
             return Err(EvidenceError::AnswerTooLarge(size_bytes));
         }
-        let cost_us = estimate_proving_cost_us(scans, row_count);
+        let (cost_us, row_count) =
+            (estimate_proving_cost_us(scans, size), size.count_committed_rows());
         let time_us =
             cost_us * COST_TOLERANCE + row_count * ROW_TIME_US + size_bytes * BYTE_TIME_US;
         // The owner may be answering another challenge at the same time.
@@ -197,17 +212,19 @@ fn halve_scan(scan: &mut RowScan, cells: &mut Cells, keeps_upper_half: bool) -> 
 }
 
 /// Returns an upper bound on the size of an honest owner's `cells` of `scans` with their row proof.
+/// `segment_row_counts` are those of its rows and of its retractions.
 pub fn bound_reply_bytes(
     schema: &[Attribute],
     scans: &[RowScan],
     cells: &[Cells],
-    row_count: u64,
-    commitment: &RowCommitment,
+    size: RootSize,
+    segment_row_counts: [&[u32]; 2],
 ) -> Result<u64, RowProofError> {
     let max_cell_count = cells.iter().map(Cells::len).max().unwrap_or(0) as u32;
     let bound_bytes =
-        |segments: Vec<u64>| bound_proof_bytes(schema, scans, &segments, max_cell_count);
-    let listed = commitment.segment_row_counts.iter().copied().map(u64::from).collect();
+        |segments: Vec<u64>| bound_root_proof_bytes(schema, scans, size, &segments, max_cell_count);
+    let listed = segment_row_counts.concat().into_iter().map(u64::from).collect();
+    let row_count = size.count_committed_rows();
     let finest = vec![MIN_MEAN_SEGMENT_ROWS; row_count.div_ceil(MIN_MEAN_SEGMENT_ROWS) as usize];
     let mut size_bytes = bound_bytes(listed)?.min(bound_bytes(finest)?);
     for (scan, cells) in scans.iter().zip(cells) {
@@ -266,6 +283,8 @@ mod tests {
                 commitment: hash,
             },
             commitment: RowCommitment { hash, segment_row_counts },
+            counters: RowCounters::default(),
+            retraction_segment_row_counts: [].into(),
             scan: RowScan { filter: Predicate::TRUE, groups, measures: vec![DISPENSE_AMOUNT, AGE] },
         }
     }
@@ -285,6 +304,24 @@ mod tests {
             ciphertext.len()
         });
         assert_eq!(sizes, [2_048, 2_048, 2_048, 2_048, 8_192, 8_192, 8_192]);
+    }
+
+    #[test]
+    fn task_keeps_its_encoding_unless_the_root_has_counters() {
+        let mut task = build_task(1_000, SEX);
+        assert_eq!(encode(&task), encode(&(task.salt, task.context, &task.commitment, &task.scan)));
+        (task.counters.retracted_count, task.retraction_segment_row_counts) = (5, [5].into());
+        assert_eq!(decode::<ChallengeTask>(&encode(&task)).unwrap(), task);
+    }
+
+    #[test]
+    fn proving_time_grows_with_pending_retractions() {
+        let mut task = build_task(3_000_000, SEX);
+        let [without, with] = [0, 1].map(|retracted_count| {
+            task.counters = RowCounters { retracted_count, page_count: 11_720, ..task.counters };
+            task.compute_proving_time_ms(&Cells::new(), &build_base_schema()).unwrap()
+        });
+        assert!(with > without + without / 5, "{without} ms and {with} ms");
     }
 
     #[test]
