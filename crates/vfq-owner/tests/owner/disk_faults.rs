@@ -16,6 +16,7 @@ use vfq_protocol::proofs::MissingReason;
 use crate::coordinator::WriteHandling;
 use crate::harness::*;
 use crate::retractions::Model;
+use crate::loads::{commit_labeled, connect_client, send_batches};
 
 const CONCURRENT_CASES: usize = 16;
 
@@ -297,13 +298,12 @@ async fn failed_commit_without_a_rollback_has_an_unknown_outcome_and_shows_in_th
     let owner =
         network.start_owner_with(OwnerOptions { disk: disk.clone(), ..build_options() }).await;
     load_batch(&owner, &batches[0]).await.unwrap();
-    let client = vfq_owner::ControlClient::connect(&network.config.data_directory, TIMEOUT).await;
-    let mut client = client.unwrap().unwrap();
-    client.begin_load(vfq_owner::LoadId::generate(), String::new()).await.unwrap();
-    client.append_rows(batches[1].clone(), Vec::new()).await.unwrap();
+    let mut client = connect_client(&network).await;
+    // Rows of NULL have no column, so the first write is the record that completes the load.
+    send_batches(&mut client, &[RowBatch { row_count: 200, ..RowBatch::default() }]).await;
 
     disk.state.lock().is_full = true;
-    let error = client.commit_load(Vec::new()).await.unwrap_err();
+    let error = commit_labeled(&mut client, "file").await.unwrap_err();
     assert!(error.to_string().contains("may or may not be stored"), "{error}");
     assert!(matches!(load_batch(&owner, &batches[1]).await, Err(OwnerError::Io(_))));
     assert!(owner.get_status().publication_error.is_some());

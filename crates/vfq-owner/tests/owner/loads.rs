@@ -10,11 +10,10 @@ use futures::future::try_join_all;
 use vfq_core::base_schema::AGE;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::MAX_ROW_COUNT;
-use vfq_owner::{
-    ControlClient, LoadId, LoadStart, OwnerError, OwnerOptions, StoredRows, start_owner,
-};
+use vfq_owner::{ControlClient, LoadId, OwnerError, OwnerOptions, StoredRows, start_owner};
 use vfq_protocol::proofs::MissingReason;
 use vfq_rows::{Column, RowBatch, RowSource};
+use vfq_store::{CommitRequest, Declaration, LoadMode, LoadOutcome, StoredLoad};
 
 use crate::harness::*;
 
@@ -36,10 +35,34 @@ impl RowSource for History {
     }
 }
 
-async fn begin_load(network: &Network, label: &str) -> (ControlClient, bool) {
-    let mut client = ControlClient::connect_or_start(&network.config, TIMEOUT).await.unwrap();
-    let start = client.begin_load(LoadId::from_label(label), label.to_owned()).await.unwrap();
-    (client, matches!(start, LoadStart::Duplicate(_)))
+/// Begins an append, and sends `batches` without committing them.
+pub async fn send_batches(client: &mut ControlClient, batches: &[RowBatch]) {
+    let declaration = Declaration { mode: Some(LoadMode::Append), ..Declaration::default() };
+    client.begin_load(declaration).await.unwrap();
+    for batch in batches {
+        client.append_rows(batch.clone().into()).await.unwrap();
+    }
+}
+
+pub async fn commit_labeled(
+    client: &mut ControlClient,
+    label: &str,
+) -> Result<LoadOutcome, OwnerError> {
+    client
+        .commit_load(CommitRequest {
+            is_labeled: true,
+            ..CommitRequest::new(LoadId::from_label(label))
+        })
+        .await
+}
+
+pub fn expect_stored(outcome: LoadOutcome) -> StoredLoad {
+    let LoadOutcome::Stored(load, _) = outcome else { panic!("not stored: {outcome:?}") };
+    load.stored
+}
+
+pub async fn connect_client(network: &Network) -> ControlClient {
+    ControlClient::connect_or_start(&network.config, TIMEOUT).await.unwrap()
 }
 
 #[tokio::test]
@@ -108,16 +131,18 @@ async fn invalid_or_abandoned_load_changes_nothing() {
     for invalid_batch in
         [None, Some(build_row(AGE, 111)), Some(build_row(AttributeId(9), 1)), Some(oversized_batch)]
     {
-        let (mut client, is_duplicate) = begin_load(&network, "file").await;
-        assert!(!is_duplicate);
-        client.append_rows(batches[1].clone(), Vec::new()).await.unwrap();
+        let mut client = connect_client(&network).await;
+        send_batches(&mut client, &batches[1..]).await;
         if let Some(batch) = invalid_batch {
-            let error = client.append_rows(batch, Vec::new()).await.unwrap_err();
+            let error = match client.append_rows(batch.into()).await {
+                Ok(()) => commit_labeled(&mut client, "file").await.unwrap_err(),
+                Err(error) => error,
+            };
             assert!(
                 matches!(error, OwnerError::InvalidInput(_) | OwnerError::TooManyRows { .. }),
                 "{error}"
             );
-            assert_eq!(client.commit_load(Vec::new()).await, Err(OwnerError::LoadInterrupted));
+            assert_eq!(commit_labeled(&mut client, "file").await, Err(OwnerError::LoadInterrupted));
         }
         client.close().await;
         assert_eq!(fs::read(network.get_path("rows")).unwrap(), expected_bytes);
@@ -129,37 +154,30 @@ async fn invalid_or_abandoned_load_changes_nothing() {
 #[tokio::test]
 async fn command_runs_a_temporary_owner_if_none_is_running() {
     let (network, batches) = (Network::start(), generate_batches::<2>());
-    let (mut client, _) = begin_load(&network, "file").await;
-    for batch in &batches {
-        client.append_rows(batch.clone(), Vec::new()).await.unwrap();
-    }
-    let stored = client.commit_load(Vec::new()).await.unwrap();
+    let mut client = connect_client(&network).await;
+    send_batches(&mut client, &batches).await;
+    let stored = expect_stored(commit_labeled(&mut client, "file").await.unwrap());
     assert_eq!(client.wait_until_published(stored).await.unwrap().root(), &network.get_root());
     client.close().await;
 
     let _owner = network.start_owner().await;
-    assert!(begin_load(&network, "file").await.1);
+    let mut client = connect_client(&network).await;
+    send_batches(&mut client, &batches).await;
+    assert!(matches!(commit_labeled(&mut client, "file").await, Ok(LoadOutcome::Duplicate(_))));
     network.assert_committed_rows(&batches).await;
 }
 
 #[tokio::test]
-async fn fingerprints_survive_a_restart_and_affect_no_commitment() {
-    let (network, batches) = (Network::start(), [generate_batch(70_000), generate_batch(2)]);
-    let (mut client, _) = begin_load(&network, "file").await;
-    client.append_rows(batches[0].clone(), (0..70_000).collect()).await.unwrap();
-    client.append_rows(batches[1].clone(), Vec::new()).await.unwrap();
-    let stored = client.commit_load(Vec::new()).await.unwrap();
+async fn unfinished_input_delays_no_other_load() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    let owner = network.start_loaded_owner(&[]).await;
+    let mut client = connect_client(&network).await;
+    send_batches(&mut client, &batches[1..]).await;
+    load_batch(&owner, &batches[0]).await.unwrap();
+    let stored = expect_stored(commit_labeled(&mut client, "slow pipe").await.unwrap());
+    assert_eq!(stored.rows, 100..300);
     client.wait_until_published(stored).await.unwrap();
-    client.close().await;
-    assert_eq!(vfq_owner::audit_owner(network.config.clone(), None).await.unwrap().findings, []);
-
-    let (mut client, _) = begin_load(&network, "next file").await;
-    let mut actual = Vec::new();
-    let collect_fingerprints = |_, fingerprints| actual.extend(fingerprints);
-    client.read_rows(65_000..70_001, &[AGE].into(), collect_fingerprints).await.unwrap();
-    assert_eq!(actual, Vec::from_iter((65_000..70_000).chain([0])));
-    let error = client.append_rows(batches[1].clone(), vec![1]).await.unwrap_err();
-    assert!(matches!(error, OwnerError::InvalidInput(_)), "{error}");
+    network.assert_committed_rows(&batches).await;
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use vfq_core::keys::Signed;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
 use vfq_net::{Endpoint, Listener};
-use vfq_owner::{Availability, ControlClient, LoadId, OwnerError, OwnerOptions};
+use vfq_owner::{Availability, ControlClient, OwnerError, OwnerOptions};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::TaskReport;
 use vfq_replica::testing::{TestRegistry, derive_key};
@@ -20,6 +20,7 @@ use vfq_replica::testing::{TestRegistry, derive_key};
 use crate::coordinator::WriteHandling::{self, *};
 use crate::coordinator::{ANALYST, serve_without_registry};
 use crate::harness::*;
+use crate::loads::{commit_labeled, expect_stored, send_batches};
 
 fn count_submissions(network: &Network) -> usize {
     network.coordinators.submission_count.load(Ordering::Relaxed)
@@ -79,9 +80,9 @@ async fn loads_stored_during_an_outage_are_published_after_a_restart() {
     for batch in &batches {
         let mut client =
             ControlClient::connect_or_start(&network.config, Duration::from_secs(1)).await.unwrap();
-        client.begin_load(LoadId::generate(), String::new()).await.unwrap();
-        client.append_rows(batch.clone(), Vec::new()).await.unwrap();
-        let stored = client.commit_load(Vec::new()).await.unwrap();
+        send_batches(&mut client, std::slice::from_ref(batch)).await;
+        let label = batch.row_count.to_string();
+        let stored = expect_stored(commit_labeled(&mut client, &label).await.unwrap());
         let error = client.wait_until_published(stored).await.unwrap_err();
         assert!(matches!(error, OwnerError::Timeout { .. }), "{error}");
     }
@@ -118,7 +119,7 @@ async fn load_times_out_if_the_owner_has_never_reached_the_registry() {
     let _owner = network.start_owner_with(options).await;
     let mut client =
         ControlClient::connect_or_start(&network.config, Duration::from_secs(1)).await.unwrap();
-    let result = await_with_timeout(client.begin_load(LoadId::generate(), String::new())).await;
+    let result = await_with_timeout(client.begin_load(Default::default())).await;
     assert!(matches!(result, Err(OwnerError::Timeout { .. })), "{result:?}");
 }
 

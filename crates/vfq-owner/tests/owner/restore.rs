@@ -1,6 +1,7 @@
 //! Restores from a copy of `rows` or from the data files, after announcements and resets.
 
 use std::fs;
+use std::ops::Range;
 use std::time::Duration;
 
 use vfq_core::base_schema::{AGE, BASE_ATTRIBUTE_COUNT};
@@ -12,9 +13,11 @@ use vfq_owner::{
 };
 use vfq_replica::testing::derive_key;
 use vfq_rows::{Column, RowBatch};
+use vfq_store::{CommitRequest, LoadOutcome};
 
 use crate::coordinator::WriteHandling;
 use crate::harness::*;
+use crate::loads::{commit_labeled, connect_client, send_batches};
 
 const FIRST_ID: AttributeId = AttributeId(BASE_ATTRIBUTE_COUNT as u32);
 
@@ -46,10 +49,8 @@ pub fn restore_rows(network: &Network, rows: &[u8]) {
 
 /// Begins a load and appends `batch`, without committing it.
 async fn stage_batch(network: &Network, batch: RowBatch) -> ControlClient {
-    let client = ControlClient::connect(&network.config.data_directory, TIMEOUT).await;
-    let mut client = client.unwrap().unwrap();
-    client.begin_load(LoadId::generate(), "staged".into()).await.unwrap();
-    client.append_rows(batch, Vec::new()).await.unwrap();
+    let mut client = connect_client(network).await;
+    send_batches(&mut client, &[batch]).await;
     client
 }
 
@@ -60,7 +61,7 @@ async fn announcement_interrupts_a_load_that_lacks_the_attribute() {
     let mut client = stage_batch(&network, generate_batch(50)).await;
     let id = announce_integer(&owner, "weight").await;
     assert_eq!(network.get_record().count_predating_rows(id), Some(100));
-    assert_eq!(client.commit_load(Vec::new()).await, Err(OwnerError::LoadInterrupted));
+    assert_eq!(commit_labeled(&mut client, "staged").await, Err(OwnerError::LoadInterrupted));
 }
 
 #[tokio::test]
@@ -154,13 +155,11 @@ async fn backup_from_before_a_reset_does_not_publish_removed_rows() {
     let expected = OwnerError::RowsLost(RowLoss::Diverged { logged_row_count: 100 });
     assert_eq!(await_with_timeout(owner.wait_until_ready()).await.err(), Some(expected));
     network.submit_action(Action::ResetOwner(OWNER));
-    wait_until(|| owner.get_status().is_ready).await;
-    network.assert_committed_rows(&batches).await;
+    assert_withheld_until_accepted(&network, &owner, &batches).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a reset publishes the removed rows of a backup")]
-async fn known_issue_short_backup_from_before_a_reset_does_not_publish_removed_rows() {
+async fn short_backup_from_before_a_reset_does_not_publish_removed_rows() {
     let (network, batches) = (Network::start(), generate_batches::<3>());
     network.start_loaded_owner(&batches[..2]).await.shutdown().await;
     let backup = fs::read(network.get_path("rows")).unwrap();
@@ -171,10 +170,91 @@ async fn known_issue_short_backup_from_before_a_reset_does_not_publish_removed_r
     restore_rows(&network, &backup);
     let owner = network.start_owner().await;
     let error = await_with_timeout(owner.wait_until_ready()).await.err();
-    assert!(
-        error == Some(OwnerError::RowsLost(RowLoss::Diverged { logged_row_count: 400 })),
-        "known issue: a reset publishes the removed rows of a backup that seems only to lack rows"
+    assert_eq!(error, Some(OwnerError::RowsLost(RowLoss::Outdated)));
+    owner.shutdown().await;
+    network.submit_action(Action::ResetOwner(OWNER));
+    let owner = network.start_owner().await;
+    assert_withheld_until_accepted(&network, &owner, &batches[..2]).await;
+}
+
+/// Asserts that the reset owner publishes nothing, and `expected` once the operator accepts that.
+async fn assert_withheld_until_accepted(
+    network: &Network,
+    owner: &OwnerHandle,
+    expected: &[RowBatch],
+) {
+    wait_until(|| owner.get_status().row_loss == Some(RowLoss::Outdated)).await;
+    let error = load_batch(owner, &generate_batch(1)).await.err();
+    assert_eq!(error, Some(OwnerError::RowsLost(RowLoss::Outdated)));
+    assert_eq!(network.get_record().current_root(), None);
+    connect_client(network).await.accept_backup().await.unwrap();
+    wait_until(|| owner.get_status().is_ready).await;
+    network.assert_committed_rows(expected).await;
+}
+
+async fn retract_rows(owner: &OwnerHandle, rows: Range<u64>) -> Result<(), OwnerError> {
+    let id = LoadId::from_label(&format!("{rows:?}"));
+    await_with_timeout(owner.apply_changes_once(id, RowBatch::default(), rows.collect()))
+        .await
+        .map(drop)
+}
+
+/// Commits 100 rows and retracts the first 10. Then restores a copy of `rows` from before that.
+async fn restore_retracted_rows(network: &Network) {
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let backup = fs::read(network.get_path("rows")).unwrap();
+    retract_rows(&owner, 0..10).await.unwrap();
+    owner.shutdown().await;
+    restore_rows(network, &backup);
+}
+
+#[tokio::test]
+async fn backup_from_before_a_retraction_accepts_only_that_retraction() {
+    let (network, [batch]) = (Network::start(), generate_batches());
+    restore_retracted_rows(&network).await;
+    let owner = network.start_owner().await;
+    let loss = RowLoss::MissingRetractions { missing_retractions: 0..10 };
+    assert_eq!(
+        await_with_timeout(owner.wait_until_ready()).await.err(),
+        Some(OwnerError::RowsLost(loss))
     );
+    for rows in [10..20, 0..11] {
+        assert_eq!(retract_rows(&owner, rows).await, Err(OwnerError::LoadDiscarded));
+    }
+    assert_eq!(
+        load_batch(&owner, &generate_batch(10)).await.err(),
+        Some(OwnerError::LoadDiscarded)
+    );
+    retract_rows(&owner, 0..10).await.unwrap();
+    network.assert_committed_rows(&[batch.slice(10..100)]).await;
+}
+
+#[tokio::test]
+async fn reset_does_not_publish_the_retracted_rows_of_a_backup() {
+    for reset_count in [1, 2] {
+        let network = Network::start();
+        restore_retracted_rows(&network).await;
+        (0..reset_count).for_each(|_| network.submit_action(Action::ResetOwner(OWNER)));
+        let owner = network.start_owner().await;
+        assert_withheld_until_accepted(&network, &owner, &generate_batches::<1>()).await;
+    }
+}
+
+#[tokio::test]
+async fn reset_keeps_the_retractions_of_a_load_whose_rows_are_damaged() {
+    let (network, batches) = (Network::start(), generate_batches::<3>());
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    let offset = read_file_length(&network.get_path("rows"));
+    let update =
+        owner.apply_changes_once(LoadId::generate(), batches[1].clone(), (0..10).collect());
+    await_with_timeout(update).await.unwrap();
+    load_batch(&owner, &batches[2]).await.unwrap();
+    retract_rows(&owner, 295..305).await.unwrap();
+    owner.shutdown().await;
+    flip_bit(&network.get_path("rows"), offset + 100);
+    network.submit_action(Action::ResetOwner(OWNER));
+    let _owner = network.start_loaded_owner(&[]).await;
+    network.assert_committed_rows(&[batches[0].slice(10..100), batches[2].slice(5..300)]).await;
 }
 
 #[tokio::test]
@@ -233,12 +313,13 @@ async fn restore_wrong_load(network: &Network, batches: &[RowBatch], wrong_batch
     restore_rows(network, &back_up_unconfirmed_load(&Network::start(), &stored).await);
 }
 
-/// Marks the load at `first_row`, as `vfq owner ingest` does after it has read its file again.
+/// Commits an input with the content hash of the load at `first_row`, which marks that load.
 async fn mark_replacement(network: &Network, first_row: u64) {
-    let client = ControlClient::connect(&network.config.data_directory, TIMEOUT).await;
-    let mut client = client.unwrap().unwrap();
-    let load = client.describe_loads(&[first_row]).await.unwrap().remove(0).unwrap();
-    client.mark_replacement(load.stored.id).await.unwrap();
+    let mut client = stage_batch(network, RowBatch::default()).await;
+    let loads = client.list_loads().await.unwrap();
+    let load = loads.iter().find(|load| load.stored.rows.start == first_row).unwrap();
+    let outcome = client.commit_load(CommitRequest::new(load.stored.id)).await.unwrap();
+    assert_eq!(outcome, LoadOutcome::Duplicate(load.clone()));
 }
 
 #[tokio::test]
@@ -375,28 +456,6 @@ async fn reset_discards_a_replacement_that_was_read_without_a_later_attribute() 
 }
 
 #[tokio::test]
-async fn column_of_an_aborted_load_in_a_live_copy_counts_as_damage() {
-    let network = Network::start();
-    let [aborted, corrected] = [40, 41].map(|age| RowBatch {
-        row_count: 10,
-        columns: [(AGE, Column::Integers(vec![age; 10]))].into(),
-    });
-    let owner = network.start_loaded_owner(&[]).await;
-    let client = stage_batch(&network, aborted).await;
-    let mut backup = fs::read(network.get_path("rows")).unwrap();
-    client.close().await;
-    load_batch(&owner, &corrected).await.unwrap();
-    owner.shutdown().await;
-    backup.extend_from_slice(&fs::read(network.get_path("rows")).unwrap()[backup.len()..]);
-    fs::write(network.get_path("rows"), backup).unwrap();
-
-    let owner = network.start_owner().await;
-    assert_eq!(owner.get_status().stored_row_count, 0);
-    load_batch(&owner, &corrected).await.unwrap();
-    network.assert_committed_rows(&[corrected]).await;
-}
-
-#[tokio::test]
 async fn repeated_commands_are_not_confirmed_from_an_outdated_state() {
     let (network, batches) = (Network::start(), generate_batches::<1>());
     let owner = network.start_loaded_owner(&batches).await;
@@ -406,7 +465,7 @@ async fn repeated_commands_are_not_confirmed_from_an_outdated_state() {
 
     let client = ControlClient::connect(&network.config.data_directory, Duration::from_millis(250));
     let mut client = client.await.unwrap().unwrap();
-    let stored = client.list_loads(0).await.unwrap().remove(0).stored;
+    let stored = client.list_loads().await.unwrap().remove(0).stored;
     let errors = [
         client.announce_attribute(define_integer("weight")).await.err(),
         client.wait_until_published(stored).await.err(),
@@ -454,30 +513,7 @@ async fn audit_of_an_intact_restore_reports_no_difference() {
     let network = Network::start();
     network.start_loaded_owner(&generate_batches::<1>()).await.shutdown().await;
     restore_rows(&network, &fs::read(network.get_path("rows")).unwrap());
-    let error = vfq_owner::audit_owner(network.config.clone(), None).await.unwrap_err();
-    assert!(error.to_string().contains("the stored rows match"), "{error}");
-}
-
-#[tokio::test]
-async fn wide_sparse_rows_are_read_in_responses_that_fit_a_frame() {
-    let (network, row_count) = (Network::start(), 1 << 18);
-    (0..110).for_each(|index| log_announcement(&network, &format!("result_{index}")));
-    let _owner = network.start_loaded_owner(&[]).await;
-    let ids = (0..110).map(|index| AttributeId(FIRST_ID.0 + index));
-    let mut values = vec![vfq_rows::NULL_INTEGER; row_count / 4];
-    values[0] = 1;
-    let columns = ids.clone().map(|id| (id, Column::Integers(values.clone()))).collect();
-    let batch = RowBatch { row_count: row_count / 4, columns };
-    // An unconfirmed version keeps the owner from sealing the wide rows.
-    network.set_write_handling(WriteHandling::Drop);
-    stage_batch(&network, generate_batch(1)).await.commit_load(Vec::new()).await.unwrap();
-    let mut client = stage_batch(&network, batch.clone()).await;
-    for _ in 0..3 {
-        client.append_rows(batch.clone(), Vec::new()).await.unwrap();
-    }
-    let (rows, mut read_count) = (client.commit_load(Vec::new()).await.unwrap().rows, 0);
-    client.read_rows(rows, &ids.collect(), |batch, _| read_count += batch.row_count).await.unwrap();
-    assert_eq!(read_count, row_count);
+    assert_eq!(vfq_owner::audit_owner(network.config.clone(), None).await.unwrap().findings, []);
 }
 
 #[tokio::test]
