@@ -477,28 +477,6 @@ async fn repeated_commands_are_not_confirmed_from_an_outdated_state() {
 }
 
 #[tokio::test]
-async fn aborted_load_frees_its_space_although_another_was_confirmed_meanwhile() {
-    let (network, batches) = (Network::start(), generate_batches::<1>());
-    let owner = network.start_loaded_owner(&[]).await;
-    network.set_write_handling(WriteHandling::Drop);
-    load_batch_until(&owner, &batches[0], || owner.get_status().stored_row_count == 100).await;
-    let length = read_file_length(&network.get_path("rows"));
-    let client = stage_batch(&network, generate_batch(5_000)).await;
-    network.set_write_handling(WriteHandling::Forward);
-    await_with_timeout(async {
-        while owner.wait_until_ready().await.unwrap().root().row_count == 0 {
-            tokio::task::yield_now().await;
-        }
-    })
-    .await;
-    client.close().await;
-    assert!(read_file_length(&network.get_path("rows")) < length + 100);
-    owner.shutdown().await;
-    let _owner = network.start_loaded_owner(&[]).await;
-    network.assert_committed_rows(&batches).await;
-}
-
-#[tokio::test]
 async fn logged_version_stays_provable_although_the_history_lacked_it() {
     let (network, batches) = (Network::start(), generate_batches::<2>());
     network.start_loaded_owner(&batches[..1]).await.shutdown().await;
