@@ -2,7 +2,7 @@
 //! with the log.
 //!
 //! Rows are never changed. Each has the index at which it was appended, and is *live* until a load
-//! retracts it. `docs/store.md` describes the design.
+//! retracts it.
 
 mod declaration;
 mod engine;
@@ -17,6 +17,8 @@ mod refusal;
 mod row_log;
 mod row_store;
 mod stored_rows;
+#[cfg(any(test, feature = "testing"))]
+pub mod testing;
 #[cfg(test)]
 mod tests;
 

@@ -1,0 +1,59 @@
+//! What an erasure removes from the file, and what it keeps.
+
+use vfq_core::base_schema::DIAGNOSIS_CODE;
+
+use super::harness::*;
+use crate::LoadMode::{Append, Delete, Upsert};
+use crate::testing::list_batch_rows;
+use crate::*;
+
+fn contains_bytes(site: &Site, bytes: &[u8]) -> bool {
+    site.read_file().windows(bytes.len()).any(|window| window == bytes)
+}
+
+#[test]
+fn erasure_removes_values_and_their_hashes_but_keeps_the_row_log_and_snapshots() {
+    let (mut site, mut rows) = (Site::new(), build_rows(0..50, 40));
+    rows[0].insert(DIAGNOSIS_CODE, "B20.123".into());
+    let [removed, later] = [0..1, 1..2].map(|indexes| build_keyed(&rows[indexes], 0));
+    site.store_batch(&declare(Upsert, true, 1), &build_keyed(&rows, 0));
+    site.store_batch(&declare(Delete, true, 2), &removed);
+    site.store_batch(&declare(Delete, true, 3), &later);
+    let value_hash = (site.hasher.hash_values(&removed.rows)[0] as u64).to_le_bytes();
+    assert!(contains_bytes(&site, b"B20.123") && contains_bytes(&site, &value_hash));
+
+    let snapshot = site.get_snapshot();
+    erase_retractions(&site, 1).unwrap();
+    assert!(!contains_bytes(&site, b"B20.123") && !contains_bytes(&site, &value_hash));
+    let mut first_rows = Vec::new();
+    for stored in [snapshot, site.get_snapshot()] {
+        stored
+            .read_rows(0..1, None, &mut |batch| first_rows.extend(list_batch_rows(batch)))
+            .unwrap();
+    }
+    assert_eq!(first_rows, [rows[0].clone(), Default::default()]);
+    assert_eq!((site.restart(), site.store.lock().get_erased_count()), (None, 1));
+    assert_eq!(site.get_snapshot().hash_rows(&site.hasher, 0..50).unwrap().root(), site.logged.1);
+
+    assert!(matches!(site.undo(2, true), Err(StoreError::Refused(Refusal::ErasedRows(2)))));
+    assert!(matches!(
+        site.refuse_batch(&declare(Append, true, 4), &later),
+        Refusal::ChangedRecords { .. }
+    ));
+    site.undo(3, false).unwrap();
+    assert_eq!(site.list_rows(), rows[1..]);
+}
+
+#[test]
+fn versioned_tombstone_survives_an_erasure() {
+    let (mut site, rows) = (Site::new(), build_rows(0..1, 40));
+    let declare_versioned =
+        |mode| Declaration { is_versioned: true, as_of_us: None, ..declare(mode, true, 0) };
+    let build_version =
+        |version| LoadBatch { versions: vec![[version, 0]], ..build_keyed(&rows, 0) };
+    site.store_batch(&declare_versioned(Upsert), &build_version(1));
+    site.store_batch(&declare_versioned(Delete), &build_version(3));
+    erase_retractions(&site, u64::MAX).unwrap();
+    let plan = site.store_batch(&declare_versioned(Upsert), &build_version(2));
+    assert_eq!((plan.superseded_count, site.list_rows()), (1, vec![]));
+}

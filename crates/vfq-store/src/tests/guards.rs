@@ -1,0 +1,115 @@
+//! The guards at their thresholds, dry runs and confirm codes.
+
+use super::harness::*;
+use crate::LoadMode::{Append, Replace, Upsert};
+use crate::*;
+
+fn plan_batch(site: &Site, declaration: &Declaration, batch: LoadBatch) -> Plan {
+    let (expected_bytes, request) =
+        (site.read_file(), CommitRequest { is_dry_run: true, ..build_request(&batch) });
+    let outcome = site.commit(declaration, &[batch], &request).unwrap();
+    assert_eq!(site.read_file(), expected_bytes);
+    let LoadOutcome::Planned(plan) = outcome else { panic!("not planned: {outcome:?}") };
+    plan
+}
+
+fn create_site(row_count: i64) -> Site {
+    let mut site = Site::new();
+    site.store_batch(&declare(Replace, true, 1), &build_keyed(&build_rows(0..row_count, 40), 0));
+    site
+}
+
+#[test]
+fn loss_must_exceed_both_the_count_and_the_share() {
+    for (range_count, lost_count, is_refused) in
+        [(1_000, 100, false), (1_000, 101, true), (3_000, 150, false), (3_000, 151, true)]
+    {
+        let (site, mut replace) = (create_site(range_count), declare(Replace, true, 2));
+        let batch = build_keyed(&build_rows(lost_count..range_count, 41), 0);
+        let violation =
+            Violation::RangeLoss { lost_count: lost_count as u64, range_count: range_count as u64 };
+        assert_eq!(
+            plan_batch(&site, &replace, batch.clone()).violations,
+            Vec::from_iter(is_refused.then_some(violation))
+        );
+        replace.limits.max_lost_share = 0.2;
+        assert_eq!(plan_batch(&site, &replace, batch).violations, []);
+    }
+}
+
+#[test]
+fn date_with_twenty_rows_must_not_lose_over_half() {
+    for (row_count, lost_count, is_refused) in [(190, 19, false), (200, 10, false), (200, 11, true)]
+    {
+        let rows = build_rows(
+            (0..row_count).filter(|number| number % 10 != 3 || number / 10 >= lost_count),
+            40,
+        );
+        let plan =
+            plan_batch(&create_site(row_count), &declare(Replace, true, 2), build_keyed(&rows, 0));
+        let violation = Violation::DateLoss { date_count: 1, first_date: Some(FIRST_DATE + 3) };
+        assert_eq!(plan.violations, Vec::from_iter(is_refused.then_some(violation)));
+    }
+}
+
+#[test]
+fn regenerated_keys_are_refused_except_by_a_replace() {
+    let site = create_site(200);
+    for (equal_count, added_count, is_refused) in [(20, 20, false), (21, 84, false), (21, 83, true)]
+    {
+        let batch =
+            build_keyed(&build_rows(200 - equal_count..200 - equal_count + added_count, 40), 1_000);
+        let violation = Violation::EqualRows {
+            equal_count: equal_count as u64,
+            added_count: added_count as u64,
+        };
+        assert_eq!(
+            plan_batch(&site, &declare(Upsert, true, 2), batch).violations,
+            Vec::from_iter(is_refused.then_some(violation))
+        );
+    }
+    let plan =
+        plan_batch(&site, &declare(Replace, true, 2), build_keyed(&build_rows(0..210, 40), 1_000));
+    assert_eq!((plan.violations, plan.added_count, plan.retracted_count), (vec![], 10, 0));
+}
+
+#[test]
+fn empty_replace_first_replace_and_new_source_are_guarded() {
+    let mut site = Site::new();
+    site.store_batch(&declare(Append, false, 1), &build_keyless(&build_rows(0..5, 40)));
+    let plan = plan_batch(&site, &declare(Replace, false, 2), LoadBatch::default());
+    assert_eq!(
+        plan.violations,
+        [Violation::EmptyReplace, Violation::FirstReplace { retracted_count: 5 }]
+    );
+    let other = Declaration { source: "pharmacy".into(), ..declare(Append, false, 2) };
+    let plan = plan_batch(&site, &other, build_keyless(&build_rows(3..9, 41)));
+    assert_eq!(
+        plan.violations,
+        [Violation::NewSourceOverlap { date_count: 2, first_date: FIRST_DATE + 3 }]
+    );
+    site.store_batch(&other, &build_keyless(&build_rows(5..9, 41)));
+    assert_eq!(plan_batch(&site, &other, build_keyless(&build_rows(3..5, 41))).violations, []);
+}
+
+#[test]
+fn confirm_code_accepts_only_its_plan() {
+    let (mut site, replace) = (create_site(1_000), declare(Replace, true, 3));
+    let batch = build_keyed(&build_rows(200..1_000, 40), 0);
+    let confirm = |site: &Site, plan: &Plan| {
+        let request = CommitRequest {
+            confirm_code: Some(plan.confirm_code.clone()),
+            ..build_request(&batch)
+        };
+        site.commit(&replace, std::slice::from_ref(&batch), &request).unwrap()
+    };
+    let plan = plan_batch(&site, &replace, batch.clone());
+    assert_eq!(site.load(&replace, &batch).unwrap(), LoadOutcome::Refused(plan.clone()));
+    site.store_batch(&declare(Upsert, true, 2), &build_keyed(&build_rows([5], 41), 0));
+    let LoadOutcome::Refused(new_plan) = confirm(&site, &plan) else {
+        panic!("an outdated code is accepted")
+    };
+    assert_eq!(site.list_rows().len(), 1_000);
+    assert!(matches!(confirm(&site, &new_plan), LoadOutcome::Stored(..)));
+    assert_eq!(site.list_rows(), build_rows(200..1_000, 40));
+}

@@ -1,0 +1,168 @@
+//! The rules that the model does not predict: plans, identities and the details of refusals.
+
+use vfq_core::base_schema::{AGE, SERVICE_DATE};
+use vfq_rows::RowBatch;
+
+use super::harness::*;
+use crate::LoadMode::{Append, Delete, Replace, Upsert};
+use crate::testing::list_batch_rows;
+use crate::*;
+
+fn get_counts(plan: &Plan) -> [u64; 3] {
+    [plan.added_count, plan.retracted_count, plan.unchanged_count]
+}
+
+#[test]
+fn reexport_of_several_blocks_commits_only_the_difference() {
+    for has_key in [true, false] {
+        let build = |rows: &[_]| if has_key { build_keyed(rows, 0) } else { build_keyless(rows) };
+        let mut site = Site::new();
+        site.store_batch(&declare(Replace, has_key, 1), &build(&build_rows(0..70_000, 40)));
+        let mut rows = [build_rows(10..69_000, 40), build_rows(69_000..70_500, 41)].concat();
+        let plan = site.store_batch(&declare(Replace, has_key, 2), &build(&rows));
+        assert_eq!(get_counts(&plan), [1_500, 1_010, 68_990]);
+        let change = DateChange {
+            date: Some(FIRST_DATE),
+            stored_count: 7_000,
+            added_count: 150,
+            retracted_count: 101,
+        };
+        assert_eq!(
+            (plan.dates[0], plan.earlier_loads[0].0.number, plan.earlier_loads[0].1),
+            (change, 1, 1_010)
+        );
+        // A small load takes the path with the filter.
+        let small = Declaration {
+            range: DateRange { from: Some(FIRST_DATE + 9), to: None },
+            ..declare(Replace, has_key, 3)
+        };
+        site.store_batch(&small, &build(&build_rows([19], 42)));
+        rows.retain(|row| row[&SERVICE_DATE] != (FIRST_DATE + 9).into());
+        rows.extend(build_rows([19], 42));
+        rows.sort();
+        assert_eq!(site.list_rows(), rows);
+    }
+}
+
+#[test]
+fn new_keys_adopt_equal_rows_and_the_lowest_index_is_retracted() {
+    let mut site = Site::new();
+    let rows = build_rows([5, 5, 5], 40);
+    site.store_batch(&declare(Append, false, 1), &build_keyless(&rows));
+    let batch = LoadBatch { keys: vec![1, 2], ..build_keyless(&rows[..2]) };
+    assert_eq!(get_counts(&site.store_batch(&declare(Replace, true, 2), &batch)), [0, 1, 2]);
+    assert_eq!(site.get_snapshot().list_retractions(0..9), [0]);
+    let deletions =
+        LoadBatch { keys: vec![2, 9], ..RowBatch { row_count: 2, ..RowBatch::default() }.into() };
+    let plan = site.store_batch(&declare(Delete, true, 3), &deletions);
+    assert_eq!((get_counts(&plan), plan.unmatched_deletion_count), ([0, 1, 0], 1));
+}
+
+#[test]
+fn refusals_name_their_records() {
+    let mut site = Site::new();
+    site.store_batch(&declare(Append, true, 1), &build_keyed(&build_rows(0..3, 40), 0));
+    let rows = [build_rows([7, 8], 40), build_rows([1], 41), build_rows([8], 41)].concat();
+    let refusal = site.refuse_batch(&declare(Append, true, 2), &build_keyed(&rows[..3], 0));
+    assert_eq!(refusal, Refusal::ChangedRecords { record_index: 2, key_count: 1 });
+    let refusal = site.refuse_batch(&declare(Upsert, true, 2), &build_keyed(&rows, 0));
+    assert_eq!(refusal.list_record_indexes(), [3, 1]);
+    let ranged = Declaration {
+        range: DateRange { from: Some(FIRST_DATE + 2), to: None },
+        ..declare(Upsert, true, 2)
+    };
+    let refusal = site.refuse_batch(&ranged, &build_keyed(&rows, 0));
+    assert_eq!(refusal, Refusal::OutsideRange { record_index: 2, date: Some(FIRST_DATE + 1) });
+}
+
+#[test]
+fn known_identity_with_another_meaning_is_an_error() {
+    let (site, append) = (Site::new(), declare(Append, false, 1));
+    let [batch, other] = [40, 41].map(|age| [build_keyless(&build_rows(0..3, age))]);
+    for is_labeled in [false, true] {
+        let request = CommitRequest { is_labeled, ..CommitRequest::new(LoadId::generate()) };
+        assert!(matches!(site.commit(&append, &batch, &request), Ok(LoadOutcome::Stored(..))));
+        assert!(matches!(site.commit(&append, &batch, &request), Ok(LoadOutcome::Duplicate(_))));
+        let message = site.commit(&append, &other, &request).unwrap_err().to_string();
+        assert!(
+            message.contains(if is_labeled { "had other rows" } else { "other values" }),
+            "{message}"
+        );
+    }
+}
+
+#[test]
+fn watcher_skips_an_undone_file_even_with_another_mapping() {
+    let (mut site, replace) = (Site::new(), declare(Replace, false, 1));
+    let batch = build_keyless(&build_rows(0..3, 40));
+    site.store_batch(&replace, &batch);
+    site.undo(1, false).unwrap();
+    let request = CommitRequest {
+        skips_undone: true,
+        mapping_digest: vfq_core::hash::Hash([1; 32]),
+        ..build_request(&batch)
+    };
+    let outcome = site.commit(&replace, std::slice::from_ref(&batch), &request).unwrap();
+    assert!(
+        matches!(outcome, LoadOutcome::Duplicate(LoadSummary { is_undone: true, .. })),
+        "{outcome:?}"
+    );
+    assert_eq!(site.store_batch(&replace, &batch).added_count, 3);
+}
+
+#[test]
+fn assignment_moves_the_rows_that_an_undo_has_restored() {
+    let mut site = Site::new();
+    let [visits, fills] = [40, 41].map(|age| build_rows(0..3, age));
+    for rows in [&visits, &fills] {
+        site.store_batch(&declare(Append, false, 1), &build_keyless(rows));
+    }
+    assert_eq!(
+        site.store_batch(&declare(Replace, true, 2), &build_keyed(&visits, 0)).retracted_count,
+        3
+    );
+    assert!(matches!(
+        site.store.lock().assign_loads(&[3], "other".into()),
+        Err(StoreError::Refused(Refusal::NotAssignable(3)))
+    ));
+    site.undo(3, false).unwrap();
+    site.store.lock().assign_loads(&[2], "pharmacy".into()).unwrap();
+    assert_eq!(site.restart(), None);
+    assert_eq!(
+        site.store_batch(&declare(Replace, true, 2), &build_keyed(&visits, 0)).retracted_count,
+        0
+    );
+
+    // Rows without a key that join a keyed source must be adopted first.
+    site.store.lock().assign_loads(&[2], String::new()).unwrap();
+    let refusal = site.refuse_batch(&declare(Upsert, true, 3), &build_keyed(&fills, 10));
+    assert!(matches!(refusal, Refusal::OtherKey { .. }), "{refusal}");
+}
+
+#[test]
+fn direct_changes_retract_only_live_rows_and_scattered_rows_keep_their_order() {
+    let (site, rows) = (Site::new(), build_rows(0..70_000, 40));
+    let commit = |batch: &RowBatch, rows: &[u64]| {
+        site.run_load(|| commit_changes(&site, LoadId::generate(), batch, rows))
+    };
+    commit(&build_keyless(&rows).rows, &[]).unwrap();
+    commit(&build_keyless(&build_rows([0], 41)).rows, &[69_999, 3]).unwrap();
+    for (retracted, row) in [([3, 4], 3), ([4, 4], 4), ([4, 70_001], 70_001)] {
+        let result = commit(&RowBatch::default(), &retracted);
+        assert!(
+            matches!(result, Err(StoreError::Refused(Refusal::RowNotLive(actual))) if actual == row)
+        );
+    }
+    let mut actual = Vec::new();
+    let mut collect_rows = |batch: &RowBatch| actual.extend(list_batch_rows(batch));
+    site.get_snapshot().read_rows_at(&[3, 69_999, 70_000, 1], None, &mut collect_rows).unwrap();
+    assert_eq!([&actual[0], &actual[1], &actual[3]], [&rows[3], &rows[69_999], &rows[1]]);
+    assert_eq!(actual[2][&AGE], 41.into());
+}
+
+/// Key entries store this hash, so a change makes every stored record look changed.
+#[test]
+fn value_hash_matches_the_test_vector() {
+    let hashes = Site::new().hasher.hash_values(&build_keyless(&build_rows([7, 7], 40)).rows);
+    assert_eq!(hashes, [0; 2]);
+}
