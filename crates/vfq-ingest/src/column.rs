@@ -14,6 +14,7 @@ use crate::error::{FieldError, Position, ValueError};
 use crate::field::{EncodedFields, Field, FieldColumn, FieldDecoder, MAX_FIELD_SIZE_BYTES};
 use crate::mapping::MappedColumn;
 use crate::notice::{Notice, Notices};
+use crate::time_zone::has_utc_suffix;
 use crate::value::{ParsedValue, ValueParser};
 
 /// The converted fields are forgotten after a batch that leaves more than this number.
@@ -46,6 +47,8 @@ pub(crate) struct ColumnReader {
 struct FieldInterner {
     /// Whether timestamps with the same date count as one field.
     ignores_time: bool,
+    /// Whether that excludes timestamps in UTC, which can be invalid.
+    separates_utc: bool,
     index_by_packed_field: FxHashMap<PackedField, u32>,
     index_by_long_field: FxHashMap<Box<[u8]>, u32>,
     /// The fields that have not been converted yet, as ranges of `new_bytes`.
@@ -55,7 +58,11 @@ struct FieldInterner {
 
 impl ColumnReader {
     pub fn new(column: MappedColumn, decoder: FieldDecoder, parser: ValueParser) -> Self {
-        let interner = FieldInterner { ignores_time: parser.ignores_time(), ..Default::default() };
+        let interner = FieldInterner {
+            ignores_time: parser.ignores_time(),
+            separates_utc: parser.requires_zone(),
+            ..Default::default()
+        };
         Self {
             column,
             decoder,
@@ -188,12 +195,14 @@ impl FieldInterner {
     #[inline]
     fn intern_field(&mut self, bytes: &[u8], size: usize, position: &Position) -> u32 {
         let field = &bytes[..size.min(MAX_FIELD_SIZE_BYTES + 1)];
-        let packed_field = match self.ignores_time.then(|| find_time_of_day(field)).flatten() {
-            Some(date_size) => {
-                pack_field(bytes, date_size).map(|(low, high)| (low, high | HAS_TIME))
-            }
-            None => pack_field(bytes, size),
-        };
+        let date_size = self.ignores_time.then(|| find_time_of_day(field)).flatten();
+        let packed_field =
+            match date_size.filter(|_| !(self.separates_utc && has_utc_suffix(field))) {
+                Some(date_size) => {
+                    pack_field(bytes, date_size).map(|(low, high)| (low, high | HAS_TIME))
+                }
+                None => pack_field(bytes, size),
+            };
         let known_index = match &packed_field {
             Some(packed_field) => self.index_by_packed_field.get(packed_field),
             None => self.index_by_long_field.get(field),

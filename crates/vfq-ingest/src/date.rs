@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use chrono::format::{Fixed, Item, Numeric, Parsed, StrftimeItems, parse_and_remainder};
-use chrono::{Datelike, NaiveDate, NaiveTime};
+use chrono::{Datelike, NaiveDate, NaiveTime, TimeDelta};
 use jiff::Timestamp;
 use jiff::tz::Offset;
 
@@ -27,12 +27,19 @@ const UNAMBIGUOUS_FORMATS: [&str; 11] = [
 const MONTH_FIRST_FORMATS: [&str; 3] = ["%m/%d/%Y", "%m-%d-%Y", "%m.%d.%Y"];
 const DAY_FIRST_FORMATS: [&str; 3] = ["%d/%m/%Y", "%d-%m-%Y", "%d.%m.%Y"];
 const MONTH_FORMATS: [&str; 5] = ["%Y-%m", "%Y/%m", "%m/%Y", "%B %Y", "%B-%Y"];
+/// Formats that need `--date-order` or `--date-format`.
+const UNACCEPTED_FORMATS: [&str; 10] = [
+    "%m/%d/%Y", "%d/%m/%Y", "%d.%m.%Y", "%d-%m-%Y", "%m-%d-%Y", "%m/%d/%y", "%d/%m/%y", "%d.%m.%y",
+    "%d-%b-%y", "%d%b%Y",
+];
 pub(crate) const TIME_FORMATS: [&str; 2] = ["%H:%M:%S%.f", "%H:%M"];
 
 /// `%Y` also matches one to three digits. Such a year has no known century.
 const MIN_FOUR_DIGIT_YEAR: i32 = 1000;
 /// A two-digit year that is further in the future may belong to the previous century.
 const MAX_FUTURE_YEAR_COUNT: i32 = 5;
+const MAX_DAY_NUMBER_YEAR: i32 = 2100;
+const MAX_DATE: NaiveDate = NaiveDate::from_ymd_opt(9999, 12, 31).unwrap();
 const MIN_DATE_SIZE_BYTES: usize = "1/2/2024".len();
 /// The years of the least dates of databases, spreadsheets and programming languages.
 const SENTINEL_YEARS: [i32; 10] = [1, 1000, 1582, 1601, 1753, 1800, 1840, 1858, 1899, 1900];
@@ -123,11 +130,39 @@ pub(crate) fn parse_date_with_format(text: &str, format: &str) -> Result<ParsedD
     Ok(parsed)
 }
 
-/// Whether the strftime `format` has a time of day.
-pub(crate) fn has_time_of_day(format: &str) -> bool {
-    StrftimeItems::new(format).any(|item| {
-        matches!(item, Item::Numeric(Numeric::Hour | Numeric::Hour12 | Numeric::Timestamp, _))
-    })
+/// Parses `text` as a number of days since `epoch`, unless it is no number. A fraction is a time of day.
+pub(crate) fn parse_day_number(
+    text: &str,
+    epoch: NaiveDate,
+) -> Option<Result<ParsedDate, ValueError>> {
+    let (integer, fraction) = text.split_once(['.', ',']).unwrap_or((text, ""));
+    let day_count = integer.parse::<i64>().ok()?;
+    if !fraction.bytes().all(|byte| byte.is_ascii_digit()) {
+        return None;
+    }
+    let has_time = fraction.bytes().any(|byte| byte != b'0');
+    let precision = if has_time { Precision::Time } else { Precision::Day };
+    let day_count = day_count.saturating_sub((has_time && integer.starts_with('-')).into());
+    let date = TimeDelta::try_days(day_count).and_then(|delta| epoch.checked_add_signed(delta));
+    // A larger number is in another unit or notation, and must not pass for a sentinel date.
+    let date =
+        date.filter(|date| (1..=MAX_DAY_NUMBER_YEAR).contains(&date.year()) || *date == MAX_DATE);
+    Some(date.map(|date| ParsedDate { date, precision }).ok_or(ValueError::InvalidDayNumber))
+}
+
+/// Whether `text` is a date in a common spelling, even one that needs an option.
+pub(crate) fn resembles_date(text: &str) -> bool {
+    let is_plausible = |date: NaiveDate| (1900..2100).contains(&date.year());
+    match parse_date(text, None) {
+        // Identifiers have six digits too.
+        _ if text.len() == 6 && text.parse::<u32>().is_ok() => false,
+        Ok(parsed) => is_plausible(parsed.date),
+        Err(ValueError::AmbiguousDate) => true,
+        Err(_) => UNACCEPTED_FORMATS.iter().any(|format| {
+            NaiveDate::parse_and_remainder(text, format)
+                .is_ok_and(|(date, time)| is_plausible(date) && !time.starts_with(char::is_numeric))
+        }),
+    }
 }
 
 /// Whether the strftime `format` starts with the year and the day, and so contradicts ISO 8601.
@@ -143,7 +178,7 @@ pub(crate) fn has_day_after_year(format: &str) -> bool {
 }
 
 /// Whether `text` is too short for numbers that `format` does not separate, as `10225` is for `%m%d%y`.
-fn lacks_digits(mut text: &str, format: &str) -> bool {
+pub(crate) fn lacks_digits(mut text: &str, format: &str) -> bool {
     use Numeric::*;
     let mut follows_number = false;
     StrftimeItems::new(format).any(|item| {

@@ -2,14 +2,14 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
 use vfq_core::schema::ValueType;
 use vfq_core::schema::spelling::SpellingError;
 
-use crate::field::MAX_FIELD_SIZE_BYTES;
+/// Replaces the text of a data file in a redacted error.
+const REDACTED_TEXT: &str = "<not logged>";
 
 /// The 1-based position of a row in its file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Position {
     /// The line of a text file on which the row starts.
     Line(u64),
@@ -30,8 +30,8 @@ impl fmt::Display for Position {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant")]
 pub enum IngestError {
-    #[error("cannot read the data file")]
-    Io(#[from] std::io::Error),
+    #[error("cannot read the data file: {0}")]
+    Io(std::io::Error),
     #[error("the file is {description}; {hint}")]
     UnsupportedFormat { description: &'static str, hint: &'static str },
     #[error("this owner has no attribute {attribute:?}; its attributes are {}. vfq owner announce adds one", known.join(", "))]
@@ -46,7 +46,7 @@ pub enum IngestError {
     InvalidColumns(#[from] ColumnError),
     #[error(
         "line {line}, column {}: the row has {actual} fields, expected {expected}; correct the \
-         row or, if it belongs to a footer, pass --footer-lines COUNT",
+         row or, if it belongs to a footer, pass --footer-pattern REGEX or --footer-lines COUNT",
         actual.min(expected) + 1
     )]
     FieldCount { line: u64, expected: usize, actual: usize },
@@ -104,13 +104,14 @@ pub enum IngestError {
     AmbiguousLastRow { position: Position, column: String, value: String, reason: &'static str },
     #[error(
         "{position}: the rows from here on may be a footer, since they lack values that every row \
-         above has; pass --footer-lines COUNT to omit them, or --footer-lines 0 if they are records"
+         above has; pass --footer-pattern REGEX or --footer-lines COUNT to omit them, or \
+         --footer-lines 0 if they are records"
     )]
     PossibleFooter { position: Position },
     #[error(
         "{position}: the mapping's footer_lines would omit this row, but it looks like a record; \
-         check that the file is complete, and then pass --footer-lines COUNT, or set \
-         allow_record_as_footer = true in the mapping if every file has such a footer"
+         check that the file is complete, and then pass --footer-lines COUNT. In the mapping, \
+         replace footer_lines with footer_pattern, or set allow_record_as_footer = true"
     )]
     RecordAsFooter { position: Position },
     #[error(
@@ -118,23 +119,46 @@ pub enum IngestError {
          other rows; remove all such rows, and then pass --totals-rows keep if this one is a record"
     )]
     UnlikeRecords { position: Position },
+    #[error("{position}, column {column:?}: {cause}")]
+    InvalidKey { position: Position, column: String, cause: KeyError },
     #[error(
-        "{position}: the key {id_columns:?} is empty; give the record a key, or pass another \
-         --id-column"
+        "the Parquet column {column:?} is {type_name}, so it cannot be a key, a version or a \
+         deletion flag; export it as an integer or a text"
     )]
-    MissingKey { position: Position, id_columns: Vec<String> },
+    UnsupportedKeyType { column: String, type_name: &'static str },
+    #[error("a column without a name cannot be a key or a version; name it in the header")]
+    UnnamedKeyColumn,
+    #[error("{option} requires {required}")]
+    MissingOption { option: &'static str, required: &'static str },
+    #[error("there can be at most {max_count} version columns")]
+    TooManyVersionColumns { max_count: usize },
+    #[error("max_lost_share and max_equal_share must be from 0 to 1, and not {share}")]
+    InvalidShare { share: f64 },
+    #[error("--footer-pattern is not a valid regular expression: {0}")]
+    InvalidFooterPattern(regex_lite::Error),
+    #[error("the name {name:?} has no time that matches as_of_pattern {pattern:?}; pass --as-of")]
+    AsOfMismatch { name: String, pattern: String },
     #[error(
-        "{position}: the key {id_columns:?} is a float that has lost digits, or has more than \
-         {MAX_FIELD_SIZE_BYTES} bytes in a Parquet column; export it as an integer or a short text"
+        "it has {actual} rows, but --expect-rows is {expected}; the export may be incomplete, or \
+         have an undeclared footer"
     )]
-    RoundedKey { position: Position, id_columns: Vec<String> },
+    RowCount { expected: u64, actual: u64 },
+    #[error("the compressed stream is incomplete or damaged ({0}); export or copy the file again")]
+    InvalidCompression(std::io::Error),
+    #[error("the file changed while it was being read")]
+    ChangedFile,
     #[error(
-        "{position}: the timestamp in the key {id_columns:?} depends on the order of day and \
-         month; pass --date-order"
+        "it ends inside a line, so its writer may have failed in the middle of a value; {hint}"
     )]
-    AmbiguousKey { position: Position, id_columns: Vec<String> },
-    #[error("column {column:?} is a Parquet list or map, so it cannot be an --id-column")]
-    ListKey { column: String },
+    UnterminatedLine { hint: &'static str },
+    #[error("the directory has no data file")]
+    EmptyDirectory,
+    #[error(
+        "it has the same bytes as {other_name}, so its rows would count twice; omit one of them"
+    )]
+    RepeatedFile { other_name: String },
+    #[error("the directory {directory:?} gives {attribute} an invalid value: {cause}")]
+    InvalidPartition { directory: String, attribute: String, cause: ValueError },
     #[error(
         "line {line}: the row looks like a record, but is above the header on line {header_line}; \
          load each part with its own header as a separate file, or remove the row if it is a title"
@@ -168,6 +192,98 @@ pub enum IngestError {
     AmbiguousInt96 { column: String },
     #[error(transparent)]
     InvalidValue(Box<FieldError>),
+}
+
+/// A reason why a row has no valid key or version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum KeyError {
+    #[error("the key is empty; give the record a key, or pass another --id-column")]
+    EmptyKey,
+    #[error("the key is a float that has lost digits; export it as an integer or a text")]
+    RoundedKey,
+    #[error("the key is a JSON array or object; pass the path of a value in it as --id-column")]
+    NotScalar,
+    #[error("the version is empty; pass a second --version-column that every row has")]
+    EmptyVersion,
+    #[error("the version is neither an integer nor an ISO timestamp such as 2025-03-31T08:30:00Z")]
+    InvalidVersion,
+}
+
+impl IngestError {
+    /// Removes the text that comes from the data file, for a log. A header can be a record too.
+    pub fn redact_values(&mut self) {
+        let mut redact = |text: &mut String| *text = REDACTED_TEXT.into();
+        match self {
+            Self::InvalidHeader { cause, .. } | Self::InvalidColumns(cause) => match cause {
+                ColumnError::NoMatch { names, .. }
+                | ColumnError::Missing { names, .. }
+                | ColumnError::MissingRequired { names, .. } => *names = vec![REDACTED_TEXT.into()],
+                ColumnError::PossibleAttribute { column, .. } => redact(column),
+                ColumnError::Duplicate { .. } => {}
+            },
+            Self::InvalidJson { reason, .. } | Self::InvalidParquet(reason) => redact(reason),
+            Self::AmbiguousTotalsRow { column, label, .. }
+            | Self::TimestampedTotalsRow { column, label, .. }
+            | Self::AmbiguousSubtotal { column, label, .. }
+            | Self::AmbiguousLastRow { column, value: label, .. } => {
+                [column, label].into_iter().for_each(&mut redact);
+            }
+            Self::InvalidValue(error) => {
+                redact(&mut error.value);
+                match &mut error.cause {
+                    ValueError::UnknownZone(zone) => redact(zone),
+                    cause @ ValueError::AmbiguousCentury { .. } => *cause = ValueError::InvalidDate,
+                    _ => {}
+                }
+            }
+            // There is no wildcard, so that a new variant is not logged by accident.
+            Self::Io(_)
+            | Self::UnsupportedFormat { .. }
+            | Self::UnknownAttribute { .. }
+            | Self::DuplicateMapping { .. }
+            | Self::EmptyFile
+            | Self::FieldCount { .. }
+            | Self::UnnamedValue { .. }
+            | Self::UnterminatedQuote { .. }
+            | Self::StrayQuote { .. }
+            | Self::RowTooLarge { .. }
+            | Self::ZeroedSector { .. }
+            | Self::ZeroedEnd { .. }
+            | Self::UnsupportedType { .. }
+            | Self::UnknownTimeZone(_)
+            | Self::PossibleFooter { .. }
+            | Self::RecordAsFooter { .. }
+            | Self::UnlikeRecords { .. }
+            | Self::InvalidKey { .. }
+            | Self::UnsupportedKeyType { .. }
+            | Self::UnnamedKeyColumn
+            | Self::MissingOption { .. }
+            | Self::TooManyVersionColumns { .. }
+            | Self::InvalidShare { .. }
+            | Self::InvalidFooterPattern(_)
+            | Self::AsOfMismatch { .. }
+            | Self::RowCount { .. }
+            | Self::InvalidCompression(_)
+            | Self::ChangedFile
+            | Self::UnterminatedLine { .. }
+            | Self::EmptyDirectory
+            | Self::RepeatedFile { .. }
+            | Self::InvalidPartition { .. }
+            | Self::RecordAboveHeader { .. }
+            | Self::PossibleRowNames { .. }
+            | Self::UnlabeledSubtotal { .. }
+            | Self::PathMismatch { .. }
+            | Self::AmbiguousInt96 { .. } => {}
+        }
+    }
+}
+
+/// A reader can only return an I/O error, so it wraps any other in one.
+impl From<std::io::Error> for IngestError {
+    fn from(error: std::io::Error) -> Self {
+        error.downcast().unwrap_or_else(Self::Io)
+    }
 }
 
 /// A reason why the columns of a file cannot be assigned to attributes.
@@ -246,9 +362,11 @@ pub enum ValueError {
     InvalidUtf8,
     #[error(
         "expected a valid date with a four-digit year, such as 2024-12-31; for other spellings \
-         pass --date-format"
+         pass --date-format, and for day numbers --date-epoch"
     )]
     InvalidDate,
+    #[error("as a number of days since --date-epoch, it is too large or too small")]
+    InvalidDayNumber,
     #[error("the date is ambiguous; pass --date-format, such as %m/%d/%Y, %d/%m/%Y or %Y%m")]
     AmbiguousDate,
     #[error("it does not match --date-format {format}: {cause}")]

@@ -50,6 +50,8 @@ pub(crate) enum Field<'a> {
     Date(ParsedDate),
     /// The UTC date of a timestamp whose local date is unknown.
     Instant(NaiveDate),
+    /// Such a timestamp at midnight, which is how writers without a date type store a date.
+    UtcMidnight(NaiveDate),
 }
 
 impl FieldColumn {
@@ -90,7 +92,9 @@ impl fmt::Display for Field<'_> {
             Self::Float(number) => number.fmt(formatter),
             Self::Double(number) => number.fmt(formatter),
             Self::NotANumber => f64::NAN.fmt(formatter),
-            Self::Date(ParsedDate { date, .. }) | Self::Instant(date) => date.fmt(formatter),
+            Self::Date(ParsedDate { date, .. }) | Self::Instant(date) | Self::UtcMidnight(date) => {
+                date.fmt(formatter)
+            }
         }
     }
 }

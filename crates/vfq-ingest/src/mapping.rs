@@ -4,17 +4,12 @@ use std::collections::BTreeSet;
 
 use heck::ToSnakeCase;
 use vfq_core::ids::AttributeId;
-use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::schema::Attribute;
 
-use crate::date::has_time_of_day;
 use crate::error::{ColumnError, IngestError};
-use crate::fingerprint::{
-    ColumnUse, FieldHasher, KeyAttributes, KeyColumn, MAX_SHIFTED_DATE_COUNT, hash_names,
-};
-use crate::notation::Notation;
-use crate::time_spelling::SpellingCollector;
-use crate::time_zone::SiteZone;
-use crate::{IngestOptions, Setting};
+use crate::options::{IngestOptions, LoadMode, Setting};
+use crate::partition::Partition;
+use crate::record_key::{KeyReader, KeySecret};
 
 /// An attribute and the name of the column that supplies it.
 #[derive(Clone)]
@@ -32,13 +27,10 @@ pub(crate) struct Mapping {
     is_explicit: bool,
     /// Otherwise, the attributes whose columns must exist.
     required_attributes: BTreeSet<String>,
-    /// The columns of the declared key.
-    pub id_columns: Vec<String>,
-    date_format: Option<String>,
-    date_notation: Option<Notation>,
-    zone: Option<SiteZone>,
-    /// Covers the columns of the key or, without one, all hashed columns.
-    pub time_spellings: SpellingCollector,
+    pub keys: KeyReader,
+    pub partition: Partition,
+    /// Whether the checks apply that the jobs of earlier releases may fail.
+    pub is_strict: bool,
 }
 
 impl Mapping {
@@ -46,7 +38,11 @@ impl Mapping {
     pub fn new(
         attributes: &[(AttributeId, Attribute)],
         options: &IngestOptions,
+        partition: Partition,
+        secret: KeySecret,
+        is_strict: bool,
     ) -> Result<Self, IngestError> {
+        options.check_declaration()?;
         let find_attribute = |name: &String| {
             let entry = attributes.iter().find(|(_, known)| known.name.eq_ignore_ascii_case(name));
             entry.ok_or_else(|| IngestError::UnknownAttribute {
@@ -79,15 +75,15 @@ impl Mapping {
                 columns.push(map_column(entry, &entry.1.name));
             }
         }
+        let is_key_list = options.mode == Some(LoadMode::Delete);
+        columns.retain(|_| !is_key_list);
         Ok(Self {
             columns,
-            is_explicit,
+            is_explicit: is_explicit || is_key_list,
             required_attributes: options.required_attributes.clone(),
-            id_columns: options.id_columns.clone(),
-            date_format: options.date_format.clone(),
-            date_notation: options.date_order.map(Notation::from),
-            zone: options.find_time_zone()?,
-            time_spellings: SpellingCollector::default(),
+            keys: KeyReader::new(options, &partition, secret),
+            partition,
+            is_strict,
         })
     }
 
@@ -103,39 +99,68 @@ impl Mapping {
                     .push((index, MappedColumn { name: names[index].clone(), ..column.clone() }));
             }
         }
-        self.check_key_columns(names)?;
-        self.check_presence(names)?;
+        self.check_presence(names, false)?;
+        self.check_any_column(names)?;
         Ok(selected)
     }
 
-    /// Checks that `names` has every listed column, or else any that is named like an attribute.
-    pub fn check_presence(&self, names: &[String]) -> Result<(), ColumnError> {
+    /// Returns the index in `names` of each column of `keys`.
+    pub fn find_key_indexes(&self, names: &[String]) -> Result<Vec<Option<usize>>, ColumnError> {
+        self.keys.names.iter().map(|name| find_index(names, name)).collect()
+    }
+
+    /// Returns the number of mapped and declared columns that `names` lacks.
+    pub fn count_missing_columns(&self, names: &[String]) -> usize {
+        let expected = self.columns.iter().map(|column| &column.name).chain(&self.keys.names);
+        expected.filter(|name| find_matches(names, name).is_empty()).count()
+    }
+
+    /// Checks that the file itself has any column to read. Otherwise its header may be a record.
+    pub fn check_any_column(&self, names: &[String]) -> Result<(), ColumnError> {
+        if self.count_missing_columns(names) < self.columns.len() + self.keys.names.len() {
+            return Ok(());
+        }
+        Err(self.report_no_match(names))
+    }
+
+    /// Checks that `names` and the partition have every listed column, or else any that is named like
+    /// an attribute. With `has_optional_keys`, a column that only marks deletions can be absent.
+    pub fn check_presence(
+        &self,
+        names: &[String],
+        has_optional_keys: bool,
+    ) -> Result<(), ColumnError> {
+        let names = &self.partition.extend_names(names);
         let missing = self.list_missing_columns(names);
         let required =
             missing.iter().find(|column| self.required_attributes.contains(&column.name));
+        let missing_key = self.keys.names.iter().enumerate().find(|&(index, name)| {
+            find_matches(names, name).is_empty()
+                && !(has_optional_keys && self.keys.is_optional_column(index))
+        });
         match missing.first() {
             _ if let Some(column) = required => Err(ColumnError::MissingRequired {
                 attribute: column.name.clone(),
-                names: names.into(),
+                names: names.clone(),
             }),
             Some(column) if self.is_explicit => {
-                Err(ColumnError::Missing { column: column.name.clone(), names: names.into() })
+                Err(ColumnError::Missing { column: column.name.clone(), names: names.clone() })
             }
-            _ if missing.len() == self.columns.len() => {
-                let known = missing.iter().map(|column| column.name.clone()).collect();
-                Err(ColumnError::NoMatch { names: names.into(), known })
+            Some(_) if missing.len() == self.columns.len() => Err(self.report_no_match(names)),
+            _ if let Some((_, name)) = missing_key => {
+                Err(ColumnError::Missing { column: name.clone(), names: names.clone() })
             }
-            _ => match self.id_columns.iter().find(|name| find_matches(names, name).is_empty()) {
-                Some(name) => {
-                    Err(ColumnError::Missing { column: name.clone(), names: names.into() })
-                }
-                None => self.check_unmapped_names(names),
-            },
+            _ => self.check_unmapped_names(names),
         }
     }
 
+    fn report_no_match(&self, names: &[String]) -> ColumnError {
+        let known = self.columns.iter().map(|column| column.attribute.name.clone()).collect();
+        ColumnError::NoMatch { names: names.into(), known }
+    }
+
     /// Without a mapping, rejects an unmapped column whose name is related to exactly one
-    /// attribute, if that has no column. Stored rows cannot gain its values later.
+    /// attribute, if that has no column.
     fn check_unmapped_names(&self, names: &[String]) -> Result<(), ColumnError> {
         if !self.is_detected() {
             return Ok(());
@@ -155,9 +180,9 @@ impl Mapping {
         Ok(())
     }
 
-    /// Whether neither `--map` nor a saved mapping says which columns to store.
+    /// Whether the columns to store are found by their names.
     pub fn is_detected(&self) -> bool {
-        !self.is_explicit && self.required_attributes.is_empty()
+        !self.is_explicit && (self.is_strict || self.required_attributes.is_empty())
     }
 
     /// Reports that `name`, an unmapped one of `names`, may be the missing `column`.
@@ -184,109 +209,52 @@ impl Mapping {
 
     /// Returns the non-empty `names` that supply no attribute.
     pub fn list_unmapped_names<'a>(&self, names: &'a [String]) -> Vec<&'a str> {
+        self.list_unmapped_indexes(names).into_iter().map(|index| names[index].as_str()).collect()
+    }
+
+    /// Whether the column called `name` can belong to the declared key, version or deletion flag.
+    pub fn is_key_column(&self, name: &str) -> bool {
+        self.keys.names.iter().any(|other| is_similar_name(other, name))
+    }
+
+    /// Whether the column called `name` is the whole key, a version or a deletion flag, which explains
+    /// its values.
+    pub fn is_explained_column(&self, name: &str) -> bool {
+        let start = if self.keys.key_column_count == 1 { 0 } else { self.keys.key_column_count };
+        self.keys.names[start..].iter().any(|other| is_similar_name(other, name))
+    }
+
+    /// Returns the index of each named column that supplies no attribute.
+    pub fn list_unmapped_indexes(&self, names: &[String]) -> Vec<usize> {
         let mapped_indexes: Vec<usize> =
             self.columns.iter().flat_map(|column| find_matches(names, &column.name)).collect();
         let indexes = (0..names.len()).filter(|index| !mapped_indexes.contains(index));
-        indexes.map(|index| names[index].as_str()).filter(|name| !name.is_empty()).collect()
-    }
-
-    /// Checks that no column of the key matches two different `names`.
-    pub fn check_key_columns(&self, names: &[String]) -> Result<(), ColumnError> {
-        let is_ambiguous = |column: &&String| {
-            find_matches(names, column)
-                .array_windows()
-                .any(|&[left, right]| names[left] != names[right])
-        };
-        let column = self.id_columns.iter().find(is_ambiguous).cloned();
-        column.map_or(Ok(()), |column| Err(ColumnError::Duplicate { column }))
-    }
-
-    /// Returns the attributes that the key's columns supply, in a file that has at least `names`.
-    pub fn list_key_attributes(&self, names: &[String]) -> KeyAttributes {
-        let columns = self.columns.iter().filter(|column| {
-            self.id_columns.iter().any(|id_column| {
-                is_similar_name(id_column, &column.name)
-                    && find_matches(names, id_column) == find_matches(names, &column.name)
-            })
-        });
-        let dates = columns.clone().filter(|column| column.attribute.value_type == ValueType::Date);
-        KeyAttributes {
-            mapped: columns.map(|column| column.attribute_id).collect(),
-            dates: dates.map(|column| column.attribute_id).take(MAX_SHIFTED_DATE_COUNT).collect(),
-        }
-    }
-
-    /// Whether the column called `name` can belong to the declared key.
-    pub fn is_key_column(&self, name: &str) -> bool {
-        self.id_columns.iter().any(|id_column| is_similar_name(id_column, name))
-    }
-
-    /// Whether the column called `name` is the whole key, and so an identifier.
-    pub fn is_only_key_column(&self, name: &str) -> bool {
-        self.id_columns.len() == 1 && self.is_key_column(name)
-    }
-
-    /// Returns the index and the hasher of each column that fingerprints or keys cover. Unnamed
-    /// columns hold row numbers, so they are omitted.
-    pub fn create_hashers(&self, names: &[String]) -> Vec<(usize, FieldHasher)> {
-        let unmapped_names = self.list_unmapped_names(names);
-        let date_indexes = (self.columns.iter())
-            .filter(|column| column.attribute.value_type == ValueType::Date)
-            .flat_map(|column| find_matches(names, &column.name));
-        let date_indexes = Vec::from_iter(date_indexes);
-        let key_indexes =
-            Vec::from_iter(self.id_columns.iter().flat_map(|name| find_matches(names, name)));
-        let key_attributes = self.list_key_attributes(names);
-        let find_attribute = |index| {
-            let columns = (self.columns.iter())
-                .filter(|column| find_matches(names, &column.name).contains(&index));
-            columns.map(|column| column.attribute_id).min()
-        };
-        let create_hasher = |(index, name): (usize, &String)| {
-            let is_key =
-                self.id_columns.iter().any(|id| normalize_name(id).eq(normalize_name(name)));
-            let column_use = match unmapped_names.contains(&name.as_str()) {
-                true => ColumnUse::Unmapped,
-                false if date_indexes.contains(&index) => ColumnUse::Date,
-                false => is_key.then_some(ColumnUse::Mapped)?,
-            };
-            let mut hasher = FieldHasher::new(name, column_use, is_key);
-            hasher.has_time_format = self.date_format.as_deref().is_some_and(has_time_of_day);
-            hasher.zone = self.zone.clone();
-            hasher.key_column = key_indexes.contains(&index).then(|| KeyColumn {
-                column_use,
-                date_format: self.date_format.clone(),
-                date_notation: self.date_notation,
-                late_index: find_attribute(index).and_then(|id| key_attributes.find_late_index(id)),
-                date_index: key_attributes
-                    .dates
-                    .iter()
-                    .position(|&id| Some(id) == find_attribute(index)),
-            });
-            hasher.spelling_recorder = (self.id_columns.is_empty() || hasher.key_column.is_some())
-                .then(|| self.time_spellings.create_recorder(hash_names([name])));
-            Some((index, hasher))
-        };
-        names.iter().enumerate().filter_map(create_hasher).collect()
+        indexes.filter(|&index| !names[index].is_empty()).collect()
     }
 }
 
 impl MappedColumn {
     /// Returns the index of this column in `names`.
     pub fn find_index(&self, names: &[String]) -> Result<Option<usize>, ColumnError> {
-        match find_matches(names, &self.name)[..] {
-            [] => Ok(None),
-            [index] => Ok(Some(index)),
-            _ => Err(ColumnError::Duplicate { column: self.name.clone() }),
-        }
+        find_index(names, &self.name)
+    }
+}
+
+fn find_index(names: &[String], name: &str) -> Result<Option<usize>, ColumnError> {
+    match find_matches(names, name)[..] {
+        [] => Ok(None),
+        [index] => Ok(Some(index)),
+        _ => Err(ColumnError::Duplicate { column: name.into() }),
     }
 }
 
 /// Whether two names differ at most in case and word separators, as `Service Date`, `service-date`
-/// and `ServiceDate` do. A leading underscore marks metadata, as in `_id`, so it is significant.
+/// and `ServiceDate` do. A leading underscore marks metadata, as in `_id` and FHIR's
+/// `period._start`, so it is significant.
 pub(crate) fn is_similar_name(left: &str, right: &str) -> bool {
-    left.starts_with('_') == right.starts_with('_')
-        && normalize_name(left).eq(normalize_name(right))
+    let is_metadata = |key: &str| key.starts_with('_');
+    normalize_name(left).eq(normalize_name(right))
+        && left.split('.').map(is_metadata).eq(right.split('.').map(is_metadata))
 }
 
 /// Like [`contains_words`], but a number at the end of `column`, as in `DiagnosisCode1`, is ignored

@@ -1,6 +1,6 @@
 //! Counts the input that was skipped or converted, so that none of it happens silently.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
 /// A way in which a field is accepted but not stored literally.
@@ -14,6 +14,7 @@ pub(crate) enum Conversion {
     MarkerAsText,
     TimestampToDate,
     TimestampToLocalDate,
+    UtcMidnightToDate,
     MonthToFirstDay,
     CurrencySymbol(char),
 }
@@ -26,37 +27,52 @@ pub(crate) enum Notice {
     RepeatedHeader,
     TotalsRow,
     FooterLine,
+    DeletedRow,
+    MissingFooter,
+    EmptyFile,
+    MissingColumn { attribute: String },
     Converted { column: String, conversion: Conversion },
 }
 
 /// The number of rows to which each notice applies.
-#[derive(Debug, Default)]
-pub(crate) struct Notices(BTreeMap<Notice, u64>);
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Notices {
+    row_counts: BTreeMap<Notice, u64>,
+    /// The columns that are not stored, in the order of their first file.
+    unmapped_names: Vec<String>,
+}
 
 impl Notices {
     pub fn add_rows(&mut self, notice: Notice, row_count: u64) {
         if row_count > 0 {
-            *self.0.entry(notice).or_default() += row_count;
+            *self.row_counts.entry(notice).or_default() += row_count;
         }
     }
 
+    pub fn add_unmapped_names(&mut self, names: impl IntoIterator<Item = String>) {
+        let known_names = HashSet::<String>::from_iter(self.unmapped_names.iter().cloned());
+        self.unmapped_names.extend(names.into_iter().filter(|name| !known_names.contains(name)));
+    }
+
     pub fn merge(&mut self, other: Self) {
-        other.0.into_iter().for_each(|(notice, row_count)| self.add_rows(notice, row_count));
+        other
+            .row_counts
+            .into_iter()
+            .for_each(|(notice, row_count)| self.add_rows(notice, row_count));
+        if !other.unmapped_names.is_empty() {
+            self.add_unmapped_names(other.unmapped_names);
+        }
     }
 
-    /// Whether any field was stored as NULL or as a declared value instead of its own.
-    pub fn has_replaced_fields(&self) -> bool {
-        use Conversion::{NullMarker, Replacement, SentinelDate};
-        self.0.keys().any(|notice| {
-            matches!(
-                notice,
-                Notice::Converted { conversion: NullMarker | Replacement | SentinelDate, .. }
-            )
-        })
-    }
-
-    pub fn format_messages(&self) -> impl Iterator<Item = String> {
-        self.0.iter().map(|(notice, row_count)| format!("{notice}: {row_count}"))
+    /// With `is_redacted`, counts the unmapped columns, whose names can be values.
+    pub fn format_messages(&self, is_redacted: bool) -> Vec<String> {
+        let names = &self.unmapped_names;
+        let unmapped = (!names.is_empty()).then(|| {
+            let list = if is_redacted { names.len().to_string() } else { format!("{names:?}") };
+            format!("columns not mapped to an attribute, and not stored: {list}")
+        });
+        let others = self.row_counts.iter().map(|(notice, count)| format!("{notice}: {count}"));
+        unmapped.into_iter().chain(others).collect()
     }
 }
 
@@ -68,6 +84,16 @@ impl fmt::Display for Notice {
             Self::RepeatedHeader => write!(formatter, "repeated header rows skipped"),
             Self::TotalsRow => write!(formatter, "totals rows skipped"),
             Self::FooterLine => write!(formatter, "footer lines skipped"),
+            Self::DeletedRow => {
+                write!(formatter, "rows that match --delete-if, and are not stored")
+            }
+            Self::MissingFooter => {
+                write!(formatter, "files whose end does not match --footer-pattern")
+            }
+            Self::MissingColumn { attribute } => {
+                write!(formatter, "files without a column for {attribute}, which is NULL there")
+            }
+            Self::EmptyFile => write!(formatter, "empty files skipped"),
             Self::Converted { column, conversion } => {
                 let description = match conversion {
                     Conversion::NullMarker => "markers such as N/A stored as NULL",
@@ -78,6 +104,9 @@ impl fmt::Display for Notice {
                     Conversion::MarkerAsText => "texts such as N/A stored as text; see --null",
                     Conversion::TimestampToLocalDate => "timestamps stored as their local date",
                     Conversion::TimestampToDate => "timestamps stored as their written date",
+                    Conversion::UtcMidnightToDate => {
+                        "timestamps at midnight in UTC stored as that date"
+                    }
                     Conversion::MonthToFirstDay => "months stored as their first day",
                     Conversion::CurrencySymbol(symbol) => {
                         &format!("amounts stored without their {symbol}")

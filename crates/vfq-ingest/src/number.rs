@@ -115,7 +115,9 @@ fn parse_magnitude(text: &str, decimal_separator: char, group_separator: char) -
     let exponent = exponent.map_or(Ok(0), str::parse::<i16>).ok()?;
     let scale = fraction.len() as i64 - i64::from(exponent);
     // Decimal places beyond the precision of `Decimal` are far below the noise of a float.
-    let surplus_count = (scale - MAX_SCALE).max(0);
+    let digit_count = digits.trim_start_matches('0').len() as i64;
+    let surplus_count = (scale.max(digit_count) - MAX_SCALE).clamp(0, scale.max(0));
+    let scale = scale - surplus_count;
     if surplus_count > 0 && !digits.is_empty() {
         digits.truncate(digits.len().saturating_sub(surplus_count as usize));
         digits.insert(0, '0');

@@ -1,37 +1,64 @@
 //! Turns the fields of any file format into row batches.
 
-use std::collections::BTreeSet;
-use std::fs::File;
 use std::io::Read;
 
 use rayon::prelude::*;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::value::Value;
-use vfq_rows::RowBatch;
+use vfq_rows::{Column, RowBatch};
+use vfq_store::LoadBatch;
 
 use crate::column::ColumnReader;
 use crate::column_samples::ColumnSamples;
 use crate::error::{IngestError, Position};
-use crate::fingerprint::{
-    FieldSums, FingerprintKey, KeyAttributes, KeyEncoding, SourceBatch, hash_names,
-};
+use crate::field::Field;
 use crate::footer::{RowShape, ShapeChecker};
-use crate::format::{FieldChunk, FieldSource, open_file, open_stream};
-use crate::legacy_fingerprint::is_identifier_name;
-use crate::mapping::{MappedColumn, Mapping, is_similar_name};
+use crate::format::{Deletions, FieldChunk, FieldSource, open_stream};
+use crate::mapping::{MappedColumn, Mapping, find_matches, is_similar_name};
 use crate::notation::Notation;
 use crate::notice::{Notice, Notices};
 use crate::options::TotalsRows;
-use crate::reading::{Reading, ValueOptions};
-use crate::row_hash::mix_bits;
-use crate::time_spelling::TimeSpelling;
+use crate::partition::Partition;
+use crate::record_key::{KeySecret, RecordKeys};
 use crate::totals::{FieldRole, LabelKind, LabeledRow, TotalsChecker};
 use crate::value::ValueParser;
 use crate::{Delimiter, IngestOptions};
 
 /// The number of rows that a batch approaches: the size of an owner's storage block.
 const TARGET_BATCH_ROW_COUNT: usize = 1 << 16;
+
+/// What to read from an input, and how.
+#[derive(Clone)]
+pub struct ReadSettings {
+    /// The attributes that the owner holds.
+    pub attributes: Vec<(AttributeId, Attribute)>,
+    /// The flags and the mapping.
+    pub options: IngestOptions,
+    /// Hashes the keys.
+    pub key_secret: KeySecret,
+    /// Whether the source has loads of an earlier release. Its job may then drop a date column, and
+    /// store the written date of a time in UTC, so that its new rows agree with the stored ones.
+    pub is_released_source: bool,
+}
+
+/// Records of a data file, or deletions, in their order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SourceBatch {
+    /// The values, keys and versions.
+    pub records: LoadBatch,
+    /// The position of each record in the file.
+    pub positions: Vec<Position>,
+}
+
+/// What the rows of one batch have besides their values.
+#[derive(Default)]
+struct RowDetails {
+    positions: Vec<Position>,
+    shapes: Vec<RowShape>,
+    keys: RecordKeys,
+    key_error: Option<(Position, IngestError)>,
+}
 
 /// An iterator over the row batches of a data file. It ends after the first error.
 ///
@@ -41,21 +68,17 @@ pub struct RowReader<'a> {
     /// Read while the previous chunks were interned, since neither step keeps all threads busy.
     next_chunks: Option<Result<Vec<FieldChunk>, IngestError>>,
     mapping: Mapping,
-    value_options: ValueOptions,
-    keeps_totals_rows: bool,
+    options: IngestOptions,
     /// With `--map`, only unmapped columns that are named like these attributes are reported.
     reported_names: Option<Vec<String>>,
     columns: Vec<MappedColumn>,
     column_readers: Vec<ColumnReader>,
-    key: FingerprintKey,
-    /// The mapped part of the key, if one is declared.
-    key_attributes: Option<KeyAttributes>,
-    has_noncanonical_key: bool,
-    spelling_indexes: BTreeSet<usize>,
-    shift_indexes: BTreeSet<usize>,
-    filled_attributes: BTreeSet<AttributeId>,
-    /// The least and the greatest sum of a row's unmapped fields, and the number of rows.
-    unmapped_sums: (u64, u64, usize),
+    /// The deletions among the rows of the latest batch, which follow it as a batch of their own.
+    deletions: Deletions,
+    record_count: u64,
+    deletion_count: u64,
+    /// Whether another file of the load may have a JSON key that this one lacks.
+    pub(crate) is_part: bool,
     samples: ColumnSamples,
     shapes: ShapeChecker,
     totals: TotalsChecker,
@@ -63,135 +86,24 @@ pub struct RowReader<'a> {
     allows_record_as_footer: Option<bool>,
     has_record_as_footer: bool,
     notices: Notices,
-    has_failed: bool,
+    is_at_end: bool,
 }
 
-/// The columns of the rows that a [`RowReader`] has read.
-#[derive(Clone, Debug, Default)]
-pub struct FileColumns {
-    /// The attributes that have a column.
-    pub(crate) mapped_attributes: BTreeSet<AttributeId>,
-    /// The attributes for which the file states a value or NULL. In JSON, a missing key is NULL.
-    pub(crate) stated_attributes: BTreeSet<AttributeId>,
-    /// The attributes whose column has a value, valid or not.
-    pub(crate) filled_attributes: BTreeSet<AttributeId>,
-    pub(crate) unmapped_names_hash: u64,
-    /// Whether an unmapped column is an unnamed index of pandas, which can hold row numbers.
-    pub(crate) has_pandas_index: bool,
-    /// Whether there are unmapped columns that are not known to be equal in all rows.
-    pub(crate) has_varying_fields: bool,
-    /// Covers the names of the columns that release 0.1.0 would infer to be identifiers.
-    pub(crate) identifier_names_hash: u64,
-    /// See [`Notices::has_replaced_fields`].
-    pub(crate) has_replaced_fields: bool,
-    pub(crate) key: Option<KeyColumns>,
-    pub(crate) reading: Reading,
-    /// The mapped dates that identify records and have a written midnight.
-    pub(crate) midnight_columns: BTreeSet<TimeSpelling>,
-}
-
-/// Hashes of the columns of a declared key.
-#[derive(Clone, Debug)]
-pub(crate) struct KeyColumns {
-    /// For each of [`KeyAttributes::list_subsets`], a hash of it and of the columns' names.
-    subset_hashes: Vec<u64>,
-    /// Covers their names.
-    pub legacy_names_hash: u64,
-    /// Whether any key hashes differently by value and by spelling.
-    pub has_noncanonical_key: bool,
-    /// The index of each other common spelling that any key has.
-    pub spelling_indexes: BTreeSet<usize>,
-    /// Each [`KeyEncoding::shift_index`] that changes any key.
-    pub shift_indexes: BTreeSet<usize>,
-}
-
-impl KeyColumns {
-    /// Returns the `names_hash` of a layout whose keys are stored in `encoding`.
-    pub fn compute_names_hash(&self, encoding: KeyEncoding) -> u64 {
-        let hash = self.subset_hashes[encoding.subset_index];
-        if encoding.is_by_spelling { hash } else { mix_bits(hash) }
-    }
-
-    /// Returns the encoding of the keys of a layout with `names_hash`, if it has these columns.
-    pub fn find_encoding(&self, names_hash: u64) -> Option<KeyEncoding> {
-        let mut encodings = (0..self.subset_hashes.len()).flat_map(|subset_index| {
-            [false, true].map(|is_by_spelling| KeyEncoding {
-                is_by_spelling,
-                subset_index,
-                ..KeyEncoding::default()
-            })
-        });
-        encodings.find(|&encoding| self.compute_names_hash(encoding) == names_hash)
+impl ReadSettings {
+    pub(crate) fn create_mapping(&self, partition: Partition) -> Result<Mapping, IngestError> {
+        let Self { attributes, options, key_secret, is_released_source } = self;
+        Mapping::new(attributes, options, partition, *key_secret, !is_released_source)
     }
 }
 
 impl<'a> RowReader<'a> {
-    /// Reads a regular `file`, from its start, for an owner that holds `attributes` and `key`.
-    pub fn from_file(
-        file: File,
-        attributes: &[(AttributeId, Attribute)],
-        options: &IngestOptions,
-        key: FingerprintKey,
-    ) -> Result<Self, IngestError> {
-        let mapping = Mapping::new(attributes, options)?;
-        Self::new(open_file(file, &mapping, options)?, mapping, attributes, options, key)
-    }
-
-    /// Reads `input` sequentially. Parquet needs random access, so it is first copied to memory.
+    /// Reads the uncompressed `input`. Parquet needs random access, so it is first copied to memory.
     pub fn from_stream(
         input: impl Read + Send + 'a,
-        attributes: &[(AttributeId, Attribute)],
-        options: &IngestOptions,
-        key: FingerprintKey,
+        settings: &ReadSettings,
     ) -> Result<Self, IngestError> {
-        let mapping = Mapping::new(attributes, options)?;
-        Self::new(open_stream(input, &mapping, options)?, mapping, attributes, options, key)
-    }
-
-    /// Describes the columns of the input so far, also after an error.
-    pub fn describe_columns(&self) -> FileColumns {
-        let key = self.key_attributes.as_ref().map(|attributes| {
-            let legacy_names_hash = hash_names(&self.mapping.id_columns);
-            let hash_subset = |subset: BTreeSet<AttributeId>| {
-                let hashes = subset.iter().map(|id| mix_bits(u64::from(id.0) + 1));
-                hashes.fold(legacy_names_hash, u64::wrapping_add)
-            };
-            KeyColumns {
-                subset_hashes: attributes.list_subsets().map(hash_subset).collect(),
-                legacy_names_hash,
-                has_noncanonical_key: self.has_noncanonical_key,
-                spelling_indexes: self.spelling_indexes.clone(),
-                shift_indexes: self.shift_indexes.clone(),
-            }
-        });
-        let unmapped_names = self.mapping.list_unmapped_names(self.source.column_names());
-        let (min_sum, max_sum, row_count) = self.unmapped_sums;
-        FileColumns {
-            mapped_attributes: self
-                .list_present_columns()
-                .map(|column| column.attribute_id)
-                .collect(),
-            has_pandas_index: unmapped_names
-                .iter()
-                .any(|name| name.starts_with("__index_level_") || name.starts_with("Unnamed: 0")),
-            stated_attributes: self.columns.iter().map(|column| column.attribute_id).collect(),
-            filled_attributes: self.filled_attributes.clone(),
-            has_varying_fields: !unmapped_names.is_empty() && (min_sum < max_sum || row_count == 1),
-            has_replaced_fields: self.notices.has_replaced_fields(),
-            identifier_names_hash: hash_names(
-                unmapped_names.iter().filter(|name| is_identifier_name(name)),
-            ),
-            unmapped_names_hash: hash_names(unmapped_names),
-            key,
-            midnight_columns: self.mapping.time_spellings.list_midnight_columns(),
-            reading: Reading {
-                options: self
-                    .value_options
-                    .with_defaults(&ValueOptions::new(&self.infer_options())),
-                time_spellings: self.mapping.time_spellings.list_spellings(),
-                has_unterminated_line: self.source.has_unterminated_line(),
-            },
-        }
+        let mapping = settings.create_mapping(Partition::default())?;
+        Self::new(open_stream(input, &mapping, &settings.options)?, mapping, settings)
     }
 
     /// Returns the options that the input so far has determined, so that a saved mapping can apply
@@ -206,8 +118,10 @@ impl<'a> RowReader<'a> {
         let decimal_separator =
             find_common_notation(|value_type| value_type.numeric_scale().is_some())
                 .map(Notation::to_decimal_separator);
-        let detected_columns =
-            self.list_present_columns().filter(|_| self.reported_names.is_none());
+        let names = self.list_column_names();
+        let detected_columns = (self.mapping.columns.iter()).filter(|column| {
+            self.reported_names.is_none() && !find_matches(&names, &column.name).is_empty()
+        });
         IngestOptions {
             date_order: find_common_notation(|value_type| *value_type == ValueType::Date)
                 .map(Notation::to_date_order),
@@ -225,43 +139,77 @@ impl<'a> RowReader<'a> {
 
     /// Returns one message for each kind of input so far that was skipped or not stored literally.
     pub fn format_notices(&self) -> Vec<String> {
-        let mut names = self.mapping.list_unmapped_names(self.source.column_names());
-        if let Some(reported_names) = &self.reported_names {
-            names.retain(|name| reported_names.iter().any(|other| is_similar_name(name, other)));
-        }
-        let skipped = (!names.is_empty())
-            .then(|| format!("columns not mapped to an attribute, and not stored: {names:?}"));
-        skipped.into_iter().chain(self.notices.format_messages()).collect()
+        self.collect_notices().format_messages(false)
     }
 
-    fn new(
+    pub(crate) fn collect_notices(&self) -> Notices {
+        let (names, mut notices) = (self.list_column_names(), self.notices.clone());
+        let is_reported = |name: &&str| match &self.reported_names {
+            Some(reported_names) => reported_names.iter().any(|other| is_similar_name(name, other)),
+            None => !self.mapping.columns.is_empty() && !self.mapping.is_key_column(name),
+        };
+        let unmapped_names = self.mapping.list_unmapped_names(&names).into_iter();
+        notices.add_unmapped_names(unmapped_names.filter(is_reported).map(str::to_owned));
+        let matched_line_count = self.source.count_matched_footer_lines();
+        let lacks_footer = self.options.footer_pattern.is_some() && matched_line_count == 0;
+        notices.add_rows(Notice::FooterLine, matched_line_count);
+        notices.add_rows(Notice::MissingFooter, lacks_footer.into());
+        if !self.mapping.columns.is_empty() {
+            notices.add_rows(Notice::DeletedRow, self.deletion_count);
+        }
+        notices
+    }
+
+    /// Returns the names of the columns so far, including those of the file's directories.
+    pub(crate) fn list_column_names(&self) -> Vec<String> {
+        self.mapping.partition.extend_names(self.source.column_names())
+    }
+
+    /// Returns the name and the value of each mapped or declared column that a directory supplies.
+    pub(crate) fn list_partition_values(&self) -> Vec<(String, String)> {
+        let mapped_names = self.mapping.columns.iter().map(|column| &column.name);
+        let names = (mapped_names.chain(&self.mapping.keys.names))
+            .filter(|name| find_matches(self.source.column_names(), name).is_empty());
+        let find_value =
+            |name: &String| Some((name.clone(), self.mapping.partition.find_value(name)?.into()));
+        names.filter_map(find_value).collect()
+    }
+
+    /// Whether the file has records, and their columns can be absent without an error so far.
+    pub(crate) fn has_unchecked_columns(&self) -> bool {
+        self.source.has_row_keys() && self.record_count > 0
+    }
+
+    pub(crate) fn new(
         source: Box<dyn FieldSource + 'a>,
         mapping: Mapping,
-        attributes: &[(AttributeId, Attribute)],
-        options: &IngestOptions,
-        key: FingerprintKey,
+        ReadSettings { attributes, options, .. }: &ReadSettings,
     ) -> Result<Self, IngestError> {
         let zone = options.find_time_zone()?;
         let create_reader = |(column, decoder): (MappedColumn, _)| {
-            let parser = ValueParser::new(&column, options, zone.clone(), source.get_delimiter());
+            let parser = ValueParser::new(&column, options, zone.clone(), source.get_delimiter())
+                .with_zone_requirement(mapping.is_strict);
             (column.clone(), ColumnReader::new(column, decoder, parser))
         };
         let (columns, column_readers): (Vec<_>, _) =
             source.list_columns().into_iter().map(create_reader).unzip();
         let unmapped_names = (attributes.iter())
-            .filter(|(id, _)| columns.iter().all(|column| column.attribute_id != *id))
+            .filter(|(id, _)| mapping.columns.iter().all(|column| column.attribute_id != *id))
             .map(|(_, attribute)| attribute.name.clone());
         let mut notices = Notices::default();
         notices.add_rows(Notice::FooterLine, options.footer_lines.unwrap_or(0).into());
+        let mut samples = ColumnSamples::default();
+        for (name, value) in mapping.partition.names.iter().zip(&mapping.partition.values) {
+            if mapping.columns.iter().all(|column| !is_similar_name(name, &column.name)) {
+                samples.add_field(name, Position::Row(1), value.as_bytes());
+            }
+        }
         Ok(Self {
-            key_attributes: (!options.id_columns.is_empty())
-                .then(|| mapping.list_key_attributes(source.column_names())),
-            has_noncanonical_key: false,
-            spelling_indexes: BTreeSet::new(),
-            shift_indexes: BTreeSet::new(),
-            filled_attributes: BTreeSet::new(),
-            unmapped_sums: (u64::MAX, 0, 0),
-            samples: ColumnSamples::default(),
+            deletions: Deletions::default(),
+            record_count: 0,
+            deletion_count: 0,
+            is_part: false,
+            samples,
             shapes: ShapeChecker::new(
                 columns.iter().map(FieldRole::of_column),
                 options.footer_lines == Some(0),
@@ -275,66 +223,101 @@ impl<'a> RowReader<'a> {
             allows_record_as_footer: (options.footer_lines.unwrap_or(0) > 0)
                 .then_some(!options.is_footer_saved || options.allow_record_as_footer),
             has_record_as_footer: false,
-            key,
             source,
             next_chunks: None,
             mapping,
-            value_options: ValueOptions::new(options),
-            keeps_totals_rows: options.totals_rows == Some(TotalsRows::Keep),
+            options: options.clone(),
             columns,
             column_readers,
             notices,
-            has_failed: false,
+            is_at_end: false,
         })
     }
 
-    fn list_present_columns(&self) -> impl Iterator<Item = &MappedColumn> {
-        self.columns.iter().filter(|column| self.source.column_names().contains(&column.name))
-    }
-
-    fn read_batch(&mut self) -> Result<Option<SourceBatch>, IngestError> {
-        let mut shapes = Vec::new();
-        let outcome = self.read_rows(&mut shapes);
+    /// Returns the next records. There can be none, if there are deletions or the file has ended.
+    fn read_batch(&mut self) -> Result<SourceBatch, IngestError> {
+        let mut details = RowDetails::default();
+        let outcome = self.read_rows(&mut details);
+        let RowDetails { positions, shapes, keys, key_error } = details;
         let results: Vec<_> =
             self.column_readers.par_iter_mut().map(ColumnReader::take_column).collect();
-        let (mut batch, mut errors) = (RowBatch::default(), Vec::new());
+        let (mut rows, mut errors) = (RowBatch::default(), Vec::new());
         for (column, result) in self.columns.iter().zip(results) {
-            let is_filled = result.as_ref().map_or(true, |(values, _)| {
-                (0..values.row_count()).any(|index| !values.get_value(index).is_null())
-            });
-            self.filled_attributes.extend(is_filled.then_some(column.attribute_id));
             match result {
                 Ok((values, notices)) => {
-                    batch.columns.insert(column.attribute_id, values);
+                    rows.columns.insert(column.attribute_id, values);
                     self.notices.merge(notices);
                 }
-                Err(error) => errors.push(error),
+                Err(error) => errors.push((error.position, IngestError::InvalidValue(error))),
             }
         }
         // Invalid values precede the malformed row, if any, that ended the batch.
-        if let Some(error) = errors.into_iter().min_by_key(|error| error.position) {
-            return Err(self.attribute_to_footer(error.position, IngestError::InvalidValue(error)));
+        if let Some((position, error)) = errors.into_iter().min_by_key(|error| error.0) {
+            return Err(self.attribute_to_footer(position, error));
         }
-        let (sums, positions) = outcome?;
-        batch.row_count = sums.len();
-        if batch.row_count == 0 {
-            self.totals.check_last_row(&self.columns)?;
-            self.shapes.check_outer_rows()?;
-            self.samples.check_columns(&self.mapping, self.source.column_names())?;
-            self.check_declared_footer()?;
-            return Ok(None);
+        outcome?;
+        rows.row_count = positions.len();
+        self.record_count += rows.row_count as u64;
+        if rows.row_count > 0 {
+            self.totals.add_batch(&self.columns, &rows, &positions, &shapes)?;
+            self.add_partition_columns(&mut rows)?;
+        } else if self.deletions.positions.is_empty() {
+            self.is_at_end = true;
+            self.check_complete_file()?;
         }
-        self.totals.add_batch(&self.columns, &batch, &positions, &shapes)?;
-        self.unmapped_sums = sums.iter().fold(self.unmapped_sums, |(min, max, row_count), sums| {
-            (min.min(sums.unmapped), max.max(sums.unmapped), row_count + 1)
-        });
-        self.check_keys(&sums, &positions)?;
-        let batch =
-            self.key.fingerprint_rows(batch, positions, &sums, self.key_attributes.as_ref());
-        self.has_noncanonical_key |= batch.has_noncanonical_key();
-        self.spelling_indexes.extend(batch.respelled_key_hashes.keys());
-        self.shift_indexes.extend(batch.shifted_key_hashes.keys());
-        Ok(Some(batch))
+        if let Some((position, error)) = key_error {
+            return Err(self.attribute_to_footer(position, error));
+        }
+        Ok(SourceBatch::new(rows, keys, positions, false))
+    }
+
+    fn check_complete_file(&mut self) -> Result<(), IngestError> {
+        let names = self.source.column_names();
+        if self.has_unchecked_columns() {
+            if !self.is_part {
+                self.mapping.check_presence(names, true)?;
+            }
+            self.mapping.check_any_column(names)?;
+        }
+        self.totals.check_last_row(&self.columns)?;
+        self.shapes.check_outer_rows()?;
+        if self.record_count > 0 {
+            self.samples.check_columns(&self.mapping, names)?;
+        }
+        self.check_declared_footer()
+    }
+
+    /// Adds the columns that only the file's directories supply. In JSON, they replace each NULL.
+    fn add_partition_columns(&mut self, rows: &mut RowBatch) -> Result<(), IngestError> {
+        for column @ MappedColumn { attribute_id, attribute, name } in &self.mapping.columns {
+            let Some(text) = self.mapping.partition.find_value(name) else { continue };
+            let get_value = |row_index| rows.get_value(*attribute_id, row_index);
+            let null_count =
+                (0..rows.row_count).filter(|&index| get_value(index).is_null()).count();
+            if null_count == 0
+                || rows.columns.contains_key(attribute_id) && !self.source.has_row_keys()
+            {
+                continue;
+            }
+            let mut parser =
+                ValueParser::new(column, &self.options, self.options.find_time_zone()?, None)
+                    .with_zone_requirement(self.mapping.is_strict);
+            parser.infer_notation([text].into_iter());
+            let (default, conversion) =
+                parser.parse_field(&Field::Text(text.into())).map_err(|cause| {
+                    let (directory, attribute) = (format!("{name}={text}"), attribute.name.clone());
+                    IngestError::InvalidPartition { directory, attribute, cause }
+                })?;
+            if let Some(conversion) = conversion {
+                let notice = Notice::Converted { column: name.clone(), conversion };
+                self.notices.add_rows(notice, null_count as u64);
+            }
+            let values = (0..rows.row_count).map(get_value);
+            let values = values.map(|value| if value.is_null() { default.clone() } else { value });
+            let values = Column::from_values(&attribute.value_type, values);
+            rows.columns.insert(*attribute_id, values);
+        }
+        Ok(())
     }
 
     /// Rejects a saved footer in a file that lacks it, where it would remove records.
@@ -363,27 +346,11 @@ impl<'a> RowReader<'a> {
         }
         // The saved permission ends this check for all later files, so it needs a valid record.
         // With `--totals-rows keep`, no label shows whether the footer is one.
-        self.has_record_as_footer = !self.keeps_totals_rows
+        self.has_record_as_footer = self.options.totals_rows != Some(TotalsRows::Keep)
             && !values.contains(&None)
             && chunk.labeled_rows.iter().all(|row| row.position > position)
             && shape.is_some_and(|row| !self.shapes.is_single_field(row));
         if is_allowed { Ok(()) } else { Err(IngestError::RecordAsFooter { position }) }
-    }
-
-    fn check_keys(&self, sums: &[FieldSums], positions: &[Position]) -> Result<(), IngestError> {
-        let mut rows = sums.iter().zip(positions).take_while(|_| self.key_attributes.is_some());
-        let Some((sums, &position)) =
-            rows.find(|(sums, _)| !sums.has_key || sums.has_rounded_key || sums.has_ambiguous_key)
-        else {
-            return Ok(());
-        };
-        let id_columns = self.mapping.id_columns.clone();
-        let error = match sums.has_key {
-            true if sums.has_ambiguous_key => IngestError::AmbiguousKey { position, id_columns },
-            true => IngestError::RoundedKey { position, id_columns },
-            false => IngestError::MissingKey { position, id_columns },
-        };
-        Err(self.attribute_to_footer(position, error))
     }
 
     /// Returns the `error` of the row at `position`, unless that row may belong to a footer.
@@ -398,14 +365,13 @@ impl<'a> RowReader<'a> {
         }
     }
 
-    /// Passes the fields of one batch to the columns, and returns the sums and the position of each row.
-    /// Adds their shapes to `shapes`.
-    fn read_rows(
-        &mut self,
-        shapes: &mut Vec<RowShape>,
-    ) -> Result<(Vec<FieldSums>, Vec<Position>), IngestError> {
-        let (mut sums, mut positions, mut step_row_count) = (Vec::new(), Vec::new(), 0);
-        while sums.len() + step_row_count <= TARGET_BATCH_ROW_COUNT {
+    /// Passes the fields of one batch to the columns, and the rest of its rows to `details`.
+    fn read_rows(&mut self, details: &mut RowDetails) -> Result<(), IngestError> {
+        let keeps_totals_rows = self.options.totals_rows == Some(TotalsRows::Keep);
+        let mut step_row_count = 0;
+        while details.positions.len().max(self.deletions.positions.len()) + step_row_count
+            <= TARGET_BATCH_ROW_COUNT
+        {
             let mut chunks =
                 self.next_chunks.take().unwrap_or_else(|| self.source.read_chunks())?;
             if chunks.is_empty() {
@@ -425,11 +391,14 @@ impl<'a> RowReader<'a> {
             );
             self.next_chunks = Some(next_chunks);
             // The first batch is never short, since it holds the evidence for each column's notation.
-            if self.unmapped_sums.2 > 0 {
+            if self.record_count > 0 {
                 step_row_count = chunks.iter().map(|chunk| chunk.positions.len()).sum();
             }
             for chunk in chunks {
-                sums.extend(chunk.sums);
+                details.keys.append_keys(chunk.keys);
+                details.key_error = details.key_error.take().or(chunk.key_error);
+                self.deletions.positions.extend(chunk.deletions.positions);
+                self.deletions.keys.append_keys(chunk.deletions.keys);
                 self.notices.merge(chunk.notices);
                 self.samples.merge(&chunk.samples);
                 self.totals.check_labels(chunk.labeled_rows, chunk.positions.last().copied())?;
@@ -438,19 +407,27 @@ impl<'a> RowReader<'a> {
                         self.shapes.check_row_before_header()?;
                     }
                     if let Some(&shape) = chunk.shapes.get(index) {
-                        match self.keeps_totals_rows {
+                        match keeps_totals_rows {
                             true => self.shapes.add_record(chunk.positions[index], shape),
                             false => self.shapes.add_row(chunk.positions[index], shape)?,
                         }
                     }
                 }
-                positions.extend(chunk.positions);
-                shapes.extend(chunk.shapes);
-                shapes.resize(positions.len(), RowShape::default());
+                details.positions.extend(chunk.positions);
+                details.shapes.extend(chunk.shapes);
+                details.shapes.resize(details.positions.len(), RowShape::default());
                 chunk.error.map_or(Ok(()), Err)?;
             }
         }
-        Ok((sums, positions))
+        Ok(())
+    }
+}
+
+impl SourceBatch {
+    fn new(rows: RowBatch, keys: RecordKeys, positions: Vec<Position>, is_deleted: bool) -> Self {
+        let RecordKeys { hashes: keys, versions } = keys;
+        let is_deleted = if is_deleted { vec![true; rows.row_count] } else { Vec::new() };
+        Self { records: LoadBatch { rows, keys, versions, is_deleted }, positions }
     }
 }
 
@@ -458,10 +435,19 @@ impl Iterator for RowReader<'_> {
     type Item = Result<SourceBatch, IngestError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.has_failed {
-            return None;
+        while !self.is_at_end {
+            let Deletions { positions, keys } = std::mem::take(&mut self.deletions);
+            if !positions.is_empty() {
+                self.deletion_count += positions.len() as u64;
+                let rows = RowBatch { row_count: positions.len(), ..RowBatch::default() };
+                return Some(Ok(SourceBatch::new(rows, keys, positions, true)));
+            }
+            // Inside the pool, this thread takes part in each parallel step instead of sleeping.
+            match rayon::scope(|_| self.read_batch()).inspect_err(|_| self.is_at_end = true) {
+                Ok(batch) if batch.positions.is_empty() => {}
+                result => return Some(result),
+            }
         }
-        // Inside the pool, this thread takes part in each parallel step instead of sleeping.
-        rayon::scope(|_| self.read_batch()).inspect_err(|_| self.has_failed = true).transpose()
+        None
     }
 }

@@ -1,23 +1,54 @@
 //! Gives a timestamp that names its own zone the date of the site's zone.
 
-use std::fmt::Write;
-
 use chrono::format::{Fixed, Item, Parsed, StrftimeItems};
-use chrono::{DateTime, NaiveDate, NaiveTime, Timelike};
+use chrono::{NaiveDate, NaiveTime, Timelike};
 use jiff::Timestamp;
 use jiff::tz::{Offset, TimeZone};
 
 use crate::date::{ParsedDate, Precision, TIME_FORMATS};
 use crate::error::ValueError;
 
-pub(crate) const UTC_NAMES: [&str; 3] = ["Z", "UTC", "GMT"];
+const UTC_NAMES: [&str; 3] = ["Z", "UTC", "GMT"];
+const UTC_OFFSETS: [&str; 3] = ["+00:00", "+0000", "+00"];
 
-/// The `--time-zone` of a file.
-#[derive(Clone)]
-pub(crate) struct SiteZone {
-    pub zone: TimeZone,
-    /// See [`crate::IngestOptions::assumes_utc`].
-    pub assumes_utc: bool,
+/// Whether `field`, apart from closing quotes and brackets, ends with a name or the offset of UTC.
+#[inline]
+pub(crate) fn has_utc_suffix(field: &[u8]) -> bool {
+    let size = field.iter().rposition(|byte| !b"\" )]".contains(byte)).map_or(0, |index| index + 1);
+    UTC_NAMES.iter().chain(&UTC_OFFSETS).any(|suffix| {
+        (size.checked_sub(suffix.len()))
+            .is_some_and(|start| field[start..size].eq_ignore_ascii_case(suffix.as_bytes()))
+    })
+}
+
+/// Whether the timestamp `text`, which has any strftime `format`, is in UTC.
+pub(crate) fn is_utc_timestamp(text: &str, format: Option<&str>) -> bool {
+    let fields = parse_format_fields(text, format);
+    let has_utc_word = || text.split(' ').any(|word| UTC_NAMES.contains(&word));
+    match fields.offset() {
+        Some(offset_seconds) => offset_seconds == 0,
+        None => {
+            fields.timestamp().is_some()
+                || has_utc_suffix(text.as_bytes())
+                || format.is_some() && has_utc_word()
+        }
+    }
+}
+
+/// Whether `text`, which has any strftime `format`, states a time of day other than midnight.
+pub(crate) fn has_time_after_midnight(text: &str, format: Option<&str>) -> bool {
+    let fields = parse_format_fields(text, format);
+    let instant = fields.timestamp().and_then(chrono::DateTime::from_timestamp_secs);
+    let time = (instant.map(|instant| instant.time()).or(fields.to_naive_time().ok()))
+        .or_else(|| split_time(text).map(|(time, _)| time));
+    time.is_some_and(|time| time != NaiveTime::MIN) || format.is_none() && may_be_time_range(text)
+}
+
+/// Whether `text` ends like `08:00-10:00`, whose end can be an offset or another time.
+pub(crate) fn may_be_time_range(text: &str) -> bool {
+    !text.contains('T')
+        && matches!(text.as_bytes(), [start @ .., b'-', _, _, b':', _, _]
+            if memchr::memchr_iter(b':', start).count() == 1)
 }
 
 /// Returns the date of `instant` in `zone`.
@@ -28,12 +59,12 @@ pub(crate) fn get_local_date(instant: Timestamp, zone: &TimeZone) -> Option<Pars
 }
 
 /// Returns the date in `site_zone` of the timestamp `text`, which has the `written` date and any
-/// strftime `format`. A timestamp that names no zone is in local time, unless `assumes_utc`.
+/// strftime `format`. A timestamp that names no zone is in local time.
 pub(crate) fn convert_timestamp(
     text: &str,
     written: ParsedDate,
     format: Option<&str>,
-    SiteZone { zone: site_zone, assumes_utc }: &SiteZone,
+    site_zone: &TimeZone,
 ) -> Result<ParsedDate, ValueError> {
     let fields = parse_format_fields(text, format);
     let (time, zone_text) = split_time(text).unzip();
@@ -64,7 +95,7 @@ pub(crate) fn convert_timestamp(
         None if has_offset && (is_utc || name.is_empty()) => {
             parse_offset_seconds(suffix.trim_start()).and_then(create_fixed_zone)
         }
-        None if is_utc || name.is_empty() && *assumes_utc => Some(TimeZone::UTC),
+        None if is_utc => Some(TimeZone::UTC),
         None if name.is_empty() => return Ok(written),
         // An abbreviation such as `CST` names several zones, so only the site's own is accepted.
         None => {
@@ -81,7 +112,7 @@ pub(crate) fn convert_timestamp(
 }
 
 /// Returns the fields of the timestamp `text`, or none unless it has a strftime `format`.
-pub(crate) fn parse_format_fields(text: &str, format: Option<&str>) -> Parsed {
+fn parse_format_fields(text: &str, format: Option<&str>) -> Parsed {
     let mut fields = Parsed::new();
     if let Some(format) = format {
         chrono::format::parse(&mut fields, text, StrftimeItems::new(format)).ok();
@@ -99,23 +130,8 @@ fn find_zone_field<'a>(text: &'a str, format: &str) -> Option<&'a str> {
     field.ok().filter(|field| !field.is_empty())
 }
 
-/// Whether the strftime `format` has no offset, and names a zone where `b899c76` did not look for it:
-/// directly after a time with a colon, and otherwise after the last digit.
-pub(crate) fn has_detached_zone(format: &str) -> bool {
-    let has_zone_name = |text: &str| UTC_NAMES.iter().any(|name| text.contains(name));
-    let mut sample = String::new();
-    write!(sample, "{}", DateTime::UNIX_EPOCH.format(format)).is_ok()
-        && has_zone_name(&sample)
-        && parse_format_fields(&sample, Some(format)).offset().is_none()
-        && !match split_time(&sample) {
-            Some((_, suffix)) => suffix.split(char::is_numeric).next(),
-            None => sample.rsplit(char::is_numeric).next(),
-        }
-        .is_some_and(has_zone_name)
-}
-
 /// Finds the first time of day such as `3:04:05 PM` in `text`, and returns it with what follows it.
-pub(crate) fn split_time(text: &str) -> Option<(NaiveTime, &str)> {
+fn split_time(text: &str) -> Option<(NaiveTime, &str)> {
     let (time, remainder) = text.match_indices(':').find_map(|(index, _)| {
         let start = text[..index].trim_end_matches(char::is_numeric).len();
         let mut formats = TIME_FORMATS.iter();
@@ -152,19 +168,4 @@ pub(crate) fn parse_offset_seconds(text: &str) -> Option<i32> {
     let minutes =
         i32::from(hours.parse::<u8>().ok()?) * 60 + i32::from(minutes.parse::<u8>().ok()?);
     Some(if text.starts_with('+') { 60 * minutes } else { -60 * minutes })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn final_zone_after_a_time_without_a_colon_is_not_detached() {
-        for format in ["%Y%m%dT%H%M%SZ", "%FT%H%M%SZ", "%F %H.%M %Z", "%H%M %F %Z", "%F %T %Z"] {
-            assert!(!has_detached_zone(format), "{format}");
-        }
-        for format in ["%Z %Y%m%d%H%M", "%b %d %H%M %Z %Y", "%b %d %T %Y %Z", "%Z %F %R"] {
-            assert!(has_detached_zone(format), "{format}");
-        }
-    }
 }

@@ -1,9 +1,9 @@
 //! Converts one field to a value of its attribute's type. Every file format takes this path.
 
-mod released;
-
 use std::collections::HashMap;
 
+use chrono::NaiveDate;
+use jiff::tz::TimeZone;
 use rust_decimal::Decimal;
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::schema::spelling::{SpellingError, normalize_text};
@@ -12,19 +12,18 @@ use vfq_core::value::{MAX_TEXT_BYTES, Value, encode_date};
 
 use crate::date::{
     ParsedDate, Precision, has_day_after_year, interpret_date, is_sentinel_date, is_sentinel_text,
-    parse_date, parse_date_with_format,
+    parse_date, parse_date_with_format, parse_day_number,
 };
 use crate::error::ValueError;
 use crate::field::Field;
-use crate::key_text::{canonicalize_time, is_unformatted_range};
 use crate::mapping::MappedColumn;
 use crate::notation::Notation;
 use crate::notice::Conversion;
 use crate::number::{has_ambiguous_dash, interpret_number, is_scientific_integer, parse_number};
-use crate::options::{
-    Delimiter, EarlierRelease, IngestOptions, Rounding, SentinelDates, select_settings,
+use crate::options::{Delimiter, IngestOptions, Rounding, SentinelDates, select_settings};
+use crate::time_zone::{
+    convert_timestamp, get_local_date, has_time_after_midnight, is_utc_timestamp, may_be_time_range,
 };
-use crate::time_zone::{SiteZone, convert_timestamp, get_local_date};
 
 /// How databases, spreadsheets, R, SAS, SPSS and Python write NULL. Case is ignored.
 const NULL_MARKERS: [&str; 12] =
@@ -46,22 +45,22 @@ pub(crate) struct ValueParser {
     typed_replacements: HashMap<(Decimal, bool), Option<String>>,
     rounding: Option<Rounding>,
     date_format: Option<String>,
-    zone: Option<SiteZone>,
+    date_epoch: Option<NaiveDate>,
+    zone: Option<TimeZone>,
+    /// Whether a timestamp in UTC is invalid without `zone`.
+    requires_zone: bool,
     sentinel_dates: Option<SentinelDates>,
     is_service_date: bool,
     notation: Option<Notation>,
     /// Whether a saved decimal separator is unusual for the delimiter, and no value has confirmed it.
     is_notation_doubtful: bool,
-    /// The parser for [`IngestOptions::fallback_options`].
-    fallback: Option<Box<Self>>,
-    earlier_release: Option<EarlierRelease>,
 }
 
 impl ValueParser {
     pub fn new(
-        column @ MappedColumn { attribute, attribute_id, .. }: &MappedColumn,
+        MappedColumn { attribute, attribute_id, .. }: &MappedColumn,
         options: &IngestOptions,
-        zone: Option<SiteZone>,
+        zone: Option<TimeZone>,
         delimiter: Option<u8>,
     ) -> Self {
         let nulls = select_settings(&options.nulls, &attribute.name).map(|text| (text, ""));
@@ -79,9 +78,8 @@ impl ValueParser {
             typed_replacements: HashMap::new(),
             rounding: select_settings(&options.rounding, &attribute.name).last().copied(),
             date_format: options.date_format.clone(),
-            fallback: (options.fallback_options.as_ref())
-                .map(|options| Self::new(column, options, zone.clone(), delimiter).into()),
-            earlier_release: options.earlier_release,
+            date_epoch: options.date_epoch.map(|epoch| epoch.0),
+            requires_zone: false,
             zone,
             sentinel_dates: options.sentinel_dates,
             is_service_date: *attribute_id == SERVICE_DATE,
@@ -98,7 +96,7 @@ impl ValueParser {
         };
         for (text, value) in replacements {
             // A declared time of day does not stand for its whole date.
-            if canonicalize_time(&text, parser.date_format.as_deref(), 0).is_empty() {
+            if !has_time_after_midnight(&text, parser.date_format.as_deref()) {
                 let has_digits = text.contains(char::is_numeric);
                 let is_padded = parser.value_type != ValueType::Date
                     && matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..]);
@@ -108,6 +106,15 @@ impl ValueParser {
             }
         }
         parser
+    }
+
+    /// Makes a timestamp in UTC invalid unless a zone is declared, if `requires_zone`.
+    pub fn with_zone_requirement(self, requires_zone: bool) -> Self {
+        Self { requires_zone: requires_zone && self.zone.is_none(), ..self }
+    }
+
+    pub fn requires_zone(&self) -> bool {
+        self.requires_zone
     }
 
     pub fn value_type(&self) -> &ValueType {
@@ -125,7 +132,6 @@ impl ValueParser {
             && self.date_format.is_none()
             && self.zone.is_none()
             && self.replacements.is_empty()
-            && self.earlier_release.is_none()
     }
 
     /// Sets the column's notation from the first of `texts` that is valid in only one.
@@ -152,16 +158,6 @@ impl ValueParser {
 
     /// Converts `field`. The column's notation and date format apply only to untyped text.
     pub fn parse_field(&self, field: &Field<'_>) -> Result<ParsedValue, ValueError> {
-        if let Some(release) = self.earlier_release
-            && let Some(value) = self.parse_as_release(field, release)
-        {
-            return Ok((value, None));
-        }
-        self.parse_without_fallback(field)
-            .or_else(|error| self.fallback.as_ref().ok_or(error)?.parse_field(field))
-    }
-
-    fn parse_without_fallback(&self, field: &Field<'_>) -> Result<ParsedValue, ValueError> {
         if !self.replacements.is_empty()
             && let Some(text) = (self.replacements.get(field.to_string().trim()).map(Some))
                 .or_else(|| self.find_typed_replacement(field).map(Option::as_ref))
@@ -177,6 +173,11 @@ impl ValueParser {
             (Field::NotANumber, _) => Ok((Value::Null, Some(Conversion::NullMarker))),
             (&Field::Date(parsed), _) if self.value_type == ValueType::Date => {
                 self.convert_date(parsed)
+            }
+            (&Field::UtcMidnight(date), _) if self.value_type == ValueType::Date => {
+                let (value, conversion) =
+                    self.convert_date(ParsedDate { date, precision: Precision::Day })?;
+                Ok((value, conversion.or(Some(Conversion::UtcMidnightToDate))))
             }
             (Field::Instant(_), _) => Err(ValueError::AmbiguousInstant),
             (Field::Date(ParsedDate { precision: Precision::Time, .. }), _) => {
@@ -294,10 +295,20 @@ impl ValueParser {
             ValueType::Date => {
                 let parsed = self.parse_date_text(text, notation)?;
                 if self.date_format.is_none()
-                    && is_unformatted_range(text.as_bytes())
+                    && may_be_time_range(text)
                     && parse_date(text, notation).is_ok_and(|written| written.date != parsed.date)
                 {
                     return Err(ValueError::AmbiguousOffset);
+                }
+                let format = self.date_format.as_deref();
+                // Midnight in UTC is how writers without a date type store a date.
+                if self.requires_zone
+                    && parsed.precision == Precision::Time
+                    && !is_sentinel_date(parsed.date, true)
+                    && is_utc_timestamp(text, format)
+                    && has_time_after_midnight(text, format)
+                {
+                    return Err(ValueError::AmbiguousInstant);
                 }
                 self.convert_date(parsed)
             }
@@ -330,6 +341,9 @@ impl ValueParser {
         text: &str,
         notation: Option<Notation>,
     ) -> Result<ParsedDate, ValueError> {
+        if let Some(parsed) = self.date_epoch.and_then(|epoch| parse_day_number(text, epoch)) {
+            return parsed;
+        }
         let format = self.date_format.as_deref();
         let parse_written = || match format {
             Some(format) => parse_date_with_format(text, format),
@@ -337,7 +351,7 @@ impl ValueParser {
         };
         let Some(zone) = &self.zone else { return parse_written() };
         let keeps_sentinels = self.sentinel_dates == Some(SentinelDates::Keep);
-        if let Some(parsed) = text.parse().ok().and_then(|time| get_local_date(time, &zone.zone))
+        if let Some(parsed) = text.parse().ok().and_then(|time| get_local_date(time, zone))
             && !format.is_some_and(has_day_after_year)
         {
             let is_sentinel =

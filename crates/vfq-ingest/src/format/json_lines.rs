@@ -15,7 +15,7 @@ use serde_json::value::RawValue;
 use super::json_path::{PathStep, list_steps};
 use super::text::{ChunkBuilder, RowLayout, TextBlock, TextReader, get_span};
 use super::{FieldChunk, FieldSource};
-use crate::error::{ColumnError, IngestError, ValueError};
+use crate::error::{ColumnError, IngestError, KeyError, Position, ValueError};
 use crate::field::{Field, FieldDecoder};
 use crate::mapping::{MappedColumn, Mapping, find_matches, is_similar_name};
 use crate::notice::Notice;
@@ -25,8 +25,6 @@ use crate::options::{IngestOptions, TotalsRows};
 const MAX_CACHED_LAYOUT_COUNT: usize = 64;
 /// Beyond this number of distinct keys, messages omit further unmapped ones.
 const MAX_LISTED_KEY_COUNT: usize = 256;
-/// A value with more parents is hashed as it is written. Each level parses its children again.
-const MAX_CANONICAL_DEPTH: usize = 32;
 
 pub struct JsonLinesSource<'a> {
     reader: TextReader<'a>,
@@ -59,7 +57,7 @@ struct MemberCollector<'a, 'b>(&'b mut Vec<(Key<'a>, &'a RawValue)>);
 
 impl<'a> JsonLinesSource<'a> {
     pub fn new(reader: TextReader<'a>, mapping: &Mapping, options: &IngestOptions) -> Self {
-        let names = mapping.columns.iter().map(|column| &column.name).chain(&mapping.id_columns);
+        let names = mapping.columns.iter().map(|column| &column.name).chain(&mapping.keys.names);
         let parser = ObjectParser {
             mapping: mapping.clone(),
             steps: names.flat_map(|name| list_steps(name)).collect(),
@@ -82,9 +80,6 @@ impl FieldSource for JsonLinesSource<'_> {
     fn read_chunks(&mut self) -> Result<Vec<FieldChunk>, IngestError> {
         let Self { reader, parser, keys, similar_keys } = self;
         let blocks = reader.read_blocks(|bytes| Some(memchr::memrchr(b'\n', bytes)? + 1))?;
-        if blocks.is_empty() {
-            parser.mapping.check_presence(keys)?;
-        }
         let columns = &parser.mapping.columns;
         let parse_block = |block: TextBlock| {
             let (mut chunk, mut keys) = (ChunkBuilder::new(columns.len()), KeyUses::default());
@@ -113,6 +108,14 @@ impl FieldSource for JsonLinesSource<'_> {
             }
         }
         Ok(chunks)
+    }
+
+    fn has_row_keys(&self) -> bool {
+        true
+    }
+
+    fn count_matched_footer_lines(&self) -> u64 {
+        self.reader.count_matched_footer_lines()
     }
 
     fn release_footer(&mut self) {
@@ -157,14 +160,18 @@ impl ObjectParser {
             spans.clear();
             spans.extend(members.iter().map(|(_, value)| locate_value(text, value.get())));
             let get_text = |span: &_| remove_quotes(get_span(&block.bytes, span));
-            chunk.push_row(
-                line,
-                layout,
-                &spans,
-                get_text,
-                |_| None,
-                |span| decode_text(get_span(&block.bytes, span)),
-            );
+            let is_scalar = |index: usize| !members[index].1.get().starts_with(['{', '[']);
+            if let Some((name, _)) = layout.list_key_columns().find(|&(_, index)| !is_scalar(index))
+            {
+                let (position, column) = (Position::Line(line), name.clone());
+                return Err(IngestError::InvalidKey {
+                    position,
+                    column,
+                    cause: KeyError::NotScalar,
+                });
+            }
+            let decode_text = |span: &_| decode_text(get_span(&block.bytes, span));
+            chunk.push_row(line, layout, &spans, get_text, decode_text);
         }
         Ok(())
     }
@@ -193,7 +200,11 @@ impl ObjectParser {
                 return Ok(Some(step));
             }
             if value.get().starts_with('{') && steps.next().is_some() {
-                members.swap_remove(index);
+                // `--delete-if` can test the object itself.
+                match self.mapping.is_key_column(&path) {
+                    true => index += 1,
+                    false => _ = members.swap_remove(index),
+                }
                 let first_child_index = members.len();
                 value.deserialize_map(MemberCollector(members))?;
                 for (Key(name), _) in &mut members[first_child_index..] {
@@ -223,9 +234,8 @@ impl ObjectParser {
         let columns =
             self.mapping.columns.iter().map(|column| Ok((column.find_index(&names)?, column)));
         let columns = columns.collect::<Result<Vec<_>, _>>()?;
-        self.mapping.check_key_columns(&names)?;
         for column in
-            self.mapping.columns.iter().map(|column| &column.name).chain(&self.mapping.id_columns)
+            self.mapping.columns.iter().map(|column| &column.name).chain(&self.mapping.keys.names)
         {
             for (index, name) in names.iter().enumerate() {
                 if name != column && is_similar_name(name, column) {
@@ -234,11 +244,18 @@ impl ObjectParser {
                 }
             }
         }
-        keys.names.extend(
-            columns.iter().filter_map(|(index, column)| index.map(|_| column.name.clone())),
-        );
+        for (index, column) in &columns {
+            // FHIR writes `_field` instead of a `field` whose value is absent.
+            let start = column.name.rfind('.').map_or(0, |index| index + 1);
+            let marker = format!("{}_{}", &column.name[..start], &column.name[start..]);
+            if index.is_some()
+                || names.contains(&marker) && names.iter().any(|name| name == "resourceType")
+            {
+                keys.names.insert(column.name.clone());
+            }
+        }
         keys.names.extend(self.mapping.list_unmapped_names(&names).into_iter().map(str::to_owned));
-        Ok(RowLayout::new(names, columns, &self.mapping, self.totals_rows).for_objects())
+        Ok(RowLayout::new(names, columns, &self.mapping, self.totals_rows)?.for_objects())
     }
 }
 
@@ -278,69 +295,17 @@ fn remove_quotes(value: &[u8]) -> &[u8] {
     text
 }
 
-/// Returns the text of `value`, whatever its escapes, spacing and order of members.
+/// Returns the text of `value`, whatever its escapes.
 fn decode_text(value: &[u8]) -> Cow<'_, [u8]> {
     match value {
         [b'"', ..]
             if value.contains(&b'\\')
                 && let Ok(text) = serde_json::from_slice::<String>(value) =>
         {
-            canonicalize_json(text.as_bytes()).into_owned().into()
+            text.into_bytes().into()
         }
-        _ => canonicalize_json(remove_quotes(value)),
+        _ => remove_quotes(value).into(),
     }
-}
-
-/// Returns `text`, in one spelling if it is a JSON array or object. Formats without such values
-/// hold them as text.
-pub(super) fn canonicalize_json(text: &[u8]) -> Cow<'_, [u8]> {
-    let mut output = Vec::new();
-    let is_json = matches!(text, [b'[', .., b']'] | [b'{', .., b'}'])
-        && serde_json::from_slice(text)
-            .is_ok_and(|value| write_canonical_json(value, 0, &mut output).is_ok());
-    if is_json { output.into() } else { text.into() }
-}
-
-/// Returns the content that `text` has in a CSV file, if whitespace surrounds it.
-#[inline]
-pub(super) fn trim_content(text: &[u8]) -> Option<Cow<'_, [u8]>> {
-    Some(text.trim_ascii()).filter(|trimmed| trimmed.len() < text.len()).map(canonicalize_json)
-}
-
-/// Appends `value`, which has `depth` parents, with sorted members and without optional escapes or
-/// spaces. Unlike [`serde_json::Value`], this keeps every digit and every duplicate key.
-fn write_canonical_json(
-    value: &RawValue,
-    depth: usize,
-    output: &mut Vec<u8>,
-) -> serde_json::Result<()> {
-    let text = value.get();
-    match text.as_bytes()[0] {
-        b'"' if text.contains('\\') => serde_json::to_writer(output, &String::deserialize(value)?)?,
-        b'[' if depth < MAX_CANONICAL_DEPTH => {
-            output.push(b'[');
-            for (index, element) in Vec::<&RawValue>::deserialize(value)?.into_iter().enumerate() {
-                output.extend((index > 0).then_some(b','));
-                write_canonical_json(element, depth + 1, output)?;
-            }
-            output.push(b']');
-        }
-        b'{' if depth < MAX_CANONICAL_DEPTH => {
-            let mut members = Vec::new();
-            value.deserialize_map(MemberCollector(&mut members))?;
-            members.sort_by(|(Key(left), _), (Key(right), _)| left.cmp(right));
-            output.push(b'{');
-            for (index, (Key(name), member)) in members.into_iter().enumerate() {
-                output.extend((index > 0).then_some(b','));
-                serde_json::to_writer(&mut *output, &name)?;
-                output.push(b':');
-                write_canonical_json(member, depth + 1, output)?;
-            }
-            output.push(b'}');
-        }
-        _ => output.extend_from_slice(text.as_bytes()),
-    }
-    Ok(())
 }
 
 fn decode_field(value: &[u8]) -> Result<Field<'_>, ValueError> {

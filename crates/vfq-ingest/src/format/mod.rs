@@ -2,14 +2,14 @@
 //! nothing. A file's format is recognized by its first bytes, never by its name.
 
 mod csv;
+mod footer_filter;
 mod json_lines;
 mod json_path;
 mod parquet;
 mod text;
 
 use std::fs::File;
-use std::io::{Cursor, Read, Seek};
-use std::os::unix::fs::FileExt;
+use std::io::{Cursor, Read};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
@@ -17,24 +17,26 @@ use self::csv::CsvSource;
 use self::json_lines::JsonLinesSource;
 pub use self::parquet::set_decoder_panic_handler;
 use self::parquet::{ParquetInput, ParquetSource};
+pub(crate) use self::text::MAX_ROW_SIZE_BYTES;
 use self::text::TextReader;
 use crate::IngestOptions;
 use crate::column_samples::ColumnSamples;
 use crate::error::{IngestError, Position};
 use crate::field::{FieldColumn, FieldDecoder};
-use crate::fingerprint::FieldSums;
 use crate::footer::RowShape;
 use crate::mapping::{MappedColumn, Mapping};
 use crate::notice::Notices;
+use crate::record_key::{KeyReader, RecordKeys, RowKey};
 use crate::totals::LabeledRow;
 
 /// The length of the prefix in which the format, the delimiter and the header are found.
 const SAMPLE_SIZE_BYTES: u64 = 1 << 20;
-const PARQUET_MAGIC: [u8; 4] = *b"PAR1";
+pub(crate) const PARQUET_MAGIC: [u8; 4] = *b"PAR1";
 /// The first bytes, the description and the hint of formats that users may try.
-const UNSUPPORTED_FORMATS: [(&[u8], &str, &str); 5] = [
-    (b"\x1f\x8b", "compressed with gzip", "pipe it through zcat to standard input"),
-    (b"\x28\xb5\x2f\xfd", "compressed with zstd", "pipe it through zstdcat to standard input"),
+const UNSUPPORTED_FORMATS: [(&[u8], &str, &str); 6] = [
+    (b"BZh91AY&SY", "compressed with bzip2", "pipe it through bzcat to standard input"),
+    (b"\xfd7zXZ", "compressed with xz", "pipe it through xzcat to standard input"),
+    (b"\x1f\x8b", "compressed twice", "pipe it through zcat to standard input"),
     (b"PK\x03\x04", "a spreadsheet or a ZIP archive", "save it as CSV, or extract it"),
     (b"\xd0\xcf\x11\xe0", "a spreadsheet", "save it as CSV"),
     (b"[{", "a JSON array", "convert it to JSON Lines with jq -c '.[]'"),
@@ -54,9 +56,14 @@ pub(crate) trait FieldSource: Send {
     /// Makes [`Self::read_chunks`] continue with the declared footer, after the end of the records.
     fn release_footer(&mut self);
 
-    /// Whether the last row lacks a line break, and could be valid although it is incomplete.
-    fn has_unterminated_line(&self) -> bool {
+    /// Whether each row names its own columns, so that the caller must check their presence.
+    fn has_row_keys(&self) -> bool {
         false
+    }
+
+    /// Returns the number of lines at the end of the file that match `--footer-pattern`.
+    fn count_matched_footer_lines(&self) -> u64 {
+        0
     }
 
     /// Returns the delimiter of a CSV file, which is evidence about its decimal separator.
@@ -71,8 +78,11 @@ pub(crate) struct FieldChunk {
     /// The position of each record.
     pub positions: Vec<Position>,
     pub columns: Vec<FieldColumn>,
-    /// The hashes of each record's fields.
-    pub sums: Vec<FieldSums>,
+    /// The key of each record, up to `key_error`.
+    pub keys: RecordKeys,
+    /// The first invalid key or version. Its row is a record, since it may turn out to be a footer.
+    pub key_error: Option<(Position, IngestError)>,
+    pub deletions: Deletions,
     /// The shape of each record, or none if every row is declared to be one.
     pub shapes: Vec<RowShape>,
     /// For each repeated header, the number of `shapes` that precede it.
@@ -84,18 +94,42 @@ pub(crate) struct FieldChunk {
     pub error: Option<IngestError>,
 }
 
-/// Opens a regular `file` at its start.
-pub(crate) fn open_file(
-    mut file: File,
+/// Rows that are not stored, and whose keys are deleted.
+#[derive(Default)]
+pub(crate) struct Deletions {
+    pub positions: Vec<Position>,
+    pub keys: RecordKeys,
+}
+
+impl FieldChunk {
+    /// Adds the row at `position` to the deletions, if its valid `key` says so. Returns whether it does.
+    #[inline]
+    pub fn push_deletion(&mut self, position: Position, key: &RowKey) -> bool {
+        let is_deletion = key.is_deletion();
+        if is_deletion {
+            self.deletions.positions.push(position);
+            self.deletions.keys.push_key(key);
+        }
+        is_deletion
+    }
+
+    /// Adds the `key` of the record at `position`.
+    #[inline]
+    pub fn push_key(&mut self, position: Position, key: &RowKey, reader: &KeyReader) {
+        self.keys.push_key(key);
+        if key.error.is_some() && self.key_error.is_none() {
+            self.key_error = reader.report_error(key, position).map(|error| (position, error));
+        }
+    }
+}
+
+/// Opens an uncompressed Parquet `file`.
+pub(crate) fn open_parquet_file(
+    file: File,
     mapping: &Mapping,
     options: &IngestOptions,
 ) -> Result<Box<dyn FieldSource>, IngestError> {
-    let mut magic = [0; PARQUET_MAGIC.len()];
-    if file.read_exact_at(&mut magic, 0).is_ok() && magic == PARQUET_MAGIC {
-        return Ok(Box::new(ParquetSource::new(ParquetInput::from_file(file)?, mapping, options)?));
-    }
-    file.rewind()?;
-    open_stream(file, mapping, options)
+    Ok(Box::new(ParquetSource::new(ParquetInput::from_file(file)?, mapping, options)?))
 }
 
 /// Opens a sequential `input`. Text is decoded by its byte order mark.
@@ -124,10 +158,10 @@ pub(crate) fn open_stream<'a>(
     Ok(if sample.starts_with(&PARQUET_MAGIC) {
         Box::new(ParquetSource::new(ParquetInput::from_stream(input)?, mapping, options)?)
     } else if starts_with(b"{") {
-        Box::new(JsonLinesSource::new(TextReader::new(input, is_utf16, options), mapping, options))
+        Box::new(JsonLinesSource::new(TextReader::new(input, is_utf16, options)?, mapping, options))
     } else {
         Box::new(CsvSource::new(
-            TextReader::new(input, is_utf16, options),
+            TextReader::new(input, is_utf16, options)?,
             &sample,
             mapping,
             options,

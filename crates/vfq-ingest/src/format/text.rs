@@ -2,31 +2,29 @@
 //! independently, and collecting the rows of one block.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
-use std::io::{self, Read};
+use std::io::Read;
 use std::ops::Range;
 
 use bytes::Bytes;
 
 use super::FieldChunk;
-use super::json_lines::trim_content;
-use crate::error::{IngestError, Position};
+use super::footer_filter::FooterFilter;
+use crate::column_samples::ColumnSamples;
+use crate::error::{ColumnError, IngestError, Position};
 use crate::field::{EncodedFields, FieldColumn};
-use crate::fingerprint::{ColumnUse, FieldHasher, FieldSums};
 use crate::footer::RowShape;
 use crate::mapping::{MappedColumn, Mapping};
 use crate::notice::Notice;
 use crate::options::{IngestOptions, TotalsRows};
+use crate::record_key::KeyReader;
 use crate::totals::{FieldRole, LabeledRow, find_label};
 
 const BLOCK_SIZE_BYTES: usize = 64 << 10;
 /// The number of blocks that are parsed in parallel.
 const BLOCKS_PER_STEP: usize = 24;
-const MAX_ROW_SIZE_BYTES: usize = 1 << 20;
+pub const MAX_ROW_SIZE_BYTES: usize = 1 << 20;
 /// The smallest disk sector. A crash can leave one zeroed, which joins the rows around it.
 const SECTOR_SIZE_BYTES: usize = 512;
-/// DOS programs end a text with Ctrl-Z.
-const END_OF_FILE_MARK: u8 = 0x1a;
 
 /// Whole rows.
 pub struct TextBlock {
@@ -44,17 +42,6 @@ pub struct TextReader<'a> {
     is_footer_released: bool,
     /// Whether `input` was decoded from UTF-16, which halves a run of zero bytes.
     is_utf16: bool,
-    /// Whether the text so far ends without a line break.
-    pub has_unterminated_line: bool,
-}
-
-/// Reads `input` without its last `line_count` non-blank lines and any [`END_OF_FILE_MARK`].
-struct FooterFilter<R> {
-    input: R,
-    line_count: usize,
-    /// The bytes that the end of the input would remove.
-    held_bytes: Vec<u8>,
-    output: VecDeque<u8>,
 }
 
 /// The fields of a row, and the columns that they supply.
@@ -66,11 +53,15 @@ pub struct RowLayout {
     keeps_totals_rows: bool,
     /// The bit in a [`RowShape`] for each entry of `roles`.
     column_bits: Vec<u64>,
-    has_unmapped_columns: bool,
     /// For each mapped column, its index in `names`.
     field_indexes: Vec<Option<usize>>,
-    /// The fingerprinted columns, each with its index in `names`.
-    hashers: Vec<(usize, FieldHasher)>,
+    /// The same for each column of `keys`.
+    key_indexes: Vec<Option<usize>>,
+    keys: KeyReader,
+    /// The indexes in `names` of the named columns that supply no attribute.
+    unmapped_indexes: Vec<usize>,
+    /// Whether those columns are searched for attributes.
+    samples_columns: bool,
 }
 
 /// Collects the rows of one block.
@@ -81,28 +72,30 @@ pub struct ChunkBuilder {
 }
 
 impl<'a> TextReader<'a> {
-    pub fn new(input: impl Read + Send + 'a, is_utf16: bool, options: &IngestOptions) -> Self {
-        let line_count = options.footer_lines.unwrap_or(0).into();
+    pub fn new(
+        input: impl Read + Send + 'a,
+        is_utf16: bool,
+        options: &IngestOptions,
+    ) -> Result<Self, IngestError> {
         let input: Box<dyn Read + Send + 'a> = Box::new(input);
-        let input =
-            FooterFilter { input, line_count, held_bytes: Vec::new(), output: VecDeque::new() };
-        Self {
-            input,
+        Ok(Self {
+            input: FooterFilter::new(input, options)?,
             remainder: Vec::new(),
             next_line: 1,
             is_at_end: false,
             is_footer_released: false,
             is_utf16,
-            has_unterminated_line: false,
-        }
+        })
     }
 
     /// Makes the reader, which must be at its end, continue with the declared footer.
     pub fn release_footer(&mut self) {
-        let mut footer = std::mem::take(&mut self.input.held_bytes);
-        footer.truncate(find_footer_start(&footer, 0));
-        self.input.output = footer.into();
+        self.input.release_footer();
         (self.is_at_end, self.is_footer_released) = (false, true);
+    }
+
+    pub fn count_matched_footer_lines(&self) -> u64 {
+        self.input.matched_line_count
     }
 
     pub fn is_footer_released(&self) -> bool {
@@ -141,9 +134,6 @@ impl<'a> TextReader<'a> {
                 return Err(IngestError::RowTooLarge { line: first_line, max_size_bytes });
             }
         }
-        if let Some(byte) = bytes.last() {
-            self.has_unterminated_line = !b"\r\n".contains(byte);
-        }
         self.next_line += count_line_breaks(&bytes, bytes.len());
         self.check_zero_bytes(&bytes, first_line)?;
         if self.is_at_end {
@@ -169,24 +159,6 @@ impl<'a> TextReader<'a> {
     }
 }
 
-impl<R: Read> Read for FooterFilter<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Self { input, line_count, held_bytes, output } = self;
-        while output.is_empty() && input.take(BLOCK_SIZE_BYTES as u64).read_to_end(held_bytes)? > 0
-        {
-            let end = find_footer_start(held_bytes, *line_count);
-            if held_bytes.len() - end > MAX_ROW_SIZE_BYTES {
-                return Err(io::Error::other(format!(
-                    "{line_count} consecutive lines exceed {MAX_ROW_SIZE_BYTES} bytes, the limit of --footer-lines"
-                )));
-            }
-            let footer = held_bytes.split_off(end);
-            *output = std::mem::replace(held_bytes, footer).into();
-        }
-        output.read(buffer)
-    }
-}
-
 impl RowLayout {
     /// Describes rows with `names`. Each of `columns` comes with its index in `names`, if any.
     pub fn new<'a>(
@@ -194,7 +166,7 @@ impl RowLayout {
         columns: impl IntoIterator<Item = (Option<usize>, &'a MappedColumn)>,
         mapping: &Mapping,
         totals_rows: Option<TotalsRows>,
-    ) -> Self {
+    ) -> Result<Self, ColumnError> {
         let (mut roles, mut field_indexes) = (vec![FieldRole::Unmapped; names.len()], Vec::new());
         for (field_index, column) in columns {
             field_indexes.push(field_index);
@@ -208,17 +180,24 @@ impl RowLayout {
             let index = index.or_else(|| unmapped_indexes.next()).unwrap_or_default();
             RowShape::get_column_bit(role, index)
         });
-        let hashers = mapping.create_hashers(&names);
-        Self {
+        Ok(Self {
             column_bits: column_bits.collect(),
-            has_unmapped_columns: (hashers.iter())
-                .any(|(_, hasher)| hasher.column_use == ColumnUse::Unmapped),
-            hashers,
+            key_indexes: mapping.find_key_indexes(&names)?,
+            keys: mapping.keys.clone(),
+            unmapped_indexes: mapping.list_unmapped_indexes(&names),
+            samples_columns: mapping.is_detected(),
             names,
             roles,
             keeps_totals_rows: totals_rows == Some(TotalsRows::Keep),
             field_indexes,
-        }
+        })
+    }
+
+    /// Returns the name and the index of each column of the key that the row has.
+    pub fn list_key_columns(&self) -> impl Iterator<Item = (&String, usize)> {
+        let columns =
+            self.keys.names.iter().zip(&self.key_indexes).take(self.keys.key_column_count);
+        columns.filter_map(|(name, &index)| Some((name, index?)))
     }
 
     /// Adapts the shapes to objects, whose unmapped keys after the first have no fixed position. An
@@ -253,24 +232,28 @@ impl ChunkBuilder {
         self.chunk.header_indexes.push(self.chunk.shapes.len());
     }
 
-    /// Adds the row on `line` as a record, unless it is blank or has a totals label. `spans` locates
-    /// its fields in the buffer of [`Self::finish`], and `get_text` returns the text of a span.
-    /// `decode_text` returns it without escapes. `get_padded_field` returns the field at an index
-    /// with its whitespace, if its span omits any.
+    /// Adds the row on `line` as a record, unless it is blank, deleted or has a totals label. `spans`
+    /// locates its fields in the buffer of [`Self::finish`], and `get_text` returns the text of a span.
+    /// `decode_text` returns it without escapes.
     #[inline]
     pub fn push_row<'a>(
         &mut self,
         line: u64,
-        layout: &RowLayout,
+        layout: &'a RowLayout,
         spans: &[Range<u32>],
         get_text: impl Fn(&Range<u32>) -> &'a [u8],
-        get_padded_field: impl Fn(usize) -> Option<&'a [u8]>,
         decode_text: impl Fn(&Range<u32>) -> Cow<'a, [u8]>,
     ) {
-        if layout.has_unmapped_columns && spans.iter().all(|span| get_text(span).is_empty()) {
+        if !layout.unmapped_indexes.is_empty() && spans.iter().all(|span| get_text(span).is_empty())
+        {
             return self.skip_rows(Notice::BlankRow, 1);
         }
         let position = Position::Line(line);
+        let key =
+            layout.keys.read_row(|index| Some(decode_text(&spans[layout.key_indexes[index]?])));
+        if self.chunk.push_deletion(position, &key) {
+            return;
+        }
         let roles = &layout.roles[..layout.roles.len().min(spans.len())];
         if !layout.keeps_totals_rows
             && let Some((index, kind)) = find_label(roles, |index| get_text(&spans[index]))
@@ -286,23 +269,19 @@ impl ChunkBuilder {
             }
         }
         self.chunk.positions.push(position);
-        let unmapped_fields = (layout.hashers.iter())
-            .filter(|(_, hasher)| hasher.column_use == ColumnUse::Unmapped)
-            .map(|&(index, _)| (layout.names[index].as_str(), get_text(&spans[index])));
-        self.chunk.samples.add_row(position, unmapped_fields);
+        self.chunk.push_key(position, &key, &layout.keys);
+        if layout.samples_columns && ColumnSamples::includes_row(position) {
+            for &index in &layout.unmapped_indexes {
+                self.chunk.samples.add_field(
+                    &layout.names[index],
+                    position,
+                    get_text(&spans[index]),
+                );
+            }
+        }
         if !roles.is_empty() {
             let column_bits = &layout.column_bits[..roles.len()];
             self.chunk.shapes.push(RowShape::new(column_bits, |index| get_text(&spans[index])));
-        }
-        let sums = self.chunk.sums.push_mut(FieldSums::default());
-        for &(index, ref hasher) in &layout.hashers {
-            let content = decode_text(&spans[index]);
-            hasher.add_field(sums, get_text(&spans[index]), &content, &content, || &content);
-            if let Some(variant) =
-                get_padded_field(index).map(Cow::from).or_else(|| trim_content(&content))
-            {
-                hasher.add_whitespace_variant(sums, &content, &variant);
-            }
         }
         for (column, field_index) in self.columns.iter_mut().zip(&layout.field_indexes) {
             column.push(field_index.map_or(0..0, |index| spans[index].clone()));
@@ -320,18 +299,6 @@ impl ChunkBuilder {
             ..self.chunk
         }
     }
-}
-
-/// Returns the offset of the last `line_count` lines of `bytes` that have more than delimiters.
-fn find_footer_start(bytes: &[u8], line_count: usize) -> usize {
-    let trimmed = bytes.trim_ascii_end();
-    let mut body = trimmed.strip_suffix(&[END_OF_FILE_MARK]).unwrap_or(bytes);
-    for _ in 0..line_count {
-        let last_index = body.iter().rposition(|byte| !b" \t\r\n,;|".contains(byte)).unwrap_or(0);
-        let line_break = memchr::memrchr2(b'\n', b'\r', &body[..last_index]);
-        body = &body[..line_break.map_or(0, |index| index + 1)];
-    }
-    body.len()
 }
 
 /// Counts the line breaks that end in the first `size` of `bytes`: `\n`, and any `\r` that does not

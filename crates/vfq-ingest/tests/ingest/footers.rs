@@ -169,7 +169,8 @@ fn bytes_of_an_unmapped_parquet_time_are_no_label() {
         write_column::<Int32Type>(&mut group, [Some(7); 3].into_iter());
         write_column::<Int64Type>(&mut group, b"01A".iter().map(|&byte| Some(byte.into())));
         group.close().unwrap();
-        assert_eq!(load_values(writer.into_inner().unwrap(), "").map(|rows| rows.len()), Ok(3));
+        let rows = load_values(writer.into_inner().unwrap(), "--map age=age");
+        assert_eq!(rows.map(|rows| rows.len()), Ok(3));
     }
 }
 
@@ -221,15 +222,18 @@ fn labeled_row_with_an_unmapped_parquet_time_is_never_skipped() {
                 let expected_parts = [position, "unmapped timestamp", "--totals-rows keep"];
                 assert!(expected_parts.iter().all(|part| error.contains(part)), "{error}");
             }
-            assert_eq!(load_values(&input, "--totals-rows keep").unwrap(), ["50", "51", "52"]);
+            assert_eq!(
+                load_values(&input, "--map age=age --totals-rows keep").unwrap(),
+                ["50", "51", "52"]
+            );
         }
         for last_time in [Some(3), None] {
             let input = encode_file(["AML", "ALL", "Total"], last_time);
-            let rows = load_values(input, "--totals-rows keep --footer-lines 1");
+            let rows = load_values(input, "--map age=age --totals-rows keep --footer-lines 1");
             assert_eq!(rows.unwrap(), ["50", "51"]);
         }
         let input = encode_file(["AML", "CLL", "Total"], None);
-        assert_eq!(load_values(input, "").unwrap(), ["50", "51"]);
+        assert_eq!(load_values(input, "--map age=age").unwrap(), ["50", "51"]);
     }
 }
 

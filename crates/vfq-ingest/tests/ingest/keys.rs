@@ -1,206 +1,242 @@
-//! Files with a declared key: each record is loaded once, and a changed one is refused.
+//! Keys, versions and deletion flags.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use parquet::data_type::{ByteArrayType, Int64Type};
-use rand::seq::index::sample;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use vfq_core::encoding::encode;
-use vfq_ingest::{FingerprintKey, RowReader};
+use parquet::data_type::{
+    ByteArray, ByteArrayType, DataType, DoubleType, FixedLenByteArrayType, Int32Type, Int64Type,
+};
+use vfq_ingest::{KeySecret, Position, ReadSettings, RowReader};
+use vfq_store::{LoadBatch, RecordVersion};
 
-use crate::owner::MemoryOwner;
 use crate::parquet::{create_writer, write_column};
 use crate::support::*;
 
-const KEY: &str = "--id-column claim_id";
+const KEY: &str = "--id-column id";
 
-#[test]
-fn skips_stored_keys_and_adds_equal_rows_with_other_keys() {
-    let mut owner = MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), KEY);
-    assert_eq!(owner.load_file(format_claims("K3,02,10 K2,02,20 K4,02,20"), KEY), Ok(2));
-    for flags in ["", "--repeated-rows keep", "--repeated-rows skip-equal"] {
-        assert_eq!(
-            owner.load_file(format_claims("K4,02,20 K1,02,10"), &format!("{KEY} {flags}")),
-            Ok(0)
-        );
-    }
-    let other_columns = "exported,Claim ID,dispense_amount\nMonday,K1,10\nMonday,K5,10\n";
-    assert_eq!(owner.load_file(other_columns, KEY), Ok(1));
+fn read_batches(input: impl AsRef<[u8]>, flags: &str) -> Result<Vec<LoadBatch>, String> {
+    let reader = open_reader(input.as_ref(), &parse_options(flags));
+    let batches = reader.and_then(|reader| reader.map(|batch| Ok(batch?.records)).collect());
+    batches.map_err(|error| error.to_string())
 }
 
-#[test]
-fn refuses_a_key_that_comes_back_with_other_values() {
-    for changed in ["K2,02,25", "K2,09,20", "K2,02,", "K2,02,-20"] {
-        let mut owner = MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), KEY);
-        let input = format_claims(&format!("K3,03,1 {changed}"));
-        for flags in ["", "--repeated-rows keep", "--repeated-rows skip"] {
-            let expected = ["1 of its rows, from line 3", "other values", "vfq owner reset"];
-            owner.assert_refusal(&input, &format!("{KEY} {flags}"), &expected);
-        }
-        assert_eq!(owner.load_file(&input, &format!("{KEY} --changed-rows skip")), Ok(1));
-    }
+fn read_keys(input: impl AsRef<[u8]>, flags: &str) -> Vec<u128> {
+    read_batches(input, flags).unwrap().into_iter().flat_map(|batch| batch.keys).collect()
 }
 
-#[test]
-fn refuses_a_key_that_occurs_twice_is_empty_or_has_lost_digits() {
-    for mut owner in [MemoryOwner::new(), MemoryOwner::with_file(format_claims("K1,02,10"), KEY)] {
-        for (last_row, expected) in [
-            ("K1,02,10", "line 4 has the same [\"claim_id\"] as line 2"),
-            ("K2,03,-20", "line 4 has the same [\"claim_id\"] as line 3"),
-            (",02,5", "line 4: the key [\"claim_id\"] is empty"),
-            ("NULL,02,5", "is empty"),
-            ("1.23457E+11,02,5", "lost digits"),
-        ] {
-            owner.assert_refusal(
-                format_claims(&format!("K1,02,10 K2,02,20 {last_row}")),
-                KEY,
-                &[expected],
-            );
-        }
-    }
+fn hash_text(text: &str) -> u128 {
+    read_keys(format!("id,age\n{text},1\n"), "--id-column id --totals-rows keep")[0]
 }
 
-#[test]
-fn refuses_stored_records_with_a_newly_mapped_column() {
-    let mut owner = MemoryOwner::with_file("claim_id,age\nK1,40\n", KEY);
-    let input = "claim_id,age,sex\nK2,50,M\nK1,40,F\n";
-    owner.assert_refusal(input, KEY, &["line 3", "without [\"sex\"]", "would be dropped"]);
-    assert_eq!(owner.load_file(input, &format!("{KEY} --changed-rows skip")), Ok(1));
-}
-
-#[test]
-fn key_matches_across_formats_and_spellings() {
-    let mut writer = create_writer("optional binary sex (STRING); optional int64 claim_id;");
+/// Returns a Parquet file of one row, with an age and with `value` in the column `field`.
+fn encode_parquet<T: DataType>(field: &str, value: T::T) -> Vec<u8> {
+    let mut writer = create_writer(&format!("optional int32 age; optional {field};"));
     let mut group = writer.next_row_group().unwrap();
-    write_column::<ByteArrayType>(&mut group, [Some("F".into()), Some("F".into())].into_iter());
-    write_column::<Int64Type>(&mut group, [Some(72), Some(71)].into_iter());
+    write_column::<Int32Type>(&mut group, [Some(40)].into_iter());
+    write_column::<T>(&mut group, [Some(value)].into_iter());
     group.close().unwrap();
+    writer.into_inner().unwrap()
+}
+
+/// Returns the lines of the rows that `flags` delete.
+fn list_deleted_lines(input: &str, flags: &str) -> Vec<u64> {
+    let batches = open_reader(input.as_bytes(), &parse_options(flags)).unwrap().map(Result::unwrap);
+    let deletions = batches.filter(|batch| batch.records.is_deleted.contains(&true));
+    let get_line = |(Position::Line(line) | Position::Row(line))| line;
+    deletions.flat_map(|batch| batch.positions).map(get_line).collect()
+}
+
+fn parse_version(fields: &str) -> Result<RecordVersion, String> {
+    let (names, flags) = match fields.contains(',') {
+        true => ("a,b", "--version-column a --version-column b"),
+        false => ("a", "--version-column a"),
+    };
+    let batches =
+        read_batches(format!("id,age,{names}\nK1,4,{fields}\n"), &format!("{KEY} {flags}"));
+    Ok(batches?[0].versions[0])
+}
+
+#[test]
+fn key_matches_across_formats() {
     for input in [
-        &writer.into_inner().unwrap()[..],
-        b"{\"sex\":\"f\",\"claimId\":71}\n{\"sex\":\"F\",\"claimId\":\"72\"}\n",
-        b"claim_id,sex\n71.0,F\n71.10,F\n",
-        b"claim_id,sex\n=\"0071\",F\n=\"0072\",F\n",
+        encode_parquet::<Int64Type>("int64 id", 71),
+        encode_parquet::<Int32Type>("int32 ID (DECIMAL(9,2))", 7_100),
+        encode_parquet::<ByteArrayType>("binary id (STRING)", "71  ".into()),
+        b"{\"age\":4,\"id\":71}\n".into(),
+        b"{\"age\":4,\"Id\":\" \\u00371\"}\n".into(),
+        b"age;id\n4;\" 71\"\n".into(),
+        b"id,age\n71.0,4\n".into(),
+        b"id,age\n=\"71\",4\n".into(),
     ] {
-        let mut owner = MemoryOwner::with_file("Claim ID,sex\n0070,F\n0071,F\n", KEY);
-        assert_eq!(owner.load_file(input, KEY), Ok(1), "{}", input.escape_ascii());
+        assert_eq!(read_keys(&input, KEY), [hash_text("71")], "{}", input.escape_ascii());
     }
 }
 
 #[test]
-fn mapped_column_of_a_key_counts_by_its_value_and_time_of_day() {
-    let flags = "--id-column rx --id-column service_date";
-    let mut owner = MemoryOwner::with_file("rx,service_date\n7,2026-03-14\n8,2026-03-14\n", flags);
-    assert_eq!(owner.load_file("rx,service_date\n7,3/21/2026\n7,3/14/2026\n", flags), Ok(1));
-    let times = "rx,service_date\n9,2026-03-14 08:00\n9,2026-03-14 20:00\n";
-    assert_eq!(owner.load_file(times, flags), Ok(2));
-}
-
-#[test]
-fn key_that_earlier_files_lack_decides_only_identical_rows() {
-    let mut owner = MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), "");
-    assert_eq!(owner.load_file(format_claims("K2,02,20 K3,03,7"), KEY), Ok(1));
-    for flags in [KEY, "--id-column claim_id --repeated-rows skip"] {
-        owner.assert_refusal(format_claims("K1,02,10 K2,02,25"), flags, &["line 3", "may correct"]);
+fn typed_parquet_key_has_its_iso_or_hexadecimal_text() {
+    let uuid = ByteArray::from(Vec::from_iter(0..16)).into();
+    for (input, text) in [
+        (encode_parquet::<Int32Type>("int32 id (DATE)", 20_150), "2025-03-03"),
+        (
+            encode_parquet::<Int64Type>("int64 id (TIMESTAMP(MILLIS,true))", 1_500),
+            "1970-01-01T00:00:01.500Z",
+        ),
+        (
+            encode_parquet::<Int64Type>("int64 id (TIMESTAMP(NANOS,false))", -1_000_000_000),
+            "1969-12-31T23:59:59",
+        ),
+        (encode_parquet::<Int64Type>("int64 id (TIME(MICROS,false))", 60_000_000), "00:01:00"),
+        (encode_parquet::<ByteArrayType>("binary id", vec![0x20, 0xff].into()), "20ff"),
+        (
+            encode_parquet::<FixedLenByteArrayType>("fixed_len_byte_array(16) id (UUID)", uuid),
+            "00010203-0405-0607-0809-0a0b0c0d0e0f",
+        ),
+    ] {
+        assert_eq!(read_keys(input, KEY), [hash_text(text)], "{text}");
     }
-    owner.assert_refusal(format_claims("K4,02,10"), KEY, &["may be repeats"]);
-    let flags = "--id-column claim_id --repeated-rows keep";
-    assert_eq!(owner.load_file(format_claims("K4,02,10 K2,02,20"), flags), Ok(1));
 }
 
 #[test]
-fn renamed_or_omitted_key_is_refused_and_another_source_is_not_compared() {
-    let mut owner = MemoryOwner::with_file(format_claims("1,02,10 2,02,20"), KEY);
-    let input = format_claims("2,02,20 3,03,5");
-    owner.assert_refusal(&input, "", &["may be repeats"]);
-    owner.assert_refusal(format_claims("2,02,25"), "", &["may correct"]);
-    owner.assert_refusal(
-        input.replace("claim_id", "number"),
-        "--id-column number",
-        &["may be repeats"],
+fn different_texts_are_different_keys() {
+    let texts =
+        ["71", "071", "71.1", "71.10", "k71", "K71", "20250303T083000Z", "20250303T093000Z"];
+    assert_eq!(BTreeSet::from_iter(texts.map(hash_text)).len(), texts.len());
+    let (input, flags) =
+        ("a,b,age\n1,23,4\n12,3,4\n23,1,4\n,123,4\n123,,4\n", "--id-column a --id-column b");
+    let keys = read_keys(input, flags);
+    assert_eq!(BTreeSet::from_iter(&keys).len(), 5);
+    assert_eq!(read_keys(input, "--id-column B --id-column a"), keys);
+    let input = "service_date\n2025-03-03 08:00\n2025-03-03 09:00\n";
+    assert_eq!(BTreeSet::from_iter(read_keys(input, "--id-column service_date")).len(), 2);
+}
+
+#[test]
+fn key_depends_on_the_secret_and_matches_the_test_vector() {
+    assert_eq!(format!("{:032x}", hash_text("K1")), "e219f04bea5a7bcfd7d4b5c71b4b342d");
+    let settings =
+        ReadSettings { key_secret: KeySecret([8; _]), ..create_settings(&parse_options(KEY)) };
+    let mut reader = RowReader::from_stream(&b"id,age\nK1,1\n"[..], &settings).unwrap();
+    assert_ne!(reader.next().unwrap().unwrap().records.keys, [hash_text("K1")]);
+}
+
+#[test]
+fn refuses_a_key_that_is_empty_a_float_or_no_scalar() {
+    for (input, expected) in [
+        ("id,age\nK1,4\n,5\nK2,6\n".into(), "line 3, column \"id\": the key is empty"),
+        ("id,age\nK1,4\nNULL,5\nK2,6\n".into(), "the key is empty"),
+        ("id,age\n1.23457E+11,5\n".into(), "lost digits"),
+        ("id,age\n202503010000000512.0,5\n".into(), "lost digits"),
+        (",age\n1,5\n".into(), "there is no column \"id\""),
+        ("id,ID,age\n1,2,5\n".replace("id", "Id").into(), "more than one column"),
+        ("{\"id\":{\"value\":1},\"age\":5}\n".into(), "a JSON array or object"),
+        ("{\"id\":1,\"age\":5}\n{\"age\":6}\n{\"id\":2,\"age\":5}\n".into(), "line 2"),
+        (encode_parquet::<DoubleType>("double id", 7.0), "is a float"),
+    ] {
+        let message = read_batches(input, KEY).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn versions_are_ordered_by_value() {
+    for ascending in [
+        &["-1", "9", "10", "9223372036854775808"][..],
+        &[
+            "20250301000000000000000000000000009",
+            "20250301000000000000000000000000010",
+            "20250302000000000000000000000000001",
+        ],
+        &[
+            "2025-03-01",
+            "2025-03-01T05:00:00+04:00",
+            "2025-03-01 02:00",
+            "2025-03-01 02:00:00.000001 UTC",
+        ],
+        &["2025-03-01 02:00:00+00", "2025-03-01 00:00:00 -0300", "2025-03-01T04:00:00Z"],
+        &[",2", "1,", "1,0", "1,1", "2,0"],
+    ] {
+        let versions =
+            Vec::from_iter(ascending.iter().map(|fields| parse_version(fields).unwrap()));
+        assert!(versions.is_sorted_by(|left, right| left < right), "{ascending:?}");
+    }
+    for (fields, expected) in
+        [("", "is empty"), ("NULL,", "is empty"), ("03/01/2025", "ISO"), ("1.5", "ISO")]
+    {
+        assert!(parse_version(fields).unwrap_err().contains(expected), "{fields}");
+    }
+    let input = encode_parquet::<Int64Type>("int64 v (TIMESTAMP(MILLIS,true))", 86_400_000);
+    let batches = read_batches(input, "--id-column age --version-column v").unwrap();
+    assert_eq!(Ok(batches[0].versions[0]), parse_version("1970-01-02"));
+}
+
+#[test]
+fn deleted_row_has_a_key_and_is_neither_converted_nor_taken_for_a_footer() {
+    let flags = "--id-column id --delete-if op=D";
+    let csv =
+        "op,id,service_date,age\nI,K1,2025-03-01,4\nD,K2,,\nI,K3,2025-03-01,5\nd,K4,never,old\n";
+    let json = [
+        r#"{"op":"I","id":"K1","service_date":"2025-03-01","age":4}"#,
+        r#"{"op":"D","id":"K2"}"#,
+        r#"{"op":"I","id":"K3","service_date":"2025-03-01","age":5}"#,
+        r#"{"op":"D","id":"K4","age":"old"}"#,
+    ];
+    let mut writer =
+        create_writer("optional binary op; optional binary id (STRING); optional int32 age;");
+    let mut group = writer.next_row_group().unwrap();
+    for texts in [["I", "D", "I", "D"], ["K1", "K2", "K3", "K4"]] {
+        write_column::<ByteArrayType>(&mut group, texts.map(|text| Some(text.into())).into_iter());
+    }
+    write_column::<Int32Type>(&mut group, [Some(4), None, Some(5), Some(999)].into_iter());
+    group.close().unwrap();
+    for input in [csv.into(), json.join("\n").into(), writer.into_inner().unwrap()] {
+        let [records, deletions] = read_batches(&input, flags).unwrap().try_into().unwrap();
+        assert_eq!((records.rows.row_count, records.keys), (2, ["K1", "K3"].map(hash_text).into()));
+        assert_eq!(deletions.keys, ["K2", "K4"].map(hash_text));
+        assert_eq!((deletions.is_deleted, deletions.rows.columns.len()), (vec![true; 2], 0));
+    }
+}
+
+#[test]
+fn conditions_combine_as_lists_of_deleted_and_kept_texts() {
+    let input = "status,gone,age\npaid,,1\nAdjusted,NULL,2\nvoid,,3\n,,4\npaid,2025-03-01,5\n";
+    for (conditions, expected) in [
+        ("status=void", &[4][..]),
+        ("status!=paid", &[3, 4, 5]),
+        ("status!=paid status!=adjusted", &[4, 5]),
+        ("status=void gone!=", &[4, 6]),
+        ("status=", &[5]),
+    ] {
+        let flags = format!(
+            "--map age=age --footer-lines 0 --delete-if {}",
+            conditions.replace(' ', " --delete-if ")
+        );
+        assert_eq!(list_deleted_lines(input, &flags), expected, "{conditions}");
+    }
+    assert!(
+        read_batches(input, "--delete-if state=void").unwrap_err().contains("no column \"state\"")
     );
-    let flags = "--id-column claim_id --source pharmacy";
-    assert_eq!(owner.load_file(format_claims("1,02,11 2,02,20"), flags), Ok(2));
-    assert_eq!(owner.load_file(&input, flags), Ok(1));
 }
 
 #[test]
-fn random_exports_agree_with_a_table_of_records() {
-    for seed in 0..20 {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let (mut owner, mut stored) = (MemoryOwner::new(), BTreeMap::new());
-        let mut records = Vec::<(usize, usize)>::new();
-        for _ in 0..30 {
-            // Half of the exports extend the previous one.
-            records.truncate(if random.random() { 0 } else { 20 });
-            for key in sample(&mut random, 200, 6) {
-                records.push((key, key % 3 + usize::from(random.random_bool(0.03))));
-            }
-            let rows = records.iter().map(|(key, value)| format!("K{key},1{value},{value} "));
-            let result = owner.load_file(format_claims(&String::from_iter(rows)), KEY);
-            let is_valid = BTreeMap::from_iter(records.clone()).len() == records.len()
-                && records
-                    .iter()
-                    .all(|(key, value)| stored.get(key).is_none_or(|old| old == value));
-            let previous_count = stored.len();
-            stored.extend(records.iter().copied().filter(|_| is_valid));
-            let expected = is_valid.then_some((stored.len() - previous_count) as u64);
-            assert_eq!(result.ok(), expected, "seed {seed}");
-        }
+fn condition_can_test_a_json_path_an_object_and_an_absent_key() {
+    let input = r#"{"after":{"age":4},"tag":[{"system":"s","code":"ok"}]}
+        {"after":null,"tag":[{"system":"s","code":"ok"}]}
+        {"after":{"age":4},"tag":[{"system":"s","code":"error"}]}"#;
+    let flags = "--map age=after.age --delete-if after= --delete-if";
+    assert_eq!(list_deleted_lines(input, &format!("{flags} tag[system=s].code=error")), [2, 3]);
+    assert_eq!(list_deleted_lines(input, &format!("{flags} deleted=true")), [2]);
+}
+
+#[test]
+fn list_of_keys_needs_no_mapped_column() {
+    let flags = "--mode delete --id-column id --map age=Years";
+    for input in [
+        "id\nK1\nTotal\n",
+        "Opt-outs\nname;id\nAda;K1\nBob;Total\n",
+        "{\"id\":\"K1\"}\n{\"id\":\"Total\"}",
+    ] {
+        assert_eq!(read_keys(input, flags), ["K1", "Total"].map(hash_text), "{input}");
     }
-}
-
-#[test]
-fn stored_hashes_depend_on_the_secret_and_do_not_link_a_patients_records() {
-    let input = "patient,age,service_date\nAda,40,2026-03-02\nAda,41,2026-03-03\n".as_bytes();
-    let (attributes, options) =
-        (list_attributes(), parse_options("--id-column patient --id-column age"));
-    let hashes = [1, 2].into_iter().flat_map(|byte| {
-        let reader =
-            RowReader::from_stream(input, &attributes, &options, FingerprintKey([byte; _]));
-        let batch = reader.unwrap().next().unwrap().unwrap();
-        [batch.field_hashes, batch.key_hashes].concat()
-    });
-    let words = hashes.flat_map(|bits| [0, 16, 32, 48].map(|shift| (bits >> shift) as u16));
-    assert_eq!(BTreeSet::from_iter(words).len(), 32);
-}
-
-#[test]
-fn stored_profiles_and_hashes_match_the_test_vector() {
-    let mut owner = MemoryOwner::with_file(format_claims("K1,02,10"), "--source billing");
-    let flags = "--source billing --id-column claim_id --id-column service_date";
-    assert_eq!(owner.load_file(format_claims("K1,02,10 K2,03,20"), flags), Ok(1));
-    let actual = [0, 1].map(|index| {
-        hex::encode(encode(&(&owner.loads[index].0.profile, &owner.batches[index].2)))
-    });
-    assert_eq!(
-        actual,
-        [
-            "010762696c6c696e6702000304ceb3e1898daacec37801d5d3b5c280d5ffb0c101c896efb1d6f093\
-             e52d0001cfd9e5a7dc86e8b7de01",
-            "010762696c6c696e6702000301899ccd91aea5cada0202b2aaf79fe3dacaeff301b4bac7d3bcc8\
-             c8fa91010101d5d3b5c280d5ffb0c101c896efb1d6f093e52d01b2deb2ead687caa135"
-        ]
-    );
-}
-
-#[test]
-fn refuses_a_json_correction_that_omits_a_member() {
-    let flags = "--id-column id";
-    let mut owner = MemoryOwner::with_file(r#"{"id":"C1","age":7,"sex":"F"}"#, flags);
-    owner.assert_refusal(r#"{"id":"C1","age":7}"#, flags, &["other values"]);
-}
-
-#[test]
-fn codes_decide_separately_about_equal_and_different_times() {
-    for key in ["", "--id-column seen"] {
-        let flags = format!("{key} --time-zone America/Los_Angeles --repeated-rows skip-identical");
-        let earlier = "age,seen\n7,2025-03-01T10:00:00\n7,2025-03-01T11:00:00\n";
-        let input = "age,seen\n7,2025-03-01T11:00:00Z\n7,2025-03-01T12:00:00Z\n";
-        let mut owner = MemoryOwner::with_file(earlier, &flags);
-        owner.has_load_id = true;
-        let flags = owner.add_code(input, &flags, "skip");
-        let flags = owner.add_code(input, &flags, "keep");
-        assert_eq!(owner.load_file(input, &flags), Ok(1));
-    }
+    assert!(read_batches("K1\nK2\n", flags).unwrap_err().contains("no column \"id\""));
+    let input = format!("id\n{}", String::from_iter((0..300_000).map(|id| format!("{id}\n"))));
+    assert_eq!(BTreeSet::from_iter(read_keys(input, flags)).len(), 300_000);
 }

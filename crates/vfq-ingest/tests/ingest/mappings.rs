@@ -3,14 +3,14 @@
 use parquet::data_type::{ByteArrayType, Int32Type};
 use vfq_files::fixtures::get_fixture_path;
 use vfq_files::{read_toml, write_toml};
-use vfq_ingest::IngestOptions;
+use vfq_ingest::{IngestOptions, ReadSettings, RowReader};
 
 use crate::parquet::{create_writer, write_column};
 use crate::support::*;
 
 const RELEASED_FLAGS: &str = "--map age=Years --map sex=Gender --id-column Claim --id-column Line \
     --delimiter ; --date-format %d.%m.%Y --decimal-separator comma --time-zone Europe/Berlin \
-    --totals-rows skip --repeated-rows skip";
+    --totals-rows skip";
 
 fn save_and_read(options: &IngestOptions) -> IngestOptions {
     let file = tempfile::NamedTempFile::new().unwrap();
@@ -18,10 +18,17 @@ fn save_and_read(options: &IngestOptions) -> IngestOptions {
     read_toml(file.path()).unwrap()
 }
 
+#[track_caller]
+fn assert_dropped_only_in_a_released_source(input: &[u8], options: &IngestOptions) {
+    assert!(load(input, options).unwrap_err().to_string().contains("may hold"));
+    let settings = ReadSettings { is_released_source: true, ..create_settings(options) };
+    assert!(RowReader::from_stream(input, &settings).unwrap().all(|batch| batch.is_ok()));
+}
+
 #[test]
 fn mapping_fixtures_hold_every_option() {
     let mut declarations = parse_options(
-        "--source pharmacy --repeated-rows skip-identical --changed-rows skip --quotes literal \
+        "--source pharmacy --quotes literal \
          --footer-lines 2 --date-order day-first --sentinel-dates null --round age=down \
          --null age=999 --null age=? --value age=>=90=90 --value sex=8507=M --value sex=8532=F",
     );
@@ -31,7 +38,18 @@ fn mapping_fixtures_hold_every_option() {
         ("loads-v4/claims.toml", parse_options("--id-column claim_id")),
         ("mapping-declarations.toml", declarations),
     ] {
-        assert_eq!(read_toml::<IngestOptions>(&get_fixture_path(name)).unwrap(), expected);
+        let text = std::fs::read_to_string(get_fixture_path(name)).unwrap();
+        let is_removed =
+            |line: &&str| line.starts_with("repeated_rows") || line.starts_with("changed_rows");
+        let result = IngestOptions::read_mapping(&get_fixture_path(name));
+        assert_eq!(result.is_err(), text.lines().any(|line| is_removed(&line)));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(
+            &file,
+            Vec::from_iter(text.lines().filter(|line| !is_removed(line))).join("\n"),
+        )
+        .unwrap();
+        assert_eq!(IngestOptions::read_mapping(file.path()).unwrap(), expected);
         assert_eq!(save_and_read(&expected), expected);
     }
 }
@@ -78,7 +96,7 @@ fn refuses_to_drop_a_column_whose_name_resembles_an_attribute() {
             assert_eq!(rows.unwrap(), ["2026-03-01"]);
             let mut saved_options = IngestOptions::default();
             saved_options.required_attributes.insert("service_date".into());
-            assert_eq!(load(input.as_bytes(), &saved_options).unwrap().0.len(), 1);
+            assert_dropped_only_in_a_released_source(input.as_bytes(), &saved_options);
         }
     }
 }
@@ -115,6 +133,8 @@ fn refuses_to_drop_a_column_whose_values_are_those_of_an_attribute() {
         ("code", &["I10", "E11.9"][..], "diagnosis_code"),
         ("code", &["I10", "", "N/A", "NULL", "999", "e11.9"], "diagnosis_code"),
         ("ICD", &["E119"], "diagnosis_code"),
+        ("code", &["E119"], "diagnosis_code"),
+        ("gender_concept_id", &["8532"], "sex"),
         ("PrimaryDx1", &["I10", "E119"], "diagnosis_code"),
         ("code", &["A10BA02"], "drug_code"),
         ("atc3", &["A10B"], "drug_code"),
@@ -129,7 +149,7 @@ fn refuses_to_drop_a_column_whose_values_are_those_of_an_attribute() {
             assert_eq!(load_values(&input, "--map age=age").unwrap().len(), fields.len());
             let mut saved_options = IngestOptions::default();
             saved_options.required_attributes.insert("age".into());
-            assert_eq!(load(&input, &saved_options).unwrap().0.len(), fields.len());
+            assert_dropped_only_in_a_released_source(&input, &saved_options);
         }
     }
     let input = "visit,code,age\n1,E11.9,40\n";
@@ -141,7 +161,7 @@ fn refuses_to_drop_a_column_whose_values_are_those_of_an_attribute() {
 fn drops_identifiers_and_flags_that_are_valid_values_of_an_attribute() {
     for (name, fields) in [
         ("patient", &["P001", "P002"][..]),
-        ("code", &["A123", "B45", "K701"]),
+        ("provider_code", &["A123", "B45", "K701"]),
         ("grade", &["A", "B", "C"]),
         ("married", &["M", "U"]),
         ("weekday", &["M", "T", "W", "R", "F"]),
@@ -161,9 +181,8 @@ fn drops_identifiers_and_flags_that_are_valid_values_of_an_attribute() {
 fn refuses_a_numbered_column_beside_another_attribute_with_that_word() {
     let mut attributes = list_attributes();
     attributes.last_mut().unwrap().1.name = "age_group".into();
-    let (input, key) =
-        (&b"sex,age_1,age_group\nF,40,adult\n"[..], vfq_ingest::FingerprintKey([7; _]));
-    let result = vfq_ingest::RowReader::from_stream(input, &attributes, &parse_options(""), key);
+    let settings = ReadSettings { attributes, ..create_settings(&parse_options("")) };
+    let result = RowReader::from_stream(&b"sex,age_1,age_group\nF,40,adult\n"[..], &settings);
     let message = result.err().unwrap().to_string();
     assert!(message.contains("column \"age_1\" may hold age"), "{message}");
 }

@@ -3,7 +3,7 @@
 use parquet::data_type::{DoubleType, Int64Type, Int96, Int96Type};
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_ingest::{FingerprintKey, IngestOptions, RowReader};
+use vfq_ingest::{IngestOptions, ReadSettings, RowReader};
 
 use crate::parquet::convert_value;
 use crate::support::*;
@@ -194,8 +194,10 @@ fn epoch_in_an_announced_date_needs_a_declaration() {
     let attributes = [(AttributeId(20), Attribute::new("discharged", ValueType::Date))];
     let read_nullness = |flags| {
         let (input, options) = (&b"discharged\n1970-01-01 00:00\n"[..], parse_options(flags));
-        let reader = RowReader::from_stream(input, &attributes, &options, FingerprintKey([7; _]));
-        Some(reader.unwrap().next()?.ok()?.rows.get_value(AttributeId(20), 0).is_null())
+        let settings =
+            ReadSettings { attributes: attributes.to_vec(), ..create_settings(&options) };
+        let reader = RowReader::from_stream(input, &settings);
+        Some(reader.unwrap().next()?.ok()?.records.rows.get_value(AttributeId(20), 0).is_null())
     };
     let flags =
         ["", "--sentinel-dates null", "--sentinel-dates keep", "--null discharged=1970-01-01"];

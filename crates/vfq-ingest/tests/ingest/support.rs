@@ -4,7 +4,7 @@ use clap::{Args, Command, FromArgMatches};
 use vfq_core::base_schema::build_base_schema;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, CodeSystem, ValueType};
-use vfq_ingest::{FingerprintKey, IngestError, IngestOptions, RowReader};
+use vfq_ingest::{IngestError, IngestOptions, KeySecret, ReadSettings, RowReader};
 
 /// Parses space-separated command-line `flags`.
 pub fn parse_options(flags: &str) -> IngestOptions {
@@ -32,7 +32,16 @@ pub fn open_reader<'a>(
     input: &'a [u8],
     options: &IngestOptions,
 ) -> Result<RowReader<'a>, IngestError> {
-    RowReader::from_stream(input, &list_attributes(), options, FingerprintKey([7; _]))
+    RowReader::from_stream(input, &create_settings(options))
+}
+
+pub fn create_settings(options: &IngestOptions) -> ReadSettings {
+    ReadSettings {
+        attributes: list_attributes(),
+        options: options.clone(),
+        key_secret: KeySecret([7; _]),
+        is_released_source: false,
+    }
 }
 
 /// Returns the values other than NULL of each row, or the error message.
@@ -53,7 +62,7 @@ pub fn load(
     let mut reader = open_reader(input, options)?;
     let mut rows = Vec::new();
     for batch in &mut reader {
-        let batch = batch?.rows;
+        let batch = batch?.records.rows;
         batch.validate(&schema).unwrap();
         rows.extend((0..batch.row_count).map(|row_index| {
             let fields = batch.columns.iter().map(|(id, column)| {

@@ -85,5 +85,6 @@ fn keeps_records_that_resemble_totals() {
     for row in ["Total knee replacement,F,30.49", "Sum,F,30.50", "Cy,,30.49"] {
         assert_eq!(load_values(format!("{RECORDS}{row}\n"), "").unwrap().len(), 3, "{row}");
     }
-    assert_rows("test_date,test,age\n2024-01-31,Cholesterol total,50\n", &["50"]);
+    let input = "test_date,test,age\n2024-01-31,Cholesterol total,50\n";
+    assert_eq!(load_values(input, "--map age=age").unwrap(), ["50"]);
 }

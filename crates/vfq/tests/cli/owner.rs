@@ -1,5 +1,8 @@
 //! A standalone owner: ingest, announcements, status, audit, the query log and recovery.
 
+mod modes;
+mod watch;
+
 use std::fs;
 
 use serde_json::json;
@@ -65,8 +68,8 @@ fn loads_each_file_once_whether_or_not_the_owner_runs() {
     assert!(clinic.ingest_text("", FIRST_FILE).assert_success().stdout.contains("already loaded"));
     clinic.ingest_text("", SECOND_FILE).assert_success();
     clinic.ingest_text("--load-id again", SECOND_FILE).assert_success();
-    clinic.ingest_text("--load-id again", "sex\nU\n").assert_failure(2, "which had other rows");
-    clinic.ingest_text("--source south", SECOND_FILE).assert_failure(2, "with the source \"\"");
+    clinic.ingest_text("--load-id again", "sex\nU\n").assert_failure(2, "had other rows");
+    clinic.ingest_text("--source south", SECOND_FILE).assert_failure(2, "in the source \"\"");
     let reused = clinic.ingest_text("--load-id again", SECOND_FILE);
     assert!(reused.assert_success().stdout.starts_with("--load-id \"again\" was already loaded"));
     clinic.run_command("audit").assert_success();

@@ -9,7 +9,6 @@ use rayon::prelude::*;
 
 use self::first_rows::check_first_rows;
 use self::records::{Dialect, Record, RecordReader, find_last_record_end};
-use super::json_lines::canonicalize_json;
 use super::text::{ChunkBuilder, RowLayout, TextBlock, TextReader, get_span};
 use super::{FieldChunk, FieldSource};
 use crate::error::IngestError;
@@ -64,7 +63,7 @@ impl<'a> CsvSource<'a> {
         });
         let (line, names, dialect) = candidates
             .min_by_key(|(line, names, _)| {
-                (mapping.list_missing_columns(names).len(), *line, Reverse(names.len()))
+                (mapping.count_missing_columns(names), *line, Reverse(names.len()))
             })
             .ok_or_else(|| {
                 let mut records =
@@ -77,7 +76,8 @@ impl<'a> CsvSource<'a> {
         let named_field_count =
             names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
         let indexed_columns = columns.iter().map(|(index, column)| (Some(*index), column));
-        let layout = RowLayout::new(names, indexed_columns, mapping, options.totals_rows);
+        let layout = RowLayout::new(names, indexed_columns, mapping, options.totals_rows)
+            .map_err(|cause| IngestError::InvalidHeader { line, cause })?;
         Ok(Self {
             reader,
             columns: columns.into_iter().map(|(_, column)| column).collect(),
@@ -132,8 +132,8 @@ impl FieldSource for CsvSource<'_> {
         self.reader.release_footer();
     }
 
-    fn has_unterminated_line(&self) -> bool {
-        self.reader.has_unterminated_line
+    fn count_matched_footer_lines(&self) -> u64 {
+        self.reader.count_matched_footer_lines()
     }
 
     fn get_delimiter(&self) -> Option<u8> {
@@ -162,10 +162,7 @@ impl Header {
             } else {
                 self.check_field_count(record, first_row.get_or_insert((line, spans.len())).1)?;
                 let get_text = |span: &_| get_span(buffer, span);
-                let get_padded_field = |index| record.get_padded_field(index);
-                chunk.push_row(line, &self.layout, spans, get_text, get_padded_field, |span| {
-                    canonicalize_json(get_text(span))
-                });
+                chunk.push_row(line, &self.layout, spans, get_text, |span| get_text(span).into());
             }
         }
         Ok(())

@@ -27,10 +27,6 @@ pub struct Record<'a> {
     pub buffer: &'a [u8],
     /// The range in `buffer` of each field, without quotes and ASCII padding.
     pub spans: &'a [Range<u32>],
-    /// The offset in `buffer` of the record.
-    start: usize,
-    /// The end of each field with its padding, relative to `start`.
-    field_ends: &'a [usize],
 }
 
 /// Reads records. Unlike `csv::Reader` it reports a quote that is never closed, instead of
@@ -53,14 +49,6 @@ pub struct RecordReader<'a> {
 impl<'a> Record<'a> {
     pub fn fields(self) -> impl Iterator<Item = &'a [u8]> {
         self.spans.iter().map(|span| get_span(self.buffer, span))
-    }
-
-    /// Returns the field at `index` with its padding, if it has any.
-    #[inline]
-    pub fn get_padded_field(self, index: usize) -> Option<&'a [u8]> {
-        let start = index.checked_sub(1).map_or(0, |previous| self.field_ends[previous]);
-        let field = &self.buffer[self.start..][start..self.field_ends[index]];
-        (field.len() > self.spans[index].len()).then_some(field)
     }
 
     pub fn is_blank(&self) -> bool {
@@ -115,8 +103,6 @@ impl<'a> RecordReader<'a> {
             text,
             buffer: &self.buffer,
             spans: &self.spans,
-            start: record_start,
-            field_ends: &self.field_ends,
         }))
     }
 

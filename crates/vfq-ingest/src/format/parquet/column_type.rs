@@ -44,14 +44,9 @@ pub enum ColumnType {
 impl ColumnType {
     /// Returns the type of `column`, or its name if it is unsupported. `zone` is the site's.
     pub fn new(column: &ColumnDescriptor, zone: Option<&TimeZone>) -> Result<Self, String> {
-        match column.max_rep_level() {
-            0 => Self::of_elements(column, zone),
-            _ => Err(ConvertedType::LIST.to_string()),
+        if column.max_rep_level() > 0 {
+            return Err(ConvertedType::LIST.to_string());
         }
-    }
-
-    /// Like [`Self::new`], but for a repeated `column` returns the type of its elements.
-    pub fn of_elements(column: &ColumnDescriptor, zone: Option<&TimeZone>) -> Result<Self, String> {
         use ConvertedType::*;
         let build_timestamp = |units_per_second, is_utc| Self::Timestamp {
             units_per_second,
@@ -123,10 +118,8 @@ impl ColumnType {
             Self::Unsigned => build_decimal(read_integer()?.cast_unsigned().into(), 0),
             Self::WideDecimal { scale } => {
                 let (mut unscaled, mut scale) = (BigInt::from_signed_bytes_be(bytes), *scale);
-                while scale > 0
-                    && i128::try_from(&unscaled).is_err()
-                    && &unscaled % 10 == BigInt::ZERO
-                {
+                // The 39th digit is far below the noise of a float.
+                while scale > 0 && i128::try_from(&unscaled).is_err() {
                     (unscaled, scale) = (unscaled / 10, scale - 1);
                 }
                 build_decimal(unscaled.try_into().map_err(|_| ValueError::InvalidNumber)?, scale)
@@ -140,8 +133,10 @@ impl ColumnType {
                 number => Field::Double(number),
             },
             Self::Date => build_date(read_integer()?, Precision::Day),
-            // Midnight in UTC is how writers without a date type store a date.
             Self::Timestamp { zone, .. } => match read_integer()? {
+                field if field & 1 == 0 && zone.is_none() => {
+                    Field::UtcMidnight(decode_date(field >> 1))
+                }
                 field if field & 1 == 0 => build_date(field >> 1, Precision::Day),
                 field if zone.is_some() => build_date(field >> 1, Precision::Time),
                 field => Field::Instant(decode_date(field >> 1)),

@@ -83,8 +83,7 @@ impl PageDecoder {
     /// Reads `row_count` rows, at most as many as [`Self::fill_page`] has returned.
     pub fn read_fields(&mut self, row_count: usize) -> Result<FieldColumn> {
         self.unread_row_count -= row_count;
-        let request =
-            ValueRequest { row_count, max_level: self.descriptor.max_def_level(), list_leaf: None };
+        let request = ValueRequest { row_count, max_level: self.descriptor.max_def_level() };
         Ok(match self.page.as_mut().expect("fill_page has opened a page") {
             OpenPage::Values(reader) => {
                 FieldColumn::Plain(request.read_fields(reader, &self.column_type)?)
@@ -111,8 +110,7 @@ impl PageDecoder {
             statistics: None,
         };
         let mut reader = create_reader(self.descriptor.self_type_ptr(), 0, vec![entry_page]);
-        let request =
-            ValueRequest { row_count: entry_count as usize, max_level: 0, list_leaf: None };
+        let request = ValueRequest { row_count: entry_count as usize, max_level: 0 };
         let mut entries = request.read_fields(&mut reader, &self.column_type)?;
         entries.spans.push(0..0);
         let index_page = Page::DictionaryPage {

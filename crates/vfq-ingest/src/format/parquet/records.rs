@@ -1,13 +1,15 @@
-//! Removes the blank rows and totals rows that a conversion from a spreadsheet leaves in a file.
+//! Separates records from deletions, and from the blank rows and totals rows that a conversion from
+//! a spreadsheet leaves in a file.
 
 use rayon::prelude::*;
 
 use super::column_type::ColumnType;
+use crate::column_samples::ColumnSamples;
 use crate::field::{FieldColumn, MAX_FIELD_SIZE_BYTES};
 use crate::footer::RowShape;
 use crate::format::FieldChunk;
 use crate::notice::Notice;
-use crate::selection::remove_items;
+use crate::record_key::{KeyReader, RowKey};
 use crate::totals::{FieldRole, LabelKind, LabeledRow, find_label};
 use crate::{IngestOptions, TotalsRows};
 
@@ -20,11 +22,14 @@ pub struct RecordFilter {
     /// The indexes of the columns of [`Self::add_time_column`].
     time_indexes: Vec<usize>,
     keeps_totals_rows: bool,
+    /// Whether the unmapped columns are searched for attributes.
+    samples_columns: bool,
 }
 
 impl RecordFilter {
-    pub fn new(options: &IngestOptions) -> Self {
+    pub fn new(options: &IngestOptions, samples_columns: bool) -> Self {
         Self {
+            samples_columns,
             names: Vec::new(),
             roles: Vec::new(),
             types: Vec::new(),
@@ -46,17 +51,23 @@ impl RecordFilter {
     /// Adds an unmapped timestamp or time. An export can put its own time in a summary row too, so
     /// the value is neither a text nor an identifier. It can also be a record's time, so a row that has
     /// one is never skipped: see [`LabelKind::Timestamped`].
-    pub fn add_time_column(&mut self, name: &str) {
+    pub fn add_time_column(&mut self, name: &str, column_type: &ColumnType) {
         self.time_indexes.push(self.names.len());
-        self.add_column(name, FieldRole::Unmapped, &ColumnType::Date);
+        self.add_column(name, FieldRole::Unmapped, column_type);
     }
 
     /// Leaves only records in `chunk`. A row of NULLs is one, unless it has unmapped columns too.
-    /// Those are the first of `hashed_columns`.
-    pub fn filter_rows(&self, chunk: &mut FieldChunk, hashed_columns: &[FieldColumn]) {
-        let unmapped_columns = &hashed_columns[..self.names.len() - chunk.columns.len()];
+    /// `keys` has the key of each row, or is empty if `key_reader` has no column.
+    pub fn filter_rows(
+        &self,
+        chunk: &mut FieldChunk,
+        unmapped_columns: &[FieldColumn],
+        keys: &[RowKey],
+        key_reader: &KeyReader,
+    ) {
+        let mut mapped_columns = std::mem::take(&mut chunk.columns);
         let record_count = chunk.positions.len();
-        let columns = Vec::from_iter(chunk.columns.iter().chain(unmapped_columns));
+        let columns = Vec::from_iter(mapped_columns.iter().chain(unmapped_columns));
         // Of a typed value, it only matters whether it is a number or a date.
         let get_text = |index: usize, row_index| match (
             columns[index].get_field(row_index),
@@ -77,7 +88,8 @@ impl RecordFilter {
             let is_blank = !unmapped_columns.is_empty()
                 && (0..columns.len()).all(|index| get_text(index, row_index).is_empty());
             let label = find_label(roles, |index| get_text(index, row_index));
-            (is_blank || label.is_some()).then_some((row_index, label))
+            let is_deletion = keys.get(row_index).is_some_and(RowKey::is_deletion);
+            (is_blank || label.is_some() && !is_deletion).then_some((row_index, label))
         });
         let time_bits = self.time_indexes.iter().map(|&index| self.column_bits[index]).sum();
         let build_shape = |row_index| {
@@ -111,19 +123,45 @@ impl RecordFilter {
                 }
             }));
         }
-        for row_index in (0..record_count).filter(|&row_index| !is_removed[row_index]) {
-            let unmapped_fields = (chunk.columns.len()..columns.len())
-                .map(|index| (self.names[index].as_str(), get_text(index, row_index)));
-            chunk.samples.add_row(chunk.positions[row_index], unmapped_fields);
+        for (row_index, key) in keys.iter().enumerate() {
+            let position = chunk.positions[row_index];
+            is_removed[row_index] = is_removed[row_index] || chunk.push_deletion(position, key);
+            if !is_removed[row_index] {
+                chunk.push_key(position, key, key_reader);
+            }
+        }
+        for (row_index, &position) in chunk.positions.iter().enumerate() {
+            if self.samples_columns
+                && ColumnSamples::includes_row(position)
+                && !is_removed[row_index]
+            {
+                for index in mapped_columns.len()..columns.len() {
+                    let field = columns[index].get_field(row_index).trim_ascii();
+                    let typed_field = columns[index].get_field(row_index);
+                    let text = match &self.types[index] {
+                        ColumnType::Text => field.into(),
+                        _ if typed_field.is_empty() => continue,
+                        column_type => (column_type.decode_field(typed_field))
+                            .map_or(Vec::new(), |field| field.to_string().into_bytes()),
+                    };
+                    chunk.samples.add_field(&self.names[index], position, &text);
+                }
+            }
         }
         if is_removed.contains(&true) {
             remove_items(&mut chunk.positions, &is_removed);
             remove_items(&mut chunk.shapes, &is_removed);
-            remove_items(&mut chunk.sums, &is_removed);
-            chunk.columns.iter_mut().for_each(|column| match column {
+            mapped_columns.iter_mut().for_each(|column| match column {
                 FieldColumn::Plain(fields) => remove_items(&mut fields.spans, &is_removed),
                 FieldColumn::Dictionary { indexes, .. } => remove_items(indexes, &is_removed),
             });
         }
+        chunk.columns = mapped_columns;
     }
+}
+
+/// Removes the `items` at whose index `is_removed` is true.
+fn remove_items<T>(items: &mut Vec<T>, is_removed: &[bool]) {
+    let mut is_removed = is_removed.iter();
+    items.retain(|_| is_removed.next() != Some(&true));
 }

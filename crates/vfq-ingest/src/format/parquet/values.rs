@@ -7,30 +7,23 @@ use parquet::data_type::DataType;
 use parquet::errors::ParquetError;
 
 use super::column_type::ColumnType;
-use super::lists::ListLeaf;
 use crate::field::{EncodedFields, MAX_FIELD_SIZE_BYTES};
-
-/// The number of rows whose lists are decoded at once.
-const LIST_BATCH_ROW_COUNT: usize = 64;
 
 /// The next values to read from one column.
 #[derive(Clone, Copy)]
-pub struct ValueRequest<'a> {
+pub struct ValueRequest {
     pub row_count: usize,
     /// The definition level of a value that is not NULL.
     pub max_level: i16,
-    /// Present if the column is repeated. The field of a row then has the result of
-    /// [`ListLeaf::encode_element`] for each element.
-    pub list_leaf: Option<&'a ListLeaf>,
 }
 
-impl ValueRequest<'_> {
+impl ValueRequest {
     pub fn read_fields(
         self,
         reader: &mut ColumnReader,
         column_type: &ColumnType,
     ) -> Result<EncodedFields, ParquetError> {
-        // Fingerprints cover the whole of a text.
+        // A key covers the whole of a text.
         let max_size_bytes = match column_type {
             ColumnType::Text => usize::MAX,
             _ => MAX_FIELD_SIZE_BYTES + 1,
@@ -78,7 +71,7 @@ impl ValueRequest<'_> {
         reader: &mut ColumnReaderImpl<T>,
         mut map_value: impl FnMut(Option<&T::T>) -> U,
     ) -> Result<Vec<U>, ParquetError> {
-        let Self { row_count, max_level, .. } = self;
+        let Self { row_count, max_level } = self;
         let (mut levels, mut values) =
             (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
         let (read_count, ..) =
@@ -99,49 +92,12 @@ impl ValueRequest<'_> {
         reader: &mut ColumnReaderImpl<T>,
         append_field: impl Fn(&T::T, &mut Vec<u8>),
     ) -> Result<EncodedFields, ParquetError> {
-        if let Some(leaf) = self.list_leaf {
-            return self.hash_lists(reader, leaf, append_field);
-        }
         let mut bytes = Vec::with_capacity(8 * self.row_count);
         let spans = self.map_values(reader, |value| {
             let start = bytes.len() as u32;
             value.into_iter().for_each(|value| append_field(value, &mut bytes));
             start..bytes.len() as u32
         })?;
-        build_fields(bytes, spans)
-    }
-
-    /// Hashes the elements of each row.
-    fn hash_lists<T: DataType>(
-        self,
-        reader: &mut ColumnReaderImpl<T>,
-        leaf: &ListLeaf,
-        append_field: impl Fn(&T::T, &mut Vec<u8>),
-    ) -> Result<EncodedFields, ParquetError> {
-        let (mut bytes, mut spans, mut element) = (Vec::new(), Vec::new(), Vec::new());
-        while spans.len() < self.row_count {
-            let row_count = LIST_BATCH_ROW_COUNT.min(self.row_count - spans.len());
-            let (mut levels, mut repetitions, mut values) = (Vec::new(), Vec::new(), Vec::new());
-            reader.read_records(
-                row_count,
-                Some(&mut levels),
-                Some(&mut repetitions),
-                &mut values,
-            )?;
-            let rows = Vec::from_iter(repetitions.chunk_by(|_, &repetition| repetition > 0));
-            check_row_count(rows.len(), row_count)?;
-            let (mut levels, mut values) = (levels.into_iter(), values.iter());
-            for row in rows {
-                let start = bytes.len() as u32;
-                for (&repetition, level) in row.iter().zip(&mut levels) {
-                    element.clear();
-                    let value = (level == self.max_level).then(|| values.next()).flatten();
-                    value.inspect(|value| append_field(value, &mut element));
-                    bytes.extend(leaf.encode_element(repetition, &element));
-                }
-                spans.push(start..bytes.len() as u32);
-            }
-        }
         build_fields(bytes, spans)
     }
 }

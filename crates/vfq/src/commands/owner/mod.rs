@@ -2,9 +2,9 @@
 
 mod announce;
 mod audit;
-mod discard;
 mod ingest;
 mod loads;
+mod publication;
 mod queries;
 mod reset;
 mod status;
@@ -14,9 +14,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use vfq_owner::{ControlClient, OwnerConfig, OwnerError, OwnerOptions, Publication, start_owner};
+use vfq_owner::{ControlClient, OwnerConfig, OwnerError, OwnerOptions, start_owner};
 use vfq_replica::Rejection;
 
+use self::publication::describe_publication;
 use crate::exit::{CommandResult, Failure, FailureKind};
 use crate::output::ReportFormat;
 use crate::process::block_on;
@@ -26,14 +27,20 @@ use crate::server::Monitoring;
 pub enum OwnerCommand {
     /// Run the owner until SIGINT or SIGTERM
     Run(ConfigArgument),
-    /// Append the new rows of a CSV, JSON Lines or Parquet file, and wait for their checkpoint
+    /// Append, upsert, replace or delete rows from data files, and wait for their checkpoint
     Ingest(Box<ingest::Arguments>),
     /// Load each data file that appears or changes in a directory, until SIGINT or SIGTERM
     Watch(watch::Arguments),
-    /// Print the loaded files and their rows, as CSV
+    /// Print the stored loads, as CSV
     Loads(ConfigArgument),
+    /// Revert a load: retract the rows that it added, and restore those that it retracted
+    Undo(loads::UndoArguments),
+    /// Move loads without a key, such as those of earlier releases, to a source
+    Assign(loads::AssignArguments),
+    /// After a reset, publish restored rows although they predate a reset or retractions
+    AcceptBackup(PublishArguments),
     /// While committed rows are missing, remove a wrong load and the replacements after it
-    Discard(discard::Arguments),
+    Discard(loads::DiscardArguments),
     /// Add an attribute to this owner's rows
     Announce(announce::Arguments),
     /// Show the state of the running owner
@@ -55,7 +62,7 @@ pub struct ConfigArgument {
 
 /// The arguments of the commands that publish a root.
 #[derive(clap::Args)]
-struct PublishArguments {
+pub struct PublishArguments {
     #[command(flatten)]
     config: ConfigArgument,
     /// How long to wait for the network. Time spent on the rows does not count
@@ -81,6 +88,15 @@ impl OwnerCommand {
             }
             Self::Watch(arguments) => block_on(arguments.run()),
             Self::Loads(config) => block_on(loads::print_loads(config)),
+            Self::Undo(arguments) => {
+                arguments.publish.config.block_on_with_cpu_limit(arguments.run())
+            }
+            Self::Assign(arguments) => {
+                arguments.publish.config.block_on_with_cpu_limit(arguments.run())
+            }
+            Self::AcceptBackup(arguments) => {
+                arguments.config.block_on_with_cpu_limit(loads::accept_backup(&arguments))
+            }
             Self::Discard(arguments) => {
                 arguments.publish.config.block_on_with_cpu_limit(arguments.run())
             }
@@ -157,14 +173,6 @@ async fn serve_epoch(config: OwnerConfig, monitoring: &Monitoring) -> CommandRes
     Ok(has_new_epoch)
 }
 
-fn describe_publication(publication: &Publication) -> String {
-    let (root, checkpoint_size) = (publication.root(), publication.receipt.checkpoint.body.size);
-    format!(
-        "checkpoint {checkpoint_size} includes version {} with {} rows",
-        root.version, root.row_count
-    )
-}
-
 fn classify_error(error: OwnerError) -> Failure {
     Failure::new(get_failure_kind(&error), error)
 }
@@ -172,6 +180,7 @@ fn classify_error(error: OwnerError) -> Failure {
 fn get_failure_kind(error: &OwnerError) -> FailureKind {
     match error {
         OwnerError::InvalidInput(_)
+        | OwnerError::Refused(_)
         | OwnerError::TooManyRows { .. }
         | OwnerError::ReloadTooLong { .. }
         | OwnerError::LoadDiscarded => FailureKind::Usage,

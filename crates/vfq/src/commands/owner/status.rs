@@ -2,8 +2,9 @@
 
 use std::fmt::{self, Write};
 
-use vfq_owner::Status;
+use vfq_owner::{FileReport, Status};
 
+use super::loads::{format_mode, format_source, format_time};
 use super::{ReportArguments, classify_error};
 use crate::exit::CommandResult;
 use crate::output::escape_for_terminal;
@@ -45,6 +46,35 @@ fn write_status(output: &mut impl Write, status: &Status) -> fmt::Result {
     )?;
     if let Some(reason) = status.wait_reason {
         writeln!(output, "waiting      {reason}")?;
+    }
+    for load in &status.last_loads {
+        let source = format_source(load.source.as_deref().unwrap_or_default());
+        let (number, mode, name) =
+            (load.number, format_mode(load), escape_for_terminal(&load.name));
+        write!(output, "last load    {source}: load {number}, {mode} of {name}")?;
+        let stored_at_us = load.stored_at_ms.map(|time_ms| (time_ms / 1_000 * 1_000_000) as i64);
+        for (label, time_us) in [("as of", load.as_of_us), ("stored at", stored_at_us)] {
+            time_us
+                .iter()
+                .try_for_each(|&time_us| write!(output, ", {label} {}", format_time(time_us)))?;
+        }
+        writeln!(output, "{}", if load.is_undone { ", undone" } else { "" })?;
+    }
+    for FileReport { directory, refused, ignored } in &status.file_reports {
+        for (name, reason) in refused {
+            writeln!(
+                output,
+                "refused      {}",
+                escape_for_terminal(&format!("{directory}/{name}: {reason}"))
+            )?;
+        }
+        for name in ignored {
+            writeln!(
+                output,
+                "ignored      {}",
+                escape_for_terminal(&format!("{directory}/{name}"))
+            )?;
+        }
     }
     for coordinator in &status.coordinators {
         let state = if coordinator.is_connected { "connected" } else { "connecting" };

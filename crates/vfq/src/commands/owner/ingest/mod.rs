@@ -1,159 +1,99 @@
-//! `vfq owner ingest`. The command parses the file and streams batches to the owner, which therefore
-//! needs no access to the file and never sees its unmapped columns.
+//! `vfq owner ingest`. The command reads its input once and streams the declared load to the owner,
+//! which decides what changes. The owner needs no access to the files, and never sees their unmapped
+//! columns.
 
-mod history;
-mod input;
-mod spool;
+mod report;
+mod stream;
 
-use std::cell::Cell;
 use std::io::{self, Write};
-use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::anyhow;
-use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
-use vfq_core::ids::AttributeId;
-use vfq_core::schema::Attribute;
-use vfq_files::{read_toml, write_toml};
-use vfq_ingest::repeats::{
-    AppendOutcome, Declarations, EarlierLoad, FileProfile, History, Refusal, ReloadChecker,
-    append_new_rows, check_reused_load_id, update_index,
+use vfq_files::write_toml;
+use vfq_ingest::{
+    FileVersion, IngestError, IngestOptions, InputError, KeySecret, LoadInput, LoadMode,
+    LoadReport, ReadSettings,
 };
-use vfq_ingest::{FingerprintKey, IngestError, IngestOptions, RepeatedRows};
-use vfq_owner::{
-    ControlClient, LoadDescription, LoadId, LoadStart, OwnerError, RowLoss, StoredLoad,
-    read_fingerprint_key,
-};
+use vfq_owner::{ControlClient, OwnerError, read_fingerprint_key};
+use vfq_store::{CommitRequest, Declaration, LoadId, LoadOutcome, LoadSummary};
 
-use self::history::{InputLoad, count_omitted_rows, decode_load, may_lack_rows};
-pub use self::input::{FileVersion, has_complete_ending};
-use self::input::{Input, OpenFile, ReadReport, Schema};
-use super::{PublishArguments, classify_error, describe_publication};
+use self::report::{Reporter, describe_duplicate, describe_stored_load};
+use self::stream::{SentLoad, send_input};
+use super::publication::{report_failed_output, report_publication};
+use super::{PublishArguments, classify_error};
 use crate::exit::{CommandResult, Failure, FailureKind};
-use crate::output::{escape_for_terminal, print_diagnostic};
-
-/// A load with this many rows indexes them itself, so that they do not delay the next load.
-const MIN_SELF_INDEXED_ROW_COUNT: u64 = 1 << 16;
+use crate::output::print_diagnostic;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     pub(super) publish: PublishArguments,
-    #[command(flatten)]
-    options: IngestOptions,
     /// Take the columns and options that are not given from a saved mapping
     #[arg(long, value_name = "FILE")]
     mapping: Option<PathBuf>,
-    /// Save the columns and options, given or inferred, once the data file is stored
+    /// Save the columns and options, given or inferred, once the load is stored
     #[arg(long, value_name = "FILE")]
     save_mapping: Option<PathBuf>,
-    /// Identify the load by this text instead of its bytes. --repeated-rows then defaults to keep
+    /// Identify the load by this text instead of its bytes
     #[arg(long, value_name = "TEXT")]
     load_id: Option<String>,
-    /// For `vfq owner watch`: fail unless the file is still as it was found complete
+    /// Print what the load would change, and store nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Accept exactly the plan that a refusal or a dry run has printed with this code
+    #[arg(long, value_name = "CODE")]
+    confirm: Option<String>,
+    /// In a directory, read only the files whose names match, such as '*.parquet'
+    #[arg(long, value_name = "GLOB")]
+    file_pattern: Option<glob::Pattern>,
+    /// For `vfq owner watch`: fail unless the input is still as it was found complete, skip it if it
+    /// was undone, and print none of its values
     #[arg(long, hide = true)]
     expected_version: Option<FileVersion>,
-    /// For `vfq owner watch`: the same for the mapping
+    /// For `vfq owner watch`: the version of the mapping
     #[arg(long, hide = true)]
     expected_mapping_version: Option<FileVersion>,
-    /// The CSV, JSON Lines or Parquet file, or - for standard input
-    data_file: PathBuf,
+    /// CSV, JSON Lines or Parquet files, with any gzip or Zstandard; directories of them; or - for
+    /// standard input. Together they are one atomic load
+    #[arg(required = true, value_name = "DATA_FILE")]
+    data_files: Vec<PathBuf>,
+    #[command(flatten)]
+    options: IngestOptions,
 }
 
-/// The load whose publication the command waits for, and what it reports then.
-type Outcome = (StoredLoad, String);
+/// A load whose input is open.
+struct Load<'a> {
+    arguments: &'a Arguments,
+    input: Arc<LoadInput>,
+    options: IngestOptions,
+    declaration: Declaration,
+    key_secret: KeySecret,
+    reporter: Reporter,
+}
 
 impl Arguments {
     pub async fn run(&self) -> CommandResult {
-        let saved_options =
-            self.mapping.as_deref().map(read_toml).transpose().map_err(Failure::usage)?;
-        if let Some((path, expected)) =
-            self.mapping.as_ref().zip(self.expected_mapping_version.as_ref())
-            && FileVersion::new(&path.metadata()?) != *expected
-        {
-            return Err(anyhow!(
-                "nothing was loaded, because the mapping {} has changed",
-                path.display()
-            )
-            .into());
-        }
-        let saved_options: IngestOptions = saved_options.unwrap_or_default();
-        let mut options = self.options.clone().with_defaults(saved_options.clone());
-        if self.load_id.is_some() && self.options.repeated_rows.is_none() {
-            let action = *options.repeated_rows.get_or_insert(RepeatedRows::Keep);
-            if action != RepeatedRows::Keep && options.id_columns.is_empty() {
-                return Err(Failure::usage(anyhow!(
-                    "nothing was loaded, because --load-id adds every row by default, but the \
-                     mapping's repeated_rows skips repeats; pass --repeated-rows to choose"
-                )));
-            }
-        }
-        let config = self.publish.config.read()?;
-        let key = read_fingerprint_key(&config).map(FingerprintKey)?;
-        let create_schema = |attributes| Schema { attributes, options: options.clone(), key };
-        let file = OpenFile::open(&self.data_file)?;
-        file.exit_on_decoder_panic();
-        let input = if file.is_regular() {
-            Input::from_regular_file(file, self.expected_version.clone())?
-        } else {
-            // No connection stays open while the pipe is read, since its writer can take hours.
-            let attributes = self.publish.control_owner(begin_empty_load).await?;
-            Input::from_pipe(file, &create_schema(attributes))?
-        };
-        let has_restored_rows = &Cell::new(false);
-        let run_attempt = async |client: &mut ControlClient| -> CommandResult {
-            let load_id = self.load_id.as_deref().map_or(input.content_id, LoadId::from_label);
-            let (schema, report) = (create_schema(Vec::new()), ReadReport::default());
-            let mut load = InputLoad {
-                client,
-                config: &config,
-                input: &input,
-                schema,
-                report,
-                has_restored_rows,
-            };
-            let mut can_fill_gap = true;
-            let duplicate = loop {
-                // From here on the owner admits no other load, so the earlier files cannot change.
-                let (attributes, duplicate) =
-                    begin_load(load.client, load_id, &input.absolute_name).await?;
-                load.schema.attributes = attributes;
-                match find_gap(load.client, duplicate.as_ref()).await? {
-                    Some(gap) if can_fill_gap => {
-                        if duplicate.is_none()
-                            && self.create_declarations(&input, &load.schema).keeps_every_row()
-                        {
-                            self.fill_labeled_gap(&mut load, gap).await?;
-                            can_fill_gap = false;
-                            continue;
-                        }
-                        can_fill_gap = self.fill_gap(&mut load, gap).await?;
-                    }
-                    _ => break duplicate,
-                }
-            };
-            let (outcome, added_row_count) = match duplicate {
-                None => self.load_input(&mut load).await?,
-                Some(earlier) => (self.check_duplicate(&mut load, earlier).await?, 0),
-            };
-            if let Some(path) = &self.save_mapping {
-                let options = self.options.clone().with_defaults(saved_options.clone());
-                let options = options.with_defaults(load.report.inferred_options.clone());
-                write_toml(path, &options)
-                    .map_err(|error| report_failed_output(&outcome.1, error))?;
-            }
-            report_publication(load.client, outcome).await?;
-            if added_row_count >= MIN_SELF_INDEXED_ROW_COUNT
-                && begin_empty_load(load.client).await.is_ok()
-            {
-                // The next load repeats this if it fails.
-                update_index(&mut load).await.ok();
-            }
-            Ok(())
-        };
+        let reporter = Reporter { is_redacted: self.expected_version.is_some() };
+        let mut options = self.read_options()?;
+        options.as_of = options.find_as_of(&self.data_files).map_err(Failure::usage)?;
+        let mut declaration = options.declare_load().map_err(Failure::usage)?;
+        let key_secret = read_fingerprint_key(&self.publish.config.read()?).map(KeySecret)?;
+        // No connection is open while a pipe is read, since its writer can take hours.
+        let input = LoadInput::open(&self.data_files, self.file_pattern.as_ref())
+            .map_err(|error| reporter.report_input_error(error))?;
+        declaration.name = input.absolute_name.clone();
+        let name = input.name.clone();
+        // Exiting aborts the load.
+        vfq_ingest::set_decoder_panic_handler(move |error| {
+            reporter.report_input_error(InputError::new(&name, error)).report();
+            std::process::exit(FailureKind::Usage as i32);
+        });
+        let input = input.into();
+        let load = Load { arguments: self, input, options, declaration, key_secret, reporter };
         let operation = self.publish.control_owner(async |client| {
             loop {
-                match run_attempt(client).await {
+                match load.run_attempt(client).await {
                     // An announcement or a reset has changed what the load must store.
                     Err(failure)
                         if failure.downcast_ref() == Some(&OwnerError::LoadInterrupted) => {}
@@ -161,316 +101,160 @@ impl Arguments {
                 }
             }
         });
-        match operation.await {
-            Err(failure) if has_restored_rows.get() => Err(report_partial_restore(failure)),
-            result => result,
+        operation.await
+    }
+
+    /// Returns the flags, with the mapping's options for those that are not given.
+    fn read_options(&self) -> CommandResult<IngestOptions> {
+        let Some(path) = &self.mapping else { return Ok(self.options.clone()) };
+        let saved_options = IngestOptions::read_mapping(path).map_err(Failure::usage)?;
+        if !has_version(path, self.expected_mapping_version.as_ref()) {
+            let path = path.display();
+            return Err(
+                anyhow!("nothing was loaded, because the mapping {path} has changed").into()
+            );
         }
+        Ok(self.options.clone().with_defaults(saved_options))
     }
+}
 
-    fn create_declarations<'a>(&self, input: &'a Input, schema: &'a Schema) -> Declarations<'a> {
-        Declarations {
-            name: &input.absolute_name,
-            options: &schema.options,
-            is_action_saved: self.options.repeated_rows.is_none(),
-            key: schema.key,
-            has_load_id: self.load_id.is_some(),
-            max_added_row_count: usize::MAX,
-        }
-    }
-
-    /// Appends up to `max_added_row_count` rows that no earlier file has supplied to the begun load.
-    async fn append_input(
-        &self,
-        load: &mut InputLoad<'_>,
-        max_added_row_count: usize,
-    ) -> CommandResult<AppendOutcome> {
-        let schema = load.schema.clone();
-        let declarations =
-            Declarations { max_added_row_count, ..self.create_declarations(load.input, &schema) };
-        let result = append_new_rows(load, &declarations).await;
-        result.map_err(|error| load.report_error(error))
-    }
-
-    /// Restores the rows `gap` from the start of an input that has grown since it supplied them.
-    /// Stores nothing and returns `false` if the input ends within the gap.
-    async fn fill_gap(&self, load: &mut InputLoad<'_>, gap: Range<u64>) -> CommandResult<bool> {
-        // The key of the input stays unused, because this load has only a part of it. The derived
-        // key identifies that part even if an announced attribute changes how the input is read.
-        let name = &load.input.absolute_name;
-        for id in [load.input.content_id.derive_prefix(gap.start), LoadId::generate()] {
-            let start = load.client.begin_load(id, name.clone()).await.map_err(classify_error)?;
-            if matches!(start, LoadStart::New(_)) {
-                break;
+impl Load<'_> {
+    async fn run_attempt(&self, client: &mut ControlClient) -> CommandResult {
+        let Self { arguments, input, reporter, .. } = self;
+        let schema = (client.begin_load(self.declaration.clone()).await)
+            .map_err(|error| reporter.report_owner_error(input, None, error))?;
+        let settings = ReadSettings {
+            attributes: schema.attributes,
+            options: self.options.clone(),
+            key_secret: self.key_secret,
+            is_released_source: schema.has_released_loads,
+        };
+        let SentLoad { locations, result } = send_input(client, input.clone(), settings).await?;
+        let report_owner_error =
+            |error| reporter.report_owner_error(input, Some(&locations), error);
+        let report =
+            match result.map_err(report_owner_error)?.and_then(|report| self.check_input(report)) {
+                Ok(report) => report,
+                Err(error) => return self.report_invalid_input(client, error).await,
+            };
+        let request = CommitRequest {
+            input_id: self.identify_input(client, &report).await?,
+            is_labeled: arguments.load_id.is_some(),
+            mapping_digest: self.options.compute_digest(),
+            skips_undone: arguments.expected_version.is_some(),
+            is_dry_run: arguments.dry_run,
+            confirm_code: arguments.confirm.clone(),
+        };
+        let outcome = client.commit_load(request).await.map_err(report_owner_error)?;
+        if !matches!(outcome, LoadOutcome::Duplicate(_)) {
+            for notice in report.format_notices(reporter.is_redacted) {
+                print_diagnostic(format_args!("note: {notice}"));
             }
         }
-        if find_gap(load.client, None).await?.as_ref() != Some(&gap) {
-            return Ok(true);
-        }
-        self.commit_input_prefix(load, gap).await
-    }
-
-    /// Like [`Self::fill_gap`], for a begun load that adds every row of its input. The rows `gap` are
-    /// stored under its `--load-id`, since a load with that identifier would add them again.
-    async fn fill_labeled_gap(&self, load: &mut InputLoad<'_>, gap: Range<u64>) -> CommandResult {
-        let row_count = gap.end - gap.start;
-        if !self.commit_input_prefix(load, gap).await? {
-            return Ok(());
-        }
-        let error = anyhow!(
-            "loaded the first {row_count} rows from {} under its --load-id, but its later rows \
-             were not loaded. Once no rows are missing, add them with an unused --load-id and \
-             --repeated-rows skip",
-            escape_for_terminal(&load.input.name)
-        );
-        Err(Failure::new(FailureKind::Unavailable, error))
-    }
-
-    /// Commits the begun load with the first new rows of the input, and returns whether they fill
-    /// `gap`. Commits nothing if the input ends within `gap`.
-    async fn commit_input_prefix(
-        &self,
-        load: &mut InputLoad<'_>,
-        gap: Range<u64>,
-    ) -> CommandResult<bool> {
-        let outcome = self.append_input(load, (gap.end - gap.start) as usize).await?;
-        if !outcome.is_truncated {
-            return Ok(false);
-        }
-        let result = load.client.commit_load(outcome.profile.encode()).await;
-        let stored = result.map_err(classify_error)?;
-        let is_filled = stored.rows == gap;
-        load.has_restored_rows.set(true);
-        match load.client.wait_until_published(stored).await {
-            Ok(_) | Err(OwnerError::RowsLost(_)) => {}
-            Err(error) => return Err(classify_error(error)),
-        }
-        print_diagnostic(format_args!("note: the start of the file replaces the rows {gap:?}"));
-        Ok(is_filled)
-    }
-
-    /// Completes the begun load with the rows that no earlier file has supplied. Also returns their
-    /// number.
-    async fn load_input(&self, load: &mut InputLoad<'_>) -> CommandResult<(Outcome, u64)> {
-        let AppendOutcome { profile, repeated, notices, .. } =
-            self.append_input(load, usize::MAX).await?;
-        for notice in load.report.notices.iter().chain(&notices) {
-            print_diagnostic(format_args!("note: {notice}"));
-        }
-        // Other options may find rows in an input that has none with these.
-        let summary = if profile.get_row_count() == 0 { Vec::new() } else { profile.encode() };
-        let stored = load.client.commit_load(summary).await.map_err(classify_error)?;
-        let (name, row_count) = (&load.input.name, stored.rows.end - stored.rows.start);
-        let Some(evidence) = repeated else {
-            return Ok(((stored, format!("loaded {row_count} rows from {name}")), row_count));
-        };
-        let repeated = format!(
-            "{} rows that repeat {} or earlier files",
-            evidence.row_count, evidence.file_name
-        );
-        let outcome = match row_count {
-            0 => (
-                load.describe_load(evidence.latest_stored_row).await?.stored,
-                format!("{name} was already loaded ({repeated}), so nothing was added"),
-            ),
-            _ => (stored, format!("loaded {row_count} rows from {name}, and skipped {repeated}")),
-        };
-        Ok((outcome, row_count))
-    }
-
-    /// Reports an input that is stored already, unless it now has values that were not stored.
-    async fn check_duplicate(
-        &self,
-        load: &mut InputLoad<'_>,
-        earlier: LoadDescription,
-    ) -> CommandResult<Outcome> {
-        let row_count = earlier.stored.rows.end - earlier.stored.rows.start;
-        // A load without rows is published with the rows that it repeated.
-        let last_row = earlier.stored.rows.end.saturating_sub(1);
-        let last_load = load.client.describe_loads(&[last_row]).await.map_err(classify_error)?;
-        // A load that follows missing rows may have attributes that the owner does not list yet.
-        let (stored, earlier) = match last_load.into_iter().flatten().next() {
-            Some(last_load) => (last_load.stored, Some(decode_load(earlier)?)),
-            None => (earlier.stored, None),
-        };
-        let profile = earlier.as_ref().and_then(|earlier| earlier.profile.as_ref());
-        let source = load.schema.options.get_source();
-        if let Some(other_source) = profile.and_then(|profile| profile.find_other_source(source)) {
-            return Err(load
-                .input
-                .report_error(Refusal::ReloadWithOtherSource(other_source.into()).into()));
-        }
-        let identity = match &self.load_id {
-            Some(label) => {
-                if let Some(earlier) = earlier {
-                    compare_with_labeled_load(load, earlier).await?;
-                }
-                format!("--load-id {label:?}")
+        let (load, summary) = match outcome {
+            LoadOutcome::Stored(load, plan) => {
+                let summary = describe_stored_load(&input.name, &load, &plan);
+                (load, summary)
             }
-            None => {
-                compare_with_first_load(load, profile, !self.options.mappings.is_empty()).await?;
-                // Only equal bytes reproduce a load: a `--load-id` accepts its rows in any order.
-                if load.client.get_status().await.map_err(classify_error)?.row_loss.is_some() {
-                    let result = load.client.mark_replacement(load.input.content_id).await;
-                    result.map_err(classify_error)?;
-                }
-                print_diagnostic("note: to append the same rows again, pass an unused --load-id");
-                load.input.name.clone()
+            LoadOutcome::Duplicate(load) => {
+                let summary = self.describe_duplicate(&load);
+                (load, summary)
+            }
+            LoadOutcome::Planned(plan) => {
+                return Ok(write!(
+                    io::stdout(),
+                    "{}",
+                    reporter.format_dry_run(&input.name, &plan)
+                )?);
+            }
+            LoadOutcome::Refused(plan) => {
+                return Err(reporter.report_refused_plan(&input.name, &plan));
             }
         };
-        Ok((
-            stored,
-            format!("{identity} was already loaded ({row_count} rows), so nothing was added"),
-        ))
+        if let Some(path) = arguments.save_mapping.as_ref().filter(|_| !arguments.dry_run) {
+            let options = self.options.clone().with_defaults(report.inferred_options);
+            write_toml(path, &options).map_err(|error| report_failed_output(&summary, error))?;
+        }
+        report_publication(client, load.stored, &summary).await
     }
-}
 
-/// Returns the owner's attributes, and the stored load if that has all rows of the input with `id`.
-/// Otherwise a load has begun.
-async fn begin_load(
-    client: &mut ControlClient,
-    mut id: LoadId,
-    name: &str,
-) -> CommandResult<(Vec<(AttributeId, Attribute)>, Option<LoadDescription>)> {
-    loop {
-        let earlier = match client.begin_load(id, name.to_owned()).await.map_err(classify_error)? {
-            LoadStart::New(attributes) => return Ok((attributes, None)),
-            LoadStart::Duplicate(earlier) => earlier,
+    /// Rejects an input that has been read without an error, but may be incomplete.
+    fn check_input(&self, report: LoadReport) -> Result<LoadReport, InputError> {
+        let Arguments { expected_version, data_files, .. } = self.arguments;
+        self.input
+            .check_endings(expected_version.is_some() && !self.options.allow_unterminated_line)?;
+        match data_files.iter().all(|path| has_version(path, expected_version.as_ref())) {
+            true => Ok(report),
+            false => Err(InputError::new(&self.input.name, IngestError::ChangedFile)),
+        }
+    }
+
+    /// Equal bytes in two partitions are different inputs. But earlier releases ignored partitions, so
+    /// a stored identifier without them takes precedence.
+    async fn identify_input(
+        &self,
+        client: &mut ControlClient,
+        report: &LoadReport,
+    ) -> CommandResult<LoadId> {
+        Ok(match (&self.arguments.load_id, report.partitioned_id) {
+            (Some(label), _) => LoadId::from_label(label),
+            (None, Some(id)) if find_load(client, report.content_id).await?.is_none() => id,
+            (None, _) => report.content_id,
+        })
+    }
+
+    /// Reports `error`, unless the input is appended already: an earlier release, or other options,
+    /// have accepted what is invalid now.
+    async fn report_invalid_input(
+        &self,
+        client: &mut ControlClient,
+        error: InputError,
+    ) -> CommandResult {
+        use IngestError::*;
+        let is_usage_error = match error.cause {
+            UnknownAttribute { .. } | InvalidHeader { .. } | InvalidColumns(_) => {
+                !self.arguments.options.mappings.is_empty()
+            }
+            RowCount { .. } | ChangedFile | Io(_) | InvalidCompression(_) => true,
+            _ => false,
         };
-        if !may_lack_rows(&earlier)? {
-            let attributes = begin_empty_load(client).await?;
-            client.commit_load(Vec::new()).await.map_err(classify_error)?;
-            return Ok((attributes, Some(earlier)));
+        let is_append = self.options.mode.is_none_or(|mode| mode == LoadMode::Append);
+        let failure = self.reporter.report_input_error(error);
+        if is_usage_error || !is_append || self.arguments.load_id.is_some() {
+            return Err(failure);
         }
-        id = id.derive_successor();
+        let input = self.input.clone();
+        let Ok(id) = tokio::task::spawn_blocking(move || input.compute_content_id()).await? else {
+            return Err(failure);
+        };
+        let has_source = |load: &LoadSummary| {
+            load.source.as_ref().is_none_or(|source| *source == self.declaration.source)
+        };
+        let Some(load) = find_load(client, id).await?.filter(has_source) else {
+            return Err(failure);
+        };
+        let cause = failure.downcast_ref::<InputError>().map(|error| error.cause.to_string());
+        print_diagnostic(format_args!(
+            "note: the stored rows keep the values of their first load, but the file now is invalid: {}",
+            cause.unwrap_or_default()
+        ));
+        let summary = self.describe_duplicate(&load);
+        report_publication(client, load.stored, &summary).await
+    }
+
+    fn describe_duplicate(&self, load: &LoadSummary) -> String {
+        let label = self.arguments.load_id.as_ref().map(|label| format!("--load-id {label:?}"));
+        describe_duplicate(label.as_ref().unwrap_or(&self.input.name), load)
     }
 }
 
-/// Returns the first missing rows if stored rows or an announcement follow them, unless the input is
-/// a `duplicate` that cannot have them.
-async fn find_gap(
-    client: &mut ControlClient,
-    duplicate: Option<&LoadDescription>,
-) -> CommandResult<Option<Range<u64>>> {
-    let status = client.get_status().await.map_err(classify_error)?;
-    let Some(RowLoss::Missing { missing_rows, logged_row_count }) = status.row_loss else {
-        return Ok(None);
-    };
-    // A load has the attributes of its first row, so it must not continue past an announcement.
-    let next_load_row = Some(missing_rows.end).filter(|&row| row < logged_row_count);
-    let Some(gap_end) = next_load_row.into_iter().chain(status.next_attribute_row).min() else {
-        return Ok(None);
-    };
-    let gap = missing_rows.start..gap_end;
-    let may_have_rows = match duplicate {
-        Some(load) => {
-            load.stored.rows.start >= gap.end && count_omitted_rows(load)? >= gap.end - gap.start
-        }
-        None => true,
-    };
-    Ok(may_have_rows.then_some(gap))
+/// Returns the load with `id`, unless it is undone.
+async fn find_load(client: &mut ControlClient, id: LoadId) -> CommandResult<Option<LoadSummary>> {
+    let loads = client.list_loads().await.map_err(classify_error)?;
+    Ok(loads.into_iter().rfind(|load| load.stored.id == id && !load.is_undone))
 }
 
-/// Reports a write that failed after the commit. Exit codes 1 and 2 would say that no row is stored.
-fn report_failed_output(summary: &str, error: impl std::fmt::Display) -> Failure {
-    let error = anyhow!("{summary}, but cannot write {error}; repeating this command adds nothing");
-    Failure::new(FailureKind::Unavailable, error)
-}
-
-/// Reports a `failure` after the start of the input was committed, unless that has been discarded.
-/// Exit codes 1 and 2 would say that no row is stored.
-fn report_partial_restore(failure: Failure) -> Failure {
-    match failure.downcast_ref() {
-        Some(OwnerError::LoadDiscarded | OwnerError::ReloadTooLong { .. }) => failure,
-        _ => failure
-            .into_unavailable("the start of the file has replaced missing rows, but after that"),
-    }
-}
-
-/// Begins a load that is to store nothing, and returns the owner's attributes.
-async fn begin_empty_load(
-    client: &mut ControlClient,
-) -> CommandResult<Vec<(AttributeId, Attribute)>> {
-    match client.begin_load(LoadId::generate(), String::new()).await.map_err(classify_error)? {
-        LoadStart::New(attributes) => Ok(attributes),
-        LoadStart::Duplicate(_) => unreachable!("a generated identifier is unused"),
-    }
-}
-
-/// Refuses the input unless it has the rows of the `earlier` load with its `--load-id`.
-async fn compare_with_labeled_load(
-    load: &mut InputLoad<'_>,
-    earlier: EarlierLoad,
-) -> CommandResult {
-    let Err(error) = check_reused_load_id(load, earlier.clone()).await else { return Ok(()) };
-    let failure = load.report_error(error);
-    // A column whose attribute was announced later was unmapped in that load.
-    let (attributes, report) = (load.schema.attributes.clone(), load.report.clone());
-    load.schema.attributes.retain(|&(id, _)| {
-        id.index() < BASE_ATTRIBUTE_COUNT
-            || earlier.profile.as_ref().is_some_and(|profile| profile.has_attribute(id))
-    });
-    if load.schema.attributes == attributes || check_reused_load_id(load, earlier).await.is_err() {
-        return Err(failure);
-    }
-    (load.schema.attributes, load.report) = (attributes, report);
-    print_diagnostic("note: the stored rows hold NULL in attributes that were announced later");
-    Ok(())
-}
-
-/// Reads an input whose bytes were loaded with `profile`. It stays loaded even if it is invalid now,
-/// unless it `has_map_flags` that name an unknown attribute or column.
-async fn compare_with_first_load(
-    load: &mut InputLoad<'_>,
-    profile: Option<&FileProfile>,
-    has_map_flags: bool,
-) -> CommandResult {
-    use IngestError::{InvalidColumns, InvalidHeader, UnknownAttribute};
-    let Some(profile) = profile else { return Ok(()) };
-    let mut checker = ReloadChecker::default();
-    let error = match load.read_input(|batch| checker.add_batch(batch)).await? {
-        Err(error)
-            if has_map_flags
-                && matches!(
-                    error.downcast_ref(),
-                    Some(UnknownAttribute { .. } | InvalidHeader { .. } | InvalidColumns(_))
-                ) =>
-        {
-            return Err(load.input.report_error(error));
-        }
-        result => result.err(),
-    };
-    match checker.check_values(profile, &load.report.columns, error.is_none(), load.attributes()) {
-        Ok(true) => {}
-        Err(refusal) if load.schema.options.changed_rows.is_none() => {
-            return Err(load.input.report_error(refusal.into()));
-        }
-        _ => print_diagnostic(format_args!(
-            "note: the stored rows keep the values of their first load, but the file now {}",
-            error.map_or("gives others".into(), |error| format!("is invalid: {error:#}"))
-        )),
-    }
-    Ok(())
-}
-
-async fn report_publication(
-    client: &mut ControlClient,
-    (stored, summary): Outcome,
-) -> CommandResult {
-    let summary = escape_for_terminal(&summary);
-    let error = match client.wait_until_published(stored).await {
-        Ok(publication) => {
-            let result =
-                writeln!(io::stdout(), "{summary}; {}", describe_publication(&publication));
-            return result.map_err(|error| {
-                report_failed_output(&summary, format!("standard output: {error}"))
-            });
-        }
-        Err(OwnerError::RowsLost(loss)) => anyhow!("{summary}, but {loss}"),
-        Err(error @ (OwnerError::Timeout { .. } | OwnerError::Stopped)) => anyhow!(
-            "{summary}, but {error}. The owner publishes the rows as soon as it can; repeating this \
-             command waits for that and adds nothing"
-        ),
-        Err(error) => return Err(classify_error(error)),
-    };
-    Err(Failure::new(FailureKind::Unavailable, error))
+/// Whether `path` has the `expected` version, if there is one.
+fn has_version(path: &Path, expected: Option<&FileVersion>) -> bool {
+    expected.is_none_or(|expected| FileVersion::read(path).is_ok_and(|actual| actual == *expected))
 }

@@ -1,0 +1,251 @@
+//! The declared key, version and deletion flag of each row.
+//!
+//! A key is a pseudorandom function of its fields, so it reveals nothing without the owner's secret.
+//! Owners store keys and versions, so their computation must never change.
+
+use std::borrow::Cow;
+use std::hash::Hasher;
+
+use jiff::Timestamp;
+use jiff::civil::DateTime;
+use jiff::tz::Offset;
+use siphasher::sip128::{Hasher128, SipHasher24};
+use vfq_store::{NO_VERSION, RecordVersion};
+
+use crate::error::{IngestError, KeyError, Position};
+use crate::field::Field;
+use crate::mapping::normalize_name;
+use crate::number::is_scientific_integer;
+use crate::options::{IngestOptions, LoadMode};
+use crate::partition::Partition;
+use crate::value::is_null_marker;
+
+const ISO_DATE_SIZE_BYTES: usize = "2024-12-31".len();
+
+/// An owner's secret for hashing keys.
+#[derive(Clone, Copy)]
+pub struct KeySecret(pub [u8; 16]);
+
+/// The keys and versions of consecutive rows. Each list is empty unless its columns are declared.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct RecordKeys {
+    /// The keyed hash of each row's key.
+    pub hashes: Vec<u128>,
+    /// The version of each row.
+    pub versions: Vec<RecordVersion>,
+}
+
+/// What the declared columns say about one row.
+#[derive(Clone, Default)]
+pub(crate) struct RowKey {
+    is_deleted: bool,
+    hash: Option<u128>,
+    version: Option<RecordVersion>,
+    /// The index of the invalid column in [`KeyReader::names`], and the cause.
+    pub error: Option<(usize, KeyError)>,
+}
+
+/// Reads the declared columns of a row.
+#[derive(Clone)]
+pub(crate) struct KeyReader {
+    /// The columns of the key in the order of their normalized names, then those of the version,
+    /// then those of `--delete-if`.
+    pub names: Vec<String>,
+    pub key_column_count: usize,
+    version_column_count: usize,
+    /// One entry for each column of `--delete-if`.
+    deletion_rules: Vec<DeletionRule>,
+    deletes_all_rows: bool,
+    /// For each of `names`, the field of a row that lacks the column.
+    default_fields: Vec<Vec<u8>>,
+    secret: KeySecret,
+}
+
+/// The conditions on one column.
+#[derive(Clone, Default)]
+struct DeletionRule {
+    deleted_texts: Vec<String>,
+    /// If there are any, every other text is deleted.
+    kept_texts: Vec<String>,
+}
+
+impl RowKey {
+    /// Whether the row is valid, and is not to be stored.
+    #[inline]
+    pub fn is_deletion(&self) -> bool {
+        self.is_deleted && self.error.is_none()
+    }
+}
+
+impl RecordKeys {
+    pub fn push_key(&mut self, key: &RowKey) {
+        self.hashes.extend(key.hash);
+        self.versions.extend(key.version);
+    }
+
+    pub fn append_keys(&mut self, other: Self) {
+        self.hashes.extend(other.hashes);
+        self.versions.extend(other.versions);
+    }
+}
+
+impl KeyReader {
+    pub fn new(options: &IngestOptions, partition: &Partition, secret: KeySecret) -> Self {
+        let mut names = options.id_columns.clone();
+        names.sort_by_cached_key(|name| String::from_iter(normalize_name(name)));
+        names.extend(options.version_columns.iter().cloned());
+        let (first_rule_index, mut deletion_rules) = (names.len(), Vec::new());
+        let deletes_all_rows = options.mode == Some(LoadMode::Delete);
+        for condition in options.delete_if.iter().filter(|_| !deletes_all_rows) {
+            let mut columns = names[first_rule_index..].iter();
+            let index = columns.position(|name| *name == condition.column).unwrap_or_else(|| {
+                names.push(condition.column.clone());
+                deletion_rules.push(DeletionRule::default());
+                deletion_rules.len() - 1
+            });
+            let DeletionRule { deleted_texts, kept_texts } = &mut deletion_rules[index];
+            let texts = if condition.is_negated { kept_texts } else { deleted_texts };
+            texts.push(condition.text.clone());
+        }
+        let find_field = |name: &String| partition.find_value(name).unwrap_or_default().into();
+        Self {
+            default_fields: names.iter().map(find_field).collect(),
+            names,
+            key_column_count: options.id_columns.len(),
+            version_column_count: options.version_columns.len(),
+            deletion_rules,
+            deletes_all_rows,
+            secret,
+        }
+    }
+
+    /// Whether the column with `index` in `names` is one of `--delete-if` that keeps a row without it.
+    pub fn is_optional_column(&self, index: usize) -> bool {
+        let rule_index = index.checked_sub(self.key_column_count + self.version_column_count);
+        rule_index.is_some_and(|index| !self.deletion_rules[index].matches_field(b""))
+    }
+
+    /// Reads one row. `get_field` takes an index into `names`, and returns `None` if the row lacks
+    /// that column.
+    #[inline]
+    pub fn read_row<'a>(&'a self, get_field: impl Fn(usize) -> Option<Cow<'a, [u8]>>) -> RowKey {
+        let get_field =
+            |index| get_field(index).unwrap_or_else(|| self.default_fields[index][..].into());
+        let first_rule_index = self.key_column_count + self.version_column_count;
+        let mut rules = self.deletion_rules.iter().zip(first_rule_index..);
+        let is_deleted = self.deletes_all_rows
+            || rules.any(|(rule, index)| rule.matches_field(trim_field(&get_field(index))));
+        let mut row = RowKey { is_deleted, ..RowKey::default() };
+        if self.key_column_count > 0 {
+            match self.hash_key(get_field) {
+                Ok(hash) => row.hash = Some(hash),
+                Err(error) => row.error = Some(error),
+            }
+        }
+        if self.version_column_count > 0 && row.error.is_none() {
+            match self.parse_version(get_field) {
+                Ok(version) => row.version = Some(version),
+                Err(error) => row.error = Some(error),
+            }
+        }
+        row
+    }
+
+    /// Returns the error of the `row` at `position`, if it has one.
+    pub fn report_error(&self, row: &RowKey, position: Position) -> Option<IngestError> {
+        let (index, cause) = row.error?;
+        Some(IngestError::InvalidKey { position, column: self.names[index].clone(), cause })
+    }
+
+    #[inline]
+    fn hash_key<'a>(
+        &self,
+        get_field: impl Fn(usize) -> Cow<'a, [u8]>,
+    ) -> Result<u128, (usize, KeyError)> {
+        let (mut hasher, mut is_empty) = (SipHasher24::new_with_key(&self.secret.0), true);
+        for index in 0..self.key_column_count {
+            let field = get_field(index);
+            if is_rounded_integer(field.trim_ascii()) {
+                return Err((index, KeyError::RoundedKey));
+            }
+            let text = trim_field(&field);
+            is_empty &= is_null(text);
+            hasher.write(&(text.len() as u64).to_le_bytes());
+            hasher.write(text);
+        }
+        if is_empty { Err((0, KeyError::EmptyKey)) } else { Ok(hasher.finish128().as_u128()) }
+    }
+
+    fn parse_version<'a>(
+        &self,
+        get_field: impl Fn(usize) -> Cow<'a, [u8]>,
+    ) -> Result<RecordVersion, (usize, KeyError)> {
+        let mut version = NO_VERSION;
+        for (part_index, index) in (0..self.version_column_count).zip(self.key_column_count..) {
+            version[part_index] =
+                parse_version_field(&get_field(index)).ok_or((index, KeyError::InvalidVersion))?;
+        }
+        if version == NO_VERSION {
+            return Err((self.key_column_count, KeyError::EmptyVersion));
+        }
+        Ok(version)
+    }
+}
+
+impl DeletionRule {
+    /// Case is ignored, since formats differ in `true` and `True`.
+    #[inline]
+    fn matches_field(&self, field: &[u8]) -> bool {
+        let is_equal = |text: &String| match text.as_bytes() {
+            [] => is_null(field),
+            text => trim_field(text).eq_ignore_ascii_case(field),
+        };
+        self.deleted_texts.iter().any(is_equal)
+            || !self.kept_texts.is_empty() && !self.kept_texts.iter().any(is_equal)
+    }
+}
+
+/// NULL precedes every value. A timestamp counts nanoseconds. Without an offset it is in UTC, so that no option changes it.
+fn parse_version_field(field: &[u8]) -> Option<i128> {
+    let text = trim_field(field);
+    if is_null(text) {
+        return Some(NO_VERSION[0]);
+    }
+    let text = str::from_utf8(text).ok()?;
+    if text.as_bytes().get(4) != Some(&b'-') {
+        return text.parse().ok().filter(|_| !is_rounded_integer(field.trim_ascii()));
+    }
+    let text = text.strip_suffix(" UTC").unwrap_or(text);
+    let instant = match text.get(ISO_DATE_SIZE_BYTES..)?.contains(['Z', 'z', '+', '-']) {
+        true => text.replacen(" +", "+", 1).replacen(" -", "-", 1).parse::<Timestamp>(),
+        false => Offset::UTC.to_timestamp(text.parse::<DateTime>().ok()?),
+    };
+    instant.ok().map(Timestamp::as_nanosecond)
+}
+
+#[inline]
+fn is_null(text: &[u8]) -> bool {
+    text.is_empty() || is_null_marker(text)
+}
+
+/// Removes whitespace, and what spreadsheets and data frames add: `="703"` and `703.0` are `703`.
+#[inline]
+fn trim_field(field: &[u8]) -> &[u8] {
+    match field.trim_ascii() {
+        [b'=', b'"', text @ .., b'"'] => text,
+        field @ [b'-' | b'0'..=b'9', digits @ .., b'.', b'0']
+            if digits.iter().all(u8::is_ascii_digit) =>
+        {
+            &field[..field.len() - ".0".len()]
+        }
+        field => field,
+    }
+}
+
+/// Whether `field` is like `1.23457E+11` or `202503010000000512.0`, which a float has rounded.
+#[inline]
+fn is_rounded_integer(field: &[u8]) -> bool {
+    let parse_float = || str::from_utf8(field).ok()?.parse().ok().map(Field::Double);
+    is_scientific_integer(field)
+        || field.ends_with(b".0") && parse_float().is_some_and(|field| field.is_rounded_integer())
+}
