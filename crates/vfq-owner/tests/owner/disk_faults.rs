@@ -12,11 +12,12 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use vfq_owner::{Disk, LocalDisk, OwnerError, OwnerHandle, OwnerOptions, start_owner};
 use vfq_protocol::proofs::MissingReason;
+use vfq_rows::RowBatch;
 
 use crate::coordinator::WriteHandling;
 use crate::harness::*;
-use crate::retractions::Model;
 use crate::loads::{commit_labeled, connect_client, send_batches};
+use crate::retractions::Model;
 
 const CONCURRENT_CASES: usize = 16;
 

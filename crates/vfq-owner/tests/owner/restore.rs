@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::time::Duration;
 
-use vfq_core::base_schema::{AGE, BASE_ATTRIBUTE_COUNT};
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::entry::{Action, Write};
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
