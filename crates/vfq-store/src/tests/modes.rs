@@ -164,5 +164,5 @@ fn direct_changes_retract_only_live_rows_and_scattered_rows_keep_their_order() {
 #[test]
 fn value_hash_matches_the_test_vector() {
     let hashes = Site::new().hasher.hash_values(&build_keyless(&build_rows([7, 7], 40)).rows);
-    assert_eq!(hashes, [0; 2]);
+    assert_eq!(hashes, [164_930_955_927_385_408_328_804_410_241_821_947_703; 2]);
 }
