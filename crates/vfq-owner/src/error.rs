@@ -73,7 +73,7 @@ pub enum OwnerError {
     )]
     LoadOutcomeUnknown(String),
     #[error(
-        "the next root would exceed the limit on its segments or on its transition proof, and no \
+        "the next root would exceed the limit on its segments, and no \
          merge makes room; ask the steward to reset this owner, which then publishes all stored \
          rows in few segments"
     )]

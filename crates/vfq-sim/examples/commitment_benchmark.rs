@@ -24,7 +24,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const OWNER: OwnerId = OwnerId(0);
 const ROW_COUNT: u64 = 3_000_000;
 const APPEND_COUNT: usize = 400;
-/// At a shorter interval, `superseded_version_bytes` throttles the owner.
 const APPEND_INTERVAL: Duration = Duration::from_millis(400);
 const PROOF_COUNT: usize = 40;
 const FLOOD_CONCURRENCY: usize = 120;

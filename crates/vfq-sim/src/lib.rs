@@ -8,6 +8,7 @@ pub mod demo;
 pub mod dishonest_coordinator;
 pub mod dishonest_owner;
 pub mod false_rows;
+mod hidden_rows;
 pub mod hooks;
 pub mod oracle;
 pub mod owner_host;

@@ -20,7 +20,7 @@ use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::{CellAccumulator, CellCodec, Cells, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::state::RegistryState;
-use vfq_index::{RowIndex, Scratch, Simd};
+use vfq_index::{BatchVisitor, RowIndex, Scratch, Simd};
 use vfq_plan::{Plan, bind_plan};
 use vfq_protocol::rounds::compress_scan;
 use vfq_replica::testing::TestRegistry;
@@ -32,6 +32,7 @@ use vfq_sql::parse_query;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const APPEND_ROWS: u64 = 250;
+const RETRACTED_ROWS: usize = 12;
 
 #[derive(Parser)]
 struct Arguments {
@@ -52,6 +53,9 @@ struct Arguments {
     /// The number of appends of 250 rows that follow each owner's history.
     #[arg(long, default_value_t = 10)]
     appends: u64,
+    /// The number of scattered rows that each owner then retracts, 12 at a time.
+    #[arg(long, default_value_t = 0, conflicts_with = "check")]
+    retractions: u64,
     /// The number of statements in a round.
     #[arg(long, default_value_t = 12)]
     round: usize,
@@ -104,6 +108,7 @@ fn main() -> Result<()> {
 
     let owners = Vec::from_iter((0..arguments.owners).map(|id| dataset.owner(OwnerId(id))));
     let (mut build_times_s, mut append_times_us, mut indexes) = (vec![], vec![], vec![]);
+    let mut retraction_times_us = Vec::new();
     for owner in &owners {
         let mut index = RowIndex::default();
         for append_count in 0..=arguments.appends {
@@ -114,6 +119,16 @@ fn main() -> Result<()> {
                 0 => build_times_s.push(start.elapsed().as_secs_f64()),
                 _ => append_times_us.push(start.elapsed().as_secs_f64() * 1e6),
             }
+        }
+        let get_row = |number| number * arguments.rows / arguments.retractions;
+        for rows in Vec::from_iter((0..arguments.retractions).map(get_row)).chunks(RETRACTED_ROWS) {
+            let read_rows = |rows: &[u64], visit: BatchVisitor| {
+                rows.iter().try_for_each(|&row| arguments.read_rows(owner, row..row + 1, visit))
+            };
+            let start = Instant::now();
+            index = index
+                .retract(rows, read_rows, |_, _| anyhow::bail!("--retractions causes a rebuild"))?;
+            retraction_times_us.push(start.elapsed().as_secs_f64() * 1e6);
         }
         indexes.push(index);
     }
@@ -126,6 +141,9 @@ fn main() -> Result<()> {
     println!("bytes a row {:.1?}", summarize(sizes.collect()));
     println!("build, s {:.2?}", summarize(build_times_s));
     println!("append, µs {:.0?}", summarize(append_times_us));
+    if arguments.retractions > 0 {
+        println!("retraction, µs {:.0?}", summarize(retraction_times_us));
+    }
     check_results(&arguments, &statements, schema, &owners[0], &indexes[0])?;
     time_statements(&arguments, &statements, schema, &indexes)
 }

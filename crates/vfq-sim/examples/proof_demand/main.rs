@@ -67,6 +67,7 @@ fn main() -> Result<()> {
         diagnosis_codes: arguments.diagnosis_codes,
         drug_codes: arguments.drug_codes,
         specialty_fraction: arguments.specialty_clinics,
+        retraction_share: 0.0,
     })?;
     // Each owner of this registry stands for the region with its index.
     let registry = TestRegistry::new(OWNER_REGIONS.len() as u32);

@@ -13,7 +13,7 @@ use vfq_files::FileFormat;
 use crate::oracle::{OwnerRows, check_answer};
 
 /// The file format of a [`RunRecord`].
-pub const RECORD_FORMAT: FileFormat = FileFormat { magic: b"vfq-bench", version: 3 };
+pub const RECORD_FORMAT: FileFormat = FileFormat { magic: b"vfq-bench", version: 4 };
 
 /// Everything that a run measured.
 #[derive(Default, Serialize, Deserialize)]
@@ -67,8 +67,8 @@ pub struct AnswerCosts {
 pub(super) struct RecordedAnswer {
     pub sql: String,
     pub rows_json: String,
-    /// Each included owner with the `row_count` of its root.
-    pub included: Vec<(OwnerId, u64)>,
+    /// Each included owner with the `row_count` and the `retracted_count` of its root.
+    pub included: Vec<(OwnerId, u64, u64)>,
 }
 
 impl RunRecord {
@@ -96,12 +96,15 @@ impl RunRecord {
         open_rows: impl Fn(&OwnerRecord) -> anyhow::Result<OwnerRows>,
     ) -> anyhow::Result<()> {
         let Some((schema, records)) = &self.registry else { return Ok(()) };
-        let rows = records.iter().map(|record| Ok((record.id(), open_rows(record)?)));
-        let rows_by_owner = rows.collect::<anyhow::Result<BTreeMap<_, _>>>()?;
+        let records = BTreeMap::from_iter(records.iter().map(|record| (record.id(), record)));
         for answer in &self.answers {
-            let owners = answer.included.iter().map(|&(owner, row_count)| {
-                let rows = rows_by_owner.get(&owner).context("an included owner has no record")?;
-                Ok(OwnerRows { row_count, ..rows.clone() })
+            let owners = answer.included.iter().map(|&(owner, row_count, retracted_count)| {
+                let mut record = OwnerRecord::clone(
+                    records.get(&owner).context("an included owner has no record")?,
+                );
+                let root = &mut record.root.as_mut().context("an included owner has no root")?.body;
+                (root.row_count, root.counters.retracted_count) = (row_count, retracted_count);
+                open_rows(&record)
             });
             let rows: Vec<_> = serde_json::from_str(&answer.rows_json)?;
             check_answer(&answer.sql, schema, &owners.collect::<anyhow::Result<Vec<_>>>()?, &rows)?;

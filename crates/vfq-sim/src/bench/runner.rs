@@ -191,7 +191,10 @@ fn record_answer(sql: String, answer: &Answer) -> RecordedAnswer {
     RecordedAnswer {
         sql,
         rows_json: serde_json::to_string(&answer.table().rows).expect("cells serialize to JSON"),
-        included: answer.included().map(|root| (root.owner, root.row_count)).collect(),
+        included: answer
+            .included()
+            .map(|root| (root.owner, root.row_count, root.counters.retracted_count))
+            .collect(),
     }
 }
 

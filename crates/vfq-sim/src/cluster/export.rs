@@ -17,7 +17,7 @@ use crate::oracle::OwnerRows;
 const CHUNK_ROW_COUNT: usize = 1024;
 
 impl ClusterDirectory {
-    /// Writes all rows of the owners that `answer` includes, at the versions that it names, with
+    /// Writes the live rows of the owners that `answer` includes, at the versions that it names, with
     /// every attribute and the owner columns. Returns the number of rows.
     pub fn export_rows(&self, answer: &Answer, mut output: impl Write) -> Result<u64> {
         let summary = answer.summary();

@@ -1,4 +1,4 @@
-//! Reads or regenerates the rows of a cluster's owners, for checks that scan them.
+//! Reads or regenerates the live rows of a cluster's owners, for checks that scan them.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -22,18 +22,28 @@ impl ClusterDirectory {
         (owner.0 < self.settings().owner_count).then(|| Arc::new(self.dataset.owner(owner)) as _)
     }
 
-    /// Reads the rows that the root in `record` covers from the owner's data directory.
+    /// Reads the live rows of the root in `record` from the owner's data directory.
     pub fn read_owner_rows(&self, record: &OwnerRecord) -> anyhow::Result<OwnerRows> {
-        let (owner, row_count) = (record.id(), record.row_count());
+        let (owner, appended_count, retracted_count) =
+            (record.id(), record.count_appended_rows(), count_retractions(record));
         let data_directory = self.get_owner_config(owner)?.data_directory;
         let stored = StoredRows::open(&data_directory, self.get_history(owner))?;
+        let position = stored.get_position();
         anyhow::ensure!(
-            stored.row_count() >= row_count,
-            "{} holds {} of the {row_count} rows of owner {owner}",
+            position.appended_count >= appended_count
+                && position.retracted_count >= retracted_count,
+            "{} holds {} of the {appended_count} rows and {} of the {retracted_count} retractions of owner {owner}",
             data_directory.display(),
-            stored.row_count(),
+            position.appended_count,
+            position.retracted_count,
         );
-        Ok(describe_rows(record, Arc::new(stored)))
+        let erased_rows = stored.list_retractions(retracted_count..stored.get_erased_count());
+        anyhow::ensure!(
+            erased_rows.iter().all(|&row| row >= appended_count),
+            "owner {owner} has erased rows of that version"
+        );
+        let retracted_rows = stored.list_retractions(0..retracted_count);
+        Ok(describe_rows(record, Arc::new(stored), retracted_rows))
     }
 
     /// Like [`Self::read_owner_rows`], but regenerates a simulated owner's rows from the seed. This
@@ -42,18 +52,70 @@ impl ClusterDirectory {
         if self.get_history(record.id()).is_none() {
             return self.read_owner_rows(record);
         }
-        let rows = RegeneratedRows {
-            data: self.dataset.owner(record.id()),
-            row_count: record.row_count(),
-        };
-        Ok(describe_rows(record, Arc::new(rows)))
+        let (data, row_count) = (self.dataset.owner(record.id()), record.count_appended_rows());
+        let retracted_rows =
+            data.list_retracted_rows(0, row_count).take(count_retractions(record) as usize);
+        Ok(describe_rows(
+            record,
+            Arc::new(RegeneratedRows { data, row_count }),
+            retracted_rows.collect(),
+        ))
     }
 }
 
-fn describe_rows(record: &OwnerRecord, source: Arc<dyn RowSource>) -> OwnerRows {
-    let enrollment = &record.enrollment.body;
+fn count_retractions(record: &OwnerRecord) -> u64 {
+    record.current_root().map_or(0, |root| root.counters.retracted_count)
+}
+
+fn describe_rows(
+    record: &OwnerRecord,
+    appended: Arc<dyn RowSource>,
+    mut retracted_rows: Vec<u64>,
+) -> OwnerRows {
+    retracted_rows.sort_unstable();
+    let (enrollment, row_count) = (&record.enrollment.body, record.row_count());
     let (kind, region) = (enrollment.kind.to_string(), enrollment.region.to_string());
-    OwnerRows { id: record.id(), kind, region, source, row_count: record.row_count() }
+    let source = Arc::new(LiveRows { appended, retracted_rows, row_count });
+    OwnerRows { id: record.id(), kind, region, source, row_count }
+}
+
+/// The rows of `appended` that are not among the ascending `retracted_rows`, numbered from 0.
+struct LiveRows {
+    appended: Arc<dyn RowSource>,
+    retracted_rows: Vec<u64>,
+    row_count: u64,
+}
+
+impl RowSource for LiveRows {
+    fn row_count(&self) -> u64 {
+        self.row_count
+    }
+
+    fn scan_rows(
+        &self,
+        rows: Range<u64>,
+        attributes: Option<&BTreeSet<AttributeId>>,
+        visit: &mut dyn FnMut(&RowBatch),
+    ) -> io::Result<()> {
+        let [mut first_row, end_row] = [rows.start, rows.end].map(|live_count| {
+            self.retracted_rows.iter().fold(live_count, |end, &row| end + u64::from(row < end))
+        });
+        self.appended.scan_rows(first_row..end_row, attributes, &mut |batch| {
+            let rows = first_row..first_row + batch.row_count as u64;
+            first_row = rows.end;
+            let [start, end] = [rows.start, rows.end]
+                .map(|bound| self.retracted_rows.partition_point(|&row| row < bound));
+            if start == end {
+                return visit(batch);
+            }
+            let live_rows = rows
+                .clone()
+                .filter(|row| self.retracted_rows[start..end].binary_search(row).is_err());
+            visit(
+                &batch.take_rows(&Vec::from_iter(live_rows.map(|row| (row - rows.start) as u32))),
+            );
+        })
+    }
 }
 
 /// A simulated owner's history, followed by the rows that its update load appends.

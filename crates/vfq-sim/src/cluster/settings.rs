@@ -35,6 +35,9 @@ pub struct ClusterSettings {
     /// Each dishonest owner, with the number of rows that its results misreport.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub false_rows: Vec<(OwnerId, u64)>,
+    /// Each dishonest owner, with the number of rows that its filtered results omit.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hidden_rows: Vec<(OwnerId, u64)>,
 }
 
 /// What the simulated owners do. Running owner hosts follow changes to all of it but `is_wan`.
@@ -89,20 +92,27 @@ impl Default for ClusterSettings {
                 seed: 1,
                 min_rows: 10_000,
                 max_rows: 50_000,
+                retraction_share: 0.03,
                 ..Default::default()
             },
             limits: Limits::default(),
             false_rows: Vec::new(),
+            hidden_rows: Vec::new(),
         }
     }
 }
 
 impl ClusterSettings {
     /// Returns settings that start quickly: 3 registry nodes, and owners of
-    /// 1,000 to 2,000 rows.
+    /// 1,000 to 2,000 rows that retract none.
     pub fn for_tests(owner_count: u32) -> Self {
         let defaults = Self::default();
-        let dataset = DatasetConfig { min_rows: 1_000, max_rows: 2_000, ..defaults.dataset };
+        let dataset = DatasetConfig {
+            min_rows: 1_000,
+            max_rows: 2_000,
+            retraction_share: 0.0,
+            ..defaults.dataset
+        };
         Self { owner_count, registry_node_count: 3, analyst_count: 8, dataset, ..defaults }
     }
 
@@ -119,14 +129,19 @@ impl ClusterSettings {
             "owners per process {owners_per_process} is not between 1 and {MAX_OWNERS_PER_PROCESS}"
         );
         let (owner_count, max_rows) = (self.owner_count, self.dataset.max_rows);
-        for (index, &(owner, row_count)) in self.false_rows.iter().enumerate() {
+        ensure!(
+            self.hidden_rows.is_empty() || !self.is_instrumented,
+            "a cluster that records its history cannot have hidden rows"
+        );
+        let lies = [&self.false_rows[..], &self.hidden_rows].concat();
+        for (index, &(owner, row_count)) in lies.iter().enumerate() {
             ensure!(owner.0 < owner_count, "dishonest owner id {owner} is not below {owner_count}");
             ensure!(
                 (1..=max_rows).contains(&row_count),
-                "the false row count {row_count} is not between 1 and {max_rows}"
+                "the false or hidden row count {row_count} is not between 1 and {max_rows}"
             );
-            let is_repeated = self.false_rows[..index].iter().any(|other| other.0 == owner);
-            ensure!(!is_repeated, "owner {owner} has more than one false row count");
+            let is_repeated = lies[..index].iter().any(|other| other.0 == owner);
+            ensure!(!is_repeated, "owner {owner} has more than one false or hidden row count");
         }
         Ok(())
     }

@@ -59,6 +59,9 @@ pub struct DatasetConfig {
     pub drug_codes: Option<PathBuf>,
     /// The fraction of clinics that have half of their diagnoses in one category.
     pub specialty_fraction: Option<f64>,
+    /// The fraction of its appended rows that an owner later retracts.
+    #[serde(default)]
+    pub retraction_share: f64,
 }
 
 /// The rows of any number of simulated owners. Clones share their tables.
@@ -93,6 +96,11 @@ impl Dataset {
                 "the fraction of specialty clinics {fraction} is not between 0 and 1"
             );
         }
+        let share = config.retraction_share;
+        ensure!(
+            (0.0..=1.0).contains(&share),
+            "the retraction share {share} is not between 0 and 1"
+        );
         let schema = build_base_schema();
         let load_codes =
             |path: &Option<PathBuf>, id: AttributeId, generate: fn() -> CodeList| match path {
@@ -166,6 +174,19 @@ impl OwnerData {
     /// Generates `row_count` rows to append at `first_row_index`: mostly recent, some late.
     pub fn generate_appended_rows(&self, first_row_index: u64, row_count: usize) -> RowBatch {
         self.generate_batch(first_row_index..first_row_index + row_count as u64, None, true)
+    }
+
+    /// Returns the ascending indexes of the rows that the owner retracts, from the retraction with
+    /// `first_number` on. They are evenly spaced among the appended rows before `end_row`.
+    pub fn list_retracted_rows(
+        &self,
+        first_number: u64,
+        end_row: u64,
+    ) -> impl Iterator<Item = u64> + use<> {
+        let (first_row, share) = (self.history_row_count, self.dataset.config.retraction_share);
+        let get_row =
+            move |number| first_row.saturating_add(((number as f64 + 0.5) / share) as u64);
+        (first_number..).map(get_row).take_while(move |&row| row < end_row)
     }
 
     fn generate_batch(

@@ -1,4 +1,4 @@
-//! Runs many real owners in one process, and gives them appends, outages and new attributes.
+//! Runs many real owners in one process, and gives them loads, outages and new attributes.
 //!
 //! Each owner has its own key, store and connections. They share only threads.
 
@@ -31,6 +31,7 @@ pub(crate) use self::report::HostReport;
 use self::simulated_owner::SimulatedOwner;
 use crate::cluster::{ClusterDirectory, ClusterSettings, LoadSettings};
 use crate::false_rows::FalseRows;
+use crate::hidden_rows::HiddenRows;
 use crate::hooks::Hooks;
 use crate::time::{read_unix_time_ms, sleep_until_unix_time};
 
@@ -80,10 +81,12 @@ impl OwnerHost {
                 control_socket: false,
                 ..defaults.clone()
             };
-            let mut false_rows = directory.settings().false_rows.iter();
-            if let Some(&(_, row_count)) = false_rows.find(|(owner, _)| *owner == id) {
-                let interceptor = FalseRows::new(&directory.dataset().owner(id), row_count)?;
-                options.interceptor = Some(Arc::new(interceptor));
+            let (settings, data) = (directory.settings(), directory.dataset().owner(id));
+            let find_count = |lies: &[(OwnerId, u64)]| Some(lies.iter().find(|lie| lie.0 == id)?.1);
+            if let Some(row_count) = find_count(&settings.false_rows) {
+                options.interceptor = Some(Arc::new(FalseRows::new(&data, row_count)?));
+            } else if let Some(row_count) = find_count(&settings.hidden_rows) {
+                options.interceptor = Some(Arc::new(HiddenRows::new(&data, row_count)?));
             }
             hooks.configure_owner(id, &mut options);
             let (dataset, hooks) = (directory.dataset().clone(), hooks.clone());

@@ -15,8 +15,8 @@ use vfq_core::hash::hash_value;
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_net::LinkShape;
-use vfq_owner::{Availability, LoadId, OwnerError, OwnerHandle, Publication};
-use vfq_rows::Column;
+use vfq_owner::{Availability, LoadId, OwnerError, OwnerHandle, Publication, RowLoss, Status};
+use vfq_rows::{Column, RowBatch};
 
 use crate::data::{Dataset, OwnerData};
 use crate::hooks::{Change, Hooks, OwnerWrite};
@@ -110,9 +110,21 @@ impl SimulatedOwner {
 
     /// Appends the next 1 to 500 seeded rows. Their number and content depend only on the first
     /// row's index, so an owner that has lost its latest rows loads the same ones again.
+    /// The load also has the retractions that are due.
     pub async fn append_rows(&self, score: Option<AttributeId>) -> Result<Publication, OwnerError> {
         let _write_lock = self.write_lock.lock().await;
-        let first_row = self.handle.get_status().stored_row_count;
+        let status = self.handle.get_status();
+        if let Some(RowLoss::MissingRetractions { missing_retractions: numbers }) = status.row_loss
+        {
+            let retracted_rows = self.data.list_retracted_rows(numbers.start, u64::MAX);
+            let retracted_rows = retracted_rows.take(numbers.clone().count()).collect();
+            let load_id = LoadId::from_label(&format!("seeded retractions {numbers:?}"));
+            return self
+                .handle
+                .apply_changes_once(load_id, RowBatch::default(), retracted_rows)
+                .await;
+        }
+        let first_row = status.stored_row_count;
         let mut rng = self.create_rng("vfq-sim/append-rows", first_row);
         let rows = first_row..first_row + rng.random_range(1..=MAX_APPEND_ROW_COUNT);
         let mut batch =
@@ -127,7 +139,24 @@ impl SimulatedOwner {
             batch.columns.insert(attribute, Column::Integers(values));
         }
         let load_id = LoadId::from_label(&format!("seeded rows from {first_row}"));
-        self.run_write(Change::AppendRows(rows), self.handle.append_rows_once(load_id, batch)).await
+        let load =
+            self.handle.apply_changes_once(load_id, batch, self.list_due_retractions(&status));
+        self.run_write(Change::AppendRows(rows), load).await
+    }
+
+    /// Returns the earlier rows to retract, or none if their load would have to wait.
+    fn list_due_retractions(&self, status: &Status) -> Vec<u64> {
+        let first_number = status.committed_retraction_count;
+        let is_admissible = self.handle.get_state().is_some_and(|state| {
+            let (record, catalog) = (state.record(), state.catalog());
+            record.current_root().is_some_and(|root| root.counters.retracted_count == first_number)
+                && record.get_retraction_delay_ms(catalog) == 0
+        });
+        if !(is_admissible && status.is_ready && status.count_unpublished_rows() == 0) {
+            return Vec::new();
+        }
+        let due_rows = self.data.list_retracted_rows(first_number, status.stored_row_count);
+        due_rows.take(status.retractable_row_count as usize).collect()
     }
 
     async fn run_write(

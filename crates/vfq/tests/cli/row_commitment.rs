@@ -1,9 +1,12 @@
-//! Merges of row commitments, through a real registry and past the monitor.
+//! Merges, retractions and compactions, through a real registry and past the monitor.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use serde_json::json;
+use vfq_core::ids::OwnerId;
 
+use crate::harness::{TestCluster, wait_until};
 use crate::owner::Clinic;
 
 #[test]
@@ -25,4 +28,57 @@ fn registry_admits_a_merge_and_the_monitor_verifies_it() {
         .0
         .run_command(&format!("monitor --trust DIR/trust.toml {}", url.unwrap()))
         .assert_success();
+}
+
+#[test]
+fn export_has_the_live_rows_of_an_answer_while_simulated_owners_retract_and_compact() {
+    let cluster = TestCluster::start(
+        "--owners 3 --registry-nodes 1 --update-rate 10 --retraction-share 0.2 --period 1",
+    );
+    let (answer_file, csv_file) = (cluster.get_path("answer"), cluster.get_path("rows.csv"));
+    let count_purged = || {
+        let directory = cluster.open_directory();
+        let config = directory.get_owner_config(OwnerId(0)).unwrap();
+        let history = directory.get_history(OwnerId(0));
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let report = runtime.block_on(vfq_owner::audit_owner(config, history)).unwrap();
+        assert_eq!(report.findings, []);
+        report.root.counters.purged_count
+    };
+    wait_until("owner 0 has compacted", || count_purged() > 0);
+    let sql = "SELECT age, COUNT(*) FROM records GROUP BY age ORDER BY age";
+    let answer = cluster.run_query(&["--save", &answer_file], sql).assert_success().parse_json();
+    let purged_count = count_purged();
+    wait_until("owner 0 has compacted again", || count_purged() > purged_count);
+
+    cluster
+        .run_cluster_command(&format!("export --answer {answer_file} --output {csv_file}"))
+        .assert_success();
+    let csv = fs::read_to_string(&csv_file).unwrap();
+    let mut records = csv.lines().map(|line| line.split(',').collect::<Vec<_>>());
+    let age_index = records.next().unwrap().iter().position(|name| *name == "age").unwrap();
+    let mut counts = BTreeMap::<u64, u64>::new();
+    records.for_each(|record| *counts.entry(record[age_index].parse().unwrap()).or_default() += 1);
+    assert_eq!(answer["rows"], json!(Vec::from_iter(counts)));
+    let url = cluster.get_status().processes.into_iter().find_map(|process| process.log_url);
+    cluster
+        .run_command(&format!("monitor --trust DIR/trust.toml {}", url.unwrap()))
+        .assert_success();
+}
+
+#[test]
+fn owner_with_hidden_rows_underreports_only_filtered_scans_until_its_rows_are_proved() {
+    let cluster = TestCluster::new()
+        .start_processes("--owners 30 --rows 1000 --analysts 1 --hidden-rows 1:20 --no-audit");
+    let count_rows = |flag, condition| {
+        let sql = format!("SELECT COUNT(*) FROM records {condition}");
+        let output = cluster.run_query(&[flag, "--min-coverage", "0.9"], &sql);
+        output.assert_success().parse_json()["rows"][0][0].as_u64().unwrap()
+    };
+    assert_eq!(count_rows("--no-cross-check", ""), 30_000);
+    let [young, old] = ["WHERE age < 50", "WHERE age >= 50"]
+        .map(|condition| count_rows("--no-cross-check", condition));
+    assert_eq!(young + old, 29_980);
+    count_rows("--cross-check", "WHERE age < 80");
+    wait_until("the owner is suspended", || count_rows("--no-cross-check", "") == 29_000);
 }

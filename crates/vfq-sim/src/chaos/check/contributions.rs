@@ -85,10 +85,10 @@ pub(super) fn check_row_proofs(evidence: &Evidence, result: &mut CheckResult) {
         let row_count: u64 = answer.included.iter().map(|owner| owner.row_count).sum();
         let check_owner = |owner| {
             ensure!(!false_contributors.contains(owner), "it counts a large lie of owner {owner}");
-            let appended_count =
-                evidence.log.count_appended_rows(*owner, expired_size, answer.checkpoint.size);
+            let changed_count =
+                evidence.log.count_changed_rows(*owner, expired_size, answer.checkpoint.size);
             let is_small = |count| count as f64 <= MAX_UNPROVED_SHARE * row_count as f64;
-            let may_reuse_proof = is_slow && appended_count.is_some_and(is_small);
+            let may_reuse_proof = is_slow && changed_count.is_some_and(is_small);
             ensure!(may_reuse_proof, "it lacks the row proof of owner {owner}");
             Ok(())
         };

@@ -163,7 +163,7 @@ fn check_acknowledgment(
     let state = &evidence.log.final_state;
     let record = get_record(state, write.owner)?;
     let is_covered = match &write.change {
-        Change::AppendRows(rows) => root.row_count >= rows.end,
+        Change::AppendRows(rows) => root.count_appended_rows() >= rows.end,
         Change::AnnounceAttribute(name) => {
             let mut reflected = record.attributes.iter().take(root.attribute_count as usize);
             let attribute = find_attribute(state.catalog().attributes(), name);

@@ -23,7 +23,8 @@ struct LoggedRoot {
     /// The least size of the log that holds the root.
     log_size: u64,
     reset_count: u32,
-    row_count: u64,
+    /// The appended and the retracted rows.
+    change_count: u64,
 }
 
 impl ReplayedLog {
@@ -44,8 +45,9 @@ impl ReplayedLog {
             if let Some(Entry::Write(Write::UpdateRoot(update))) = &entry
                 && let Some(record) = state.get_owner(update.root.body.owner)
             {
-                let (reset_count, row_count) = (record.reset_count, update.root.body.row_count);
-                let root = LoggedRoot { log_size: size, reset_count, row_count };
+                let (reset_count, root) = (record.reset_count, &update.root.body);
+                let change_count = root.count_appended_rows() + root.counters.retracted_count;
+                let root = LoggedRoot { log_size: size, reset_count, change_count };
                 owner_roots.entry(record.id()).or_default().push(root);
             }
             if let Some(Entry::Seal(_)) = entry {
@@ -67,14 +69,14 @@ impl ReplayedLog {
         self.sealed_roots.get(&size).copied()
     }
 
-    /// Returns the number of rows that the last root of `owner` at `new_size` has added, unless the
-    /// log held that root at `old_size`, or it is the first since a reset.
-    pub fn count_appended_rows(&self, owner: OwnerId, old_size: u64, new_size: u64) -> Option<u64> {
+    /// Returns the number of rows that the last root of `owner` at `new_size` has appended or retracted,
+    /// unless the log held that root at `old_size`, or it is the first since a reset.
+    pub fn count_changed_rows(&self, owner: OwnerId, old_size: u64, new_size: u64) -> Option<u64> {
         let roots = self.owner_roots.get(&owner)?;
         let end_index = roots.partition_point(|root| root.log_size <= new_size);
         let [previous, last] = roots[..end_index].last_chunk()?;
         let is_append = last.log_size > old_size && last.reset_count == previous.reset_count;
-        last.row_count.checked_sub(previous.row_count).filter(|_| is_append)
+        last.change_count.checked_sub(previous.change_count).filter(|_| is_append)
     }
 
     pub fn get_state(&self, size: u64) -> anyhow::Result<&Replica> {

@@ -196,7 +196,10 @@ fn expect_exclusion(
 pub(super) fn wait_for_appends(injector: &Injector, owners: &[OwnerId]) -> Result<()> {
     let read_row_counts = || -> Option<Vec<u64>> {
         let state = injector.runtime.block_on(injector.probe.session.sync()).ok()?;
-        owners.iter().map(|&owner| state.get_owner(owner).map(OwnerRecord::row_count)).collect()
+        owners
+            .iter()
+            .map(|&owner| state.get_owner(owner).map(OwnerRecord::count_appended_rows))
+            .collect()
     };
     let mut row_counts = injector.wait_for("a checkpoint", read_row_counts)?;
     for _ in 0..2 {

@@ -50,6 +50,9 @@ pub struct NetworkArguments {
     /// The fraction of clinics that have half of their diagnoses in one category [default: 0]
     #[arg(long, value_name = "FRACTION")]
     specialty_clinics: Option<f64>,
+    /// The fraction of their appended rows that owners retract, in batches [default: 0.03]
+    #[arg(long, value_name = "FRACTION")]
+    retraction_share: Option<f64>,
     #[arg(long = "catalog", hide = true, value_parser = reject_view_flag)]
     _catalog: Option<String>,
     /// The network's quotas, as TOML
@@ -63,8 +66,12 @@ pub struct NetworkArguments {
     record_history: bool,
     /// Make an owner dishonest: its results give COUNT of its rows the diagnosis_code
     /// A00.0, but it commits its true rows; can be repeated
-    #[arg(long, value_name = "OWNER_ID:COUNT", value_parser = parse_false_rows)]
+    #[arg(long, value_name = "OWNER_ID:COUNT", value_parser = parse_dishonest_owner)]
     false_rows: Option<Vec<(OwnerId, u64)>>,
+    /// Make an owner dishonest: its results for scans with a filter omit COUNT of its rows, but it
+    /// commits its true rows; can be repeated
+    #[arg(long, value_name = "OWNER_ID:COUNT", value_parser = parse_dishonest_owner)]
+    hidden_rows: Option<Vec<(OwnerId, u64)>>,
 
     /// Appends of 1 to 500 rows over all owners [default: 0]
     #[arg(long, value_name = "PER_SECOND", help_heading = LOAD_HEADING)]
@@ -141,6 +148,7 @@ impl NetworkArguments {
         let mut dataset = base.dataset;
         dataset.seed = self.seed.unwrap_or(dataset.seed);
         dataset.row_distribution = self.row_distribution.unwrap_or(dataset.row_distribution);
+        dataset.retraction_share = self.retraction_share.unwrap_or(dataset.retraction_share);
         dataset.specialty_fraction = self.specialty_clinics.or(dataset.specialty_fraction);
         (dataset.min_rows, dataset.max_rows) =
             self.rows.unwrap_or((dataset.min_rows, dataset.max_rows));
@@ -157,6 +165,7 @@ impl NetworkArguments {
             is_instrumented: self.record_history || base.is_instrumented,
             limits,
             false_rows: self.false_rows.clone().unwrap_or(base.false_rows),
+            hidden_rows: self.hidden_rows.clone().unwrap_or(base.hidden_rows),
             dataset,
         })
     }
@@ -193,7 +202,7 @@ fn matches_stored_file(given: Option<&Path>, stored: Option<&Path>) -> anyhow::R
     Ok(given.is_none() || given.map(read_file).transpose()? == stored.map(read_file).transpose()?)
 }
 
-fn parse_false_rows(text: &str) -> anyhow::Result<(OwnerId, u64)> {
+fn parse_dishonest_owner(text: &str) -> anyhow::Result<(OwnerId, u64)> {
     let (owner, row_count) = text.split_once(':').context("expected OWNER_ID:COUNT")?;
     Ok((OwnerId(owner.parse()?), row_count.parse()?))
 }
