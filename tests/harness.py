@@ -71,8 +71,8 @@ def is_paused(pid):
     return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
 
 
-def build_unserved_sql(category):
-    """Returns a statement that no standing view serves."""
+def build_selective_sql(category):
+    """Returns a statement that selects few rows."""
     return (
         f"SELECT COUNT(*) FROM records WHERE diagnosis_code LIKE '{category}%' AND sex = 'F' "
         "AND payer = 'medicare' AND care_setting = 'inpatient' AND days_supply > 3 "

@@ -13,7 +13,7 @@ from harness import (
     OFFLINE_ID,
     QUOTED_TEXT,
     TIMEOUT_SECONDS,
-    build_unserved_sql,
+    build_selective_sql,
     start_proxy,
 )
 from playwright.sync_api import expect
@@ -139,7 +139,7 @@ def test_scrolls_to_a_missing_comma_in_a_long_list(page):
 
 
 def test_shows_progress_times_out_and_cancels(page, cluster):
-    run_query(page, build_unserved_sql("J45"))
+    run_query(page, build_selective_sql("J45"))
     expect(page.locator(".badge:visible")).to_have_text("Committed")
     with cluster.pause_processes("clinic"):
         page.get_by_role("button", name="Save answer").click()
@@ -162,7 +162,7 @@ def test_labels_only_a_proved_answer_as_verified(page):
 
 
 def test_saves_the_answer_shown_after_the_network_has_changed(page, cluster):
-    run_query(page, build_unserved_sql("J44"))
+    run_query(page, build_selective_sql("J44"))
     total = page.locator(".totals dd").text_content()
     summary = page.locator(".statement details").text_content()
     with cluster.pause_processes("clinic"):

@@ -17,7 +17,7 @@ from harness import (
     OFFLINE_ID,
     QUOTED_TEXT,
     REVERSING_TEXT,
-    build_unserved_sql,
+    build_selective_sql,
     wait_until,
 )
 from psycopg.rows import dict_row
@@ -182,12 +182,12 @@ def test_negotiates_down_from_a_newer_protocol(proxy):
 def test_reports_progress_and_assurance_as_notices(connection):
     notices = []
     connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
-    connection.execute(f"SET vfq.max_unproved_share = 0.5; {build_unserved_sql('I10')}")
+    connection.execute(f"SET vfq.max_unproved_share = 0.5; {build_selective_sql('I10')}")
     assert notices[-1].startswith("committed at checkpoint")
     assert "add up to 50% or 25 records" in notices[-1]
     assert show_rows(connection, "vfq.answer")[0]["assurance"] == "committed"
     notices.clear()
-    connection.execute(f"SET vfq.cross_check = on; {build_unserved_sql('I10')}")
+    connection.execute(f"SET vfq.cross_check = on; {build_selective_sql('I10')}")
     assert notices[0].startswith("Waiting for row proofs")
     assert notices[-1].startswith("verified at checkpoint")
     assert show_rows(connection, "vfq.answer")[0]["assurance"] == "proved"

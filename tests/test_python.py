@@ -27,7 +27,7 @@ from harness import (
     QUOTED_TEXT,
     REVERSING_TEXT,
     TIMEOUT_SECONDS,
-    build_unserved_sql,
+    build_selective_sql,
     wait_until,
 )
 
@@ -40,7 +40,8 @@ def session(cluster):
 
 def test_reports_rows_checkpoint_coverage_and_owners(session, rows_by_sex):
     answer = session.query(BY_SEX)
-    assert (answer.columns, answer.rows, answer.basis) == (["sex", "n"], rows_by_sex, "standing")
+    assert (answer.columns, answer.rows) == (["sex", "n"], rows_by_sex)
+    assert answer.basis == "on_demand_bounded"
     assert answer.coverage.owners == 23 / 24
     assert answer.coverage_by_region[OFFLINE_REGION] == vfq.Coverage(0, 0)
     assert [owner.owner_id for owner in answer.included] == list(range(23))
@@ -181,7 +182,7 @@ def test_lists_attributes_and_owners(session):
 def test_saving_proves_the_answer_that_was_seen_even_after_close(cluster, tmp_path):
     path, updates = tmp_path / "answer.vfq", []
     with vfq.connect(cluster.config) as session:
-        answer = session.query(build_unserved_sql("E11"), max_unproved_share=0.5, timeout=20)
+        answer = session.query(build_selective_sql("E11"), max_unproved_share=0.5, timeout=20)
     assert (answer.basis, answer.assurance) == ("on_demand_bounded", "committed")
     with (
         cluster.pause_processes("clinic"),

@@ -12,7 +12,6 @@ use tokio::time::Instant;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::entry::{Action, Write};
-use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::round::LogOrder;
@@ -173,14 +172,6 @@ impl Session {
         let state = self.synchronizer().sync().await?.state;
         self.synchronizer().verify_noted_checkpoints().await?;
         Ok(state)
-    }
-
-    /// Returns whether the log has a checkpoint with `size` and `root` that precedes this call.
-    pub async fn has_checkpoint(&self, size: u64, root: Hash) -> Result<bool, QueryError> {
-        let state =
-            if size <= self.state().tree_size() { self.state() } else { self.sync().await? };
-        Ok(size <= state.tree_size()
-            && self.synchronizer().fetch_prefix_root(state.checkpoint(), size).await? == root)
     }
 
     /// Returns once a disaster recovery would keep the checkpoints of `answer`, which a sync

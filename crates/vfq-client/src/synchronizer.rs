@@ -291,29 +291,6 @@ impl Synchronizer {
         ask_any_coordinator(&table, "no consistency proof", timeouts, attempt).await
     }
 
-    /// Returns the verified root of the first `size` leaves of `checkpoint`.
-    pub async fn fetch_prefix_root(
-        &self,
-        checkpoint: &VerifiedCheckpoint,
-        size: u64,
-    ) -> Result<Hash, QueryError> {
-        let (new_size, new_root) = (checkpoint.size(), checkpoint.root());
-        let attempt = |link: Link| async move {
-            let request = Request::ProveConsistency { old_size: size, new_size };
-            let Response::Consistency(PrefixProof { root, proof, .. }) = link.call(request).await?
-            else {
-                return Err(LinkError::UnexpectedResponse.into());
-            };
-            merkle::verify_consistency::<LogHasher>(size, &root, new_size, &new_root, &proof)
-                .map_err(|error| QueryError::Unavailable(error.to_string()))?;
-            Ok(root)
-        };
-        let timeouts =
-            Timeouts { hedge_delay: HEDGE_DELAY, total: self.timeout, is_exhaustive: false };
-        let table = self.coordinators.get_table();
-        ask_any_coordinator(&table, "no consistency proof", timeouts, attempt).await
-    }
-
     /// The analyst has accepted that the checkpoints of earlier epochs may be lost.
     fn is_current_epoch(&self, checkpoint: &SignedCheckpoint) -> bool {
         checkpoint.epoch_number() >= self.trust.epoch

@@ -27,7 +27,7 @@ use vfq_protocol::limits::{
     MAX_CONCURRENT_HANDSHAKES, MAX_OPEN_REQUESTS, MAX_SERVER_FRAME_BYTES, MAX_UNREAD_BYTES,
     MAX_UNSENT_BYTES,
 };
-use vfq_protocol::proofs::{MissingReason, Outcome, ProofRequest};
+use vfq_protocol::proofs::{MissingReason, Outcome};
 use vfq_protocol::rounds::{LaneRequest, LaneTask};
 use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
@@ -295,10 +295,6 @@ struct BlockingProver {
 }
 
 impl Prover for BlockingProver {
-    fn prove(&self, _: ProofRequest<'_>, _: &mut Vec<u8>) -> Result<(), MissingReason> {
-        Ok(())
-    }
-
     /// The reply has `request.version` bytes.
     fn evaluate_lane(
         &self,
@@ -336,11 +332,6 @@ fn build_lane_request(lane: Lane, reply_bytes: u64) -> ServerMessage {
     ServerMessage::LaneRequests(lane, encode(&LaneRequest { version: reply_bytes, task }).into())
 }
 
-fn build_proof_request() -> ServerMessage {
-    let request = ProofRequest { analyst: MemberId(0), version: 0, scan: &[] };
-    ServerMessage::ProofRequests(encode(&request).into())
-}
-
 /// Skips progress reports, whose number depends on timing.
 async fn read_owner_message(reader: &mut FrameReader) -> OwnerMessage {
     loop {
@@ -356,20 +347,26 @@ async fn read_owner_message(reader: &mut FrameReader) -> OwnerMessage {
 #[tokio::test]
 async fn slow_evaluation_in_the_fast_lane_blocks_no_other_request() {
     let prover = Arc::<BlockingProver>::default();
-    let (_link, mut reader, mut writer) = connect_prover(prover.clone()).await;
+    let (link, mut reader, mut writer) = connect_prover(prover.clone()).await;
     writer.queue_message(&build_lane_request(Lane::Fast, 0));
-    writer.write_message(&build_proof_request()).await.unwrap();
-    assert!(matches!(read_owner_message(&mut reader).await, OwnerMessage::Outcomes(_)));
+    writer.write_message(&ServerMessage::StateChanged(7)).await.unwrap();
+    link.watch_state_changes().wait_for(|&size| size == 7).await.unwrap();
     prover.is_released.store(true, Ordering::Relaxed);
     let message = read_owner_message(&mut reader).await;
-    assert!(matches!(message, OwnerMessage::LaneOutcomes(Lane::Fast, _)));
+    let OwnerMessage::LaneOutcomes(Lane::Fast, outcome) = message else { panic!("{message:?}") };
+    assert_eq!(outcome, encode(&Outcome::Proof(&[])));
 }
 
 /// Reports each wait before a reply, and ends it once the report is dropped.
 struct WaitingProver(mpsc::UnboundedSender<oneshot::Sender<()>>);
 
 impl Prover for WaitingProver {
-    fn prove(&self, _: ProofRequest<'_>, _: &mut Vec<u8>) -> Result<(), MissingReason> {
+    fn evaluate_lane(
+        &self,
+        _: &LaneRequest<'_>,
+        _: std::time::Instant,
+        _: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
         Ok(())
     }
 
@@ -382,7 +379,7 @@ impl Prover for WaitingProver {
 
 #[tokio::test]
 async fn reply_to_a_lane_waits_once_for_its_prover_while_other_replies_pass() {
-    for lane in Lane::ALL {
+    for [lane, other_lane] in [[Lane::Fast, Lane::Slow], [Lane::Slow, Lane::Fast]] {
         let (sender, mut waits) = mpsc::unbounded_channel();
         let (_link, mut reader, mut writer) = connect_prover(Arc::new(WaitingProver(sender))).await;
         writer.write_message(&build_lane_request(lane, 0)).await.unwrap();
@@ -390,9 +387,10 @@ async fn reply_to_a_lane_waits_once_for_its_prover_while_other_replies_pass() {
             wait = waits.recv() => wait,
             message = read_owner_message(&mut reader) => panic!("{message:?} did not wait"),
         };
-        writer.write_message(&build_proof_request()).await.unwrap();
+        writer.write_message(&build_lane_request(other_lane, 0)).await.unwrap();
         drop(waits.recv().await);
-        assert!(matches!(read_owner_message(&mut reader).await, OwnerMessage::Outcomes(_)));
+        let message = read_owner_message(&mut reader).await;
+        assert!(matches!(message, OwnerMessage::LaneOutcomes(actual, _) if actual == other_lane));
         assert!(waits.is_empty());
         drop(lane_wait);
         assert!(matches!(read_owner_message(&mut reader).await, OwnerMessage::LaneOutcomes(..)));
@@ -404,10 +402,6 @@ async fn reply_to_a_lane_waits_once_for_its_prover_while_other_replies_pass() {
 struct LeasedProver(tokio::sync::watch::Sender<bool>);
 
 impl Prover for LeasedProver {
-    fn prove(&self, _: ProofRequest<'_>, _: &mut Vec<u8>) -> Result<(), MissingReason> {
-        self.0.borrow().then_some(()).ok_or(MissingReason::Offline)
-    }
-
     fn evaluate_lane(
         &self,
         _: &LaneRequest<'_>,
@@ -427,14 +421,12 @@ async fn link_reads_further_messages_while_requests_wait_for_their_prover() {
     let prover = Arc::<LeasedProver>::default();
     let (link, mut reader, mut writer) = connect_prover(prover.clone()).await;
     Lane::ALL.iter().for_each(|&lane| writer.queue_message(&build_lane_request(lane, 0)));
-    writer.queue_message(&build_proof_request());
     writer.write_message(&ServerMessage::StateChanged(7)).await.unwrap();
     link.watch_state_changes().wait_for(|&size| size == 7).await.unwrap();
     prover.0.send_replace(true);
-    for _ in 0..3 {
+    for _ in Lane::ALL {
         let message = read_owner_message(&mut reader).await;
-        let (OwnerMessage::Outcomes(outcome) | OwnerMessage::LaneOutcomes(_, outcome)) = &message
-        else {
+        let OwnerMessage::LaneOutcomes(_, outcome) = &message else {
             panic!("{message:?} has no outcome");
         };
         assert_eq!(*outcome, encode(&Outcome::Proof(&[])), "{message:?}");
@@ -452,11 +444,11 @@ async fn other_replies_pass_between_the_parts_of_a_large_result() {
         match read_owner_message(&mut reader).await {
             OwnerMessage::LaneOutcomesPart(_, part) => {
                 if outcomes.is_empty() {
-                    writer.write_message(&build_proof_request()).await.unwrap();
+                    writer.write_message(&build_lane_request(Lane::Fast, 0)).await.unwrap();
                 }
                 outcomes.extend(part);
             }
-            OwnerMessage::LaneOutcomes(_, part) => break outcomes.extend(part),
+            OwnerMessage::LaneOutcomes(Lane::Slow, part) => break outcomes.extend(part),
             _ => has_other_reply = true,
         }
     }
@@ -468,14 +460,15 @@ async fn other_replies_pass_between_the_parts_of_a_large_result() {
 async fn reply_passes_the_parts_of_row_proofs() {
     use vfq_protocol::row_proofs::{PART_BYTES, TaskId, TaskReport};
     const PART_COUNT: usize = 24;
-    let (link, mut reader, mut writer) = connect_prover(Arc::<BlockingProver>::default()).await;
+    let prover = Arc::new(BlockingProver { is_released: true.into() });
+    let (link, mut reader, mut writer) = connect_prover(prover).await;
     let part = TaskReport::Part { bytes: vec![0; PART_BYTES].into(), remaining_bytes: 0 };
     let _upload = link.send_request(Request::ReportRowProofs(vec![(TaskId(0), part); PART_COUNT]));
-    writer.write_message(&build_proof_request()).await.unwrap();
+    writer.write_message(&build_lane_request(Lane::Fast, 0)).await.unwrap();
     let mut received_bytes = 0;
     while received_bytes < PART_COUNT * PART_BYTES {
         match reader.read_message(usize::MAX).await.unwrap() {
-            ClientMessage::Owner(OwnerMessage::Outcomes(_)) => return,
+            ClientMessage::Owner(OwnerMessage::LaneOutcomes(..)) => return,
             message => received_bytes += encode(&message).len(),
         }
     }

@@ -49,12 +49,10 @@ pub enum ClientMessage {
 /// An owner's part in the fan-out.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum OwnerMessage {
-    /// States whether this connection answers proof requests. It does not until it says so.
+    /// States whether this connection answers lanes. It does not until it says so.
     SetServing(bool),
     /// A batch of final [`Outcome`](crate::proofs::Outcome) items for the oldest unanswered
-    /// proof requests, in order.
-    Outcomes(Bytes),
-    /// The same for the oldest unanswered requests of one lane.
+    /// requests of one lane, in order.
     LaneOutcomes(Lane, Bytes),
     /// Leading bytes of the lane's next [`Self::LaneOutcomes`]. Other messages pass between parts.
     LaneOutcomesPart(Lane, Bytes),
@@ -71,8 +69,6 @@ pub enum ServerMessage {
     Partial(RequestId, Response),
     /// Ends a request.
     Final(RequestId, Result<Response, RequestError>),
-    /// To an owner: a batch of [`ProofRequest`](crate::proofs::ProofRequest) items.
-    ProofRequests(Bytes),
     /// To an owner: the catalog, the coordinators or its own record changed. Every checkpoint of at
     /// least this size includes the change.
     StateChanged(u64),

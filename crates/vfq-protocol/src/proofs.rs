@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{DecodeError, serialize_bytes};
-use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::ids::OwnerId;
 use vfq_core::round::Refusal;
 
 /// An owner that a lane asks.
@@ -23,18 +23,6 @@ impl ProofTarget {
     pub fn new(owner: OwnerId, version: u64) -> Self {
         Self { owner, version }
     }
-}
-
-/// One item of a coordinator's batch to an owner. The owner answers items in order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProofRequest<'a> {
-    /// The member that asked, according to the coordinator.
-    pub analyst: MemberId,
-    /// The version of the owner's root to prove against.
-    pub version: u64,
-    /// An encoded [`Scan`](vfq_core::scan::Scan), not yet validated.
-    #[serde(serialize_with = "serialize_bytes")]
-    pub scan: &'a [u8],
 }
 
 /// What a coordinator or an owner reports for one lane. Nothing in it is verified.

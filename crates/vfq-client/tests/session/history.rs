@@ -29,39 +29,37 @@ pub async fn fork_around<T>(network: &MockNetwork, connect: impl Future<Output =
 async fn accepts_a_checkpoint_at_the_age_limit() {
     let network = MockNetwork::start();
     let session = network.connect().await;
-    let pinned = session.state();
     network.lock().before_next_proof = Some(|backend| backend.clock.advance(MAX_CHECKPOINT_AGE));
     let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
-    assert_eq!(answer.checkpoint(), pinned.checkpoint());
+    assert_eq!(answer.stats.round_count, 1);
 }
 
 #[tokio::test]
-async fn moves_a_slow_query_to_a_newer_checkpoint_by_refetching_changed_owners() {
+async fn repeats_a_round_whose_results_arrive_after_the_age_limit() {
     let network = MockNetwork::start();
     let session = network.connect().await;
-    let pinned_size = session.state().tree_size();
     network.lock().before_next_proof = Some(|backend| {
         backend.clock.advance(MAX_CHECKPOINT_AGE + Duration::from_millis(1));
         backend.set_rows(5, 1_000);
     });
     let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
-    assert!(answer.checkpoint().size() > pinned_size);
+    assert_eq!(answer.stats.round_count, 2);
     assert_eq!(get_counts(&answer), [count_rows_except(&[5]) + 1_000]);
 }
 
 #[tokio::test]
-async fn moves_more_expired_queries_than_may_continue_at_once() {
+async fn repeats_the_expired_rounds_of_a_large_batch() {
     let network = MockNetwork::start();
     let (session, options) = (network.connect().await, require_coverage(1.0));
-    let pinned_size = session.state().tree_size();
-    network.lock().before_next_proof =
-        Some(|backend| backend.clock.advance(MAX_CHECKPOINT_AGE + Duration::from_millis(1)));
+    network.lock().before_next_proof = Some(|backend| {
+        backend.clock.advance(MAX_CHECKPOINT_AGE + Duration::from_millis(1));
+        backend.set_rows(5, 1_000);
+    });
     // A session refuses more than 256 fetches at once.
     let query_count = (6 * std::thread::available_parallelism().unwrap().get() + 12).min(256);
     let queries = (0..query_count).map(|_| session.query(COUNT_ALL, &options));
     for answer in futures::future::try_join_all(queries).await.unwrap() {
-        assert!(answer.checkpoint().size() > pinned_size);
-        assert_eq!(get_counts(&answer), [count_rows_except(&[])]);
+        assert_eq!(get_counts(&answer), [count_rows_except(&[5]) + 1_000]);
     }
 }
 

@@ -263,9 +263,6 @@ impl Service for OwnerService {
             OwnerMessage::LaneProgress(lane) => {
                 shard.routers[lane.index()].handle_progress(self.id, now);
             }
-            OwnerMessage::Outcomes(_) => {
-                return Err(FrameError::ProtocolViolation("no request has these outcomes"));
-            }
         }
         Ok(())
     }

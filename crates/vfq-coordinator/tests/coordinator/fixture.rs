@@ -106,8 +106,12 @@ impl Network {
     pub fn open_round(&self, scan: &[u8]) -> ResultsRequest {
         let askers = [0, 1].map(|analyst| (MemberId(analyst), OwnerSet::all())).into();
         let scans = vec![RoundScan { scan: scan.to_vec().into(), askers }];
-        let content = Arc::new(Round { requests: Vec::new(), lanes: [scans, Vec::new()] });
+        // Like those of real rounds, the request's digest makes the manifest unique.
+        let requests = vec![Hash(rand::random())];
+        let content = Arc::new(Round { requests, lanes: [scans, Vec::new()] });
         let MockRegistry { log, rounds, .. } = &mut *self.registry.lock();
+        // Each seal advances the registry clock, by which earlier rounds would expire.
+        log.timestamp_ms -= SEAL_INTERVAL.as_millis() as u64;
         let (round, _) = log.open_round(&content);
         rounds.push((round.0 as usize, content));
         ResultsRequest {

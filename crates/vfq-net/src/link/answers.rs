@@ -7,19 +7,16 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, Shared};
 use tokio::task::JoinHandle;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::timeout_at;
 use vfq_core::round::Lane;
 
 use super::Prover;
 use crate::frame::{FrameError, FrameWriter};
-use vfq_protocol::limits::{MAX_PROOF_BYTES, SERVER_IDLE_TIMEOUT};
-use vfq_protocol::proofs::{MissingReason, Outcome, append_item, decode_items};
+use vfq_protocol::limits::MAX_PROOF_BYTES;
+use vfq_protocol::proofs::{MissingReason, Outcome, append_item};
 use vfq_protocol::{ClientMessage, OwnerMessage};
 
-/// Outcomes share a frame up to this size, so small proofs do not wait for a large one after them.
-const OUTCOME_FRAME_BYTES: usize = 16 << 10;
-
-/// An owner stops proving while more than this waits for the socket.
+/// An owner stops evaluating while more than this waits for the socket.
 const MAX_UNSENT_OUTCOME_BYTES: usize = 512 << 10;
 
 /// A coordinator stops sending to an owner long before this much waits for evaluation.
@@ -73,7 +70,10 @@ impl LaneQueue {
     }
 
     pub fn push_batch(&mut self, batch: Bytes) -> Result<(), FrameError> {
-        check_queue_size(self.batches.iter().map(|(batch, _)| batch))?;
+        let sizes = self.batches.iter().map(|(batch, _)| batch.len().max(4096));
+        if sizes.sum::<usize>() > MAX_QUEUE_BYTES {
+            return Err(FrameError::ProtocolViolation("too many requests are unanswered"));
+        }
         self.batches.push_back((batch, Instant::now() + LANE_TIMEOUT));
         Ok(())
     }
@@ -95,7 +95,8 @@ impl LaneQueue {
         prover: Option<&Arc<dyn Prover>>,
     ) -> Result<ClientMessage, FrameError> {
         if self.unsent_outcome.is_empty() {
-            let prover = require_prover(prover)?.clone();
+            let prover =
+                prover.ok_or(FrameError::ProtocolViolation("the link has no prover"))?.clone();
             let Some(answer) = self.evaluate_next(&prover).await? else {
                 return Ok(ClientMessage::Owner(OwnerMessage::LaneProgress(self.lane)));
             };
@@ -148,33 +149,6 @@ impl LaneQueue {
     }
 }
 
-/// The batches of proof requests that wait for [`Prover::wait_before_request`].
-#[derive(Default)]
-pub struct ProofQueue(VecDeque<Bytes>);
-
-impl ProofQueue {
-    pub fn push_batch(&mut self, batch: Bytes) -> Result<(), FrameError> {
-        check_queue_size(self.0.iter())?;
-        self.0.push_back(batch);
-        Ok(())
-    }
-
-    /// Waits until the oldest batch can be answered. Cancel safe.
-    pub async fn pop_batch(&mut self, prover: Option<&Arc<dyn Prover>>) -> Option<Bytes> {
-        if let Some(prover) = prover.filter(|_| !self.0.is_empty()) {
-            prover.wait_before_request().await;
-        }
-        self.0.pop_front()
-    }
-}
-
-fn check_queue_size<'a>(batches: impl Iterator<Item = &'a Bytes>) -> Result<(), FrameError> {
-    if batches.map(|batch| batch.len().max(4096)).sum::<usize>() > MAX_QUEUE_BYTES {
-        return Err(FrameError::ProtocolViolation("too many requests are unanswered"));
-    }
-    Ok(())
-}
-
 fn answer_first_request(
     prover: &dyn Prover,
     batch: &Bytes,
@@ -190,40 +164,6 @@ fn answer_first_request(
         is_timed_out: result == Err(MissingReason::Stalled),
         remaining_requests: batch.slice_ref(remainder),
     })
-}
-
-pub fn require_prover(prover: Option<&Arc<dyn Prover>>) -> Result<&Arc<dyn Prover>, FrameError> {
-    prover.ok_or(FrameError::ProtocolViolation("the link has no prover"))
-}
-
-/// Answers each proof request of `batch` on this task. `writer` sends nothing before a flush.
-pub async fn answer_batch(
-    batch: &[u8],
-    writer: &mut FrameWriter,
-    prover: &dyn Prover,
-) -> Result<(), FrameError> {
-    let queue_outcomes = |writer: &mut FrameWriter, outcomes: Vec<u8>| {
-        if !outcomes.is_empty() {
-            writer.queue_message(&ClientMessage::Owner(OwnerMessage::Outcomes(outcomes.into())));
-        }
-    };
-    let [mut proof, mut outcomes] = [(); 2].map(|()| Vec::with_capacity(OUTCOME_FRAME_BYTES));
-    for request in decode_items(batch) {
-        if writer.queued_bytes() > MAX_UNSENT_OUTCOME_BYTES {
-            prover.wait_before_reply().await;
-            let flush = timeout(SERVER_IDLE_TIMEOUT, writer.flush());
-            flush.await.map_err(|_| FrameError::Unresponsive)??;
-        }
-        proof.clear();
-        let result = prover.prove(request?, &mut proof);
-        if outcomes.len() + proof.len() > OUTCOME_FRAME_BYTES {
-            queue_outcomes(writer, std::mem::take(&mut outcomes));
-        }
-        append_item(&mut outcomes, &build_outcome(result, &proof));
-    }
-    queue_outcomes(writer, outcomes);
-    prover.wait_before_reply().await;
-    Ok(())
 }
 
 fn build_outcome(result: Result<(), MissingReason>, proof: &[u8]) -> Outcome<'_> {

@@ -12,7 +12,7 @@ use vfq_core::encoding::{count_encoded_bytes, decode};
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::round::Lane;
 
-use super::answers::{LaneQueue, ProofQueue, answer_batch, require_prover};
+use super::answers::LaneQueue;
 use super::stream::ResponseSink;
 use super::{LinkError, LinkOptions, LinkStatus};
 use crate::connection::{ConnectError, Connection, Endpoint, connect_to_any_key};
@@ -46,7 +46,6 @@ pub struct Driver {
     /// A request that is always open, and therefore does not make the link busy.
     subscription: Option<RequestId>,
     is_serving: Option<bool>,
-    proof_queue: ProofQueue,
     fast_lane: LaneQueue,
     slow_lane: LaneQueue,
     /// The large reports of row proofs, between whose parts other messages pass.
@@ -71,7 +70,6 @@ impl Driver {
             open_requests: FxHashMap::default(),
             subscription: None,
             is_serving: None,
-            proof_queue: ProofQueue::default(),
             fast_lane: LaneQueue::new(Lane::Fast),
             slow_lane: LaneQueue::new(Lane::Slow),
             uploads: UploadQueue::default(),
@@ -97,7 +95,6 @@ impl Driver {
                 Ok(connection) => {
                     let start_time = Instant::now();
                     let Err(error) = self.run_connection(connection).await;
-                    self.proof_queue = ProofQueue::default();
                     self.uploads = UploadQueue::default();
                     [self.fast_lane, self.slow_lane] = Lane::ALL.map(LaneQueue::new);
                     self.is_receiving.send_replace(false);
@@ -205,10 +202,6 @@ impl Driver {
                     }
                     timer.as_mut().reset(Instant::now() + BUSY_PING_INTERVAL);
                 }
-                Some(batch) = self.proof_queue.pop_batch(self.options.prover.as_ref()) => {
-                    let prover = require_prover(self.options.prover.as_ref())?;
-                    answer_batch(&batch, &mut writer, &**prover).await?;
-                }
                 answer = self.fast_lane.answer_next(self.options.prover.as_ref()), if evaluates_fast_lane => {
                     writer.queue_message(&answer?);
                 }
@@ -281,7 +274,6 @@ impl Driver {
                     sink.finish(result.map_err(LinkError::from), frame.len());
                 }
             }
-            ServerMessage::ProofRequests(batch) => self.proof_queue.push_batch(batch)?,
             ServerMessage::LaneRequests(Lane::Fast, batch) => self.fast_lane.push_batch(batch)?,
             ServerMessage::LaneRequests(Lane::Slow, batch) => self.slow_lane.push_batch(batch)?,
         }

@@ -26,29 +26,22 @@ use crate::connection::{Endpoint, Refusal};
 #[cfg(feature = "simulation")]
 use crate::shape::LinkShape;
 use vfq_protocol::limits::{MAX_OPEN_REQUESTS, MAX_UNREAD_BYTES};
-use vfq_protocol::proofs::{MissingReason, ProofRequest};
+use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneRequest;
 use vfq_protocol::row_proofs::PART_BYTES;
 use vfq_protocol::{Request, RequestError, RequestId, Response, SyncRequest};
 
-/// Answers the proof requests that arrive on an owner's link.
+/// Answers the requests for lanes that arrive on an owner's link.
 pub trait Prover: Send + Sync {
-    /// Writes the proof for `request` to the empty buffer `proof`. It runs on the link's task.
-    fn prove(&self, _: ProofRequest<'_>, _: &mut Vec<u8>) -> Result<(), MissingReason> {
-        Err(MissingReason::Declined)
-    }
-
-    /// Writes the reply to a lane's request to an empty buffer, or returns
+    /// Writes the reply to a lane's request to the empty `reply`, or returns
     /// [`MissingReason::Stalled`] soon after `deadline`. It runs on a blocking thread of
     /// [`Self::get_slow_lane_runtime`], for the fast lane only after a timeout on the link's task.
     fn evaluate_lane(
         &self,
-        _: &LaneRequest<'_>,
-        _deadline: Instant,
-        _: &mut Vec<u8>,
-    ) -> Result<(), MissingReason> {
-        Err(MissingReason::Declined)
-    }
+        request: &LaneRequest<'_>,
+        deadline: Instant,
+        reply: &mut Vec<u8>,
+    ) -> Result<(), MissingReason>;
 
     /// Returns once a new connection may repeat the last [`Link::set_serving`]. Until then, a
     /// coordinator that has just started does not report the owner as offline.

@@ -1,7 +1,7 @@
 //! Checks answers against a scan of the owners' rows.
 //!
 //! The scan interprets the SQL syntax tree directly. It shares no code with the query model, the
-//! planner, the views or the verifier, so a defect in any of them shows as a difference.
+//! planner, the row index or the verifier, so a defect in any of them shows as a difference.
 
 mod expression;
 mod proof_rule;

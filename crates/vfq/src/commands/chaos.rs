@@ -108,7 +108,7 @@ struct LoadArguments {
     /// The seed of the rows, queries and faults
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
-    /// Queries per second for standing views. As many more need a round
+    /// Standard queries per second. As many more are ad hoc
     #[arg(long, value_name = "QPS", default_value_t = 20.0)]
     rate: f64,
     /// Also send the queries of this file, which has the format of `vfq bench --workload`
