@@ -40,8 +40,7 @@ struct Network {
 
 /// Runs a new cluster in memory.
 pub fn record_cluster() -> Recording {
-    let mut genesis = build_genesis(1);
-    genesis.views.truncate(1);
+    let genesis = build_genesis(1);
     let (key_set, genesis) =
         (genesis.key_set.clone(), Arc::new(genesis.sign(&derive_key("steward", 0))));
     let (keys, mut network, mut messages) = (&key_set.body.keys, Network::default(), Vec::new());

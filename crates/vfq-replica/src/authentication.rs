@@ -86,6 +86,9 @@ pub fn verify_detached_evidence(
 
 fn verify_row_transition(state: &RegistryState, update: &RootUpdate) -> Result<(), Rejection> {
     let (root, transition) = (&update.root.body, &update.row_transition);
+    if root.legacy_views.is_none() && root.row_count > 0 && root.counters.page_count == 0 {
+        return Err(reject_evidence("a root of format version 4 has rows, but page_count 0"));
+    }
     let logged = state.get_owner(root.owner).and_then(|record| record.root.as_ref());
     // Versions never fall, so such a root is a retry or a conflict, and is never logged.
     let is_outdated = logged.is_some_and(|logged| root.version <= logged.body.version);

@@ -10,8 +10,8 @@ use vfq_core::state::{
     Suspension,
 };
 
-use crate::catalog_rules::require_view;
 use crate::error::{check_limit, check_sequence};
+use crate::legacy::view_rules::require_view;
 use crate::owner_rules::{authorize_owner, check_not_suspended};
 use crate::{Admission, REQUEST_LIFETIME_MS, Rejection, Replica};
 

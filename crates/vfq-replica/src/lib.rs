@@ -7,17 +7,15 @@
 //! evidence in it are valid, which [`authenticate_write`] checks.
 #![forbid(unsafe_code)]
 
-mod attribute_views;
 mod authentication;
 mod catalog_rules;
 mod challenge_rules;
-mod challenge_rules_v1;
 mod enrollment_rules;
 mod error;
+mod legacy;
 mod owner_rules;
 mod replaced_keys;
 mod request_rules;
-mod restoration_rules;
 mod retraction_rules;
 mod round_rules;
 mod snapshot;
@@ -39,16 +37,14 @@ use vfq_core::keys::{SignatureBatch, Signed};
 use vfq_core::state::{Catalog, RegistryState, Settings};
 use vfq_core::sync::SealedState;
 
-use self::catalog_rules::{declare_standing_view, expire_views};
 use self::error::check_limit;
+use self::legacy::view_rules::{declare_standing_view, expire_views};
 use self::replaced_keys::ReplacedKeys;
 use self::request_rules::RecentRequests;
 use self::round_rules::OpenRounds;
 
 pub use self::authentication::{authenticate_write, verify_detached_evidence, verify_evidence};
-pub use self::catalog_rules::{
-    ATTRIBUTE_VIEW_SLOT, MAX_ATTRIBUTES, MAX_DEFINITION_BYTES, MAX_VIEWS, ON_DEMAND_SLOTS,
-};
+pub use self::catalog_rules::MAX_ATTRIBUTES;
 pub use self::challenge_rules::CHALLENGES_PER_MINUTE;
 pub use self::enrollment_rules::MAX_ADDRESS_BYTES;
 pub use self::error::{Rejection, ReplayError};

@@ -10,10 +10,9 @@ use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, Signable};
 use vfq_core::state::Principal;
 
-use crate::catalog_rules::{
-    declare_on_demand_view, declare_standing_view, require_view, retire_attributes,
-};
+use crate::catalog_rules::retire_attributes;
 use crate::error::check_sequence;
+use crate::legacy::view_rules::{declare_on_demand_view, declare_standing_view, require_view};
 use crate::{Admission, Rejection, Replica};
 
 /// The time for which a request is valid, and the period of the quotas.

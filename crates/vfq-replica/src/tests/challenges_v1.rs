@@ -1,4 +1,4 @@
-use crate::challenge_rules_v1::MAX_CHALLENGE_KEYS;
+use crate::legacy::challenge_rules::MAX_CHALLENGE_KEYS;
 use vfq_core::value::Value;
 
 use super::*;

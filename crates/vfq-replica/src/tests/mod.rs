@@ -26,6 +26,7 @@ use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, ViewDefinition};
 
 use super::*;
+use crate::legacy::view_rules::*;
 use crate::testing::{TestRegistry, build_genesis, build_versioned_genesis, derive_key};
 
 const OWNER: OwnerId = OwnerId(0);

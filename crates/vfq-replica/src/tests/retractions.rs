@@ -165,6 +165,16 @@ fn upgrade_removes_views_and_admits_a_root_that_was_signed_before_it() {
 }
 
 #[test]
+fn rejects_a_root_that_states_no_pages_or_a_genesis_with_views() {
+    let registry = TestRegistry::new(1);
+    let result = authenticate_write(registry.state(), &registry.sign_change(5, 0));
+    assert!(result.unwrap_err().to_string().contains("page_count 0"));
+    let views = build_versioned_genesis(1, FormatVersion::V3).views;
+    let genesis = Genesis { views, ..build_genesis(1) }.sign(&derive_key("steward", 0));
+    assert!(matches!(Replica::from_genesis(&genesis), Err(Rejection::Malformed(_))));
+}
+
+#[test]
 fn compacted_root_can_be_challenged_for_a_day() {
     let (mut registry, key) = (TestRegistry::with_rows(1_000), derive_key("owner", 0));
     let root = registry.get_record().current_root().unwrap().clone();

@@ -12,7 +12,7 @@ use vfq_core::schema::{CodeSystem, Domain, ValueType};
 use vfq_core::state::StandingView;
 use vfq_core::view::{Dimension, ViewDefinition};
 
-use crate::ATTRIBUTE_VIEW_SLOT;
+use super::view_rules::ATTRIBUTE_VIEW_SLOT;
 
 /// The most keys in the view of a numeric attribute.
 const MAX_NUMERIC_KEY_COUNT: i64 = 20_000;

@@ -8,8 +8,8 @@ use vfq_core::scan::Scan;
 use vfq_core::state::{ChallengeStatusV1, ChallengeV1, Challenges};
 use vfq_core::value::Value;
 
-use crate::catalog_rules::require_view;
 use crate::error::check_limit;
+use crate::legacy::view_rules::require_view;
 use crate::owner_rules::{authorize_owner, build_root_conflict, check_not_suspended};
 use crate::{Admission, Rejection, Replica};
 

@@ -4,9 +4,10 @@ use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::entry::OwnerRestoration;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, find_attribute};
-use vfq_core::state::{AnnouncedAttribute, Challenges, RootState, Suspension};
+use vfq_core::state::{AnnouncedAttribute, Catalog, Challenges, RootState, Suspension};
 
-use crate::catalog_rules::{adopt_attribute, redefine_attribute};
+use super::view_rules::{declare_attribute_views, has_room_for_attribute_views};
+use crate::catalog_rules::{adopt_attribute, retire_attributes};
 use crate::error::{check_limit, check_sequence};
 use crate::owner_rules::reset_record;
 use crate::{Rejection, Replica};
@@ -98,4 +99,27 @@ impl Replica {
         }
         Ok(())
     }
+}
+
+/// Gives the announced attribute `id` another definition, with the standing views of a new one.
+/// Retires any other attribute that has its name.
+fn redefine_attribute(
+    catalog: &mut Catalog,
+    id: AttributeId,
+    attribute: &Attribute,
+) -> Result<(), Rejection> {
+    attribute.validate().map_err(|error| Rejection::Malformed(error.to_string()))?;
+    let mut changed = catalog.clone();
+    if !changed.attributes()[id.index()].is_retired() {
+        retire_attributes(&mut changed, &[id])?;
+    }
+    if let Some(other_id) = find_attribute(changed.attributes(), &attribute.name) {
+        retire_attributes(&mut changed, &[other_id])?;
+    }
+    changed.replace_attribute(id, attribute.clone());
+    if has_room_for_attribute_views(&changed) {
+        declare_attribute_views(&mut changed, id)?;
+    }
+    *catalog = changed;
+    Ok(())
 }
