@@ -26,7 +26,7 @@ weaker rule of version 2. And the console took each statement's query from the k
 would have shown no table. The query is now in the summary.
 
 The parser keeps about twenty one-line branches for old statements, behind `parse_legacy_query`. Most only skip a later rejection.
-Moving them would take a copy of the parser's 3,600 lines, or a trait with as many hooks as there are branches.
+Moving them would take a copy of the parser's 3,900 lines, or a trait with as many hooks as there are branches.
 
 ## Statements that views served
 
