@@ -8,9 +8,6 @@ use vfq_core::level::Level;
 use vfq_core::schema::{Attribute, CodeSystem, Domain, ValueType};
 use vfq_core::view::Dimension;
 
-/// The owner size that declared cell counts refer to.
-pub const REFERENCE_ROW_COUNT: f64 = 1e6;
-
 const HISTORY_YEARS: f64 = 10.0;
 /// Most amounts are below this many cents.
 const USUAL_MAX_AMOUNT: i64 = 50_000;

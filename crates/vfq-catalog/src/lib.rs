@@ -3,7 +3,6 @@
 //! Everything here is computed from the schema alone, and no verified result depends on it.
 
 pub mod cardinality;
-pub mod default_views;
 pub mod disclosure;
 mod narrowing;
 pub mod scan_cost;

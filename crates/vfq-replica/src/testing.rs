@@ -4,8 +4,8 @@
 //! signatures, but not the evidence in fraud reports and challenge answers.
 
 mod results;
+mod views;
 
-use vfq_catalog::default_views::{CatalogSize, build_default_views};
 use vfq_core::checkpoint::{Checkpoint, NodeSignature, SignedCheckpoint, VerifierKey};
 use vfq_core::entry::{
     Action, ChallengeRequest, EvidenceSubject, Genesis, MemberEnrollment, OwnerEnrollment, Role,
@@ -80,7 +80,7 @@ pub fn build_genesis(owner_count: u32) -> Genesis {
 /// Like [`build_genesis`], with `format_version`, and with views if that version has them.
 pub fn build_versioned_genesis(owner_count: u32, format_version: FormatVersion) -> Genesis {
     let has_views = format_version < FormatVersion::V4;
-    let views = if has_views { build_default_views(CatalogSize::Basic) } else { Vec::new() };
+    let views = if has_views { views::build_default_views() } else { Vec::new() };
     Genesis { format_version, views, ..build_genesis(owner_count) }
 }
 
@@ -101,14 +101,6 @@ impl TestRegistry {
     /// Starts from [`build_genesis`].
     pub fn new(owner_count: u32) -> Self {
         Self::from_genesis(build_genesis(owner_count))
-    }
-
-    /// Starts from [`build_genesis`], with the default catalog of `size`.
-    pub fn with_catalog(owner_count: u32, size: CatalogSize) -> Self {
-        Self::from_genesis(Genesis {
-            views: build_default_views(size),
-            ..build_genesis(owner_count)
-        })
     }
 
     /// Starts from [`build_genesis`], with `format_version`.

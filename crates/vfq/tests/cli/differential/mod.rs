@@ -30,11 +30,6 @@ const CONCURRENT_STATEMENT_COUNT: usize = 320;
 /// The timeout of queries and syncs. The statements saturate a small or busy machine.
 const TIMEOUT: Duration = Duration::from_secs(600);
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
-const LIMITS: &str = "
-    new_views_per_minute = 100_000
-    max_on_demand_views = 8_000
-    max_on_demand_cells = 1_000_000_000
-";
 
 /// The parts of an answer that the comparison needs.
 struct Observation {
@@ -87,6 +82,15 @@ async fn random_statements_match_duckdb() {
             {
                 *outcome_counts.entry("refused".into()).or_default() += 1;
             }
+            // An answer from no owner is refused, here because no selected owner has an attribute.
+            Err(QueryError::Refused { summary, .. })
+                if summary.statements.iter().all(|statement| {
+                    statement.owners.included.is_empty()
+                        && statement.owners.coverage.in_scope.owner_count == 0
+                }) =>
+            {
+                *outcome_counts.entry("refused".into()).or_default() += 1;
+            }
             Err(error) => failures.push(format!("{sql}\n  vfq: {error}")),
         }
     }
@@ -94,7 +98,9 @@ async fn random_statements_match_duckdb() {
     assert!(failures.is_empty(), "{} failures:\n{:.20000}", failures.len(), failures.join("\n"));
     let get_percent = |outcome| outcome_counts.get(outcome).unwrap_or(&0) * 100 / statement_count;
     assert!(
-        get_percent("no rows") < 35 && get_percent("refused") < 10 && get_percent("Standing") > 10
+        get_percent("no rows") < 35
+            && get_percent("refused") < 10
+            && get_percent("OnDemandExact") > 10
     );
 }
 
@@ -132,11 +138,8 @@ fn list_fixed_cases() -> impl Iterator<Item = Case> {
 
 /// Starts simulated owners and a standalone owner of edge values, and writes `export.csv`.
 fn start_cluster(seed: u64, columns: &[Column], rng: &mut impl Rng) -> TestCluster {
-    let limits = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&limits, LIMITS).unwrap();
     let cluster = TestCluster::start(&format!(
-        "--owners {SIMULATED_OWNER_COUNT} --registry-nodes 1 --seed {seed} --limits {}",
-        limits.path().display()
+        "--owners {SIMULATED_OWNER_COUNT} --registry-nodes 1 --seed {seed}"
     ));
     cluster.run_cluster_command("add-owner edge").assert_success();
     let [config, rows, answer, export] =
@@ -208,8 +211,7 @@ async fn run_statement(session: Session, sql: String) -> Result<Observation, Que
     })
 }
 
-/// Repeats `sql` while it is refused as overloaded. That can happen when many statements resume at
-/// once, because one root has all of their views.
+/// Repeats `sql` while it is refused as overloaded.
 async fn query_until_admitted(
     session: &Session,
     sql: &str,
