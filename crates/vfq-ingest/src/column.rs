@@ -231,7 +231,7 @@ impl FieldInterner {
 
 /// Packs the first `size` bytes of `bytes`. Loading a fixed size and masking it avoids a branch on
 /// `size`, and calls to `memcpy` and `memcmp`.
-#[inline]
+#[inline(always)]
 fn pack_field(bytes: &[u8], size: usize) -> Option<PackedField> {
     if size >= PACKED_SIZE_BYTES {
         return None;

@@ -4,8 +4,9 @@
 //! of them. A row that breaks this pattern where such rows occur is an error, and is never dropped.
 
 use crate::error::{IngestError, Position};
+use crate::field_class::FieldClass;
+use crate::format::FieldChunk;
 use crate::totals::FieldRole;
-use crate::value::is_null_marker;
 
 /// The bit of the first unmapped column. The mapped ones have the bits below it.
 const FIRST_UNMAPPED_BIT: u64 = 1 << 32;
@@ -54,22 +55,13 @@ impl RowShape {
         if index < 32 { first_bit << index } else { 0 }
     }
 
-    /// Describes the row whose fields, which `get_field` returns by index, have `column_bits`.
+    /// Adds a field of `class` in the column that has `bit`.
     #[inline]
-    pub fn new<'a>(column_bits: &[u64], get_field: impl Fn(usize) -> &'a [u8]) -> Self {
-        let mut shape = Self::default();
-        for (index, &bit) in column_bits.iter().enumerate() {
-            let field = get_field(index);
-            if field.iter().any(u8::is_ascii_digit) {
-                shape.with_digit |= bit;
-                if field.contains(&b' ') {
-                    shape.phrases |= bit;
-                }
-            } else if !field.is_empty() && !is_null_marker(field) {
-                shape.labels |= bit;
-            }
-        }
-        Self { filled: shape.with_digit | shape.labels, ..shape }
+    pub fn add_field(&mut self, bit: u64, class: FieldClass) {
+        self.with_digit |= bit * u64::from(class.has_digit());
+        self.phrases |= bit * u64::from(class.is_phrase());
+        self.labels |= bit * u64::from(class.is_label());
+        self.filled = self.with_digit | self.labels;
     }
 
     /// Returns the shape in which the columns with `column_bits` are filled as before, without a digit.
@@ -124,7 +116,23 @@ impl ShapeChecker {
         }
     }
 
-    pub fn add_row(&mut self, position: Position, row: RowShape) -> Result<(), IngestError> {
+    /// Adds the rows of `chunk`. With `are_records`, the user has declared that of all rows.
+    pub fn add_chunk(&mut self, chunk: &FieldChunk, are_records: bool) -> Result<(), IngestError> {
+        let mut header_indexes = chunk.header_indexes.iter().peekable();
+        for index in 0..=chunk.shapes.len() {
+            while header_indexes.next_if_eq(&&index).is_some() {
+                self.check_row_before_header()?;
+            }
+            match chunk.shapes.get(index) {
+                Some(&shape) if are_records => self.add_record(chunk.positions[index], shape),
+                Some(&shape) => self.add_row(chunk.positions[index], shape)?,
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn add_row(&mut self, position: Position, row: RowShape) -> Result<(), IngestError> {
         self.last_row = Some((position, row));
         self.sparse_row_count += u64::from(row.filled & self.dimensions == 0);
         if row.has_mapped_field() {
@@ -168,7 +176,7 @@ impl ShapeChecker {
     }
 
     /// Adds a `row` that the user has declared to be a record, whatever its shape.
-    pub fn add_record(&mut self, position: Position, row: RowShape) {
+    fn add_record(&mut self, position: Position, row: RowShape) {
         match self.first_row {
             Some(_) => self.later_pattern = Some(row.intersect(self.later_pattern)),
             None => self.first_row = Some((position, RowShape { labels: 0, ..row })),
@@ -177,7 +185,7 @@ impl ShapeChecker {
     }
 
     /// Rejects the latest row, which a repeated header follows, if it may be that header's title.
-    pub fn check_row_before_header(&self) -> Result<(), IngestError> {
+    fn check_row_before_header(&self) -> Result<(), IngestError> {
         let Some(((position, row), (_, first_row))) = self.last_row.zip(self.first_row) else {
             return Ok(());
         };
@@ -277,5 +285,5 @@ impl ShapeChecker {
 
 /// Whether `field` is text without a digit, and so neither a number, a date nor NULL.
 pub(crate) fn is_label(field: &[u8]) -> bool {
-    RowShape::new(&[1], |_| field).labels != 0
+    FieldClass::new(field, FieldRole::Measure).is_label()
 }

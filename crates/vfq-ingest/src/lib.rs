@@ -10,6 +10,7 @@ mod column_samples;
 mod date;
 mod error;
 mod field;
+mod field_class;
 mod footer;
 mod format;
 mod input;

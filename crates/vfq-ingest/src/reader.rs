@@ -385,16 +385,19 @@ impl<'a> RowReader<'a> {
                     reader.push_fields(&chunk.columns[index], &chunk.positions);
                 }
             };
-            let (next_chunks, ()) = rayon::join(
+            let check_shapes = || {
+                chunks.iter().map(|chunk| self.shapes.add_chunk(chunk, keeps_totals_rows)).enumerate().find_map(|(index, result)| Some((index, result.err()?)))
+            };
+            let (next_chunks, (mut shape_error, ())) = rayon::join(
                 || self.source.read_chunks(),
-                || self.column_readers.par_iter_mut().enumerate().for_each(push_fields),
+                || rayon::join(check_shapes, || self.column_readers.par_iter_mut().with_max_len(1).enumerate().for_each(push_fields)),
             );
             self.next_chunks = Some(next_chunks);
             // The first batch is never short, since it holds the evidence for each column's notation.
             if self.record_count > 0 {
                 step_row_count = chunks.iter().map(|chunk| chunk.positions.len()).sum();
             }
-            for chunk in chunks {
+            for (chunk_index, chunk) in chunks.into_iter().enumerate() {
                 details.keys.append_keys(chunk.keys);
                 details.key_error = details.key_error.take().or(chunk.key_error);
                 self.deletions.positions.extend(chunk.deletions.positions);
@@ -402,16 +405,8 @@ impl<'a> RowReader<'a> {
                 self.notices.merge(chunk.notices);
                 self.samples.merge(&chunk.samples);
                 self.totals.check_labels(chunk.labeled_rows, chunk.positions.last().copied())?;
-                for index in 0..=chunk.shapes.len() {
-                    if chunk.header_indexes.binary_search(&index).is_ok() {
-                        self.shapes.check_row_before_header()?;
-                    }
-                    if let Some(&shape) = chunk.shapes.get(index) {
-                        match keeps_totals_rows {
-                            true => self.shapes.add_record(chunk.positions[index], shape),
-                            false => self.shapes.add_row(chunk.positions[index], shape)?,
-                        }
-                    }
+                if let Some((_, error)) = shape_error.take_if(|(index, _)| *index == chunk_index) {
+                    return Err(error);
                 }
                 details.positions.extend(chunk.positions);
                 details.shapes.extend(chunk.shapes);

@@ -300,13 +300,13 @@ fn is_text_or_date(field: &[u8]) -> bool {
 }
 
 /// Whether the first or the last word of `field` is a totals label.
-fn is_totals_phrase(field: &[u8]) -> bool {
+pub(crate) fn is_totals_phrase(field: &[u8]) -> bool {
     let mut words = field.split(|&byte| byte == b' ');
     [words.next(), words.next_back()].into_iter().flatten().any(is_totals_label)
 }
 
 #[inline]
-fn is_totals_label(field: &[u8]) -> bool {
+pub(crate) fn is_totals_label(field: &[u8]) -> bool {
     let characters =
         field.iter().filter(|byte| byte.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase);
     // This runs for every field of a file, and two bytes rule out nearly all of them.

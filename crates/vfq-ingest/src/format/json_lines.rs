@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 
-use rayon::prelude::*;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
@@ -79,14 +78,14 @@ impl FieldSource for JsonLinesSource<'_> {
 
     fn read_chunks(&mut self) -> Result<Vec<FieldChunk>, IngestError> {
         let Self { reader, parser, keys, similar_keys } = self;
-        let blocks = reader.read_blocks(|bytes| Some(memchr::memrchr(b'\n', bytes)? + 1))?;
         let columns = &parser.mapping.columns;
         let parse_block = |block: TextBlock| {
             let (mut chunk, mut keys) = (ChunkBuilder::new(columns.len()), KeyUses::default());
             let error = parser.push_objects(&block, &mut chunk, &mut keys).err();
             (chunk.finish(block.bytes, error), keys)
         };
-        let (chunks, new_keys): (_, Vec<_>) = blocks.into_par_iter().map(parse_block).unzip();
+        let find_end = |bytes: &[u8]| Some(memchr::memrchr(b'\n', bytes)? + 1);
+        let (chunks, new_keys): (_, Vec<_>) = reader.parse_blocks(find_end, parse_block)?.into_iter().unzip();
         if reader.is_footer_released() {
             return Ok(chunks);
         }

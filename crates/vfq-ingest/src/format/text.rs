@@ -6,12 +6,14 @@ use std::io::Read;
 use std::ops::Range;
 
 use bytes::Bytes;
+use rayon::prelude::*;
 
 use super::FieldChunk;
 use super::footer_filter::FooterFilter;
 use crate::column_samples::ColumnSamples;
 use crate::error::{ColumnError, IngestError, Position};
 use crate::field::{EncodedFields, FieldColumn};
+use crate::field_class::{FieldClass, LabelFilter};
 use crate::footer::RowShape;
 use crate::mapping::{MappedColumn, Mapping};
 use crate::notice::Notice;
@@ -37,6 +39,8 @@ pub struct TextReader<'a> {
     input: FooterFilter<Box<dyn Read + Send + 'a>>,
     /// The start of a row that the previous block did not complete.
     remainder: Vec<u8>,
+    /// Read while the previous blocks were parsed.
+    next_blocks: Option<Result<Vec<TextBlock>, IngestError>>,
     next_line: u64,
     is_at_end: bool,
     is_footer_released: bool,
@@ -81,6 +85,7 @@ impl<'a> TextReader<'a> {
         Ok(Self {
             input: FooterFilter::new(input, options)?,
             remainder: Vec::new(),
+            next_blocks: None,
             next_line: 1,
             is_at_end: false,
             is_footer_released: false,
@@ -91,7 +96,7 @@ impl<'a> TextReader<'a> {
     /// Makes the reader, which must be at its end, continue with the declared footer.
     pub fn release_footer(&mut self) {
         self.input.release_footer();
-        (self.is_at_end, self.is_footer_released) = (false, true);
+        (self.is_at_end, self.is_footer_released, self.next_blocks) = (false, true, None);
     }
 
     pub fn count_matched_footer_lines(&self) -> u64 {
@@ -102,9 +107,24 @@ impl<'a> TextReader<'a> {
         self.is_footer_released
     }
 
-    /// Returns the next blocks, or none at the end. `find_last_row_end` receives bytes that start
-    /// with a row, and returns the length of the complete rows among them, if there are any.
-    pub fn read_blocks(
+    /// Applies `parse_block` to the next blocks in parallel. There are none at the end.
+    /// `find_last_row_end` receives bytes that start with a row, and returns the length of the complete
+    /// rows among them, if there are any.
+    pub fn parse_blocks<T: Send>(
+        &mut self,
+        find_last_row_end: impl Fn(&[u8]) -> Option<usize> + Sync,
+        parse_block: impl Fn(TextBlock) -> T + Sync,
+    ) -> Result<Vec<T>, IngestError> {
+        let blocks = self.next_blocks.take().unwrap_or_else(|| self.read_blocks(&find_last_row_end))?;
+        let (next_blocks, results) = rayon::join(
+            || self.read_blocks(&find_last_row_end),
+            || blocks.into_par_iter().with_max_len(1).map(&parse_block).collect(),
+        );
+        self.next_blocks = Some(next_blocks);
+        Ok(results)
+    }
+
+    fn read_blocks(
         &mut self,
         find_last_row_end: impl Fn(&[u8]) -> Option<usize>,
     ) -> Result<Vec<TextBlock>, IngestError> {
@@ -255,7 +275,14 @@ impl ChunkBuilder {
             return;
         }
         let roles = &layout.roles[..layout.roles.len().min(spans.len())];
+        let (mut shape, mut filter) = (RowShape::default(), LabelFilter::default());
+        for ((&role, &bit), span) in roles.iter().zip(&layout.column_bits).zip(spans) {
+            let class = FieldClass::new(get_text(span), role);
+            shape.add_field(bit, class);
+            filter.add_field(class);
+        }
         if !layout.keeps_totals_rows
+            && filter.may_have_label()
             && let Some((index, kind)) = find_label(roles, |index| get_text(&spans[index]))
         {
             let label = String::from_utf8_lossy(get_text(&spans[index])).into_owned();
@@ -279,10 +306,7 @@ impl ChunkBuilder {
                 );
             }
         }
-        if !roles.is_empty() {
-            let column_bits = &layout.column_bits[..roles.len()];
-            self.chunk.shapes.push(RowShape::new(column_bits, |index| get_text(&spans[index])));
-        }
+        self.chunk.shapes.push(shape);
         for (column, field_index) in self.columns.iter_mut().zip(&layout.field_indexes) {
             column.push(field_index.map_or(0..0, |index| spans[index].clone()));
         }
@@ -305,6 +329,9 @@ impl ChunkBuilder {
 /// belong to a `\r\n` or `\r\r\n`.
 #[inline]
 pub fn count_line_breaks(bytes: &[u8], size: usize) -> u64 {
+    if memchr::memchr(b'\r', &bytes[..size]).is_none() {
+        return memchr::memchr_iter(b'\n', &bytes[..size]).count() as u64;
+    }
     let indexes = memchr::memchr2_iter(b'\n', b'\r', &bytes[..size]);
     let is_end =
         |&index: &usize| !matches!(bytes[index..], [b'\r', b'\n', ..] | [b'\r', b'\r', b'\n', ..]);

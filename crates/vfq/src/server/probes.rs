@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use metrics::{describe_counter, describe_histogram};
+use metrics::{describe_counter, describe_gauge, describe_histogram, gauge};
 use vfq_coordinator::Coordinator;
 use vfq_core::state::OwnerStatus;
-use vfq_owner::{OwnerError, OwnerHandle};
+use vfq_owner::{FileReport, Status, OwnerError, OwnerHandle};
 use vfq_registry::{NodeRole, Registry};
 
 /// A registry with a majority signs a checkpoint every second.
@@ -141,6 +141,10 @@ impl Probe for OwnerHandle {
     fn read_gauges(&self) -> Vec<Gauge> {
         let status = self.get_status();
         let connected = status.coordinators.iter().filter(|coordinator| coordinator.is_connected);
+        let count_files = |count: fn(&FileReport) -> usize| {
+            status.file_reports.iter().map(count).sum::<usize>() as f64
+        };
+        record_last_loads(&status);
         vec![
             ("vfq_owner_version", "The latest logged version.", status.version as f64),
             ("vfq_owner_rows", "The live rows in that version.", status.committed_row_count as f64),
@@ -169,8 +173,30 @@ impl Probe for OwnerHandle {
                 "1 if the next version waits for the registry or the steward.",
                 status.wait_reason.is_some().into(),
             ),
+            (
+                "vfq_owner_refused_files",
+                "The watched files whose load has failed, or waits for one that has.",
+                count_files(|report| report.refused.len()),
+            ),
+            (
+                "vfq_owner_ignored_files",
+                "The other files and directories that a watcher does not load.",
+                count_files(|report| report.ignored.len()),
+            ),
             ("vfq_owner_coordinators", "The connected coordinators.", connected.count() as f64),
         ]
+    }
+}
+
+/// Sets the gauge that has one value for each source.
+fn record_last_loads(status: &Status) {
+    const NAME: &str = "vfq_owner_last_load_timestamp_seconds";
+    describe_gauge!(NAME, "The time of each source's last load.");
+    for load in &status.last_loads {
+        if let Some(time_ms) = load.stored_at_ms {
+            let source = load.source.clone().unwrap_or_default();
+            gauge!(NAME, "source" => source).set(time_ms as f64 / 1e3);
+        }
     }
 }
 

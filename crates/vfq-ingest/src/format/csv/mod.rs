@@ -5,8 +5,6 @@ mod records;
 
 use std::cmp::Reverse;
 
-use rayon::prelude::*;
-
 use self::first_rows::check_first_rows;
 use self::records::{Dialect, Record, RecordReader, find_last_record_end};
 use super::text::{ChunkBuilder, RowLayout, TextBlock, TextReader, get_span};
@@ -105,8 +103,6 @@ impl FieldSource for CsvSource<'_> {
 
     fn read_chunks(&mut self) -> Result<Vec<FieldChunk>, IngestError> {
         let (header, column_count) = (&self.header, self.columns.len());
-        let blocks =
-            self.reader.read_blocks(|bytes| find_last_record_end(bytes, header.dialect))?;
         let parse_block = |TextBlock { first_line, bytes }| {
             let (mut chunk, mut first_row) = (ChunkBuilder::new(column_count), None);
             let mut records = RecordReader::new(&bytes, first_line, header.dialect);
@@ -114,7 +110,8 @@ impl FieldSource for CsvSource<'_> {
             chunk.skip_rows(Notice::BlankRow, records.empty_line_count);
             (chunk.finish(records.buffer, error), first_row)
         };
-        let chunks: Vec<_> = blocks.into_par_iter().map(parse_block).collect();
+        let find_end = |bytes: &[u8]| find_last_record_end(bytes, header.dialect);
+        let chunks = self.reader.parse_blocks(find_end, parse_block)?;
         let compare_field_count = |(chunk, first_row): (FieldChunk, FirstRow)| {
             let Some((line, actual)) = first_row else { return chunk };
             match *self.field_count.get_or_insert(actual) {

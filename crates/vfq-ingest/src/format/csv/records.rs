@@ -36,7 +36,9 @@ pub struct RecordReader<'a> {
     pub buffer: Vec<u8>,
     pub empty_line_count: u64,
     input: &'a [u8],
-    parser: csv_core::Reader,
+    dialect: Dialect,
+    /// Built for the first record with a quote.
+    parser: Option<csv_core::Reader>,
     buffer_length: usize,
     field_ends: Vec<usize>,
     spans: Vec<Range<u32>>,
@@ -58,15 +60,12 @@ impl<'a> Record<'a> {
 
 impl<'a> RecordReader<'a> {
     pub fn new(input: &'a [u8], first_line: u64, dialect: Dialect) -> Self {
-        let parser = csv_core::ReaderBuilder::new()
-            .delimiter(dialect.delimiter)
-            .quoting(dialect.has_quoting)
-            .build();
         Self {
             buffer: vec![0; input.len() + 1],
             empty_line_count: 0,
             input,
-            parser,
+            dialect,
+            parser: None,
             buffer_length: 0,
             field_ends: vec![0],
             spans: Vec::new(),
@@ -78,42 +77,90 @@ impl<'a> RecordReader<'a> {
     /// Returns the next record, or `None` at the end of the input.
     pub fn read_record(&mut self) -> Result<Option<Record<'_>>, IngestError> {
         let size = self.input.iter().take_while(|byte| matches!(byte, b'\n' | b'\r')).count();
-        let line = self.line + count_line_breaks(self.input, size);
+        let line = match self.input[..size] {
+            [b'\n'] | [b'\r', b'\n'] => self.line + 1,
+            _ => self.line + count_line_breaks(self.input, size),
+        };
         (self.input, self.line) = (&self.input[size..], line);
         self.empty_line_count += line.saturating_sub(self.previous_end_line + 1);
         if self.input.is_empty() {
             return Ok(None);
         }
-        let (input, record_start) = (self.input, self.buffer_length);
+        let text = match self.split_unquoted_record() {
+            Some(text) => text,
+            None => self.split_quoted_record(line)?,
+        };
+        self.previous_end_line = self.line;
+        for span in &mut self.spans {
+            let field = get_span(&self.buffer, span);
+            if field.first().min(field.last()).is_some_and(|&byte| byte <= b' ') {
+                span.start = span.end - field.trim_ascii_start().len() as u32;
+                span.end = span.start + field.trim_ascii().len() as u32;
+            }
+        }
+        Ok(Some(Record { line, last_line: self.line, text, buffer: &self.buffer, spans: &self.spans }))
+    }
+
+    /// Splits the next line eight bytes at a time, and returns its text. Gives up at a quote, and
+    /// near the end of the input.
+    #[inline]
+    fn split_unquoted_record(&mut self) -> Option<&'a [u8]> {
+        let (input, start) = (self.input, self.buffer_length as u32);
+        let quote = if self.dialect.has_quoting { b'"' } else { b'\n' };
+        let mut field_start = start;
+        self.spans.clear();
+        for (word, offset) in input.as_chunks().0.iter().zip((start..).step_by(size_of::<u64>())) {
+            let word = u64::from_le_bytes(*word);
+            let stops = match_bytes(word, b'\n') | match_bytes(word, b'\r') | match_bytes(word, quote);
+            let mut delimiters = match_bytes(word, self.dialect.delimiter) & (stops.wrapping_sub(1) & !stops);
+            while delimiters != 0 {
+                let end = offset + delimiters.trailing_zeros() / u8::BITS;
+                self.spans.push(field_start..end);
+                (field_start, delimiters) = (end + 1, delimiters & (delimiters - 1));
+            }
+            if stops != 0 {
+                let end = offset + stops.trailing_zeros() / u8::BITS;
+                let (text, remainder) = input.split_at((end - start) as usize);
+                if remainder[0] == b'"' {
+                    return None;
+                }
+                self.spans.push(field_start..end);
+                self.buffer[start as usize..end as usize].copy_from_slice(text);
+                (self.input, self.buffer_length) = (remainder, end as usize);
+                return Some(text);
+            }
+        }
+        None
+    }
+
+    /// Splits any record, which starts on `line`, and returns its text.
+    fn split_quoted_record(&mut self, line: u64) -> Result<&'a [u8], IngestError> {
+        let (input, start) = (self.input, self.buffer_length as u32);
         let field_count = self.unquote_fields(line)?;
         let ([text @ .., b'\n' | b'\r'] | text) = &input[..input.len() - self.input.len()];
         self.line += count_line_breaks(input, text.len());
-        (self.input, self.previous_end_line) = (&input[text.len()..], self.line);
-        let mut field_start = record_start;
+        self.input = &input[text.len()..];
+        let mut field_start = start;
         self.spans.clear();
         self.spans.extend(self.field_ends[..field_count].iter().map(|&end| {
-            let (start, end) = (field_start, record_start + end);
-            field_start = end;
-            let start = end - self.buffer[start..end].trim_ascii_start().len();
-            start as u32..(start + self.buffer[start..end].trim_ascii_end().len()) as u32
+            let end = start + end as u32;
+            std::mem::replace(&mut field_start, end)..end
         }));
-        Ok(Some(Record {
-            line,
-            last_line: self.line,
-            text,
-            buffer: &self.buffer,
-            spans: &self.spans,
-        }))
+        Ok(text)
     }
 
     /// Copies the fields of the record on `line` to the buffer, and returns their number.
     fn unquote_fields(&mut self, line: u64) -> Result<usize, IngestError> {
+        let Dialect { delimiter, has_quoting } = self.dialect;
+        let parser = self.parser.get_or_insert_with(|| {
+            csv_core::ReaderBuilder::new().delimiter(delimiter).quoting(has_quoting).build()
+        });
         let mut field_count = 0;
         loop {
             let is_at_end = self.input.is_empty();
             // A line break terminates the last record, unless a quoted field is still open.
             let input = if is_at_end { b"\n" } else { self.input };
-            let (result, read_count, written_count, end_count) = self.parser.read_record(
+            let (result, read_count, written_count, end_count) = parser.read_record(
                 input,
                 &mut self.buffer[self.buffer_length..],
                 &mut self.field_ends[field_count..],
@@ -132,6 +179,14 @@ impl<'a> RecordReader<'a> {
             }
         }
     }
+}
+
+/// Returns a word in which only the top bit of each byte of `word` that equals `byte` is set.
+#[inline]
+fn match_bytes(word: u64, byte: u8) -> u64 {
+    const LOW_BITS: u64 = u64::from_le_bytes([0x7f; 8]);
+    let difference = word ^ u64::from_le_bytes([byte; 8]);
+    !(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS)
 }
 
 /// Returns the length of the complete records at the start of `bytes`, if there are any.
