@@ -89,6 +89,11 @@ impl ColumnSamples {
         }
     }
 
+    /// Adds the column `name`, whose values are not read, so that only its name is evidence.
+    pub fn add_unread_column(&mut self, name: &str, first_position: Position) {
+        self.0.insert(name.into(), Sample { first_position, fields: BTreeSet::new() });
+    }
+
     fn add_json_value(&mut self, path: &str, position: Position, value: &serde_json::Value) {
         match value {
             serde_json::Value::Object(members) => members.iter().for_each(|(key, member)| {
@@ -163,6 +168,6 @@ fn holds_attribute(
     let has_synonym = words.any(|word| synonyms.contains(&word))
         || name == "code" && matches!(column.attribute_id, DIAGNOSIS_CODE | DRUG_CODE);
     // Sex is often coded as 1 and 2, or as a concept's number.
-    has_synonym && column.attribute_id == SEX
+    has_synonym && (column.attribute_id == SEX || fields.is_empty())
         || valid_fields.len() > invalid_count && (is_distinctive || has_synonym)
 }

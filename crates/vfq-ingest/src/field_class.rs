@@ -40,7 +40,8 @@ pub(crate) struct LabelFilter {
 impl FieldClass {
     #[inline]
     pub fn new(field: &[u8], role: FieldRole) -> Self {
-        let mut class = field.iter().fold(0, |class, &byte| class | BYTE_CLASSES[usize::from(byte)]);
+        let mut class =
+            field.iter().fold(0, |class, &byte| class | BYTE_CLASSES[usize::from(byte)]);
         if class & DIGIT == 0 && (class == 0 || is_null_marker(field)) {
             return Self(0);
         }

@@ -30,6 +30,7 @@ pub(crate) enum Notice {
     DeletedRow,
     MissingFooter,
     EmptyFile,
+    AbsentKey { column: String },
     MissingColumn { attribute: String },
     Converted { column: String, conversion: Conversion },
 }
@@ -92,6 +93,9 @@ impl fmt::Display for Notice {
             }
             Self::MissingColumn { attribute } => {
                 write!(formatter, "files without a column for {attribute}, which is NULL there")
+            }
+            Self::AbsentKey { column } => {
+                write!(formatter, "files in which no object has the declared key {column:?}")
             }
             Self::EmptyFile => write!(formatter, "empty files skipped"),
             Self::Converted { column, conversion } => {

@@ -150,6 +150,11 @@ impl<'a> RowReader<'a> {
         };
         let unmapped_names = self.mapping.list_unmapped_names(&names).into_iter();
         notices.add_unmapped_names(unmapped_names.filter(is_reported).map(str::to_owned));
+        for column in
+            self.mapping.keys.names.iter().filter(|name| find_matches(&names, name).is_empty())
+        {
+            notices.add_rows(Notice::AbsentKey { column: column.clone() }, 1);
+        }
         let matched_line_count = self.source.count_matched_footer_lines();
         let lacks_footer = self.options.footer_pattern.is_some() && matched_line_count == 0;
         notices.add_rows(Notice::FooterLine, matched_line_count);
@@ -199,6 +204,9 @@ impl<'a> RowReader<'a> {
         let mut notices = Notices::default();
         notices.add_rows(Notice::FooterLine, options.footer_lines.unwrap_or(0).into());
         let mut samples = ColumnSamples::default();
+        for name in source.list_unread_names() {
+            samples.add_unread_column(name, Position::Row(1));
+        }
         for (name, value) in mapping.partition.names.iter().zip(&mapping.partition.values) {
             if mapping.columns.iter().all(|column| !is_similar_name(name, &column.name)) {
                 samples.add_field(name, Position::Row(1), value.as_bytes());
@@ -386,11 +394,23 @@ impl<'a> RowReader<'a> {
                 }
             };
             let check_shapes = || {
-                chunks.iter().map(|chunk| self.shapes.add_chunk(chunk, keeps_totals_rows)).enumerate().find_map(|(index, result)| Some((index, result.err()?)))
+                chunks
+                    .iter()
+                    .map(|chunk| self.shapes.add_chunk(chunk, keeps_totals_rows))
+                    .enumerate()
+                    .find_map(|(index, result)| Some((index, result.err()?)))
             };
             let (next_chunks, (mut shape_error, ())) = rayon::join(
                 || self.source.read_chunks(),
-                || rayon::join(check_shapes, || self.column_readers.par_iter_mut().with_max_len(1).enumerate().for_each(push_fields)),
+                || {
+                    rayon::join(check_shapes, || {
+                        self.column_readers
+                            .par_iter_mut()
+                            .with_max_len(1)
+                            .enumerate()
+                            .for_each(push_fields)
+                    })
+                },
             );
             self.next_chunks = Some(next_chunks);
             // The first batch is never short, since it holds the evidence for each column's notation.

@@ -45,14 +45,6 @@ impl Failure {
         Self::new(FailureKind::Usage, error)
     }
 
-    /// Changes any other kind to [`FailureKind::Unavailable`], and then prepends `context`.
-    pub fn into_unavailable(self, context: &'static str) -> Self {
-        match self.kind {
-            FailureKind::Unavailable => self,
-            _ => Self::new(FailureKind::Unavailable, self.error.context(context)),
-        }
-    }
-
     /// Returns the error, if it has the type `E`.
     pub fn downcast_ref<E: std::error::Error + Send + Sync + 'static>(&self) -> Option<&E> {
         self.error.downcast_ref()

@@ -85,7 +85,8 @@ impl FieldSource for JsonLinesSource<'_> {
             (chunk.finish(block.bytes, error), keys)
         };
         let find_end = |bytes: &[u8]| Some(memchr::memrchr(b'\n', bytes)? + 1);
-        let (chunks, new_keys): (_, Vec<_>) = reader.parse_blocks(find_end, parse_block)?.into_iter().unzip();
+        let (chunks, new_keys): (_, Vec<_>) =
+            reader.parse_blocks(find_end, parse_block)?.into_iter().unzip();
         if reader.is_footer_released() {
             return Ok(chunks);
         }

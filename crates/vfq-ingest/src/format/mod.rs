@@ -56,6 +56,11 @@ pub(crate) trait FieldSource: Send {
     /// Makes [`Self::read_chunks`] continue with the declared footer, after the end of the records.
     fn release_footer(&mut self);
 
+    /// Returns the names of the unmapped columns whose values are not read.
+    fn list_unread_names(&self) -> Vec<&str> {
+        Vec::new()
+    }
+
     /// Whether each row names its own columns, so that the caller must check their presence.
     fn has_row_keys(&self) -> bool {
         false

@@ -115,7 +115,8 @@ impl<'a> TextReader<'a> {
         find_last_row_end: impl Fn(&[u8]) -> Option<usize> + Sync,
         parse_block: impl Fn(TextBlock) -> T + Sync,
     ) -> Result<Vec<T>, IngestError> {
-        let blocks = self.next_blocks.take().unwrap_or_else(|| self.read_blocks(&find_last_row_end))?;
+        let blocks =
+            self.next_blocks.take().unwrap_or_else(|| self.read_blocks(&find_last_row_end))?;
         let (next_blocks, results) = rayon::join(
             || self.read_blocks(&find_last_row_end),
             || blocks.into_par_iter().with_max_len(1).map(&parse_block).collect(),

@@ -204,3 +204,20 @@ fn survives_every_single_byte_corruption() {
         }
     }
 }
+
+#[test]
+fn unquoted_and_quoted_records_split_alike_at_every_alignment() {
+    for (padding, line_break) in
+        (0..8).flat_map(|size| ["\n", "\r\n", "\r"].map(|text| ("x".repeat(size), text)))
+    {
+        let rows = (0..20).map(|index| match index % 3 {
+            0 => format!("{padding}é,{index},F"),
+            1 => format!("\"{padding},\", {index} ,\"F\""),
+            _ => format!("{padding}\",{index},\tF"),
+        });
+        let input = format!("name,age,sex{line_break}{}", Vec::from_iter(rows).join(line_break));
+        let expected = Vec::from_iter((0..20).map(|index| format!("{index}|F")));
+        assert_eq!(load_values(&input, "--totals-rows keep").unwrap(), expected, "{input}");
+        assert_error(input.replace(",18,", ",x,"), &["line 20,"]);
+    }
+}

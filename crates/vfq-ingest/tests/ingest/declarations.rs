@@ -1,6 +1,6 @@
 //! The options that say what a load means, and the checks that replace a note with an error.
 
-use parquet::data_type::{Int32Type, Int64Type};
+use parquet::data_type::{ByteArrayType, Int32Type, Int64Type};
 use vfq_core::value::decode_date;
 use vfq_files::fixtures::get_fixture_path;
 use vfq_ingest::{IngestOptions, ReadSettings, RowReader};
@@ -219,6 +219,20 @@ fn refuses_to_drop_a_date_column_if_service_date_has_none() {
 fn refuses_to_drop_codes_in_a_json_object() {
     let input = r#"{"service_date":"2026-03-01","reason":[{"code":"E11.9"}]}"#;
     assert_error(input, &["column \"reason[0].code\" may hold diagnosis_code"]);
+}
+
+#[test]
+fn refuses_to_drop_a_parquet_list_that_is_named_like_codes() {
+    let mut writer = create_writer("optional int32 age; repeated binary dx_codes (STRING);");
+    let mut group = writer.next_row_group().unwrap();
+    write_column::<Int32Type>(&mut group, [Some(40)].into_iter());
+    let mut column = group.next_column().unwrap().unwrap();
+    column.typed::<ByteArrayType>().write_batch(&["E119".into()], Some(&[1]), Some(&[0])).unwrap();
+    column.close().unwrap();
+    group.close().unwrap();
+    let input = writer.into_inner().unwrap();
+    assert_error(&input, &["column \"dx_codes\" may hold diagnosis_code"]);
+    assert_eq!(load_values(&input, "--map age=age").unwrap(), ["40"]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use anyhow::{bail, ensure};
 use metrics::{describe_counter, describe_gauge, describe_histogram, gauge};
 use vfq_coordinator::Coordinator;
 use vfq_core::state::OwnerStatus;
-use vfq_owner::{FileReport, Status, OwnerError, OwnerHandle};
+use vfq_owner::{FileReport, OwnerError, OwnerHandle, Status};
 use vfq_registry::{NodeRole, Registry};
 
 /// A registry with a majority signs a checkpoint every second.

@@ -43,6 +43,8 @@ fn reports_metrics_and_is_not_ready_without_the_tier_that_it_needs() {
         ("coordinator-0", "\nvfq_coordinator_requests_total{kind=\"submit\",outcome=\"ok\"} "),
         ("coordinator-0", "\nvfq_coordinator_request_duration_seconds_bucket{kind=\"join_round\","),
         ("clinic", "\nvfq_owner_rows 3\n"),
+        ("clinic", "\nvfq_owner_refused_files 0\n"),
+        ("clinic", "\nvfq_owner_last_load_timestamp_seconds{source=\"\"} 1"),
     ] {
         wait_until(expected, || fetch_endpoint(&cluster, name, "/metrics").1.contains(expected));
         wait_until(name, || fetch_endpoint(&cluster, name, "/readyz").0 == 200);

@@ -98,7 +98,13 @@ impl<'a> RecordReader<'a> {
                 span.end = span.start + field.trim_ascii().len() as u32;
             }
         }
-        Ok(Some(Record { line, last_line: self.line, text, buffer: &self.buffer, spans: &self.spans }))
+        Ok(Some(Record {
+            line,
+            last_line: self.line,
+            text,
+            buffer: &self.buffer,
+            spans: &self.spans,
+        }))
     }
 
     /// Splits the next line eight bytes at a time, and returns its text. Gives up at a quote, and
@@ -111,8 +117,10 @@ impl<'a> RecordReader<'a> {
         self.spans.clear();
         for (word, offset) in input.as_chunks().0.iter().zip((start..).step_by(size_of::<u64>())) {
             let word = u64::from_le_bytes(*word);
-            let stops = match_bytes(word, b'\n') | match_bytes(word, b'\r') | match_bytes(word, quote);
-            let mut delimiters = match_bytes(word, self.dialect.delimiter) & (stops.wrapping_sub(1) & !stops);
+            let stops =
+                match_bytes(word, b'\n') | match_bytes(word, b'\r') | match_bytes(word, quote);
+            let mut delimiters =
+                match_bytes(word, self.dialect.delimiter) & (stops.wrapping_sub(1) & !stops);
             while delimiters != 0 {
                 let end = offset + delimiters.trailing_zeros() / u8::BITS;
                 self.spans.push(field_start..end);

@@ -231,6 +231,13 @@ impl FieldSource for ParquetSource {
         &self.names
     }
 
+    fn list_unread_names(&self) -> Vec<&str> {
+        let descriptors = self.file.metadata().file_metadata().schema_descr().columns();
+        let lists =
+            self.names.iter().zip(descriptors).filter(|(_, column)| column.max_rep_level() > 0);
+        lists.map(|(name, _)| name.as_str()).collect()
+    }
+
     fn read_chunks(&mut self) -> Result<Vec<FieldChunk>, IngestError> {
         let max_row_count = self.footer_start.map_or(u64::MAX, |start| start - self.read_row_count);
         if max_row_count == 0 {

@@ -72,8 +72,12 @@ impl RecordFilter {
         let mut mapped_columns = std::mem::take(&mut chunk.columns);
         let record_count = chunk.positions.len();
         let columns = Vec::from_iter(mapped_columns.iter().chain(unmapped_columns));
-        let get_text = |index: usize, row_index| self.get_text(index, columns[index].get_field(row_index));
-        let classes = columns.par_iter().enumerate().map(|(index, column)| self.classify_column(index, column));
+        let get_text =
+            |index: usize, row_index| self.get_text(index, columns[index].get_field(row_index));
+        let classes = columns
+            .par_iter()
+            .enumerate()
+            .map(|(index, column)| self.classify_column(index, column));
         let classes = Vec::from_par_iter(classes);
         let time_bits = self.time_indexes.iter().map(|&index| self.column_bits[index]).sum();
         let describe_row = |row_index: usize| {
@@ -85,15 +89,21 @@ impl RecordFilter {
             (shape.ignore_digits(time_bits), filter.may_have_label())
         };
         let mut is_doubtful = Vec::new();
-        (0..record_count).into_par_iter().map(describe_row).unzip_into_vecs(&mut chunk.shapes, &mut is_doubtful);
+        (0..record_count)
+            .into_par_iter()
+            .map(describe_row)
+            .unzip_into_vecs(&mut chunk.shapes, &mut is_doubtful);
         let roles = if self.keeps_totals_rows { &[] } else { &self.roles[..] };
-        let special_rows = (0..record_count).into_par_iter().filter(|&index| is_doubtful[index]).filter_map(|row_index| {
-            let is_blank = !unmapped_columns.is_empty()
-                && (0..columns.len()).all(|index| get_text(index, row_index).is_empty());
-            let label = find_label(roles, |index| get_text(index, row_index));
-            let is_deletion = keys.get(row_index).is_some_and(RowKey::is_deletion);
-            (is_blank || label.is_some() && !is_deletion).then_some((row_index, label))
-        });
+        let special_rows = (0..record_count)
+            .into_par_iter()
+            .filter(|&index| is_doubtful[index])
+            .filter_map(|row_index| {
+                let is_blank = !unmapped_columns.is_empty()
+                    && (0..columns.len()).all(|index| get_text(index, row_index).is_empty());
+                let label = find_label(roles, |index| get_text(index, row_index));
+                let is_deletion = keys.get(row_index).is_some_and(RowKey::is_deletion);
+                (is_blank || label.is_some() && !is_deletion).then_some((row_index, label))
+            });
         let mut is_removed = vec![false; record_count];
         for (row_index, label) in special_rows.collect::<Vec<_>>() {
             is_removed[row_index] = label.is_none_or(|(_, kind)| !kind.is_record());
@@ -161,26 +171,41 @@ impl RecordFilter {
     #[inline]
     fn get_text<'a>(&self, index: usize, field: &'a [u8]) -> &'a [u8] {
         match (field, &self.types[index]) {
-            (_, ColumnType::Text) | ([], _) => field[..field.len().min(MAX_FIELD_SIZE_BYTES + 1)].trim_ascii(),
-            (_, ColumnType::Date | ColumnType::Timestamp { .. }) if !self.time_indexes.contains(&index) => b"1970-01-01",
+            (_, ColumnType::Text) | ([], _) => {
+                field[..field.len().min(MAX_FIELD_SIZE_BYTES + 1)].trim_ascii()
+            }
+            (_, ColumnType::Date | ColumnType::Timestamp { .. })
+                if !self.time_indexes.contains(&index) =>
+            {
+                b"1970-01-01"
+            }
             _ => b"0",
         }
     }
 
     /// Returns the class of each field of `column`, which has `index`.
     fn classify_column(&self, index: usize, column: &FieldColumn) -> Vec<FieldClass> {
-        let classify_field = |field| FieldClass::new(self.get_text(index, field), self.roles[index]);
-        let typed_class = (!matches!(self.types[index], ColumnType::Text)).then(|| classify_field(b"0"));
+        let classify_field =
+            |field| FieldClass::new(self.get_text(index, field), self.roles[index]);
+        let typed_class =
+            (!matches!(self.types[index], ColumnType::Text)).then(|| classify_field(b"0"));
         let classify_span = |fields: &EncodedFields, span: &Range<u32>| match typed_class {
             Some(class) if !span.is_empty() => class,
-            _ => FieldClass::new(self.get_text(index, get_span(&fields.bytes, span)), self.roles[index]),
+            _ => FieldClass::new(
+                self.get_text(index, get_span(&fields.bytes, span)),
+                self.roles[index],
+            ),
         };
         match column {
-            FieldColumn::Plain(fields) => fields.spans.iter().map(|span| classify_span(fields, span)).collect(),
+            FieldColumn::Plain(fields) => {
+                fields.spans.iter().map(|span| classify_span(fields, span)).collect()
+            }
             FieldColumn::Dictionary { entries, indexes } => {
                 let mut classes = vec![None; entries.spans.len()];
                 let classify_entry = |&index: &u32| {
-                    *classes[index as usize].get_or_insert_with(|| classify_span(entries, &entries.spans[index as usize]))
+                    *classes[index as usize].get_or_insert_with(|| {
+                        classify_span(entries, &entries.spans[index as usize])
+                    })
                 };
                 indexes.iter().map(classify_entry).collect()
             }
