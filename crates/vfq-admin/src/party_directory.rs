@@ -249,11 +249,13 @@ fn check_succession(
     if previous.is_some_and(|previous| next.revision < previous.revision) {
         return Err(AdminError::OutdatedNetworkFile);
     }
+    // A steward from a backup can sign the same keys again under their sequence.
     if let Some(Network { key_set, .. }) = previous
-        && (&key_set.body.keys, key_set.body.epoch)
-            != (&next.key_set.body.keys, next.key_set.body.epoch)
-        && (next.key_set.body.sequence <= key_set.body.sequence
-            || next.key_set.body.epoch < key_set.body.epoch)
+        && let [known, offered] = [key_set, &next.key_set].map(|signed| &signed.body)
+        && (offered.sequence < known.sequence
+            || offered.epoch < known.epoch
+            || offered.sequence == known.sequence
+                && (&offered.keys, offered.epoch) != (&known.keys, known.epoch))
     {
         return Err(AdminError::RevertedKeySet(key_set.body.sequence));
     }

@@ -29,6 +29,7 @@ pub const TARGETS: &[Target] = &[
     messages::CLIENT_MESSAGE,
     messages::SERVER_MESSAGE,
     messages::PEER_MESSAGE,
+    messages::COPY_MESSAGE,
     messages::CONTROL_REQUEST,
     registry::WRITE,
     registry::LOG_LEAF,

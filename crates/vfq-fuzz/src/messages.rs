@@ -15,7 +15,7 @@ use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
     SyncRequest,
 };
-use vfq_registry::fuzzing::{check_peer_message, record_cluster};
+use vfq_registry::fuzzing::{check_copy_message, check_peer_message, record_cluster};
 use vfq_replica::Rejection;
 
 use crate::Target;
@@ -39,6 +39,11 @@ pub const PEER_MESSAGE: Target = Target {
     name: "peer_message",
     build_seeds: || record_cluster().messages,
     check_input: check_peer_message,
+};
+pub const COPY_MESSAGE: Target = Target {
+    name: "copy_message",
+    build_seeds: || record_cluster().copy_responses,
+    check_input: check_copy_message,
 };
 pub const CONTROL_REQUEST: Target = Target {
     name: "control_request",

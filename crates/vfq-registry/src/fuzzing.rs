@@ -4,14 +4,18 @@
 //! where a message has been decoded and converted, and do not step a node with it.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use vfq_core::encoding::{decode, encode};
+use vfq_core::entry::Genesis;
+use vfq_core::keys::Signed;
 use vfq_core::sync::Nonce;
 use vfq_files::record_log::scan_bytes;
 use vfq_replica::testing::{build_genesis, derive_key};
+use vfq_verify::Trust;
 
 use crate::archive::blocks::BlockStore;
+use crate::log_copy::{CopyRequest, CopyResponse, History};
 use crate::node::message::{PeerMessage, RaftMessage};
 use crate::node::{Environment, Node, NodeSettings};
 use crate::state_machine::{SealedLog, StateMachine};
@@ -21,7 +25,7 @@ use crate::storage::raft_log::{RaftLog, Snapshot};
 use crate::storage::wal::{WAL_FILE_NAME, load_wal};
 
 /// Enough for a new cluster to recover, elect a leader and sign a checkpoint.
-const TICK_COUNT: usize = 100;
+const TICK_COUNT: usize = 160;
 
 /// What the nodes of a new cluster have sent and stored.
 pub struct Recording {
@@ -29,6 +33,8 @@ pub struct Recording {
     pub messages: Vec<Vec<u8>>,
     /// The payloads of one node's write-ahead log.
     pub wal_payloads: Vec<Vec<u8>>,
+    /// The encoded responses of one node to the steward.
+    pub copy_responses: Vec<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -36,6 +42,7 @@ struct Network {
     sender: usize,
     /// The sender, the recipient and the message.
     queue: VecDeque<(usize, usize, PeerMessage)>,
+    latest_log: Option<Arc<SealedLog>>,
 }
 
 /// Runs a new cluster in memory.
@@ -75,7 +82,33 @@ pub fn record_cluster() -> Recording {
     messages.dedup_by_key(|message| message.len());
     let wal = &disks[0].copy_files()[WAL_FILE_NAME];
     let wal_payloads = scan_bytes(wal, FRAMING).map(|(_, payload)| payload.to_vec()).collect();
-    Recording { messages, wal_payloads }
+    let snapshot =
+        CopyResponse::Snapshot(network.latest_log.as_deref().map(|log| Box::new(log.into())));
+    let responses = [CopyRequest::PROBE, CopyRequest::ReadLog(1)].map(|request| {
+        nodes[0].handle_copy_request(genesis.body.steward_key, request, &mut network).unwrap()
+    });
+    let copy_responses = responses.iter().chain([&snapshot]).map(encode).collect();
+    Recording { messages, wal_payloads, copy_responses }
+}
+
+/// Decodes a message about a copy of the log, and verifies it as the steward does.
+pub fn check_copy_message(input: &[u8]) -> Option<()> {
+    static GENESIS: LazyLock<Signed<Genesis>> =
+        LazyLock::new(|| build_genesis(1).sign(&derive_key("steward", 0)));
+    let _ = CopyRequest::decode(input);
+    match decode(input).ok()? {
+        CopyResponse::Snapshot(Some(snapshot)) => {
+            let body = &snapshot.get_checkpoint().body;
+            // The signatures would hide every change of the checkpoint from this check.
+            snapshot.head.matches_checkpoint(body).then_some(())?;
+            snapshot
+                .verify(&Trust::new(&GENESIS.body.origin, GENESIS.body.steward_key))
+                .ok()
+                .map(drop)
+        }
+        CopyResponse::Log(log) => History::from_node_log(&GENESIS, *log).ok().map(drop),
+        _ => Some(()),
+    }
 }
 
 /// Decodes a message between nodes, with the Raft message, snapshot or log inside it.
@@ -128,7 +161,9 @@ impl Environment for Network {
         self.queue.push_back((self.sender, peer, message));
     }
 
-    fn publish_log(&mut self, _log: Option<Arc<SealedLog>>) {}
+    fn publish_log(&mut self, log: Option<Arc<SealedLog>>) {
+        self.latest_log = log;
+    }
 
     fn read_wall_clock_ms(&self) -> u64 {
         0

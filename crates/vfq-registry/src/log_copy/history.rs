@@ -79,7 +79,11 @@ impl History {
             .prefixes
             .extend(prefix_proof.filter(is_valid).map(|proof| (proof.size, proof.root)));
         for entry in image.entries {
-            if machine.apply_entry(&entry).expect("the batch is valid").is_some() {
+            if machine
+                .apply_entry(&entry)
+                .expect("the batch is decoded, and no disk is used")
+                .is_some()
+            {
                 let frontier = &machine.archive.head.frontier;
                 history.prefixes.push((frontier.size(), frontier.root()));
                 history.batches.push(entry.data);

@@ -11,6 +11,8 @@ pub(crate) mod messages;
 mod node_links;
 mod snapshot;
 mod store;
+#[cfg(test)]
+mod tests;
 
 pub use history::{History, NodeLog};
 pub use messages::{CopyRequest, CopyResponse, NodeReport, call_server};

@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use vfq_core::hash::Hash;
+use vfq_core::keys::PublicKey;
+
 use super::checker::Violation;
 use super::cluster::Cluster;
 use super::host::{Effects, Host};
@@ -192,6 +195,59 @@ fn confirms_no_block_after_the_list_of_missing_blocks_is_lost() -> Result<(), Vi
     cluster.start_node(0);
     assert!(get_status(&cluster, 0).missing_block_count >= missing_count);
     cluster.check_after_faults()
+}
+
+/// A deposed leader writes its uncommitted entries to the block files before it installs a snapshot.
+#[test]
+fn serves_no_uncommitted_entry_after_the_list_of_missing_blocks_is_lost() -> Result<(), Violation> {
+    const MARKER: [u8; 30] = [0xab; 30];
+    let holds_marker = |cluster: &Cluster, index: usize| {
+        let bytes = cluster.hosts[index].disk.copy_files().remove("entries-000000.blocks").unwrap();
+        bytes.windows(MARKER.len()).any(|window| window == MARKER)
+    };
+    let mut cluster = Cluster::start(23, 3)?;
+    let leader = cluster.find_leader().unwrap();
+    cluster.isolate_nodes(&[leader]);
+    cluster.step_node(leader, |node, _| {
+        for (client, root_index) in
+            (0..16).flat_map(|client| (0..64).map(move |index| (client, index)))
+        {
+            let root = Hash([&[client, root_index][..], &MARKER].concat().try_into().unwrap());
+            node.submit_nonce_root(PublicKey([client; 32]), root).unwrap();
+        }
+    })?;
+    cluster.run_for(300)?;
+    cluster.cut_power(leader);
+    extend_history(&mut cluster)?;
+
+    // It is killed between the snapshot and the first block.
+    cluster.end_faults();
+    cluster.network.drops_blocks = true;
+    cluster.wait_until("the snapshot", |cluster| cluster.hosts[leader].latest_log.is_some())?;
+    cluster.kill_node(leader);
+    assert!(holds_marker(&cluster, leader), "the scenario must reach the block files");
+    edit_files(&cluster.hosts[leader], |files| drop(files.remove("missing.ranges").unwrap()));
+    cluster.start_node(leader);
+    let key = cluster.hosts[(leader + 1) % 3].key.public_key();
+    let block_count =
+        cluster.hosts[leader].disk.copy_files()["entries-000000.blocks"].len() / BLOCK_SIZE_BYTES;
+    for first in (BlockId { stream: Stream::Entries, index: 0 }).iter_from().take(block_count) {
+        let (request, mut effects) = (
+            PeerMessage::BlockRequest { first, block_count: 1, generation: 0 },
+            Effects::default(),
+        );
+        cluster.hosts[leader].node.as_mut().unwrap().handle_message(key, request, &mut effects);
+        assert!(matches!(effects.messages[..], [(_, PeerMessage::BlockUnavailable { .. })]));
+    }
+
+    // Each other node then copies the log, which the checker replays.
+    cluster.check_after_faults()?;
+    for index in [1, 2].map(|offset| (leader + offset) % 3) {
+        cluster.restore_disk(index, Files::new());
+        cluster.check_after_faults()?;
+    }
+    assert!(!(0..3).any(|index| holds_marker(&cluster, index)));
+    Ok(())
 }
 
 #[test]

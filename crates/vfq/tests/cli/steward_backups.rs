@@ -11,7 +11,6 @@ use vfq_core::keys::Signed;
 use vfq_monitor::{HttpSource, LogSource};
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
-use crate::disaster::get_query_exit_code;
 use crate::harness::{Output, wait_until};
 
 const SQL: &str = "SELECT COUNT(*) FROM records";
@@ -149,7 +148,8 @@ fn recovers_with_a_backup_that_lacks_every_coordinator() {
     restore_backup();
     deployment.replace_lost_majority();
     deployment.repeat_command(&format!("steward recover {STEWARD}"));
-    assert_eq!(get_query_exit_code(&deployment, "alice"), Some(1));
+    let membership = deployment.read_network().membership;
+    assert!(membership.iter().any(|known| known.party.name == "alice" && known.is_revoked));
 }
 
 #[test]

@@ -1,0 +1,165 @@
+//! A copy under power loss, disk errors and its size limit.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+
+use vfq_core::hash::Hash;
+use vfq_replica::testing::{build_genesis, derive_key};
+use vfq_verify::Trust;
+
+use super::{CopyStore, SignedSnapshot};
+use crate::archive::blocks::{BLOCKS_PER_FILE, BlockStore, Stream};
+use crate::archive::{Archive, split_bundle};
+use crate::state_machine::{Batch, StateMachine};
+use crate::storage::directory::Directory;
+use crate::storage::fault::FaultyDisk;
+use crate::storage::memory_disk::MemoryDisk;
+use crate::storage::raft_log::{LogId, RaftEntry};
+use crate::{FaultHook, WriteFault};
+
+/// A signed log, with the leaves that precede each of its checkpoints.
+struct Log {
+    archive: Archive,
+    updates: Vec<(Vec<Vec<u8>>, SignedSnapshot)>,
+}
+
+/// Fails every write after the given number.
+struct Countdown(AtomicI64, WriteFault);
+
+impl FaultHook for Countdown {
+    fn get_write_fault(&self) -> Option<WriteFault> {
+        (self.0.fetch_sub(1, Ordering::Relaxed) <= 0).then_some(self.1)
+    }
+
+    fn get_clock_offset_ms(&self) -> i64 {
+        0
+    }
+}
+
+/// Each checkpoint adds a seal of 32 kB, whose nonce roots have `root_byte`.
+fn build_log(checkpoint_count: u64, root_byte: u8) -> Log {
+    let genesis = build_genesis(1).sign(&derive_key("steward", 0));
+    let blocks = Arc::new(BlockStore::new(Arc::new(MemoryDisk::default()).to_directory()));
+    let mut machine = StateMachine::from_genesis(&genesis, blocks).unwrap();
+    let updates = Vec::from_iter((1..=checkpoint_count).map(|index| {
+        let batch = Batch { nonce_roots: vec![Hash([root_byte; 32]); 1_000], ..Batch::default() };
+        let entry = RaftEntry { id: LogId { term: 1, index }, data: batch.encode().into() };
+        let log = machine.apply_entry(&entry).unwrap().unwrap().sealed_log;
+        let bundle = log.archive.read_bundle(log.get_size() - 1..log.get_size()).unwrap();
+        let mut snapshot = SignedSnapshot::from(&log);
+        let signed = &mut snapshot.sealed.checkpoint.signed;
+        signed.signatures = Vec::from_iter((0..3).map(|key_index| {
+            let signature = signed.body.sign(&derive_key("registry", key_index.into()));
+            vfq_core::checkpoint::NodeSignature { key_index, signature }
+        }));
+        (split_bundle(&bundle).map(<[u8]>::to_vec).collect(), snapshot)
+    }));
+    Log { archive: machine.archive, updates }
+}
+
+fn open_copy(directory: Directory, max_file_count: u32) -> std::io::Result<CopyStore> {
+    let genesis = build_genesis(1);
+    let trust = Trust::new(&genesis.origin, genesis.steward_key);
+    CopyStore::open(directory, trust, NonZeroU32::new(max_file_count).unwrap())
+}
+
+/// Stores `log` until an error, and returns the last size that was reported as durable.
+fn store_log(copy: &mut CopyStore, log: &Log) -> u64 {
+    let mut stored_size = 0;
+    for (leaves, snapshot) in &log.updates {
+        let result =
+            copy.append_leaves(leaves, &snapshot.sealed).and_then(
+                |is_appended| match is_appended {
+                    true => copy.sync(),
+                    false => copy.install_snapshot(snapshot.clone()),
+                },
+            );
+        if result.is_err() {
+            break;
+        }
+        stored_size = snapshot.get_checkpoint().body.size;
+    }
+    stored_size
+}
+
+/// Returns the index of the first block of entries, and checks all from there on against `log`.
+fn check_blocks(copy: &CopyStore, log: &Log) -> u64 {
+    let end_index = copy.get_snapshot().unwrap().head.get_block_count(Stream::Entries);
+    let (mut first_index, mut index) = (None, 0);
+    while let Some((first, bytes)) = copy.read_blocks(Stream::Entries, index..end_index) {
+        assert!(first_index.is_none() || first.index == index, "block {index} is absent");
+        first_index.get_or_insert(first.index);
+        let block_count = bytes.len() / crate::archive::blocks::BLOCK_SIZE_BYTES;
+        assert!(bytes == log.archive.read_local_blocks(first, block_count));
+        index = first.index + block_count as u64;
+    }
+    first_index.inspect(|_| assert_eq!(index, end_index)).unwrap_or(end_index)
+}
+
+#[test]
+fn keeps_what_it_has_synced_after_a_power_loss_at_each_write() {
+    let log = build_log(8, 0);
+    let [first, last] = [0, 7].map(|index| &log.updates[index].1);
+    for fault in [WriteFault::DiskFull, WriteFault::NotPersisted, WriteFault::Persisted] {
+        for write_count in 0.. {
+            let (disk, hook) =
+                (Arc::new(MemoryDisk::default()), Countdown(write_count.into(), fault));
+            let faulty_disk = Arc::new(FaultyDisk { disk: disk.clone(), hook: Arc::new(hook) });
+            let copy = open_copy(Directory { disk: faulty_disk, ..disk.to_directory() }, 8);
+            let stored_size = copy.map_or(0, |mut copy| store_log(&mut copy, &log));
+            disk.drop_unsynced_writes();
+            let mut copy = open_copy(disk.to_directory(), 8).unwrap();
+            let size = copy.get_snapshot().map_or(0, |held| held.get_checkpoint().body.size);
+            assert!(size >= stored_size, "{fault:?} after {write_count} writes");
+            assert_eq!(store_log(&mut copy, &log), last.get_checkpoint().body.size);
+            assert_eq!(check_blocks(&copy, &log), first.head.get_block_count(Stream::Entries));
+            if stored_size == last.get_checkpoint().body.size {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn deletes_the_files_beyond_its_limit_and_fetches_only_later_blocks() {
+    let (log, disk) = (build_log(140, 0), Arc::new(MemoryDisk::default()));
+    let mut copy = open_copy(disk.to_directory(), 1).unwrap();
+    store_log(&mut copy, &log);
+    assert_eq!(check_blocks(&copy, &log), 3 * BLOCKS_PER_FILE);
+    let names =
+        Vec::from_iter(disk.copy_files().into_keys().filter(|name| name.starts_with("entries")));
+    assert_eq!(names, ["entries-000003.blocks", "entries-000004.blocks"]);
+
+    let mut copy = open_copy(Arc::new(MemoryDisk::default()).to_directory(), 1).unwrap();
+    copy.install_snapshot(log.updates[139].1.clone()).unwrap();
+    while let Some(first) = copy.find_missing_block(&Default::default()) {
+        assert!(first.index >= 3 * BLOCKS_PER_FILE);
+        copy.write_missing_blocks(first, &log.archive.read_local_blocks(first, 64)).unwrap();
+    }
+    assert_eq!(check_blocks(&copy, &log), 3 * BLOCKS_PER_FILE);
+}
+
+#[test]
+fn replaces_the_blocks_of_an_abandoned_history() {
+    let (abandoned, log) = (build_log(8, 1), build_log(6, 2));
+    let mut copy = open_copy(Arc::new(MemoryDisk::default()).to_directory(), 8).unwrap();
+    store_log(&mut copy, &abandoned);
+    copy.install_snapshot(log.updates[4].1.clone()).unwrap();
+    while let Some(first) = copy.find_missing_block(&Default::default()) {
+        copy.write_missing_blocks(first, &log.archive.read_local_blocks(first, 64)).unwrap();
+    }
+    assert_eq!(check_blocks(&copy, &log), 0);
+    let (leaves, snapshot) = &abandoned.updates[5];
+    assert!(copy.append_leaves(leaves, &snapshot.sealed).is_err());
+}
+
+#[test]
+fn rejects_a_snapshot_whose_partial_tiles_are_of_another_log() {
+    let [own, other] = [0, 1].map(|root_byte| build_log(3, root_byte).updates.pop().unwrap().1);
+    let trust = Trust::from_catalog(own.sealed.state.catalog());
+    assert!(own.verify(&trust).is_ok());
+    let mut forged = SignedSnapshot { head: other.head, ..own.clone() };
+    forged.head.frontier = own.head.frontier;
+    assert!(forged.verify(&trust).is_err());
+}

@@ -1,0 +1,57 @@
+# Recovery from copies of the log
+
+## Problem
+
+Ten known issues came from disaster recovery, and several lost confirmed writes or served revoked parties. `steward recover` let the
+nodes resume on whatever they had, and then rebuilt the lost writes by type from five partial sources: the log, the coordinators'
+memory, `secret.state`, `state.vfq` and `network.vfq`. Each kind of write needed its own rule, and the `bug-epoch-*` entries are those
+rules, found one at a time. The cause was that a write was confirmed while only the registry held it, and that the registry could
+sign a shortened log before the steward had looked.
+
+## Options
+
+| Option | Cost of a write | Why, or why not |
+| --- | --- | --- |
+| Monitors store and cosign, and receipts wait for a cosignature | One more round trip and one sync | A verifier could check the cosignature. But an upgraded network has no such machine, so it would have no protection or no writes, and one monitor's failure would stop writes unless there are several. Not built |
+| Coordinators store the log before they relay a receipt or a sync | One sync, on a path that already waited for the mirror | Chosen. Every network has them, they already verify the whole log, and a party fails over between them |
+| Receipts wait for two coordinators | The same, and a message between them | With two coordinators, one failure stops writes. Not built |
+| Nodes adopt a longer copy by themselves | None | They may have signed round checkpoints after it, so continuing in the same epoch forks. Only the steward can sign an epoch |
+
+The steward's writes bypass the coordinators, so that none can delay a revocation. It is therefore a holder too, of a snapshot only.
+
+A write quorum of one needs a read quorum of all. That is why `recover` refuses while a coordinator is silent, and why the flag is
+on the unsafe path.
+
+## Decisions within it
+
+- **The copy has the nodes' block format.** A first sketch stored leaves in segments. Restoring then needed the archive's byte offsets
+  at each segment, and a second way to fill gaps. With blocks, a copy fetches earlier history and supplies it through the code that
+  repairs nodes, and its limit is a number of files.
+- **A node's log is a candidate.** "The longest signed copy" alone is wrong when there is none: a node stores no signatures after its
+  last compaction, so its signed snapshot can be 16 MiB old. The steward replays and authenticates its later batches, and takes it if
+  it contains the longest copy.
+- **Longest is not enough.** Nodes on old disks seal every second and soon outgrow the true history, so a node's log counts only if
+  it extends the longest copy.
+- **The stop is durable.** It is a Raft term of the next generation. With a stop in memory, a majority that restarted during the
+  command could confirm writes that the new epoch would drop.
+- **The origin flag is in the signed key set.** Accepting both origins in later epochs would have let an old epoch's checkpoint be
+  paired with the new key set, which has the same keys and no end.
+- **Sessions do not enter an epoch that lacks their checkpoint by themselves.** Such a checkpoint is a round's, from the last moments.
+  A session promises never to go backwards, so that stays the analyst's decision, by `join`.
+
+## What failed
+
+- Keeping a node's blocks only under whole subtrees of the new frontier kept nothing when the loss crossed a power of two (1,600 to
+  3,200 leaves in the simulation). The partial tiles of the head give finer nodes.
+- Entries from a copy cannot be checked when they arrive, because their offsets may be missing too. The scrubber rejects wrong ones
+  later, but the nodes had copied them from each other by then, and did so again without end. A block that was lost, supplied and
+  rejected is now taken only from coordinators for 10 s.
+- A steward from an old backup knew only revoked coordinators, and asked for `--accept-loss`. It now learns the others from the nodes' logs.
+
+## What has no fix
+
+Nodes that are restored with their `*.used` files cannot tell that from a power loss, and must ask the copies. Waiting for every
+coordinator would make a restart depend on all of them, and a new registry could not start before its coordinators. So they wait 3 s,
+which exceeds the longest redial delay. If the later copies are unreachable for that time and an equally old one is not, that
+coordinator serves a fork: nothing that runs knows otherwise.
+
