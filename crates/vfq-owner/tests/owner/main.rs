@@ -9,6 +9,7 @@ mod erasure;
 mod fixture;
 mod harness;
 mod limits;
+mod load_modes;
 mod loads;
 mod network_faults;
 mod publication_limits;

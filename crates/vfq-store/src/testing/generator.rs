@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use vfq_core::base_schema::{AGE, BASE_ATTRIBUTE_COUNT, DISPENSE_AMOUNT, SERVICE_DATE, SEX};
+use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SERVICE_DATE, SEX};
 use vfq_core::value::Value;
 
 use super::{Model, ModelLoad, Operation, Record, Row};
@@ -42,7 +42,8 @@ impl Model {
         };
         let mut stored = self.compute_state(&declaration.source).rows;
         stored.retain(|(_, row)| {
-            is_in_range(row) && row.keys().all(|id| id.index() < BASE_ATTRIBUTE_COUNT)
+            is_in_range(row)
+                && row.keys().all(|id| [SERVICE_DATE, AGE, SEX, DISPENSE_AMOUNT].contains(id))
         });
         stored.shuffle(&mut self.random);
         let mut keys = Vec::from_iter(0..KEY_COUNT);

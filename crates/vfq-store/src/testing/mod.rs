@@ -3,6 +3,7 @@
 //! The model shares no logic with the engine. It keeps the loads themselves, and computes a source
 //! by applying those that are not undone.
 
+mod command;
 mod generator;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::value::Value;
 use vfq_rows::{Column, RowBatch};
 
+pub use self::command::format_row;
 use crate::{CommitRequest, Declaration, LoadBatch, LoadId, LoadMode};
 
 /// The values of the base attributes that are not NULL.

@@ -1,5 +1,7 @@
 //! Opens and upgrades whole networks that earlier releases wrote, and that were killed under load.
 
+mod load_modes;
+
 use std::fs;
 use std::path::PathBuf;
 
@@ -173,14 +175,16 @@ fn assert_network_opens_whole(
     assert_eq!(answer["included"].as_array().unwrap().len(), 4, "{answer}");
     assert_eq!(answer["excluded"][0]["reason"], "suspended");
 
-    // The stored keys and fingerprints still identify the records, so only the last one is new.
+    // The stored rows have no key until a replace adopts them. Only the last record is new.
     let overlap = "id,service_date,sex,age,diagnosis_code\n\
         2,2026-01-06,M,67,I10\n1,2026-01-05,F,41,E11.9\n5,2026-01-07,M,8,I10\n";
     fs::write(cluster.get_path("overlap.csv"), overlap).unwrap();
+    let command = "owner ingest --config DIR/clinic.toml --id-column id DIR/overlap.csv";
+    cluster.run_command(command).assert_failure(2, "--mode replace");
     for arguments in [
         "--id-column id DIR/first.csv",
         "--source pharmacy DIR/third.jsonl",
-        "--id-column id DIR/overlap.csv",
+        "--id-column id --mode replace --to 2026-01-31 --as-of 2026-04-01 DIR/overlap.csv",
     ] {
         cluster
             .run_command(&format!("owner ingest --config DIR/clinic.toml {arguments}"))
