@@ -106,7 +106,7 @@ pub struct LoadSummary {
     pub mode: Option<LoadMode>,
     /// The time of the extract, in microseconds since 1970.
     pub as_of_us: Option<i64>,
-    /// The registry's clock when the load was stored. Earlier releases recorded none.
+    /// When the load was stored, in milliseconds since 1970. Earlier releases recorded none.
     pub stored_at_ms: Option<u64>,
     /// Whether a later undo has reverted the load.
     pub is_undone: bool,

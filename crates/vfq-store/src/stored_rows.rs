@@ -101,7 +101,7 @@ impl StoredRows {
     /// Returns the registry's clock at which the retraction with `number` was stored.
     pub fn get_retraction_time_ms(&self, number: u64) -> Option<u64> {
         let mut loads = self.loads.get_chain().iter();
-        loads.find(|load| load.get_retractions().contains(&number))?.header.stored_at_ms
+        loads.find(|load| load.get_retractions().contains(&number))?.header.clock_ms
     }
 
     /// Returns the number of retractions before the first one whose row still has its values.

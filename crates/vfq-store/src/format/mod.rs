@@ -117,7 +117,9 @@ pub struct LoadHeader {
     pub name: String,
     pub source: Source,
     pub kind: LoadKind,
-    /// The registry's clock.
+    /// The registry's clock, which decides when the retracted rows are erased.
+    pub clock_ms: Option<u64>,
+    /// The wall clock, for people.
     pub stored_at_ms: Option<u64>,
     /// Whether the values of the retracted rows have been erased.
     pub is_erased: bool,
@@ -215,6 +217,7 @@ impl LoadHeader {
             name,
             source,
             kind,
+            clock_ms: None,
             stored_at_ms: None,
             is_erased: false,
             key_storage: KeyStorage::Own,

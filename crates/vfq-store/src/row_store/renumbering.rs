@@ -128,7 +128,7 @@ impl RowStore {
                 Source::Detached,
                 LoadKind::Direct,
             );
-            let header = LoadHeader { is_erased: true, stored_at_ms: Some(0), ..header };
+            let header = LoadHeader { is_erased: true, clock_ms: Some(0), ..header };
             file.write_load(LoadRecord {
                 retracted_rows: erased_rows,
                 ..LoadRecord::new(header, position)

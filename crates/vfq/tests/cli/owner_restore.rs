@@ -146,7 +146,7 @@ fn load_id_matches_its_file_after_one_of_its_columns_is_announced() {
     clinic.ingest_text(flags, "age,body_mass\n40,70\n").assert_success();
     clinic.run_command("announce body_mass --type integer").assert_success();
     clinic.ingest_text(flags, "age,body_mass\n40,70\n").assert_success();
-    clinic.ingest_text(flags, "age,body_mass\n40,71\n").assert_failure(2, "had other rows");
+    clinic.ingest_text(flags, "age,body_mass\n41,70\n").assert_failure(2, "had other rows");
 }
 
 #[test]

@@ -35,8 +35,18 @@ fn replace_ports(mut bytes: Vec<u8>, replacements: &[[u16; 2]]) -> Vec<u8> {
     bytes
 }
 
-/// Starts a copy of `fixture`, whose servers the steward first moves to free ports.
 fn start_released_network(
+    fixture: &str,
+    first_port: u16,
+    ports: &mut PortAllocator,
+) -> TestCluster {
+    let cluster = start_released_registry(fixture, first_port, ports);
+    cluster.run_cluster_command("up --attribute-interval 0").assert_success();
+    cluster
+}
+
+/// Starts the registry of a copy of `fixture`, whose servers the steward moves to free ports.
+fn start_released_registry(
     fixture: &str,
     first_port: u16,
     ports: &mut PortAllocator,
@@ -82,7 +92,6 @@ fn start_released_network(
             .run_command("steward rotate --config DIR/steward.toml DIR/row.csv")
             .assert_success();
     }
-    cluster.run_cluster_command("up --attribute-interval 0").assert_success();
     cluster
 }
 

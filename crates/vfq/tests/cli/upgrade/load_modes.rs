@@ -9,7 +9,7 @@ use vfq_owner::StoredRows;
 use vfq_sim::cluster::PortAllocator;
 use vfq_store::testing::{Effect, Model, Operation, format_row, list_batch_rows};
 
-use super::start_released_network;
+use super::start_released_registry;
 use crate::harness::{Output, wait_until};
 use crate::owner::Clinic;
 
@@ -68,8 +68,9 @@ fn assert_proved_rows(clinic: &Clinic, owner_id: u32, model: &Model, context: &s
 
 fn run_case(fixture: &str, first_port: u16, owner_id: u32, seed: u64) {
     let mut ports = PortAllocator::default();
-    let clinic = Clinic(start_released_network(fixture, first_port, &mut ports));
+    let clinic = Clinic(start_released_registry(fixture, first_port, &mut ports));
     clinic.0.run_command("steward upgrade --config DIR/steward.toml").assert_success();
+    clinic.0.run_cluster_command("up --attribute-interval 0").assert_success();
     let (mut model, mut random) = (Model::new(seed), ChaCha8Rng::seed_from_u64(seed));
     let stored = StoredRows::open(clinic.0.get_path("data/clinic").as_ref(), None).unwrap();
     for load in list_loads(&clinic) {
