@@ -27,9 +27,10 @@ const MAX_SEGMENT_ROWS: u64 = 6_500_000;
 const MAX_TAIL_ROWS: u64 = 4_096;
 /// Up to this size a segment is cheap to rebuild, so it absorbs much smaller ones.
 const MAX_SMALL_SEGMENT_ROWS: u64 = 131_072;
-/// A segment is rebuilt once this many of its rows are retracted, because every scan reads those
-/// twice, and without a cube.
-const MAX_RETRACTED_ROWS: usize = 4_096;
+/// A segment is rebuilt once this many of its rows are retracted, since every scan reads those twice,
+const MIN_REBUILD_RETRACTIONS: usize = 4_096;
+/// and at least one in this many. So a correction of 1% of the rows needs no second copy of the index.
+const ROWS_PER_REBUILD_RETRACTION: usize = 64;
 /// The most cells of a result. It bounds the memory of an evaluation, and no analyst accepts more.
 pub const MAX_RESULT_CELLS: usize = 1 << 20;
 /// A cell takes at least one bit.
@@ -138,7 +139,7 @@ impl RowIndex {
             let (rows, mut staged) = (part.rows.clone(), StagedRows::new());
             if start == end {
                 parts.push(part.clone());
-            } else if retracted_count >= MAX_RETRACTED_ROWS {
+            } else if should_rebuild(&part.segment, retracted_count) {
                 read_live_rows(rows.clone(), &mut |batch| staged.add_rows(batch))?;
                 let expected_count = part.segment.row_count - retracted_count;
                 assert_eq!(staged.row_count, expected_count, "read_live_rows passed other rows");
@@ -192,6 +193,10 @@ fn should_merge(last: &Segment, staged: &StagedRows) -> bool {
     let (old_count, new_count) = (last.row_count as u64, staged.row_count as u64);
     let max_small_count = (32 * new_count).clamp(MAX_TAIL_ROWS, MAX_SMALL_SEGMENT_ROWS);
     old_count <= max_small_count.max(4 * new_count) && old_count + new_count <= MAX_SEGMENT_ROWS
+}
+
+fn should_rebuild(segment: &Segment, retracted_count: usize) -> bool {
+    retracted_count >= MIN_REBUILD_RETRACTIONS.max(segment.row_count / ROWS_PER_REBUILD_RETRACTION)
 }
 
 fn count_rows(segment: &Option<Arc<Segment>>) -> usize {

@@ -86,6 +86,24 @@ fn rebuilds_only_the_segment_with_4096_retractions() {
 }
 
 #[test]
+fn rebuilds_a_large_segment_only_once_a_64th_is_retracted() {
+    let read_rows = |row_count: u64, visit: BatchVisitor| {
+        visit(&RowBatch { row_count: row_count as usize, ..RowBatch::default() });
+        Ok(())
+    };
+    let index =
+        RowIndex::default().extend(640_000, |rows, visit| read_rows(rows.end, visit)).unwrap();
+    let retract = |count| {
+        let read_retracted =
+            |rows: &[u64], visit: BatchVisitor| read_rows(rows.len() as u64, visit);
+        index
+            .retract(&Vec::from_iter(0..count), read_retracted, |rows, _| Err(rows))
+            .map(|index| index.row_count())
+    };
+    assert_eq!([9_999, 10_000].map(retract), [Ok(630_001), Err(0..640_000)]);
+}
+
+#[test]
 fn emptied_groups_vanish_and_do_not_count_toward_the_limit() {
     for row_count in [300, 5_000] {
         let mut history = History::new(1);
