@@ -12,8 +12,6 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use vfq_core::checkpoint::SignedCheckpoint;
-use vfq_core::hash::Hash;
-use vfq_core::merkle::{self, LogHasher};
 use vfq_core::sync::{Nonce, PrefixProof, StateUpdate, SyncScope};
 use vfq_net::{Link, LinkError};
 use vfq_protocol::{Request, Response, SyncRequest};

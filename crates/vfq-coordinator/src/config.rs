@@ -78,3 +78,17 @@ impl CoordinatorConfig {
         self.log_copy_gib.unwrap_or(NonZeroU32::new(8).expect("8 is not 0"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn opens_a_file_with_the_obsolete_batch_interval() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = "secret_key_file = 'key'\ntrust_file = 'trust.toml'\nbatch_interval_ms = 40\n\
+                    listen_address = '127.0.0.1:7000'\nregistry_nodes = []\n";
+        std::fs::write(&file, text).unwrap();
+        assert_eq!(CoordinatorConfig::load(file.path()).unwrap().listen_address, "127.0.0.1:7000");
+    }
+}

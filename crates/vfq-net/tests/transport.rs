@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use vfq_core::encoding::encode;
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
-use vfq_core::ids::{MemberId, NetworkId, OwnerId};
+use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::keys::SecretKey;
 use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_core::schema::{Attribute, ValueType};

@@ -196,7 +196,11 @@ async fn audit_finishes_for_an_owner_that_allows_no_groups() {
 #[tokio::test(flavor = "multi_thread")]
 async fn audit_does_not_pass_an_owner_that_declines_scans_within_its_disclosure_limits() {
     let mut network = Network::start(1).await;
-    for owner in [DeclinedScans(|_| true), DeclinedScans(|scan| scan.filter == Predicate::TRUE)] {
+    for owner in [
+        DeclinedScans(|_| true),
+        DeclinedScans(|scan| scan.filter == Predicate::TRUE),
+        DeclinedScans(|scan| scan.filter == Predicate::TRUE && scan.groups.is_empty()),
+    ] {
         network.corrupt_owner(owner).await;
         network.wait_until_serving().await;
         let output = run_command(&network, "audit --config analyst.toml --once", 5).await;

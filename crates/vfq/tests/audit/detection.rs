@@ -58,6 +58,18 @@ async fn audit_finds_an_owner_that_lies_only_to_filtered_scans() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn first_audit_finds_an_owner_that_lies_only_about_its_total() {
+    let mut network = Network::start(1).await;
+    let owner = AlteredResults(|scan, cells| {
+        cells.retain(|_| scan.filter != Predicate::TRUE || !scan.groups.is_empty());
+    });
+    network.corrupt_owner(owner).await;
+    network.wait_until_serving().await;
+    let outcome = network.create_auditor().audit_owner(OWNER).await.unwrap().outcome;
+    assert!(matches!(outcome, AuditOutcome::Checked(Finding::Fraud { .. })), "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn background_check_of_a_session_suspends_the_owner() {
     for sql in [CODE_SQL, GROUPED_SQL] {
         let mut network = Network::start(1).await;
