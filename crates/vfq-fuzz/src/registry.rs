@@ -10,7 +10,7 @@ use vfq_core::state::{OwnerState, RegistryState};
 use vfq_core::sync::{Nonce, StateUpdate, SyncScope};
 use vfq_replica::testing::derive_key;
 use vfq_replica::verify_evidence;
-use vfq_row_proof::{Layout, encode_transition};
+use vfq_row_proof::{Lists, build_transition};
 use vfq_verify::{SyncError, VerifiedCheckpoint, VerifiedOwnerState, VerifiedState};
 
 use crate::Target;
@@ -43,7 +43,10 @@ pub fn build_writes() -> Vec<Write> {
     let (next_root, row_log_proof) = registry.build_root(OWNER, root.row_count, Default::default());
     let mut root_update = registry.sign_usable_root(next_root, row_log_proof, &owner);
     if let Write::UpdateRoot(update) = &mut root_update {
-        update.row_transition.proof = encode_transition(&Layout::default(), None, &[]).into();
+        // This proof changes nothing, so it follows any root without pending retractions.
+        let empty =
+            build_transition(&Lists::default(), &Default::default(), None, &Lists::default());
+        update.row_transition.proof = empty.unwrap().proof.into();
     }
     let mut writes = vec![
         root_update,

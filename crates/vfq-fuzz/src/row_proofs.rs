@@ -40,7 +40,6 @@ pub const TRANSITION_PROOF: Target = Target {
     name: "transition_proof",
     build_seeds: || VERSIONS.iter().map(|version| version.transition.proof.to_vec()).collect(),
     check_input: |proof| {
-        is_clearing(proof);
         VERSIONS.iter().find_map(|Version { root, transition, .. }| {
             let transition = RowTransition { proof: proof.to_vec().into(), ..transition.clone() };
             verify_transition(NETWORK, root, &transition).ok()?;

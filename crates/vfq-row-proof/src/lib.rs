@@ -4,8 +4,14 @@
 //! commitment and every proof.
 //!
 //! The prover and the verifier run the same protocol code, in which each secret is an `Option`
-//! that the verifier leaves empty. Only secrets reach the `prover` module, so verification uses
-//! library arithmetic alone and no `unsafe` code of this crate.
+//! that the verifier leaves empty. Only secrets reach the `prover` module, which needs the feature
+//! of that name. Without it, this crate uses library arithmetic alone and has no `unsafe` code.
+//!
+//! To follow a verification, read `layout`, `chunk_tree`, `column`, `scan_proof`, `scan_plan`,
+//! `marks` and `argument`, and for the registry `transition` and `rewrite`.
+
+#![cfg_attr(not(feature = "prover"), forbid(unsafe_code))]
+#![cfg_attr(not(feature = "prover"), allow(dead_code, reason = "some items serve the prover"))]
 
 /// Lets a test change a secret of the prover. It expands to nothing in other builds.
 macro_rules! expose_to_tests {
@@ -24,6 +30,7 @@ mod field;
 mod generators;
 mod layout;
 mod marks;
+#[cfg_attr(not(feature = "prover"), path = "prover_stub.rs")]
 mod prover;
 mod rewrite;
 mod scan_plan;
@@ -35,8 +42,8 @@ mod transition;
 mod transition_v1;
 
 pub use self::cost::{
-    RootSize, bound_proof_bytes, bound_proving_cost_us, bound_root_proof_bytes,
-    estimate_proving_cost_us, is_compaction_pending,
+    RootSize, bound_proof_bytes, bound_proving_cost_us, estimate_proving_cost_us,
+    is_compaction_pending, validate_scans,
 };
 pub use self::error::{ProveError, VerifyError};
 pub use self::generators::prepare_generators;
@@ -44,13 +51,12 @@ pub use self::layout::{
     Layout, ListKind, Lists, MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT, RootContext,
     SegmentSummary,
 };
+#[cfg(feature = "prover")]
 pub use self::prover::{
-    BlindingKey, CommittedRows, InstructionSet, ProvedMerge, RewritePlan, SealedSegment,
-    SegmentLocation, SegmentSource, Transition, build_transition, encode_transition,
-    prepare_prover, prove_merge, prove_rewrite_part, prove_scans, seal_segment,
+    BlindingKey, CommittedRows, InstructionSet, RewritePlan, SealedSegment, SegmentLocation,
+    SegmentSource, Transition, build_transition, prepare_prover, prove_rewrite_part, prove_scans,
+    seal_segment,
 };
 pub use self::rewrite::{ProvedPart, Rewrite};
-pub use self::scan_proof::{
-    MAX_SCAN_PROOF_BYTES, ProvedCells, ScanClaim, verify_scan_batch, verify_scans,
-};
-pub use self::transition::{Change, MAX_TRANSITION_PROOF_BYTES, is_clearing, verify_transition};
+pub use self::scan_proof::{ProvedCells, ScanClaim, verify_scan_batch, verify_scans};
+pub use self::transition::{Change, MAX_TRANSITION_PROOF_BYTES, verify_transition};

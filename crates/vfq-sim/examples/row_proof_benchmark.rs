@@ -24,7 +24,7 @@ use vfq_core::value_set::ValueSet;
 use vfq_plan::{Plan, bind_plan};
 use vfq_replica::testing::TestRegistry;
 use vfq_row_proof::*;
-use vfq_rows::{Column, RowBatch, RowSource};
+use vfq_rows::{RowBatch, RowSource};
 use vfq_sim::data::{CodeList, Dataset, DatasetConfig, OwnerData};
 use vfq_sim::workload::{ScheduledQuery, read_workload};
 use vfq_sql::parse_query;
@@ -265,19 +265,6 @@ fn derive_key() -> BlindingKey {
     BlindingKey::derive(&[1; 32], NETWORK, OWNER)
 }
 
-fn select_rows(batch: &RowBatch, rows: &[usize]) -> RowBatch {
-    let select = |(&attribute, column): (_, &Column)| match column {
-        Column::Integers(values) => {
-            (attribute, Column::Integers(rows.iter().map(|&row| values[row]).collect()))
-        }
-        Column::Texts { dictionary, indexes } => {
-            let indexes = rows.iter().map(|&row| indexes[row]).collect();
-            (attribute, Column::Texts { dictionary: dictionary.clone(), indexes })
-        }
-    };
-    RowBatch { row_count: rows.len(), columns: batch.columns.iter().map(select).collect() }
-}
-
 impl RowSource for RowSubset<'_> {
     fn row_count(&self) -> u64 {
         let row_count = RowSource::row_count(self.owner);
@@ -297,10 +284,12 @@ impl RowSource for RowSubset<'_> {
         };
         let (mut index, end) = (find_index(rows.start), find_index(rows.end - 1) + 1);
         self.owner.scan_rows(index..end, attributes, &mut |batch| {
-            let is_selected = |&row: &usize| {
-                (index + row as u64).is_multiple_of(self.interval) == self.is_retracted
+            let is_selected = |&row: &u32| {
+                (index + u64::from(row)).is_multiple_of(self.interval) == self.is_retracted
             };
-            visit(&select_rows(batch, &Vec::from_iter((0..batch.row_count).filter(is_selected))));
+            visit(
+                &batch.take_rows(&Vec::from_iter((0..batch.row_count as u32).filter(is_selected))),
+            );
             index += batch.row_count as u64;
         })
     }

@@ -5,7 +5,7 @@ use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
 use vfq_protocol::row_proofs::{MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, MAX_PROVED_SCANS};
-use vfq_row_proof::bound_proof_bytes;
+use vfq_row_proof::validate_scans;
 use vfq_verify::answer::CommittedAnswer;
 use vfq_verify::fraud::bound_reply_bytes;
 
@@ -23,8 +23,7 @@ pub(super) fn check_circuit_limits(
     schema: &[Attribute],
     scans: &[RowScan],
 ) -> Result<(), QueryError> {
-    let result = bound_proof_bytes(schema, scans, &[1], 0);
-    result.map(drop).map_err(|error| QueryError::ProofLimit(error.to_string()))
+    validate_scans(schema, scans).map_err(|error| QueryError::ProofLimit(error.to_string()))
 }
 
 /// Fails if an honest owner with the rows and the claims of `owner` may be unable to prove `scans`.

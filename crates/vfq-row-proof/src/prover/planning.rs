@@ -130,7 +130,7 @@ impl Layout {
         ranges
     }
 
-    pub(super) fn find_merge(
+    fn find_merge(
         &self,
         is_crowded: bool,
         can_merge: &dyn Fn(&[SegmentSummary]) -> bool,

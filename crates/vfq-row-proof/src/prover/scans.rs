@@ -17,7 +17,7 @@ use super::segment::{SegmentReader, SegmentSource};
 use crate::error::ProveError;
 use crate::field::{ZERO, sample_scalar};
 use crate::generators::ProofVersion;
-use crate::layout::{Layout, Lists, RootContext, list_column_groups};
+use crate::layout::{Layout, Lists, RootContext, SegmentSummary, list_column_groups};
 use crate::marks::{LIVE, UNMATCHED};
 use crate::scan_plan::ScanPlan;
 use crate::scan_proof::{ProvedCells, ScanProof, Statement};
@@ -143,38 +143,15 @@ impl Lists<CommittedRows<'_>> {
 }
 
 impl<'a> CommittedRows<'a> {
-    /// [`Lists::prove_scans_with_limits`] for a root without pending retractions.
-    pub fn prove_scans_with_limits<Guard>(
-        self,
-        context: &RootContext,
-        schema: &[Attribute],
-        scans: &[RowScan],
-        is_cancelled: impl Fn() -> bool + Sync,
-        reserve_memory: impl Fn(usize) -> Guard + Sync,
-    ) -> Result<ProvedCells, ProveError> {
-        Lists::from(self).prove_scans_with_limits(
-            context,
-            schema,
-            scans,
-            is_cancelled,
-            reserve_memory,
-        )
-    }
-
-    pub(super) fn list_readers(self) -> ProveResult<Vec<SegmentReader<'a>>> {
+    fn select_chunks(self, plan: &ScanPlan) -> ProveResult<Vec<Selection<'a>>> {
         if self.sources.len() != self.layout.segments.len() {
             return Err(ProveError::InvalidInput("the numbers of sources and of segments differ"));
         }
-        let pairs = self.layout.segments.iter().zip(self.sources);
-        Ok(pairs.map(|(summary, &source)| SegmentReader { summary, source }).collect())
-    }
-
-    fn select_chunks(self, plan: &ScanPlan) -> ProveResult<Vec<Selection<'a>>> {
-        let select = |reader: SegmentReader<'a>| {
-            let groups = &reader.summary.column_groups;
+        let select = |(summary, &source): (&'a SegmentSummary, &&'a dyn SegmentSource)| {
+            let (reader, groups) = (SegmentReader { summary, source }, &summary.column_groups);
             Ok((reader, reader.select_chunks(&|_, bounds| plan.can_select(groups, bounds))?))
         };
-        self.list_readers()?.into_par_iter().map(select).collect()
+        self.layout.segments.par_iter().zip(self.sources).map(select).collect()
     }
 }
 

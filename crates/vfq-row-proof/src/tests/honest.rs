@@ -202,7 +202,7 @@ fn charges_for_operators_without_conditions_and_refuses_too_many() {
     assert!(large > 1_000 * small);
     let (owner, scans) = (load_base_rows(&RowBatch::default()), create_scans(1 << 16));
     assert!(matches!(owner.prove_scans(&scans), Err(ProveError::InvalidInput(_))));
-    assert!(bound_proof_bytes(&owner.schema, &scans, &[], 0).is_err());
+    assert!(validate_scans(&owner.schema, &scans).is_err());
 }
 
 #[test]

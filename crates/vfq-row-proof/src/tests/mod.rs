@@ -16,6 +16,7 @@ mod segments;
 mod transitions;
 mod vectors;
 mod verifier_cost;
+mod version1;
 
 use std::cell::RefCell;
 use std::mem::forget;

@@ -226,7 +226,7 @@ impl Owner {
         let size = RootSize::new(row_count, &counters);
         let cell_count = proved.cells.iter().map(|cells| cells.len() as u32).max().unwrap_or(0);
         let max_size =
-            bound_root_proof_bytes(&self.schema, scans, size, &row_counts, cell_count).unwrap();
+            bound_proof_bytes(&self.schema, scans, size, &row_counts, cell_count).unwrap();
         assert!(proved.proof.len() as u64 <= max_size);
         proved
     }
@@ -247,17 +247,7 @@ pub fn plan_rewrite(replaced: Range<usize>, purged_segment_count: usize) -> Rewr
 
 /// Returns the rows of `rows` with `indexes`.
 pub fn select_rows(rows: &RowBatch, indexes: impl IntoIterator<Item = usize>) -> RowBatch {
-    let indexes = Vec::from_iter(indexes);
-    let select = |(&id, column): (_, &Column)| match column {
-        Column::Integers(values) => {
-            (id, Column::Integers(indexes.iter().map(|&index| values[index]).collect()))
-        }
-        Column::Texts { dictionary, indexes: entries } => {
-            let indexes = indexes.iter().map(|&index| entries[index]).collect();
-            (id, Column::Texts { dictionary: dictionary.clone(), indexes })
-        }
-    };
-    RowBatch { row_count: indexes.len(), columns: rows.columns.iter().map(select).collect() }
+    rows.take_rows(&Vec::from_iter(indexes.into_iter().map(|index| index as u32)))
 }
 
 /// Returns rows of the base schema in which only `attribute` has `values`.

@@ -259,10 +259,6 @@ fn rejects_counters_that_do_not_match_the_segments() {
     let counters = RowCounters { retracted_count: 4, purged_count: 4, ..RowCounters::default() };
     let cleared = Owner { counters, ..Owner::default() };
     let clearing = retracted.encode_transition(Some(&Change::Clear), Lists::default());
-    assert_eq!(
-        [&retraction, &compaction, &clearing].map(|proof| is_clearing(proof)),
-        [false, false, true]
-    );
     let changes: [fn(&mut RowCounters); 7] = [
         |counters| counters.retracted_count += 1,
         |counters| counters.retracted_count -= 1,

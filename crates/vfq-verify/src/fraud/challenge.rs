@@ -19,7 +19,7 @@ use vfq_core::row_scan::{CellCodec, Cells, Partition, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, Catalog, Challenge};
 use vfq_core::value_set::ValueSet;
-use vfq_row_proof::{RootContext, RootSize, bound_root_proof_bytes, estimate_proving_cost_us};
+use vfq_row_proof::{RootContext, RootSize, bound_proof_bytes, estimate_proving_cost_us};
 
 use super::{Claim, Contradiction, EvidenceError, FraudProof, VerifiedClaim};
 use crate::Trust;
@@ -222,7 +222,7 @@ pub fn bound_reply_bytes(
 ) -> Result<u64, RowProofError> {
     let max_cell_count = cells.iter().map(Cells::len).max().unwrap_or(0) as u32;
     let bound_bytes =
-        |segments: Vec<u64>| bound_root_proof_bytes(schema, scans, size, &segments, max_cell_count);
+        |segments: Vec<u64>| bound_proof_bytes(schema, scans, size, &segments, max_cell_count);
     let listed = segment_row_counts.concat().into_iter().map(u64::from).collect();
     let row_count = size.count_committed_rows();
     let finest = vec![MIN_MEAN_SEGMENT_ROWS; row_count.div_ceil(MIN_MEAN_SEGMENT_ROWS) as usize];
