@@ -62,3 +62,10 @@ value, since enrollments alone determine it, and is labelled Committed.
 Each request refined only the range that held the rank, and the next append moved the rank into a coarse neighbor. With at most
 four statistics, a refinement now also divides the ranges of the two ranks on each side. In dense data those are the same range,
 so it adds no cell. More statistics would exhaust the 4,096 boundaries.
+
+## Tables of very many groups
+
+A table by diagnosis category, day and sex over 1.2 million rows took 11 s of CPU in a test build on a shared machine, and was
+refused as too slow. Each group had two maps, whose nodes were mostly empty. With one short list, peak memory fell from 2.4 to
+1.5 GB, but user time only from 11.1 to 10.6 s. The wrong guess was that allocation dominated: a third of the samples compare keys
+in ordered maps. Removing that needs interned keys from the accumulator through to the table, so the limit remains.

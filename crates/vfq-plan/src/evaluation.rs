@@ -348,7 +348,7 @@ fn add_cell<'a>(
         Quantity::Measure(id) => {
             let index =
                 scan.measures.binary_search(&id).expect("binding gave the scan its measures");
-            *totals.absolute_sums.entry(source).or_default() += get_absolute_sum(index) as i128;
+            totals.get_measure_mut(source).absolute_sum += get_absolute_sum(index) as i128;
             aggregate.measures[index]
         }
         Quantity::Values(_) | Quantity::Rows => {
@@ -356,7 +356,7 @@ fn add_cell<'a>(
             MeasureTotal { non_null_count: aggregate.count, sum }
         }
     };
-    let total = totals.measures.entry(source).or_default();
+    let total = &mut totals.get_measure_mut(source).total;
     *total = (total.checked_add(addend))
         .expect("2^32 owners within MAX_ROW_COUNT and MAX_MAGNITUDE cannot overflow");
 }

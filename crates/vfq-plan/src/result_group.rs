@@ -16,13 +16,38 @@ use vfq_core::value::Value;
 /// The totals of one result group.
 #[derive(Default)]
 pub(super) struct Totals<'a> {
-    /// The sum of [`Quantity::Rows`] is that of `owner_id` if the query aggregates it. Any other
-    /// quantity that only counts has a sum of 0.
-    pub measures: BTreeMap<Source, MeasureTotal>,
-    /// For each [`Quantity::Measure`], the total of the absolute values of the owners' sums.
-    pub absolute_sums: BTreeMap<Source, i128>,
+    /// A list, because a million groups cannot each afford the nodes of a map.
+    measures: Vec<(Source, QuantityTotal)>,
     /// For each [`Quantity::Histogram`], the count of each key of its attribute.
     pub histograms: BTreeMap<Source, BTreeMap<&'a Value, u64>>,
+}
+
+/// The total of one quantity other than a histogram.
+#[derive(Clone, Copy, Default)]
+pub(super) struct QuantityTotal {
+    /// The sum of [`Quantity::Rows`] is that of `owner_id` if the query aggregates it. Any other
+    /// quantity that only counts has a sum of 0.
+    pub total: MeasureTotal,
+    /// For a [`Quantity::Measure`], the total of the absolute values of the owners' sums.
+    pub absolute_sum: i128,
+}
+
+impl Totals<'_> {
+    pub fn get_measure(&self, source: Source) -> QuantityTotal {
+        let entry = self.measures.iter().find(|entry| entry.0 == source);
+        entry.map(|entry| entry.1).unwrap_or_default()
+    }
+
+    pub fn get_measure_mut(&mut self, source: Source) -> &mut QuantityTotal {
+        let index = self.measures.iter().position(|entry| entry.0 == source);
+        match index {
+            Some(index) => &mut self.measures[index].1,
+            None => {
+                self.measures.reserve_exact(1);
+                &mut self.measures.push_mut((source, QuantityTotal::default())).1
+            }
+        }
+    }
 }
 
 /// The reason that a term has no value in a group.
@@ -233,6 +258,6 @@ impl<'a> ResultGroup<'a> {
 
     pub fn get_total(&self, term: Term, filter_index: Option<usize>) -> MeasureTotal {
         let quantity = Quantity::for_term(term, &self.plan.schema);
-        self.totals.measures.get(&(filter_index, quantity)).copied().unwrap_or_default()
+        self.totals.get_measure((filter_index, quantity)).total
     }
 }

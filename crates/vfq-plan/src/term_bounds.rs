@@ -140,8 +140,8 @@ impl ResultGroup<'_> {
             }
             Term::Sum(id) => {
                 let source = (filter_index, Quantity::Measure(id));
-                let (sum, absolute_sum) =
-                    (self.totals.measures[&source].sum, self.totals.absolute_sums[&source]);
+                let measure = self.totals.get_measure(source);
+                let (sum, absolute_sum) = (measure.total.sum, measure.absolute_sum);
                 let cell_type = self.plan.query.get_cell_type(term, &self.plan.schema);
                 // These are the totals of the negative and of the positive contributions.
                 let ends = [(sum - absolute_sum) / 2, (sum + absolute_sum) / 2];
