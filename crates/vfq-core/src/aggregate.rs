@@ -1,4 +1,4 @@
-//! The counts and sums that every cell, subtree and result group carries.
+//! The counts and sums that every cell and result group carries.
 
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -8,7 +8,7 @@ use smallvec::{SmallVec, smallvec};
 pub struct Aggregate {
     /// The number of rows.
     pub count: u64,
-    /// One total for each measure of the view, in the view's order.
+    /// One total for each measure of the scan, in the scan's order.
     pub measures: SmallVec<[MeasureTotal; 2]>,
 }
 

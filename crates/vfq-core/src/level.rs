@@ -12,7 +12,7 @@ use crate::value::{Value, decode_date, encode_date};
 /// The starts of the logarithmic buckets within one power of ten.
 const DECADE_STEPS: [i64; 3] = [1, 2, 5];
 
-/// The granularity at which a view or a query distinguishes an attribute's values.
+/// The granularity at which a query distinguishes an attribute's values.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Level {
     /// The key is the raw value.

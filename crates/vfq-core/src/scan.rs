@@ -1,4 +1,4 @@
-//! Scans: what one owner proves about one view.
+//! The groups of results, and the scans of views that old states and query logs hold.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Views: the materialized `GROUP BY` tables that owners commit to.
+//! The `GROUP BY` tables that owners committed to before format version 4. Old states hold them.
 
 use std::collections::BTreeSet;
 

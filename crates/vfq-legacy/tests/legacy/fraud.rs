@@ -101,7 +101,8 @@ fn claim_in_a_view_is_evidence_only_against_other_cells_of_its_scan() {
     assert_eq!(proof.to_current(), None);
     let other_owner = EvidenceSubject { owner: OwnerId(0), ..proof.to_subject() };
     assert_rejected(verify_report(other_owner, |_| ()), "does not match its write");
-    let edits: [(&str, fn(&mut FraudProof)); 3] = [
+    type Edit = fn(&mut FraudProof);
+    let edits: [(&str, Edit); 3] = [
         ("consistent", |proof| {
             proof.contradiction = Contradiction::Claim(proof.claim.clone().into())
         }),
