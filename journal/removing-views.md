@@ -22,10 +22,32 @@ mock coordinators refused rounds.
 
 ## Gained
 
-(pending)
+| Part | Net lines removed, without tests |
+| --- | --- |
+| Coordinator: scheduler, dispatcher, shedding, target accounting | 1,004 |
+| Client: view fetches, the proof cache, view claims | 714 |
+| Transport and messages | 147 |
+| Simulator, command line and auditor | 297 |
+
+Owners, the verifier and the planner lost their parts separately. Every query now sees each write that was confirmed before it
+began, since a round's checkpoint follows its request.
+
+The `standard` class of `vfq bench`, which views served completely, ran twice with each program: 200 owners of 20,000 to 40,000
+rows, 135 queries at 10 a second, no proof cache. The machine was shared, at a load of 45 to 55 on 32 cores, and the new program was
+a development build. So only the bytes are comparable, and the times show a direction.
+
+| | Views, `abfe360` | Rounds |
+| --- | --- | --- |
+| Bytes of an answer | 82 kB | 29 kB |
+| Answers with row proofs | 44 | 44 |
+| p50 | 27 and 49 ms | 82 and 85 ms |
+| p99 | 580 and 230 ms | 453 and 294 ms |
+
+The class has not run through rounds at peak load.
 
 ## Lost
 
+- **The median latency on a LAN,** because a query waits for a round and for its log entry.
 - **Cheap verification of common statements.** The earlier benchmarks at 4,000 owners had 7.8 ms of an analyst's CPU for a view,
   and 72 ms for a round.
 - **Answers without a leader.** A view could answer from a checkpoint of up to 10 s ago, so it passed through an election.
@@ -38,7 +60,7 @@ mock coordinators refused rounds.
 
 - The session tests keep their mock registry, because they fork logs, set clocks and start 15 networks in one test. One file,
   `mock_round.rs`, runs an honest round for them. Porting them all to real servers was the plan, and was dropped when that file
-  turned out to be 150 lines, with which 78 of 79 tests passed unchanged.
+  turned out to be 160 lines, with which 78 of 79 tests passed at the first run.
 - Lies within a round moved to real servers with hooks, in `vfq-sim/tests/rounds/exclusions.rs`.
 - Each lie about a tree became the same lie about a lane: an altered, truncated or oversized reply, an older version, cells above the
   row count, and malformed cells. A coordinator substitutes scans or versions in its requests to owners. No test had done that in a

@@ -117,10 +117,7 @@ fn released_network_opens_whole_and_keeps_one_history_through_the_upgrade() {
     let mut ports = PortAllocator::default();
     let cluster = start_released_network("network-v1", 13_951, &mut ports);
     let count_rows = || cluster.query_rows("SELECT COUNT(*) FROM records")[0][0].as_u64().unwrap();
-    let output = cluster
-        .run_query(&["--min-coverage", "1", "--no-cross-check"], "SELECT COUNT(*) FROM records");
-    let initial_row_count = output.assert_success().parse_json()["rows"][0][0].as_u64().unwrap();
-    assert!(initial_row_count >= 37_227, "{initial_row_count}");
+    cluster.run_query(&[], "SELECT COUNT(*) FROM records").assert_failure(1, "vfq steward upgrade");
     let root = audit_clinic(&cluster);
     assert_eq!((&root["row_count"], &root["row_commitment"]), (&json!(4), &Value::Null));
 
@@ -133,6 +130,8 @@ fn released_network_opens_whole_and_keeps_one_history_through_the_upgrade() {
             == Some(0)
     });
     assert_eq!(audit_clinic(&cluster)["row_commitment"]["segment_row_counts"], json!([4]));
+    let initial_row_count = count_rows();
+    assert!(initial_row_count >= 37_227, "{initial_row_count}");
     wait_until("the owners append rows", || count_rows() > initial_row_count);
 
     // Both files stay known, even the one with a code that a new load would refuse.
@@ -175,6 +174,10 @@ fn assert_network_opens_whole(
     let mut ports = PortAllocator::default();
     let cluster = start_released_network(fixture, first_port, &mut ports);
     cluster.run_command("steward upgrade --config DIR/steward.toml").assert_success();
+    wait_until("the owners serve", || {
+        let output = cluster.run_query(&["--min-coverage", "0.7"], "SELECT COUNT(*) FROM records");
+        output.exit_code == Some(0)
+    });
     let output = cluster.run_query(
         &["--min-coverage", "0.7", "--save", &cluster.get_path("new.vfq")],
         "SELECT COUNT(*) FROM records",
