@@ -69,6 +69,6 @@ Expanding every chunk to all of them would let a proof of 1 MB take gigabytes.
 Limiting the overlap of bounds keeps a proof's cost within that of an honest owner with the same segments. It does not lower the cost for each MB of
 the worst honest proof: many small sorted segments, grouped by thousands of drugs.
 
-A compaction of 16,384 to 32,767 rows cannot move a boundary far enough. It yields unsorted segments, which the next merge sorts again.
+An owner with under 65,536 rows cannot always move a boundary by 16,384. Its compaction then yields unsorted segments, which the next merge sorts again.
 
 A degree-2 check that marks are bits could replace their lookup, and one of the two added series. It was not tried.

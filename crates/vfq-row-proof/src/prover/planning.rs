@@ -20,6 +20,8 @@ const MAX_UNSORTED_SEGMENT_COUNT: usize = 48;
 const MERGE_FAN_IN: usize = 5;
 /// The most bytes of the summaries that follow a merge, all of which its transition proof holds.
 const MAX_SUFFIX_BYTES: usize = 256 << 10;
+/// This many rows can be divided into sorted segments whose boundaries are far from any old ones.
+const MIN_COMPACTED_ROW_COUNT: u64 = 4 * MIN_SORTED_ROW_COUNT;
 /// A compaction is due once one row in this many has a pending retraction.
 const COMPACTION_RATIO: u64 = 20;
 
@@ -80,14 +82,23 @@ impl Lists<Layout> {
         purged_segment_count: usize,
         purged_row_counts: &[u64],
     ) -> RewritePlan {
-        let start = purged_row_counts.iter().position(|&count| count > 0).unwrap_or(0);
-        let end = purged_row_counts.iter().rposition(|&count| count > 0).map_or(0, |last| last + 1);
-        let (mut sorted_ranges, mut row_count) = (Vec::new(), 0);
-        for (segment, purged_count) in
-            self.rows.segments[start..end].iter().zip(&purged_row_counts[start..])
+        let mut start = purged_row_counts.iter().position(|&count| count > 0).unwrap_or(0);
+        let mut end =
+            purged_row_counts.iter().rposition(|&count| count > 0).map_or(0, |last| last + 1);
+        let segments = &self.rows.segments;
+        let count_remaining =
+            |index: usize| segments[index].row_count.saturating_sub(purged_row_counts[index]);
+        // Too few rows would end up in unsorted segments, which a merge would give the old bounds.
+        while segments[start..end].iter().any(SegmentSummary::is_sorted)
+            && (start..end).map(count_remaining).sum::<u64>() < MIN_COMPACTED_ROW_COUNT
+            && end - start < segments.len()
         {
+            if end < segments.len() { end += 1 } else { start -= 1 }
+        }
+        let (mut sorted_ranges, mut row_count) = (Vec::new(), 0);
+        for (index, segment) in segments.iter().enumerate().take(end).skip(start) {
             let first = row_count;
-            row_count += segment.row_count.saturating_sub(*purged_count);
+            row_count += count_remaining(index);
             sorted_ranges.extend(segment.is_sorted().then_some(first..row_count));
         }
         let hides_rows = |new: &Range<u64>| {

@@ -137,6 +137,8 @@ fn compaction_replaces_the_affected_segments_and_moves_their_boundaries() {
     // A single segment, alone or with a few more rows, would keep almost the same bounds.
     assert_eq!(plan_compaction(&[100_002], &[2]), (0..1, vec![50_000; 2]));
     assert_eq!(plan_compaction(&[100_001, 3], &[1, 1]), (0..2, vec![50_001; 2]));
+    // A small sorted segment takes its neighbors along.
+    assert_eq!(plan_compaction(&[9, 50_000, 20_001, 5], &[0, 0, 1, 0]), (1..4, vec![70_005]));
     assert_eq!(plan_compaction(&[3_000_001; 2], &[1, 1]), (0..2, vec![2_000_000; 3]));
 }
 
