@@ -64,6 +64,11 @@ Expanding every chunk to all of them would let a proof of 1 MB take gigabytes.
 - A root from before version 2 has no `page_count`. Its 4,096 summaries of 300 groups exceed a transition, so repeated groups are omitted.
 - Checking counts against `row_count` before the arguments made three forgery tests stop early, and test nothing. The check now comes last.
 
+## Checking the tests
+
+Thirteen checks were disabled one at a time, among them the weight of unmatched retractions, the range of marks, the tenth slot, the validated
+attributes, and the identity of the totals. Each time, at least one test of a dishonest owner failed. Nothing tests zero knowledge beyond fresh blinding.
+
 ## Not solved
 
 Limiting the overlap of bounds keeps a proof's cost within that of an honest owner with the same segments. It does not lower the cost for each MB of

@@ -142,11 +142,14 @@ fn rejects_a_match_of_rows_that_differ_in_any_slot_of_any_column_group() {
     }
 }
 
-/// Retractions that match nothing lower `row_count` from 6 to 4.
+/// Retractions that match nothing lower `row_count` from 6 to 4. The unfiltered total selects them.
 #[test]
 fn rejects_a_true_count_above_row_count() {
     let owner = load_ages(&[9, 9], &[1, 1]);
     assert_eq!(verify_count(&owner, &count_value(AGE, 9), |_| {}), Err(ExcessiveCount));
+    let total = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+    owner.assert_rejected(&total, set_marks([&[], &[]]));
+    owner.assert_rejected(&total, set_marks([&[CANCELLED; 2], &[MATCHED; 2]]));
 }
 
 /// Returns rows whose bounded attributes have the values with `indexes`. Those of index 1 are higher.

@@ -2,8 +2,9 @@
 
 use vfq_core::base_schema::AGE;
 use vfq_core::encoding::{decode, encode};
+use vfq_core::entry::RowTransition;
 use vfq_core::hash::Hash;
-use vfq_core::root::{CompactionProgress, RowCounters};
+use vfq_core::root::{CompactionProgress, OwnerRoot, RowCommitment, RowCounters};
 use vfq_rows::RowBatch;
 
 use super::owner::*;
@@ -286,6 +287,36 @@ fn rejects_counters_that_do_not_match_the_segments() {
             assert_eq!(old.verify_transition(&state, &proof), Err(CounterMismatch));
         }
     }
+}
+
+/// No logged root vouches for these counters. Invented progress would complete any compaction.
+#[test]
+fn transition_without_a_base_starts_only_from_purged_rows() {
+    let owner = load_base_rows(&build_rows(AGE, [1]));
+    let proof = Owner::default().encode_transition(None, owner.get_lists());
+    let verify_base = |base_counters: RowCounters| {
+        let hash = owner.get_state().commitment;
+        let root = OwnerRoot {
+            owner: Owner::ID,
+            version: 1,
+            previous_root: Hash::ZERO,
+            row_count: 1,
+            row_log_root: Hash::ZERO,
+            attribute_count: 0,
+            row_commitment: Some(RowCommitment { hash, segment_row_counts: [1].into() }),
+            counters: RowCounters { page_count: base_counters.page_count + 1, ..base_counters },
+            retraction_segment_row_counts: [].into(),
+            legacy_views: None,
+        };
+        let transition = RowTransition { base: None, base_counters, proof: proof.clone().into() };
+        verify_transition(Owner::NETWORK, &root, &transition)
+    };
+    let purged = RowCounters { retracted_count: 5, purged_count: 5, ..RowCounters::default() };
+    assert_eq!(verify_base(purged), Ok(()));
+    assert_eq!(verify_base(RowCounters { purged_count: 4, ..purged }), Err(CommitmentMismatch));
+    assert_eq!(verify_base(RowCounters { page_count: 1, ..purged }), Err(CounterMismatch));
+    let compaction = Some(CompactionProgress { digest: Hash::ZERO, next_part: 1, total: [0; 32] });
+    assert_eq!(verify_base(RowCounters { compaction, ..purged }), Err(CounterMismatch));
 }
 
 #[test]
