@@ -62,7 +62,7 @@ pub struct Status {
 #[allow(missing_docs, reason = "the messages describe the variants and their fields")]
 pub enum WaitReason {
     #[error(
-        "the network has an earlier format, so the owner neither answers nor loads until the \
+        "the network has an earlier format, so the owner publishes and loads nothing until the \
          steward runs vfq steward upgrade"
     )]
     NetworkUpgrade,
@@ -71,6 +71,8 @@ pub enum WaitReason {
          the steward runs vfq owner reset; it then publishes all stored rows"
     )]
     LostRoot,
+    #[error("the registry has suspended this owner for a fraud proof, until the steward resets it")]
+    Suspension,
     #[error(
         "the registry admits one retracting root for each period after a burst of 8, so the stored \
          changes are published in {} s",

@@ -28,6 +28,7 @@ use crate::context::{Context, Progress};
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::limits::check_space_for_rows;
+use crate::status::WaitReason;
 use crate::workers::Queue;
 
 /// The longest wait for a fresh checkpoint before the quota of an older one refuses a load.
@@ -266,8 +267,11 @@ async fn wait_for_rules(
 }
 
 async fn wait_until_reconciled(context: &Context) -> Result<(), OwnerError> {
-    let is_reconciled =
-        |progress: &Progress| progress.publication.is_some() || progress.row_loss.is_some();
+    let is_reconciled = |progress: &Progress| {
+        progress.publication.is_some()
+            || progress.row_loss.is_some()
+            || progress.wait_reason == Some(WaitReason::Suspension)
+    };
     context.wait_for_progress(|progress| is_reconciled(progress).then_some(())).await
 }
 

@@ -8,6 +8,7 @@
 mod head;
 mod held_attributes;
 mod next_version;
+mod reconciliation;
 mod restart;
 mod retraction_limits;
 mod rewrites;
@@ -19,10 +20,9 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::AttributeId;
-use vfq_core::keys::Signable;
 use vfq_core::root::OwnerRoot;
-use vfq_core::state::{NextRoot, OwnerRecord, OwnerStatus, RootState};
-use vfq_store::{LoggedResets, Position, RowStore, StoredRows, VoidedRoot};
+use vfq_core::state::{NextRoot, OwnerStatus};
+use vfq_store::{Position, RowStore, StoredRows};
 use vfq_verify::VerifiedOwnerState;
 
 use self::head::Head;
@@ -32,7 +32,7 @@ use self::rewrites::{PreparedPart, RewriteSchedule};
 use crate::commitment::{Commitment, get_position};
 use crate::context::Context;
 use crate::error::OwnerError;
-use crate::segments::{SegmentCache, remove_other_segments};
+use crate::segments::remove_other_segments;
 use crate::status::WaitReason;
 use crate::storage::commitment_history::{HistoryRecord, append_commitment};
 use crate::storage::journal::VersionRecord;
@@ -40,9 +40,6 @@ use crate::workers::Queue;
 
 /// The delay after a failed disk operation.
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
-/// The delay before the owner replaces a root that another process published with its key. It
-/// bounds the rate at which two such processes displace each other.
-const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 /// The delay before the owner seeks a merge again, after it has found none that makes room.
 const MERGE_SEARCH_DELAY: Duration = Duration::from_secs(5);
 
@@ -118,12 +115,17 @@ impl Publisher {
             }
             self.restore_head(state).await?;
         }
+        // The logged root is already served, so the upgrade excludes the owner from no answer.
+        if state.catalog().format_version() < FormatVersion::CURRENT {
+            self.context.set_wait_reason(Some(WaitReason::NetworkUpgrade));
+            return Ok(None);
+        }
         let (pending, rows) = self.list_pending_attributes(record, rows).await?;
         if !pending.is_restoring() {
             self.report_publication();
         }
         if record.get_status() == OwnerStatus::Suspended {
-            self.context.report_error("the registry has suspended this owner for a fraud proof");
+            self.context.set_wait_reason(Some(WaitReason::Suspension));
             return Ok(None);
         }
         if let Some(head) = &self.head
@@ -183,98 +185,6 @@ impl Publisher {
             () = sleep_until_time(wake_time) => {}
         }
         Ok(())
-    }
-
-    /// Returns the stored rows, or `None` if the owner can neither publish nor answer.
-    async fn reconcile_rows(
-        &mut self,
-        state: &VerifiedOwnerState,
-    ) -> Result<Option<StoredRows>, OwnerError> {
-        let record = state.record();
-        if state.catalog().format_version() < FormatVersion::CURRENT {
-            self.context.set_wait_reason(Some(WaitReason::NetworkUpgrade));
-            return Ok(None);
-        }
-        if let RootState::Incomplete { .. } = record.root_state {
-            self.context.set_wait_reason(Some(WaitReason::LostRoot));
-            return Ok(None);
-        }
-        let (position, row_log_root) =
-            (self.base.get_position(), self.base.next_root.base_row_log_root);
-        let voided = record.discarded_root_reset_count.zip(record.root.as_ref());
-        let resets = LoggedResets {
-            reset_count: record.reset_count,
-            epoch_number: state.catalog().key_set().body.epoch.number,
-            logged: self.base.root.is_some().then_some(position),
-            voided: voided.map(|(reset_count, root)| VoidedRoot {
-                reset_count,
-                retracted_count: root.body.counters.retracted_count,
-            }),
-        };
-        // A head is the logged root or its successor, and has the stored retractions.
-        let has_head = self.head.is_some();
-        if !has_head {
-            self.context.set_wait_reason(None);
-        }
-        let reconcile = move |store: &mut RowStore| {
-            if !store.reconcile_resets(&resets)? {
-                return Ok(None);
-            }
-            store.reconcile(position, row_log_root)?;
-            if has_head {
-                store.confirm_retractions()?;
-            }
-            Ok(store
-                .loss()
-                .is_none()
-                .then(|| (store.create_snapshot(), store.get_confirmed_position())))
-        };
-        let job = self.context.run_job(Queue::Disk, move |context| context.access_rows(reconcile));
-        let (rows, confirmed_position) = job.await?.unzip();
-        self.confirmed_position = confirmed_position.unwrap_or_default();
-        Ok(rows)
-    }
-
-    /// Returns whether `root` is the logged root, or can still become its successor.
-    fn can_continue_from(&self, root: &OwnerRoot, reset_count: u32, record: &OwnerRecord) -> bool {
-        let digests =
-            [root.compute_digest(self.context.identity.trust.network()), root.previous_root];
-        digests.contains(&self.base.next_root.previous_root) && reset_count == record.reset_count
-    }
-
-    fn check_head(&mut self, record: &OwnerRecord) {
-        let Some(Head { version, .. }) = &self.head else { return };
-        if self.can_continue_from(&version.root, version.reset_count, record) {
-            return;
-        }
-        if version.reset_count == record.reset_count {
-            let logged_version = self.base.next_root.version - 1;
-            self.context.report_error(format_args!(
-                "another process with this owner's key has published version {logged_version}"
-            ));
-            self.delay_next_version(TAKEOVER_DELAY);
-        }
-        self.discard_head();
-    }
-
-    /// Discards the head if a recovery has removed an announcement that it can depend on.
-    fn check_announcements(&mut self, record: &OwnerRecord) {
-        let ids = Vec::from_iter(record.attributes.iter().map(|announced| announced.attribute));
-        if !ids.starts_with(&self.attribute_ids) {
-            self.discard_head();
-        }
-        self.attribute_ids = ids;
-    }
-
-    /// Stops serving until there is another head, which can have other rows.
-    fn discard_head(&mut self) {
-        self.rewrites = RewriteSchedule::default();
-        *self.context.segment_cache.lock() = SegmentCache::default();
-        if let Some(head) = self.head.take().filter(|head| head.get_publication().is_none()) {
-            self.context.handler.served.write().remove_from(head.version.root.version);
-        }
-        self.context.coordinators.set_serving(false);
-        self.context.progress.send_if_modified(|progress| progress.publication.take().is_some());
     }
 
     /// Acknowledges the loads in the head, whose confirmation the row store has just recorded.

@@ -22,7 +22,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use vfq_core::ids::OwnerId;
 use vfq_net::LinkShape;
 use vfq_owner::{
-    Availability, OwnerError, OwnerOptions, Publication, Status, WorkerPool, start_owner,
+    Availability, OwnerError, OwnerOptions, Publication, Status, WaitReason, WorkerPool,
+    start_owner,
 };
 
 use self::disk_space::select_storage_options;
@@ -168,7 +169,7 @@ impl OwnerHost {
             let (load, start_ms) = directory.get_load();
             let statuses: Vec<Status> =
                 self.owners.iter().map(|owner| owner.handle.get_status()).collect();
-            report.ready_owner_count = statuses.iter().filter(|status| status.is_ready).count();
+            report.ready_owner_count = statuses.iter().filter(|status| has_started(status)).count();
             report.row_loss_count =
                 statuses.iter().filter(|status| status.row_loss.is_some()).count();
             if applied_load != Some((load, start_ms)) {
@@ -266,7 +267,13 @@ impl OwnerHost {
 
 /// Returns whether an owner with `status` can answer queries through some coordinator.
 pub(crate) fn is_serving(status: &Status) -> bool {
-    status.is_ready && status.coordinators.iter().any(|link| link.is_connected)
+    has_started(status) && status.coordinators.iter().any(|link| link.is_connected)
+}
+
+/// An owner that waits for the network's upgrade or is suspended has done all that it can.
+fn has_started(status: &Status) -> bool {
+    status.is_ready
+        || matches!(status.wait_reason, Some(WaitReason::NetworkUpgrade | WaitReason::Suspension))
 }
 
 fn find_owner(owners: &[Arc<SimulatedOwner>], id: OwnerId) -> Option<&Arc<SimulatedOwner>> {

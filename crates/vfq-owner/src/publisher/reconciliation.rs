@@ -1,0 +1,116 @@
+//! Compares the row store and the head with the registry's state.
+
+use std::time::Duration;
+
+use vfq_core::keys::Signable;
+use vfq_core::root::OwnerRoot;
+use vfq_core::state::{OwnerRecord, RootState};
+use vfq_store::{LoggedResets, RowStore, StoredRows, VoidedRoot};
+use vfq_verify::VerifiedOwnerState;
+
+use super::Publisher;
+use super::head::Head;
+use super::rewrites::RewriteSchedule;
+use crate::error::OwnerError;
+use crate::segments::SegmentCache;
+use crate::status::WaitReason;
+use crate::workers::Queue;
+
+/// The delay before the owner replaces a root that another process published with its key. It
+/// bounds the rate at which two such processes displace each other.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
+
+impl Publisher {
+    /// Returns the stored rows, or `None` if the owner can neither publish nor answer.
+    pub(super) async fn reconcile_rows(
+        &mut self,
+        state: &VerifiedOwnerState,
+    ) -> Result<Option<StoredRows>, OwnerError> {
+        let record = state.record();
+        if let RootState::Incomplete { .. } = record.root_state {
+            self.context.set_wait_reason(Some(WaitReason::LostRoot));
+            return Ok(None);
+        }
+        let (position, row_log_root) =
+            (self.base.get_position(), self.base.next_root.base_row_log_root);
+        let voided = record.discarded_root_reset_count.zip(record.root.as_ref());
+        let resets = LoggedResets {
+            reset_count: record.reset_count,
+            epoch_number: state.catalog().key_set().body.epoch.number,
+            logged: self.base.root.is_some().then_some(position),
+            voided: voided.map(|(reset_count, root)| VoidedRoot {
+                reset_count,
+                retracted_count: root.body.counters.retracted_count,
+            }),
+        };
+        // A head is the logged root or its successor, and has the stored retractions.
+        let has_head = self.head.is_some();
+        let reconcile = move |store: &mut RowStore| {
+            if !store.reconcile_resets(&resets)? {
+                return Ok(None);
+            }
+            store.reconcile(position, row_log_root)?;
+            if has_head {
+                store.confirm_retractions()?;
+            }
+            Ok(store
+                .loss()
+                .is_none()
+                .then(|| (store.create_snapshot(), store.get_confirmed_position())))
+        };
+        let job = self.context.run_job(Queue::Disk, move |context| context.access_rows(reconcile));
+        let (rows, confirmed_position) = job.await?.unzip();
+        if rows.is_none() {
+            self.context.set_wait_reason(None);
+        }
+        self.confirmed_position = confirmed_position.unwrap_or_default();
+        Ok(rows)
+    }
+
+    /// Returns whether `root` is the logged root, or can still become its successor.
+    pub(super) fn can_continue_from(
+        &self,
+        root: &OwnerRoot,
+        reset_count: u32,
+        record: &OwnerRecord,
+    ) -> bool {
+        let digests =
+            [root.compute_digest(self.context.identity.trust.network()), root.previous_root];
+        digests.contains(&self.base.next_root.previous_root) && reset_count == record.reset_count
+    }
+
+    pub(super) fn check_head(&mut self, record: &OwnerRecord) {
+        let Some(Head { version, .. }) = &self.head else { return };
+        if self.can_continue_from(&version.root, version.reset_count, record) {
+            return;
+        }
+        if version.reset_count == record.reset_count {
+            let logged_version = self.base.next_root.version - 1;
+            self.context.report_error(format_args!(
+                "another process with this owner's key has published version {logged_version}"
+            ));
+            self.delay_next_version(TAKEOVER_DELAY);
+        }
+        self.discard_head();
+    }
+
+    /// Discards the head if a recovery has removed an announcement that it can depend on.
+    pub(super) fn check_announcements(&mut self, record: &OwnerRecord) {
+        let ids = Vec::from_iter(record.attributes.iter().map(|announced| announced.attribute));
+        if !ids.starts_with(&self.attribute_ids) {
+            self.discard_head();
+        }
+        self.attribute_ids = ids;
+    }
+
+    /// Stops serving until there is another head, which can have other rows.
+    pub(super) fn discard_head(&mut self) {
+        self.rewrites = RewriteSchedule::default();
+        *self.context.segment_cache.lock() = SegmentCache::default();
+        if let Some(head) = self.head.take().filter(|head| head.get_publication().is_none()) {
+            self.context.handler.served.write().remove_from(head.version.root.version);
+        }
+        self.context.coordinators.set_serving(false);
+        self.context.progress.send_if_modified(|progress| progress.publication.take().is_some());
+    }
+}
