@@ -56,6 +56,8 @@ pub struct Summary {
     pub verified_per_second: f64,
     /// The number of answers that needed a row proof.
     pub with_row_proofs: usize,
+    /// `with_row_proofs` divided by `verified`.
+    pub row_proof_share: f64,
     /// The number of row proofs that an answer needed.
     pub row_proofs_mean: f64,
     /// The median latency. A query without an answer counts as at least the query timeout.
@@ -171,6 +173,7 @@ impl Summary {
             overloaded: overload_ms.count(),
             verified_per_second: compute_ratio(answers.len() as f64, seconds),
             with_row_proofs: answers.iter().filter(|costs| costs.row_proof_count > 0).count(),
+            row_proof_share: compute_mean(|costs| f64::from(costs.row_proof_count > 0)),
             row_proofs_mean: compute_mean(|costs| costs.row_proof_count as f64),
             p50_ms,
             p95_ms,

@@ -16,6 +16,7 @@ const COLUMNS: &[Column] = &[
     ("p50 ms", 1, |summary| summary.p50_ms),
     ("p95 ms", 1, |summary| summary.p95_ms),
     ("p99 ms", 1, |summary| summary.p99_ms),
+    ("% proofs", 1, |summary| summary.row_proof_share * 100.0),
     ("proof MB", 2, |summary| summary.bytes_mean / 1e6),
     ("verify ms", 2, |summary| summary.verify_cpu_ms_mean),
     ("coverage", 4, |summary| summary.coverage_mean),

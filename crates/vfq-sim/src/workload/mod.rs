@@ -35,6 +35,10 @@ pub enum QueryClass {
     Wide,
     /// Tables of up to 2,000 groups, and most-frequent-category tables.
     Heavy,
+    /// Tables with a row for each owner, or for each owner and year, and rankings of owners.
+    ByOwner,
+    /// Counts, sums, trends and cohorts on 1 to 60 owners.
+    FewOwners,
     /// Exact-day windows, or 5 to 6 attributes.
     AdHoc,
 }
@@ -71,6 +75,8 @@ pub struct WorkloadConfig {
     pub phases: Vec<Phase>,
     /// The number of sessions, at least 1.
     pub analyst_count: usize,
+    /// The number of owners that statements can name, at least 1.
+    pub owner_count: u32,
     /// The classes to draw from, in their usual proportions.
     pub classes: Vec<QueryClass>,
 }
@@ -91,10 +97,10 @@ impl QueryClass {
     /// Returns the percentage of arrivals. Ad hoc queries arrive on a fixed interval instead.
     fn traffic_percent(self) -> u32 {
         match self {
-            Self::Standard => 80,
+            Self::Standard => 78,
             Self::CodeSet => 12,
             Self::Wide => 7,
-            Self::Heavy => 1,
+            Self::Heavy | Self::ByOwner | Self::FewOwners => 1,
             Self::AdHoc => 0,
         }
     }
@@ -105,6 +111,7 @@ pub fn generate_workload(dataset: &Dataset, config: &WorkloadConfig) -> Vec<Sche
     let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
     rng.set_stream(u64::MAX - 2 * u64::from(config.run_index));
     let mut statements = StatementGenerator::new(dataset.clone(), config.seed);
+    statements.owner_count = config.owner_count;
     statements.select_stream(rng.get_stream() - 1);
     let (mut queries, mut start_ms) = (Vec::new(), 0);
     for phase in &config.phases {
@@ -212,6 +219,7 @@ mod tests {
                 .map(|&rate| Phase { queries_per_second: rate, duration })
                 .collect(),
             analyst_count: 800,
+            owner_count: 4_000,
             classes: QueryClass::ALL.to_vec(),
         };
         generate_workload(&Dataset::new(DatasetConfig::default()).unwrap(), &config)
@@ -221,10 +229,12 @@ mod tests {
     fn peak_load_has_the_specified_rates_and_mix() {
         let queries = generate_peak_load(1);
         let expected_counts = [
-            ("standard", 28_800),
+            ("standard", 28_080),
             ("code_set", 4_320),
             ("wide", 2_520),
             ("heavy", 360),
+            ("by_owner", 360),
+            ("few_owners", 360),
             ("ad_hoc", 4),
         ];
         for (class, expected) in expected_counts {
@@ -255,7 +265,7 @@ mod tests {
         let lists = first
             .iter()
             .chain(&second)
-            .filter_map(|query| query.sql.split_once(" IN (")?.1.split(')').next());
+            .filter_map(|query| query.sql.split_once("_code IN (")?.1.split(')').next());
         assert!((90..=100).contains(&lists.collect::<BTreeSet<_>>().len()));
         assert!(
             first.iter().zip(&second).filter(|(left, right)| left.sql == right.sql).count() < 50

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, SliceRandom, index};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{LogNormal, Zipf};
@@ -38,6 +38,8 @@ pub struct StatementGenerator {
     rng: ChaCha8Rng,
     /// The `IN` condition of each code set, most popular first.
     code_sets: Vec<String>,
+    /// Statements name only owners below this.
+    pub(super) owner_count: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -56,8 +58,12 @@ struct AttributeUse {
 impl StatementGenerator {
     /// Creates a generator for the codes of `dataset`.
     pub fn new(dataset: Dataset, seed: u64) -> Self {
-        let mut generator =
-            Self { dataset, rng: ChaCha8Rng::seed_from_u64(seed), code_sets: Vec::new() };
+        let mut generator = Self {
+            dataset,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            code_sets: Vec::new(),
+            owner_count: 1,
+        };
         generator.rng.set_stream(u64::MAX - 1);
         generator.code_sets = (0..CODE_SET_COUNT).map(|_| generator.sample_code_set()).collect();
         generator
@@ -87,6 +93,8 @@ impl StatementGenerator {
                 self.generate_mix(attribute_count)
             }
             QueryClass::Heavy => self.generate_heavy(),
+            QueryClass::ByOwner => self.generate_table_by_owner(),
+            QueryClass::FewOwners => self.generate_few_owners(),
             QueryClass::AdHoc => self.generate_ad_hoc(),
         }
     }
@@ -171,6 +179,35 @@ impl StatementGenerator {
             statement.sql += &format!(" ORDER BY n DESC, 1 LIMIT {}", self.choose(&[10, 20, 50]));
         }
         statement
+    }
+
+    fn generate_table_by_owner(&mut self) -> Statement {
+        let column = self.choose(&[CodeColumn::Diagnosis, CodeColumn::Drug]);
+        let filters = [self.sample_years(), self.sample_category(column)];
+        match self.rng.random_range(0..6) {
+            0..2 => format_statement("count", COUNT, &filters, &["owner_id"]),
+            2 => format_statement("sum", SUM, &filters, &["owner_id"]),
+            3 => format_statement("trend", COUNT, &filters, &["owner_id", YEAR]),
+            4 => format_statement("denominator", COUNT, &filters[..1], &["owner_id"]),
+            _ => {
+                let mut statement = format_statement("ranking", COUNT, &filters, &["owner_id"]);
+                statement.sql += " ORDER BY n DESC, 1 LIMIT 20";
+                statement
+            }
+        }
+    }
+
+    fn generate_few_owners(&mut self) -> Statement {
+        let (count, owner_count) = (self.choose(&[1, 5, 20, 60]), self.owner_count as usize);
+        let owners = index::sample(&mut self.rng, owner_count, count.min(owner_count));
+        let owners = Vec::from_iter(owners.into_iter().map(|owner| owner.to_string()));
+        let column = self.choose(&[CodeColumn::Diagnosis, CodeColumn::Drug]);
+        let filter =
+            format!("{} AND owner_id IN ({})", self.sample_category(column), owners.join(", "));
+        match self.rng.random_range(0..3) {
+            0 => self.generate_cohort(filter),
+            form => self.generate_series(filter, form == 1),
+        }
     }
 
     fn generate_ad_hoc(&mut self) -> Statement {

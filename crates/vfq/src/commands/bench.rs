@@ -202,6 +202,7 @@ impl BenchCommand {
             run_index,
             phases: phases.collect(),
             analyst_count: cluster.settings().analyst_count.max(1),
+            owner_count: cluster.settings().owner_count.max(1),
             classes: self.classes.clone(),
         };
         generate_workload(cluster.dataset(), &config)
