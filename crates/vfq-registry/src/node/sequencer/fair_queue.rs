@@ -30,6 +30,10 @@ impl<T> FairQueue<T> {
         self.items.is_empty()
     }
 
+    pub fn sum_costs(&self) -> u64 {
+        self.items.values().map(|&(_, cost, _)| cost).sum()
+    }
+
     /// Returns the costs that a new item of `analyst` would wait for: its own earlier items, and of
     /// each other analyst as much as those and `cost`.
     pub fn compute_waits(&self, analyst: MemberId, cost: u64) -> (u64, u64) {

@@ -3,6 +3,7 @@
 //! This is the network's admission control. Each lane has a budget for each tick, and a window of
 //! cost that owners have not answered yet. When owners or coordinators fall behind, the window
 //! fills and shrinks, requests queue, and those that would wait too long are refused at once.
+//! Rounds also become longer, since each costs every owner a message and a signature.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -27,8 +28,7 @@ const LANE_LIMITS: [LaneLimits; Lane::ALL.len()] = [
 const TICK_BUDGET_US: i64 = TICK_INTERVAL.as_micros() as i64 / 2;
 /// The most that one request counts against a budget, which bounds the wait of the next.
 const MAX_CHARGE_US: u64 = 250_000;
-/// The most lanes in a window. Whatever its scans, a lane costs each owner a message and a
-/// signature, so rounds become fewer and larger when the network is slow.
+/// The most lanes in a window.
 const MAX_UNANSWERED_LANES: f64 = 4.0;
 /// The interval at which a queue is judged to hold either a burst or excess load.
 const OVERLOAD_INTERVAL_TICKS: u64 = count_ticks(500);
@@ -40,6 +40,12 @@ const SHARED_WAIT_TIMEOUT_TICKS: u64 = count_ticks(4_000);
 const WAIT_TIMEOUT_TICKS: u64 = count_ticks(9_500);
 /// A lane leaves the window after this time, even if most of its owners have not answered.
 const WINDOW_TIMEOUT_TICKS: u64 = count_ticks(2_000);
+/// No lane is answered later than this.
+const ANSWER_TIMEOUT_TICKS: u64 = count_ticks(10_000);
+/// A round that is not full lasts as long as recent fast lanes have queued, but at most this long.
+const MAX_ROUND_TICKS: f64 = count_ticks(200) as f64;
+/// The weight of one lane in that mean, which also decays by this share every ten ticks.
+const QUEUEING_SAMPLE_WEIGHT: f64 = 0.25;
 
 struct LaneLimits {
     window_us: RangeInclusive<f64>,
@@ -50,7 +56,9 @@ struct LaneLimits {
 pub(super) struct RoundQueue {
     lanes: [LaneQueue; Lane::ALL.len()],
     tick_count: u64,
-    has_closed_round_this_tick: bool,
+    last_round_tick: Option<u64>,
+    /// The mean time by which recent fast lanes have exceeded the shortest latency.
+    queueing_ticks: f64,
     /// The admitted requests that have not expired, each with the reply to a coordinator that
     /// repeats it. That adds no load.
     known_requests: BTreeMap<Hash, Result<(), RequestError>>,
@@ -77,6 +85,8 @@ struct UnansweredLane {
     /// Identifies the round, whose log index is not known yet.
     first_request: Hash,
     cost_us: u64,
+    /// The size of the window at `start_tick`.
+    window_us: f64,
     /// The weight in the window, so that requests to a few offline owners cannot fill it.
     owner_share: f64,
     /// The result roots that are still needed for half of the lane's owners.
@@ -99,7 +109,8 @@ impl Default for RoundQueue {
         Self {
             lanes,
             tick_count: 0,
-            has_closed_round_this_tick: false,
+            last_round_tick: None,
+            queueing_ticks: 0.0,
             known_requests: BTreeMap::new(),
             request_expiries: VecDeque::new(),
         }
@@ -109,11 +120,11 @@ impl Default for RoundQueue {
 impl RoundQueue {
     pub fn tick(&mut self) {
         self.tick_count += 1;
-        self.has_closed_round_this_tick = false;
+        self.queueing_ticks *= 1.0 - QUEUEING_SAMPLE_WEIGHT / 10.0;
         let now = self.tick_count;
         for lane in &mut self.lanes {
             lane.budget_deficit_us = (lane.budget_deficit_us - TICK_BUDGET_US).max(0);
-            lane.unanswered.retain(|unanswered| unanswered.start_tick + WINDOW_TIMEOUT_TICKS > now);
+            lane.unanswered.retain(|unanswered| unanswered.start_tick + ANSWER_TIMEOUT_TICKS > now);
             for (request, _) in lane.requests.remove_items(|&(_, deadline)| deadline <= now) {
                 let reason = "the owners are too far behind with earlier rounds";
                 let refusal = Err(RequestError::Overloaded(reason.into()));
@@ -167,7 +178,14 @@ impl RoundQueue {
 
     /// Returns whether [`Self::take_round`] would return a round.
     pub fn is_round_due(&self) -> bool {
-        !self.has_closed_round_this_tick && Lane::ALL.into_iter().any(|lane| self.is_ready(lane))
+        let age_ticks = self.last_round_tick.map_or(u64::MAX, |tick| self.tick_count - tick);
+        let is_complete = age_ticks >= self.queueing_ticks.min(MAX_ROUND_TICKS).round() as u64;
+        let is_full = |LaneQueue { requests, window, .. }: &LaneQueue| {
+            requests.sum_costs() >= window.get_max_round_cost_us()
+        };
+        let is_due =
+            |lane: Lane| self.is_ready(lane) && (is_complete || is_full(&self.lanes[lane.index()]));
+        age_ticks > 0 && Lane::ALL.into_iter().any(is_due)
     }
 
     /// Closes a round of the requests that fit the budgets. `state` is any recent state.
@@ -175,7 +193,7 @@ impl RoundQueue {
         if !self.is_round_due() {
             return None;
         }
-        self.has_closed_round_this_tick = true;
+        self.last_round_tick = Some(self.tick_count);
         let (mut round, mut costs_us) = (Round::default(), [0; Lane::ALL.len()]);
         let mut positions = BTreeMap::new();
         for queue in Lane::ALL {
@@ -206,7 +224,9 @@ impl RoundQueue {
         for (index, scans) in round.lanes.iter().enumerate().filter(|(_, scans)| !scans.is_empty())
         {
             let (asked_count, active_count) = count_owners(scans, state);
-            self.lanes[index].unanswered.push(UnansweredLane {
+            let LaneQueue { unanswered, window, .. } = &mut self.lanes[index];
+            unanswered.push(UnansweredLane {
+                window_us: window.size_us,
                 first_request: round.requests[0],
                 cost_us: costs_us[index],
                 owner_share: asked_count as f64 / active_count.max(1) as f64,
@@ -226,7 +246,13 @@ impl RoundQueue {
             }
             // The latency of a few owners says nothing about the network.
             if unanswered.missing_count == 0 && unanswered.owner_share > 0.5 {
-                window.record_latency(self.tick_count - unanswered.start_tick, *has_backlog);
+                let latency_ticks = self.tick_count - unanswered.start_tick;
+                let load_us = unanswered.window_us.max(unanswered.cost_us as f64);
+                let sample = window.record_latency(load_us, latency_ticks, *has_backlog);
+                if lane == Lane::Fast {
+                    self.queueing_ticks += QUEUEING_SAMPLE_WEIGHT
+                        * (sample.min(2.0 * MAX_ROUND_TICKS) - self.queueing_ticks);
+                }
             }
             unanswered.missing_count > 0
         });
@@ -241,13 +267,12 @@ impl RoundQueue {
     fn is_ready(&self, lane: Lane) -> bool {
         let LaneQueue { requests, budget_deficit_us, unanswered, window, .. } =
             &self.lanes[lane.index()];
+        let in_window = (unanswered.iter())
+            .filter(|lane| lane.start_tick + WINDOW_TIMEOUT_TICKS > self.tick_count);
+        let costs_us = in_window.clone().map(|lane| lane.cost_us as f64 * lane.owner_share);
         !requests.is_empty()
             && *budget_deficit_us < TICK_BUDGET_US
-            && sum_costs(unanswered) < window.size_us
-            && unanswered.iter().map(|other| other.owner_share).sum::<f64>() < MAX_UNANSWERED_LANES
+            && costs_us.sum::<f64>() < window.size_us
+            && in_window.map(|lane| lane.owner_share).sum::<f64>() < MAX_UNANSWERED_LANES
     }
-}
-
-fn sum_costs(lanes: &[UnansweredLane]) -> f64 {
-    lanes.iter().map(|lane| lane.cost_us as f64 * lane.owner_share).sum()
 }

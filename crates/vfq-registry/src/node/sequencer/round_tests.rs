@@ -40,6 +40,7 @@ fn build_request(analyst: u32, scan: u64, lane: Lane, cost_us: u64) -> Authentic
 struct Totals {
     admitted: BTreeMap<u32, usize>,
     refused: BTreeMap<u32, usize>,
+    answered_count: usize,
     max_latency_ticks: u64,
 }
 
@@ -56,6 +57,7 @@ fn run_load(capacity: u64, list_analysts: impl Fn(u64) -> Vec<u32>) -> Totals {
         queue.tick();
         while let Some((_, round)) = unanswered.pop_front_if(|(end, _)| *end <= tick as f64) {
             queue.record_answers(&round, Lane::Fast, OWNER_COUNT as usize);
+            totals.answered_count += round.requests.len();
             let latencies = round.requests.iter().map(|digest| tick - arrival_ticks[digest]);
             totals.max_latency_ticks = latencies.fold(totals.max_latency_ticks, u64::max);
         }
@@ -128,17 +130,36 @@ fn keeps_goodput_and_bounds_the_wait_at_twice_any_capacity() {
     }
 }
 
-/// An unanswered lane leaves the window after a timeout, so the leader admits a least rate.
 #[test]
-#[should_panic(expected = "known issue: the leader admits more than very slow owners serve")]
-fn known_issue_admits_no_more_than_very_slow_owners_serve() {
+fn admits_no_more_than_very_slow_owners_serve() {
     let capacity = 10;
     let totals = run_load(capacity, spread_over_analysts(16 * capacity));
     let admitted_count = totals.admitted.values().sum::<usize>() as u64;
-    assert!(
-        admitted_count <= 2 * 10 * capacity,
-        "known issue: the leader admits more than very slow owners serve: {admitted_count} in 10 s"
-    );
+    assert!(admitted_count <= 2 * 10 * capacity, "{admitted_count} admitted in 10 s");
+    assert!(totals.answered_count as u64 >= 9 * capacity, "{totals:?}");
+}
+
+/// A lane takes the owners 70 ms whatever its scans, which is longer than a tick.
+#[test]
+fn rounds_become_longer_instead_of_queueing_when_their_fixed_cost_saturates_owners() {
+    let (state, mut queue) = (build_state(), RoundQueue::default());
+    let mut unanswered = VecDeque::<(f64, u64, Round)>::new();
+    let (mut busy_until, mut latencies) = (0.0f64, Vec::new());
+    for tick in 0..count_ticks(10_000) {
+        queue.tick();
+        while let Some((_, start, round)) = unanswered.pop_front_if(|(end, ..)| *end <= tick as f64)
+        {
+            queue.record_answers(&round, Lane::Fast, OWNER_COUNT as usize);
+            latencies.push(tick - start);
+        }
+        queue.add_request(build_request(tick as u32, tick, Lane::Fast, COST_US)).unwrap();
+        if let Some(round) = queue.take_round(&state) {
+            busy_until = busy_until.max(tick as f64) + 1.4;
+            unanswered.push_back((busy_until, tick, round));
+        }
+    }
+    let recent = &latencies[latencies.len() - 50..];
+    assert!(recent.iter().sum::<u64>() <= 50 * count_ticks(200), "{recent:?}");
 }
 
 #[test]
