@@ -52,7 +52,8 @@ struct Request {
     is_retry: bool,
     /// Whether 90% of the proofs are verified.
     is_served: bool,
-    is_hedged: bool,
+    /// When the owners without a result were asked through their other coordinators.
+    hedge_time: Option<Duration>,
     has_extended_wait: bool,
     /// Missing contributions about which the coordinator has sent nothing.
     pending_count: usize,
@@ -74,7 +75,7 @@ pub(super) struct Scatter<'a> {
     /// The owners whose second attempts have not been requested, by scan index and coordinator.
     retries: BTreeMap<(usize, u16), Vec<OwnerId>>,
     requests: Vec<Request>,
-    /// The requests that are not hedged and had pending contributions at the last poll.
+    /// The requests that are not wholly hedged and had pending contributions at the last poll.
     in_flight: Vec<RequestId>,
     /// Indexed by scan.
     latencies: Vec<Latencies>,
@@ -247,8 +248,10 @@ impl<'a> Scatter<'a> {
     /// Records that request `id` has delivered a result of `owner` that is not logged yet. If the
     /// owner was late, only the coordinator is awaited from now on.
     pub fn record_unlogged(&mut self, id: RequestId, owner: OwnerId, now: Duration) {
-        let is_late = |target: &Target| target.attempts.contains(&Attempt::Late(id));
-        if self.find_awaited_target(id, owner).is_some_and(is_late) {
+        let Some(&Target { attempts, .. }) = self.find_awaited_target(id, owner) else { return };
+        let scan_index = self.get_request(id).scan_index;
+        self.targets[scan_index][owner.index()].is_delivered = true;
+        if attempts.contains(&Attempt::Late(id)) {
             self.replace_attempt(id, owner, Attempt::Sent(id));
             let request = &mut self.requests[id.index()];
             request.pending_count += 1;
@@ -315,7 +318,8 @@ impl<'a> Scatter<'a> {
 
     /// Returns the coordinators that stayed silent about most of a hedged slice.
     pub fn list_slow_coordinators(&self) -> impl Iterator<Item = u16> {
-        let hedged = self.requests.iter().filter(|request| !request.is_retry && request.is_hedged);
+        let slices = self.requests.iter().filter(|request| !request.is_retry);
+        let hedged = slices.filter(|request| request.hedge_time.is_some());
         hedged.filter_map(|Request { share, pending_count, superseded_count, .. }| {
             ((pending_count + superseded_count) * 2 > share.owners.len())
                 .then_some(share.coordinator)
@@ -374,7 +378,7 @@ impl<'a> Scatter<'a> {
             transfer_end: Duration::ZERO,
             is_retry,
             is_served: false,
-            is_hedged: false,
+            hedge_time: None,
             has_extended_wait: false,
             superseded_count: 0,
             verified_count: 0,

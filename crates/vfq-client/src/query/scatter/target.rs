@@ -10,6 +10,8 @@ pub(super) struct Target {
     pub attempts: [Attempt; 2],
     /// Whether each coordinator has sent a late notice while it reached no owner.
     pub has_unconfirmed_notice: [bool; 2],
+    /// Whether a result has arrived, which still lacks its log proof.
+    pub is_delivered: bool,
 }
 
 /// The state of a contribution at one coordinator.

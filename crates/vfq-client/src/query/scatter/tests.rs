@@ -1,6 +1,8 @@
 use rand::prelude::*;
 
-use super::timeouts::{COVERAGE_TIMEOUT, IDLE_HEDGE_DELAY};
+use super::timeouts::{
+    CONGESTED_HEDGE_DELAY, COVERAGE_TIMEOUT, IDLE_HEDGE_DELAY, LOG_PROOF_TIMEOUT,
+};
 use super::*;
 use ReportedReason::{InvalidProof, Offline, Overloaded, Stalled, Timeout, Unreachable};
 
@@ -91,6 +93,39 @@ fn hedges_a_slow_coordinator_even_if_it_progresses_and_coverage_is_met() {
 }
 
 #[test]
+fn hedge_asks_for_a_delivered_result_only_if_its_log_proof_is_withheld() {
+    let routes = build_routes(40);
+    let (mut scatter, [even, odd]) = start_fetch(&routes);
+    deliver_except(&mut scatter, odd, &[], ms(100));
+    (1..20).for_each(|index| scatter.record_unlogged(even, OwnerId(2 * index), ms(150)));
+    assert_eq!(scatter.poll(ms(200), || true), Step::WaitUntil(ms(200) + LOG_PROOF_TIMEOUT));
+    let hedge = scatter.pop_retry(ms(200)).unwrap();
+    assert_eq!(scatter.get_request(hedge).owners, [OwnerId(0)]);
+    deliver_except(&mut scatter, hedge, &[], ms(300));
+
+    let now = ms(200) + LOG_PROOF_TIMEOUT;
+    assert_ne!(scatter.poll(now, || true), Step::Finish);
+    let hedge = scatter.pop_retry(now).unwrap();
+    assert_eq!(scatter.get_request(hedge).owners.len(), 19);
+}
+
+#[test]
+fn hedges_an_idle_fetch_early_only_if_not_all_of_several_coordinators_are_behind() {
+    let routes = build_routes(40);
+    let (mut scatter, [_, odd]) = start_fetch(&routes);
+    assert_eq!(scatter.poll(IDLE_HEDGE_DELAY, || false), Step::WaitUntil(CONGESTED_HEDGE_DELAY));
+    assert_eq!(scatter.pop_retry(IDLE_HEDGE_DELAY), None);
+    (0..20).for_each(|index| scatter.record_failure(odd, OwnerId(2 * index + 1), Offline));
+    assert!(scatter.pop_retry(ms(0)).is_some());
+    scatter.poll(IDLE_HEDGE_DELAY, || false);
+    assert!(scatter.pop_retry(IDLE_HEDGE_DELAY).is_some());
+
+    let mut scatter = Scatter::new(&routes, [[OwnerId(0)]], &[], GRACE_PERIOD);
+    scatter.pop_slice(usize::MAX, ms(0)).unwrap();
+    assert_eq!(scatter.poll(ms(0), || false), Step::WaitUntil(IDLE_HEDGE_DELAY));
+}
+
+#[test]
 fn gives_a_hedge_its_full_timeout_after_the_client_was_paused() {
     let routes = build_routes(40);
     let (mut scatter, [_, odd]) = start_fetch(&routes);
@@ -153,7 +188,7 @@ fn times_out_when_every_coordinator_is_silent() {
         while scatter.pop_retry(now).is_some() {}
         now = deadline;
     }
-    assert_eq!(now, IDLE_HEDGE_DELAY + COVERAGE_TIMEOUT);
+    assert_eq!(now, CONGESTED_HEDGE_DELAY + COVERAGE_TIMEOUT);
     assert_eq!(scatter.list_failures(), [(0, OwnerId(0), Timeout), (0, OwnerId(1), Timeout)]);
 }
 

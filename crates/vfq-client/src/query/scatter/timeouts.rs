@@ -4,12 +4,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::target::Phase;
-use super::{Request, RequestId, Scatter};
+use super::{Request, RequestId, Scatter, Share};
 
 /// Shortest time by which a request must exceed the median latency before it is hedged.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// Idle time of the whole link after which requests are hedged although no coordinator is ahead.
 pub(super) const IDLE_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The same if several coordinators all owe their first results. The owners or the log are then
+/// behind, and a hedge would double their load.
+pub(super) const CONGESTED_HEDGE_DELAY: Duration = Duration::from_secs(4);
+/// A hedge asks for the results that have arrived only if they still lack log proofs this much later.
+pub(super) const LOG_PROOF_TIMEOUT: Duration = Duration::from_secs(1);
 /// The age at which any request is hedged, even if its proofs keep arriving one by one.
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(10);
 /// The least time without progress after which a silent coordinator is given up, if coverage is met.
@@ -162,13 +167,16 @@ impl Scatter<'_> {
         let mut in_flight = std::mem::take(&mut self.in_flight);
         in_flight.retain(|&id| {
             let request = &self.requests[id.index()];
-            let hedge_time = self.compute_hedge_time(request);
+            let (mut hedge_time, is_retry) = (self.compute_hedge_time(request), request.is_retry);
             if request.pending_count == 0 {
                 return false;
             } else if hedge_time <= now {
-                self.hedge_request(id);
-                return false;
-            } else if !request.is_retry {
+                if !self.hedge_request(id, now) {
+                    return false;
+                }
+                hedge_time = now + LOG_PROOF_TIMEOUT;
+            }
+            if !is_retry {
                 next_time = Some(next_time.map_or(hedge_time, |time| time.min(hedge_time)));
             }
             true
@@ -179,22 +187,43 @@ impl Scatter<'_> {
 
     /// The median coordinator is the reference, so a slow link or a large answer causes no hedge.
     fn compute_hedge_time(&self, request: &Request) -> Duration {
+        if let Some(time) = request.hedge_time {
+            return time + LOG_PROOF_TIMEOUT;
+        }
         let median = self.latencies[request.share.scan_index].median;
+        let idle_delay =
+            if self.is_congested(request) { CONGESTED_HEDGE_DELAY } else { IDLE_HEDGE_DELAY };
         let delay = median.map_or(MAX_HEDGE_DELAY, |median| median + median.max(MIN_HEDGE_DELAY));
         let idle_since = self.last_progress.max(self.last_link_activity);
-        let time =
-            (request.sent_at + delay.min(MAX_HEDGE_DELAY)).min(idle_since + IDLE_HEDGE_DELAY);
+        let time = (request.sent_at + delay.min(MAX_HEDGE_DELAY)).min(idle_since + idle_delay);
         time.max(request.transfer_end)
     }
 
-    fn hedge_request(&mut self, id: RequestId) {
-        self.requests[id.index()].is_hedged = true;
-        let scan_index = self.get_request(id).scan_index;
+    /// Returns whether the scan of `request` has other coordinators, and none of them is ahead.
+    fn is_congested(&self, request: &Request) -> bool {
+        let Share { scan_index, coordinator, .. } = request.share;
+        let mut others = self.requests.iter().filter(|other| {
+            !other.is_retry
+                && other.share.scan_index == scan_index
+                && other.share.coordinator != coordinator
+        });
+        others.clone().next().is_some()
+            && others.all(|other| !other.is_served && other.pending_count > 0)
+    }
+
+    /// Asks the other coordinators for what request `id` owes. The first call omits the results
+    /// that have arrived, and returns whether there are any.
+    fn hedge_request(&mut self, id: RequestId, now: Duration) -> bool {
+        let is_first = self.requests[id.index()].hedge_time.replace(now).is_none();
+        let (scan_index, mut has_omitted) = (self.get_request(id).scan_index, false);
         for index in 0..self.get_request(id).owners.len() {
             let owner = self.get_request(id).owners[index];
-            if self.is_awaited(id, owner) {
-                self.queue_second_attempt(scan_index, owner);
+            match self.find_awaited_target(id, owner) {
+                Some(target) if is_first && target.is_delivered => has_omitted = true,
+                Some(_) => self.queue_second_attempt(scan_index, owner),
+                None => {}
             }
         }
+        has_omitted
     }
 }
