@@ -10,8 +10,8 @@ use tokio_util::task::TaskTracker;
 use crate::QueryError;
 use crate::backlog::Backlog;
 
-/// A core verifies this many typical answers within half of their freshness.
-const MAX_FETCHES_PER_CORE: usize = 32;
+/// A quarter of a core verifies this many answers of 4,000 owners within half of their freshness.
+const MAX_FETCHES_PER_CORE: usize = 8;
 /// One session's full window of rounds.
 const MIN_FETCH_COUNT: usize = 64;
 

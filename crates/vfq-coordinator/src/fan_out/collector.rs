@@ -29,6 +29,8 @@ pub struct Collector {
     pending_count: usize,
     /// The pending targets that were reported as late.
     late_count: usize,
+    /// When a result last arrived from a target that was not late.
+    pub last_result_time: Duration,
     chunk: Chunk,
 }
 
@@ -42,7 +44,8 @@ struct Chunk {
 
 impl Collector {
     pub fn new(job: Arc<LaneJob>, target_count: usize) -> Self {
-        Self { job, pending_count: target_count, late_count: 0, chunk: Chunk::default() }
+        let (last_result_time, chunk) = Default::default();
+        Self { job, pending_count: target_count, late_count: 0, last_result_time, chunk }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -84,6 +87,9 @@ impl Collector {
             outcome => outcome,
         };
         self.append_outcome(owner, outcome, now);
+        if !was_late && matches!(outcome, Outcome::Proof(_)) {
+            self.last_result_time = now;
+        }
         self.chunk.final_count += 1;
         self.pending_count -= 1;
         self.late_count -= usize::from(was_late);

@@ -29,9 +29,10 @@ use super::{LoggedEntry, RESUBMIT_DELAY};
 use crate::backend::Backend;
 use crate::fan_out::{LaneJob, RedialCheck};
 
-/// The longest that one shard's outcomes wait for the others'. Together they take one message to
-/// the leader.
-const MAX_MERGE_DELAY: Duration = Duration::from_millis(10);
+/// Outcomes wait for the lane's others for half of the lane's age, within these bounds. Each batch
+/// can become a log entry that every analyst of the lane verifies, so a slow lane must have few.
+const MIN_MERGE_DELAY: Duration = Duration::from_millis(10);
+const MAX_MERGE_DELAY: Duration = Duration::from_millis(400);
 
 /// A handle to the task of one lane, which stops when the handle is dropped.
 pub struct LaneRun {
@@ -73,6 +74,7 @@ pub struct OwnerResult {
 struct Collector {
     backend: Arc<Backend>,
     redial_check: RedialCheck,
+    start_time: Instant,
     plan: LanePlan,
     cost: LaneCost,
     layout: MultiproofLayout,
@@ -102,6 +104,7 @@ impl LaneRun {
         let collector = Collector {
             redial_check: backend.fan_out.create_redial_check(),
             backend,
+            start_time: Instant::now(),
             cost: plan.estimate_cost(),
             layout: MultiproofLayout::complete(plan.get_scan_digests().len() as u32)
                 .expect("the lane has a scan"),
@@ -216,7 +219,8 @@ impl Collector {
         chunks: &mut mpsc::UnboundedReceiver<ProofChunk>,
     ) -> Vec<SubmittedRoot> {
         let (mut outcomes, mut roots) = (Vec::new(), Vec::new());
-        let (mut next_chunk, deadline) = (Some(first), Instant::now() + MAX_MERGE_DELAY);
+        let delay = (self.start_time.elapsed() / 2).clamp(MIN_MERGE_DELAY, MAX_MERGE_DELAY);
+        let (mut next_chunk, deadline) = (Some(first), Instant::now() + delay);
         while let Some(chunk) = next_chunk.take() {
             for (owner, outcome) in chunk.iter().map_while(Result::ok) {
                 self.silent_owners.remove(&owner);

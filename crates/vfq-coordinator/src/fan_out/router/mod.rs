@@ -33,6 +33,12 @@ use crate::limits::{MAX_BATCH_BYTES, MAX_LATE_AGE, MAX_TRANSFER_AGE, MIN_STALL_A
 /// An outage of a few percent of all owners must stay below this in every shard.
 const CONGESTION_DIVISOR: usize = 8;
 
+/// An owner is not late until the latest result of its lane is older than the time that this result
+/// took, divided by this.
+const PEER_MARGIN_DIVISOR: u32 = 2;
+/// The most time for which other owners' results can postpone that.
+const MAX_PEER_AGE: Duration = Duration::from_secs(2);
+
 /// This many overdue connections never count as congestion.
 const MIN_OUTLIER_COUNT: usize = 2;
 
@@ -296,6 +302,10 @@ impl Router {
                 .map_or(MAX_LATE_AGE, |estimate| {
                     estimate.compute_late_age(queueing_delay, expected_bytes)
                 });
+            // While the other owners' results are arriving, all of them wait in some queue.
+            let last_result_time = self.collectors.0[oldest.collector_index].last_result_time;
+            let peer_age = last_result_time.saturating_sub(oldest.sent_at).min(MAX_PEER_AGE);
+            let late_age = late_age.max(peer_age + peer_age / PEER_MARGIN_DIVISOR);
             (age > late_age).then_some((index, age, late_age))
         };
         let overdue: Vec<_> = self.connections.iter().filter_map(find_overdue).collect();
@@ -303,7 +313,7 @@ impl Router {
             overdue.len() > MIN_OUTLIER_COUNT.max(self.connections.len() / CONGESTION_DIVISOR);
 
         for (index, age, own_late_age) in overdue {
-            let late_age = if is_congested { MAX_LATE_AGE } else { own_late_age };
+            let late_age = if is_congested { own_late_age.max(MAX_LATE_AGE) } else { own_late_age };
             let connection = &mut self.connections[index];
             let owner = connection.owner;
             let is_transferring = age < MAX_TRANSFER_AGE

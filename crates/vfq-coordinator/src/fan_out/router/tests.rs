@@ -184,6 +184,20 @@ fn owners_that_are_slow_together_get_the_longest_timeouts() {
 }
 
 #[test]
+fn last_owners_of_a_slow_lane_are_late_only_once_the_results_of_the_others_have_ended() {
+    let mut simulation = Simulation::new(|_| 40);
+    let chunks = simulation.start_query(b"scan");
+    for owner in 0..OWNER_COUNT - 1 {
+        simulation.advance_time(100);
+        simulation.answer_requests(owner as usize);
+    }
+    simulation.advance_time(340);
+    assert_eq!(chunks.list_late_owners(), [0; 0]);
+    simulation.advance_time(20);
+    assert_eq!(chunks.list_late_owners(), [OWNER_COUNT - 1]);
+}
+
+#[test]
 fn replies_that_are_spread_over_many_sweeps_share_one_chunk() {
     let mut simulation = Simulation::new(|_| 100);
     let query = simulation.start_query(b"scan");
