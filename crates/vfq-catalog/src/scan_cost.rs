@@ -187,6 +187,12 @@ fn uses_cube(scan: &RowScan) -> bool {
         && scan.filter.project(SERVICE_DATE).ranges().len() <= 2
 }
 
+/// Estimates the share of rows that the conditions of `scan` on dates and codes leave. A row proof
+/// opens about those.
+pub fn estimate_sorted_share(scan: &RowScan) -> f64 {
+    estimate_share(&scan.filter, &[SERVICE_DATE]) * estimate_share(&scan.filter, &CODE_ATTRIBUTES)
+}
+
 /// Estimates the share of rows that the conditions on `attributes` leave.
 fn estimate_share(filter: &Predicate<AttributeId>, attributes: &[AttributeId]) -> f64 {
     let estimate = |operand| estimate_share(operand, attributes);

@@ -61,8 +61,7 @@ pub enum RowProofOutcome {
     Missing(MissingReason),
     /// This analyst has too many unfinished tasks at the owner, and should ask again later. Final.
     Busy,
-    /// Replaces [`Self::Accepted`] while the owner delivers proofs, but too slowly to reach this
-    /// one before its checkpoint expires.
+    /// The owner cannot create the proof in time, and has an older task of this coordinator. Final.
     Backlogged,
     /// [`Self::Missing`] from a coordinator that reaches no owner. Final.
     Unconfirmed(MissingReason),
@@ -123,6 +122,14 @@ pub enum TaskReport {
     Missing(MissingReason),
     /// Ends the task because the analyst's queue is full. The coordinator starts it again.
     Busy,
+    /// Ends a task of [`Priority::DefaultRule`], because the owner's earlier work would make it late.
+    Backlogged,
+}
+
+impl From<MissingReason> for TaskReport {
+    fn from(reason: MissingReason) -> Self {
+        Self::Missing(reason)
+    }
 }
 
 impl RowProofRequest {

@@ -44,6 +44,8 @@ pub struct Report {
     pub max_excluded_count: u64,
     pub predating_rows: BTreeMap<String, u64>,
     pub included: IncludedOwners,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub partly_proved: Vec<OwnerId>,
     pub excluded: Vec<ExcludedOwner>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub discredited: Option<Vec<DiscreditedOwner>>,
@@ -221,6 +223,7 @@ fn build_report(
             owners: owners.included.clone(),
             proved: statement.proved.clone(),
         },
+        partly_proved: statement.partly_proved.clone(),
         excluded: excluded.collect(),
         discredited: None,
         reset_since: None,

@@ -88,8 +88,11 @@ impl<'a> QueryReports<'a> {
         });
         let rng = &mut rand::rng();
         for (owner, scans) in unchallenged.choose_multiple(rng, MAX_CHECKED_OWNERS) {
-            let claims = list_claims(answer, owner).into_iter();
-            if let Some(claim) = claims.filter(|claim| scans.contains(claim.scan())).choose(rng) {
+            let (claims, others): (Vec<_>, Vec<_>) = (list_claims(answer, owner).into_iter())
+                .partition(|claim| scans.contains(claim.scan()));
+            // The scans of a partial proof have no claims of their own.
+            let claims = if claims.is_empty() { others } else { claims };
+            if let Some(claim) = claims.into_iter().choose(rng) {
                 let session = self.session.clone();
                 let challenge =
                     async move { Finding::Withheld(session.challenge_claim(claim).await) };

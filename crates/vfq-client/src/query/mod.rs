@@ -104,6 +104,7 @@ impl Session {
             let initial_cpu_time = stats.verify_cpu_time;
             let committed = committed.require_proofs(row_proofs.get_max_unproved_share());
             let mut committed = committed.map_err(QueryError::InvalidRequest)?;
+            committed.allow_partial_proofs();
             // Proofs expose a lie that prolongs a search. But appends prolong it too, and the more
             // the longer each step takes, so the steps that wait for proofs become rarer.
             (refinement_counts.iter().filter(|(_, count)| count.is_power_of_two()))
@@ -112,6 +113,9 @@ impl Session {
                 continue;
             }
             let result = row_proofs.complete_answer(&mut committed, &mut stats).await?;
+            if let Err(AnswerError::MissingRowProof(_)) = result {
+                continue;
+            }
             let mut refinements = committed.list_refinements();
             let result = result
                 .and_then(|()| measure_cpu_time(&mut stats.verify_cpu_time, || committed.finish()));

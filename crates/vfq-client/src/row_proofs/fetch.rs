@@ -1,6 +1,6 @@
 //! Fetches and verifies row proofs, from each owner's second coordinator if the first fails.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use super::task::{Attempt, Task, TaskFailure};
 use crate::blocking::run_blocking;
 use crate::clock::measure_in_pool;
 use crate::coordinators::{Preference, RoutingTable};
-use crate::{AnswerStats, MAX_CHECKPOINT_AGE, Session};
+use crate::{AnswerStats, Session};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The least size of proofs that repays another verifying thread. It takes about 4 ms.
@@ -185,17 +185,13 @@ impl<'a> ProofFetch<'a> {
             self.postpone_timeouts(poll_delay);
         }
         let proof_times = self.session.row_proof_times().lock();
-        let admitted = self.tasks.iter().filter(|(_, task)| !task.is_backlogged(now));
-        let admitted_owners = BTreeSet::from_iter(admitted.map(|(&(_, owner), _)| owner));
         self.tasks.retain(|&key @ (scan_index, owner), task| {
             // The owner may be working through the other statements of this session.
             let proof_time = proof_times.get(&owner).copied();
             let start =
                 proof_time.map_or(self.last_proof_time, |time| time.max(self.last_proof_time));
-            let is_admitted = admitted_owners.contains(&owner)
-                || proof_time.is_some_and(|time| time + MAX_CHECKPOINT_AGE > self.start_time);
             let failure = task.poll(now, now.saturating_duration_since(start), self.priority);
-            if let Some(failure) = failure.or((!is_admitted).then_some(TaskFailure::Overloaded)) {
+            if let Some(failure) = failure {
                 self.output.failures.insert(key, failure);
                 return false;
             }
@@ -266,10 +262,8 @@ impl<'a> ProofFetch<'a> {
         let Some(rank) = task.find_attempt(request_index) else { return };
         let has_backlog = outcome == RowProofOutcome::Backlogged;
         let attempt = match outcome {
-            RowProofOutcome::Accepted | RowProofOutcome::Backlogged => {
-                Attempt::Sent { request_index, is_accepted: true }
-            }
-            RowProofOutcome::Busy => {
+            RowProofOutcome::Accepted => Attempt::Sent { request_index, is_accepted: true },
+            RowProofOutcome::Busy | RowProofOutcome::Backlogged => {
                 task.start_second_attempt(now);
                 Attempt::schedule_retry(now)
             }

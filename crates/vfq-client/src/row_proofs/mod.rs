@@ -141,7 +141,8 @@ impl<'a> RowProofs<'a> {
     }
 
     /// Adds row proofs to `answer`, and excludes owners, until none is missing. The inner error
-    /// concerns only this attempt, and the outer one ends the query.
+    /// concerns only this attempt, and the outer one ends the query. After
+    /// [`AnswerError::MissingRowProof`], the query must wait for the window again.
     pub async fn complete_answer(
         &mut self,
         answer: &mut CommittedAnswer,
@@ -212,8 +213,24 @@ impl<'a> RowProofs<'a> {
             *last_progress.lock() = None;
             stats.verify_cpu_time += cpu_time;
             self.verified.extend(fetched.proofs);
-            self.handle_failures(answer, &missing, fetched.failures).await?;
+            let mut failures = fetched.failures;
+            if let Some(owner) = self.find_own_backlog(&failures) {
+                self.reservation = None;
+                return Ok(Err(AnswerError::MissingRowProof(owner)));
+            }
+            // An owner's limits may allow the scan that it has answered, but not a part of it.
+            failures.retain(|&(index, owner), failure| {
+                !(failure.is_refusal() && answer.require_whole_proof(owner, &missing[index].scans))
+            });
+            self.handle_failures(answer, &missing, failures).await?;
         }
+    }
+
+    /// Returns an owner that has declined a task while it has other queries of this session.
+    fn find_own_backlog(&self, failures: &BTreeMap<TaskKey, TaskFailure>) -> Option<OwnerId> {
+        let reservation = self.reservation.as_ref()?;
+        let declined = failures.iter().filter(|(_, failure)| **failure == TaskFailure::Backlogged);
+        declined.map(|(&(_, owner), _)| owner).find(|&owner| reservation.record_backlog(owner))
     }
 
     /// Makes the random check that the session file's schedule has due, and returns whether that
@@ -287,7 +304,7 @@ impl<'a> RowProofs<'a> {
                     check_proof_limits(self.session, answer, owner, &missing[index].scans)?;
                 }
                 TaskFailure::Owner(_) => {}
-                TaskFailure::Overloaded => {
+                TaskFailure::Backlogged | TaskFailure::Overloaded => {
                     return Err(QueryError::Overloaded(format!(
                         "owner {owner} has a backlog of row proofs"
                     )));

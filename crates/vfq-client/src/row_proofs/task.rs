@@ -31,9 +31,6 @@ const HEDGE_DIVISOR: u32 = 4;
 /// Coordinators end an awaited task if its owner makes no progress. So while neither has, the task is
 /// probably in the owner's queue, and the timeout is this many times as long.
 const QUEUE_TOLERANCE: u32 = 4;
-/// The time for which a backlog must be reported. It covers the verification of the proof that has
-/// revealed the backlog, which may be the session's own.
-const BACKLOG_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// One owner's proof of one list of scans. A *rank* is an index into `route`.
 pub(super) struct Task {
@@ -56,8 +53,8 @@ struct Relay {
     /// When the coordinator last reported on the task, or was first asked.
     last_reply_time: Instant,
     last_disconnect_time: Option<Instant>,
-    /// Since when every reply has reported a backlog.
-    backlog_start_time: Option<Instant>,
+    /// Whether the last reply has reported a backlog.
+    has_backlog: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -79,11 +76,19 @@ pub(super) enum Attempt {
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum TaskFailure {
     Owner(MissingReason),
+    /// The owner has declined the task, because its earlier ones would make it late.
+    Backlogged,
     Overloaded,
     Unreachable,
 }
 
 impl TaskFailure {
+    /// Returns whether the owner has refused the scans themselves.
+    pub fn is_refusal(self) -> bool {
+        use MissingReason::{Declined, InvalidScan, RateLimit, TooLarge};
+        matches!(self, Self::Owner(Declined | InvalidScan | RateLimit | TooLarge))
+    }
+
     /// Returns whether the request may not have reached the owner, or the owner may have crashed.
     pub fn is_disconnection(self) -> bool {
         matches!(self, Self::Unreachable | Self::Owner(MissingReason::Offline))
@@ -109,7 +114,7 @@ impl Task {
             attempt: Attempt::Unused,
             last_reply_time: now,
             last_disconnect_time: None,
-            backlog_start_time: None,
+            has_backlog: false,
         };
         let mut relays = vec![relay; 1 + usize::from(route[0] != route[1])];
         relays[0].attempt = Attempt::SendAt(now);
@@ -148,14 +153,14 @@ impl Task {
             && (relay.last_disconnect_time.is_some_and(|time| now < time + RECONNECT_TIMEOUT)
                 || self.drop_time.is_some_and(|time| now < time + RESUBSCRIBE_TIMEOUT));
         relay.attempt = if is_reconnecting { Attempt::schedule_retry(now) } else { attempt };
-        relay.backlog_start_time = has_backlog.then(|| relay.backlog_start_time.unwrap_or(now));
+        relay.has_backlog = has_backlog;
         relay.last_reply_time = now;
     }
 
     /// Records that the request to the coordinator with `rank` has ended without an outcome.
     pub fn record_error(&mut self, rank: usize, is_disconnected: bool, now: Instant) {
         let relay = &mut self.relays[rank];
-        (relay.attempt, relay.backlog_start_time) = (Attempt::schedule_retry(now), None);
+        (relay.attempt, relay.has_backlog) = (Attempt::schedule_retry(now), false);
         if is_disconnected {
             relay.last_disconnect_time = Some(now);
         }
@@ -168,10 +173,8 @@ impl Task {
     }
 
     /// Returns whether a coordinator reports a backlog, and the other offers no alternative.
-    pub fn is_backlogged(&self, now: Instant) -> bool {
-        let has_backlog = |relay: &Relay| {
-            relay.backlog_start_time.is_some_and(|time| time + BACKLOG_TIMEOUT <= now)
-        };
+    fn is_backlogged(&self, now: Instant) -> bool {
+        let has_backlog = |relay: &Relay| relay.has_backlog;
         let is_silent = |relay: &Relay| {
             relay.attempt != Attempt::Verifying && relay.last_reply_time + SILENCE_TIMEOUT < now
         };
@@ -198,11 +201,11 @@ impl Task {
             }
             _ => measure_silence(first, now) > HEDGE_DELAY,
         };
-        if is_first_late
-            || first.backlog_start_time.is_some()
-            || waiting_time > self.timeout / HEDGE_DIVISOR
-        {
+        if is_first_late || waiting_time > self.timeout / HEDGE_DIVISOR {
             self.start_second_attempt(now);
+        }
+        if self.is_backlogged(now) {
+            return Some(TaskFailure::Backlogged);
         }
         if self.relays.iter().any(|relay| relay.attempt == Attempt::Verifying) {
             return None;

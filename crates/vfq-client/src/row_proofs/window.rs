@@ -1,7 +1,7 @@
 //! Bounds the queries of a session that wait for row proofs from each owner.
 //!
-//! An owner proves for one analyst in order. With an unbounded backlog, every proof would arrive
-//! after its checkpoint has expired, and the repeated queries would sustain that backlog.
+//! An owner admits only the proofs that it can create in time. The rest of a session's batch waits
+//! here for the session's own proofs, instead of being refused.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
@@ -26,6 +26,8 @@ pub(crate) struct Reservation {
 #[derive(Default)]
 struct WindowState {
     query_counts: HashMap<OwnerId, usize>,
+    /// The queries that an owner had admitted when it declined one, until none needs that owner.
+    credits: HashMap<OwnerId, usize>,
     /// Oldest first.
     waiters: VecDeque<(BTreeSet<OwnerId>, oneshot::Sender<Reservation>)>,
 }
@@ -51,11 +53,26 @@ impl ProofWindow {
 impl WindowState {
     fn select_waiter(&mut self) -> Option<(BTreeSet<OwnerId>, oneshot::Sender<Reservation>)> {
         self.waiters.retain(|(_, sender)| !sender.is_closed());
-        let is_full = |owner| self.query_counts.get(owner) == Some(&MAX_QUERIES_PER_OWNER);
+        let is_full = |owner| {
+            let credit = self.credits.get(owner).unwrap_or(&MAX_QUERIES_PER_OWNER);
+            self.query_counts.get(owner) >= Some(credit)
+        };
         let index = self.waiters.iter().position(|(owners, _)| !owners.iter().any(is_full))?;
         let waiter = self.waiters.remove(index)?;
         waiter.0.iter().for_each(|&owner| *self.query_counts.entry(owner).or_default() += 1);
         Some(waiter)
+    }
+}
+
+impl Reservation {
+    /// Records that `owner` has declined this query. Returns whether it has another query of the
+    /// session, after which this one can try again.
+    pub fn record_backlog(&self, owner: OwnerId) -> bool {
+        let mut state = self.window.0.lock();
+        let count = state.query_counts.get(&owner).copied().unwrap_or(0);
+        let other_count = count - usize::from(self.owners.contains(&owner));
+        state.credits.insert(owner, other_count.max(1));
+        other_count > 0
     }
 }
 
@@ -65,6 +82,8 @@ impl Drop for Reservation {
         self.owners.iter().for_each(|&owner| *state.query_counts.entry(owner).or_default() -= 1);
         drop(state);
         self.window.admit_waiters();
+        let WindowState { query_counts, credits, .. } = &mut *self.window.0.lock();
+        credits.retain(|owner, _| query_counts.get(owner) > Some(&0));
     }
 }
 
@@ -73,6 +92,19 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn backlog_limits_a_batch_to_what_the_owner_has_admitted_until_the_batch_ends() {
+        let (window, owner) = (ProofWindow::default(), OwnerId(0));
+        let reserve = || window.reserve_owners([owner].into()).now_or_never();
+        let mut admitted = Vec::from_iter((0..3).filter_map(|_| reserve()));
+        assert!(admitted.pop().unwrap().record_backlog(owner));
+        assert!(reserve().is_none());
+        admitted.pop();
+        assert!(reserve().is_some());
+        assert!(!admitted.pop().unwrap().record_backlog(owner));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(reserve)).len(), MAX_QUERIES_PER_OWNER);
+    }
 
     #[test]
     fn full_owner_delays_only_its_own_queries_and_admits_them_in_order() {

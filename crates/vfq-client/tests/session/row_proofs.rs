@@ -62,8 +62,87 @@ fn list_proved(answer: &Answer) -> Vec<u32> {
 async fn is_false_value_rejected(network: &MockNetwork, sql: &str) -> bool {
     let answer = network.connect().await.query(sql, &require_share(SHARE)).await.unwrap();
     let is_rejected = list_exclusions(&answer) == ["7 cross_check_failed"];
-    assert_eq!(answer.stats.row_proof_count, usize::from(is_rejected), "{sql}");
+    // A partial proof that differs is followed by a whole one.
+    let expected_counts = if is_rejected { 1..=2 } else { 0..=0 };
+    assert!(expected_counts.contains(&answer.stats.row_proof_count), "{sql}");
     is_rejected
+}
+
+/// Starts owners of one size, of which owner 7 has 30 cases of cholera within its first 90 days.
+/// Its results are those of `claimed_rows`.
+fn start_with_outbreak(claimed_rows: Option<RowBatch>) -> MockNetwork {
+    let network = MockNetwork::start();
+    (0..OWNER_COUNT).for_each(|owner| network.lock().set_rows(owner, ROW_COUNT));
+    network.lock().owners[7].false_rows = claimed_rows;
+    network.lock().replace_rows(7, alter_rows(ROW_COUNT, DIAGNOSIS_CODE, "A00.0".into(), 30));
+    network
+}
+
+const COUNT_BY_CODE: &str = "SELECT COUNT(*) FROM records GROUP BY diagnosis_code";
+
+#[tokio::test]
+async fn proves_only_the_dates_and_codes_of_large_cells_unless_the_total_is_large() {
+    let network = start_with_outbreak(None);
+    let session = network.connect().await;
+    for (clauses, is_partial) in [
+        ("GROUP BY diagnosis_code", true),
+        ("GROUP BY LEFT(diagnosis_code, 1), DATE_TRUNC('year', service_date)", true),
+        ("GROUP BY diagnosis_code = 'A00.0'", true),
+        ("WHERE diagnosis_code = 'A00.0' GROUP BY diagnosis_code", false),
+    ] {
+        let sql = format!("SELECT COUNT(*), SUM(days_supply) FROM records {clauses}");
+        let answer = session.query(&sql, &require_share(SHARE)).await.unwrap();
+        let summary = &answer.summary().statements[0];
+        assert_eq!((answer.stats.row_proof_count, answer.excluded().len()), (1, 0), "{sql}");
+        assert_eq!(summary.partly_proved == [OwnerId(7)], is_partial, "{sql}");
+        assert_eq!(summary.proved == [OwnerId(7)], !is_partial, "{sql}");
+        // A file holds no partial proof, and so claims no bound that rests on one.
+        let saved = verify_answer_file(answer.encode_file(), session.trust()).unwrap();
+        assert_eq!(saved.summary().max_unproved_share == SHARE, !is_partial, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn partial_proof_exposes_a_lie_in_a_large_cell_and_a_whole_one_suspends_the_owner() {
+    for claimed_count in [26, 31, 100] {
+        let claimed = alter_rows(ROW_COUNT, DIAGNOSIS_CODE, "A00.0".into(), claimed_count);
+        let network = start_with_outbreak(Some(claimed));
+        let answer = network.connect().await.query(COUNT_BY_CODE, &require_share(SHARE)).await;
+        let answer = answer.unwrap();
+        assert_eq!(list_exclusions(&answer), ["7 cross_check_failed"], "{claimed_count}");
+        assert_eq!(answer.stats.row_proof_count, 2);
+        assert!(is_suspended(&network, 7));
+    }
+}
+
+#[tokio::test]
+async fn true_large_cell_hides_no_false_one() {
+    for (false_count, expected) in [(25, false), (26, true)] {
+        let mut claimed = alter_rows(ROW_COUNT, DIAGNOSIS_CODE, "A00.0".into(), 30);
+        let codes = (0..claimed.row_count).map(|index| match index >= 300 - false_count {
+            true => "Z99".into(),
+            false => claimed.get_value(DIAGNOSIS_CODE, index),
+        });
+        let value_type = &build_base_schema()[DIAGNOSIS_CODE.index()].value_type;
+        let codes = Column::from_values(value_type, codes);
+        claimed.columns.insert(DIAGNOSIS_CODE, codes);
+        let network = start_with_outbreak(Some(claimed));
+        let answer = network.connect().await.query(COUNT_BY_CODE, &require_share(SHARE)).await;
+        assert_eq!(list_exclusions(&answer.unwrap()) == ["7 cross_check_failed"], expected);
+    }
+}
+
+#[tokio::test]
+async fn owner_that_declines_a_partial_proof_is_asked_for_a_whole_one_and_silence_is_challenged() {
+    for (reason, expected_count) in [(MissingReason::Declined, 2), (MissingReason::Stalled, 1)] {
+        let network = start_with_outbreak(None);
+        network.lock().owners[7].row_proof_outcome = Some(RowProofOutcome::Missing(reason));
+        let answer = network.connect().await.query(COUNT_BY_CODE, &require_share(SHARE)).await;
+        let answer = answer.unwrap();
+        assert_eq!(list_exclusions(&answer), ["7 no_row_proof"]);
+        assert_eq!(answer.stats.row_proof_count, expected_count);
+        assert!(network.lock().challenge_count > 0);
+    }
 }
 
 #[tokio::test]
@@ -105,7 +184,7 @@ async fn table_by_owner_bounds_totals_over_owners_and_with_a_limit_each_row() {
     for (code, count, clauses, expected_proof_count) in [
         ("E11.9", 13, by_owner, 0),
         ("E11.9", 15, by_owner, 1),
-        ("A00.0", 40, "GROUP BY owner_id, diagnosis_code", 1),
+        ("A00.0", 40, "GROUP BY owner_id, diagnosis_code", 2),
         // The total of the returned rows is that of the liar alone.
         ("E11.9", 10, &format!("{by_owner} HAVING COUNT(*) > 105"), 1),
         ("E11.9", 10, &format!("{by_owner} LIMIT 99"), OWNER_COUNT as usize),
@@ -552,6 +631,13 @@ async fn backlog_refuses_the_query_and_challenges_the_claim() {
     let options = QueryOptions { min_coverage: 0.1, ..require_share(SHARE) };
     let error = session.query(&sql, &options).await.unwrap_err();
     assert_eq!(error.to_string(), "overloaded: owner 1 has a backlog of row proofs");
+    // Neither a recent proof nor a batch exempts a session.
+    network.lock().owners[1].row_proof_outcome = None;
+    session.query(&sql, &options).await.unwrap();
+    network.lock().owners[1].row_proof_outcome = Some(RowProofOutcome::Backlogged);
+    for result in futures::future::join_all([(); 3].map(|()| session.query(&sql, &options))).await {
+        assert_eq!(result.unwrap_err().to_string(), error.to_string());
+    }
     assert!(network.lock().challenge_count > 0);
 }
 

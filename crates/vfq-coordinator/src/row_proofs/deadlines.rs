@@ -27,19 +27,12 @@ const MAX_RETENTION: Duration = Duration::from_secs(6 * 3_600);
 /// A refusal lasts for this fraction of the retention: 64 s at first, and at most 864 s.
 const REFUSAL_DIVISOR: u32 = 25;
 
-/// A proof that takes longer than this, with its time in the queue, outlasts its checkpoint.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(6);
-/// The rate of proofs is the mean over this many, which an owner may finish at the same time.
-const RATE_SAMPLE_COUNT: usize = 4;
-
 /// The unfinished tasks of one owner and priority, and its penalties.
 #[derive(Default)]
 pub struct OwnerAccount {
     /// The analysts by the time since their oldest task became that, each with its tasks in order.
     queues: VecDeque<(MemberId, VecDeque<u64>)>,
     task_count: u64,
-    /// When the account was last empty, and the times of the proofs since. Only the latest are kept.
-    proof_times: VecDeque<Instant>,
     penalties: FxHashMap<MemberId, Penalty>,
 }
 
@@ -54,9 +47,6 @@ struct Penalty {
 impl OwnerAccount {
     /// Returns the number of a new task, or `None` if `analyst` has too many.
     pub fn add_task(&mut self, analyst: MemberId) -> Option<u64> {
-        if self.queues.is_empty() {
-            self.proof_times = [Instant::now()].into();
-        }
         let index = self.find_queue(analyst).unwrap_or_else(|| {
             self.queues.push_back((analyst, VecDeque::new()));
             self.queues.len() - 1
@@ -92,29 +82,14 @@ impl OwnerAccount {
 
     /// Records that the owner has delivered a proof, which ends every refusal.
     pub fn record_proof(&mut self, now: Instant) {
-        if self.proof_times.len() > RATE_SAMPLE_COUNT {
-            self.proof_times.pop_front();
-        }
-        self.proof_times.push_back(now);
         self.penalties.values_mut().for_each(|penalty| penalty.refusal_end_time = now);
     }
 
-    /// Returns whether a task that was added at `start_time` will exceed [`MAX_QUEUE_DELAY`], if the
-    /// owner serves the analysts in turn at its measured rate. Only proofs change that prediction,
-    /// so an owner that withholds them never has a backlog.
-    pub fn is_backlogged(&self, analyst: MemberId, task_number: u64, start_time: Instant) -> bool {
-        let proof_count = self.proof_times.len() - 1;
-        let last_time = self.proof_times[proof_count];
-        let Some(interval) = (last_time - self.proof_times[0]).checked_div(proof_count as u32)
-        else {
-            return false;
-        };
-        let queue_index = self.find_queue(analyst).expect("the task was added");
-        let turn = self.queues[queue_index].1.partition_point(|&other| other < task_number);
-        let counts = (self.queues.iter().enumerate())
-            .map(|(index, (_, tasks))| tasks.len().min(turn + usize::from(index <= queue_index)));
-        !self.is_timed(task_number)
-            && last_time + interval * counts.sum::<usize>() as u32 > start_time + MAX_QUEUE_DELAY
+    /// Returns whether the owner may decline a task for its backlog. That needs an older task, which
+    /// is timed, and no refusal. So an owner that withholds all proofs cannot block queries for long.
+    pub fn excuses_backlog(&self, analyst: MemberId, task_number: u64, now: Instant) -> bool {
+        self.queues.iter().any(|(_, tasks)| tasks[0] < task_number)
+            && !self.is_refused(analyst, now)
     }
 
     /// Returns whether `analyst` must not wait beyond the deadline of any task.
@@ -174,31 +149,18 @@ mod tests {
         assert_eq!(added_count, MAX_TASKS_PER_ANALYST - 1);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn backlog_follows_from_the_rate_of_proofs_and_spares_an_analyst_with_few_tasks() {
-        let (mut account, start) = (OwnerAccount::default(), Instant::now());
-        let tasks = [0, 0, 0, 0, 0, 0, 0, 1]
-            .map(|analyst| (MemberId(analyst), account.add_task(MemberId(analyst)).unwrap()));
-        let list_backlogged = |account: &OwnerAccount| {
-            Vec::from_iter(
-                (0..tasks.len())
-                    .filter(|&index| account.is_backlogged(tasks[index].0, tasks[index].1, start)),
-            )
+    #[test]
+    fn backlog_excuses_neither_the_oldest_task_nor_an_owner_that_withholds_proofs() {
+        let (mut account, now) = (OwnerAccount::default(), Instant::now());
+        let tasks = [0, 1, 0].map(MemberId).map(|id| (id, account.add_task(id).unwrap()));
+        let list_excused = |account: &OwnerAccount| {
+            tasks.map(|(analyst, task)| account.excuses_backlog(analyst, task, now))
         };
-        tokio::time::advance(100 * SECOND).await;
-        assert!(list_backlogged(&account).is_empty());
-        account.record_proof(start + SECOND);
-        assert_eq!(list_backlogged(&account), [4, 5, 6]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: no backlog before the first proof")]
-    async fn known_issue_long_queue_has_a_backlog_before_the_first_proof() {
-        let (mut account, start) = (OwnerAccount::default(), Instant::now());
-        let tasks = [0; 16].map(|analyst| account.add_task(MemberId(analyst)).unwrap());
-        tokio::time::advance(10 * SECOND).await;
-        let is_backlogged = account.is_backlogged(MemberId(0), tasks[15], start);
-        assert!(is_backlogged, "known issue: no backlog before the first proof");
+        assert_eq!(list_excused(&account), [false, true, true]);
+        for analyst in [0, 1].map(MemberId) {
+            account.charge_delay(analyst, 2 * TOLERATED_DELAY, now);
+        }
+        assert_eq!(list_excused(&account), [false; 3]);
     }
 
     #[test]

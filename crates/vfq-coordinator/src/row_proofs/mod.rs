@@ -1,6 +1,6 @@
 //! Relays requests for row proofs to owners, and their proofs to analysts.
 //!
-//! Owners schedule the proving themselves. The relay bounds what one analyst can make it send and
+//! Owners admit and schedule the proving themselves. The relay bounds what one analyst can make it send and
 //! hold: the rate of tasks, and the bytes of proofs that the analyst has not read. It also
 //! bounds the time for which an owner can keep analysts waiting.
 
@@ -29,7 +29,7 @@ use vfq_protocol::row_proofs::{
     RowProofOutcome, RowProofRequest, RowProofTask, TaskReport, decode_scans,
 };
 use vfq_protocol::{RequestError, Response};
-use vfq_row_proof::bound_proving_cost_us;
+use vfq_row_proof::{RootSize, bound_proving_cost_us};
 
 use self::deadlines::OwnerAccount;
 pub use self::subscription::ConnectionActivity;
@@ -103,11 +103,11 @@ impl RowProofRelay {
         let relays = targets.into_iter().map(|(owner, version)| {
             let task =
                 RowProofTask { analyst, version, priority, scans: scans.clone(), first_part_bytes };
-            let row_count = state.get_owner(owner).map_or(0, OwnerRecord::row_count);
+            let root = state.get_owner(owner).and_then(OwnerRecord::current_root);
             let cost = Duration::from_micros(bound_proving_cost_us(
                 state.catalog().attributes(),
                 &decoded_scans,
-                row_count,
+                root.map(RootSize::from).unwrap_or_default(),
             ));
             async move {
                 if state.get_owner(owner).is_none() {
@@ -174,7 +174,7 @@ impl RowProofRelay {
             biased;
             () = refusal => Err(MissingReason::Stalled),
             result = self.run_task(owner, &task, &timer, delivery) => {
-                if result.is_ok() {
+                if let Ok(RowProofOutcome::Proof(_)) = result {
                     timer.record_proof();
                     delivery.progress.record_proof();
                 }
@@ -208,15 +208,14 @@ impl RowProofRelay {
             let (bytes, remaining_bytes) = match task.receive_report().await? {
                 TaskReport::Part { bytes, remaining_bytes } => (bytes, remaining_bytes as usize),
                 TaskReport::Missing(reason) => return Err(reason),
+                TaskReport::Backlogged if is_interactive && timer.excuses_backlog() => {
+                    return Ok(RowProofOutcome::Backlogged);
+                }
                 // The timer must keep running, or an owner could be busy forever.
-                TaskReport::Busy => {
+                TaskReport::Busy | TaskReport::Backlogged => {
                     delivery.send_outcome(owner, RowProofOutcome::Accepted);
                     sleep(RESTART_DELAY).await;
                     (task, reply, window_share) = (start_task()?, Vec::new(), None);
-                    continue;
-                }
-                TaskReport::Accepted if is_interactive && timer.is_backlogged() => {
-                    delivery.send_outcome(owner, RowProofOutcome::Backlogged);
                     continue;
                 }
                 TaskReport::Accepted => {

@@ -29,7 +29,6 @@ pub struct TaskTimer {
     account: Arc<Mutex<OwnerAccount>>,
     analyst: MemberId,
     task_number: u64,
-    start_time: Instant,
 }
 
 /// Returns the time after which a task is due, or `None` if no query waits for it.
@@ -53,15 +52,15 @@ impl TaskTimer {
     /// Returns `None` if `analyst` has too many tasks in `account`.
     pub fn new(account: Arc<Mutex<OwnerAccount>>, analyst: MemberId) -> Option<Self> {
         let task_number = account.lock().add_task(analyst)?;
-        Some(Self { account, analyst, task_number, start_time: Instant::now() })
+        Some(Self { account, analyst, task_number })
     }
 
     pub fn record_proof(&self) {
         self.account.lock().record_proof(Instant::now());
     }
 
-    pub fn is_backlogged(&self) -> bool {
-        self.account.lock().is_backlogged(self.analyst, self.task_number, self.start_time)
+    pub fn excuses_backlog(&self) -> bool {
+        self.account.lock().excuses_backlog(self.analyst, self.task_number, Instant::now())
     }
 
     /// Returns once the analyst must no longer wait for `owner`. Every task gets its `proving_time`,
@@ -133,6 +132,7 @@ mod tests {
             );
             // During the refusal, a task at any position in the queue gets only its deadline.
             let next = TaskTimer::new(timer.account.clone(), MemberId(0)).unwrap();
+            let start_time = Instant::now();
             next.wait_for_refusal(
                 OwnerId(0),
                 proving_time,
@@ -140,7 +140,7 @@ mod tests {
                 &RequestProgress::default(),
             )
             .await;
-            assert_eq!(next.start_time.elapsed(), proving_time + TICK, "{priority:?}");
+            assert_eq!(start_time.elapsed(), proving_time + TICK, "{priority:?}");
         }
         assert_eq!(compute_proving_time(Priority::Background, estimated_cost), None);
     }

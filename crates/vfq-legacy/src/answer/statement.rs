@@ -162,6 +162,7 @@ impl BoundStatement {
             Some((exclusion.owner, counts.max()?))
         });
         StatementSummary {
+            partly_proved: Vec::new(),
             statement: self.statement.clone(),
             query: self.plan.query().clone(),
             attributes: self.plan.required_attributes.clone(),

@@ -75,6 +75,13 @@ impl FairQueue {
         Some(receiver)
     }
 
+    /// Returns whether any request waits or holds a slot.
+    pub fn is_busy(&self) -> bool {
+        self.0.lock().accounts.values().any(|account| {
+            account.holds_slot || account.waiters.iter().any(|waiter| !waiter.is_closed())
+        })
+    }
+
     fn grant_slots(&self) {
         // The lock is released first, because a failed send drops the slot.
         let select_waiter = || self.0.lock().select_waiter();

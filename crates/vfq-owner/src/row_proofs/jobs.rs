@@ -5,13 +5,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 use vfq_core::hash::Hash;
 use vfq_protocol::proofs::MissingReason;
 
+use super::admission::Ticket;
+
 /// The memory for the results of finished jobs, apart from the latest.
-const MAX_CACHED_BYTES: usize = 256 << 10;
+const MAX_CACHED_BYTES: usize = 1 << 20;
 
 /// An encoded `ProvedCells`, or the reason that there is none.
 pub type JobResult = Result<Bytes, MissingReason>;
@@ -21,6 +24,8 @@ pub struct Job {
     pub result: SetOnce<JobResult>,
     pub cancellation: CancellationToken,
     is_started: AtomicBool,
+    /// Set while a query waits for the job.
+    ticket: Mutex<Option<Ticket>>,
 }
 
 /// The unfinished and the recently finished jobs, by the digest of their request.
@@ -32,6 +37,15 @@ pub struct JobTable {
 }
 
 impl Job {
+    /// Returns whether a further request for the job adds no work.
+    pub fn is_admitted(&self) -> bool {
+        self.is_started.load(Ordering::Relaxed) || self.ticket.lock().is_some()
+    }
+
+    pub fn set_ticket(&self, ticket: Ticket) {
+        *self.ticket.lock() = Some(ticket);
+    }
+
     /// Returns `true` to only one caller, which must then set `result`.
     pub fn claim_start(&self) -> bool {
         !self.is_started.swap(true, Ordering::Relaxed)
@@ -53,8 +67,8 @@ impl JobTable {
     ) -> Arc<Job> {
         self.jobs.get(&digest).and_then(Weak::upgrade).unwrap_or_else(|| {
             let cancellation = parent_cancellation.child_token();
-            let job =
-                Arc::new(Job { result: SetOnce::new(), cancellation, is_started: false.into() });
+            let (result, is_started, ticket) = Default::default();
+            let job = Arc::new(Job { result, cancellation, is_started, ticket });
             self.jobs.retain(|_, job| job.strong_count() > 0);
             self.jobs.insert(digest, Arc::downgrade(&job));
             job
@@ -63,7 +77,9 @@ impl JobTable {
 
     /// Sets the result of `job`, and keeps it for later requests if it is a proof.
     pub fn finish_job(&mut self, job: Arc<Job>, result: JobResult) {
+        let ticket = job.ticket.lock().take();
         if let Ok(reply) = &result {
+            ticket.into_iter().for_each(Ticket::record_proof);
             while self.cached.iter().map(|(_, size_bytes)| size_bytes).sum::<usize>()
                 > MAX_CACHED_BYTES
             {

@@ -2,25 +2,33 @@
 //!
 //! Each coordinator has a [`FairQueue`] for each priority, and proofs run on threads of their own.
 //! So nothing that analysts ask for delays rounds, and the requests of one analyst
-//! or one coordinator are refused or slowed only on its own account.
+//! or one coordinator are refused or slowed only on its own account. [`Admission`] refuses the
+//! proofs that would be too late for their queries.
 
+mod admission;
 mod fair_queue;
 mod jobs;
 mod memory_budget;
 mod transport;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use vfq_catalog::scan_cost::estimate_sorted_share;
 use vfq_core::hash::hash_value;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::Catalog;
 use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::row_proofs::{MAX_PROVED_SCANS, Priority, RowProofTask, decode_scans};
+use vfq_protocol::row_proofs::{
+    MAX_PROVED_SCANS, Priority, RowProofTask, TaskReport, decode_scans,
+};
+use vfq_row_proof::estimate_proving_cost_us;
 
+use self::admission::Admission;
 use self::fair_queue::FairQueue;
 use self::jobs::JobTable;
 use self::memory_budget::MemoryBudget;
@@ -35,26 +43,33 @@ const SLOT_COUNTS: [usize; 3] = [4, 2, 2];
 
 struct RowProofService {
     context: Arc<Context>,
+    admission: Admission,
     jobs: Arc<Mutex<JobTable>>,
     memory: Arc<MemoryBudget>,
 }
 
 /// Serves the row-proof tasks of the owner's coordinators until the owner stops.
 pub async fn serve_row_proofs(context: Arc<Context>) {
-    let service =
-        &RowProofService { context, jobs: Arc::default(), memory: Arc::new(MemoryBudget::new()) };
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let admission = Admission::new(core_count as u32);
+    let service = &RowProofService {
+        context,
+        admission,
+        jobs: Arc::default(),
+        memory: Arc::new(MemoryBudget::new()),
+    };
     let links = service.context.coordinators.watch_links();
     run_on_each_link(links, |link| async move { transport::serve_link(service, &link).await }).await
 }
 
 impl RowProofService {
-    /// Returns the encoded `ProvedCells` for `task`, or `None` if its analyst has filled `queue`.
+    /// Returns the encoded `ProvedCells` for `task`, or the report that ends it without one.
     async fn answer_task(
         &self,
         coordinator_key: PublicKey,
         task: &RowProofTask,
         queue: &FairQueue,
-    ) -> Result<Option<Bytes>, MissingReason> {
+    ) -> Result<Bytes, TaskReport> {
         let (scans, root) = decode_scans(&task.scans)
             .filter(|(scans, _)| (1..=MAX_PROVED_SCANS).contains(&scans.len()))
             .ok_or(MissingReason::InvalidScan)?;
@@ -64,11 +79,13 @@ impl RowProofService {
             return std::future::pending().await;
         }
         let result = self.prove_within_limits(coordinator_key, task, &scans, root, queue).await;
-        if let Some(query_buffer) =
-            self.context.handler.query_buffer.as_ref().filter(|_| result != Ok(None))
-        {
+        let refusal = match result {
+            Ok(_) => None,
+            Err(TaskReport::Missing(reason)) => Some(reason),
+            Err(_) => return result,
+        };
+        if let Some(query_buffer) = &self.context.handler.query_buffer {
             for scan in scans.iter() {
-                let refusal = result.as_ref().err().copied();
                 query_buffer.record_row_scan(task.analyst, task.version, scan, refusal);
             }
             query_buffer.wait_for_write().await;
@@ -83,26 +100,34 @@ impl RowProofService {
         scans: &Arc<[RowScan]>,
         root: Option<Signed<OwnerRoot>>,
         queue: &FairQueue,
-    ) -> Result<Option<Bytes>, MissingReason> {
+    ) -> Result<Bytes, TaskReport> {
         let (context, limits) = (&self.context, &self.context.link_prover);
         limits.lease.wait_for_validity().await;
         let state = context.coordinators.wait_for_state(|_| true).await;
         limits.authorize_coordinator(coordinator_key)?;
         if context.handler.served.read().has_lost_rows {
-            return Err(MissingReason::DataLost);
+            return Err(MissingReason::DataLost.into());
         }
         scans.iter().try_for_each(|scan| self.check_scan(scan, state.catalog()))?;
-        let Some(slot) = queue.request_slot(task.analyst) else {
-            return Ok(None);
-        };
-        let charges = scans.iter().map(RowScan::compute_digest);
-        limits.analyst_limit.charge_row_proof(task.analyst, task.version, charges)?;
 
         let request = (task.version, state.record().reset_count, &task.scans);
-        let job = self
-            .jobs
-            .lock()
-            .get_or_create_job(hash_value("vfq/row-proof-job/v1", &request), &context.cancellation);
+        let digest = hash_value("vfq/row-proof-job/v1", &request);
+        let job = self.jobs.lock().get_or_create_job(digest, &context.cancellation);
+        let cost = (task.priority == Priority::DefaultRule && !job.is_admitted())
+            .then(|| estimate_cost(scans, state.record().row_count()));
+        // A coordinator accepts a refusal only from an owner that works on another of its tasks.
+        if cost
+            .is_some_and(|cost| queue.is_busy() && !self.admission.has_credit(task.analyst, cost))
+        {
+            return Err(TaskReport::Backlogged);
+        }
+        let slot = queue.request_slot(task.analyst).ok_or(TaskReport::Busy)?;
+        let charges = scans.iter().map(RowScan::compute_digest);
+        limits.analyst_limit.charge_row_proof(task.analyst, task.version, charges)?;
+        if let Some(cost) = cost {
+            job.set_ticket(self.admission.add_job(task.analyst, cost));
+        }
+
         // Each request queues on its own account, and the first to get a slot starts the job.
         let slot = tokio::select! {
             biased;
@@ -139,7 +164,8 @@ impl RowProofService {
             });
         }
         let reply = job.result.wait().await.clone()?;
-        limits.upload_limit.borrow_bytes(reply.len()).await.map(|()| Some(reply))
+        limits.upload_limit.borrow_bytes(reply.len()).await?;
+        Ok(reply)
     }
 
     /// Applies the disclosure limits.
@@ -149,6 +175,12 @@ impl RowProofService {
         let is_allowed = policy.allows_scan(scan, schema, &catalog.limits().disclosure);
         is_allowed.then_some(()).ok_or(MissingReason::Declined)
     }
+}
+
+/// Estimates the time that one core needs to prove `scans` at an owner of `row_count` rows.
+fn estimate_cost(scans: &[RowScan], row_count: u64) -> Duration {
+    let share = scans.iter().map(estimate_sorted_share).sum::<f64>().min(1.0);
+    Duration::from_micros(estimate_proving_cost_us(scans, (share * row_count as f64) as u64))
 }
 
 fn select_queue(priority: Priority) -> Queue {

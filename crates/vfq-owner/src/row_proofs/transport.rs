@@ -137,9 +137,7 @@ impl Subscription<'_> {
                 task,
                 &self.queues[task.priority as usize],
             )
-            .await
-            .map_err(TaskReport::Missing)?
-            .ok_or(TaskReport::Busy)?;
+            .await?;
         let mut part_bytes = PART_BYTES.min(task.first_part_bytes as usize);
         loop {
             let slot = self.uploads.request_slot(task.analyst).ok_or(TaskReport::Busy)?.await;

@@ -117,6 +117,8 @@ pub struct AnswerRecord {
     pub checkpoint: CheckpointRecord,
     pub coverage: CoverageRecord,
     pub included: Vec<IncludedOwner>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub partly_proved: Vec<OwnerId>,
     pub excluded: Vec<ExcludedOwner>,
 }
 

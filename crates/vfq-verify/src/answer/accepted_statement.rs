@@ -11,9 +11,10 @@ use vfq_core::state::OwnerRecord;
 use vfq_plan::table::ResultTable;
 use vfq_plan::{BoundPlan, Evaluation, EvaluationError};
 
+use super::partial_proofs::PartialClaim;
 use super::proof_rule::{PROVE_ALL, PROVE_NONE, ProofRule};
 use super::scan_summary::ScanSummary;
-use super::{AnswerError, RoundContributions, Statement};
+use super::{AnswerError, MissingProofs, RoundContributions, Statement};
 use crate::VerifiedState;
 use crate::fraud::Claim;
 use crate::row_proof::{AppendedRows, VerifiedRowProof};
@@ -25,7 +26,9 @@ const ACCEPTED: &str = "the same scan and contributions were accepted before";
 const MAX_UNPROVED_REFINEMENTS: usize = 4;
 
 /// A statement's result or error, and the owners whose row proofs it needs.
-pub(super) type Outcome = (Result<ResultTable, AnswerError>, BTreeSet<OwnerId>);
+pub(super) type Outcome = (Result<ResultTable, AnswerError>, RequiredProofs);
+/// The owners that need a row proof, each with the part of its claim that suffices, if any.
+pub(super) type RequiredProofs = BTreeMap<OwnerId, Option<PartialClaim>>;
 
 /// A statement with what owners have committed to it, and proved.
 #[derive(Debug, Clone)]
@@ -37,6 +40,10 @@ pub struct AcceptedStatement {
     pub(super) row_proofs: BTreeMap<OwnerId, VerifiedRowProof>,
     /// For each owner with a row proof of an earlier root, what that proof does not cover.
     pub(super) appended_rows: BTreeMap<OwnerId, AppendedRows>,
+    /// The parts of contributions that row proofs have confirmed.
+    pub(super) proved_parts: BTreeMap<OwnerId, PartialClaim>,
+    /// The owners from which no partial proof suffices, or `None` if none does from any owner.
+    pub(super) whole_proof_owners: Option<BTreeSet<OwnerId>>,
     /// The summary of the included owners in each scan, until it is used or they change.
     pub(super) summaries: Option<Vec<ScanSummary>>,
     /// The number of coarser plans that the client has tried.
@@ -131,7 +138,7 @@ impl AcceptedStatement {
         if max_unproved_share == PROVE_NONE
             || needs_refinement && self.refinement_count < MAX_UNPROVED_REFINEMENTS
         {
-            return (table, BTreeSet::new());
+            return (table, RequiredProofs::new());
         }
 
         let count_rows =
@@ -144,12 +151,14 @@ impl AcceptedStatement {
             })
             .map(|(&owner, _)| owner)
             .collect();
+        let mut whole_owners = required.clone();
         // An owner chooses both how long its proof takes and what it appends meanwhile, so an
         // earlier proof exempts it only if the rule does not name the appended rows.
         let mut exempt = Vec::from_iter(&self.appended_rows);
         exempt.retain(|(_, appended)| appended.row_count as f64 <= max_row_count);
+        let mut rules_by_scan = Vec::new();
         for (index, (summary, cells)) in summaries.iter().zip(&cell_indexes).enumerate() {
-            if required.len() == included.len() && exempt.is_empty() {
+            if whole_owners.len() == included.len() && exempt.is_empty() {
                 break;
             }
             let rule = ProofRule::new(summary, cells, max_unproved_share);
@@ -159,7 +168,8 @@ impl AcceptedStatement {
             let overflow_rule = has_overflow
                 .then(|| ProofRule::for_extremes(summary, cells, max_unproved_share))
                 .flatten();
-            for rule in [rule].iter().chain(&extreme_rule).chain(&overflow_rule) {
+            let rules = Vec::from_iter([rule].into_iter().chain(extreme_rule).chain(overflow_rule));
+            for rule in rules_by_scan.push_mut(rules).iter() {
                 exempt.retain(|&(&owner, appended)| {
                     self.summarize_appended_rows(index, owner, appended)
                         .is_none_or(|summary| !rule.may_require_proof(&summary))
@@ -175,9 +185,40 @@ impl AcceptedStatement {
             required.remove(owner);
         }
         for (index, summary) in summaries.iter().enumerate() {
-            required.extend(self.list_incomplete_owners(index, summary, included));
+            let incomplete_owners = self.list_incomplete_owners(index, summary, included);
+            required.extend(&incomplete_owners);
+            whole_owners.extend(incomplete_owners);
         }
-        (table, required)
+        let find_part = |owner| {
+            let is_allowed = self
+                .whole_proof_owners
+                .as_ref()
+                .is_some_and(|owners| !owners.contains(&owner) && !whole_owners.contains(&owner));
+            let contributions = self.list_scan_indexes(owner).into_iter().map(|index| {
+                let scan = &self.plan.row_scans[index].scan;
+                (scan, &rules_by_scan[index][..], self.summarize_scan(index, &[owner]))
+            });
+            is_allowed
+                .then(|| PartialClaim::new(contributions, self.state.catalog().attributes()))?
+        };
+        (table, required.into_iter().map(|owner| (owner, find_part(owner))).collect())
+    }
+
+    /// Returns those of the `required` proofs that the statement lacks.
+    pub(super) fn list_missing_proofs(&self, required: &RequiredProofs) -> Vec<MissingProofs> {
+        let (mut missing, mut whole_owners) = (Vec::new(), Vec::new());
+        for (&owner, part) in required.iter().filter(|(id, _)| !self.row_proofs.contains_key(id)) {
+            match part {
+                None => whole_owners.push(owner),
+                Some(part) if self.proved_parts.get(&owner) == Some(part) => {}
+                Some(part) => {
+                    missing.push(MissingProofs { scans: part.scans.clone(), owners: vec![owner] })
+                }
+            }
+        }
+        let groups = self.group_owners(whole_owners).into_iter();
+        missing.extend(groups.map(|(scans, owners)| MissingProofs { scans, owners }));
+        missing
     }
 
     /// Returns the `included` owners whose contribution to a scan without a filter omits rows.

@@ -6,6 +6,7 @@ use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScan;
 
 use super::accepted_statement::Outcome;
+use super::partial_proofs::PartialClaim;
 use super::{
     AcceptedStatement, AnswerError, AnswerSummary, Basis, CoveragePolicy, ExclusionReason,
     PROVE_ALL, PROVE_NONE, Participants, ReportedReason, StatementSummary, VerifiedAnswer,
@@ -48,6 +49,21 @@ impl CommittedAnswer {
         Ok(Self { max_unproved_share, ..self })
     }
 
+    /// Lets a proof of only the cells that exceed the rule replace that of a whole contribution.
+    /// A saved answer holds no such proof.
+    pub fn allow_partial_proofs(&mut self) {
+        self.evaluations.clear();
+        for statement in &mut self.statements {
+            statement.whole_proof_owners.get_or_insert_default();
+        }
+    }
+
+    /// Requires a whole proof of `owner` in each statement for which its proof of `scans` would be
+    /// a partial one. Returns whether there is such a statement.
+    pub fn require_whole_proof(&mut self, owner: OwnerId, scans: &[RowScan]) -> bool {
+        self.resolve_parts(owner, scans, |_| false)
+    }
+
     /// Records how many coarser plans the client has tried for the statements with the text `sql`.
     pub fn set_refinement_count(&mut self, sql: &str, refinement_count: usize) {
         self.evaluations.clear();
@@ -74,14 +90,11 @@ impl CommittedAnswer {
         self.evaluate_statements()?;
         let mut missing = Vec::new();
         for (statement, (table, required)) in self.statements.iter().zip(&self.evaluations) {
-            let owners =
-                required.iter().copied().filter(|owner| !statement.row_proofs.contains_key(owner));
-            let groups = statement.group_owners(owners).into_iter();
-            let proofs = groups.map(|(scans, owners)| MissingProofs { scans, owners });
+            let proofs = statement.list_missing_proofs(required);
             match table {
                 Ok(_) => missing.extend(proofs),
-                Err(error) if proofs.len() == 0 => return Err(error.clone()),
-                Err(_) => return Ok(proofs.collect()),
+                Err(error) if proofs.is_empty() => return Err(error.clone()),
+                Err(_) => return Ok(proofs),
             }
         }
         Ok(missing)
@@ -91,9 +104,16 @@ impl CommittedAnswer {
     ///
     /// A proof of the answer's root proves the contribution, or excludes the owner. A proof of an
     /// earlier root replaces that only if the rows appended since can explain the difference, and
-    /// would need no row proof as an owner of their own.
+    /// would need no row proof as an owner of their own. A partial proof counts only for the
+    /// answer's root, and if it differs, a whole proof is required.
     pub fn add_row_proof(&mut self, proof: &VerifiedRowProof) {
         let (owner, is_current) = (proof.input().owner, proof.is_current(&self.state));
+        if is_current && self.statements.iter().any(|other| other.whole_proof_owners.is_some()) {
+            let state = self.state.clone();
+            self.resolve_parts(owner, &proof.input().scans, |part| {
+                proof.read_cells(state.catalog().attributes()) == part.cells
+            });
+        }
         for index in 0..self.statements.len() {
             let statement = &mut self.statements[index];
             let scans = statement.list_scan_indexes(owner).into_iter();
@@ -141,10 +161,42 @@ impl CommittedAnswer {
         })
     }
 
-    /// Keeps only the row proofs of the answer's own roots.
+    /// Keeps only the whole row proofs of the answer's own roots.
     pub(super) fn discard_earlier_proofs(&mut self) {
         self.evaluations.clear();
-        self.statements.iter_mut().for_each(|statement| statement.appended_rows.clear());
+        for statement in &mut self.statements {
+            statement.appended_rows.clear();
+            statement.proved_parts.clear();
+            statement.whole_proof_owners = None;
+        }
+    }
+
+    /// Marks each required part of `owner` that has `scans` as proved if it satisfies `is_proved`,
+    /// and otherwise requires a whole proof. Returns whether there is such a part.
+    fn resolve_parts(
+        &mut self,
+        owner: OwnerId,
+        scans: &[RowScan],
+        is_proved: impl Fn(&PartialClaim) -> bool,
+    ) -> bool {
+        if self.evaluate_statements().is_err() {
+            return false;
+        }
+        let mut has_part = false;
+        for (statement, (_, required)) in self.statements.iter_mut().zip(&mut self.evaluations) {
+            let Some(requirement) = required.get_mut(&owner) else { continue };
+            let Some(part) = requirement.as_ref().filter(|part| *part.scans == *scans) else {
+                continue;
+            };
+            has_part = true;
+            if is_proved(part) {
+                statement.proved_parts.insert(owner, part.clone());
+            } else {
+                statement.whole_proof_owners.get_or_insert_default().insert(owner);
+                *requirement = None;
+            }
+        }
+        has_part
     }
 
     fn exclude_owner(&mut self, owner: OwnerId, reason: ExclusionReason) {
@@ -189,6 +241,9 @@ impl CommittedAnswer {
         let proved = accepted.row_proofs.keys().copied();
         let proved =
             Vec::from_iter(proved.filter(|owner| owners.included.binary_search(owner).is_ok()));
+        let partly_proved = accepted.proved_parts.keys().copied().filter(|owner| {
+            owners.included.binary_search(owner).is_ok() && !accepted.row_proofs.contains_key(owner)
+        });
         let rejected =
             owners.excluded.iter().filter(|exclusion| exclusion.reason.is_row_proof_failure());
         let claimed_counts = rejected.filter_map(|exclusion| {
@@ -208,6 +263,7 @@ impl CommittedAnswer {
                 Basis::OnDemand
             },
             claimed_counts: claimed_counts.collect(),
+            partly_proved: partly_proved.collect(),
             proved,
             owners,
         }

@@ -9,6 +9,7 @@ mod accepted_statement;
 mod committed;
 mod coverage;
 mod exclusion;
+mod partial_proofs;
 mod participants;
 mod proof_rule;
 mod refinements;

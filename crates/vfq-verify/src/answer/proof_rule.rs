@@ -109,7 +109,16 @@ impl<'a> ProofRule<'a> {
         thresholds.collect()
     }
 
-    /// Returns the indexes of the cells for which an owner in `summary` may need a proof.
+    /// Returns the groups of one owner's `summary` that add to a cell for which it needs a proof.
+    pub fn list_large_groups<'b>(&self, summary: &'b ScanSummary) -> Vec<&'b GroupKey> {
+        let cells = self.list_large_cells(summary);
+        let is_large = |key: &&GroupKey| {
+            self.cell_indexes.get(key).is_some_and(|index| cells.binary_search(index).is_ok())
+        };
+        summary.groups.keys().filter(is_large).collect()
+    }
+
+    /// Returns the ascending indexes of the cells for which an owner in `summary` may need a proof.
     fn list_large_cells(&self, summary: &ScanSummary) -> Vec<usize> {
         let mut maxima = BTreeMap::<_, Magnitudes>::new();
         for (key, group) in &summary.groups {

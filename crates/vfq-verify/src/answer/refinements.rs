@@ -13,7 +13,7 @@ impl CommittedAnswer {
         let outcomes = self.statements.iter().zip(&self.evaluations);
         let refinements = outcomes.filter_map(|(statement, (table, required))| match table {
             Err(AnswerError::Evaluation { sql, error: EvaluationError::NeedsRefinement(plan) })
-                if required.iter().all(|owner| statement.row_proofs.contains_key(owner)) =>
+                if statement.list_missing_proofs(required).is_empty() =>
             {
                 Some((sql.clone(), plan.clone()))
             }

@@ -86,6 +86,8 @@ pub struct StatementSummary {
     pub owners: CoverageReport,
     /// The included owners that have a row proof, ascending.
     pub proved: Vec<OwnerId>,
+    /// The other included owners that have a row proof of their large cells, ascending.
+    pub partly_proved: Vec<OwnerId>,
     /// The total count that each owner had claimed that is excluded because of its row proof.
     pub claimed_counts: BTreeMap<OwnerId, u64>,
 }
@@ -166,10 +168,11 @@ impl VerifiedAnswer {
     }
 
     /// Returns the `max_unproved_share` that the row proofs of [`Self::statements`] establish.
-    /// They do not include the proofs of earlier roots that the answer may rest on.
+    /// They do not include the partial proofs and those of earlier roots that the answer may rest on.
     pub fn get_saved_share(&self) -> f64 {
         let has_current_proofs = self.statements().iter().all(|statement| {
-            statement.appended_rows.keys().all(|owner| statement.row_proofs.contains_key(owner))
+            let mut owners = statement.appended_rows.keys().chain(statement.proved_parts.keys());
+            owners.all(|owner| statement.row_proofs.contains_key(owner))
         });
         if has_current_proofs { self.summary.max_unproved_share } else { PROVE_NONE }
     }

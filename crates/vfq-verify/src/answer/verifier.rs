@@ -204,6 +204,8 @@ impl AnswerVerifier {
                 summaries: are_totals_valid.then_some(summaries),
                 row_proofs: Default::default(),
                 appended_rows: Default::default(),
+                proved_parts: Default::default(),
+                whole_proof_owners: None,
                 refinement_count: 0,
                 statement,
                 plan: Arc::new(plan),

@@ -135,6 +135,10 @@ fn scan_answer(
             let root = state.get_owner(owner).and_then(OwnerRecord::current_root);
             find_unproved(owner).is_some() && root.is_some_and(|root| root.row_commitment.is_some())
         });
+        // A partial proof suffices only for a contribution whose large cells are the true ones.
+        unproved_owners.retain(|owner| {
+            !answer.partly_proved.contains(owner) || false_contributors.contains(owner)
+        });
         Ok(ScannedAnswer { unproved_owners, false_contributors })
     });
     let honest_scan = scans.next().expect("the true rows are a candidate");

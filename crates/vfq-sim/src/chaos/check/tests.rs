@@ -89,6 +89,7 @@ impl HistoryBuilder {
             checkpoint: CheckpointRecord { size: body.size, root: body.format_root() },
             coverage: CoverageRecord { owners: 1.0, rows: 1.0 },
             included: roots.map(|root| IncludedOwner { proved: true, ..root }).collect(),
+            partly_proved: Vec::new(),
             excluded: Vec::new(),
         }
     }

@@ -1,0 +1,171 @@
+//! Admits the row proofs that queries wait for, by the time that this owner needs for them.
+//!
+//! Analysts share the processor equally. So a job waits for its analyst's earlier jobs, and for as
+//! much of each other analyst's work, however much more that analyst has asked for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use vfq_core::ids::MemberId;
+
+/// A job is admitted if it can end within this time, which is half of a checkpoint's freshness,
+const MAX_DELAY: Duration = Duration::from_secs(5);
+/// or if it waits for less than this.
+const TOLERATED_WAIT: Duration = Duration::from_secs(2);
+/// The weight that earlier jobs keep in the measured speed when another one ends.
+const HISTORY_WEIGHT: f64 = 0.8;
+
+/// The unfinished jobs of one owner, through all of its coordinators. Clones share them.
+#[derive(Clone)]
+pub struct Admission(Arc<Mutex<Ledger>>);
+
+/// An admitted job, which counts until this is dropped.
+pub struct Ticket {
+    admission: Admission,
+    number: u64,
+}
+
+struct Ledger {
+    /// By order of admission.
+    jobs: BTreeMap<u64, AdmittedJob>,
+    admitted_count: u64,
+    update_time: Instant,
+    /// The weighted sums of the actual and of the estimated times of finished jobs.
+    measured: [Duration; 2],
+}
+
+struct AdmittedJob {
+    analyst: MemberId,
+    estimated_cost: Duration,
+    /// Its share of the time since it became the oldest job of its analyst.
+    used_time: Duration,
+}
+
+impl Admission {
+    /// Until a job has ended, estimates are taken to divide among `core_count` cores.
+    pub fn new(core_count: u32) -> Self {
+        let prior = Duration::from_millis(100);
+        let (jobs, measured) = (BTreeMap::new(), [prior / core_count, prior]);
+        let ledger = Ledger { jobs, admitted_count: 0, update_time: Instant::now(), measured };
+        Self(Arc::new(Mutex::new(ledger)))
+    }
+
+    /// Returns whether a job of `analyst` would end in time. `estimated_cost` is for one core.
+    pub fn has_credit(&self, analyst: MemberId, estimated_cost: Duration) -> bool {
+        let mut ledger = self.0.lock();
+        ledger.charge_elapsed_time();
+        let slowdown = ledger.measured[0].div_duration_f64(ledger.measured[1]);
+        let mut backlogs = BTreeMap::<_, Duration>::new();
+        for job in ledger.jobs.values() {
+            let cost = job.estimated_cost.mul_f64(slowdown).max(job.used_time);
+            *backlogs.entry(job.analyst).or_default() += cost;
+        }
+        let cost = estimated_cost.mul_f64(slowdown);
+        let own_time = backlogs.get(&analyst).copied().unwrap_or_default() + cost;
+        let wait: Duration = backlogs.into_values().map(|backlog| backlog.min(own_time)).sum();
+        wait < TOLERATED_WAIT || wait + cost <= MAX_DELAY
+    }
+
+    pub fn add_job(&self, analyst: MemberId, estimated_cost: Duration) -> Ticket {
+        let mut ledger = self.0.lock();
+        ledger.charge_elapsed_time();
+        ledger.admitted_count += 1;
+        let number = ledger.admitted_count;
+        ledger
+            .jobs
+            .insert(number, AdmittedJob { analyst, estimated_cost, used_time: Duration::ZERO });
+        Ticket { admission: self.clone(), number }
+    }
+}
+
+impl Ticket {
+    /// Ends a job that has created its proof, and so has measured the owner's speed.
+    pub fn record_proof(self) {
+        let mut ledger = self.admission.0.lock();
+        ledger.charge_elapsed_time();
+        let AdmittedJob { used_time, estimated_cost, .. } = ledger.jobs[&self.number];
+        for (sum, time) in ledger.measured.iter_mut().zip([used_time, estimated_cost]) {
+            *sum = sum.mul_f64(HISTORY_WEIGHT) + time;
+        }
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let mut ledger = self.admission.0.lock();
+        ledger.charge_elapsed_time();
+        ledger.jobs.remove(&self.number);
+    }
+}
+
+impl Ledger {
+    /// Divides the time since the last call among the oldest jobs of the analysts.
+    fn charge_elapsed_time(&mut self) {
+        let now = Instant::now();
+        let elapsed = now - std::mem::replace(&mut self.update_time, now);
+        let mut oldest_jobs = BTreeMap::new();
+        for job in self.jobs.values_mut() {
+            oldest_jobs.entry(job.analyst).or_insert(job);
+        }
+        let share = elapsed / oldest_jobs.len().max(1) as u32;
+        oldest_jobs.into_values().for_each(|job| job.used_time += share);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Adds jobs of `cost` for `analysts` until one has no credit.
+    fn fill_queue(
+        admission: &Admission,
+        analysts: impl Iterator<Item = u32>,
+        cost: Duration,
+    ) -> Vec<Ticket> {
+        let admitted = analysts.map(MemberId).take_while(|&id| admission.has_credit(id, cost));
+        admitted.map(|analyst| admission.add_job(analyst, cost)).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_queue_has_a_backlog_before_the_first_proof() {
+        assert_eq!(fill_queue(&Admission::new(1), [0; 16].into_iter(), SECOND).len(), 5);
+        assert_eq!(fill_queue(&Admission::new(1), 0..16, SECOND).len(), 5);
+
+        // A job that outlasts its estimate counts with its time so far.
+        let admission = Admission::new(1);
+        let _ticket = admission.add_job(MemberId(0), SECOND / 100);
+        advance(10 * SECOND).await;
+        assert!(!admission.has_credit(MemberId(0), SECOND / 100));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn credit_follows_the_measured_speed() {
+        for (actual_time, expected_count) in [(SECOND / 4, 19), (2 * SECOND, 2)] {
+            let admission = Admission::new(1);
+            for _ in 0..10 {
+                let tickets = [0, 1].map(|analyst| admission.add_job(MemberId(analyst), SECOND));
+                advance(2 * actual_time).await;
+                tickets.into_iter().for_each(Ticket::record_proof);
+            }
+            assert_eq!(fill_queue(&admission, 0..100, SECOND).len(), expected_count);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn costly_jobs_of_one_analyst_leave_the_credit_of_the_others() {
+        let admission = Admission::new(1);
+        let costly = fill_queue(&admission, [0; 16].into_iter(), 60 * SECOND);
+        assert_eq!(costly.len(), 1);
+        assert_eq!(fill_queue(&admission, 1..100, SECOND / 2).len(), 9);
+        assert!(!admission.has_credit(MemberId(1), 60 * SECOND));
+        drop(costly);
+        assert!(admission.has_credit(MemberId(1), 60 * SECOND));
+    }
+}
