@@ -26,7 +26,7 @@ pub const MAX_PROVED_SCANS: usize = 1_024;
 /// The largest [`RowProofRequest::scans`]. It exceeds that of a round request, and fits a frame.
 pub const MAX_PROVED_SCAN_BYTES: usize = 3 << 20;
 /// The largest encoded [`ProvedCells`].
-pub const MAX_PROVED_CELLS_BYTES: usize = 32 << 20;
+pub const MAX_PROVED_CELLS_BYTES: usize = 64 << 20;
 
 /// An analyst's request for one row proof from each of several owners.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

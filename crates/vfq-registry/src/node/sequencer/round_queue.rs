@@ -42,9 +42,11 @@ const WAIT_TIMEOUT_TICKS: u64 = count_ticks(9_500);
 const WINDOW_TIMEOUT_TICKS: u64 = count_ticks(2_000);
 /// No lane is answered later than this.
 const ANSWER_TIMEOUT_TICKS: u64 = count_ticks(10_000);
-/// A round that is not full lasts as long as recent fast lanes have queued, but at most this long.
-const MAX_ROUND_TICKS: f64 = count_ticks(200) as f64;
-/// The weight of one lane in that mean, which also decays by this share every ten ticks.
+/// A round that is not full lasts this multiple of the time for which recent fast lanes have queued,
+const ROUND_QUEUEING_FACTOR: f64 = 2.0;
+/// but at most this long.
+const MAX_ROUND_TICKS: f64 = count_ticks(300) as f64;
+/// The weight of one lane in the mean queueing time, which also decays by this share every ten ticks.
 const QUEUEING_SAMPLE_WEIGHT: f64 = 0.25;
 
 struct LaneLimits {
@@ -179,7 +181,8 @@ impl RoundQueue {
     /// Returns whether [`Self::take_round`] would return a round.
     pub fn is_round_due(&self) -> bool {
         let age_ticks = self.last_round_tick.map_or(u64::MAX, |tick| self.tick_count - tick);
-        let is_complete = age_ticks >= self.queueing_ticks.min(MAX_ROUND_TICKS).round() as u64;
+        let round_ticks = MAX_ROUND_TICKS.min(self.queueing_ticks * ROUND_QUEUEING_FACTOR);
+        let is_complete = age_ticks >= round_ticks.round() as u64;
         let is_full = |LaneQueue { requests, window, .. }: &LaneQueue| {
             requests.sum_costs() >= window.get_max_round_cost_us()
         };
@@ -251,7 +254,7 @@ impl RoundQueue {
                 let sample = window.record_latency(load_us, latency_ticks, *has_backlog);
                 if lane == Lane::Fast {
                     self.queueing_ticks += QUEUEING_SAMPLE_WEIGHT
-                        * (sample.min(2.0 * MAX_ROUND_TICKS) - self.queueing_ticks);
+                        * (sample.min(MAX_ROUND_TICKS) - self.queueing_ticks);
                 }
             }
             unanswered.missing_count > 0
