@@ -13,9 +13,9 @@ pub const MAX_CLIENT_FRAME_BYTES: usize = MAX_PROOF_BYTES + (64 << 10);
 /// The largest frame that a link reads. It must hold the whole registry state.
 pub const MAX_SERVER_FRAME_BYTES: usize = 256 << 20;
 /// A server closes a connection that has more unsent response bytes than this.
-pub const MAX_UNSENT_BYTES: usize = 64 << 20;
+pub const MAX_UNSENT_BYTES: usize = 80 << 20;
 /// A link fails a request whose caller has left more response bytes than this unread.
-pub const MAX_UNREAD_BYTES: usize = 64 << 20;
+pub const MAX_UNREAD_BYTES: usize = 80 << 20;
 /// The most unfinished requests on one connection. A service may set a lower limit.
 pub const MAX_OPEN_REQUESTS: usize = 16_384;
 
