@@ -209,6 +209,10 @@ pub(crate) fn is_sentinel_text(text: &str) -> bool {
 
 /// Returns the month-first and day-first meanings of `text`.
 pub(crate) fn interpret_date(text: &str) -> Interpretations<ParsedDate> {
+    // Each distinct ISO timestamp is offered as evidence.
+    if text.bytes().take_while(u8::is_ascii_digit).count() > 2 {
+        return Interpretations { american: None, european: None };
+    }
     Interpretations {
         american: parse_first_match(text, &MONTH_FIRST_FORMATS),
         european: parse_first_match(text, &DAY_FIRST_FORMATS),

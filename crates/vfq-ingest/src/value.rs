@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use chrono::NaiveDate;
+use chrono::{Days, NaiveDate};
 use jiff::tz::TimeZone;
 use rust_decimal::Decimal;
 use vfq_core::base_schema::SERVICE_DATE;
@@ -356,7 +356,12 @@ impl ValueParser {
         {
             let is_sentinel =
                 |written: &ParsedDate| !keeps_sentinels && is_sentinel_date(written.date, true);
-            return Ok(parse_date(text, None).ok().filter(is_sentinel).unwrap_or(parsed));
+            // A zone moves a date by at most two days, so most dates need no second parse.
+            let mut nearby_dates = (parsed.date - Days::new(2)).iter_days().take(5);
+            let written = nearby_dates
+                .any(|date| is_sentinel_date(date, true))
+                .then(|| parse_date(text, None));
+            return Ok(written.and_then(Result::ok).filter(is_sentinel).unwrap_or(parsed));
         }
         match parse_written()? {
             written if written.precision != Precision::Time => Ok(written),

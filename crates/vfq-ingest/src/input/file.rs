@@ -22,6 +22,7 @@ const COMPLETE_ENDINGS: [&[u8]; 4] = [b"\n", b"\r", b"\n\0", b"\x1a"];
 /// The number of bytes at the start of a file that show its format.
 const START_SIZE_BYTES: usize = 256;
 const ENDING_SIZE_BYTES: u64 = 4;
+const MAX_SMALL_SIZE_BYTES: u64 = 1 << 20;
 
 /// A text that changes whenever a file is written or replaced.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,6 +92,11 @@ impl DataFile {
         Ok(Self { name: Self::format_name(path), content })
     }
 
+    /// Whether the file is too small for several threads.
+    pub fn is_small(&self) -> bool {
+        self.get_metadata().is_some_and(|metadata| metadata.len() <= MAX_SMALL_SIZE_BYTES)
+    }
+
     pub fn get_metadata(&self) -> Option<&Metadata> {
         match &self.content {
             Content::File { metadata, .. } => Some(metadata),
@@ -116,12 +122,15 @@ impl DataFile {
                 && file.read_exact_at(&mut magic, 0).is_ok()
                 && magic == PARQUET_MAGIC
             {
-                // Parquet is read in any order, so another thread hashes it.
+                // Parquet is read in any order, so it is hashed separately.
                 return std::thread::scope(|scope| {
-                    let hasher = scope.spawn(|| self.compute_content_id());
+                    let hasher =
+                        (!self.is_small()).then(|| scope.spawn(|| self.compute_content_id()));
                     let source = open_parquet_file(file, &mapping, options)?;
                     let output = read_rows(RowReader::new(source, mapping, settings)?)?;
-                    Ok((output, hasher.join().expect("hashing does not panic")?))
+                    let content_id =
+                        hasher.map(|hasher| hasher.join().expect("hashing does not panic"));
+                    Ok((output, content_id.unwrap_or_else(|| self.compute_content_id())?))
                 });
             }
             let mut hasher = ContentHasher::new(self.open_content()?);

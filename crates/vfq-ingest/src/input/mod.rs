@@ -6,10 +6,12 @@ mod file;
 mod locations;
 mod spool;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use glob::Pattern;
+use rayon::prelude::*;
 use serde::Serialize;
 use vfq_core::encoding::encode;
 use vfq_store::LoadId;
@@ -24,6 +26,10 @@ use crate::notice::{Notice, Notices};
 use crate::options::IngestOptions;
 use crate::partition::Partition;
 use crate::reader::{ReadSettings, RowReader, SourceBatch};
+
+/// The most files that are read in parallel, and the most rows of each.
+const MAX_BUFFERED_FILE_COUNT: usize = 64;
+const MAX_BUFFERED_ROW_COUNT: usize = 1 << 16;
 
 /// The files of one atomic load. They can be read more than once.
 pub struct LoadInput {
@@ -65,6 +71,13 @@ struct FileReport {
     partition_values: Vec<(String, String)>,
     /// The keys of a JSON file, whose presence is checked for all files together.
     unchecked_names: Option<Vec<String>>,
+}
+
+/// A file that was read before its turn.
+struct BufferedFile {
+    batches: Vec<SourceBatch>,
+    report: FileReport,
+    content_id: LoadId,
 }
 
 impl InputError {
@@ -146,14 +159,21 @@ impl LoadInput {
     ) -> Result<LoadReport, InputError> {
         let (mut settings, mut reports) = (settings.clone(), Vec::new());
         let mut name_by_content = HashMap::new();
+        let mut buffered_files = VecDeque::new();
         for (file_index, file) in self.files.iter().enumerate() {
-            let read_rows = |mut reader: RowReader<'_>| {
-                reader.is_part = self.files.len() > 1;
-                FileReport::read_rows(reader, |batch| visit(file_index, batch))
-            };
-            let (report, content_id) = file
-                .read(&settings, read_rows)
-                .map_err(|cause| InputError::new(&file.name, cause))?;
+            if buffered_files.is_empty() && self.files.len() > 1 {
+                buffered_files = self.buffer_small_files(file_index, &settings);
+            }
+            let buffered = buffered_files.pop_front().flatten();
+            let result =
+                match buffered.filter(|file| file.report.has_notation_of(&settings.options)) {
+                    Some(BufferedFile { batches, report, content_id }) => (batches.into_iter())
+                        .try_for_each(|batch| visit(file_index, batch))
+                        .map(|()| (report, content_id)),
+                    None => self.read_file(file, &settings, |batch| visit(file_index, batch)),
+                };
+            let (report, content_id) =
+                result.map_err(|cause| InputError::new(&file.name, cause))?;
             let content = (content_id, report.partition_values.clone());
             if let Some(other_name) = name_by_content.insert(content, file.name.clone())
                 && report.row_count > 0
@@ -168,6 +188,44 @@ impl LoadInput {
             reports.push((report, content_id));
         }
         self.merge_reports(&settings, reports).map_err(|cause| InputError::new(&self.name, cause))
+    }
+
+    fn read_file(
+        &self,
+        file: &DataFile,
+        settings: &ReadSettings,
+        visit: impl FnMut(SourceBatch) -> Result<(), IngestError>,
+    ) -> Result<(FileReport, LoadId), IngestError> {
+        file.read(settings, |mut reader| {
+            reader.is_part = self.files.len() > 1;
+            FileReport::read_rows(reader, visit)
+        })
+    }
+
+    /// Reads the small files from `first_index` on in parallel. A file without a result must be read in
+    /// its turn: it has too many rows, is invalid, or needs the notation of an earlier one.
+    fn buffer_small_files(
+        &self,
+        first_index: usize,
+        settings: &ReadSettings,
+    ) -> VecDeque<Option<BufferedFile>> {
+        let files = self.files[first_index..].iter().take_while(|file| file.is_small());
+        let buffer_file = |file| {
+            let mut batches = Vec::new();
+            let result = self.read_file(file, settings, |batch| {
+                batches.push(batch);
+                let row_count: usize = batches.iter().map(|batch| batch.positions.len()).sum();
+                let has_room = row_count <= MAX_BUFFERED_ROW_COUNT;
+                has_room
+                    .then_some(())
+                    .ok_or_else(|| io::Error::from(io::ErrorKind::OutOfMemory).into())
+            });
+            result.ok().map(|(report, content_id)| BufferedFile { batches, report, content_id })
+        };
+        Vec::from_iter(files.take(MAX_BUFFERED_FILE_COUNT))
+            .into_par_iter()
+            .map(buffer_file)
+            .collect()
     }
 
     fn merge_reports(
@@ -225,6 +283,14 @@ impl LoadReport {
 }
 
 impl FileReport {
+    /// Whether the file agrees with the order of day and month and the decimal separator of `options`.
+    fn has_notation_of(&self, options: &IngestOptions) -> bool {
+        let inferred = &self.inferred_options;
+        inferred.date_order.zip(options.date_order).is_none_or(|(left, right)| left == right)
+            && (inferred.decimal_separator.zip(options.decimal_separator))
+                .is_none_or(|(left, right)| left == right)
+    }
+
     fn read_rows(
         mut reader: RowReader<'_>,
         mut visit: impl FnMut(SourceBatch) -> Result<(), IngestError>,

@@ -148,6 +148,20 @@ fn files_share_their_notation_and_their_optional_json_keys() {
 }
 
 #[test]
+fn files_that_are_read_in_parallel_keep_their_order_and_their_errors() {
+    let large = compress_with_gzip(format!("age\n{}", "7\n".repeat(100_000)).as_bytes());
+    let small =
+        Vec::from_iter((0..100).map(|age| (format!("t/{age:03}"), format!("age\n{age}\n"))));
+    let mut files =
+        Vec::from_iter(small.iter().map(|(name, text)| (name.as_str(), text.as_bytes())));
+    files.push(("t/050.gz", &large));
+    let expected = (0..=50).chain([7; 100_000]).chain(51..100).map(|age| age.to_string());
+    assert!(read_files(&files, "t", "").unwrap().rows.into_iter().eq(expected));
+    let files = [("a", &b"service_date\n27/02/2026\n"[..]), ("b", b"service_date\n02/27/2026\n")];
+    assert_refusal(read_files(&files, "a b", ""), "/b: line 2");
+}
+
+#[test]
 fn partition_directories_supply_values_keys_and_deletion_flags() {
     let files = [
         ("t/service_date=2025-03-01/payer=Self%20Pay/a", &b"id,age\nK1,40\n"[..]),

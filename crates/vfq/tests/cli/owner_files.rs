@@ -178,7 +178,7 @@ fn partitioned_directory_is_one_atomic_load() {
     let arguments =
         format!("ingest --id-column rx --id-column service_date {}", clinic.0.get_path("fills"));
     clinic.run_command(&arguments).assert_failure(2, "03/part-0 and line 3 of");
-    clinic.assert_output("status", "0 stored");
+    clinic.assert_output("status", "0 committed, 0 unpublished");
     for path in [&first_path, &second_path] {
         clinic.assert_output(
             &format!("ingest --id-column rx --id-column service_date {path}"),

@@ -34,8 +34,9 @@ fn write_status(output: &mut impl Write, status: &Status) -> fmt::Result {
     )?;
     writeln!(
         output,
-        "rows         {} committed, {} stored",
-        status.committed_row_count, status.stored_row_count
+        "rows         {} committed, {} unpublished",
+        status.committed_row_count,
+        status.count_unpublished_rows()
     )?;
     writeln!(
         output,

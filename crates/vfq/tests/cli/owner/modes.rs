@@ -154,3 +154,21 @@ fn assigned_load_is_not_replaced_with_its_former_source() {
     clinic.assert_load("--mode replace --as-of 2025-04-01", content, "loaded 1 rows");
     clinic.assert_totals(3, 321);
 }
+
+#[test]
+fn load_beyond_the_burst_of_retractions_is_stored_and_says_that_it_waits() {
+    let clinic = Clinic::start();
+    let format_flags = |day: u64| format!("--mode upsert --id-column id --as-of 2025-04-{day:02}");
+    for day in 1..=9 {
+        clinic.assert_load(
+            &format_flags(day),
+            &format!("id,dispense_amount\n1,{day}\n"),
+            "loaded 1",
+        );
+    }
+    clinic.write_file("late.csv", "id,dispense_amount\n1,10\n");
+    let _command = clinic.spawn_command(&format!("ingest {} late.csv", format_flags(10)));
+    clinic.wait_for_log("after a burst of 8");
+    clinic.assert_output("status", "1 committed, 1 unpublished");
+    clinic.assert_totals(1, 9);
+}

@@ -6,12 +6,16 @@ use std::sync::Arc;
 use tokio::sync::mpsc;
 use vfq_ingest::{InputError, LoadInput, LoadReport, ReadSettings, RecordLocations, SourceBatch};
 use vfq_owner::{ControlClient, OwnerError};
+use vfq_rows::RowBatch;
+use vfq_store::LoadBatch;
 
 use crate::exit::CommandResult;
 use crate::output::replace_terminal_line;
 
 /// The number of parsed batches that may wait for the owner.
 const MAX_QUEUED_BATCH_COUNT: usize = 4;
+/// Smaller batches, as small files have, are sent together.
+const MIN_SENT_ROW_COUNT: usize = 1 << 14;
 
 pub struct SentLoad {
     /// The file and the line of each record that was sent.
@@ -28,14 +32,27 @@ pub async fn send_input(
 ) -> CommandResult<SentLoad> {
     let (sender, mut batches) = mpsc::channel(MAX_QUEUED_BATCH_COUNT);
     let parser = tokio::task::spawn_blocking(move || {
-        let mut locations = RecordLocations::default();
+        let (mut locations, mut pending) = (RecordLocations::default(), Vec::<LoadBatch>::new());
+        let send_pending = |pending: &mut Vec<LoadBatch>| {
+            let batch = concatenate_batches(std::mem::take(pending));
+            sender.blocking_send(batch).map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe))
+        };
+        let mut pending_row_count = 0;
         let result =
             input.read_batches(&settings, |file_index, SourceBatch { records, positions }| {
                 locations.add_records(file_index, &positions);
-                Ok(sender
-                    .blocking_send(records)
-                    .map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe))?)
+                pending.push(records);
+                pending_row_count += positions.len();
+                if pending_row_count >= MIN_SENT_ROW_COUNT {
+                    pending_row_count = 0;
+                    send_pending(&mut pending)?;
+                }
+                Ok(())
             });
+        if result.is_ok() && !pending.is_empty() {
+            // The receiver has stopped only if it has an error of its own.
+            send_pending(&mut pending).ok();
+        }
         (locations, result)
     });
     let (mut row_count, mut owner_result) = (0, Ok(()));
@@ -50,4 +67,22 @@ pub async fn send_input(
     replace_terminal_line("");
     let (locations, result) = parser.await?;
     Ok(SentLoad { locations, result: owner_result.map(|()| result) })
+}
+
+fn concatenate_batches(batches: Vec<LoadBatch>) -> LoadBatch {
+    let (mut output, mut parts, mut row_count) = (LoadBatch::default(), Vec::new(), 0);
+    for LoadBatch { rows, keys, versions, is_deleted } in batches {
+        if !is_deleted.is_empty() {
+            output.is_deleted.resize(row_count, false);
+        }
+        output.is_deleted.extend(is_deleted);
+        output.keys.extend(keys);
+        output.versions.extend(versions);
+        row_count += rows.row_count;
+        parts.push(rows);
+    }
+    if !output.is_deleted.is_empty() {
+        output.is_deleted.resize(row_count, false);
+    }
+    LoadBatch { rows: RowBatch::concatenate(parts), ..output }
 }
