@@ -41,8 +41,8 @@ CPU time is more reliable than wall time. The input has 11 columns and a key.
 | Fingerprints deleted | 6.5 s of CPU, 3.2 s | 5.9 s of CPU, 2.8 s |
 | Unquoted lines split eight bytes at a time; each field classified once, and each dictionary entry once; blocks read and shapes checked while others are parsed | 2.9 s of CPU, 1.3 s | 3.3 s of CPU, 1.8 s |
 
-Those changes were measured only together. In the profiles, the search for labels and the shapes fell from 22% of 6.5 s to 22% of
-2.9 s, including the rest of each row's handling, and the CSV parser from 23% to 17%. Key hashing is 5%. The first profile misled:
+Those changes were measured only together. In the profiles, the handling of each row, with its label and shape, was 20% of 6.5 s and is 22% of
+2.9 s. The CSV parser was 19% and is 15%. Key hashing is 5%. The first profile misled:
 without LTO, small functions of one crate are not inlined across its code generation units, so `codegen-units = 1` was needed to see
 what a release build does.
 

@@ -213,7 +213,7 @@ fn unquoted_and_quoted_records_split_alike_at_every_alignment() {
         let rows = (0..20).map(|index| match index % 3 {
             0 => format!("{padding}é,{index},F"),
             1 => format!("\"{padding},\", {index} ,\"F\""),
-            _ => format!("{padding}\",{index},\tF"),
+            _ => format!("y{padding}\",{index},\tF"),
         });
         let input = format!("name,age,sex{line_break}{}", Vec::from_iter(rows).join(line_break));
         let expected = Vec::from_iter((0..20).map(|index| format!("{index}|F")));

@@ -142,13 +142,10 @@ impl RecordFilter {
                 && ColumnSamples::includes_row(position)
                 && !is_removed[row_index]
             {
-                for index in mapped_columns.len()..columns.len() {
-                    let field = columns[index].get_field(row_index).trim_ascii();
-                    let typed_field = columns[index].get_field(row_index);
-                    let text = match &self.types[index] {
-                        ColumnType::Text => field.into(),
-                        _ if typed_field.is_empty() => continue,
-                        column_type => (column_type.decode_field(typed_field))
+                for (index, column) in (mapped_columns.len()..).zip(unmapped_columns) {
+                    let text = match (column.get_field(row_index), &self.types[index]) {
+                        (field, ColumnType::Text) | (field @ [], _) => field.trim_ascii().into(),
+                        (field, column_type) => (column_type.decode_field(field))
                             .map_or(Vec::new(), |field| field.to_string().into_bytes()),
                     };
                     chunk.samples.add_field(&self.names[index], position, &text);

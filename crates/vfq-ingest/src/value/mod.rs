@@ -1,5 +1,7 @@
 //! Converts one field to a value of its attribute's type. Every file format takes this path.
 
+mod spellings;
+
 use std::collections::HashMap;
 
 use chrono::{Days, NaiveDate};
@@ -10,6 +12,10 @@ use vfq_core::schema::spelling::{SpellingError, normalize_text};
 use vfq_core::schema::{CodeSystem, ValueType};
 use vfq_core::value::{MAX_TEXT_BYTES, Value, encode_date};
 
+pub(crate) use self::spellings::is_null_marker;
+use self::spellings::{
+    has_precision, is_atc_substance, is_integer_as_float, parse_boolean, remove_formula,
+};
 use crate::date::{
     ParsedDate, Precision, has_day_after_year, interpret_date, is_sentinel_date, is_sentinel_text,
     parse_date, parse_date_with_format, parse_day_number,
@@ -19,15 +25,12 @@ use crate::field::Field;
 use crate::mapping::MappedColumn;
 use crate::notation::Notation;
 use crate::notice::Conversion;
-use crate::number::{has_ambiguous_dash, interpret_number, is_scientific_integer, parse_number};
+use crate::number::{has_ambiguous_dash, interpret_number, parse_number};
 use crate::options::{Delimiter, IngestOptions, Rounding, SentinelDates, select_settings};
 use crate::time_zone::{
     convert_timestamp, get_local_date, has_time_after_midnight, is_utc_timestamp, may_be_time_range,
 };
 
-/// How databases, spreadsheets, R, SAS, SPSS and Python write NULL. Case is ignored.
-const NULL_MARKERS: [&str; 12] =
-    ["NULL", "\\N", "NA", "N/A", "#N/A", "NaN", ".", "None", "NaT", "<NA>", "(null)", "#NULL!"];
 /// The number of digits between group separators.
 const DIGIT_GROUP_SIZE: u8 = 3;
 
@@ -403,49 +406,5 @@ impl ValueParser {
         Some(Value::from(integer))
             .filter(|value| self.value_type.admits(value))
             .ok_or_else(|| ValueError::OutsideDomain(self.value_type.clone()))
-    }
-}
-
-/// Whether programs write `field` for NULL.
-#[inline]
-pub(crate) fn is_null_marker(field: &[u8]) -> bool {
-    // This runs for many fields of a file, and one byte rules out nearly all of them.
-    matches!(field.first(), Some(b'N' | b'n' | b'\\' | b'#' | b'.' | b'<' | b'('))
-        && NULL_MARKERS.iter().any(|marker| marker.as_bytes().eq_ignore_ascii_case(field))
-}
-
-/// Returns `0071` for `="0071"`, with which an export keeps a spreadsheet from converting a text.
-fn remove_formula(text: &str) -> &str {
-    let content = text.strip_prefix("=\"").and_then(|text| text.strip_suffix('"'));
-    content.filter(|content| !content.contains('"')).map_or(text, str::trim)
-}
-
-/// Whether floats near `number` distinguish all decimals with `scale` places. If they do not, the
-/// file's writer may already have rounded the value.
-fn has_precision(number: f32, scale: u8) -> bool {
-    f64::from(number.abs().next_up() - number.abs()) * 10_f64.powi(scale.into()) <= 1.0
-}
-
-/// Whether `text` is like `314076.0` or `5.04E+10`. Real codes such as `250.0` have fewer digits
-/// before the point.
-fn is_integer_as_float(text: &str) -> bool {
-    is_scientific_integer(text.as_bytes())
-        || text.strip_suffix(".0").is_some_and(|digits| {
-            digits.len() > 4 && digits.bytes().all(|byte| byte.is_ascii_digit())
-        })
-}
-
-/// Whether `text` is like `A10BA02`, which has the syntax of ICD-10 too.
-fn is_atc_substance(text: &str) -> bool {
-    let list_digit_flags =
-        |text: &str| Vec::from_iter(text.bytes().map(|byte| byte.is_ascii_digit()));
-    !text.contains('.') && list_digit_flags(text) == list_digit_flags("A10BA02")
-}
-
-fn parse_boolean(text: &str) -> Result<bool, ValueError> {
-    match text.to_ascii_lowercase().as_str() {
-        "true" | "t" | "yes" | "y" | "1" => Ok(true),
-        "false" | "f" | "no" | "n" | "0" => Ok(false),
-        _ => Err(ValueError::InvalidBoolean),
     }
 }
