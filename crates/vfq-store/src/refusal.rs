@@ -38,6 +38,12 @@ pub enum Refusal {
         describe_key(declared_columns)
     )]
     OtherKey { stored_columns: Vec<String>, declared_columns: Vec<String> },
+    #[error(
+        "the source's keys up to load {load_number} no longer count, because a load or its keys were \
+         damaged, lost or assigned since. Restore a backup of rows, or load a complete export once \
+         with --mode replace and --as-of"
+    )]
+    LostKeys { load_number: u64 },
     #[error("service_date {} is outside the range of --from and --to", format_date(*date))]
     OutsideRange { record_index: u64, date: Option<i64> },
     #[error(

@@ -18,6 +18,11 @@ impl Bitmap {
         Self((0..size.div_ceil(64)).map(|_| AtomicU64::new(0)).collect())
     }
 
+    /// Returns an empty set of the same size.
+    pub fn create_empty(&self) -> Self {
+        Self::new(self.0.len() as u64 * 64)
+    }
+
     /// Returns `false` for an index beyond the size.
     pub fn contains(&self, index: u32) -> bool {
         self.0
@@ -31,6 +36,10 @@ impl Bitmap {
 
     pub fn remove(&self, index: u32) {
         self.0[index as usize / 64].fetch_and(!(1 << (index % 64)), Relaxed);
+    }
+
+    pub fn insert_all(&self, other: &Self) {
+        self.0.iter().zip(&other.0).for_each(|(own, other)| _ = own.fetch_or(other.load(Relaxed), Relaxed));
     }
 
     pub fn insert_range(&self, range: Range<u64>) {

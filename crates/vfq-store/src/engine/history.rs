@@ -33,6 +33,8 @@ pub struct KeyChain {
     /// The load indexes.
     pub loads: Vec<usize>,
     pub digest: u64,
+    /// The last load whose keys were dropped.
+    pub last_invalid: Option<usize>,
 }
 
 impl History {
@@ -101,7 +103,7 @@ impl History {
     pub fn build_key_chain(&self, source_loads: &[usize]) -> KeyChain {
         let holds_merged_keys = |&index: &usize| self.get_load(index).header.is_erased;
         let last_holder = source_loads.iter().copied().rfind(holds_merged_keys);
-        let mut chain = KeyChain { loads: Vec::new(), digest: 0 };
+        let mut chain = KeyChain { loads: Vec::new(), digest: 0, last_invalid: None };
         for &index in source_loads {
             let (load, mut entry_digest) = (self.get_load(index), 0);
             let mut is_valid = match load.header.key_storage {
@@ -114,7 +116,7 @@ impl History {
                 entry_digest = declared.entry_digest;
             }
             chain.digest = compute_digest(&(chain.digest, load.header.id, entry_digest, is_valid));
-            if is_valid { chain.loads.push(index) } else { chain.loads.clear() }
+            if is_valid { chain.loads.push(index); } else { chain.loads.clear(); chain.last_invalid = Some(index); }
         }
         chain
     }

@@ -18,7 +18,9 @@ pub const INPUT_TAG: u32 = 1;
 pub struct KeyJoin<'a> {
     pub history: &'a History,
     pub input: &'a Input,
-    /// The rows that no key keeps. In a `replace` it starts as the rows of the range.
+    /// The rows that a `replace` replaces. Empty in other modes.
+    pub range_rows: &'a Bitmap,
+    /// The rows that no key keeps. It starts empty.
     pub removed_rows: &'a Bitmap,
     /// The records of changed keys. It starts empty.
     pub added_records: &'a Bitmap,
@@ -32,6 +34,8 @@ pub struct KeyCounts {
     pub winning_row_count: u64,
     pub superseded_count: u64,
     pub unmatched_deletion_count: u64,
+    /// The `range_rows` that have a key.
+    keyed_range_count: u64,
     /// The first record that differs from another with its key and version, and that other.
     conflict: Option<(u32, u32)>,
     /// The keys that an append would change, and their first record.
@@ -58,6 +62,7 @@ impl KeyJoin<'_> {
         if !self.input.declaration.has_key()
             && (!self.is_replace() || self.history.count_key_entries(loads) == 0)
         {
+            self.removed_rows.insert_all(self.range_rows);
             return Ok(KeyCounts::default());
         }
         let filter = self.build_filter(&input_entries, loads)?;
@@ -80,7 +85,26 @@ impl KeyJoin<'_> {
                 Refusal::ChangedRecords { record_index, key_count: counts.changed_count }.into()
             );
         }
+        if counts.keyed_range_count < self.range_rows.count_members() {
+            self.remove_keyless_rows(&stored_entries)?;
+        }
         Ok(counts)
+    }
+
+    /// Removes the rows of the range that have no key. Marking each row costs a contended write, so
+    /// the join only counts them.
+    fn remove_keyless_rows(&self, stored_entries: &Spill<KeyEntry>) -> Result<(), FileError> {
+        let keyless_rows = self.range_rows.clone();
+        (0..PARTITION_COUNT).into_par_iter().try_for_each(|partition| {
+            let mut join = PartitionJoin::default();
+            for state in list_key_states(&stored_entries.read_sorted(partition)?) {
+                self.find_live_rows(&mut join, state);
+                join.live_rows.iter().for_each(|&(_, row)| keyless_rows.remove(row));
+            }
+            Ok::<_, FileError>(())
+        })?;
+        self.removed_rows.insert_all(&keyless_rows);
+        Ok(())
     }
 
     fn is_replace(&self) -> bool {
@@ -93,8 +117,8 @@ impl KeyJoin<'_> {
         input_entries: &Spill<KeyEntry>,
         loads: &[usize],
     ) -> Result<Option<PrefixFilter>, FileError> {
-        let removed_count = self.removed_rows.count_members();
-        let key_count = self.input.record_count + removed_count;
+        let range_count = self.range_rows.count_members();
+        let key_count = self.input.record_count + range_count;
         if key_count > self.history.count_key_entries(loads) / 2 {
             return Ok(None);
         }
@@ -104,9 +128,9 @@ impl KeyJoin<'_> {
             entries.iter().for_each(|entry| filter.insert(get_prefix(entry.key)));
             Ok::<_, FileError>(())
         })?;
-        if removed_count > 0 {
+        if range_count > 0 {
             let is_removed =
-                |(_, row)| self.removed_rows.contains(self.history.find_last_copy(row));
+                |(_, row)| self.range_rows.contains(self.history.find_last_copy(row));
             self.history.visit_key_entries(loads, None, |entries| {
                 let removed = entries.iter().filter(|entry| entry.row.is_some_and(is_removed));
                 removed.for_each(|entry| filter.insert(get_prefix(entry.key)));
@@ -135,7 +159,8 @@ impl KeyJoin<'_> {
         if self.is_replace() {
             self.find_live_rows(join, state);
             let row_count = join.live_rows.len();
-            join.live_rows.retain(|&(_, row)| !self.removed_rows.contains(row));
+            let removed = join.live_rows.extract_if(.., |(_, row)| self.range_rows.contains(*row));
+            removed.for_each(|(_, row)| self.removed_rows.insert(row));
             if join.live_rows.len() < row_count {
                 join.keep_live_rows(state[0].key, state[0].version);
             }
@@ -173,9 +198,6 @@ impl KeyJoin<'_> {
         let stored_values = join.live_rows.iter().map(|&(value_hash, _)| value_hash);
         if stored_values.eq(winners.iter().filter_map(get_values)) {
             join.counts.unmatched_deletion_count += u64::from(row.is_none());
-            if self.is_replace() {
-                join.live_rows.iter().for_each(|&(_, row)| self.removed_rows.remove(row));
-            }
             if state.is_empty() || version != stored_version {
                 join.keep_live_rows(key, version);
             }
@@ -192,13 +214,15 @@ impl KeyJoin<'_> {
         }
     }
 
-    /// Sets `live_rows`, sorted by values as `state` is.
+    /// Sets `live_rows`, sorted by values as `state` is, and counts those of the range.
     fn find_live_rows(&self, join: &mut PartitionJoin, state: &[KeyEntry]) {
         let rows = state
             .iter()
             .filter_map(|entry| entry.map_index(|row| self.history.find_last_copy(row)).row);
         join.live_rows.clear();
         join.live_rows.extend(rows.filter(|&(_, row)| self.history.live_rows.contains(row)));
+        let range_rows = join.live_rows.iter().filter(|&&(_, row)| self.range_rows.contains(row));
+        join.counts.keyed_range_count += range_rows.count() as u64;
     }
 }
 
@@ -222,6 +246,7 @@ impl KeyCounts {
             superseded_count: self.superseded_count + other.superseded_count,
             unmatched_deletion_count: self.unmatched_deletion_count
                 + other.unmatched_deletion_count,
+            keyed_range_count: self.keyed_range_count + other.keyed_range_count,
             conflict: select_min(self.conflict, other.conflict),
             changed_count: self.changed_count + other.changed_count,
             first_changed: select_min(self.first_changed, other.first_changed),

@@ -55,8 +55,9 @@ impl<'a> SourceState<'a> {
         let dates = self.dates.keys().copied().filter(|&date| declaration.range.contains(date));
         let dates =
             BTreeSet::from_iter(dates.filter(|_| declaration.mode == Some(LoadMode::Replace)));
-        let removed_rows = match dates.len() {
-            0 => self.rows.subtract(&self.rows),
+        let removed_rows = self.rows.create_empty();
+        let range_rows = match dates.len() {
+            0 => self.rows.create_empty(),
             date_count if date_count == self.dates.len() => self.rows.clone(),
             _ => stored.select_dates(&self.rows, &dates)?,
         };
@@ -68,6 +69,7 @@ impl<'a> SourceState<'a> {
         let join = KeyJoin {
             history: self.history,
             input,
+            range_rows: &range_rows,
             removed_rows: &removed_rows,
             added_records: &added_records,
             changed_entries: &changed_entries,

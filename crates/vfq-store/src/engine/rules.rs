@@ -204,6 +204,9 @@ pub fn check_key_columns(source: &SourceState, declaration: &Declaration) -> Res
         let load = loads.iter().find(|load| load.range.contains(date));
         let stored_columns = load.map_or(&[][..], |load| &load.key_columns);
         if stored_columns != declaration.key_columns {
+            if let Some(index) = source.key_chain.last_invalid.filter(|_| load.is_none()) {
+                return Err(Refusal::LostKeys { load_number: index as u64 + 1 });
+            }
             let declared_columns = declaration.key_columns.clone();
             return Err(Refusal::OtherKey {
                 stored_columns: stored_columns.into(),

@@ -64,7 +64,7 @@ pub trait SelectableRows: Sync {
             NULL_INTEGER => has_undated,
             _ => date >= min && members.contains((date - min) as u32),
         };
-        let selected = selection.subtract(selection);
+        let selected = selection.create_empty();
         self.visit_selection(selection, Some(&[SERVICE_DATE].into()), &|indexes, batch| {
             let dates = list_dates(batch);
             let rows = indexes.iter().zip(dates.iter()).filter(|&(_, &date)| is_selected(date));

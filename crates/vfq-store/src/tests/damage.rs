@@ -44,7 +44,7 @@ fn any_flipped_bit_leaves_keyed_loads_exact_or_refused() {
         let batch = build_keyed(&changed[..5], 0);
         if let Err(error) = site.load(&declare(Upsert, true, 6), &batch) {
             assert!(
-                matches!(error, StoreError::Refused(Refusal::OtherKey { .. })),
+                matches!(error, StoreError::Refused(Refusal::LostKeys { .. })),
                 "offset {offset}: {error}"
             );
             site.store_batch(&declare(Replace, true, 6), &batch);
@@ -89,7 +89,7 @@ fn accepted_backup_does_not_publish_erased_rows() {
     site.store.lock().accept_backup().unwrap();
     assert_eq!((reset_log(&mut site), site.list_rows()), (None, rows[2..].to_vec()));
     let refusal = site.refuse_batch(&declare(Upsert, true, 3), &build_keyed(&rows[2..], 0));
-    assert!(matches!(refusal, Refusal::OtherKey { .. }), "{refusal}");
+    assert!(matches!(refusal, Refusal::LostKeys { .. }), "{refusal}");
 }
 
 /// Begins a load and writes its columns, without committing it.

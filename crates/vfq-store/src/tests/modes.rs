@@ -136,7 +136,7 @@ fn assignment_moves_the_rows_that_an_undo_has_restored() {
     // Rows without a key that join a keyed source must be adopted first.
     site.store.lock().assign_loads(&[2], String::new()).unwrap();
     let refusal = site.refuse_batch(&declare(Upsert, true, 3), &build_keyed(&fills, 10));
-    assert!(matches!(refusal, Refusal::OtherKey { .. }), "{refusal}");
+    assert!(matches!(refusal, Refusal::LostKeys { .. }), "{refusal}");
 }
 
 #[test]
