@@ -19,6 +19,7 @@ use vfq_replica::Replica;
 use vfq_replica::testing::{build_genesis, derive_key};
 use vfq_rows::{RowBatch, RowSource};
 use vfq_sql::describe_view;
+use vfq_store::testing::run_sample_operations;
 use vfq_verify::ForkEvidence;
 
 use crate::Target;
@@ -38,7 +39,7 @@ pub const RECORD_FILE: Target = Target {
 };
 pub const OWNER_ROWS: Target = Target {
     name: "owner_rows",
-    build_seeds: || read_owner_file("rows"),
+    build_seeds: || [read_owner_file("rows"), vec![build_rows_file()]].concat(),
     check_input: |input| check_owner_file("rows", input, check_rows),
 };
 pub const OWNER_VERSIONS: Target = Target {
@@ -89,6 +90,12 @@ fn read_owner_file(name: &str) -> Vec<Vec<u8>> {
     vec![read_payloads(&get_fixture_path("owner").join(name)).join(PAYLOAD_SEPARATOR)]
 }
 
+fn build_rows_file() -> Vec<u8> {
+    let directory = tempfile::tempdir().unwrap();
+    run_sample_operations(directory.path(), 0, 12).unwrap();
+    read_payloads(&directory.path().join("rows")).join(PAYLOAD_SEPARATOR)
+}
+
 /// Runs `check_directory` on a data directory whose file called `name` has the payloads of `input`.
 fn check_owner_file<T>(name: &str, input: &[u8], check_directory: fn(&Path) -> T) -> T {
     let directory = tempfile::tempdir().unwrap();
@@ -106,7 +113,8 @@ fn check_record_file(input: &[u8]) -> Option<()> {
     (actual == expected).then_some(())
 }
 
-/// A scan that succeeds returns each row exactly once, with a value in every column.
+/// A scan that succeeds returns each row exactly once, with a value in every column. Loads that
+/// are planned against the file may fail, but do not panic.
 fn check_rows(directory: &Path) -> Option<()> {
     let (rows, mut row_count) = (StoredRows::open(directory, None).ok()?, 0);
     let mut check_batch = |batch: &RowBatch| {
@@ -117,6 +125,7 @@ fn check_rows(directory: &Path) -> Option<()> {
     };
     rows.scan_rows(0..rows.row_count(), None, &mut check_batch).ok()?;
     assert_eq!(row_count, rows.row_count());
+    run_sample_operations(directory, 1, 2).ok();
     Some(())
 }
 

@@ -210,10 +210,10 @@ impl LoadIndex {
         }
         // An empty load that followed these row indexes may have repeated rows that are lost.
         let old_rows = rows.start + 1..=moved_from.saturating_add(rows.end - rows.start);
-        if self
-            .loads
-            .iter()
-            .rev()
+        let later_loads = self.loads.iter().rev();
+        let mut later_loads =
+            later_loads.take_while(|other| other.start.appended_count > rows.start);
+        if later_loads
             .any(|other| other.is_empty() && old_rows.contains(&other.start.appended_count))
         {
             Arc::make_mut(&mut self.loads).update_loads(|_, other| {

@@ -1,6 +1,7 @@
 //! What the store reports about loads: plans, refusals and listings.
 
 use serde::{Deserialize, Serialize};
+use vfq_replica::Rejection;
 
 use crate::declaration::LoadMode;
 use crate::load::StoredLoad;
@@ -89,6 +90,9 @@ pub enum Violation {
         format_date(Some(*first_date))
     )]
     NewSourceOverlap { date_count: u64, first_date: i64 },
+    /// No confirmation overrides this one.
+    #[error(transparent)]
+    QuotaExceeded(Box<Rejection>),
 }
 
 /// A stored load, as `vfq owner loads` lists it.

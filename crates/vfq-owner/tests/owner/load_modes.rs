@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_owner::{ControlClient, LoadId, OwnerError, StoredLoad};
 use vfq_store::testing::{Effect, Model, Operation, build_batch};
-use vfq_store::{CommitRequest, Declaration, LoadMode, LoadOutcome, Refusal};
+use vfq_store::{CommitRequest, Declaration, LoadMode, LoadOutcome, Refusal, Violation};
 
 use crate::coordinator::WriteHandling;
 use crate::harness::*;
@@ -121,7 +121,15 @@ async fn load_and_undo_beyond_the_quota_store_nothing() {
             client.begin_load(declaration.clone()).await?;
             client.append_rows(batch.slice(10..100).into()).await?;
             match client.commit_load(request.clone()).await? {
-                LoadOutcome::Refused(plan) => request.confirm_code = Some(plan.confirm_code),
+                LoadOutcome::Refused(plan) => {
+                    let names_quota =
+                        matches!(plan.violations.last(), Some(Violation::QuotaExceeded(_)));
+                    assert_eq!(
+                        names_quota,
+                        network.get_record().count_retractable_rows(&network.get_catalog()) < 10
+                    );
+                    request.confirm_code = Some(plan.confirm_code);
+                }
                 outcome => return Ok(outcome),
             }
         }

@@ -39,7 +39,10 @@ impl Bitmap {
     }
 
     pub fn insert_all(&self, other: &Self) {
-        self.0.iter().zip(&other.0).for_each(|(own, other)| _ = own.fetch_or(other.load(Relaxed), Relaxed));
+        self.0
+            .iter()
+            .zip(&other.0)
+            .for_each(|(own, other)| _ = own.fetch_or(other.load(Relaxed), Relaxed));
     }
 
     pub fn insert_range(&self, range: Range<u64>) {

@@ -17,7 +17,7 @@ use crate::error::StoreError;
 use crate::format::block::MAX_BLOCK_ROWS;
 use crate::format::{DeclaredLoad, LoadHeader, LoadKind, Source};
 use crate::load::{LoadId, StoredLoad};
-use crate::outcome::{LoadOutcome, Plan};
+use crate::outcome::{LoadOutcome, Plan, Violation};
 use crate::position::Position;
 use crate::refusal::Refusal;
 
@@ -58,13 +58,22 @@ pub fn commit_load(
         Some(code) => code.eq_ignore_ascii_case(&plan.confirm_code),
         None => plan.violations.is_empty(),
     };
-    if !is_accepted && !request.is_dry_run {
-        return Ok(LoadOutcome::Refused(plan));
+    let writer = LoadWriter::new(host, plan.added_count, retracted_rows);
+    if request.is_dry_run || !is_accepted {
+        // Whoever reads the plan also learns what a confirmation would not overcome.
+        match writer {
+            Err(StoreError::Refused(Refusal::QuotaExceeded(rejection))) => {
+                plan.violations.push(Violation::QuotaExceeded(rejection));
+            }
+            writer => drop(writer?),
+        }
+        return Ok(if request.is_dry_run {
+            LoadOutcome::Planned(plan)
+        } else {
+            LoadOutcome::Refused(plan)
+        });
     }
-    let writer = LoadWriter::new(host, plan.added_count, retracted_rows)?;
-    if request.is_dry_run {
-        return Ok(LoadOutcome::Planned(plan));
-    }
+    let writer = writer?;
 
     // Other options may find rows in an input that has none with these.
     let has_identity = input.record_count > 0 || declaration.get_mode() != LoadMode::Append;

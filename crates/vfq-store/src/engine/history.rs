@@ -116,7 +116,12 @@ impl History {
                 entry_digest = declared.entry_digest;
             }
             chain.digest = compute_digest(&(chain.digest, load.header.id, entry_digest, is_valid));
-            if is_valid { chain.loads.push(index); } else { chain.loads.clear(); chain.last_invalid = Some(index); }
+            if is_valid {
+                chain.loads.push(index);
+            } else {
+                chain.loads.clear();
+                chain.last_invalid = Some(index);
+            }
         }
         chain
     }

@@ -129,8 +129,7 @@ impl KeyJoin<'_> {
             Ok::<_, FileError>(())
         })?;
         if range_count > 0 {
-            let is_removed =
-                |(_, row)| self.range_rows.contains(self.history.find_last_copy(row));
+            let is_removed = |(_, row)| self.range_rows.contains(self.history.find_last_copy(row));
             self.history.visit_key_entries(loads, None, |entries| {
                 let removed = entries.iter().filter(|entry| entry.row.is_some_and(is_removed));
                 removed.for_each(|entry| filter.insert(get_prefix(entry.key)));

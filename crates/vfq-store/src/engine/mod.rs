@@ -41,4 +41,9 @@ pub trait StoreHost: Sync {
 
     /// Returns the registry's clock.
     fn get_clock_ms(&self) -> u64;
+
+    /// Returns the milliseconds since 1970.
+    fn read_wall_clock_ms(&self) -> u64 {
+        std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
 }

@@ -158,9 +158,7 @@ pub fn check_order(
 ) -> Result<(), Refusal> {
     let unassigned =
         history.list_active_loads().filter(|(_, load)| load.header.source == Source::Unassigned);
-    let unassigned = Vec::from_iter(
-        unassigned.filter(|(_, load)| history.live_rows.count_range(load.get_rows()) > 0),
-    );
+    let unassigned = Vec::from_iter(unassigned.filter(|(_, load)| !load.is_empty()));
     if let Some(&(index, _)) = unassigned.first().filter(|_| !declaration.source.is_empty()) {
         let (load_count, first_load_number) = (unassigned.len() as u64, index as u64 + 1);
         return Err(Refusal::UnassignedLoads { load_count, first_load_number });

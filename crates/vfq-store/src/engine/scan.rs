@@ -7,11 +7,13 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use vfq_core::base_schema::SERVICE_DATE;
+use vfq_core::value::{MAX_DATE, MIN_DATE};
 use vfq_files::FileError;
 use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 use super::bitmap::{Bitmap, PrefixFilter};
 use super::spill::{PARTITION_COUNT, Spill, Spillable};
+use crate::format::ROWS_FILE_NAME;
 use crate::row_log::RowHasher;
 use crate::stored_rows::{Attributes, StoredRows, list_blocks};
 
@@ -35,6 +37,12 @@ pub trait SelectableRows: Sync {
             let dates = list_dates(batch);
             let min = dates.iter().copied().filter(|&date| date != NULL_INTEGER).min().unwrap_or(0);
             let max = dates.iter().copied().max().unwrap_or(0).max(min);
+            if min < MIN_DATE || max > MAX_DATE {
+                return Err(FileError::invalid(
+                    ROWS_FILE_NAME.as_ref(),
+                    "a service_date is out of range",
+                ));
+            }
             // The last slot counts the undated rows.
             let mut counts = vec![0u32; (max - min) as usize + 2];
             let last_slot = counts.len() - 1;

@@ -1,8 +1,6 @@
 //! Writes the rows and the key entries of a load. Hashing and encoding run in parallel, without
 //! the store.
 
-use std::time::UNIX_EPOCH;
-
 use rayon::prelude::*;
 use vfq_core::schema::MAX_ROW_COUNT;
 use vfq_files::FileError;
@@ -91,7 +89,7 @@ impl<'a, H: StoreHost> LoadWriter<'a, H> {
 
     pub fn commit(self, mut header: LoadHeader) -> Result<LoadSummary, StoreError> {
         header.clock_ms = Some(self.host.get_clock_ms());
-        header.stored_at_ms = UNIX_EPOCH.elapsed().ok().map(|time| time.as_millis() as u64);
+        header.stored_at_ms = Some(self.host.read_wall_clock_ms());
         self.host.access_store(|store| store.commit_load(header, self.retracted_rows))
     }
 }

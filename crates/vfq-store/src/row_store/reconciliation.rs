@@ -219,15 +219,6 @@ impl RowStore {
         self.reconcile_again()
     }
 
-    /// Sets [`Self::loss`] unless the rows that [`Self::reconcile`] has accepted start with those of
-    /// a root that the log has lost.
-    pub fn compare_lost_root(&mut self, lost: Position, root: Hash) -> Result<(), FileError> {
-        if self.loss().is_none() && self.read_row_log(0..lost.appended_count)?.root() != root {
-            self.stop_loads(RowLoss::Diverged { logged_row_count: lost.appended_count });
-        }
-        Ok(())
-    }
-
     /// Records that the file of the load with `change_index` has been read again. The load is then
     /// no longer the only copy of its rows, so a mismatch discards it like any replacement.
     pub(crate) fn mark_replacement(&mut self, change_index: u64) -> Result<(), FileError> {

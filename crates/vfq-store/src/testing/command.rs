@@ -32,6 +32,7 @@ impl ModelLoad {
             )
         };
         let flags = [
+            Some("--footer-lines 0".into()),
             (!load.source.is_empty()).then(|| format!("--source {}", load.source)),
             load.mode.map(|mode| format!("--mode {mode}")),
             load.key_columns.first().map(|name| format!("--id-column {name}")),

@@ -5,6 +5,7 @@
 
 mod command;
 mod generator;
+mod sample;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +17,7 @@ use vfq_core::value::Value;
 use vfq_rows::{Column, RowBatch};
 
 pub use self::command::format_row;
+pub use self::sample::run_sample_operations;
 use crate::{CommitRequest, Declaration, LoadBatch, LoadId, LoadMode};
 
 /// The values of the base attributes that are not NULL.

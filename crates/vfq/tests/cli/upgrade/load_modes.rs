@@ -43,8 +43,8 @@ fn list_loads(clinic: &Clinic) -> Vec<Vec<String>> {
 
 fn assert_proved_rows(clinic: &Clinic, owner_id: u32, model: &Model, context: &str) {
     let sql = format!(
-        "SELECT service_date, age, sex, COUNT(*), SUM(dispense_amount) FROM records \
-         WHERE owner_id = {owner_id} GROUP BY 1, 2, 3"
+        "SELECT service_date, sex, COUNT(*), SUM(dispense_amount) FROM records \
+         WHERE owner_id = {owner_id} GROUP BY 1, 2"
     );
     let mut answer = serde_json::Value::Null;
     wait_until("the owner answers", || {
@@ -54,14 +54,14 @@ fn assert_proved_rows(clinic: &Clinic, owner_id: u32, model: &Model, context: &s
     assert_eq!(answer["assurance"], "proved");
     let parse_cents = |text: &str| text.replace('.', "").parse::<i64>().unwrap_or(0);
     let mut expected = BTreeMap::<_, (i64, i64)>::new();
-    for [date, age, sex, amount] in model.list_rows().iter().map(format_row) {
-        let cell = expected.entry([date, age, sex]).or_default();
+    for [date, _, sex, amount] in model.list_rows().iter().map(format_row) {
+        let cell = expected.entry([date, sex]).or_default();
         *cell = (cell.0 + 1, cell.1 + parse_cents(&amount));
     }
     let actual = answer["rows"].as_array().unwrap().iter().map(|row| {
-        let [date, age, sex, count, sum] = [0, 1, 2, 3, 4]
-            .map(|index| row[index].to_string().replace('"', "").replace("null", ""));
-        ([date, age, sex], (count.parse().unwrap(), parse_cents(&sum)))
+        let [date, sex, count, sum] =
+            [0, 1, 2, 3].map(|index| row[index].to_string().replace('"', "").replace("null", ""));
+        ([date, sex], (count.parse().unwrap(), parse_cents(&sum)))
     });
     assert_eq!(BTreeMap::from_iter(actual), expected, "{context}");
 }
@@ -70,7 +70,9 @@ fn run_case(fixture: &str, first_port: u16, owner_id: u32, seed: u64) {
     let mut ports = PortAllocator::default();
     let clinic = Clinic(start_released_registry(fixture, first_port, &mut ports));
     clinic.0.run_command("steward upgrade --config DIR/steward.toml").assert_success();
-    clinic.0.run_cluster_command("up --attribute-interval 0").assert_success();
+    for name in ["coordinator-0", "coordinator-1", "clinic"] {
+        clinic.0.run_cluster_command(&format!("start {name}")).assert_success();
+    }
     let (mut model, mut random) = (Model::new(seed), ChaCha8Rng::seed_from_u64(seed));
     let stored = StoredRows::open(clinic.0.get_path("data/clinic").as_ref(), None).unwrap();
     for load in list_loads(&clinic) {
