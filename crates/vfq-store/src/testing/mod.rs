@@ -72,6 +72,8 @@ struct StoredLoad {
     load: ModelLoad,
     is_undone: bool,
     retracts: bool,
+    /// The keys that had no row or version, before and after. Deleting one again renews nothing.
+    tombstones: BTreeSet<Key>,
     is_erased: bool,
 }
 
@@ -108,6 +110,7 @@ impl Model {
             load,
             is_undone: false,
             retracts: false,
+            tombstones: BTreeSet::new(),
             is_erased: false,
         }));
         self.legacy_count += 1;
@@ -150,12 +153,10 @@ impl Model {
             self.list_active_loads().filter(|(_, stored)| stored.load.declaration.source == source)
         {
             // An erasure can only make an append more permissive, so each load still applies.
+            let erased_keys = &stored.tombstones - &state.list_tombstones();
             state = state.apply_load(&stored.load).expect("the load was stored");
-            if stored.is_erased {
-                let keys =
-                    BTreeSet::from_iter(state.rows.iter().filter_map(|(key, _)| key.as_ref()));
-                state.versions.retain(|key, version| version.is_some() || keys.contains(key));
-            }
+            let erased_keys = if stored.is_erased { state.list_tombstones() } else { erased_keys };
+            state.versions.retain(|key, _| !erased_keys.contains(key));
         }
         state
     }
@@ -210,6 +211,7 @@ impl Model {
             load: load.clone(),
             is_undone: false,
             retracts,
+            tombstones: &before.list_tombstones() & &after.list_tombstones(),
             is_erased: false,
         }));
         Effect::Stored
@@ -241,6 +243,15 @@ impl Model {
 }
 
 impl SourceState {
+    /// Returns the deleted keys that have no version.
+    fn list_tombstones(&self) -> BTreeSet<Key> {
+        let keys =
+            self.versions.iter().filter(|(_, version)| version.is_none()).map(|(key, _)| key);
+        keys.filter(|&key| self.rows.iter().all(|row| row.0.as_ref() != Some(key)))
+            .cloned()
+            .collect()
+    }
+
     /// Returns `None` if the load is refused.
     fn apply_load(mut self, ModelLoad { declaration, records }: &ModelLoad) -> Option<Self> {
         let (mode, columns) = (declaration.get_mode(), &declaration.key_columns);
