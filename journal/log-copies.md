@@ -46,6 +46,8 @@ on the unsafe path.
 - Entries from a copy cannot be checked when they arrive, because their offsets may be missing too. The scrubber rejects wrong ones
   later, but the nodes had copied them from each other by then, and did so again without end. A block that was lost, supplied and
   rejected is now taken only from coordinators for 10 s.
+- The first version relayed a receipt once the copy had its tree size. A leader of a fork, or of an epoch that the coordinator had not
+  yet seen, can sign a smaller one. The coordinator now compares the root too.
 - A steward from an old backup knew only revoked coordinators, and asked for `--accept-loss`. It now learns the others from the nodes' logs.
 
 ## What has no fix

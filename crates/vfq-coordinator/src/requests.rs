@@ -38,6 +38,11 @@ impl Backend {
             self.mirror.report_lag();
         }
         self.wait_for_copy(receipt.checkpoint.body.size).await?;
+        // The leader can be of a new epoch or of a fork, which the copy does not hold.
+        if self.copier.is_some() && !self.mirror.has_checkpoint(&receipt.checkpoint.body) {
+            let reason = "the receipt's checkpoint is not in the coordinator's copy of the log";
+            return Err(RequestError::Unavailable(reason.into()));
+        }
         Ok(Response::Receipt(Box::new(receipt)))
     }
 

@@ -22,6 +22,8 @@ pub struct NodeStatus {
     pub missing_block_count: u64,
     /// Why the node is out of service, and what an operator can do about it.
     pub problem: Option<String>,
+    /// What the steward must do after it has replaced a majority. The node is ready for that.
+    pub steward_action: Option<String>,
 }
 
 /// The part that a node currently has in the cluster.

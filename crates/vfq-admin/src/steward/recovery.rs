@@ -30,6 +30,8 @@ const MAJORITY_TIMEOUT: Duration = Duration::from_secs(10);
 const MINORITY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The timeout of one request to a node, without the time in which its response is arriving.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// Each failed attempt uses up an epoch number. A node that claims more could use up all of them.
+const MAX_EPOCH_STEP: u32 = 1_000;
 const ATTEMPT_COUNT: usize = 20;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -58,6 +60,10 @@ impl Steward {
             return Err(AdminError::NoCoordinatorCopy);
         }
         self.check_node_addresses(&[])?;
+        if copies.longest.is_none() {
+            // Without a valid log, the nodes would stay stopped.
+            self.select_history(links.clone(), Copies::default()).await?;
+        }
         let links = self.call_majority(links, &[CopyRequest::Stop(epoch_number)]).await?;
         let links = Vec::from_iter(links.into_iter().map(|(link, _)| link));
 
@@ -134,6 +140,11 @@ impl Steward {
                 && self.network.adopt_signed_key_set(key_set)
             {
                 client.accept_key_set(&key_set.body);
+            }
+            if report.epoch_number.saturating_sub(self.network.key_set.body.epoch.number)
+                > MAX_EPOCH_STEP
+            {
+                continue;
             }
             if !node_indexes.contains(&report.node_index) {
                 node_indexes.push(report.node_index);

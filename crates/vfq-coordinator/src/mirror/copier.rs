@@ -8,10 +8,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
 use tokio::sync::{broadcast, watch};
 use tokio::time::{sleep, timeout};
 use vfq_core::checkpoint::SignedCheckpoint;
-use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::{Link, RegistryClient};
 use vfq_protocol::RequestError;
 use vfq_registry::log_copy::{
@@ -26,9 +28,9 @@ use crate::limits::SYNC_TIMEOUT;
 /// The delay after a disk error.
 const RELOAD_DELAY: Duration = Duration::from_secs(1);
 /// The delay after a node has sent no usable snapshot.
-const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The wait for a snapshot, without the time in which it is arriving.
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The time without a usable snapshot after which the next node is asked too.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 pub struct Copier {
     copy: SharedCopy,
@@ -48,7 +50,9 @@ impl Copier {
         registry: &RegistryClient,
     ) -> io::Result<Arc<Self>> {
         let copy = SharedCopy::open(directory, trust, max_file_count).await?;
-        let checkpoint = read_snapshot(&copy).await?.map(|held| held.get_checkpoint().clone());
+        let read =
+            copy.run(|store| Ok(store.get_snapshot().map(|held| held.get_checkpoint().clone())));
+        let checkpoint = read.await?;
         if let Some(checkpoint) = &checkpoint {
             // A key set may have ended since, and below this size in another history.
             let trust = Trust { key_set_end_indexes: Vec::new(), ..trust.clone() };
@@ -136,8 +140,7 @@ impl Copier {
         let mut updates = mirror.log_updates.subscribe();
         loop {
             let snapshot = fetch_snapshot(mirror, links, trust).await;
-            let checkpoint = snapshot.get_checkpoint().clone();
-            let mut end = Some(checkpoint);
+            let mut end = Some(snapshot.get_checkpoint().clone());
             self.copy.run(|store| store.install_snapshot(snapshot)).await?;
             while let Some(checkpoint) = end {
                 self.stored_size.send_modify(|size| *size = Ok(checkpoint.body.size));
@@ -168,30 +171,30 @@ impl Copier {
     }
 }
 
-async fn read_snapshot(copy: &SharedCopy) -> io::Result<Option<SignedSnapshot>> {
-    copy.run(|store| Ok(store.get_snapshot().cloned())).await
-}
-
 /// Returns a snapshot of the mirror's history that includes the mirror's current checkpoint.
 async fn fetch_snapshot(mirror: &Mirror, links: &[Link], trust: &Trust) -> SignedSnapshot {
     let min_size = mirror.wait_for_size(0).await.checkpoint.size();
     let fetch_from = async |link| {
-        let response = tokio::select! {
-            response = call_server(link, &CopyRequest::ReadSnapshot) => response.ok()?,
-            () = wait_for_state_timeout(link, SNAPSHOT_TIMEOUT) => return None,
-        };
+        let response = call_server(link, &CopyRequest::ReadSnapshot).await.ok()?;
         let CopyResponse::Snapshot(Some(snapshot)) = response else { return None };
         let verified =
             snapshot.verify(trust).ok().filter(|verified| verified.size() >= min_size)?;
-        let latest = timeout(SNAPSHOT_TIMEOUT, mirror.wait_for_size(verified.size())).await.ok()?;
-        let prefix = mirror.prove_prefix(verified.size(), latest.checkpoint.size())?;
-        (prefix.root == verified.root()).then_some(*snapshot)
+        timeout(HEDGE_DELAY, mirror.wait_for_size(verified.size())).await.ok()?;
+        mirror.has_checkpoint(verified.body()).then_some(*snapshot)
     };
-    for link in links.iter().cycle().skip(rand::random_range(0..links.len())) {
-        if let Some(snapshot) = fetch_from(link).await {
-            return snapshot;
+    let poll_node = async |(position, link)| {
+        sleep(HEDGE_DELAY * position).await;
+        loop {
+            match fetch_from(link).await {
+                Some(snapshot) => return snapshot,
+                None => sleep(RETRY_DELAY).await,
+            }
         }
-        sleep(RETRY_DELAY).await;
-    }
-    unreachable!("a registry has at least one node")
+    };
+    // A random first node spreads the coordinators over the registry.
+    let mut links = Vec::from_iter(links);
+    links.shuffle(&mut rand::rng());
+    links.sort_by_key(|link| link.is_disconnected());
+    let mut attempts = FuturesUnordered::from_iter((0..).zip(links).map(poll_node));
+    attempts.next().await.expect("a registry has at least one node")
 }

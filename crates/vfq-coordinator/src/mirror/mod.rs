@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, SetOnce, broadcast, mpsc, watch};
-use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::checkpoint::{Checkpoint, RegistryKeySet};
 use vfq_core::hash::Hash;
-use vfq_core::merkle::{Frontier, LogHasher, MerkleWindow};
+use vfq_core::merkle::{Frontier, LogHasher, MerkleWindow, compute_root};
 use vfq_core::round::{EntryProof, Manifest, ResultRoots, Round, RoundId};
 use vfq_core::sync::PrefixProof;
 use vfq_replica::{Replica, SealedReplica};
@@ -185,6 +185,12 @@ impl Mirror {
     /// Returns `None` if `known_size` is before the part of the log that the mirror holds.
     pub fn prove_prefix(&self, known_size: u64, size: u64) -> Option<PrefixProof> {
         PrefixProof::build(&*self.log.read(), known_size, size).ok()
+    }
+
+    /// Returns whether the part of the log that the mirror holds includes `checkpoint`.
+    pub fn has_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+        let log = self.log.read();
+        checkpoint.size <= log.size() && compute_root(&*log, checkpoint.size) == Ok(checkpoint.root)
     }
 
     /// Returns the inclusion proof of the leaf at `index`, if the mirror holds it.

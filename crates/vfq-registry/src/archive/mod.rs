@@ -85,20 +85,26 @@ impl ArchiveHead {
     /// `checkpoint`. The scrubber checks the last entries once their block is complete.
     pub fn matches_checkpoint(&self, &Checkpoint { size, root, .. }: &Checkpoint) -> bool {
         let archive = Archive { store: Arc::new(BlockStore::new_discarding()), head: self.clone() };
-        let has_valid_length = |(&stream, tail): (&Stream, &StreamTail)| {
-            let expected_length = match stream {
-                Stream::Entries => None,
-                Stream::Offsets => size.checked_mul(8),
+        let has_expected_length = |stream| {
+            let expected = match stream {
+                // The last offset is in a block if it completes one.
+                Stream::Entries => archive.read_entry_offset(size).ok(),
+                Stream::Offsets => Some(size * 8),
                 Stream::Hashes(level) => {
-                    size.unbounded_shr(u32::from(level) * u32::from(TILE_HEIGHT)).checked_mul(32)
+                    Some(size.unbounded_shr(u32::from(level) * u32::from(TILE_HEIGHT)) * 32)
                 }
             };
-            tail.bytes.len() < BLOCK_SIZE_BYTES
-                && tail.block_count <= size.saturating_mul(8).min(1 << 48)
-                && expected_length.is_none_or(|length| length == archive.get_length(stream))
+            expected.is_none_or(|length| length == archive.get_length(stream))
         };
+        let is_bounded =
+            |tail: &StreamTail| tail.bytes.len() < BLOCK_SIZE_BYTES && tail.block_count < 1 << 48;
+        let tile_streams = (0..u64::BITS as u8 / TILE_HEIGHT).map(Stream::Hashes);
+        let mut streams = [Stream::Offsets, Stream::Entries].into_iter().chain(tile_streams);
         (self.frontier.size(), self.frontier.root()) == (size, root)
-            && self.tails.iter().all(has_valid_length)
+            && size < 1 << 48
+            && self.tails.values().all(is_bounded)
+            && streams.all(has_expected_length)
+            && self.list_streams().all(has_expected_length)
             && compute_root(&TileReader::new(&archive), size).is_ok_and(|actual| actual == root)
     }
 }

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -22,7 +23,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const TRANSFER_DELAY: Duration = Duration::from_millis(100);
 const MISSING_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause before blocks that no node had are requested again.
-const UNAVAILABLE_RETRY_DELAY: Duration = Duration::from_secs(60);
+const UNAVAILABLE_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 /// The round trips to one node.
 #[derive(Clone, Default)]
@@ -69,35 +70,53 @@ pub async fn fetch_missing_blocks(links: &[Link], copy: &SharedCopy) -> Infallib
         let search = copy.run(move |store| {
             let epoch_number =
                 store.get_snapshot().map(|held| held.get_checkpoint().epoch_number());
-            Ok(store.find_missing_block(&skipped).zip(epoch_number))
+            Ok(store.find_missing_blocks(&skipped).zip(epoch_number))
         });
-        let Ok(Some((first, epoch_number))) = search.await else {
+        let Ok(Some(((stream, indexes), epoch_number))) = search.await else {
             sleep(MISSING_POLL_INTERVAL).await;
             continue;
         };
-        let (request, mut refusal_count) = (CopyRequest::ReadBlocks { first, epoch_number }, 0);
-        // A random first node spreads the reads over the registry.
-        for link in links.iter().cycle().skip(rand::random_range(0..links.len())).take(links.len())
-        {
-            match timeout(REQUEST_TIMEOUT, call_server(link, &request)).await {
-                Ok(Ok(CopyResponse::Blocks(bytes))) if bytes.is_empty() => refusal_count += 1,
-                Ok(Ok(CopyResponse::Blocks(bytes))) => {
-                    refusal_count = 0;
-                    let write = copy.run(move |store| store.write_missing_blocks(first, &bytes));
-                    if let Err(error) = write.await {
-                        tracing::warn!(%error, "cannot store earlier blocks of the log");
-                        sleep(UNAVAILABLE_RETRY_DELAY).await;
-                    }
-                    break;
-                }
-                _ => {}
+        // The nodes may hold only the end of the run.
+        let mut result = Some(None);
+        for block_count in (0..=MAX_BLOCK_COUNT.ilog2()).rev().map(|exponent| 1 << exponent) {
+            let first = BlockId {
+                stream,
+                index: indexes.end.saturating_sub(block_count).max(indexes.start),
+            };
+            result =
+                fetch_blocks(links, first, epoch_number).await.map(|bytes| Some(first).zip(bytes));
+            if !matches!(result, Some(None)) {
+                break;
             }
         }
-        if refusal_count > 0 {
-            unavailable.insert(first.stream, first.index..first.index + MAX_BLOCK_COUNT as u64);
+        match result {
+            None => {}
+            Some(None) => unavailable.insert(stream, indexes),
+            Some(Some((first, bytes))) => {
+                if let Err(error) =
+                    copy.run(move |store| store.write_missing_blocks(first, &bytes)).await
+                {
+                    tracing::warn!(%error, "cannot store earlier blocks of the log");
+                    unavailable.insert(stream, indexes);
+                }
+            }
         }
         sleep(TRANSFER_DELAY).await;
     }
+}
+
+/// Returns the blocks from `first` on, if a node has them. Returns `None` if no node answers.
+async fn fetch_blocks(links: &[Link], first: BlockId, epoch_number: u32) -> Option<Option<Bytes>> {
+    let (request, mut result) = (CopyRequest::ReadBlocks { first, epoch_number }, None);
+    // A random first node spreads the reads over the registry.
+    for link in links.iter().cycle().skip(rand::random_range(0..links.len())).take(links.len()) {
+        match timeout(REQUEST_TIMEOUT, call_server(link, &request)).await {
+            Ok(Ok(CopyResponse::Blocks(bytes))) if bytes.is_empty() => result = Some(None),
+            Ok(Ok(CopyResponse::Blocks(bytes))) => return Some(Some(bytes)),
+            _ => {}
+        }
+    }
+    result
 }
 
 async fn send_reports(

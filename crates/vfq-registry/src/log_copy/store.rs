@@ -182,14 +182,17 @@ impl CopyStore {
         }
     }
 
-    /// Returns the first missing block outside `skipped` that the copy should hold.
-    pub(super) fn find_missing_block(&self, skipped: &BlockSet) -> Option<BlockId> {
-        let archive = self.get_archive(&self.snapshot.as_ref()?.head);
-        archive.get_missing_blocks().iter().find_map(|(stream, indexes)| {
-            let index = indexes.start.max(self.list_retained_blocks(stream).start);
-            Some(skipped.skip_members(BlockId { stream, index }))
-                .filter(|id| id.index < indexes.end)
+    /// Returns the newest run of missing blocks that the copy should hold, from the highest tiles
+    /// down to the entries. A run that ends in `skipped` does not count.
+    pub(super) fn find_missing_blocks(&self, skipped: &BlockSet) -> Option<(Stream, Range<u64>)> {
+        let missing_blocks = self.get_archive(&self.snapshot.as_ref()?.head).get_missing_blocks();
+        let runs = missing_blocks.iter().map(|(stream, indexes)| {
+            (stream, indexes.start.max(self.list_retained_blocks(stream).start)..indexes.end)
+        });
+        runs.filter(|&(stream, ref indexes)| {
+            !indexes.is_empty() && !skipped.contains(BlockId { stream, index: indexes.end - 1 })
         })
+        .max_by_key(|(stream, indexes)| (*stream, indexes.end))
     }
 
     /// Durably stores the leading blocks of `bytes`, from `first` on, that are missing.

@@ -9,7 +9,7 @@ use vfq_replica::testing::{build_genesis, derive_key};
 use vfq_verify::Trust;
 
 use super::{CopyStore, SignedSnapshot};
-use crate::archive::blocks::{BLOCKS_PER_FILE, BlockStore, Stream};
+use crate::archive::blocks::{BLOCKS_PER_FILE, BlockId, BlockStore, Stream};
 use crate::archive::{Archive, split_bundle};
 use crate::state_machine::{Batch, StateMachine};
 use crate::storage::directory::Directory;
@@ -133,7 +133,8 @@ fn deletes_the_files_beyond_its_limit_and_fetches_only_later_blocks() {
 
     let mut copy = open_copy(Arc::new(MemoryDisk::default()).to_directory(), 1).unwrap();
     copy.install_snapshot(log.updates[139].1.clone()).unwrap();
-    while let Some(first) = copy.find_missing_block(&Default::default()) {
+    while let Some((stream, indexes)) = copy.find_missing_blocks(&Default::default()) {
+        let first = BlockId { stream, index: indexes.start };
         assert!(first.index >= 3 * BLOCKS_PER_FILE);
         copy.write_missing_blocks(first, &log.archive.read_local_blocks(first, 64)).unwrap();
     }
@@ -146,7 +147,8 @@ fn replaces_the_blocks_of_an_abandoned_history() {
     let mut copy = open_copy(Arc::new(MemoryDisk::default()).to_directory(), 8).unwrap();
     store_log(&mut copy, &abandoned);
     copy.install_snapshot(log.updates[4].1.clone()).unwrap();
-    while let Some(first) = copy.find_missing_block(&Default::default()) {
+    while let Some((stream, indexes)) = copy.find_missing_blocks(&Default::default()) {
+        let first = BlockId { stream, index: indexes.start };
         copy.write_missing_blocks(first, &log.archive.read_local_blocks(first, 64)).unwrap();
     }
     assert_eq!(check_blocks(&copy, &log), 0);

@@ -205,6 +205,8 @@ impl Node {
                 )
             });
         }
+        let is_closed = self.key_set.body.epoch.is_closed && self.incarnation.is_ok();
+        status.steward_action = status.problem.clone().filter(|_| is_closed);
         status
     }
 

@@ -141,7 +141,7 @@ fn installs_only_valid_next_key_set() {
     };
     assert_rejected!(
         registry,
-        sign_key_set(&registry, |set| set.sequence = 2),
+        sign_key_set(&registry, |set| set.sequence = 0),
         Rejection::OutOfSequence { .. }
     );
     assert_rejected!(

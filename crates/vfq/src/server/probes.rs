@@ -34,6 +34,10 @@ pub trait Probe {
 impl Probe for Registry {
     fn check_readiness(&self) -> anyhow::Result<()> {
         let status = self.get_status();
+        // `vfq steward recover` is all that the node can serve, and it can.
+        if status.steward_action.is_some() {
+            return Ok(());
+        }
         if let Some(problem) = status.problem {
             bail!(problem);
         }

@@ -178,6 +178,11 @@ impl Deployment {
         assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
     }
 
+    pub fn resume_server(&self, name: &str) {
+        let command = format!("kill -CONT {}", self.servers[name].id());
+        assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
+    }
+
     pub fn kill_server(&mut self, name: &str) {
         let mut server = self.servers.remove(name).unwrap();
         server.kill().and_then(|()| server.wait()).unwrap();
@@ -227,10 +232,8 @@ impl Deployment {
         }
         self.run_command(&format!("steward rotate {STEWARD} --offline r1.csv r2.csv"))
             .assert_success();
-        for name in &NODES[1..] {
-            self.join_network(name).assert_success();
-            self.start_server(name);
-        }
+        self.join_and_start(&NODES[1..]);
+        self.wait_until_ready("r0");
     }
 
     /// Runs `steward recover`, lets `alice` join the epoch, and returns the report.

@@ -3,7 +3,11 @@
 use std::fs;
 
 use serde_json::json;
+use vfq_core::entry::Write;
 use vfq_core::format_version::FormatVersion;
+use vfq_core::keys::Signed;
+use vfq_files::read_secret_key;
+use vfq_net::Link;
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
 use crate::disaster::{
@@ -90,6 +94,31 @@ fn prefers_a_copy_to_a_longer_log_that_old_disks_have_signed_unnoticed() {
     assert_eq!(list_values(&deployment, "owners", "row_count"), [json!(1)]);
     deployment.run_command("verify --trust alice/trust.toml answer").assert_success();
     replay_log(&deployment);
+}
+
+#[test]
+fn coordinator_relays_no_receipt_of_a_fork_that_is_shorter_than_its_copy() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    back_up_nodes(&mut deployment, &NODES);
+    extend_log(&deployment);
+    list_values(&deployment, "owners", "status");
+    COORDINATORS.iter().for_each(|name| deployment.pause_server(name));
+    restore_nodes(&mut deployment, &NODES);
+    NODES.iter().for_each(|name| deployment.wait_until_ready(name));
+    COORDINATORS.iter().for_each(|name| deployment.resume_server(name));
+
+    let network = deployment.read_network();
+    let key = read_secret_key(&deployment.get_path("steward/secret.key")).unwrap();
+    let mut enrollment = network.genesis.body.members[1].body.clone();
+    enrollment.sequence += 1;
+    let write = Write::EnrollMember(Signed::sign(enrollment, network.id(), &key));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let link = Link::new(network.membership.list_coordinators().remove(0), key, Default::default());
+    wait_until("the coordinator withholds the receipt", || {
+        let error = runtime.block_on(link.submit(write.clone())).unwrap_err();
+        error.to_string().contains("not in the coordinator's copy")
+    });
 }
 
 #[test]
