@@ -1,5 +1,7 @@
 # Epochs
 
+[Recovery from copies of the log](log-copies.md) has replaced the restoration that this entry describes.
+
 ## Problem
 
 If a majority of nodes is lost while the survivor lags, the log rolls back. Following the runbook in that case enrolled a

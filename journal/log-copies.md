@@ -22,6 +22,19 @@ The steward's writes bypass the coordinators, so that none can delay a revocatio
 A write quorum of one needs a read quorum of all. That is why `recover` refuses while a coordinator is silent, and why the flag is
 on the unsafe path.
 
+## Cost
+
+Five nodes, two coordinators and 100 owners logged 70 roots a second, twice for 20 s, alternating with `abfe360`. The figures are from
+the servers' histograms. The new program was a debug build, and other work kept the load average of the 32 cores near 70, so only the
+difference between the two columns says something about the copy.
+
+| Program | Mean at the leader | Mean at the coordinator | Added | Receipts within 250 ms, at the leader and the coordinator |
+| --- | --- | --- | --- | --- |
+| `abfe360`, release | 61.5 and 63.1 ms | 63.4 and 64.9 ms | 1.9 and 1.8 ms | All |
+| With the copy, debug | 80.2 and 88.5 ms | 92.8 and 105.7 ms | 12.6 and 17.2 ms | All in the first run; 96.3% and 94.3% in the second |
+
+With every node's disk erased, `steward recover` took 0.6 to 1.0 s on networks of four owners from each of the three releases.
+
 ## Decisions within it
 
 - **The copy has the nodes' block format.** A first sketch stored leaves in segments. Restoring then needed the archive's byte offsets

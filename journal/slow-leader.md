@@ -21,3 +21,5 @@ Load also makes only the leader slow, and nothing distinguishes that from a bad 
 step-down is quick, and if the successor is slow within 20 s, the role stays for two minutes. In the simulation, 200 s of complaints
 about every leader cause two changes.
 
+With real processes and the limited links, three faults in a row each moved the role. From 20 s after each began, all 225 operations
+succeeded, the slowest in 0.92 s.

@@ -129,8 +129,17 @@ impl Steward {
     async fn request_copy(&self, coordinator: &Endpoint) -> Option<Option<SignedSnapshot>> {
         let link = Link::new(coordinator.clone(), self.key.clone(), LinkOptions::default());
         let request = CopyRequest::ReadCopy(self.network.key_set.body.clone());
+        // The coordinator may still be starting.
+        let call_coordinator = async {
+            loop {
+                match call_server(&link, &request).await {
+                    Ok(response) => return response,
+                    Err(_) => sleep(RETRY_DELAY).await,
+                }
+            }
+        };
         let response = tokio::select! {
-            response = call_server(&link, &request) => response.ok()?,
+            response = call_coordinator => response,
             () = wait_for_state_timeout(&link, COORDINATOR_TIMEOUT) => return None,
         };
         match response {

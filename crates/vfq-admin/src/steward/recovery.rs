@@ -67,7 +67,8 @@ impl Steward {
         let links = self.call_majority(links, &[CopyRequest::Stop(epoch_number)]).await?;
         let links = Vec::from_iter(links.into_iter().map(|(link, _)| link));
 
-        // The registry may have been running since the first read.
+        // The registry may have been running since the first read. This also tells the
+        // coordinators the nodes' keys.
         if let Some((holder, copy)) = self.collect_copies().await.longest {
             copies.add_copy(holder, copy);
         }
@@ -103,8 +104,6 @@ impl Steward {
             .await?;
         self.store_network()?;
 
-        // This also tells the coordinators the keys of the epoch.
-        self.collect_copies().await;
         let state = self.store_copy(&RegistrySession::new(&self.network, &self.key)).await?;
         self.network.adopt_state(&state);
         self.store_network()?;

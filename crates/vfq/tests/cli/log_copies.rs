@@ -32,9 +32,11 @@ fn rebuilds_the_whole_log_after_every_node_has_lost_its_disk() {
     deployment.ingest_text("clinic", "age\n2\n");
     deployment.query_rows("--save last", SQL);
     erase_nodes(&mut deployment);
-    restart_coordinators(&mut deployment);
     wait_until_recovery_is_required(&deployment, "r0");
-    let report = deployment.repeat_command(&format!("steward recover {STEWARD}"));
+    // The command waits for coordinators that are starting.
+    restart_coordinators(&mut deployment);
+    let output = deployment.run_command(&format!("steward recover {STEWARD}"));
+    let report = &output.assert_success().stdout;
     assert!(report.contains("from the copy of coordinator"), "{report}");
 
     // The session's checkpoint is in the copy, so it needs no `join`.
