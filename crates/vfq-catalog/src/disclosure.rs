@@ -115,7 +115,8 @@ mod tests {
             rejection
         );
         assert_eq!(check_levels(&[], Predicate::or([day(), age()])), Ok(()));
-        assert_eq!(check_levels(&[by_day, (AGE, Level::Bucket(10))], Predicate::TRUE), Ok(()));
+        // The band that starts at 110 is a single age.
+        assert_eq!(check_levels(&[by_day, (AGE, Level::Bucket(10))], age().complement()), Ok(()));
         assert_eq!(check_levels(&[by_age], two_days), Ok(()));
     }
 
