@@ -5,12 +5,13 @@ use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{Action, MemberEnrollment, OwnerEnrollment, Role, Write};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
+use vfq_core::root::RowCommitment;
 use vfq_core::schema::Attribute;
 use vfq_core::state::{OwnerState, RegistryState};
 use vfq_core::sync::{Nonce, StateUpdate, SyncScope};
 use vfq_replica::testing::derive_key;
 use vfq_replica::verify_evidence;
-use vfq_row_proof::{Lists, build_transition};
+use vfq_row_proof::{Change, Lists, build_transition};
 use vfq_verify::{SyncError, VerifiedCheckpoint, VerifiedOwnerState, VerifiedState};
 
 use crate::Target;
@@ -40,13 +41,18 @@ pub fn build_writes() -> Vec<Write> {
     let role = Role::Coordinator { address: "127.0.0.1:0".into() };
     let new_member = MemberEnrollment::new(MemberId(4), new_key, "name", role);
     let new_owner = OwnerEnrollment::new(OwnerId(2), new_key, "clinic", "west", 1000);
-    let (next_root, row_log_proof) = registry.build_root(OWNER, root.row_count, Default::default());
+    // The fixture's commitment has no segments to open, so its owner clears them.
+    let (mut next_root, row_log_proof) =
+        registry.build_root(OWNER, root.row_count, Default::default());
+    let (empty, counters) = (Lists::default(), &mut next_root.counters);
+    let clearing = build_transition(&empty, counters, Some(&Change::Clear), &Lists::default());
+    (counters.retracted_count, counters.purged_count) = (root.row_count, root.row_count);
+    next_root.row_count = 0;
+    next_root.row_commitment =
+        Some(RowCommitment { hash: empty.compute_commitment(), segment_row_counts: [].into() });
     let mut root_update = registry.sign_usable_root(next_root, row_log_proof, &owner);
     if let Write::UpdateRoot(update) = &mut root_update {
-        // This proof changes nothing, so it follows any root without pending retractions.
-        let empty =
-            build_transition(&Lists::default(), &Default::default(), None, &Lists::default());
-        update.row_transition.proof = empty.unwrap().proof.into();
+        update.row_transition.proof = clearing.unwrap().proof.into();
     }
     let mut writes = vec![
         root_update,
