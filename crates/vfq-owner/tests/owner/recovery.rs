@@ -3,13 +3,16 @@
 use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use futures::StreamExt;
 use vfq_core::base_schema::SEX;
 use vfq_core::entry::{Action, Write};
 use vfq_core::keys::Signed;
 use vfq_files::write_secret_key;
-use vfq_owner::{Availability, OwnerConfig, OwnerError, OwnerHandle, RowLoss, start_owner};
+use vfq_owner::{
+    Availability, LoadId, OwnerConfig, OwnerError, OwnerHandle, OwnerOptions, RowLoss, start_owner,
+};
 use vfq_protocol::proofs::MissingReason;
 use vfq_replica::testing::derive_key;
 
@@ -233,4 +236,20 @@ async fn rotated_key_needs_the_original_row_secret() {
     network.config.row_secret_file = Some(original_key_file);
     let _owner = network.start_loaded_owner(&batches).await;
     network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn history_in_an_empty_directory_is_published_after_each_reset() {
+    let (network, history) = (Network::start(), generate_batch(100));
+    for _ in 0..3 {
+        let options = OwnerOptions { history: Some(Arc::new(history.clone())), ..build_options() };
+        let owner = network.start_owner_with(options).await;
+        await_with_timeout(owner.wait_until_ready()).await.unwrap();
+        network.assert_committed_rows(std::slice::from_ref(&history)).await;
+        let retraction = owner.apply_changes_once(LoadId::generate(), generate_batch(5), vec![0]);
+        await_with_timeout(retraction).await.unwrap();
+        owner.shutdown().await;
+        fs::remove_dir_all(&network.config.data_directory).unwrap();
+        network.submit_action(Action::ResetOwner(OWNER));
+    }
 }

@@ -68,7 +68,10 @@ impl RowStore {
         }
         let (stored_count, reset_count) = (self.index.reset_count, resets.reset_count);
         self.log.resets = Some(*resets);
-        let has_rows = self.index.loads.iter().any(|load| !load.is_empty());
+        // An empty directory starts with the history, so that alone is no backup.
+        let history_count = self.history.as_ref().map_or(0, |history| history.row_count());
+        let has_rows = (self.index.loads.iter())
+            .any(|load| !load.is_empty() && load.end.count_changes() > history_count);
         let predates_reset = has_rows && stored_count.unwrap_or(0) < reset_count;
         let loss = match resets.logged {
             _ if !predates_reset => None,
