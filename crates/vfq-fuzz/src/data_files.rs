@@ -52,16 +52,17 @@ fn check_file(input: &[u8]) -> Option<()> {
     let schema = FIXTURE.state.catalog().attributes();
     let attributes = Vec::from_iter((0..).map(AttributeId).zip(schema.iter().cloned()));
     // Half of the inputs that have the column `note` also declare a key, a version and deletions.
-    let options = match input.len() % 2 == 0 && input.windows(4).any(|bytes| bytes == b"note") {
-        true => IngestOptions {
-            id_columns: vec!["note".into()],
-            version_columns: vec!["service_date".into()],
-            delete_if: vec!["sex=M".parse().unwrap()],
-            footer_pattern: Some("^TRL".into()),
-            ..IngestOptions::default()
-        },
-        false => IngestOptions::default(),
-    };
+    let options =
+        match input.len().is_multiple_of(2) && input.windows(4).any(|bytes| bytes == b"note") {
+            true => IngestOptions {
+                id_columns: vec!["note".into()],
+                version_columns: vec!["service_date".into()],
+                delete_if: vec!["sex=M".parse().unwrap()],
+                footer_pattern: Some("^TRL".into()),
+                ..IngestOptions::default()
+            },
+            false => IngestOptions::default(),
+        };
     let key_count = options.id_columns.len();
     let settings = ReadSettings {
         attributes,
