@@ -211,7 +211,7 @@ async fn second_process_with_the_same_rows_takes_over() {
 /// Returns the path of the replaced key.
 pub fn rotate_owner_key(network: &mut Network) -> PathBuf {
     let mut enrollment = network.get_record().enrollment.body;
-    let new_key = derive_key("rotated", enrollment.sequence as u32);
+    let new_key = derive_key("rotated", enrollment.sequence);
     let new_key_file = network.directory.path().join(format!("key-{}", enrollment.sequence));
     (enrollment.public_key, enrollment.sequence) = (new_key.public_key(), enrollment.sequence + 1);
     let enrollment =

@@ -26,6 +26,8 @@ const OBSERVATION_DURATION: Duration = Duration::from_secs(2);
 /// Faults of owners affect one process, so the owners are spread over at least this many.
 const MIN_OWNER_HOST_COUNT: u32 = 3;
 const ATTRIBUTE_INTERVAL_SECONDS: u32 = 4;
+/// Runs are short, and faults should meet retractions and compactions.
+const RETRACTION_PERIOD_MS: u64 = 1_000;
 
 /// Everything that determines a run, apart from the scheduling of its processes.
 #[derive(Debug, Clone)]
@@ -38,6 +40,8 @@ pub struct ChaosConfig {
     pub owner_count: u32,
     /// The appends per second over all owners.
     pub update_rate: f64,
+    /// The fraction of their appended rows that owners retract.
+    pub retraction_share: f64,
     /// The query load. Its seed also determines the rows and the faults.
     pub recorder: RecorderConfig,
 }
@@ -71,6 +75,10 @@ fn create_cluster(path: &Path, config: &ChaosConfig) -> Result<ClusterDirectory>
         settings.owners_per_process.min(config.owner_count.div_ceil(MIN_OWNER_HOST_COUNT));
     settings.analyst_count = config.recorder.session_count.get() + 1;
     settings.is_instrumented = true;
+    settings.dataset.retraction_share = config.retraction_share;
+    if config.retraction_share > 0.0 {
+        settings.limits.period_ms = RETRACTION_PERIOD_MS;
+    }
     settings.dataset.seed = config.recorder.seed;
     let load = LoadSettings {
         update_rate: config.update_rate,

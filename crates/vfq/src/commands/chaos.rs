@@ -93,6 +93,9 @@ struct RunArguments {
     /// Appends over all owners
     #[arg(long, value_name = "PER_SECOND", default_value_t = 40.0)]
     update_rate: f64,
+    /// The fraction of their appended rows that owners retract, which makes row proofs slower
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    retraction_share: f64,
     #[command(flatten)]
     load: LoadArguments,
     /// Where to keep the new cluster and its history [default: temporary, kept on failure]
@@ -187,6 +190,7 @@ fn run_faults(arguments: RunArguments) -> CommandResult {
         concurrency: arguments.concurrency,
         owner_count: arguments.owners,
         update_rate: arguments.update_rate,
+        retraction_share: arguments.retraction_share,
         recorder: arguments.load.to_config(DEFAULT_RECORDER_NAME)?,
     };
     let path = match &arguments.dir {
