@@ -191,3 +191,27 @@ async fn supply_lost_blocks(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn complains_only_of_a_node_that_stays_much_slower_than_a_majority() {
+        for (round_trips_ms, sample_count, expected) in [
+            ([Some(400), Some(20), Some(20)], 12, true),
+            ([None, Some(20), Some(20)], 12, true),
+            ([Some(400), Some(20), Some(20)], 11, false),
+            ([Some(200), Some(1), Some(1)], 16, false),
+            ([Some(400), Some(200), Some(20)], 16, false),
+            ([Some(400), None, Some(20)], 16, false),
+        ] {
+            let mut probes = round_trips_ms.map(|time_ms| Probe {
+                round_trip: time_ms.map(Duration::from_millis),
+                ..Probe::default()
+            });
+            (0..sample_count).for_each(|_| record_slow_nodes(&mut probes));
+            assert_eq!(probes[0].history.is_sustained(), expected, "{round_trips_ms:?}");
+        }
+    }
+}
