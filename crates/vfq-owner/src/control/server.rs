@@ -98,7 +98,7 @@ pub(super) async fn serve_client(context: Arc<Context>, stream: UnixStream) {
 }
 
 /// Returns when the client leaves, or when the owner has been idle for `network_timeout`. Time in
-/// which it stores rows or builds views does not count, since that grows with the data.
+/// which it stores or indexes rows does not count, since that grows with the data.
 async fn send_heartbeats(
     context: &Context,
     connection: &mut Connection,

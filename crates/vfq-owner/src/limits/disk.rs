@@ -33,16 +33,6 @@ pub fn check_space_for_rows(config: &OwnerConfig, growth_bytes: u64) -> Result<(
         .map_err(FileError::with_path(&budget.directory))?)
 }
 
-impl OwnerConfig {
-    /// Returns whether the data directory has room for a cache file of `size_bytes`. Caches stop
-    /// growing once half of the space for rows is used.
-    pub fn has_space_for_cache(&self, size_bytes: u64) -> bool {
-        DiskBudget::new(self).is_none_or(|budget| {
-            budget.check_growth(size_bytes, budget.get_data_bytes() / 2).is_ok()
-        })
-    }
-}
-
 /// Returns the query log's share of `disk_bytes`, which equals the journal's reserve.
 pub fn compute_share(disk_bytes: u64) -> u64 {
     disk_bytes / 8

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::root::OwnerRoot;
 use vfq_core::schema::Attribute;
+use vfq_files::FileError;
 use vfq_store::RowStore;
 use vfq_verify::VerifiedOwnerState;
 
@@ -17,6 +18,7 @@ use crate::row_index::build_index;
 use crate::segments::{SegmentStore, evict_retractions, remove_other_segments};
 use crate::storage::commitment_history::add_missing_commitments;
 use crate::storage::journal::{VersionRecord, read_journal, select_recent_records};
+use crate::storage::obsolete_files::remove_obsolete_files;
 use crate::version::Version;
 use crate::workers::Queue;
 
@@ -60,7 +62,10 @@ impl Publisher {
             let directory = &context.config.data_directory;
             let (records, _) = read_journal(directory)?;
             add_missing_commitments(&*context.options.disk, directory, &records, Some(&owner))
-                .and(context.journal.lock().remove_legacy_snapshots())
+                .and(
+                    remove_obsolete_files(&*context.options.disk, directory)
+                        .map_err(FileError::with_path(directory)),
+                )
                 .unwrap_or_else(|error| context.report_error(error));
             Ok(records)
         };

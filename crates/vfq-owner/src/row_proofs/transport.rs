@@ -19,7 +19,7 @@ use super::fair_queue::FairQueue;
 use super::{RowProofService, SLOT_COUNTS};
 use crate::coordinators::sleep_before_retry;
 
-/// The most unacknowledged parts on one connection. Rounds and tree proofs share it, and therefore
+/// The most unacknowledged parts on one connection. Rounds share it, and therefore
 /// wait behind few bytes. Analysts share these slots as they share proving time.
 const UPLOAD_SLOT_COUNT: usize = 2;
 /// A report that is never acknowledged must not block the later ones for as long as the link lasts.

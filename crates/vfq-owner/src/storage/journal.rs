@@ -3,7 +3,6 @@
 //! A restarted owner sends the newest write again, which yields its receipt, so that a restart
 //! needs no new version.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,8 +21,6 @@ use crate::clock::read_wall_clock_ms;
 
 const FILE_NAME: &str = "versions";
 const TEMPORARY_FILE_NAME: &str = "versions.tmp";
-/// Starts the name of each file in which earlier releases stored views.
-const LEGACY_SNAPSHOT_PREFIX: &str = "snapshot";
 /// At most one version is unconfirmed, so the logged one is among this many last records.
 const NEWEST_VERSION_COUNT: usize = 2;
 /// The age limit of a fresh checkpoint.
@@ -127,20 +124,6 @@ impl Journal {
         }
         (self.writer, self.length) = (None, self.trimmed_length);
         writer.rename(&self.directory.join(FILE_NAME))
-    }
-
-    /// Deletes the views that an earlier release has stored. They hold aggregates of old rows.
-    pub fn remove_legacy_snapshots(&self) -> Result<(), FileError> {
-        let remove_files = || {
-            for entry in fs::read_dir(&self.directory)? {
-                let entry = entry?;
-                if entry.file_name().to_string_lossy().starts_with(LEGACY_SNAPSHOT_PREFIX) {
-                    self.disk.remove(&entry.path())?;
-                }
-            }
-            Ok(())
-        };
-        remove_files().map_err(FileError::with_path(&self.directory))
     }
 
     fn get_or_open_writer(&mut self) -> Result<&mut RecordWriter, FileError> {

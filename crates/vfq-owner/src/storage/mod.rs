@@ -6,4 +6,5 @@
 pub mod commitment_history;
 pub mod directory_lock;
 pub mod journal;
+pub mod obsolete_files;
 pub mod segment_file;

@@ -37,9 +37,16 @@ async fn owner_resumes_from_the_fixture() {
     assert_eq!((query.version, query.refusal), (2, None));
     assert_eq!(query.view.as_ref().unwrap().definition, expected_definition);
 
+    fs::write(network.get_path("history-index-0-300"), "fingerprints").unwrap();
     let owner = network.start_owner().await;
     wait_until(|| owner.get_status().wait_reason == Some(WaitReason::NetworkUpgrade)).await;
     assert_eq!((owner.get_status().is_ready, network.get_root().version), (false, 3));
+    network.assert_cells(
+        &group_by(&[SEX]),
+        &network.request_cells(3).await.unwrap(),
+        &batches[..2],
+    );
+    assert!(!network.get_path("history-index-0-300").exists());
     network.submit_action(Action::Upgrade(FormatVersion::CURRENT));
     await_with_timeout(owner.wait_until_ready()).await.unwrap();
     assert_eq!(owner.get_status().wait_reason, None);
