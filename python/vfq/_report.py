@@ -14,7 +14,8 @@ class Report:
     Attributes:
         sql: The statement, with its parameters written as literals.
         min_coverage: The coverage that was required.
-        basis: Whether standing views or on-demand results were read.
+        basis: Which contributions have row proofs: `on_demand_exact`, `on_demand_bounded` or
+            `on_demand`. Only an old saved answer has `standing`.
         assurance: `proved` if every included owner has a row proof, and otherwise `committed`.
         max_unproved_share: The share of a value that an owner without a row proof could add.
         saved_by: For a saved answer, the name of the analyst who signed it.

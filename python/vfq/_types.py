@@ -19,7 +19,6 @@ class QueryOptions(TypedDict, total=False):
     """Refuse an answer that covers a smaller fraction of owners or of rows. Default: 0.95."""
     holders_only: bool
     """Measure coverage among the owners that hold the queried attributes."""
-    """Fail unless standing views serve the statement."""
     cross_check: bool | None
     """Require a row proof from every included owner, or from none. `None` proves the large ones."""
     max_unproved_share: float | None
