@@ -101,7 +101,7 @@ mod tests {
 
     #[test]
     fn only_the_age_setting_declines_a_scan_that_sums_two_ages() {
-        let partition = Partition::Level(Level::Exact);
+        let partition = Partition::Level(Level::Month);
         let scan = RowScan {
             groups: vec![RowGrouping { attribute: SERVICE_DATE, partition }],
             measures: vec![AGE],
