@@ -6,7 +6,7 @@ use vfq_files::FileError;
 use super::bitmap::{Bitmap, PrefixFilter};
 use super::history::{History, list_key_states};
 use super::input::Input;
-use super::spill::{PARTITION_COUNT, Spill};
+use super::spill::{Spill, iterate_partitions};
 use crate::declaration::{LoadMode, NO_VERSION, RecordVersion};
 use crate::error::StoreError;
 use crate::format::key_entry::{KeyEntry, get_prefix};
@@ -74,7 +74,7 @@ impl KeyJoin<'_> {
             let join = self.join_partition(&records, &stored_entries.read_sorted(partition)?);
             self.changed_entries.add_values(&join.changed_entries).map(|()| join.counts)
         };
-        let counts = (0..PARTITION_COUNT).into_par_iter().map(join_partition);
+        let counts = iterate_partitions().map(join_partition);
         let counts = counts.try_reduce(KeyCounts::default, |left, right| Ok(left.merge(right)))?;
         if let Some((record_index, other)) = counts.conflict {
             let (record_index, other_record_index) = (record_index.into(), other.into());
@@ -95,7 +95,7 @@ impl KeyJoin<'_> {
     /// the join only counts them.
     fn remove_keyless_rows(&self, stored_entries: &Spill<KeyEntry>) -> Result<(), FileError> {
         let keyless_rows = self.range_rows.clone();
-        (0..PARTITION_COUNT).into_par_iter().try_for_each(|partition| {
+        iterate_partitions().try_for_each(|partition| {
             let mut join = PartitionJoin::default();
             for state in list_key_states(&stored_entries.read_sorted(partition)?) {
                 self.find_live_rows(&mut join, state);
@@ -123,7 +123,7 @@ impl KeyJoin<'_> {
             return Ok(None);
         }
         let filter = PrefixFilter::new(key_count);
-        (0..PARTITION_COUNT).into_par_iter().try_for_each(|partition| {
+        iterate_partitions().try_for_each(|partition| {
             let entries = input_entries.read_partition(partition)?;
             entries.iter().for_each(|entry| filter.insert(get_prefix(entry.key)));
             Ok::<_, FileError>(())

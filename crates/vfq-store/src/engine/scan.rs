@@ -12,7 +12,7 @@ use vfq_files::FileError;
 use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 use super::bitmap::{Bitmap, PrefixFilter};
-use super::spill::{PARTITION_COUNT, Spill, Spillable};
+use super::spill::{Spill, Spillable, iterate_partitions};
 use crate::format::ROWS_FILE_NAME;
 use crate::row_log::RowHasher;
 use crate::stored_rows::{Attributes, StoredRows, list_blocks};
@@ -165,7 +165,7 @@ pub fn match_values(
             .for_each(|filter| values.retain(|value| filter.may_contain(value.get_prefix())));
         row_values.add_values(&values)
     })?;
-    (0..PARTITION_COUNT).into_par_iter().try_for_each(|partition| {
+    iterate_partitions().try_for_each(|partition| {
         let (mut rows, mut records) =
             (row_values.read_sorted(partition)?, record_values.read_sorted(partition)?);
         let mut pairs = Vec::new();

@@ -10,15 +10,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use vfq_files::FileError;
 
 use crate::format::key_entry::{KeyEntry, get_prefix};
 
 /// The memory of one [`Scratch`].
-const MAX_MEMORY_BYTES: usize = if cfg!(test) { 4 << 10 } else { 32 << 20 };
+const MAX_MEMORY_BYTES: usize = if cfg!(test) { 4 << 10 } else { 16 << 20 };
 const PARTITION_BITS: u32 = if cfg!(test) { 3 } else { 10 };
 /// With 50 million rows on each side of a join, a partition takes 8 MB of memory.
 pub const PARTITION_COUNT: usize = 1 << PARTITION_BITS;
+const MAX_PARALLEL_PARTITIONS: usize = 16;
 /// The size at which a partition's buffer becomes a chunk.
 const CHUNK_BYTES: usize = if cfg!(test) { 256 } else { 32 << 10 };
 
@@ -55,6 +57,13 @@ pub struct Spill<T> {
     partitions: Vec<Mutex<(Vec<Chunk>, Vec<u8>)>>,
     value_count: AtomicU64,
     value_type: PhantomData<T>,
+}
+
+/// Iterates over the partitions, with few enough threads that memory does not grow with the cores.
+pub fn iterate_partitions() -> impl ParallelIterator<Item = usize> {
+    (0..PARTITION_COUNT)
+        .into_par_iter()
+        .with_min_len(PARTITION_COUNT.div_ceil(MAX_PARALLEL_PARTITIONS))
 }
 
 impl Scratch {
@@ -151,7 +160,9 @@ impl<T: Spillable> Spill<T> {
     /// Returns the values of one partition, in no order.
     pub fn read_partition(&self, partition: usize) -> Result<Vec<T>, FileError> {
         let (chunks, buffer) = &*self.partitions[partition].lock();
-        let mut values = Vec::new();
+        // Partitions are nearly equal, so this spares most of them a doubling.
+        let mut values =
+            Vec::with_capacity(self.count_values() as usize / PARTITION_COUNT * 33 / 32);
         for bytes in
             chunks.iter().map(|chunk| self.scratch.read_chunk(chunk)).chain([Ok(buffer.into())])
         {
