@@ -1,0 +1,85 @@
+# Load modes: declared loads, and a store that decides
+
+## Problem
+
+Rows could not change, so ingest inferred which rows of a file were repeats. Corrections, reversals and opt-outs gave wrong counts
+with exit code 0, and about half of the known issues concerned that inference. The command also owned the transaction: it pulled stored
+rows back from the owner, and read its input again from several places.
+
+Now a load declares its mode, key and range, and is streamed once. The store computes the multiset difference, and commits only that.
+
+## Keys
+
+| Option | Verdict |
+| --- | --- |
+| A key column beside each row | Rows are immutable, but keys move: a `replace` with regenerated keys must rebind every row and change no commitment |
+| A separate index, such as an LSM tree | A second file to keep atomic with `rows`, to back up, to erase, and to repair after each restore |
+| Keys bound to values, not rows | Each retraction must search its source for the value |
+| **Each load stores sorted entries for the keys that it changes** | Chosen |
+
+The first three were rejected on paper, and not built. An entry is a key, a version, 64 bits of keyed value hash and a row index: 29 bytes
+without a version. The latest load that has a key holds all its entries. This has three consequences:
+
+- **Undo writes no entry.** The undone load stops counting, and the earlier entries apply again. A restored row is a copy with a new
+  index, and the undo lists the originals, so old entries follow it.
+- **An unchanged record reads no stored row.** Its hash is in the entry.
+- **A row's key columns follow from its date.** After any load, all rows in its range have its key columns. So the rule that only
+  `replace` may change them needs no scan of entries.
+
+A load that only rebinds keys changes no root, so nothing in the log reveals its loss. A later upsert would then count each record twice.
+So each load records a digest of the loads that it was planned against. If that no longer matches, the source's rows count as having no
+key, and keyed jobs are refused until a `replace`. The same rule covers damaged entries, resets and `assign`, for which the first draft had
+three separate refusals. One of those could deadlock: a lost assignment refused loads, and the keyed loads refused the assignment.
+
+Damaged entries do not make their load missing. They are four fifths of a keyed file, and the rows can still be proved.
+
+## The joins
+
+Both joins partition by hash into 1,024 buffers, which spill to unnamed files. The join by key settles unchanged records. The join by value
+cancels what remains, on 96 bits of the row log's keyed BLAKE3. A small input builds a bitmap of key prefixes, and skips the blocks of entries
+that have none. Everything else is a bitmap of rows, or a count by date. The guard on equal rows first bounds their number by date, so
+a load of new dates compares nothing.
+
+Because the input is only spooled until the commit, a slow pipe no longer holds the lock that other loads need.
+
+Measured with `experiments/load-benchmark/measure.py`, from the command to the checkpoint, one run each. The build was optimized but had no
+link-time optimization, the files and the data directory were on tmpfs, and other jobs kept the load average of the 32 cores between 25 and 110.
+
+| Seconds | 5M rows, 4 cores | 5M rows, 32 cores | 50M rows, 32 cores |
+| --- | --- | --- | --- |
+| First load, with a key; without | 6.4; 6.6 | 4.4; 3.9 | 49; 45 |
+| Re-export with 1% changes | 3.5; 4.5 | 2.5; 1.9 | 22; 30 |
+| DuckDB's `MERGE` of it | 4.7 | 0.93 | Not measured |
+| `replace` of the last month | 0.60; 0.50 | 0.34; 0.44 | 1.1; 2.0 |
+| 1,000 new rows | 0.12; 0.08 | 0.08; 0.10 | 0.21; 0.43 |
+| About 100 scattered corrections | 0.53 | 0.37 | 0.63 |
+| The owner's peak memory in a re-export, MB | 384; 376 | 936; 890 | 1,592; 1,448 |
+
+The command takes up to 670 MB more on 32 cores, and 190 MB on 4. The owner's highest peak in any step was 1,839 MB.
+
+On 32 cores the re-export uses about as much CPU as DuckDB, but takes over twice as long. The command limits it: one thread spends 1.2 s on
+the checks that need the records in order, and another 0.8 s on encoding batches. A small load still reads the date column of its source,
+about 1 s of CPU at 50M rows. Stored counts by date would remove that, but undo and `assign` would have to keep them right.
+
+## What changed after measuring
+
+- A `replace` first marked its range as removed, and cleared one bit for each unchanged key. Those contended atomic writes were 6% of
+  the owner's profile. Now the join counts the keyed rows of the range, and looks for rows without a key only if the count falls short.
+- The owner peaked at 1,910 MB with 50M rows. Joining at most 16 partitions at once, sizing their vectors exactly, and halving the spills'
+  memory and the pending batches gave 1,592 MB; they were not measured separately. The guess that the joins caused the peak was only partly right:
+  memory stays near the idle 910 MB while the input streams, and peaks again during publication.
+
+## Backups
+
+A reset is the advice for missing rows, so it used to publish a backup that held rows which had since been removed. The log now keeps the
+voided root's retraction count and reset count. A file that lacks either is withheld until the owner's operator runs `accept-backup`.
+Refusing it for good would lose rows that have no other copy. A load's retractions are in its own record, so they survive damage to its columns.
+
+The row log covers only appended rows. A replacement with the right number of wrong retractions would pass it, so the store confirms a retracting
+load only after the publisher has reproduced the commitment.
+
+## Testing
+
+The model replays the loads that are not undone, and shares no logic with the engine. It runs against the store with crashes, damage, restores
+and erasure, against an owner in the test's process, and through the commands on each release's network. At first 5 of 1,500 seeds
+disagreed. The model was wrong: it let a repeated deletion renew a tombstone that an erasure had dropped. 3,000 seeds of 60 operations now agree.
