@@ -82,6 +82,7 @@ enum FingerprintKind {
 
 impl RowRecord<'_> {
     /// Returns the valid load that the record completes, or else the record.
+    #[expect(clippy::result_large_err, reason = "a load is larger than any other record")]
     pub fn into_load(self) -> Result<LoadRecord, Option<Self>> {
         let load = match self {
             Self::Load(load) => *load,
