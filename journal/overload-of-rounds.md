@@ -52,7 +52,8 @@ an unchanged share of duplicates to the second.
 ## What remains
 
 An answer costs about 93 ms at the analyst, 220 ms on the owners' connections and 50 ms at coordinators, so 32 cores serve about 70 a
-second. Only a cheaper result path raises that.
+second. Only a cheaper result path raises that. A run of 40 s at 80 queries/s, on another seed, answered 78% at a median of 2.8 s and a
+p99 of 5.2 s, and refused the rest within 0.8 s at p99.
 
 ## Admission of row proofs
 
@@ -64,6 +65,12 @@ second. Only a cheaper result path raises that.
 
 The client exempted any session that had received a proof in the last 10 s, so that its batches were not refused. Now a declined query
 waits only if its own session has another query at that owner.
+
+**Challenges were a fourth loop.** At first every refusal for a backlog challenged the owner, as before. One core with proofs of 3.6 s
+then answered 6 queries in 30 s, and 4 took over 10 s. An owner of 50 million rows beside the 4,000, at 40 queries/s, used 522 s of
+processor time in 81 s and had 17% of all queries refused; answers that needed no proof had a p99 of 3.0 s, and the longest wait was 49 s.
+Now one refusal in 100 leads to a challenge. That change has not been measured on an idle machine. A lower priority for challenges
+was rejected, since an honest owner could then miss their deadlines.
 
 ## Partial proofs
 

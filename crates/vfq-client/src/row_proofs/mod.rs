@@ -294,8 +294,8 @@ impl<'a> RowProofs<'a> {
                 check_circuit_limits(answer.state().catalog().attributes(), &missing[index].scans)?;
             }
         }
-        // Overload excuses no claim, or a false one could block queries forever.
-        let unexcused = failures.iter().filter(|(_, failure)| !failure.is_disconnection());
+        let unexcused =
+            failures.iter().filter(|(_, failure)| failure.is_challenged(&mut rand::rng()));
         let scans = unexcused.map(|(&(index, owner), _)| (owner, missing[index].scans.clone()));
         self.reports.challenge_owners(answer, scans.collect());
         for ((index, owner), failure) in failures {

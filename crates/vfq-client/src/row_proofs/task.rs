@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use tokio::time::Instant;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::{HEARTBEAT_INTERVAL, Priority};
@@ -31,6 +32,8 @@ const HEDGE_DIVISOR: u32 = 4;
 /// Coordinators end an awaited task if its owner makes no progress. So while neither has, the task is
 /// probably in the owner's queue, and the timeout is this many times as long.
 const QUEUE_TOLERANCE: u32 = 4;
+/// One in this many refusals for a backlog leads to a challenge.
+const BACKLOGS_PER_CHALLENGE: u32 = 100;
 
 /// One owner's proof of one list of scans. A *rank* is an index into `route`.
 pub(super) struct Task {
@@ -83,6 +86,15 @@ pub(super) enum TaskFailure {
 }
 
 impl TaskFailure {
+    /// Draws whether the owner's claim is challenged. A backlog excuses no claim, or a false one
+    /// could block queries forever. But each challenge adds a whole proof to that backlog.
+    pub fn is_challenged(self, rng: &mut impl Rng) -> bool {
+        match self {
+            Self::Backlogged => rng.random_ratio(1, BACKLOGS_PER_CHALLENGE),
+            _ => !self.is_disconnection(),
+        }
+    }
+
     /// Returns whether the owner has refused the scans themselves.
     pub fn is_refusal(self) -> bool {
         use MissingReason::{Declined, InvalidScan, RateLimit, TooLarge};
@@ -251,11 +263,24 @@ impl Task {
 #[cfg(test)]
 mod tests {
     use MissingReason::{Offline, Stalled};
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
 
     use super::*;
 
     const ACCEPTED: Attempt = Attempt::Sent { request_index: 0, is_accepted: true };
     const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn backlog_is_challenged_rarely_and_a_withheld_proof_always() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let failures =
+            [TaskFailure::Backlogged, TaskFailure::Overloaded, TaskFailure::Owner(Stalled)];
+        let [backlogged, others @ ..] =
+            failures.map(|failure| (0..10_000).filter(|_| failure.is_challenged(rng)).count());
+        assert!((70..130).contains(&backlogged), "{backlogged}");
+        assert_eq!(others, [10_000; 2]);
+    }
 
     #[test]
     fn silence_counts_only_from_the_last_valid_proof() {

@@ -624,7 +624,7 @@ async fn next_session_submits_a_fraud_proof_that_has_no_receipt() {
 }
 
 #[tokio::test]
-async fn backlog_refuses_the_query_and_challenges_the_claim() {
+async fn backlog_refuses_the_queries_of_any_session() {
     let network = MockNetwork::start();
     network.lock().owners[1].row_proof_outcome = Some(RowProofOutcome::Backlogged);
     let (session, sql) = (network.connect().await, format!("{COUNT_DIABETES} AND owner_id < 2"));
@@ -638,7 +638,6 @@ async fn backlog_refuses_the_query_and_challenges_the_claim() {
     for result in futures::future::join_all([(); 3].map(|()| session.query(&sql, &options))).await {
         assert_eq!(result.unwrap_err().to_string(), error.to_string());
     }
-    assert!(network.lock().challenge_count > 0);
 }
 
 /// Lets the checkpoint expire during the next request for row proofs, while the first
