@@ -40,7 +40,8 @@ fn build_request(analyst: u32, scan: u64, lane: Lane, cost_us: u64) -> Authentic
 struct Totals {
     admitted: BTreeMap<u32, usize>,
     refused: BTreeMap<u32, usize>,
-    answered_count: usize,
+    /// The ticks at whose start the owners had no work.
+    idle_tick_count: u64,
     max_latency_ticks: u64,
 }
 
@@ -54,10 +55,10 @@ fn run_load(capacity: u64, list_analysts: impl Fn(u64) -> Vec<u32>) -> Totals {
         if tick == 10 * ticks_per_second {
             totals = Totals::default();
         }
+        totals.idle_tick_count += u64::from(busy_until <= tick as f64);
         queue.tick();
         while let Some((_, round)) = unanswered.pop_front_if(|(end, _)| *end <= tick as f64) {
             queue.record_answers(&round, Lane::Fast, OWNER_COUNT as usize);
-            totals.answered_count += round.requests.len();
             let latencies = round.requests.iter().map(|digest| tick - arrival_ticks[digest]);
             totals.max_latency_ticks = latencies.fold(totals.max_latency_ticks, u64::max);
         }
@@ -136,7 +137,7 @@ fn admits_no_more_than_very_slow_owners_serve() {
     let totals = run_load(capacity, spread_over_analysts(16 * capacity));
     let admitted_count = totals.admitted.values().sum::<usize>() as u64;
     assert!(admitted_count <= 2 * 10 * capacity, "{admitted_count} admitted in 10 s");
-    assert!(totals.answered_count as u64 >= 9 * capacity, "{totals:?}");
+    assert!(totals.idle_tick_count <= count_ticks(1_000), "{}", totals.idle_tick_count);
 }
 
 /// A lane takes the owners 70 ms whatever its scans, which is longer than a tick.
