@@ -51,7 +51,12 @@ impl AuditScans {
         let attributes = (0..).map(AttributeId).take(schema.len());
         let attributes = Vec::from_iter(attributes.filter(|&id| record.has_attribute(id)));
         let mut audit = Self { scans: vec![build_total_scan(Predicate::TRUE)], root_size };
-        for (index, &id) in attributes.choose_multiple(rng, MAX_ATTRIBUTE_COUNT).enumerate() {
+        let mut chosen = Vec::from_iter(attributes.choose_multiple(rng, MAX_ATTRIBUTE_COUNT));
+        // A filter on the grouped attribute would only repeat some cells of the distribution.
+        if *chosen[0] == AGE {
+            chosen.swap(0, 1);
+        }
+        for (index, &id) in chosen.into_iter().enumerate() {
             let scan = build_distribution_scan(id, schema, root_size.row_count);
             let filtered =
                 (index == 0).then(|| RowScan { filter: draw_age_filter(rng), ..scan.clone() });
