@@ -1,6 +1,8 @@
 //! What the store reports about loads: plans, refusals and listings.
 
 use serde::{Deserialize, Serialize};
+use vfq_core::base_schema::build_base_schema;
+use vfq_core::ids::AttributeId;
 use vfq_replica::Rejection;
 
 use crate::declaration::LoadMode;
@@ -90,6 +92,23 @@ pub enum Violation {
         format_date(Some(*first_date))
     )]
     NewSourceOverlap { date_count: u64, first_date: i64 },
+    #[error(
+        "the source has no earlier load, so the delete removes nothing; pass the --source of the \
+         records"
+    )]
+    DeleteInNewSource,
+    #[error(
+        "{retracted_count} rows outside the range would be retracted, because a multirow key \
+         changes as a whole. To keep them, use --mode replace with the key of a single row, or \
+         without a key"
+    )]
+    KeyOutsideRange { retracted_count: u64 },
+    #[error(
+        "{retracted_count} retracted rows have a value in {}, but no row of the input has one; its \
+         column may be renamed, unmapped or empty",
+        format_attribute(*attribute)
+    )]
+    AttributeLoss { attribute: AttributeId, retracted_count: u64 },
     /// No confirmation overrides this one.
     #[error(transparent)]
     QuotaExceeded(Box<Rejection>),
@@ -132,6 +151,11 @@ pub struct DiscardedLoads {
     pub loads: Vec<LoadSummary>,
     /// Truncating the `rows` file to this length undoes the discard and all later changes.
     pub previous_file_length: u64,
+}
+
+fn format_attribute(id: AttributeId) -> String {
+    let attribute = build_base_schema().into_iter().nth(id.0 as usize);
+    attribute.map_or("an announced attribute".into(), |attribute| attribute.name)
 }
 
 /// Formats days since 1970 for a message.

@@ -1,8 +1,9 @@
 //! The guards, which refuse a suspicious plan until it is confirmed. They never change a plan.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use vfq_files::FileError;
 
 use super::bitmap::Bitmap;
@@ -38,6 +39,22 @@ pub fn list_violations(
             violations.push(Violation::FirstReplace { retracted_count: plan.retracted_count });
         }
     }
+    let is_new_source = source.loads.iter().all(|&index| history.get_load(index).is_empty());
+    // A versioned deletion may arrive before its record.
+    if is_new_source && declaration.mode == Some(LoadMode::Delete) && !declaration.is_versioned {
+        violations.extend((input.record_count > 0).then_some(Violation::DeleteInNewSource));
+    }
+    // The input cannot hold a key's rows outside the range, so their absence is no deletion.
+    if declaration.has_multirow_keys && declaration.mode == Some(LoadMode::Replace) {
+        let dates = plan.dates.iter().filter(|change| !declaration.range.contains(change.date));
+        let retracted_count = dates.map(|change| change.retracted_count).sum();
+        violations.extend(
+            (retracted_count > 0).then_some(Violation::KeyOutsideRange { retracted_count }),
+        );
+    }
+    if plan.added_count.min(plan.retracted_count) > MAX_UNGUARDED_LOSS {
+        violations.extend(list_attribute_losses(history, input, changes)?);
+    }
     if plan.added_count == 0 {
         return Ok(violations);
     }
@@ -45,7 +62,7 @@ pub fn list_violations(
     let file_rows = history.select_rows(|_, load| load.header.source.get_name().is_some());
     let remaining_rows = file_rows.intersect(&history.live_rows).subtract(&changes.retracted_rows);
     let other_dates = history.stored.count_dates(&remaining_rows.subtract(&source.rows))?;
-    if source.loads.iter().all(|&index| history.get_load(index).is_empty()) {
+    if is_new_source {
         let dates = changes.added_dates.keys().filter(|date| other_dates.contains_key(date));
         let mut dates = dates.flatten();
         if let Some(&first_date) = dates.next() {
@@ -108,6 +125,27 @@ fn list_losses(source: &SourceState, input: &Input, plan: &Plan) -> Vec<Violatio
         });
     }
     violations
+}
+
+/// Finds the attributes that many retracted rows have, and that are NULL in the whole input.
+fn list_attribute_losses(
+    history: &History,
+    input: &Input,
+    changes: &Changes,
+) -> Result<Vec<Violation>, FileError> {
+    let (attributes, counts) = (input.list_null_attributes(), Mutex::new(BTreeMap::new()));
+    history.stored.visit_selection(&changes.retracted_rows, Some(&attributes), &|_, batch| {
+        for (&id, column) in &batch.columns {
+            let values = (0..batch.row_count).filter(|&index| !column.get_value(index).is_null());
+            let count = values.count() as u64;
+            *counts.lock().entry(id).or_insert(0) += count;
+        }
+        Ok(())
+    })?;
+    let losses = counts.into_inner().into_iter().filter(|&(_, count)| count > MAX_UNGUARDED_LOSS);
+    Ok(losses
+        .map(|(attribute, retracted_count)| Violation::AttributeLoss { attribute, retracted_count })
+        .collect())
 }
 
 /// Returns how many added records on `dates` can be paired with equal ones of `rows`.

@@ -1,11 +1,12 @@
 //! The spooled input of a load. Receiving it needs no access to the store.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use vfq_core::base_schema::SERVICE_DATE;
+use vfq_core::base_schema::{BASE_ATTRIBUTE_COUNT, SERVICE_DATE};
 use vfq_core::hash::hash_value;
 use vfq_core::ids::AttributeId;
 use vfq_files::FileError;
@@ -200,6 +201,16 @@ impl LoadInput {
 }
 
 impl Input {
+    /// Returns the attributes in which no record has a value.
+    pub fn list_null_attributes(&self) -> BTreeSet<AttributeId> {
+        let base_attributes = (0..BASE_ATTRIBUTE_COUNT as u32).map(AttributeId);
+        let mut attributes = BTreeSet::from_iter(base_attributes.chain(self.attributes.clone()));
+        for (id, _) in self.blocks.iter().flat_map(|block| &block.columns) {
+            attributes.remove(id);
+        }
+        attributes
+    }
+
     /// Returns the rows of `block` that have the ascending `indexes`.
     pub fn read_block(
         &self,

@@ -68,12 +68,16 @@ pub fn find_duplicate(
 ) -> Result<Option<usize>, StoreError> {
     let (declaration, loads) = (&input.declaration, &history.stored.loads);
     if request.skips_undone {
-        let index = loads.get_chain().iter().rposition(|load| {
+        let index = loads.get_chain().iter().zip(&history.undos).rposition(|(load, undo)| {
+            // An undone load without a time stays skipped once the mapping has `as_of_pattern`.
             let declared = load.get_declaration();
+            let has_time = |load: &DeclaredLoad| {
+                load.as_of_us == declaration.as_of_us || load.as_of_us.is_none() && undo.is_some()
+            };
             load.header.has_identity
                 && load.header.source.get_name() == Some(&declaration.source)
                 && declared.map_or(load.header.id, |load| load.input_id) == request.input_id
-                && declared.is_none_or(|load| load.as_of_us == declaration.as_of_us)
+                && declared.is_none_or(has_time)
         });
         if index.is_some() {
             return Ok(index);

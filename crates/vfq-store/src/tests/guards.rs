@@ -1,7 +1,9 @@
 //! The guards at their thresholds, dry runs and confirm codes.
 
+use vfq_core::base_schema::AGE;
+
 use super::harness::*;
-use crate::LoadMode::{Append, Replace, Upsert};
+use crate::LoadMode::{Append, Delete, Replace, Upsert};
 use crate::*;
 
 fn plan_batch(site: &Site, declaration: &Declaration, batch: LoadBatch) -> Plan {
@@ -90,6 +92,43 @@ fn empty_replace_first_replace_and_new_source_are_guarded() {
     );
     site.store_batch(&other, &build_keyless(&build_rows(5..9, 41)));
     assert_eq!(plan_batch(&site, &other, build_keyless(&build_rows(3..5, 41))).violations, []);
+}
+
+#[test]
+fn delete_in_a_source_without_loads_is_guarded() {
+    let (site, batch) = (create_site(10), build_keyed(&build_rows([1], 40), 0));
+    let mut delete = declare(Delete, true, 2);
+    assert_eq!(plan_batch(&site, &delete, batch.clone()).violations, []);
+    delete.source = "misspelled".into();
+    assert_eq!(plan_batch(&site, &delete, batch).violations, [Violation::DeleteInNewSource]);
+}
+
+#[test]
+fn rolling_window_does_not_retract_the_earlier_rows_of_a_multirow_key() {
+    let build_claim = |numbers: std::ops::Range<i64>| {
+        let rows = build_rows(numbers, 40);
+        LoadBatch { keys: vec![7; rows.len()], ..build_keyless(&rows) }
+    };
+    let mut site = Site::new();
+    let mut replace = Declaration { has_multirow_keys: true, ..declare(Replace, true, 1) };
+    site.store_batch(&replace, &build_claim(0..3));
+    assert_eq!(plan_batch(&site, &replace, build_claim(1..3)).violations, []);
+    replace.range.from = Some(FIRST_DATE + 1);
+    assert_eq!(
+        plan_batch(&site, &replace, build_claim(1..3)).violations,
+        [Violation::KeyOutsideRange { retracted_count: 1 }]
+    );
+}
+
+#[test]
+fn input_without_any_value_of_an_attribute_must_not_replace_many_values() {
+    for (row_count, value_count, is_refused) in [(100, 0, false), (101, 0, true), (150, 1, false)] {
+        let mut rows = build_rows(0..row_count, 40);
+        rows.iter_mut().skip(value_count).for_each(|row| drop(row.remove(&AGE)));
+        let plan = plan_batch(&create_site(200), &declare(Upsert, true, 2), build_keyed(&rows, 0));
+        let violation = Violation::AttributeLoss { attribute: AGE, retracted_count: 101 };
+        assert_eq!(plan.violations, Vec::from_iter(is_refused.then_some(violation)));
+    }
 }
 
 #[test]

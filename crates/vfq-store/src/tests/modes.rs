@@ -111,6 +111,17 @@ fn watcher_skips_an_undone_file_even_with_another_mapping() {
 }
 
 #[test]
+fn watcher_skips_an_undone_file_once_its_mapping_finds_a_time() {
+    let (mut site, upsert) = (Site::new(), declare(Upsert, true, 1));
+    let batch = build_keyed(&build_rows(0..3, 40), 0);
+    site.store_batch(&Declaration { mode: None, as_of_us: None, ..upsert.clone() }, &batch);
+    site.undo(1, false).unwrap();
+    let request = CommitRequest { skips_undone: true, ..build_request(&batch) };
+    site.commit(&upsert, &[batch], &request).unwrap();
+    assert_eq!(site.list_rows(), []);
+}
+
+#[test]
 fn assignment_moves_the_rows_that_an_undo_has_restored() {
     let mut site = Site::new();
     let [visits, fills] = [40, 41].map(|age| build_rows(0..3, age));
