@@ -40,7 +40,7 @@ pub(crate) enum Notice {
 pub(crate) struct Notices {
     row_counts: BTreeMap<Notice, u64>,
     /// The columns that are not stored, in the order of their first file.
-    unmapped_names: Vec<String>,
+    pub unmapped_names: Vec<String>,
 }
 
 impl Notices {

@@ -156,6 +156,11 @@ pub enum IngestError {
         "it has the same bytes as {other_name}, so its rows would count twice; omit one of them"
     )]
     RepeatedFile { other_name: String },
+    #[error(
+        "{file} has no column for {attribute}, but has the column {column:?}, which the files with \
+         {attribute} lack. Rename it if it holds that attribute, or load the files separately"
+    )]
+    RenamedColumn { file: String, attribute: String, column: String },
     #[error("the directory {directory:?} gives {attribute} an invalid value: {cause}")]
     InvalidPartition { directory: String, attribute: String, cause: ValueError },
     #[error(

@@ -17,6 +17,7 @@ impl IngestError {
                 ColumnError::PossibleAttribute { column, .. } => redact(column),
                 ColumnError::Duplicate { .. } => {}
             },
+            Self::RenamedColumn { column, .. } => redact(column),
             Self::InvalidJson { reason, .. } | Self::InvalidParquet(reason) => redact(reason),
             Self::AmbiguousTotalsRow { column, label, .. }
             | Self::TimestampedTotalsRow { column, label, .. }

@@ -243,6 +243,7 @@ impl LoadInput {
         {
             return Err(IngestError::RowCount { expected, actual });
         }
+        self.check_renamed_columns(&reports)?;
         let has_partitions = reports.iter().any(|(report, _)| !report.partition_values.is_empty());
         let partitioned_ids =
             reports.iter().map(|(report, content_id)| (content_id, &report.partition_values));
@@ -271,6 +272,35 @@ impl LoadInput {
             }
         }
         Ok(merged)
+    }
+
+    /// Rejects a file that lacks an attribute's column, and has one that no file with it has. JSON
+    /// files are exempt, since their keys can differ only because they omit NULLs.
+    fn check_renamed_columns(&self, reports: &[(FileReport, LoadId)]) -> Result<(), IngestError> {
+        let tables = (reports.iter().map(|(report, _)| report).zip(&self.files))
+            .filter(|(report, _)| report.unchecked_names.is_none() && report.row_count > 0);
+        let mut unmapped_names_by_attribute = BTreeMap::<_, BTreeSet<_>>::new();
+        for (report, _) in tables.clone() {
+            for attribute in &report.inferred_options.required_attributes {
+                let names = unmapped_names_by_attribute.entry(attribute).or_default();
+                names.extend(&report.notices.unmapped_names);
+            }
+        }
+        for (report, file) in tables {
+            for (&attribute, known_names) in &unmapped_names_by_attribute {
+                let mut names = report.notices.unmapped_names.iter();
+                if !report.inferred_options.required_attributes.contains(attribute)
+                    && let Some(column) = names.find(|name| !known_names.contains(name))
+                {
+                    return Err(IngestError::RenamedColumn {
+                        file: file.name.clone(),
+                        attribute: attribute.clone(),
+                        column: column.clone(),
+                    });
+                }
+            }
+        }
+        Ok(())
     }
 }
 

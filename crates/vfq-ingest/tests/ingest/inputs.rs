@@ -100,6 +100,17 @@ fn refuses_every_truncation_and_a_wrong_checksum_of_a_compressed_file() {
 }
 
 #[test]
+fn part_may_lack_a_column_but_not_have_another_instead() {
+    let read_parts =
+        |part: &[u8]| read_files(&[("d/a", b"id,age,sex\nK1,40,F\n"), ("d/b", part)], "d", "");
+    assert_eq!(read_parts(b"id,sex\nK2,M\n").unwrap().rows, ["40|F", "M"]);
+    assert_refusal(
+        read_parts(b"id,yrs,sex\nK2,50,M\n"),
+        "d/b has no column for age, but has the column \"yrs\"",
+    );
+}
+
+#[test]
 fn directory_is_one_load_whatever_the_order_and_the_names_of_its_files() {
     let second = compress_with_gzip(b"age,id\n60,K3\n");
     let files = [
