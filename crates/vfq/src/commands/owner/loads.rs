@@ -90,7 +90,7 @@ impl UndoArguments {
                     rows.end - rows.start
                 ),
             };
-            report_publication(client, stored, &summary).await
+            report_publication(client, stored, &summary, false).await
         });
         operation.await
     }

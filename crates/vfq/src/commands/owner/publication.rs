@@ -15,6 +15,8 @@ use crate::output::{escape_for_terminal, print_diagnostic};
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The time in which the owner finds that its retractions must wait, unless the load is large.
 const MAX_POLL_DURATION: Duration = Duration::from_secs(2);
+/// Tells `vfq owner watch` that a load is stored, and waits only for the rate of retractions.
+pub const DEFERRED_EXIT_CODE: i32 = 75;
 
 pub fn describe_publication(publication: &Publication) -> String {
     let (root, checkpoint_size) = (publication.root(), publication.receipt.checkpoint.body.size);
@@ -24,14 +26,23 @@ pub fn describe_publication(publication: &Publication) -> String {
     )
 }
 
-/// Prints the `summary` of the `stored` change once it is published.
+/// Prints the `summary` of the `stored` change once it is published. With `is_deferrable`, exits instead
+/// of waiting for the rate of retractions, so that one root can publish the next loads too.
 pub async fn report_publication(
     client: &mut ControlClient,
     stored: StoredLoad,
     summary: &str,
+    is_deferrable: bool,
 ) -> CommandResult {
     let summary = escape_for_terminal(summary);
-    let error = match wait_for_publication(client, stored).await {
+    let report_delay = |reason| {
+        if is_deferrable {
+            print_diagnostic(format_args!("{summary}; {reason}"));
+            std::process::exit(DEFERRED_EXIT_CODE);
+        }
+        print_diagnostic(format_args!("note: {reason}"));
+    };
+    let error = match wait_for_publication(client, stored, report_delay).await {
         Ok(publication) => {
             let result =
                 writeln!(io::stdout(), "{summary}; {}", describe_publication(&publication));
@@ -59,6 +70,7 @@ pub fn report_failed_output(summary: &str, error: impl Display) -> Failure {
 async fn wait_for_publication(
     client: &mut ControlClient,
     stored: StoredLoad,
+    report_delay: impl Fn(WaitReason),
 ) -> Result<Publication, OwnerError> {
     let (mut has_printed_note, mut timeout) = (false, None);
     let poll_deadline = Instant::now() + MAX_POLL_DURATION;
@@ -68,7 +80,7 @@ async fn wait_for_publication(
         match (status.wait_reason, timeout.take()) {
             (Some(reason @ WaitReason::RetractionRate { .. }), _) if has_pending_retractions => {
                 if !std::mem::replace(&mut has_printed_note, true) {
-                    print_diagnostic(format_args!("note: {reason}"));
+                    report_delay(reason);
                 }
             }
             (Some(reason), Some(timeout)) => {

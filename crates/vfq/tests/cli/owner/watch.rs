@@ -127,6 +127,19 @@ fn changes_are_loaded_in_the_order_of_their_extracts_and_never_after_an_undo() {
 }
 
 #[test]
+fn backlog_of_corrections_is_stored_without_a_period_for_each_file() {
+    let clinic = Clinic::start();
+    clinic.write_file("map.toml", "mode = 'upsert'\nid_columns = ['id']\nas_of_pattern = '%F'\n");
+    for day in 1..=13 {
+        let name = format!("inbox/2025-04-{day:02}.csv");
+        clinic.write_file(&name, format!("id,dispense_amount\n1,{day}\n"));
+    }
+    let _watcher = clinic.spawn_command("watch --mapping map.toml --debounce 0 inbox");
+    clinic.wait_for_log("2025-04-13.csv (load 13, 1 retracted); the registry admits");
+    clinic.wait_for_status_text("refused", false);
+}
+
+#[test]
 fn neither_the_log_nor_the_status_has_a_field_value() {
     let clinic = Clinic::start();
     clinic.write_file("map.toml", "from = 2025-01-01");

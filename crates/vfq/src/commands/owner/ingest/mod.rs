@@ -48,7 +48,7 @@ pub struct Arguments {
     #[arg(long, value_name = "GLOB")]
     file_pattern: Option<glob::Pattern>,
     /// For `vfq owner watch`: fail unless the input is still as it was found complete, skip it if it
-    /// was undone, and print none of its values
+    /// was undone, print none of its values, and do not wait for the rate of retractions
     #[arg(long, hide = true)]
     expected_version: Option<FileVersion>,
     /// For `vfq owner watch`: the version of the mapping
@@ -175,7 +175,8 @@ impl Load<'_> {
             let options = self.options.clone().with_defaults(report.inferred_options);
             write_toml(path, &options).map_err(|error| report_failed_output(&summary, error))?;
         }
-        report_publication(client, load.stored, &summary).await
+        report_publication(client, load.stored, &summary, self.arguments.expected_version.is_some())
+            .await
     }
 
     /// Rejects an input that has been read without an error, but may be incomplete.
@@ -239,7 +240,8 @@ impl Load<'_> {
             cause.unwrap_or_default()
         ));
         let summary = self.describe_duplicate(&load);
-        report_publication(client, load.stored, &summary).await
+        report_publication(client, load.stored, &summary, self.arguments.expected_version.is_some())
+            .await
     }
 
     fn describe_duplicate(&self, load: &LoadSummary) -> String {

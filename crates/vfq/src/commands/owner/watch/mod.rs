@@ -19,6 +19,7 @@ use vfq_owner::{ControlClient, FileReport};
 use self::inputs::{InputKind, scan_directory};
 use self::schedule::{Attempt, LoadOrder, Schedule};
 use super::PublishArguments;
+use super::publication::DEFERRED_EXIT_CODE;
 use crate::exit::{CommandResult, Failure, FailureKind};
 use crate::process::wait_for_shutdown_signal;
 
@@ -201,9 +202,10 @@ impl Watcher {
         let text = [output.stderr, output.stdout].concat();
         let text = String::from_utf8_lossy(&text);
         let message = text.trim_end().replace('\n', "; ");
-        if output.status.success() {
+        let is_deferred = output.status.code() == Some(DEFERRED_EXIT_CODE);
+        if output.status.success() || is_deferred {
             tracing::info!("{message}");
-            return Ok(Attempt::Loaded);
+            return Ok(if is_deferred { Attempt::Deferred } else { Attempt::Loaded });
         }
         tracing::error!(file = ?path, "{message} ({})", output.status);
         let last_line = text.lines().next_back().unwrap_or_default();

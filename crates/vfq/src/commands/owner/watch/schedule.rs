@@ -26,6 +26,8 @@ pub struct Schedule {
 /// The result of `vfq owner ingest`, with the reason of a failure.
 pub enum Attempt {
     Loaded,
+    /// The load is stored, and waits for the rate of retractions. It is checked again later.
+    Deferred,
     /// The input is invalid, or a guard has refused it.
     Refused(String),
     /// The cause may be temporary.
@@ -106,7 +108,7 @@ impl Schedule {
                 refused.push((path.as_path(), reason.clone()));
                 blocker =
                     blocker.or(order.is_blocked_by(path, last_attempt.as_ref()).then_some(path));
-            } else if let Some(blocker) = blocker {
+            } else if let (Some(blocker), None) = (blocker, last_attempt) {
                 let reason = format!("it waits until {} is loaded or removed", blocker.display());
                 refused.push((path, reason));
             }
@@ -124,7 +126,7 @@ impl Schedule {
         let backoff = MIN_RETRY_DELAY * 2_u32.saturating_pow(watched.failure_count);
         watched.due_time = match attempt {
             Attempt::Loaded => None,
-            Attempt::Refused(_) => Some(now + MAX_RETRY_DELAY),
+            Attempt::Deferred | Attempt::Refused(_) => Some(now + MAX_RETRY_DELAY),
             Attempt::Failed(_) => Some(now + backoff.min(MAX_RETRY_DELAY)),
         };
         watched.failure_count += 1;
@@ -132,21 +134,22 @@ impl Schedule {
     }
 
     pub fn retry_failed_inputs(&mut self, now: Instant) {
-        self.retry_inputs(now, |_| true);
-    }
-
-    /// Takes the source's last load. If someone has loaded a refused input by hand, it is retried.
-    pub fn notice_stored_load(&mut self, load_number: u64, stored_path: &Path, now: Instant) {
-        if std::mem::replace(&mut self.last_load_number, load_number) != load_number {
-            self.retry_inputs(now, |path| path.file_name() == stored_path.file_name());
+        for watched in self.inputs.values_mut().filter(|watched| watched.last_attempt.is_some()) {
+            watched.due_time = watched.due_time.and(Some(now));
         }
     }
 
-    fn retry_inputs(&mut self, now: Instant, is_selected: impl Fn(&Path) -> bool) {
-        for (path, watched) in &mut self.inputs {
-            if watched.last_attempt.is_some() && is_selected(path) {
-                watched.due_time = watched.due_time.and(Some(now));
-            }
+    /// Takes the source's last load. One that another command has stored can end any refusal, as a
+    /// confirmation or a `replace` with a new key does.
+    pub fn notice_stored_load(&mut self, load_number: u64, stored_path: &Path, now: Instant) {
+        let is_own_load = |watched: &WatchedInput| {
+            matches!(watched.last_attempt, Some(Attempt::Loaded | Attempt::Deferred))
+                && watched.input.path.file_name() == stored_path.file_name()
+        };
+        if std::mem::replace(&mut self.last_load_number, load_number) != load_number
+            && !self.inputs.values().any(is_own_load)
+        {
+            self.retry_failed_inputs(now);
         }
     }
 
@@ -174,6 +177,7 @@ impl LoadOrder<'_> {
     fn is_blocked_by(&self, path: &Path, last_attempt: Option<&Attempt>) -> bool {
         let as_of_us = (self.find_as_of)(path);
         as_of_us.is_some()
+            && !matches!(last_attempt, Some(Attempt::Deferred))
             && as_of_us >= self.stored_as_of_us
             && (self.is_strict || !matches!(last_attempt, Some(Attempt::Refused(_))))
     }
@@ -284,6 +288,20 @@ mod tests {
         assert_eq!(fixture.find_next_names([3_000]), [""]);
         fixture.schedule.retry_failed_inputs(fixture.start_time);
         assert_eq!(fixture.find_next_names([3_000]), ["a.csv"]);
+    }
+
+    #[test]
+    fn refusal_is_retried_once_another_command_has_stored_a_load() {
+        let mut fixture = Fixture::new();
+        fixture.write_file("a.csv", "age\n1\n");
+        fixture.write_file("b.csv", "age\n2\n");
+        assert_eq!(fixture.find_next_names([0]), [""]);
+        fixture.record_attempt("a.csv", Attempt::Refused(String::new()), 10);
+        fixture.record_attempt("b.csv", Attempt::Loaded, 10);
+        for (number, name, expected_name) in [(1, "b.csv", ""), (2, "complete.csv", "a.csv")] {
+            fixture.schedule.notice_stored_load(number, Path::new(name), fixture.start_time);
+            assert_eq!(fixture.find_next_names([20]), [expected_name]);
+        }
     }
 
     #[test]
