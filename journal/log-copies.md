@@ -63,10 +63,21 @@ With every node's disk erased, `steward recover` took 0.6 to 1.0 s on networks o
   yet seen, can sign a smaller one. The coordinator now compares the root too.
 - A steward from an old backup knew only revoked coordinators, and asked for `--accept-loss`. It now learns the others from the nodes' logs.
 
+## What a second test found
+
+- **The wait for the copies had a timeout of 3 s.** With c1 down, c0 confirmed a load. The nodes were restored from backups and
+  started with c1 alone. They signed a fork, c1 served it, and after 30 s it was the longest copy, so `recover` exited with 0 and
+  dropped the load. A write quorum of one needs a read quorum of all here too. The nodes now wait for every coordinator. The cost is
+  that a dead or dishonest coordinator makes a power loss need the steward, as a dead node already did.
+- **A rule without any timeout failed** on new registries and on the released data directories, whose nodes start before their
+  coordinators. Neither has copies yet, so both keep the 3 s.
+- **An empty or damaged copy counted as an answer.** One flipped bit in the only `copy.wal` with a load made `recover` exit with 0
+  from an older copy. Such a coordinator now counts as silent. An intact record after the damage tells it from a torn write.
+- **Length cannot choose between two histories.** `recover` now refuses if the nodes prove that the longest copy lacks the steward's.
+- **The simulation ended pauses and disk faults before each recovery.** It now tries under them first, and then repeats the command.
+
 ## What has no fix
 
-Nodes that are restored with their `*.used` files cannot tell that from a power loss, and must ask the copies. Waiting for every
-coordinator would make a restart depend on all of them, and a new registry could not start before its coordinators. So they wait 3 s,
-which exceeds the longest redial delay. If the later copies are unreachable for that time and an equally old one is not, that
-coordinator serves a fork: nothing that runs knows otherwise.
-
+Nodes that are restored with their `*.used` files cannot tell that from a power loss, and must ask the copies. They cannot ask the
+steward, which is offline, and a lost copy tells them nothing. If no other holder has a later write, they sign a fork, and nothing
+that runs knows otherwise. Empty nodes without those files equal a new registry, which has to start without its coordinators.

@@ -102,16 +102,19 @@ pub enum AdminError {
     #[error("the change is logged, but no copy of the log has it yet, so repeat the command: {0}")]
     NoCopy(FileError),
     #[error(
-        "nothing was changed, because coordinators {0:?} have sent no copy of the log, and may hold \
-         confirmed writes; start them, or pass --accept-loss if they cannot return. If they have \
-         been revoked, replace network.vfq with the latest one"
+        "nothing was changed, because coordinators {0:?} have sent no copy of the log, or a damaged \
+         one, and may have confirmed later writes; start them with their log_copy_directory, or \
+         pass --accept-loss if that is lost. If they have been revoked, replace network.vfq with \
+         the latest one"
     )]
     SilentCoordinators(Vec<String>),
     #[error(
-        "nothing was changed, because no coordinator has a copy of the log; restore one, or pass \
-         --accept-loss to continue from what the nodes and the steward hold"
+        "nothing was changed, because the longest copy, that of {holder}, is of a fork that lacks \
+         the steward's checkpoint {size}, and both can hold confirmed writes; pass --accept-loss to \
+         keep the longest copy that is available, so first stop the coordinators whose copies are \
+         to be abandoned"
     )]
-    NoCoordinatorCopy,
+    ConflictingCopy { holder: String, size: u64 },
     #[error(
         "the longest copy of the log has tree size {size}, but the steward has seen size \
          {known_size}; restore log-copy.vfq or a coordinator's copy, or pass --accept-loss. The \

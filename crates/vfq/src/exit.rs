@@ -110,12 +110,12 @@ fn classify_admin_error(error: &AdminError) -> FailureKind {
         | AdminError::RolledBack { .. }
         | AdminError::LostCheckpoint(_)
         | AdminError::ShortCopies { .. }
+        | AdminError::ConflictingCopy { .. }
         | AdminError::InvalidNodeLog { .. }
         | AdminError::LostEnrollment(_) => FailureKind::Verification,
         AdminError::Unavailable(_)
         | AdminError::NoCopy(_)
         | AdminError::SilentCoordinators(_)
-        | AdminError::NoCoordinatorCopy
         | AdminError::NoMajority { .. }
         | AdminError::TooFewReadyNodes { .. } => FailureKind::Unavailable,
         _ => FailureKind::Usage,

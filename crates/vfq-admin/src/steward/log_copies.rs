@@ -30,9 +30,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(super) struct Copies {
     /// The longest valid copy of the latest epoch, with a description of its holder.
     pub longest: Option<(String, SignedSnapshot)>,
-    /// The enrolled coordinators that have not answered.
+    /// The enrolled coordinators that have not answered, or whose copy is empty or damaged.
     pub silent_names: Vec<String>,
-    pub has_coordinator_copy: bool,
 }
 
 impl Copies {
@@ -112,21 +111,19 @@ impl Steward {
             let results = join_all(endpoints.iter().map(|server| self.request_copy(server))).await;
             for (Endpoint { public_key, .. }, result) in endpoints.iter().zip(results) {
                 asked_keys.push(*public_key);
-                match result {
-                    None => silent_keys.push(*public_key),
-                    Some(None) => {}
-                    Some(Some(snapshot)) => {
-                        copies.has_coordinator_copy = true;
-                        let name = get_name(public_key).unwrap_or_default();
-                        copies.add_copy(format!("coordinator {name:?}"), snapshot);
-                    }
+                if !matches!(result, Some((_, true))) {
+                    silent_keys.push(*public_key);
+                }
+                if let Some((snapshot, _)) = result {
+                    let name = get_name(public_key).unwrap_or_default();
+                    copies.add_copy(format!("coordinator {name:?}"), snapshot);
                 }
             }
         }
     }
 
-    /// Returns `None` unless the coordinator answers, with a valid copy or with none.
-    async fn request_copy(&self, coordinator: &Endpoint) -> Option<Option<SignedSnapshot>> {
+    /// Returns the valid copy of `coordinator`, and whether it is complete.
+    async fn request_copy(&self, coordinator: &Endpoint) -> Option<(SignedSnapshot, bool)> {
         let link = Link::new(coordinator.clone(), self.key.clone(), LinkOptions::default());
         let request = CopyRequest::ReadCopy(self.network.key_set.body.clone());
         // The coordinator may still be starting.
@@ -142,15 +139,16 @@ impl Steward {
             response = call_coordinator => response,
             () = wait_for_state_timeout(&link, COORDINATOR_TIMEOUT) => return None,
         };
-        match response {
-            CopyResponse::Snapshot(None) => Some(None),
-            CopyResponse::Snapshot(Some(copy)) => self.is_valid_copy(&copy).then_some(Some(*copy)),
-            _ => None,
-        }
+        let (copy, is_complete) = match response {
+            CopyResponse::Snapshot(Some(copy)) => (copy, true),
+            CopyResponse::PartialSnapshot(copy) => (copy, false),
+            _ => return None,
+        };
+        self.is_valid_copy(&copy).then_some((*copy, is_complete))
     }
 
     /// A damaged file is like a missing one.
-    fn read_own_copy(&self) -> Option<SignedSnapshot> {
+    pub(super) fn read_own_copy(&self) -> Option<SignedSnapshot> {
         COPY_FORMAT.read(&self.get_copy_file()).ok().filter(|copy| self.is_valid_copy(copy))
     }
 

@@ -1,6 +1,6 @@
 //! Disaster recovery: starts a new epoch that continues the longest signed copy of the log.
 //!
-//! 1. Read every copy, and refuse if a missing one could hold confirmed writes.
+//! 1. Read every copy, and refuse if a missing or conflicting one could hold confirmed writes.
 //! 2. Stop a majority of the nodes, so that the old epoch confirms nothing more.
 //! 3. Select the longest copy, or the most up-to-date log of a node that extends it.
 //! 4. Give the nodes that history, followed by the key set of the new epoch.
@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
-use vfq_core::checkpoint::{Epoch, RegistryKeySet};
+use vfq_core::checkpoint::{Checkpoint, Epoch, RegistryKeySet};
 use vfq_core::keys::Signed;
 use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::{Link, LinkError, RegistryClient};
@@ -56,8 +56,8 @@ impl Steward {
         if !accepts_loss && !copies.silent_names.is_empty() {
             return Err(AdminError::SilentCoordinators(copies.silent_names));
         }
-        if !accepts_loss && !copies.has_coordinator_copy {
-            return Err(AdminError::NoCoordinatorCopy);
+        if !accepts_loss {
+            self.check_copies_agree(&links, &copies).await?;
         }
         self.check_node_addresses(&[])?;
         if copies.longest.is_none() {
@@ -156,6 +156,35 @@ impl Steward {
         }
         self.require_majority(links.len(), "the others do not answer".to_owned())?;
         Ok((links, epoch_number.max(self.network.key_set.body.epoch.number).saturating_add(1)))
+    }
+
+    /// Fails if the longest copy is of a fork that lacks the steward's copy. Nodes wait for the
+    /// coordinators' copies but cannot ask the steward, so only such a fork can be served.
+    async fn check_copies_agree(&self, links: &[&Link], copies: &Copies) -> Result<(), AdminError> {
+        let (Some(own_copy), Some((holder, longest))) = (self.read_own_copy(), &copies.longest)
+        else {
+            return Ok(());
+        };
+        let (own, longest) = (own_copy.get_checkpoint(), longest.get_checkpoint());
+        if own.epoch_number() != longest.epoch_number() || own.body == longest.body {
+            return Ok(());
+        }
+        let check_node = async |link, checkpoint: &Checkpoint| {
+            let response = call_node(link, &[CopyRequest::ReadLog(checkpoint.size)]).await;
+            let Ok(CopyResponse::Log(log)) = response else { return None };
+            History::from_node_log(&self.network.genesis, *log).ok()?.has_checkpoint(checkpoint)
+        };
+        let has_fork = async |link| {
+            check_node(link, &longest.body).await == Some(true)
+                && check_node(link, &own.body).await == Some(false)
+        };
+        if join_all(links.iter().copied().map(has_fork)).await.contains(&true) {
+            return Err(AdminError::ConflictingCopy {
+                holder: holder.clone(),
+                size: own.body.size,
+            });
+        }
+        Ok(())
     }
 
     /// Returns the history to continue, and a description of its source.

@@ -50,9 +50,7 @@ impl Copier {
         registry: &RegistryClient,
     ) -> io::Result<Arc<Self>> {
         let copy = SharedCopy::open(directory, trust, max_file_count).await?;
-        let read =
-            copy.run(|store| Ok(store.get_snapshot().map(|held| held.get_checkpoint().clone())));
-        let checkpoint = read.await?;
+        let checkpoint = copy.run(|store| Ok(store.get_end_checkpoint().cloned())).await?;
         if let Some(checkpoint) = &checkpoint {
             // A key set may have ended since, and below this size in another history.
             let trust = Trust { key_set_end_indexes: Vec::new(), ..trust.clone() };
@@ -101,11 +99,9 @@ impl Copier {
             if needs_reload {
                 store.reload()?;
             }
-            Ok(store.get_snapshot().cloned().map(Box::new))
+            Ok(store.build_response())
         });
-        let snapshot =
-            result.await.map_err(|error| RequestError::Unavailable(error.to_string()))?;
-        Ok(CopyResponse::Snapshot(snapshot))
+        result.await.map_err(|error| RequestError::Unavailable(error.to_string()))
     }
 
     /// Keeps the copy current and complete, and reports it to the nodes.

@@ -100,11 +100,17 @@ impl History {
     ) -> Option<Self> {
         let includes_checkpoint = |log: &Self| {
             let Some(checkpoint) = checkpoint else { return true };
-            let Checkpoint { size, root, .. } = checkpoint.body;
             log.state.catalog().key_set().body.epoch.number > checkpoint.epoch_number()
-                || log.prefixes.contains(&(size, root))
+                || log.has_checkpoint(&checkpoint.body) == Some(true)
         };
         node_logs.into_iter().filter(includes_checkpoint).max_by_key(|log| log.last_id)
+    }
+
+    /// Returns whether the history includes `checkpoint`, or `None` if that is not proved either way.
+    pub fn has_checkpoint(&self, &Checkpoint { size, root, .. }: &Checkpoint) -> Option<bool> {
+        let is_known = size >= self.start.state.tree_size()
+            || self.prefixes.iter().any(|&(prefix_size, _)| prefix_size == size);
+        is_known.then(|| self.prefixes.contains(&(size, root)))
     }
 
     /// Returns the state that a quorum has signed, or that of the genesis.

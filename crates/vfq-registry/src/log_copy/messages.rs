@@ -31,7 +31,7 @@ pub enum CopyRequest {
     /// The result is the [`CopyResponse::Snapshot`] of the node's latest checkpoint.
     ReadSnapshot,
     /// From the steward to a coordinator, which also accepts the nodes of this key set from then
-    /// on. The result is the [`CopyResponse::Snapshot`] of its copy.
+    /// on. The result is the [`CopyResponse::Snapshot`] or [`CopyResponse::PartialSnapshot`] of its copy.
     ReadCopy(RegistryKeySet),
     /// The result is the leading [`CopyResponse::Blocks`] from `first` on that the node holds.
     ReadBlocks {
@@ -70,6 +70,8 @@ pub enum CopyResponse {
     Blocks(Bytes),
     /// Everything that a node's write-ahead log holds.
     Log(Box<NodeLog>),
+    /// A copy up to a damaged record. The entries after it may have been confirmed.
+    PartialSnapshot(Box<SignedSnapshot>),
 }
 
 /// What a node tells coordinators and the steward about itself.

@@ -11,13 +11,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::sync::SealedCheckpoint;
 use vfq_files::record_log::{RecordWriter, scan_bytes};
 use vfq_replica::SealedReplica;
 use vfq_verify::Trust;
 
-use super::messages::MAX_BLOCK_COUNT;
+use super::messages::{CopyResponse, MAX_BLOCK_COUNT};
 use super::snapshot::SignedSnapshot;
 use crate::archive::block_set::BlockSet;
 use crate::archive::blocks::{BLOCKS_PER_FILE, BlockId, BlockStore, Stream};
@@ -29,6 +30,9 @@ const FORMAT_VERSION: u32 = 1;
 
 /// The growth of [`FILE_NAME`] that causes a new snapshot, unless the snapshot is larger.
 const COMPACTION_SIZE_BYTES: usize = if cfg!(test) { 64 << 10 } else { 16 << 20 };
+
+/// A record after the snapshot: a checkpoint, and the leaves since the previous one.
+type Update = (Vec<Vec<u8>>, SealedCheckpoint);
 
 /// A [`CopyStore`] that asynchronous tasks share.
 #[derive(Clone)]
@@ -42,6 +46,8 @@ pub struct CopyStore {
     max_file_count: NonZeroU32,
     blocks: Arc<BlockStore>,
     snapshot: Option<SignedSnapshot>,
+    /// The last checkpoint in the file, if a damaged record separates it from `snapshot`.
+    unreachable_end: Option<SignedCheckpoint>,
     /// `None` until the file is rewritten, which removes a torn record.
     writer: Option<RecordWriter>,
     bytes_until_compaction: usize,
@@ -85,6 +91,7 @@ impl CopyStore {
             trust: Trust { key_set_end_indexes: Vec::new(), ..trust },
             max_file_count,
             snapshot: None,
+            unreachable_end: None,
             writer: None,
             bytes_until_compaction: 0,
             _lock: None,
@@ -95,9 +102,25 @@ impl CopyStore {
     /// Continues from what the disk holds, up to any damaged record.
     pub fn reload(&mut self) -> io::Result<()> {
         self.blocks = Arc::new(BlockStore::new(self.directory.clone()));
-        (self.snapshot, self.writer) = (None, None);
+        (self.snapshot, self.unreachable_end, self.writer) = (None, None, None);
         let bytes = self.directory.read_file(FILE_NAME)?.unwrap_or_default();
-        let mut payloads = scan_bytes(&bytes, FRAMING).map(|(_, payload)| payload);
+        let payloads = Vec::from_iter(scan_bytes(&bytes, FRAMING).map(|(_, payload)| payload));
+        self.replay_records(payloads.iter().copied())?;
+        let size = self.get_end_checkpoint().map(|checkpoint| checkpoint.body.size);
+        let last_update = payloads.last().and_then(|payload| decode::<Update>(payload).ok());
+        self.unreachable_end = last_update
+            .map(|(_, checkpoint)| checkpoint.signed)
+            .filter(|checkpoint| Some(checkpoint.body.size) > size);
+        if self.unreachable_end.is_some() || (size.is_none() && !bytes.is_empty()) {
+            tracing::error!("{FILE_NAME} is damaged; copying the log again");
+        }
+        Ok(())
+    }
+
+    fn replay_records<'a>(
+        &mut self,
+        mut payloads: impl Iterator<Item = &'a [u8]>,
+    ) -> io::Result<()> {
         let version = payloads.next().and_then(|payload| decode::<u32>(payload).ok());
         if let Some(version) = version.filter(|&version| version != FORMAT_VERSION) {
             return Err(io::Error::other(format!(
@@ -105,12 +128,7 @@ impl CopyStore {
             )));
         }
         let snapshot = payloads.next().and_then(|payload| decode::<SignedSnapshot>(payload).ok());
-        let Some(snapshot) = snapshot.filter(|_| version.is_some()) else {
-            if !bytes.is_empty() {
-                tracing::error!("{FILE_NAME} is damaged; copying the log again");
-            }
-            return Ok(());
-        };
+        let Some(snapshot) = snapshot.filter(|_| version.is_some()) else { return Ok(()) };
         snapshot.verify(&self.trust).map_err(|error| {
             io::Error::other(format!("{FILE_NAME} is not a copy of this network's log: {error}"))
         })?;
@@ -118,8 +136,7 @@ impl CopyStore {
         let mut state = snapshot.sealed.state.clone();
         self.snapshot = Some(snapshot);
         for payload in payloads {
-            let Ok((leaves, checkpoint)) = decode::<(Vec<Vec<u8>>, SealedCheckpoint)>(payload)
-            else {
+            let Ok((leaves, checkpoint)) = decode::<Update>(payload) else {
                 break;
             };
             if state.tree_size() + leaves.len() as u64 != checkpoint.size()
@@ -135,6 +152,21 @@ impl CopyStore {
     /// Returns the end of the copy, or `None` if it is empty.
     pub fn get_snapshot(&self) -> Option<&SignedSnapshot> {
         self.snapshot.as_ref()
+    }
+
+    /// Returns the latest checkpoint that the copy has stored, even if damage has cost it entries.
+    pub fn get_end_checkpoint(&self) -> Option<&SignedCheckpoint> {
+        self.unreachable_end.as_ref().or(self.get_snapshot().map(SignedSnapshot::get_checkpoint))
+    }
+
+    /// Returns the copy as the steward receives it.
+    pub fn build_response(&self) -> CopyResponse {
+        match self.snapshot.clone().map(Box::new) {
+            Some(snapshot) if self.unreachable_end.is_some() => {
+                CopyResponse::PartialSnapshot(snapshot)
+            }
+            snapshot => CopyResponse::Snapshot(snapshot),
+        }
     }
 
     /// Durably continues from the verified `snapshot`. The blocks that it skips become missing.
@@ -260,6 +292,7 @@ impl CopyStore {
         let payload = encode(snapshot);
         let payloads = [&encode(&FORMAT_VERSION)[..], &payload];
         self.writer = Some(self.directory.replace_records(FILE_NAME, &payloads)?);
+        self.unreachable_end = None;
         self.bytes_until_compaction = COMPACTION_SIZE_BYTES.max(payload.len());
         expired_names.iter().try_for_each(|name| self.directory.remove_file(name))
     }

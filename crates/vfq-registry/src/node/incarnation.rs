@@ -237,6 +237,7 @@ impl Incarnation {
             (log, position),
             lost_id,
             coordinator_keys,
+            store.machine.state.catalog().format_version(),
         );
         Self::new(Phase::Recovering(Box::new(recovery)), store, nonce)
     }
@@ -268,6 +269,10 @@ impl Incarnation {
                     },
                     position: self.store.machine.compute_end_position(replica.get_log()),
                     copied_position: Default::default(),
+                    needs_copies: super::recovery::needs_copies(
+                        replica.get_log(),
+                        self.store.machine.state.catalog().format_version(),
+                    ),
                 }
             }
         };

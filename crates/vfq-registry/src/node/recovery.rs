@@ -10,7 +10,8 @@
 //!    reports covers it unless a majority has lost data.
 //!
 //! In (2), a majority may have lost data without knowing it. So the adopted log must also reach the
-//! end of each coordinator's copy, and the size at which the steward signed the key set.
+//! end of each coordinator's copy, and the size at which the steward signed the key set. One copy
+//! suffices to confirm a write, so the node waits for every coordinator, as it does for every peer.
 //!
 //! If neither way is open, the steward starts a new epoch. That is a new *generation*, the high bits
 //! of the term. A node whose term has a later generation than its log is *stopped*: it waits for a
@@ -20,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::PublicKey;
 use vfq_core::sync::Nonce;
 
@@ -32,7 +34,8 @@ const GENERATION_SHIFT: u32 = 32;
 /// The generation of epoch 0. Released programs counted lower generations apart from epochs.
 const EPOCH_GENERATION_OFFSET: u64 = 1 << 16;
 
-/// The wait for coordinators that have not reported their copies. A running one redials sooner.
+/// The wait for the coordinators' copies unless [`RecoveryReport::needs_copies`]. A running
+/// coordinator redials sooner.
 const COPY_TIMEOUT_TICKS: u64 = count_ticks(3_000);
 
 const POLL_INTERVAL_TICKS: u64 = count_ticks(100);
@@ -58,6 +61,12 @@ pub(super) fn is_stopped(log: &RaftLog) -> bool {
     precedes_epoch(log.get_last_id(), log.hard_state.term)
 }
 
+/// Returns whether `log` continues only after every coordinator has reported its copy. A new
+/// registry, or one that is not upgraded, has no copies yet and can start before its coordinators.
+pub(super) fn needs_copies(log: &RaftLog, format_version: FormatVersion) -> bool {
+    format_version >= FormatVersion::V4 && log.get_last_id() != LogId::default()
+}
+
 fn precedes_epoch(last_id: LogId, term: u64) -> bool {
     get_epoch_number(last_id.term) < get_epoch_number(term)
 }
@@ -80,6 +89,8 @@ pub(crate) struct RecoveryReport {
     pub position: LogPosition,
     /// The end of the longest copy that the node knows of.
     pub copied_position: LogPosition,
+    /// The result of [`needs_copies`] for that log.
+    pub needs_copies: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +121,11 @@ pub(crate) enum RecoveryProblem {
          cannot return, run `vfq steward recover`"
     )]
     MissingNodes(BTreeSet<usize>),
+    #[error(
+        "{0} of the coordinators have not reported their copies of the log; start them, or, if \
+         they cannot return, run `vfq steward recover`"
+    )]
+    MissingCoordinators(usize),
     #[error(
         "a majority of nodes has lost entries that no node holds; restore their data directories, \
          or run `vfq steward recover`"
@@ -153,6 +169,7 @@ impl Recovery {
         (log, position): (RaftLog, LogPosition),
         lost_id: LogId,
         coordinator_keys: Vec<PublicKey>,
+        format_version: FormatVersion,
     ) -> Self {
         Self {
             node_index,
@@ -165,6 +182,7 @@ impl Recovery {
                 phase: ReportedPhase::Recovering { lost_id },
                 position,
                 copied_position: LogPosition::default(),
+                needs_copies: needs_copies(&log, format_version),
             },
             log,
             request: RecoveryRequest { nonce, round: 0 },
@@ -230,7 +248,11 @@ impl Recovery {
         if !missing_nodes.is_empty() {
             return Some(RecoveryProblem::MissingNodes(missing_nodes));
         }
-        self.has_lost_entries.then_some(RecoveryProblem::LostEntries)
+        if self.has_lost_entries {
+            return Some(RecoveryProblem::LostEntries);
+        }
+        let silent_count = self.silent_coordinators.len();
+        (silent_count > 0).then_some(RecoveryProblem::MissingCoordinators(silent_count))
     }
 
     fn find_committed_nonce(&self) -> Option<(usize, RecoveryTarget)> {
@@ -267,15 +289,15 @@ impl Recovery {
         let active_count = reports.iter().filter(|(_, report)| report.is_active()).count();
 
         // `max_by_key` returns the last maximum, so this node's own log wins a tie.
-        let &(source, RecoveryReport { last_id, position, .. }) =
+        let &(source, RecoveryReport { last_id, position, needs_copies, .. }) =
             reports.iter().max_by_key(|(_, report)| report.last_id)?;
         let loss_count =
             reports.iter().filter(|(_, report)| report.has_lost_entries_after(last_id)).count();
         let copied_position = reports.iter().map(|(_, report)| report.copied_position).max();
         self.has_lost_entries = loss_count >= self.quorum_size
             || Some(position) < copied_position.max(self.key_set_position);
-        let awaits_copy =
-            !self.silent_coordinators.is_empty() && self.tick_count < COPY_TIMEOUT_TICKS;
+        let awaits_copy = !self.silent_coordinators.is_empty()
+            && (needs_copies || self.tick_count < COPY_TIMEOUT_TICKS);
         if !is_stable || active_count >= self.quorum_size || self.has_lost_entries || awaits_copy {
             return None;
         }
@@ -317,7 +339,15 @@ mod tests {
     /// Node 0 of 5, on an empty disk.
     fn start_recovery() -> Recovery {
         let key_set = build_genesis(0).key_set.body;
-        Recovery::new(0, &key_set, NONCE, Default::default(), LogId::default(), Vec::new())
+        Recovery::new(
+            0,
+            &key_set,
+            NONCE,
+            Default::default(),
+            LogId::default(),
+            Vec::new(),
+            FormatVersion::CURRENT,
+        )
     }
 
     fn build_report(incarnation: u8, term: u64, last_term: u64, index: u64) -> RecoveryReport {
@@ -329,6 +359,7 @@ mod tests {
             phase,
             position: LogPosition::default(),
             copied_position: LogPosition::default(),
+            needs_copies: true,
         }
     }
 

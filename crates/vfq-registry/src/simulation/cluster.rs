@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_core::entry::Genesis;
 use vfq_core::format_version::FormatVersion;
-use vfq_core::keys::Signed;
+use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::sync::Nonce;
 use vfq_replica::testing::{build_genesis, derive_key};
 
@@ -17,6 +17,7 @@ use super::network::{Event, Network};
 use super::rounds::RoundWorkload;
 use super::workload::Workload;
 use crate::NodeRole;
+use crate::log_copy::CopyRequest;
 use crate::node::message::PeerMessage;
 use crate::node::{Node, NodeSettings, STALL_TIMEOUT_MS, TICK_INTERVAL};
 use crate::storage::directory::Directory;
@@ -48,6 +49,8 @@ pub(super) struct Cluster {
     pub is_recovery_enabled: bool,
     /// Whether a verification takes time, so that other events overtake it.
     pub delays_tasks: bool,
+    /// The coordinators that report an empty copy at each tick of a node.
+    pub coordinator_keys: Vec<PublicKey>,
     /// For the nodes that start from now on. `None` selects a small size at random.
     pub compaction_size_bytes: Option<usize>,
     pub event_counts: BTreeMap<&'static str, u64>,
@@ -83,6 +86,9 @@ impl Cluster {
             round_workload: None,
             is_recovery_enabled: true,
             delays_tasks: false,
+            coordinator_keys: Vec::from_iter(
+                (0..2).map(|index| derive_key("coordinator", index).public_key()),
+            ),
             compaction_size_bytes: None,
             event_counts: BTreeMap::new(),
             latest_receipt_index: 0,
@@ -264,7 +270,23 @@ impl Cluster {
                 self.network.schedule_event(delay_ms, index, Event::Tick);
                 let host = &mut self.hosts[index];
                 host.stalled_tick_count += u64::from(host.paused_until_ms <= self.network.now_ms);
-                self.step_node(index, |node, effects| node.tick(effects))
+                let coordinator_keys = self.coordinator_keys.clone();
+                self.step_node(index, |node, effects| {
+                    node.tick(effects);
+                    if matches!(
+                        node.get_status().role,
+                        NodeRole::Recovering | NodeRole::NeedsOperator
+                    ) {
+                        for key in coordinator_keys {
+                            let report = CopyRequest::Report {
+                                checkpoint: None,
+                                is_copy_stated: true,
+                                slow_node_indexes: Vec::new(),
+                            };
+                            let _ = node.handle_copy_request(key, report, effects);
+                        }
+                    }
+                })
             }
             event if self.hosts[index].paused_until_ms > self.network.now_ms => {
                 self.network.schedule_event(4 * TICK_INTERVAL_MS, index, event);

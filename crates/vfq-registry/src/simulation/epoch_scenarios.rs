@@ -66,8 +66,10 @@ fn reboot_on_old_disks() -> Result<(Cluster, SignedSnapshot, crate::archive::Arc
 #[test]
 fn nodes_that_all_reboot_on_old_disks_sign_no_fork() -> Result<(), Violation> {
     let (mut cluster, copy, _) = reboot_on_old_disks()?;
-    // A running coordinator redials within 2 s.
-    cluster.run_for(2_500)?;
+    // Only the other coordinator is reachable at first.
+    cluster.coordinator_keys.remove(0);
+    cluster.run_for(60_000)?;
+    (0..3).try_for_each(|index| wait_for_problem(&mut cluster, index, "1 of the coordinators"))?;
     report_copy(&mut cluster, &copy)?;
     cluster.run_for(STALL_TIMEOUT_MS)?;
     (0..3).try_for_each(|index| wait_for_problem(&mut cluster, index, "has lost entries"))?;

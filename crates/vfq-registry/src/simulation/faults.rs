@@ -284,13 +284,17 @@ impl Cluster {
         }
         self.restart_after_power_loss(&[missing_node].into());
         self.run_for(5_500)?;
-        // The steward repeats the command until it succeeds, so it outlasts disk faults and pauses.
-        for host in &mut self.hosts {
-            (host.paused_until_ms, *host.write_fault.0.lock()) = (0, None);
-        }
         let indexes = Vec::from_iter((0..self.hosts.len()).filter(|&index| index != missing_node));
-        self.run_for(600)?;
-        assert!(self.start_epoch(&indexes, None)?);
+        // Disk faults and pauses can end the command at any step. The steward then repeats it.
+        if !self.start_epoch(&indexes, None)? {
+            self.count_event("interrupted recovery");
+            self.run_for(600)?;
+            for host in &mut self.hosts {
+                (host.paused_until_ms, *host.write_fault.0.lock()) = (0, None);
+            }
+            self.run_for(600)?;
+            assert!(self.start_epoch(&indexes, None)?);
+        }
         self.count_event("disaster recovery");
         Ok(())
     }

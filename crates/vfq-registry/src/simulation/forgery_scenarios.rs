@@ -255,6 +255,7 @@ fn start_recovery_from(
         phase,
         position: Default::default(),
         copied_position: Default::default(),
+        needs_copies: false,
     };
     let report = PeerMessage::RecoveryReport { nonce: request.nonce, round: request.round, report };
     let Some(PeerMessage::LogRequest { target, .. }) = deliver_message(cluster, link, report).pop()

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::task::JoinSet;
 use vfq_core::entry::{Genesis, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
@@ -17,6 +18,7 @@ use vfq_core::sync::Receipt;
 use vfq_files::{read_secret_key, write_secret_key};
 use vfq_net::{Endpoint, RegistryClient};
 use vfq_protocol::RequestError;
+use vfq_registry::log_copy::report_to_nodes;
 use vfq_registry::{
     FaultHook, NodeRole, NodeStatus, Registry, RegistryConfig, RegistryListeners, RegistryOptions,
     WriteFault, write_genesis_file,
@@ -43,6 +45,8 @@ pub struct TestNode {
     /// They stay bound while the node is stopped, so that no other process takes their ports.
     sockets: [TcpListener; 3],
     registry: Option<Registry>,
+    /// The coordinators, which report empty copies to the node.
+    reporters: JoinSet<std::convert::Infallible>,
 }
 
 #[derive(Default)]
@@ -94,8 +98,13 @@ impl Cluster {
             };
             write_secret_key(&config.secret_key_file, &derive_key("registry", node_index as u32))
                 .unwrap();
-            let mut node =
-                TestNode { config, write_fault: Arc::default(), sockets, registry: None };
+            let mut node = TestNode {
+                config,
+                write_fault: Arc::default(),
+                sockets,
+                registry: None,
+                reporters: JoinSet::new(),
+            };
             node.start().await;
             nodes.push(node);
         }
@@ -164,6 +173,12 @@ impl TestNode {
             fault_hook: Some(self.write_fault.clone()),
         };
         self.registry = Some(Registry::start(self.config.clone(), options).await.unwrap());
+        self.reporters = JoinSet::from_iter((0..2).map(|index| {
+            let client =
+                RegistryClient::new(&[self.get_endpoint()], &derive_key("coordinator", index));
+            let (_, empty_copy) = tokio::sync::watch::channel(None);
+            async move { report_to_nodes(client.links(), None, empty_copy).await }
+        }));
     }
 
     pub async fn stop(&mut self) {

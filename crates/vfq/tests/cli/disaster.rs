@@ -105,6 +105,21 @@ pub fn restart_coordinators(deployment: &mut Deployment) {
     COORDINATORS.iter().for_each(|name| deployment.start_server(name));
 }
 
+/// Like [`restore_nodes`] for all nodes, which then sign a fork: the coordinators report empty copies
+/// in the meantime. They are stopped afterwards, and have their copies again.
+pub fn start_fork(deployment: &mut Deployment) {
+    let paths = COORDINATORS.map(|name| get_copy_directory(deployment, name));
+    paths.iter().for_each(|path| fs::rename(path, path.with_extension("kept")).unwrap());
+    restore_nodes(deployment, &NODES);
+    COORDINATORS.iter().for_each(|name| deployment.start_server(name));
+    NODES.iter().for_each(|name| deployment.wait_until_ready(name));
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    for path in paths {
+        fs::remove_dir_all(&path).unwrap();
+        fs::rename(path.with_extension("kept"), path).unwrap();
+    }
+}
+
 /// Returns the exit code of the first query of `analyst` that is not refused as unavailable.
 pub fn get_query_exit_code(deployment: &Deployment, analyst: &str) -> Option<i32> {
     let (command, mut exit_code) = (format!("query --config {analyst}/analyst.toml"), None);

@@ -12,7 +12,7 @@ use vfq_monitor::{HttpSource, LogSource};
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
 use crate::disaster::{
-    SQL, back_up_nodes, extend_log, list_values, restart_coordinators, restore_nodes,
+    SQL, back_up_nodes, extend_log, list_values, restart_coordinators, start_fork,
     start_with_lagging_node, start_with_restored_nodes,
 };
 use crate::harness::wait_until;
@@ -95,11 +95,18 @@ fn keeps_the_end_index_of_a_key_set_that_was_replaced_before_the_epoch() {
 
 #[test]
 fn verifies_a_lost_checkpoint_after_the_offline_replacement_of_a_node() {
+    let mut steward_files = Vec::new();
     let mut deployment = start_with_restored_nodes(|deployment| {
+        for path in
+            ["steward/network.vfq", "steward/log-copy.vfq"].map(|path| deployment.get_path(path))
+        {
+            steward_files.push((fs::read(&path).unwrap(), path));
+        }
         extend_log(deployment);
         deployment.ingest_text("clinic", "age\n1\n");
         deployment.query_rows("--save answer", SQL);
     });
+    steward_files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     fs::remove_dir_all(deployment.get_path("r2")).unwrap();
     deployment.initialize_party("registry", "r2");
     deployment.run_command(&format!("steward rotate {STEWARD} --offline r2.csv")).assert_success();
@@ -124,7 +131,7 @@ fn accepts_lost_checkpoints_after_an_early_node_replacement() {
     // Nothing tells the nodes or the steward of the loss, so the key set ends at a small size.
     COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
     steward_files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    restore_nodes(&mut deployment, &NODES);
+    start_fork(&mut deployment);
     deployment.rotate_node_key("r2");
     COORDINATORS.iter().for_each(|name| deployment.start_server(name));
     deployment.recover_network();
@@ -139,7 +146,7 @@ fn steward_changes_nothing_in_a_log_that_has_lost_its_revocation() {
     COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
     extend_log(&deployment);
     deployment.repeat_command(&format!("steward revoke {STEWARD} clinic"));
-    restore_nodes(&mut deployment, &NODES);
+    start_fork(&mut deployment);
     for command in ["revoke", "retire"] {
         let output = deployment.run_until_available(&format!("steward {command} {STEWARD} clinic"));
         output.assert_failure(4, "run `vfq steward recover`");

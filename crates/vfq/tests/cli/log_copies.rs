@@ -3,16 +3,20 @@
 use std::fs;
 
 use serde_json::json;
+use vfq_coordinator::CoordinatorConfig;
+use vfq_core::checkpoint::Checkpoint;
 use vfq_core::entry::Write;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signed;
 use vfq_files::read_secret_key;
-use vfq_net::Link;
+use vfq_monitor::{HttpSource, LogSource};
+use vfq_net::{Link, RegistryClient};
+use vfq_registry::log_copy::report_to_nodes;
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
 use crate::disaster::{
     SQL, back_up_nodes, erase_nodes, extend_log, get_copy_directory, get_query_exit_code,
-    list_values, restart_coordinators, restore_nodes, start_with_lagging_node,
+    list_values, restart_coordinators, restore_nodes, start_fork, start_with_lagging_node,
     start_with_restored_nodes, wait_until_recovery_is_required,
 };
 use crate::harness::wait_until;
@@ -67,6 +71,80 @@ fn nodes_that_all_reboot_on_old_disks_sign_no_fork() {
 }
 
 #[test]
+fn old_disks_wait_for_the_only_coordinator_with_a_later_copy() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.kill_server("c1");
+    deployment.ingest_text("clinic", "age\n1\n");
+    back_up_nodes(&mut deployment, &NODES);
+    deployment.ingest_text("clinic", "age\n2\n");
+    ["clinic", "c0"].iter().for_each(|name| deployment.kill_server(name));
+    restore_nodes(&mut deployment, &NODES);
+    deployment.start_server("c1");
+    NODES.iter().for_each(|name| wait_until_recovery_is_required(&deployment, name));
+    deployment.start_server("c0");
+    deployment.recover_network();
+    assert_eq!(list_values(&deployment, "owners", "row_count"), [json!(2)]);
+}
+
+#[test]
+fn refuses_if_the_only_copy_of_a_write_is_damaged_or_deleted() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.kill_server("c1");
+    deployment.ingest_text("clinic", "age\n1\n");
+    deployment.ingest_text("clinic", "age\n2\n");
+    // A damaged last record is like a torn one, so another must follow the loads.
+    list_values(&deployment, "owners", "status");
+    ["clinic", "c0"].iter().for_each(|name| deployment.kill_server(name));
+    erase_nodes(&mut deployment);
+    deployment.start_server("c1");
+    let path = get_copy_directory(&deployment, "c0").join("copy.wal");
+    let intact = fs::read(&path).unwrap();
+    let flip_bit = |offset: usize| {
+        let mut bytes = intact.clone();
+        bytes[offset] ^= 1;
+        bytes
+    };
+    for bytes in [flip_bit(100), flip_bit(intact.len() * 2 / 3), Vec::new()] {
+        fs::write(&path, bytes).unwrap();
+        deployment.start_server("c0");
+        let output = deployment.run_command(&format!("steward recover {STEWARD}"));
+        output.assert_failure(5, "coordinators [\"c0\"] have sent no copy");
+        deployment.kill_server("c0");
+    }
+    fs::write(&path, intact).unwrap();
+    deployment.start_server("c0");
+    deployment.recover_network();
+    assert_eq!(list_values(&deployment, "owners", "row_count"), [json!(2)]);
+}
+
+#[test]
+fn refuses_a_longer_fork_that_lacks_the_copy_of_the_steward() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    back_up_nodes(&mut deployment, &NODES);
+    deployment.repeat_command(&format!("steward revoke {STEWARD} clinic"));
+    let source = HttpSource::new(&deployment.get_log_url("r0"));
+    let read_size = || {
+        let note = source.read_file("checkpoint").ok()?;
+        Some(Checkpoint::parse_note(str::from_utf8(&note).unwrap()).unwrap().size)
+    };
+    deployment.wait_until_all_nodes_are_current();
+    let lost_size = read_size().unwrap();
+    restore_nodes(&mut deployment, &NODES);
+    COORDINATORS.iter().for_each(|name| deployment.start_server(name));
+    wait_until("the fork outgrows the steward's copy", || read_size() > Some(lost_size));
+    list_values(&deployment, "owners", "status");
+    let output = deployment.run_until_available(&format!("steward recover {STEWARD}"));
+    output.assert_failure(4, "is of a fork that lacks the steward's checkpoint");
+
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    deployment.repeat_command(&format!("steward recover {STEWARD} --accept-loss"));
+    COORDINATORS.iter().for_each(|name| deployment.start_server(name));
+    deployment.join_network("alice").assert_success();
+    assert_eq!(list_values(&deployment, "owners", "status"), [json!("revoked")]);
+}
+
+#[test]
 fn prefers_a_copy_to_a_longer_log_that_old_disks_have_signed_unnoticed() {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
     back_up_nodes(&mut deployment, &NODES);
@@ -78,7 +156,7 @@ fn prefers_a_copy_to_a_longer_log_that_old_disks_have_signed_unnoticed() {
     deployment.query_rows("--save answer", SQL);
     deployment.kill_server("clinic");
     COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
-    restore_nodes(&mut deployment, &NODES);
+    start_fork(&mut deployment);
     // This lengthens the other history, and the steward's old files hide who has done it.
     extend_log(&deployment);
     steward_files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
@@ -106,7 +184,19 @@ fn coordinator_relays_no_receipt_of_a_fork_that_is_shorter_than_its_copy() {
     list_values(&deployment, "owners", "status");
     COORDINATORS.iter().for_each(|name| deployment.pause_server(name));
     restore_nodes(&mut deployment, &NODES);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    // The nodes sign the fork because empty copies are reported under the coordinators' keys.
+    let reporters = COORDINATORS.map(|name| {
+        let config_file = deployment.get_path(&format!("{name}/coordinator.toml"));
+        let config = CoordinatorConfig::load(&config_file).unwrap();
+        let key = read_secret_key(&config.secret_key_file).unwrap();
+        let client = RegistryClient::new(&config.registry_nodes, &key);
+        let (_, empty_copy) = tokio::sync::watch::channel(None);
+        runtime.spawn(async move { report_to_nodes(client.links(), None, empty_copy).await })
+    });
     NODES.iter().for_each(|name| deployment.wait_until_ready(name));
+    reporters.iter().for_each(|reporter| reporter.abort());
     COORDINATORS.iter().for_each(|name| deployment.resume_server(name));
 
     let network = deployment.read_network();
@@ -114,8 +204,6 @@ fn coordinator_relays_no_receipt_of_a_fork_that_is_shorter_than_its_copy() {
     let mut enrollment = network.genesis.body.members[1].body.clone();
     enrollment.sequence += 1;
     let write = Write::EnrollMember(Signed::sign(enrollment, network.id(), &key));
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let _context = runtime.enter();
     let link = Link::new(network.membership.list_coordinators().remove(0), key, Default::default());
     wait_until("the coordinator withholds the receipt", || {
         let error = runtime.block_on(link.submit(write.clone())).unwrap_err();
@@ -275,7 +363,7 @@ fn continues_without_any_copy_only_if_the_steward_accepts_the_loss() {
             .run_command(&command)
             .assert_exit_code(5)
             .stderr
-            .contains("no coordinator has a copy")
+            .contains(r#"coordinators ["c0", "c1"] have sent no copy"#)
     });
     let report = deployment.repeat_command(&format!("{command} --accept-loss"));
     assert!(report.contains("Lost: the revocation of analyst \"alice\""), "{report}");
