@@ -60,12 +60,17 @@ async fn run_party(
         ProcessKind::OwnerHost { .. } => {
             let neighbors = directory.processes().iter().filter(|other| other.host == process.host);
             let host_count = neighbors.filter(|other| other.kind.is_owner_host()).count();
-            let mut host = OwnerHost::start(directory, process.owners(), host_count, hooks).await?;
-            tokio::select! {
-                Err(error) = host.follow_directory(directory.clone(), name) => return Err(error),
-                result = shutdown => result?,
+            let (mut shutdown, mut is_running) = (std::pin::pin!(shutdown), true);
+            while is_running {
+                let mut host =
+                    OwnerHost::start(directory, process.owners(), host_count, hooks.clone())
+                        .await?;
+                is_running = tokio::select! {
+                    result = host.follow_directory(directory.clone(), name) => result.map(|()| true)?,
+                    result = &mut shutdown => result.map(|()| false)?,
+                };
+                host.shutdown().await;
             }
-            host.shutdown().await;
         }
         ProcessKind::StandaloneOwner { .. } | ProcessKind::Auditor => {
             bail!("{name} is not simulated")

@@ -7,11 +7,11 @@ mod outages;
 mod report;
 mod simulated_owner;
 
-use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -156,15 +156,20 @@ impl OwnerHost {
     }
 
     /// Runs as the process called `name`: reports the host's progress, and follows the load
-    /// settings in `directory` once the owners have committed.
+    /// settings in `directory` once the owners have committed. Returns when the steward has started a
+    /// new epoch, and the caller must then start another host in its place.
     pub async fn follow_directory(
         &mut self,
         mut directory: ClusterDirectory,
         name: &str,
-    ) -> anyhow::Result<Infallible> {
+    ) -> anyhow::Result<()> {
         let mut report = HostReport { pid: std::process::id(), ..Default::default() };
         let (mut applied_load, mut written_report) = (None, None);
         loop {
+            let mut epochs = self.owners.iter().map(|owner| owner.handle.wait_for_new_epoch());
+            if epochs.any(|epoch| epoch.now_or_never().is_some()) {
+                return Ok(());
+            }
             directory.reload()?;
             let (load, start_ms) = directory.get_load();
             let statuses: Vec<Status> =
