@@ -5,6 +5,7 @@ use vfq_replica::testing::derive_key;
 
 use super::checker::{Checker, Violation};
 use super::cluster::Cluster;
+use super::faults::WRITE_FAULTS;
 use super::history_scenarios::extend_history;
 use super::host::Host;
 use super::scenarios::wait_for_problem;
@@ -184,5 +185,26 @@ fn signs_nothing_with_a_closed_key_set() -> Result<(), Violation> {
     assert!(cluster.start_epoch(&[0, 1, 2], Some(copy.clone()))?);
     wait_for_epoch(&mut cluster, 1)?;
     assert_includes(&cluster, 0, &copy);
+    Ok(())
+}
+
+#[test]
+fn repeated_recovery_loses_no_write_after_a_disk_fault_at_each_step() -> Result<(), Violation> {
+    for fault in WRITE_FAULTS {
+        for write_count in 0.. {
+            let mut cluster = Cluster::start(write_count.into(), 3)?;
+            cluster.restart_after_power_loss(&[2].into());
+            *cluster.hosts[0].write_fault.0.lock() = Some((write_count, fault));
+            let is_started = cluster.start_epoch(&[0, 1], None)?;
+            assert!(write_count > 0 || !is_started, "{fault:?} must interrupt the recovery");
+            *cluster.hosts[0].write_fault.0.lock() = None;
+            cluster.run_for(1_000)?;
+            assert!(is_started || cluster.start_epoch(&[0, 1], None)?, "{fault:?} {write_count}");
+            cluster.check_after_faults()?;
+            if is_started {
+                break;
+            }
+        }
+    }
     Ok(())
 }

@@ -71,7 +71,6 @@ fn stays_safe_and_live_under_random_faults() {
             "block transfer",
             "replacement",
             "disaster recovery",
-            "interrupted recovery",
         ] {
             assert!(totals.contains_key(event), "no seed had a {event}");
         }
