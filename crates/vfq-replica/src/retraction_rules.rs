@@ -32,8 +32,8 @@ pub(crate) fn admit_retractions(
     }
     let row_count = match root.counters.retracted_count.checked_sub(logged.retracted_count) {
         None => return reject("retracted_count is below the logged one"),
-        // Without a base, no logged row is retracted. The counters only keep the row indexes.
-        Some(row_count) if row_count > 0 && update.row_transition.base.is_some() => row_count,
+        // A first root retracts no logged row. Its counters only keep the row indexes.
+        Some(row_count) if row_count > 0 && record.current_root().is_some() => row_count,
         Some(_) => return Ok(record.retraction_limits.clone()),
     };
     check_retraction_quota(record, row_count, catalog)?;

@@ -20,8 +20,8 @@ pub fn select_position(
     let logged = base.get_position();
     let retracted_count = find_position(u64::MAX).retracted_count.max(logged.retracted_count);
     let latest = Position { appended_count: max_row_count, retracted_count };
-    // A first commitment omits the retracted rows, so it retracts nothing.
-    if retracted_count == logged.retracted_count || base.get_commitment().is_none() {
+    // A first root omits the retracted rows, so it retracts nothing.
+    if retracted_count == logged.retracted_count || base.root.is_none() {
         return (latest, None);
     }
     let (record, catalog) = (state.record(), state.catalog());

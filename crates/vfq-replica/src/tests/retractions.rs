@@ -121,6 +121,29 @@ fn root_after_a_reset_keeps_its_row_indexes_without_using_the_quota() {
     assert_eq!(registry.count_retractable_rows(), 10_000);
 }
 
+/// Its transition has no base, but the logged root of format version 1 has rows.
+#[test]
+fn first_row_commitment_uses_the_quota_for_the_rows_that_it_drops() {
+    let mut registry = TestRegistry::with_format_version(1, FormatVersion::V1);
+    registry.publish_root(OWNER, 100_000, SLOTS).unwrap();
+    registry.submit(&registry.sign_action("steward", Action::Upgrade(FormatVersion::V4))).unwrap();
+    registry.announce_attribute(OWNER, build_attribute("height", 300)).unwrap();
+    let sign_first_commitment = |registry: &TestRegistry, purged_count| {
+        registry.sign_root(100_000, &derive_key("owner", 0), |root| {
+            root.row_count -= purged_count;
+            (root.counters.retracted_count, root.counters.purged_count) =
+                (purged_count, purged_count);
+        })
+    };
+    assert_rejected!(
+        registry,
+        sign_first_commitment(&registry, 99_999),
+        Rejection::RetractionQuotaExceeded { row_count: 99_999, available_count: 10_000, .. }
+    );
+    registry.submit(&sign_first_commitment(&registry, 4_000)).unwrap();
+    assert_eq!(registry.count_retractable_rows(), 6_000);
+}
+
 #[test]
 fn retractions_replay_and_only_they_resend_the_record() {
     let limits = Limits { period_ms: 1, ..Limits::default() };
