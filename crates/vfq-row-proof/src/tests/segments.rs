@@ -1,5 +1,7 @@
 //! Sealing, stored segments, the key encoding and the merge policy.
 
+mod purged_rows;
+
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DRUG_CODE, SERVICE_DATE, build_base_schema};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{NetworkId, OwnerId};
