@@ -257,6 +257,7 @@ mod tests {
     use vfq_core::level::Level;
     use vfq_core::predicate::Predicate;
     use vfq_core::row_scan::{Partition, RowGrouping};
+    use vfq_replica::testing::{TestRegistry, derive_key};
 
     use super::*;
 
@@ -274,5 +275,31 @@ mod tests {
         };
         assert_eq!(count_decoded_cells(MAX_SCAN_GROUPS), Ok(MAX_SCAN_GROUPS));
         assert_eq!(count_decoded_cells(MAX_SCAN_GROUPS + 1), Err(CellError::TooManyCells.into()));
+    }
+
+    /// The owner proves 10 rows, then replaces some, and claims that its count has not fallen.
+    #[test]
+    fn earlier_proof_carries_over_appends_but_not_retractions() {
+        let (owner, view_slots) = (OwnerId(0), Default::default());
+        let scan = RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() };
+        let cells = Cells::from([(Vec::new(), Aggregate { count: 10, ..Aggregate::zero(0) })]);
+        let proved = ProvedCells { cells: vec![cells.clone()], proof: Vec::new() };
+        let proof = RowProof::new(std::slice::from_ref(&scan), &build_base_schema(), proved);
+        let input = RowProofInput { owner, scans: [scan].into(), proof };
+        for (retracted_count, expected) in [(0, Some(3)), (2, None), (3, None)] {
+            let mut registry = TestRegistry::new(1);
+            registry.publish_root(owner, 10, view_slots).unwrap();
+            let (context, history) = find_root(registry.state(), owner).unwrap();
+            let earlier = VerifiedRowProof { input: input.clone(), context, history };
+
+            let (mut root, proof) = registry.build_root(owner, 13, view_slots);
+            root.row_count -= retracted_count;
+            root.counters.retracted_count = retracted_count;
+            let write = registry.sign_usable_root(root, proof, &derive_key("owner", 0));
+            registry.submit(&write).unwrap();
+            let appended =
+                earlier.subtract_from_claim(std::slice::from_ref(&cells), registry.state());
+            assert_eq!(appended.map(|appended| appended.row_count), expected);
+        }
     }
 }

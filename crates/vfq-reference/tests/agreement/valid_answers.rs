@@ -77,6 +77,9 @@ fn rule_for_row_proofs_names_the_same_owners() {
         (0.6, "age, SUM(dispense_amount)", "GROUP BY 1"),
         (0.3, "sex, MAX(dispense_amount), MIN(age)", "GROUP BY 1"),
         (0.9, "COUNT(*)", "AND age = 7"),
+        (0.3, "sex, MAX(age), SUM(dispense_amount)", "GROUP BY 1"),
+        (0.3, "owner_id, MAX(age), SUM(dispense_amount)", "GROUP BY 1"),
+        (0.2, "owner_id, sex, COUNT(*)", "GROUP BY 1, 2 HAVING COUNT(*) <= 150"),
     ] {
         let sql = format!("SELECT {outputs} FROM records WHERE owner_id > 0 {clauses}");
         let mut saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(&sql)]);
@@ -88,7 +91,7 @@ fn rule_for_row_proofs_names_the_same_owners() {
         }
         proved_counts.push(saved.row_proofs[0].len());
     }
-    assert_eq!(proved_counts, [4, 1, 2, 2, 2, 11, 3, 5, 0]);
+    assert_eq!(proved_counts, [4, 1, 2, 2, 2, 11, 3, 5, 0, 4, 0, 8]);
 }
 
 #[test]

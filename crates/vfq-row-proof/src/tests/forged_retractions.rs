@@ -1,5 +1,8 @@
 //! Owners that retract rows that they lack, ignore retractions, or hide rows behind them.
 
+mod lists;
+mod transitions;
+
 use std::iter::repeat_n;
 
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DRUG_CODE, SERVICE_DATE, SEX};

@@ -79,6 +79,17 @@ fn merges_keep_room_for_any_number_of_wide_appends() {
     }
 }
 
+/// No append waits: each version has one part and one new segment.
+#[test]
+fn long_layout_merges_fewer_segments_than_a_short_one() {
+    let mut owner = SimulatedOwner::default();
+    for append_count in 0..256 {
+        owner.publish_part(64);
+        owner.layouts.rows.segments.push(create_segment(257, 0..205));
+        assert!(owner.count_segments() <= 64, "after {append_count} appends");
+    }
+}
+
 #[test]
 fn merge_policy_keeps_layouts_short_and_rewrites_rows_rarely() {
     // The greatest append, the number of column groups, and the expected limits on the number of
