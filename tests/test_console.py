@@ -149,7 +149,7 @@ def test_shows_progress_times_out_and_cancels(page, cluster):
         page.get_by_label("Timeout").fill("1")
         page.get_by_role("button", name="Save answer").click()
         expect(page.get_by_role("alert")).to_contain_text(
-            "Stopped after 1 s. The last step was: Waiting for row proofs"
+            "no row proof within 1s from these offline or busy owners: 22"
         )
 
 
@@ -166,10 +166,12 @@ def test_saves_the_answer_shown_after_the_network_has_changed(page, cluster):
     total = page.locator(".totals dd").text_content()
     summary = page.locator(".statement details").text_content()
     with cluster.pause_processes("clinic"):
+        page.get_by_label("Timeout").fill("5")
         page.get_by_role("button", name="Save answer").click()
         expect(page.get_by_role("alert")).to_contain_text(
-            "owner 22 gave no row proof", timeout=TIMEOUT_SECONDS * 1000
+            "offline or busy owners: 22", timeout=TIMEOUT_SECONDS * 1000
         )
+    page.get_by_label("Timeout").fill(str(TIMEOUT_SECONDS))
     path = download_file(page, "Save answer")
     saved = json.loads(cluster.verify_answer(path, "json"))
     assert (saved["rows"], saved["assurance"]) == ([[int(total)]], "proved")

@@ -276,7 +276,9 @@ def test_chart_distinguishes_long_labels(page, suffix):
     labels = [f"{'x' * 45}{letter}{suffix}" for letter in "ab"]
     key = f"CASE WHEN sex = 'F' THEN '{labels[0]}' ELSE '{labels[1]}' END"
     texts = read_chart_texts(page, f"SELECT {key} AS label, COUNT(*) FROM records GROUP BY 1")
-    assert len({text for text in texts if "xxx" in text}) == 2
+    statement = f"SELECT {key} AS label, COUNT(*) FROM records GROUP BY 1"
+    quotes = {text for text in texts if text.startswith("Statement ") or text.strip() in statement}
+    assert len({text for text in texts if "xxx" in text} - quotes) == 2
     tooltips = page.locator("figure rect title").all_text_contents()
     assert sorted(tooltip.split(":")[0] for tooltip in tooltips) == labels
 
