@@ -15,6 +15,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::value::{MAX_DATE, MIN_DATE};
 
 use crate::error::{Result, VerifyError, require};
+use crate::field::{ONE, Scalar};
 use crate::generators::{CHUNK_ROW_COUNT, EncodedPoint};
 use crate::layout::{
     ListKind, MIN_SORTED_ROW_COUNT, SegmentSummary, count_chunks, validate_segment,
@@ -84,6 +85,10 @@ pub struct ChunkHeader {
     pub index: usize,
     pub row_count: usize,
     pub bounds: Bounds,
+    /// The value of `Formula::One` on the chunk's rows. It is 1 except in a row sum.
+    pub weight: Scalar,
+    /// The only mark that the chunk's rows may have, if not both of its list.
+    pub required_mark: Option<u8>,
     /// The opened column groups of the segment, and the commitment of each.
     column_groups: Arc<[u32]>,
     commitments: Commitments,
@@ -97,9 +102,10 @@ impl ChunkHeader {
 
     /// Returns the least and the greatest key of `attribute`, if the chunk restricts it.
     pub fn get_key_range(&self, attribute: AttributeId) -> Option<[u64; 2]> {
-        match (attribute, self.list) {
-            (MARK_ATTRIBUTE, ListKind::Rows) => Some([0, 1]),
-            (MARK_ATTRIBUTE, ListKind::Retractions) => Some([2, 3]),
+        match (attribute, self.required_mark, self.list) {
+            (MARK_ATTRIBUTE, Some(mark), _) => Some([mark.into(); 2]),
+            (MARK_ATTRIBUTE, None, ListKind::Rows) => Some([0, 1]),
+            (MARK_ATTRIBUTE, None, ListKind::Retractions) => Some([2, 3]),
             _ => self.bounds.get_key_range(attribute),
         }
     }
@@ -251,6 +257,8 @@ impl PrunedTree {
                     index,
                     row_count: remaining_count.min(CHUNK_ROW_COUNT),
                     bounds,
+                    weight: ONE,
+                    required_mark: None,
                     column_groups: opened_groups.clone(),
                     commitments: commitments.clone(),
                 });

@@ -33,6 +33,7 @@ mod marks;
 #[cfg_attr(not(feature = "prover"), path = "prover_stub.rs")]
 mod prover;
 mod rewrite;
+pub mod row_sum;
 mod scan_plan;
 mod scan_proof;
 mod summary_list;

@@ -323,8 +323,9 @@ pub fn count_nodes(scans: &[RowScan]) -> u64 {
     scans.iter().map(|scan| 1 + scan.groups.len() as u64 + count_filter_nodes(&scan.filter)).sum()
 }
 
-/// Returns [`GroupAxis::exponents`]. Keys of no claimed value have exponent `values.len()`.
-fn list_exponents(
+/// Returns ascending thresholds, each with the index in the ascending `values` of the group from
+/// there on, or `values.len()` for any other group. The last of equal thresholds applies.
+pub fn list_exponents(
     format: &ColumnFormat,
     partition: &Partition,
     values: &[&Value],

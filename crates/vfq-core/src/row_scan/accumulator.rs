@@ -96,6 +96,11 @@ impl CellAccumulator {
         self.group_indexes.iter().copied().zip(self.cells.counts.iter().copied())
     }
 
+    /// Returns, for each of those cells and each measure, the number of non-NULL values and their sum.
+    pub fn get_last_measures(&self) -> &[(u64, i64)] {
+        &self.cells.measures
+    }
+
     /// Returns the key of each group, by index.
     pub fn group_keys(&self) -> &[GroupKey] {
         &self.keys

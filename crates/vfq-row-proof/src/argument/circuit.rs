@@ -22,7 +22,7 @@ pub const MAX_FACTOR_COUNT: usize = 6;
 /// A function of a row. Every formula is zero on padding.
 #[derive(Debug, Clone)]
 pub enum Formula {
-    /// 1 for every row.
+    /// The weight of the row's chunk. A circuit with a complement requires every weight to be 1.
     One,
     Leaf(Leaf),
     /// The product of 1 to [`MAX_FACTOR_COUNT`] factors, or 1 minus that product.

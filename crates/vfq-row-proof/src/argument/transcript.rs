@@ -5,6 +5,8 @@ use vfq_core::hash::Hash;
 use crate::error::{Result, VerifyError};
 use crate::field::{Scalar, decode_scalar, encode_scalar, truncate_to_scalar};
 
+/// The messages of an argument, from which its challenges derive.
+#[derive(Clone)]
 pub struct Transcript<'a> {
     hasher: blake3::Hasher,
     /// The bytes that the verifier has not read yet, or `None` for the prover.
@@ -35,11 +37,13 @@ impl<'a> Transcript<'a> {
         Ok(bytes)
     }
 
+    /// Like [`Self::exchange_bytes`], for the canonical encoding of `value`.
     pub fn exchange_scalar(&mut self, value: Option<Scalar>) -> Result<Scalar> {
         decode_scalar(self.exchange_bytes(value.map(encode_scalar))?)
             .ok_or(VerifyError::Malformed("a scalar is not canonical"))
     }
 
+    /// Returns a scalar that depends on the seed and on all earlier messages.
     pub fn draw_challenge(&mut self) -> Scalar {
         let mut output = [[0; 32]; 2];
         self.hasher.finalize_xof().fill(output.as_flattened_mut());

@@ -26,6 +26,11 @@ impl OpenedChunk<'_> {
         self.reader.summary.count_chunk_rows(self.index)
     }
 
+    /// Reads the pages of `column_groups` without keeping them.
+    pub fn read_pages(&self, column_groups: &[u32]) -> Result<Vec<Page>, ProveError> {
+        Ok(self.reader.read_chunk(self.index, column_groups)?.1)
+    }
+
     /// The chunk must be in memory.
     pub fn get_pages(&self) -> &[Page] {
         self.pages.as_deref().expect("the chunk was read")

@@ -12,10 +12,11 @@ use super::cells::CellBuilder;
 use super::chunks::{
     OpenedChunk, Selection, build_trees, list_opened_chunks, read_chunks, take_pages,
 };
+use super::commit::Page;
 use super::marks::{Marks, Matcher, commit_marks, fill_mark_page};
 use super::segment::{SegmentReader, SegmentSource};
 use crate::error::ProveError;
-use crate::field::{ZERO, sample_scalar};
+use crate::field::{Scalar, ZERO, sample_scalar};
 use crate::generators::ProofVersion;
 use crate::layout::{Layout, Lists, RootContext, SegmentSummary, list_column_groups};
 use crate::marks::{LIVE, UNMATCHED};
@@ -120,23 +121,15 @@ impl Lists<CommittedRows<'_>> {
             arguments: Vec::new(),
         };
         let statement = Statement::new(context, plan, &cells, &proof)?;
-
         // The blinding factors add up to zero, so the subtotals' commitments add up to the total's.
-        let (mut arguments, mut blinding_sum) = (Vec::new(), ZERO);
-        for (index, part) in statement.parts.iter().enumerate() {
-            let blinding =
-                if index + 1 < statement.parts.len() { sample_scalar() } else { -blinding_sum };
-            blinding_sum += blinding;
-            arguments.push(with_memory(statement.estimate_part_bytes(index), &mut || {
-                check_cancellation(is_cancelled)?;
-                let mut table = take_pages(&mut chunks[part.clone()], &groups)?;
-                if !marks.is_empty() {
-                    let fill_page = |chunk| fill_mark_page(&mark_pages[chunk], &marks[chunk]);
-                    table.push(part.clone().map(fill_page).collect());
-                }
-                Ok(statement.run_part(index, None, Some((table, blinding)))?.write_argument()?)
-            })?);
-        }
+        let arguments = prove_parts(
+            &statement,
+            &mut chunks,
+            (&marks, &mark_pages),
+            ZERO,
+            is_cancelled,
+            with_memory,
+        )?;
         let arguments = arguments.iter().map(Vec::as_slice).collect();
         Ok(ProvedCells { cells, proof: encode(&ScanProof { arguments, ..proof }) })
     }
@@ -155,6 +148,33 @@ impl<'a> CommittedRows<'a> {
     }
 }
 
+/// Returns the argument of each part. The blinding factors of their totals add up to `blinding`.
+pub(super) fn prove_parts(
+    statement: &Statement,
+    chunks: &mut [OpenedChunk],
+    (marks, mark_pages): (&[Marks], &[Page]),
+    mut blinding: Scalar,
+    is_cancelled: IsCancelled,
+    with_memory: WithMemory,
+) -> ProveResult<Vec<Vec<u8>>> {
+    let mut arguments = Vec::new();
+    for (index, part) in statement.parts.iter().enumerate() {
+        let part_blinding =
+            if index + 1 < statement.parts.len() { sample_scalar() } else { blinding };
+        blinding -= part_blinding;
+        arguments.push(with_memory(statement.estimate_part_bytes(index), &mut || {
+            check_cancellation(is_cancelled)?;
+            let mut table = take_pages(&mut chunks[part.clone()], &statement.column_groups)?;
+            if !marks.is_empty() {
+                let fill_page = |chunk| fill_mark_page(&mark_pages[chunk], &marks[chunk]);
+                table.push(part.clone().map(fill_page).collect());
+            }
+            Ok(statement.run_part(index, None, Some((table, part_blinding)))?.write_argument()?)
+        })?);
+    }
+    Ok(arguments)
+}
+
 /// Returns the cells of the live `rows`. Also returns the marks of `rows` and then of
 /// `retractions`, unless those are empty.
 fn compute_cells(
@@ -164,12 +184,14 @@ fn compute_cells(
     is_cancelled: IsCancelled,
 ) -> ProveResult<(Vec<Cells>, Vec<Marks>)> {
     let (mut matcher, mut all_marks) = (Matcher::new(plan.column_groups.len()), Vec::new());
-    visit_batches(plan, retractions, is_cancelled, |batch| matcher.add_retractions(batch))?;
+    visit_batches(&plan.column_groups, retractions, is_cancelled, |batch| {
+        matcher.add_retractions(batch)
+    })?;
     let has_marks = !retractions.is_empty();
     let mut evaluate_scans = |chunks: &mut [OpenedChunk], counted_mark| {
         let mut builders =
             Vec::from_iter((0..plan.scans.len()).map(|index| CellBuilder::new(plan, index)));
-        visit_batches(plan, chunks, is_cancelled, |batch| {
+        visit_batches(&plan.column_groups, chunks, is_cancelled, |batch| {
             let marks = match counted_mark {
                 LIVE => matcher.mark_rows(batch),
                 _ => matcher.mark_retractions(batch),
@@ -197,15 +219,15 @@ fn compute_cells(
 }
 
 /// Calls `visit` on consecutive batches of `chunks`, each of which is then in memory.
-fn visit_batches(
-    plan: &ScanPlan,
+pub(super) fn visit_batches(
+    column_groups: &[u32],
     chunks: &mut [OpenedChunk],
     is_cancelled: IsCancelled,
     mut visit: impl FnMut(&[OpenedChunk]),
 ) -> ProveResult<()> {
-    let batch_size = MAX_BATCH_PAGE_COUNT.div_ceil(plan.column_groups.len().max(1));
+    let batch_size = MAX_BATCH_PAGE_COUNT.div_ceil(column_groups.len().max(1));
     for (index, batch) in chunks.chunks_mut(batch_size).enumerate() {
-        read_chunks(batch, &plan.column_groups)?;
+        read_chunks(batch, column_groups)?;
         visit(batch);
         check_cancellation(is_cancelled)?;
         if index > 0 {

@@ -12,6 +12,7 @@ mod planning;
 mod random;
 mod retractions;
 mod rewrites;
+mod row_sums;
 mod segments;
 mod transitions;
 mod vectors;

@@ -1,0 +1,118 @@
+//! Binds one *digit* of a dimension, a few bits, with one pass over the rows.
+//!
+//! A *block* has the indexes that differ only in the digit. Within a block, any function is a sum of
+//! unit steps, so the sums of all terms fit one matrix with a row for each position of a step.
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+use vfq_row_proof::row_sum::{ONE, Scalar, ZERO};
+
+use super::Result;
+use super::batch::BatchReader;
+use super::jobs::{Job, Steps, find_support, merge_steps, sum_functions, visit_projections};
+use super::joint_pass::{Pair, add_vectors};
+use super::kernel::{Kernel, Selection};
+
+pub struct Digit {
+    pub dimension: usize,
+    pub bit_count: usize,
+    /// The eq table of the dimension's lower bits, which are bound.
+    pub bound_table: Vec<Scalar>,
+}
+
+/// Returns `steps` after the lowest bits are bound. `suffix_sums` has, for each value of those bits,
+/// the sum of their eq table from there on.
+fn fold_steps(steps: Steps, suffix_sums: &[Scalar]) -> Steps {
+    if suffix_sums.len() == 1 {
+        return steps;
+    }
+    let (mut folded, shift) = (Steps::new(), suffix_sums.len().ilog2());
+    for run in steps.chunk_by(|left, right| left.0 >> shift == right.0 >> shift) {
+        let parts =
+            run.iter().map(|(piece, step)| suffix_sums[*piece as usize % suffix_sums.len()] * step);
+        let (part, total): (Scalar, Scalar) = (parts.sum(), run.iter().map(|step| step.1).sum());
+        folded.extend([(run[0].0 >> shift, part), ((run[0].0 >> shift) + 1, total - part)]);
+    }
+    merge_steps(folded)
+}
+
+impl Digit {
+    /// Returns the pairs whose inner products add up to the claim, by value of the digit. The terms
+    /// of each of `jobs` must differ only in the digit's dimension.
+    pub fn list_pairs(&self, reader: &mut BatchReader, jobs: &[Job]) -> Result<Vec<Pair>> {
+        let (plan, dimension, size) = (reader.plan, self.dimension, 1 << self.bit_count);
+        let (shift, others) =
+            (self.bound_table.len().ilog2(), dimension + 1..plan.dimensions.len());
+        let point_count = ((plan.dimensions[dimension].piece_count - 1) >> shift) as usize + 1;
+        let mut suffix_sums = self.bound_table.clone();
+        for index in (1..suffix_sums.len()).rev() {
+            suffix_sums[index - 1] = suffix_sums[index - 1] + suffix_sums[index];
+        }
+        let mut matrix = vec![ZERO; size * size];
+        reader.visit_batches(true, |reader, batch| {
+            let is_sorted = reader.date_dimension == Some(dimension) && shift == 0;
+            visit_projections(reader, batch, jobs, others.clone(), |projection, jobs| {
+                let points = Vec::from_iter(
+                    projection.batch.pieces[dimension].iter().map(|piece| piece >> shift),
+                );
+                let run_task = |jobs: &[Job]| {
+                    let (mut kernel, mut matrix) =
+                        (Kernel::new(plan, point_count), vec![ZERO; size * size]);
+                    for job in jobs.iter().take_while(|_| !(reader.limits.is_cancelled)()) {
+                        let steps = fold_steps(
+                            sum_functions(plan, job, dimension, batch.scale),
+                            &suffix_sums,
+                        );
+                        let Range { start, end } = find_support(&steps);
+                        let blocks = start - start % size as u32..end.next_multiple_of(size as u32);
+                        let window = is_sorted.then_some((dimension, blocks));
+                        let selection =
+                            Selection { window, ..Selection::new(&job[0], others.clone()) };
+                        kernel.add_rows(projection, &points, selection);
+                        add_blocks(&mut kernel, point_count, job[0].measure, &steps, &mut matrix);
+                    }
+                    matrix
+                };
+                let task_size = jobs.len().div_ceil(16 * rayon::current_num_threads()).max(1);
+                if let Some(sums) =
+                    jobs.par_chunks(task_size).map(run_task).reduce_with(add_vectors)
+                {
+                    matrix = add_vectors(sums, std::mem::take(&mut matrix));
+                }
+            })
+        })?;
+        let create_step =
+            |start| (0..size).map(|index| if index >= start { ONE } else { ZERO }).collect();
+        Ok(matrix
+            .chunks(size)
+            .enumerate()
+            .map(|(start, sums)| [create_step(start), sums.to_vec()])
+            .collect())
+    }
+}
+
+/// Takes the sums of `kernel`, and adds each block's to the rows of `matrix`, times `steps`.
+fn add_blocks(
+    kernel: &mut Kernel,
+    point_count: usize,
+    measure: usize,
+    mut steps: &[(u32, Scalar)],
+    matrix: &mut [Scalar],
+) {
+    let (size, mut value, mut sums) = (matrix.len().isqrt(), ZERO, Vec::new());
+    for start in (0..point_count).step_by(size) {
+        let block_steps;
+        (block_steps, steps) =
+            steps.split_at(steps.partition_point(|step| (step.0 as usize) < start + size));
+        sums.clear();
+        let points = start..point_count.min(start + size);
+        kernel.take_sums(points, measure, |point, sum| sums.push((point - start, sum)));
+        let first_step = (value != ZERO).then_some((start as u32, value));
+        for (piece, step) in first_step.iter().chain(block_steps) {
+            let row = &mut matrix[(*piece as usize - start) * size..][..size];
+            sums.iter().for_each(|(index, sum)| row[*index] += *step * sum);
+        }
+        value += block_steps.iter().map(|step| step.1).sum::<Scalar>();
+    }
+}
