@@ -1,6 +1,6 @@
 //! Estimates what one more scan adds to the cost of an owner's certificate, for admission.
 //!
-//! `journal/certificates.md` has the measurements behind the constants.
+//! The rates are estimates from the phases of one period. See `journal/certificates.md`.
 
 use foldhash::{HashMap, HashSet};
 use vfq_core::ids::AttributeId;

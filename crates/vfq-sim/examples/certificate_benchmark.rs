@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Parser;
+use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use vfq_certificate::*;
 use vfq_core::hash::Hash;
@@ -20,7 +21,9 @@ use vfq_row_proof::{
 };
 use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig};
-use vfq_sim::workload::{Phase, QueryClass, WorkloadConfig, generate_workload, read_workload};
+use vfq_sim::workload::{
+    Phase, QueryClass, ScheduledQuery, WorkloadConfig, generate_workload, read_workload,
+};
 use vfq_sql::parse_query;
 
 const NETWORK: NetworkId = NetworkId(Hash::ZERO);
@@ -99,15 +102,16 @@ fn list_scans(options: &Options, dataset: &Dataset) -> anyhow::Result<Vec<RowSca
         None => generate_workload(dataset, &config),
     };
     // Binding is faster with few owners, but fails for a statement that names another.
-    let (registries, mut scans) = ([4, OWNER_COUNT].map(TestRegistry::new), Vec::new());
-    for query in queries.iter().take(options.statements) {
-        let query = parse_query(&query.sql, registries[0].state().catalog().attributes())?;
-        let bind_query =
-            |index: usize| bind_plan(&query, &Plan::OnDemand, registries[index].state());
+    let registries = [4, OWNER_COUNT].map(TestRegistry::new);
+    let states = registries.each_ref().map(|registry| registry.state());
+    let bind_statement = |statement: &ScheduledQuery| {
+        let query = parse_query(&statement.sql, states[0].catalog().attributes())?;
+        let bind_query = |index: usize| bind_plan(&query, &Plan::OnDemand, states[index]);
         let plan = bind_query(0).or_else(|_| bind_query(1))?;
-        scans.extend(plan.row_scans.into_iter().map(|bound| bound.scan));
-    }
-    Ok(scans)
+        Ok(Vec::from_iter(plan.row_scans.into_iter().map(|bound| bound.scan)))
+    };
+    let scans = queries.par_iter().take(options.statements).map(bind_statement);
+    Ok(scans.collect::<anyhow::Result<Vec<_>>>()?.into_iter().flatten().collect())
 }
 
 fn main() -> anyhow::Result<()> {

@@ -69,7 +69,7 @@ impl Digit {
                         let window = is_sorted.then_some((dimension, blocks));
                         let selection =
                             Selection { window, ..Selection::new(&job[0], others.clone()) };
-                        kernel.add_rows(projection, &points, selection);
+                        kernel.add_rows(projection, &points, &selection);
                         add_blocks(&mut kernel, point_count, job[0].measure, &steps, &mut matrix);
                     }
                     matrix

@@ -14,6 +14,7 @@ use vfq_row_proof::row_sum::{ONE, Scalar, ZERO};
 
 use super::Result;
 use super::batch::{Batch, BatchReader};
+use super::date_counts::DateCounts;
 use super::jobs::{Job, find_support, list_jobs, sum_functions, visit_projections, visit_runs};
 use super::kernel::{Kernel, Selection};
 use crate::plan::{CONSTANT, Plan, Term};
@@ -141,6 +142,10 @@ impl ClassSums {
             visit_projections(reader, batch, &jobs, indexed, |projection, jobs| {
                 let mut points = list_points(plan, projection.batch, dimensions);
                 points.iter_mut().for_each(|point| *point = point_indexes[*point as usize]);
+                let max_bytes = reader.limits.memory_bytes / 8;
+                let counts = date.filter(|_| projection.index.is_none()).and_then(|date| {
+                    DateCounts::new(plan, projection.batch, date, (&points, point_count), max_bytes)
+                });
                 let runs = jobs.par_chunk_by(is_same_class);
                 runs.for_each_init(
                     || Kernel::new(plan, point_count),
@@ -148,7 +153,12 @@ impl ClassSums {
                         for job in jobs.iter().take_while(|_| !(reader.limits.is_cancelled)()) {
                             let selection =
                                 select_rows(plan, job, others.clone(), date, batch.scale);
-                            kernel.add_rows(projection, &points, selection);
+                            match counts.as_ref().and_then(|counts| counts.list_steps(&selection)) {
+                                Some(steps) => {
+                                    steps.for_each(|(step, counts)| kernel.add_counts(step, counts))
+                                }
+                                None => kernel.add_rows(projection, &points, &selection),
+                            }
                         }
                         let Term { functions, measure, .. } = &jobs[0][0];
                         let mut sums =
@@ -227,19 +237,27 @@ impl ClassSums {
 fn select_rows<'a>(
     plan: &Plan,
     job: Job<'a>,
-    dimensions: Range<usize>,
+    mut dimensions: Range<usize>,
     date: Option<usize>,
     scale: Scalar,
 ) -> Selection<'a> {
-    let mut selection = Selection::new(&job[0], dimensions);
-    match date.filter(|&date| job.iter().any(|term| term.functions[date] != CONSTANT)) {
-        Some(date) => {
-            let steps = sum_functions(plan, job, date, scale);
-            selection.window = Some((date, find_support(&steps)));
+    let get_function = |dimension: usize| {
+        &plan.dimensions[dimension].functions[job[0].functions[dimension] as usize]
+    };
+    let mut selection = Selection::new(&job[0], dimensions.clone());
+    if let Some(date) = date.filter(|&date| job.iter().any(|term| term.functions[date] != CONSTANT))
+    {
+        let steps = sum_functions(plan, job, date, scale);
+        selection.window = Some((date, find_support(&steps)));
+        // A grouping's table can take the weight of one term, which spares a multiplication a row.
+        if job.len() > 1
+            || dimensions.all(|other| other == date || get_function(other).grouping.is_none())
+        {
             selection.replaced = Some((date, steps));
+            return selection;
         }
-        None => selection.scale = Some(scale * job.iter().map(|term| term.weight).sum::<Scalar>()),
     }
+    selection.scale = Some(scale * job.iter().map(|term| term.weight).sum::<Scalar>());
     selection
 }
 

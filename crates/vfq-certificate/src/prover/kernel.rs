@@ -149,10 +149,16 @@ impl<'a> Kernel<'a> {
         }
     }
 
+    /// Adds `weight` for each of the rows that `counts` has by point, without a measure.
+    pub fn add_counts(&mut self, weight: &Scalar, counts: &[u32]) {
+        let sums = self.sums.weights.iter_mut().zip(counts);
+        sums.for_each(|(sum, &count)| sum.add_multiple(weight, count.into()));
+    }
+
     /// Adds the rows of `selection`, without the batch's scale. `points` has each row's point.
-    pub fn add_rows(&mut self, projection: &Projection, points: &[u32], selection: Selection) {
+    pub fn add_rows(&mut self, projection: &Projection, points: &[u32], selection: &Selection) {
         let (batch, term) = (projection.batch, selection.term);
-        let (conditions, factors, scale) = self.load_tables(projection, &selection);
+        let (conditions, factors, scale) = self.load_tables(projection, selection);
         let Self { plan, tables, sums, selected_rows } = self;
         let columns = (points, term.measure.checked_sub(1).map(|index| &batch.keys[index][..]));
         let get_table = |&dimension: &usize| (&tables[dimension], &batch.pieces[dimension][..]);

@@ -6,6 +6,7 @@
 //! `kernel` add up those that the unbound functions select.
 
 mod batch;
+mod date_counts;
 mod digit_pass;
 mod jobs;
 mod joint_pass;

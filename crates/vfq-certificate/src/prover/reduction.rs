@@ -125,7 +125,7 @@ impl<'a, 'b> Reduction<'a, 'b> {
                 kernel.add_rows(
                     &Projection { batch, index: None },
                     &points,
-                    Selection::new(term, 0..0),
+                    &Selection::new(term, 0..0),
                 );
                 kernel.take_sums(0..1, measure, |_, sum| *total += batch.scale * sum);
             }

@@ -11,7 +11,7 @@ const TWO_TO_252: Scalar =
 pub struct WideSum([u64; 6]);
 
 impl WideSum {
-    /// Must not be mixed with [`Self::add_multiple`] in one sum.
+    /// The factors of all terms of the sum must add up to less than 2^64.
     #[inline(always)]
     pub fn add_scalar(&mut self, value: &Scalar) {
         let mut carry = false;

@@ -4,10 +4,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SERVICE_DATE, build_base_schema};
+use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, PAYER, SERVICE_DATE, SEX, build_base_schema};
 use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::RowScan;
+use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::value_set::ValueSet;
 
@@ -75,6 +76,31 @@ fn sorted_segments_certify_with_any_memory_limit() {
         period.logged.verify_claims(&claims, &period.prove_claims(&claims, limits).unwrap()),
         Ok(())
     );
+}
+
+/// Few points and many rows, so that the prover counts rows by date once for all scans.
+#[test]
+fn counts_by_date_without_codes_certify() {
+    let mut sampler = Sampler::new(7, build_base_schema());
+    let rows = sampler.sample_rows(2_000, 0);
+    let period = Period::new(&sampler.schema, &rows, &[1_500, 2_000], &[9]);
+    let evaluate_scan = |index: i64| {
+        let dates = ValueSet::range((index * 500).into(), Some((index * 5_000).into()));
+        let groups = [SEX, PAYER].into_iter().skip(index as usize % 3);
+        let partition = || Partition::Level(Level::Exact);
+        let groups =
+            groups.map(|attribute| RowGrouping { attribute, partition: partition() }).collect();
+        period.evaluate_scan(
+            &RowScan { groups, ..count_rows(Predicate::In(SERVICE_DATE, dates)) },
+            index as usize % 2,
+        )
+    };
+    // The many pieces of the date keep it out of the pass that binds the sex and the payer.
+    let days = Vec::from_iter((0..200).map(|day| ValueSet::single((2 * day).into())));
+    let scan = count_rows(Predicate::In(SERVICE_DATE, ValueSet::union_all(&days)));
+    period.assert_certifies(&Vec::from_iter(
+        (1..8).map(evaluate_scan).chain([period.evaluate_scan(&scan, 0)]),
+    ));
 }
 
 #[test]
