@@ -83,13 +83,15 @@ impl<'a> RowSumProver<'a> {
         let mut marks = Vec::new();
         open_list(2, &mut Matcher::add_retractions)?;
         let (row_trees, mut chunks) = open_list(0, &mut |matcher, batch| {
-            marks.extend(has_retractions.then(|| matcher.mark_rows(batch)).unwrap_or_default());
+            if has_retractions {
+                marks.extend(matcher.mark_rows(batch));
+            }
         })?;
         // A matcher without retractions marks every row as live.
         let (appended_trees, appended_chunks) = open_list(1, &mut |_, batch| {
-            marks.extend(
-                has_retractions.then(|| Matcher::new(0).mark_rows(batch)).unwrap_or_default(),
-            );
+            if has_retractions {
+                marks.extend(Matcher::new(0).mark_rows(batch));
+            }
         })?;
         let (retraction_trees, retraction_chunks) =
             open_list(2, &mut |matcher, batch| marks.extend(matcher.mark_retractions(batch)))?;
