@@ -3,6 +3,7 @@
 //! A label can be in any column, mapped or not. Data has such words too ("Total knee replacement"),
 //! so only an unmistakable totals row is skipped, and every doubtful one is an error.
 
+use rayon::prelude::*;
 use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 use crate::error::{IngestError, Position};
@@ -235,17 +236,23 @@ impl TotalsChecker {
         positions: &[Position],
         shapes: &[RowShape],
     ) -> Result<(), IngestError> {
-        for (column, sum) in columns.iter().zip(&mut self.sums) {
+        let add_column = |(column, sum): (&MappedColumn, &mut ColumnSum)| {
             let values = &batch.columns[&column.attribute_id];
             sum.is_last_value_null = values.get_value(batch.row_count - 1).is_null();
             if let (Column::Integers(values), FieldRole::Measure) =
                 (values, FieldRole::of_column(column))
             {
-                values.iter().for_each(|&value| sum.add_value(value));
+                // Adjacent sums share cache lines, so each thread updates a copy.
+                let mut local_sum = sum.clone();
+                values.iter().for_each(|&value| local_sum.add_value(value));
+                *sum = local_sum;
             }
-        }
-        self.unlabeled_subtotals.add_batch(batch, positions, shapes);
-        self.subtotals.add_batch(batch, positions)
+        };
+        rayon::scope(|scope| {
+            scope.spawn(|_| self.unlabeled_subtotals.add_batch(batch, positions, shapes));
+            scope.spawn(|_| columns.par_iter().zip(&mut self.sums).for_each(add_column));
+            self.subtotals.add_batch(batch, positions)
+        })
     }
 
     /// Rejects a last row that is a footer, or that holds a column's sum under any label.

@@ -1,9 +1,10 @@
 //! Finds subtotals that have no label, or one in an unknown language. They leave the same columns
 //! empty, and together hold the sum of the far more numerous other rows.
 
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use vfq_core::ids::AttributeId;
-use vfq_rows::RowBatch;
+use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 use crate::error::{IngestError, Position};
 use crate::footer::RowShape;
@@ -16,6 +17,8 @@ const MAX_SHAPE_COUNT: usize = 4_096;
 /// Checks each numeric column of one file.
 pub(crate) struct UnlabeledSubtotalChecker(Vec<SummedColumn>);
 
+/// Each thread writes to one of these for every row, so they must not share a cache line.
+#[repr(align(128))]
 struct SummedColumn {
     attribute_id: AttributeId,
     name: String,
@@ -58,16 +61,14 @@ impl UnlabeledSubtotalChecker {
 
     /// Adds the rows of `batch`, which have `positions` and `shapes`.
     pub fn add_batch(&mut self, batch: &RowBatch, positions: &[Position], shapes: &[RowShape]) {
-        for column in &mut self.0 {
-            let values = &batch.columns[&column.attribute_id];
-            for (index, (&position, shape)) in positions.iter().zip(shapes).enumerate() {
-                if let Some(value) =
-                    values.get_value(index).as_integer().filter(|&value| value != 0)
-                {
+        self.0.par_iter_mut().for_each(|column| {
+            let Column::Integers(values) = &batch.columns[&column.attribute_id] else { return };
+            for ((&value, &position), shape) in values.iter().zip(positions).zip(shapes) {
+                if value != 0 && value != NULL_INTEGER {
                     column.add_row(position, shape.filled, value);
                 }
             }
-        }
+        });
     }
 
     /// Checks the complete file.

@@ -52,7 +52,7 @@ pub use challenge::CHALLENGER;
 #[cfg(feature = "simulation")]
 pub use config::Availability;
 pub use config::{OwnerConfig, OwnerOptions};
-pub use control::ControlClient;
+pub use control::{ControlClient, EncodedBatch};
 pub use disclosure::DisclosurePolicy;
 pub use error::OwnerError;
 pub use handle::{OwnerHandle, start_owner};

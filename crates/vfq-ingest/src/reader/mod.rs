@@ -3,6 +3,7 @@
 mod findings;
 
 use std::io::Read;
+use std::mem::take;
 
 use rayon::prelude::*;
 use vfq_core::ids::AttributeId;
@@ -310,37 +311,32 @@ impl<'a> RowReader<'a> {
             if let Some(index) = chunks.iter().position(|chunk| chunk.error.is_some()) {
                 chunks.truncate(index + 1);
             }
+            let keys = Vec::from_iter(chunks.iter_mut().map(|chunk| take(&mut chunk.keys)));
             let push_fields = |(index, reader): (usize, &mut ColumnReader)| {
                 for chunk in &chunks {
                     reader.push_fields(&chunk.columns[index], &chunk.positions);
                 }
             };
-            let check_shapes = || {
+            let mut check_shapes = || {
                 chunks
                     .iter()
                     .map(|chunk| self.shapes.add_chunk(chunk, keeps_totals_rows))
                     .enumerate()
                     .find_map(|(index, result)| Some((index, result.err()?)))
             };
-            let (next_chunks, (mut shape_error, ())) = rayon::join(
-                || self.source.read_chunks(),
-                || {
-                    rayon::join(check_shapes, || {
-                        self.column_readers
-                            .par_iter_mut()
-                            .with_max_len(1)
-                            .enumerate()
-                            .for_each(push_fields)
-                    })
-                },
-            );
-            self.next_chunks = Some(next_chunks);
+            let readers = self.column_readers.par_iter_mut().with_max_len(1).enumerate();
+            let mut shape_error = None;
+            rayon::scope(|scope| {
+                scope.spawn(|_| readers.for_each(push_fields));
+                scope.spawn(|_| shape_error = check_shapes());
+                scope.spawn(|_| details.append_chunks(&chunks, keys));
+                self.next_chunks = Some(self.source.read_chunks());
+            });
             // The first batch is never short, since it holds the evidence for each column's notation.
             if self.record_count > 0 {
                 step_row_count = chunks.iter().map(|chunk| chunk.positions.len()).sum();
             }
             for (chunk_index, chunk) in chunks.into_iter().enumerate() {
-                details.keys.append_keys(chunk.keys);
                 details.key_error = details.key_error.take().or(chunk.key_error);
                 self.deletions.positions.extend(chunk.deletions.positions);
                 self.deletions.keys.append_keys(chunk.deletions.keys);
@@ -350,13 +346,22 @@ impl<'a> RowReader<'a> {
                 if let Some((_, error)) = shape_error.take_if(|(index, _)| *index == chunk_index) {
                     return Err(error);
                 }
-                details.positions.extend(chunk.positions);
-                details.shapes.extend(chunk.shapes);
-                details.shapes.resize(details.positions.len(), RowShape::default());
                 chunk.error.map_or(Ok(()), Err)?;
             }
         }
         Ok(())
+    }
+}
+
+impl RowDetails {
+    /// Appends the positions and shapes of `chunks`, and the `keys` that were taken from them.
+    fn append_chunks(&mut self, chunks: &[FieldChunk], keys: Vec<RecordKeys>) {
+        for (chunk, keys) in chunks.iter().zip(keys) {
+            self.keys.append_keys(keys);
+            self.positions.extend_from_slice(&chunk.positions);
+            self.shapes.extend_from_slice(&chunk.shapes);
+            self.shapes.resize(self.positions.len(), RowShape::default());
+        }
     }
 }
 
@@ -373,7 +378,7 @@ impl Iterator for RowReader<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         while !self.is_at_end {
-            let Deletions { positions, keys } = std::mem::take(&mut self.deletions);
+            let Deletions { positions, keys } = take(&mut self.deletions);
             if !positions.is_empty() {
                 self.deletion_count += positions.len() as u64;
                 let rows = RowBatch { row_count: positions.len(), ..RowBatch::default() };

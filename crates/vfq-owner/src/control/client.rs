@@ -42,6 +42,20 @@ pub struct ControlClient {
     temporary_owner: Option<OwnerHandle>,
 }
 
+/// A [`LoadBatch`] as it is sent. Several threads can encode batches for one connection.
+pub struct EncodedBatch {
+    /// The number of its records.
+    pub record_count: u64,
+    bytes: Bytes,
+}
+
+impl EncodedBatch {
+    /// Encodes `batch`.
+    pub fn new(batch: &LoadBatch) -> Self {
+        Self { record_count: batch.rows.row_count as u64, bytes: encode(batch).into() }
+    }
+}
+
 impl ControlClient {
     /// Connects to the owner that runs on `data_directory`, or returns `None` if there is none.
     ///
@@ -118,8 +132,13 @@ impl ControlClient {
 
     /// Adds `batch` to the load. An error, which may concern an earlier batch, aborts the load.
     pub async fn append_rows(&mut self, batch: LoadBatch) -> Result<(), OwnerError> {
-        let (record_count, batch) = (batch.rows.row_count as u64, encode(&batch).into());
-        self.send_request(Request::AppendRows { record_count, batch }).await
+        self.append_encoded_rows(EncodedBatch::new(&batch)).await
+    }
+
+    /// See [`Self::append_rows`].
+    pub async fn append_encoded_rows(&mut self, batch: EncodedBatch) -> Result<(), OwnerError> {
+        let EncodedBatch { record_count, bytes } = batch;
+        self.send_request(Request::AppendRows { record_count, batch: bytes }).await
     }
 
     /// Ends the load. If it is stored, the owner publishes it whether or not this client waits.

@@ -22,7 +22,7 @@ use tokio_util::codec::{Framed, LengthDelimitedCodec};
 use vfq_core::schema::Attribute;
 use vfq_store::{CommitRequest, Declaration, StoredLoad};
 
-pub use self::client::ControlClient;
+pub use self::client::{ControlClient, EncodedBatch};
 pub use self::server::ControlListener;
 use crate::status::FileReport;
 

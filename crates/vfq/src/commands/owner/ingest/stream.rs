@@ -1,18 +1,23 @@
-//! Sends the batches of an input to the owner, while other threads parse the next ones.
+//! Sends the batches of an input to the owner, while other threads parse and encode the next ones.
 
 use std::io;
 use std::sync::Arc;
+use std::thread::available_parallelism;
 
+use rayon::ThreadPoolBuilder;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use vfq_ingest::{InputError, LoadInput, LoadReport, ReadSettings, RecordLocations, SourceBatch};
-use vfq_owner::{ControlClient, OwnerError};
+use vfq_owner::{ControlClient, EncodedBatch, OwnerError};
 use vfq_rows::RowBatch;
 use vfq_store::LoadBatch;
 
 use crate::exit::CommandResult;
 use crate::output::replace_terminal_line;
 
-/// The number of parsed batches that may wait for the owner.
+/// One thread reads the input, so more than these only take memory.
+const MAX_PARSER_THREAD_COUNT: usize = 8;
+/// The number of parsed batches that are being encoded, or wait for the owner.
 const MAX_QUEUED_BATCH_COUNT: usize = 4;
 /// Smaller batches, as small files have, are sent together.
 const MIN_SENT_ROW_COUNT: usize = 1 << 14;
@@ -31,11 +36,13 @@ pub async fn send_input(
     settings: ReadSettings,
 ) -> CommandResult<SentLoad> {
     let (sender, mut batches) = mpsc::channel(MAX_QUEUED_BATCH_COUNT);
-    let parser = tokio::task::spawn_blocking(move || {
+    let runtime = Handle::current();
+    let parse_input = move || {
         let (mut locations, mut pending) = (RecordLocations::default(), Vec::<LoadBatch>::new());
         let send_pending = |pending: &mut Vec<LoadBatch>| {
-            let batch = concatenate_batches(std::mem::take(pending));
-            sender.blocking_send(batch).map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe))
+            let parts = std::mem::take(pending);
+            let encoder = runtime.spawn_blocking(|| EncodedBatch::new(&concatenate_batches(parts)));
+            sender.blocking_send(encoder).map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe))
         };
         let mut pending_row_count = 0;
         let result =
@@ -54,14 +61,18 @@ pub async fn send_input(
             send_pending(&mut pending).ok();
         }
         (locations, result)
-    });
+    };
+    let thread_count = available_parallelism()?.get().min(MAX_PARSER_THREAD_COUNT);
+    let threads = ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+    let parser = tokio::task::spawn_blocking(move || threads.install(parse_input));
     let (mut row_count, mut owner_result) = (0, Ok(()));
     while owner_result.is_ok()
-        && let Some(batch) = batches.recv().await
+        && let Some(encoder) = batches.recv().await
     {
-        row_count += batch.rows.row_count;
+        let batch = encoder.await?;
+        row_count += batch.record_count;
         replace_terminal_line(format!("{row_count} rows read"));
-        owner_result = client.append_rows(batch).await;
+        owner_result = client.append_encoded_rows(batch).await;
     }
     drop(batches);
     replace_terminal_line("");
