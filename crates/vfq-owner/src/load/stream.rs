@@ -19,7 +19,7 @@ use crate::workers::Queue;
 /// The longest stored name of a load.
 const MAX_NAME_BYTES: usize = 4096;
 /// The batches that are decoded, hashed and spooled at once.
-const MAX_PENDING_BATCHES: usize = 8;
+const MAX_PENDING_BATCHES: usize = 16;
 
 /// A load in progress. It stores nothing unless it is committed.
 pub(crate) struct LoadStream {

@@ -74,7 +74,8 @@ impl KeyJoin<'_> {
             let join = self.join_partition(&records, &stored_entries.read_sorted(partition)?);
             self.changed_entries.add_values(&join.changed_entries).map(|()| join.counts)
         };
-        let counts = iterate_partitions().map(join_partition);
+        let entry_count = input_entries.count_values() + stored_entries.count_values();
+        let counts = iterate_partitions(entry_count).map(join_partition);
         let counts = counts.try_reduce(KeyCounts::default, |left, right| Ok(left.merge(right)))?;
         if let Some((record_index, other)) = counts.conflict {
             let (record_index, other_record_index) = (record_index.into(), other.into());
@@ -95,7 +96,7 @@ impl KeyJoin<'_> {
     /// the join only counts them.
     fn remove_keyless_rows(&self, stored_entries: &Spill<KeyEntry>) -> Result<(), FileError> {
         let keyless_rows = self.range_rows.clone();
-        iterate_partitions().try_for_each(|partition| {
+        iterate_partitions(stored_entries.count_values()).try_for_each(|partition| {
             let mut join = PartitionJoin::default();
             for state in list_key_states(&stored_entries.read_sorted(partition)?) {
                 self.find_live_rows(&mut join, state);
@@ -123,7 +124,7 @@ impl KeyJoin<'_> {
             return Ok(None);
         }
         let filter = PrefixFilter::new(key_count);
-        iterate_partitions().try_for_each(|partition| {
+        iterate_partitions(input_entries.count_values()).try_for_each(|partition| {
             let entries = input_entries.read_partition(partition)?;
             entries.iter().for_each(|entry| filter.insert(get_prefix(entry.key)));
             Ok::<_, FileError>(())

@@ -165,7 +165,8 @@ pub fn match_values(
             .for_each(|filter| values.retain(|value| filter.may_contain(value.get_prefix())));
         row_values.add_values(&values)
     })?;
-    iterate_partitions().try_for_each(|partition| {
+    let value_count = row_values.count_values() + record_values.count_values();
+    iterate_partitions(value_count).try_for_each(|partition| {
         let (mut rows, mut records) =
             (row_values.read_sorted(partition)?, record_values.read_sorted(partition)?);
         let mut pairs = Vec::new();

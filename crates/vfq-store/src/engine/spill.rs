@@ -20,7 +20,8 @@ const MAX_MEMORY_BYTES: usize = if cfg!(test) { 4 << 10 } else { 16 << 20 };
 const PARTITION_BITS: u32 = if cfg!(test) { 3 } else { 10 };
 /// With 50 million rows on each side of a join, a partition takes 8 MB of memory.
 pub const PARTITION_COUNT: usize = 1 << PARTITION_BITS;
-const MAX_PARALLEL_PARTITIONS: usize = 16;
+/// The most values in the partitions that are read at once. A key entry takes 96 bytes.
+const MAX_PARALLEL_VALUES: u64 = 1 << 21;
 /// The size at which a partition's buffer becomes a chunk.
 const CHUNK_BYTES: usize = if cfg!(test) { 256 } else { 32 << 10 };
 
@@ -59,11 +60,11 @@ pub struct Spill<T> {
     value_type: PhantomData<T>,
 }
 
-/// Iterates over the partitions, with few enough threads that memory does not grow with the cores.
-pub fn iterate_partitions() -> impl ParallelIterator<Item = usize> {
-    (0..PARTITION_COUNT)
-        .into_par_iter()
-        .with_min_len(PARTITION_COUNT.div_ceil(MAX_PARALLEL_PARTITIONS))
+/// Iterates over the partitions of spills with `value_count` values in all, with few enough threads
+/// that memory does not grow with the cores.
+pub fn iterate_partitions(value_count: u64) -> impl ParallelIterator<Item = usize> {
+    let min_task_length = value_count.div_ceil(MAX_PARALLEL_VALUES) as usize;
+    (0..PARTITION_COUNT).into_par_iter().with_min_len(min_task_length)
 }
 
 impl Scratch {
