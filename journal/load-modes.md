@@ -69,6 +69,33 @@ about 1 s of CPU at 50M rows. Stored counts by date would remove that, but undo 
   memory and the pending batches gave 1,592 MB; they were not measured separately. The guess that the joins caused the peak was only partly right:
   memory stays near the idle 910 MB while the input streams, and peaks again during publication.
 
+## The command's serial stages
+
+These figures are from a release build on an otherwise idle machine with 32 cores, for 5M rows. Each is the median of three runs, and
+differences of about 0.1 s are within the noise. DuckDB's `MERGE` took 1.02 s. A re-export first took 2.59 s with a key and 2.30 s without,
+in the one run in which the host was contended. With the first five changes below, and 16 parser threads, it took 1.89 s and 1.82 s:
+1.07 s to stream, 0.54 s to commit, and the rest to publish. Each change's own gain comes from dry runs with only that change switched:
+
+| Change | Streaming without; with | Verdict |
+| --- | --- | --- |
+| The totals checks sum each column on its own thread | 1.21 s; 1.05 s | Kept |
+| Positions, shapes and keys are copied while the columns are interned | 1.28 s; 1.05 s | Kept |
+| Batches are encoded on other threads than the sender | 1.04 s; 1.05 s | Kept, but it gains nothing while the reader is slower |
+| Reads of 256 KiB, so that BLAKE3 gets long inputs | 0.96 s; 1.05 s | Removed: it adds a copy |
+| 16 parser threads, not 32 | 1.07 s; 1.05 s | The command's peak falls from 604 to 387 MB |
+| 8 parser threads, not 16 | 1.05 s; 0.94 s | Kept: 282 MB, and 5.9 s of CPU instead of 7.7 s |
+
+With 16 pending batches in the owner instead of 8, and 32 parallel partitions instead of 16, a keyed re-export took 1.45 s instead of 1.89 s.
+Those two were not measured separately. Both were kept, but the number of parallel partitions now follows from their size, so it is still
+about 16 at 50M rows. The final combination was not timed on the idle machine.
+
+The guess that parsing needed more threads was wrong: it was already parallel, and each step of 24 blocks waits for its slowest task.
+Longer steps would move the boundaries of batches, and so could change which of two errors is reported.
+
+At 50M rows, with 16 parser threads, a keyed re-export took 16.3 s, and the two processes together peaked at 2,021 MB: 1,625 MB in the owner
+and up to 418 MB in the command. Much of that is freed memory, which mimalloc keeps for a second. `MIMALLOC_PURGE_DELAY=100` gave 1,781 MB and
+14.8 s, one run each. It is not the default, because its cost to queries and proofs was not measured.
+
 ## Backups
 
 A reset is the advice for missing rows, so it used to publish a backup that held rows which had since been removed. The log now keeps the
