@@ -56,6 +56,8 @@ class IncludedOwner:
     row_count: int
     proved: bool = field(default=False, compare=False)
     """Whether it has a row proof. That can differ between the statements of a group."""
+    recent_retraction_count: int = 0
+    """The rows that it retracted in the last day before the checkpoint."""
 
 
 @dataclass(frozen=True, slots=True)

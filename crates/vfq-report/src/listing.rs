@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Serialize, Serializer};
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::entry::OwnerEnrollment;
-use vfq_core::ids::AttributeId;
+use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::Signable;
 use vfq_core::schema::{Attribute, MAX_CATEGORY_VALUES, OWNER_COLUMN_NAMES, ValueType};
 use vfq_core::state::{OwnerStatus, RegistryState};
@@ -98,6 +98,7 @@ impl IncludedOwners {
         ("root", Text),
         ("row_count", Integer),
         ("proved", Boolean),
+        ("recent_retraction_count", Integer),
     ];
 
     /// Lists each owner with the root that the answer used.
@@ -110,9 +111,17 @@ impl IncludedOwners {
                 Cell::text(root.compute_digest(self.state.network())),
                 Cell::Integer(root.row_count.into()),
                 Cell::Boolean(self.proved.binary_search(&root.owner).is_ok()),
+                Cell::Integer(self.count_recent_retractions(root.owner).into()),
             ]
         });
         Listing { columns: Self::COLUMNS, rows: rows.collect() }
+    }
+
+    /// Returns the rows that `owner` retracted in the last day before the answer's checkpoint.
+    pub(crate) fn count_recent_retractions(&self, owner: OwnerId) -> u64 {
+        let clock_ms = self.state.catalog().clock_ms();
+        let record = self.state.get_owner(owner);
+        record.map_or(0, |record| record.retraction_limits.count_recent_retractions(clock_ms))
     }
 }
 

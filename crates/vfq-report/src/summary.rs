@@ -42,6 +42,7 @@ impl Report {
                 format!("up to {row_count} covered rows predate {name} and hold NULL in it"),
             ));
         }
+        lines.extend(self.describe_retractions().map(|text| ("Retracted", text)));
         if let Some(masking) = self.table.as_ref().and_then(|table| table.masking.as_ref()) {
             let (cell_count, limit) = (masking.cells.len(), masking.min_cell_count);
             lines.push(("Masked", format!("cells of fewer than {limit} records: {cell_count}")));
@@ -107,6 +108,21 @@ impl Report {
                 .push(format!("each row of these owners is only its owner's {CLAIM_LABEL}: {ids}"));
         }
         lines
+    }
+
+    /// Returns nothing unless an included owner has retracted rows in the last day.
+    fn describe_retractions(&self) -> Option<String> {
+        let counts = (self.included.owners.iter())
+            .map(|&owner| (self.included.count_recent_retractions(owner), owner))
+            .filter(|&(row_count, _)| row_count > 0);
+        let counts = Vec::from_iter(counts);
+        let (max_row_count, owner) = counts.iter().max()?;
+        let total: u128 = counts.iter().map(|&(row_count, _)| u128::from(row_count)).sum();
+        Some(format!(
+            "{total} rows in the last day, at {} of the included owners; the most at owner {owner}: \
+             {max_row_count}",
+            counts.len()
+        ))
     }
 
     fn describe_freshness(&self) -> String {
