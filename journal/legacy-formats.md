@@ -41,9 +41,10 @@ rows, nine were estimated below 256 MB as views, and are estimated above it as r
 | Drug by sex and decade of age | 86 kB | 44 kB | 177 MB |
 | Two with three sums and no code | 73 and 79 kB | 36 and 42 kB | 145 and 168 MB |
 
-So six are really above the limit, and three are refused because of the estimate. A limit of 400 MB admitted those three, but also
-diagnosis by drug by day at 400 owners, which needs a quick refusal. The limit stayed. A better estimate of dense cells and of
-sums would admit them, but it also sets the admission of rounds.
+So six are really above the limit, and three were refused because of the estimate. A limit of 400 MB admitted those three, but also
+diagnosis by drug by day at 400 owners, which needs a quick refusal. The limit stayed. The first guess was that dense cells and
+sums needed a better model. But all three group by sex, which the estimate counted as three equally frequent values. With two, they are
+estimated at 49 to 59 kB, and admitted.
 
 ## Warnings about subcodes
 

@@ -75,6 +75,8 @@ def test_transaction_stays_usable_after_an_error(connection):
         ("ROUND((ONE / 5347)::numeric, 6)", Decimal("0.000187")),
         ("ROUND(100 * (ONE / 5347)::numeric, 4)", Decimal("0.0187")),
         ("(ONE / 5347)::numeric", Decimal("0.000187020759304283")),
+        ("(45 * ONE)::numeric * (30 * ONE)::numeric * (ONE / 2)::numeric", Decimal(675)),
+        ("ROUND((ONE / 3)::numeric * 0.375, 2)", Decimal("0.13")),
         ("(3 * ONE / 200)::numeric(5, 2)", Decimal("0.02")),
         ("ROUND(3 * ONE / 200, 2)", 0.02),
         ("ROUND(-201 * ONE / 200, 2)", -1.01),

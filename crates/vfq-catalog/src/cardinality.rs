@@ -3,7 +3,7 @@
 //! Owners publish no statistics, so these describe typical health records. No result and no rule of
 //! the log depends on them, so they can be tuned.
 
-use vfq_core::base_schema::{DAYS_SUPPLY, DISPENSE_AMOUNT};
+use vfq_core::base_schema::{DAYS_SUPPLY, DISPENSE_AMOUNT, SEX};
 use vfq_core::level::Level;
 use vfq_core::schema::{Attribute, CodeSystem, Domain, ValueType};
 use vfq_core::view::Dimension;
@@ -14,6 +14,8 @@ const USUAL_MAX_AMOUNT: i64 = 50_000;
 const USUAL_MAX_DAYS_SUPPLY: i64 = 90;
 /// Prescriptions come in a few customary lengths.
 const DAYS_SUPPLY_VALUE_COUNT: f64 = 12.0;
+/// Nearly every row has `F` or `M`.
+const SEX_VALUE_COUNT: f64 = 2.0;
 
 /// Returns the key of `dimension` above which rows are rare, if that is far below its domain's end.
 fn estimate_max_key(Dimension { attribute, level }: Dimension) -> Option<i64> {
@@ -44,6 +46,7 @@ pub fn estimate_key_count(dimension: Dimension, schema: &[Attribute]) -> f64 {
         (ValueType::Code { .. }, _) => {
             get_code_count([25.0, 250.0, 1_700.0, 1_700.0, 5_000.0, 8_000.0])
         }
+        _ if dimension.attribute == SEX => SEX_VALUE_COUNT,
         _ if let Some(key_count) = usual_key_count => match dimension.attribute {
             DAYS_SUPPLY => key_count.min(DAYS_SUPPLY_VALUE_COUNT),
             _ => key_count,

@@ -7,13 +7,10 @@ use std::sync::Arc;
 use super::histogram::MAX_STATISTICS_WITH_MARGIN;
 use super::result_group::{ResultGroup, TermError, Totals};
 use super::{BoundPlan, BoundRowScan, Plan, Quantity, Source};
-use crate::query::{
-    Formula, HavingColumn, OwnerColumn, Query, QueryColumn, Scalar, ScalarFunction, SortKey, Term,
-};
+use crate::query::{Formula, HavingColumn, Query, QueryColumn, SortKey, Term};
 use crate::table::{Cell, ResultRow, ResultTable};
 use vfq_core::aggregate::{Aggregate, MeasureTotal};
 use vfq_core::ids::OwnerId;
-use vfq_core::level::Level;
 use vfq_core::row_scan::RowScan;
 use vfq_core::scan::{GroupKey, GroupTotals};
 use vfq_core::value::Value;
@@ -94,7 +91,7 @@ impl BoundPlan {
             .chain(deciding.dropped.into_iter().map(|group| (group, true)));
         // With `LIMIT` or `OFFSET`, a false row displaces the rows of other owners.
         let owner_key_index =
-            self.find_owner_key().filter(|_| query.limit.is_none() && query.offset == 0);
+            self.query.find_owner_key().filter(|_| query.limit.is_none() && query.offset == 0);
         let (mut cells, mut owner_totals) = (BTreeMap::new(), BTreeMap::new());
         let mut extremes = BTreeMap::new();
         for (group, is_dropped) in deciding {
@@ -137,13 +134,6 @@ impl BoundPlan {
         }
     }
 
-    /// Returns the index of the `GROUP BY` expression that is `owner_id` itself.
-    fn find_owner_key(&self) -> Option<usize> {
-        let column = QueryColumn::Owner(OwnerColumn::Id);
-        let owner_id = Scalar { column, function: ScalarFunction::Truncate(Level::Exact) };
-        self.query.groups.iter().position(|group| group.as_scalar() == Some(owner_id))
-    }
-
     /// Applies `HAVING`, `ORDER BY`, `OFFSET` and `LIMIT` to `groups`.
     fn select_rows<'a>(
         &self,
@@ -167,7 +157,7 @@ impl BoundPlan {
         let returned = kept.iter().skip(offset).take(limit).map(|&(_, group)| group);
 
         let terms = query.outputs.iter().map(|output| output.term);
-        let owner_key_index = self.find_owner_key();
+        let owner_key_index = self.query.find_owner_key();
         let rows = self.evaluate_groups(returned.clone(), |group| {
             let owner_id = owner_key_index.and_then(|index| group.keys[index].as_integer());
             Ok(Some(ResultRow {

@@ -55,6 +55,9 @@ pub struct Report {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
     pub stats: StatsReport,
+    /// Whether the statement has `GROUP BY owner_id`, so that only totals over owners are bounded.
+    #[serde(skip)]
+    is_grouped_by_owner: bool,
 }
 
 impl Report {
@@ -227,6 +230,7 @@ fn build_report(
         excluded: excluded.collect(),
         discredited: None,
         reset_since: None,
+        is_grouped_by_owner: statement.query.find_owner_key().is_some(),
         warnings: warnings::list_code_warnings(&statement.query, state.catalog().attributes()),
         stats: StatsReport {
             answer_bytes: stats.answer_bytes,

@@ -88,7 +88,7 @@ impl Report {
         let percentage = (self.max_unproved_share * 1e8).round() / 1e6;
         let claimed_rows = self.table.iter().flat_map(|table| &table.claimed_rows);
         let claimants = Vec::from_iter(BTreeSet::from_iter(claimed_rows.map(|row| row.owner.0)));
-        let subject = if claimants.is_empty() { "a value" } else { "a total over owners" };
+        let subject = if self.is_grouped_by_owner { "a total over owners" } else { "a value" };
         let mut lines = vec![
             format!(
                 "{proved_count} of {owner_count} owners have proved their contribution against their rows"

@@ -219,6 +219,11 @@ async fn marks_each_unproved_row_of_a_table_by_owner_and_prints_no_bound_for_it(
     assert!(summary.contains("25 records to a total over owners\n"), "{summary}");
     assert!(summary.contains("own claim: 0-1, 3-19\n"), "{summary}");
 
+    // No row is marked, but an owner may have removed its own by adding more than the share.
+    let sql = "SELECT COUNT(*) FROM records GROUP BY owner_id HAVING COUNT(*) < 2";
+    let summary = build_report(sql).await.format_summary();
+    assert!(summary.ends_with("25 records to a total over owners\n"), "{summary}");
+
     let report = build_report("SELECT COUNT(*) FROM records GROUP BY sex").await;
     assert!(report.table.as_ref().unwrap().claimed_rows.is_empty());
     assert!(report.format_summary().ends_with("25 records to a value\n"));

@@ -198,20 +198,29 @@ async fn slow_reader_pauses_only_its_own_request() {
     let (mut reader, mut writer) = open_connection(&host, "analyst", 0).await;
     let request = Request::GetResults(network.open_round(&(1usize << 20).to_le_bytes()));
     writer.write_message(&ClientMessage::Request(RequestId(0), request)).await.unwrap();
+    let mut read_result_count = async || {
+        let message = reader.read_message(MAX_SERVER_FRAME_BYTES).await.unwrap();
+        let ServerMessage::Partial(_, Response::Results(chunks)) = message else {
+            panic!("{message:?} precedes the last result");
+        };
+        chunks.iter().map(|chunk| chunk.outcomes.0.len() >> 20).sum::<usize>()
+    };
+    // The reader stops once its results have begun to arrive.
+    let mut result_count = 0;
+    while result_count == 0 {
+        result_count += read_result_count().await;
+    }
+    assert!(result_count < 100, "the reader has no unread result");
     let analyst = host.connect("analyst", 1);
     for _ in 0..40 {
         let outcomes = collect_outcomes(&analyst, network.open_round(&1usize.to_le_bytes())).await;
         assert_eq!(outcomes.unwrap().values().flatten().count(), 100);
     }
 
-    let mut result_count = 0;
     while result_count < 100 {
-        let message = reader.read_message(MAX_SERVER_FRAME_BYTES).await.unwrap();
-        let ServerMessage::Partial(_, Response::Results(chunks)) = message else {
-            panic!("{message:?} follows {result_count} results");
-        };
-        result_count += chunks.iter().map(|chunk| chunk.outcomes.0.len() >> 20).sum::<usize>();
+        result_count += read_result_count().await;
     }
+    assert_eq!(result_count, 100);
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ pub use self::group_expression::{ColumnUse, GroupExpression};
 pub use self::scalar::{DatePart, Scalar, ScalarFunction};
 use crate::table::{CellType, ResultColumn};
 use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType, find_attribute};
 use vfq_core::state::OwnerValues;
@@ -137,6 +138,13 @@ pub struct SortKey {
 }
 
 impl Query {
+    /// Returns the index of the `GROUP BY` expression that is `owner_id` itself.
+    pub fn find_owner_key(&self) -> Option<usize> {
+        let column = QueryColumn::Owner(OwnerColumn::Id);
+        let owner_id = Scalar { column, function: ScalarFunction::Truncate(Level::Exact) };
+        self.groups.iter().position(|group| group.as_scalar() == Some(owner_id))
+    }
+
     /// Returns every term in the outputs, the `HAVING` condition and the sort keys.
     pub fn list_terms(&self) -> BTreeSet<Term> {
         let mut terms: BTreeSet<_> = self.outputs.iter().map(|output| output.term).collect();

@@ -5,7 +5,7 @@ use sqlparser::ast::{
 };
 use vfq_core::predicate::Predicate;
 use vfq_core::value::Value;
-use vfq_plan::query::{HavingColumn, Operation, Operator, Term};
+use vfq_plan::query::{Formula, HavingColumn, Operation, Operator, Term};
 use vfq_plan::table::CellType;
 
 use super::Dialect;
@@ -230,8 +230,7 @@ impl GroupScope<'_> {
         let operand = match cell_type.exact_scale().filter(|_| self.is_postgres_double(operand)) {
             Some(scale) => {
                 let scale = if is_unconstrained { POSTGRES_NUMERIC_SCALE } else { scale };
-                let operation = Operation::RoundAsDecimal(operand, scale as i8);
-                self.add_formula(operation, CellType::Decimal { scale })?
+                self.add_decimal_cast(operand, scale)?
             }
             None => operand,
         };
@@ -247,6 +246,25 @@ impl GroupScope<'_> {
         self.add_formula(Operation::Cast(operand, min..=max), cell_type)
     }
 
+    fn add_decimal_cast(&self, double: Term, scale: u8) -> Translation<Term> {
+        self.add_formula(
+            Operation::RoundAsDecimal(double, scale as i8),
+            CellType::Decimal { scale },
+        )
+    }
+
+    /// Returns the double of which `term` is a cast to `NUMERIC` in [`Dialect::PostgreSql`].
+    fn find_cast_double(&self, term: Term) -> Option<Term> {
+        let Term::Formula(index) = term else { return None };
+        match self.query.borrow().formulas[index] {
+            Formula {
+                operation: Operation::RoundAsDecimal(double, _),
+                cell_type: CellType::Decimal { scale: POSTGRES_NUMERIC_SCALE },
+            } => Some(double),
+            _ => None,
+        }
+    }
+
     fn add_negation(&self, syntax: &Expr, operand: Term) -> Translation<Term> {
         let factor = Term::Constant { unscaled: -1, scale: 0 };
         self.add_arithmetic(syntax, Operator::Multiply, factor, operand)
@@ -259,6 +277,15 @@ impl GroupScope<'_> {
         left: Term,
         right: Term,
     ) -> Translation<Term> {
+        // An exact product would add the scales, and two such casts would leave two integer digits.
+        if operator == Operator::Multiply
+            && let doubles = [left, right].map(|operand| self.find_cast_double(operand))
+            && doubles != [None; 2]
+        {
+            let (left, right) = (doubles[0].unwrap_or(left), doubles[1].unwrap_or(right));
+            let product = self.add_arithmetic(syntax, operator, left, right)?;
+            return self.add_decimal_cast(product, POSTGRES_NUMERIC_SCALE);
+        }
         let types = [left, right].map(|operand| self.get_cell_type(operand));
         let cell_type = match (operator, unify_types(syntax, types.into_iter())?) {
             (Operator::Divide, _) => CellType::Float,

@@ -348,13 +348,14 @@ async fn owner_whose_link_fails_silently_before_its_row_proof_is_not_challenged(
     network.owners[0].set_availability(Availability::Stalled);
     // A loaded coordinator may read the last bytes late.
     tokio::time::sleep(vfq_protocol::limits::PING_TIMEOUT).await;
-    // This exceeds the time in which coordinators report the failed link.
     let options = QueryOptions { timeout: Duration::from_secs(20), ..Default::default() };
     let mut stats = AnswerStats::default();
-    let (result, finding) = tokio::join!(
-        network.session.certify_answer(&answer, &options),
-        network.session.check_claims(state, &claims, &mut stats)
-    );
+    let start = std::time::Instant::now();
+    let check_claims =
+        async { (network.session.check_claims(state, &claims, &mut stats).await, start.elapsed()) };
+    let (result, (finding, report_delay)) =
+        tokio::join!(network.session.certify_answer(&answer, &options), check_claims);
+    assert!(report_delay < options.timeout, "the save ended before the failed link was reported");
     assert_eq!(network.get_record().await.challenges.as_slice().len(), 0);
     assert!(result.is_err() && matches!(finding, Finding::Unreachable), "{finding:?}");
 }

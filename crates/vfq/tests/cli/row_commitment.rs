@@ -46,9 +46,16 @@ fn export_has_the_live_rows_of_an_answer_while_simulated_owners_retract_and_comp
         report.root.counters.purged_count
     };
     wait_until("owner 0 has compacted", || count_purged() > 0);
+    let first_purged_count = count_purged();
     let sql = "SELECT age, COUNT(*) FROM records GROUP BY age ORDER BY age";
     let answer = cluster.run_query(&["--save", &answer_file], sql).assert_success().parse_json();
     let purged_count = count_purged();
+    let retraction_count = answer["included"][0]["recent_retraction_count"].as_u64().unwrap();
+    assert!(retraction_count >= first_purged_count, "{retraction_count} rows were retracted");
+    let summary = cluster.run_command("verify --trust DIR/trust.toml DIR/answer").stdout;
+    let counts = answer["included"].as_array().unwrap().iter();
+    let total: u64 = counts.map(|owner| owner["recent_retraction_count"].as_u64().unwrap()).sum();
+    assert!(summary.contains(&format!("\nRetracted   {total} rows in the last day")), "{summary}");
     wait_until("owner 0 has compacted again", || count_purged() > purged_count);
 
     cluster
