@@ -1,7 +1,7 @@
 //! Checks a configuration, and turns it into the settings of a node.
 
 use std::fs::{self, File, TryLockError};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -93,7 +93,7 @@ fn create_mark_directory(config: &RegistryConfig, user_id: u32) -> Result<PathBu
         let parent = Some(PathBuf::from(TMPFS_DIRECTORY)).filter(|path| path.is_dir());
         parent.unwrap_or_else(std::env::temp_dir).join(format!("vfq-registry-{user_id}"))
     });
-    create_private_directory(&directory)?;
+    create_user_directory(&directory, user_id)?;
     // Any user can create a directory in /dev/shm.
     if directory.metadata()?.uid() != user_id
         || directory.canonicalize()?.starts_with(config.data_directory.canonicalize()?)
@@ -101,4 +101,32 @@ fn create_mark_directory(config: &RegistryConfig, user_id: u32) -> Result<PathBu
         return Err(RegistryError::InvalidMarkDirectory(directory));
     }
     Ok(directory)
+}
+
+/// Creates `directory` if it is missing. If root does so, gives it to `user_id`, whose service could
+/// otherwise never start again.
+fn create_user_directory(directory: &Path, user_id: u32) -> Result<(), RegistryError> {
+    let is_new = directory.symlink_metadata().is_err();
+    create_private_directory(directory)?;
+    if is_new && directory.symlink_metadata()?.uid() == 0 {
+        lchown(directory, Some(user_id), None).map_err(FileError::with_path(directory))?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_new_mark_directory_is_given_to_the_owner_of_the_data() {
+        let parent = tempfile::tempdir().unwrap();
+        let get_user_id = |path: &Path| path.metadata().unwrap().uid();
+        let own_id = get_user_id(parent.path());
+        let (directory, user_id) =
+            (parent.path().join("marks"), if own_id == 0 { 4711 } else { own_id });
+        create_user_directory(&directory, user_id).unwrap();
+        create_user_directory(parent.path(), user_id).unwrap();
+        assert_eq!([get_user_id(&directory), get_user_id(parent.path())], [user_id, own_id]);
+    }
 }
