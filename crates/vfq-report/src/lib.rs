@@ -132,7 +132,12 @@ pub struct StatsReport {
 
 impl Serialize for IncludedOwners {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.to_listing().serialize(serializer)
+        // Without a `recent_retraction_count` of 0, old answers keep the JSON of their release.
+        let mut listing = self.to_listing();
+        for row in &mut listing.rows {
+            row.pop_if(|cell| *cell == vfq_plan::table::Cell::Integer(0));
+        }
+        listing.serialize(serializer)
     }
 }
 

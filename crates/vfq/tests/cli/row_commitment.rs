@@ -54,7 +54,7 @@ fn export_has_the_live_rows_of_an_answer_while_simulated_owners_retract_and_comp
     assert!(retraction_count >= first_purged_count, "{retraction_count} rows were retracted");
     let summary = cluster.run_command("verify --trust DIR/trust.toml DIR/answer").stdout;
     let counts = answer["included"].as_array().unwrap().iter();
-    let total: u64 = counts.map(|owner| owner["recent_retraction_count"].as_u64().unwrap()).sum();
+    let total: u64 = counts.filter_map(|owner| owner["recent_retraction_count"].as_u64()).sum();
     assert!(summary.contains(&format!("\nRetracted   {total} rows in the last day")), "{summary}");
     wait_until("owner 0 has compacted again", || count_purged() > purged_count);
 
