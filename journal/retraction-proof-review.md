@@ -17,7 +17,7 @@ Times are of single runs of a test build, on a shared machine.
 | The first commitment after format 1 dropped rows without the quota. Its transition has no base, but the logged root has rows | A root went from 100,000 rows to 1 | The quota applies whenever a root is logged. The owner waits for it too |
 | Bounds located a purged row | Before and after the purge of one of 20,000 rows, the first differing bound was that row's chunk | Decoy rows, below |
 | A small transition decoded to 33 million column groups, because repeated ones take no bytes | 300 kB took 2.2 s to reject | At most 2^21 groups in a list, and repeated lists are not sorted again. The largest permitted lists took 13 ms |
-| With a pending retraction, one segment with 4,096 groups made every part of an invalid scan proof costly. Only variables counted toward an early rejection | 4.4 MB of zeros in 16 parts took 6.4 s | Open. Counting opened values too would stop the verifier after the first part |
+| With a pending retraction, one segment with 4,096 groups made every part of an invalid scan proof costly. Only variables counted toward an early rejection | 4.4 MB of zeros in 16 parts took 6.4 s | Opened values count too, so the verifier stops after the first part |
 
 ## The leak of purged rows
 

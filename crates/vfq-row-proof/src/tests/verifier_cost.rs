@@ -89,6 +89,32 @@ fn stops_reading_costly_parts_after_an_invalid_one() {
 }
 
 /// Each of these has 4 or 5 bytes, and takes about 100 in memory.
+/// With a pending retraction, one segment decides how many column groups every part opens.
+#[test]
+fn stops_reading_parts_of_many_column_groups_after_an_invalid_one() {
+    let group_count = 512;
+    let mut retractions = build_overlapping_tree(1, 0, 0..1);
+    retractions.column_groups = (0..group_count as u32).collect();
+    retractions.items[0].content = ItemContent::Chunk(vec![[0; 32]; group_count].into());
+    let mut proof = build_proof(vec![build_overlapping_tree(63, 0, 0..1)]);
+    (proof.trees.retractions, proof.marks) = (vec![retractions], vec![[0; 32]; 64]);
+    let (schema, cells) = (build_base_schema(), [Cells::new()]);
+    let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+    let plan = ScanPlan::new(&schema, &scans, proof.list_groups()).unwrap();
+    let (layouts, _) = proof.open_trees(&plan).unwrap();
+    let context = RootContext {
+        row_count: layouts.row_count(),
+        commitment: layouts.compute_commitment(),
+        ..load_base_rows(&Default::default()).get_context()
+    };
+    let statement = Statement::new(&context, plan, &cells, &proof).unwrap();
+    assert_eq!(statement.parts.len(), 2);
+    let argument = build_zero_argument(&statement, 0);
+    let proof = encode(&ScanProof { arguments: vec![&argument, &argument[1..]], ..proof });
+    let claim = ScanClaim { context, scans: &scans, cells: &cells, proof: &proof };
+    assert_eq!(verify_scans(&schema, &claim), Err(VerifyError::InvalidArgument));
+}
+
 #[test]
 fn decoding_stops_at_an_empty_tree_or_item() {
     let changes: [fn(&mut PrunedTree); 3] = [
