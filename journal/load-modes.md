@@ -110,3 +110,7 @@ load only after the publisher has reproduced the commitment.
 The model replays the loads that are not undone, and shares no logic with the engine. It runs against the store with crashes, damage, restores
 and erasure, against an owner in the test's process, and through the commands on each release's network. At first 5 of 1,500 seeds
 disagreed. The model was wrong: it let a repeated deletion renew a tombstone that an erasure had dropped. 3,000 seeds of 60 operations now agree.
+
+With 8 parser threads, a keyed re-export of 50 million rows peaked at 1,848 MB in both processes together (owner 1,580, command 295;
+development build, one run). Repeated re-exports of 5 million rows raised the owner's peak from 990 to 1,477 MB, so the margin at 50
+million is unconfirmed. `MIMALLOC_PURGE_DELAY=100` saved 240 MB there, but its cost to queries is unmeasured.

@@ -3,6 +3,7 @@
 //! `cargo test -p vfq-fuzz` runs them with seeded mutations, and `fuzz/` runs them under libFuzzer.
 
 mod answers;
+mod certificates;
 mod data_files;
 mod fixture;
 mod legacy;
@@ -42,6 +43,7 @@ pub const TARGETS: &[Target] = &[
     answers::SAVED_ANSWER,
     row_proofs::SCAN_PROOF,
     row_proofs::TRANSITION_PROOF,
+    certificates::CERTIFICATE,
     text::SQL,
     data_files::CSV,
     data_files::JSON_LINES,
