@@ -52,6 +52,7 @@ pub const TARGETS: &[Target] = &[
     stored_files::RECORD_FILE,
     stored_files::OWNER_ROWS,
     stored_files::OWNER_VERSIONS,
+    stored_files::OWNER_COMPACTIONS,
     stored_files::QUERY_LOG,
     stored_files::REGISTRY_WAL,
     stored_files::GENESIS,

@@ -12,7 +12,9 @@ use vfq_core::hash::Hash;
 use vfq_core::sync::PrefixProof;
 use vfq_files::FileFormat;
 use vfq_files::fixtures::get_fixture_path;
-use vfq_owner::fuzzing::{list_journaled_versions, read_payloads, write_payloads};
+use vfq_owner::fuzzing::{
+    build_compactions, check_compactions, list_journaled_versions, read_payloads, write_payloads,
+};
 use vfq_owner::{StoredRows, read_query_log};
 use vfq_registry::fuzzing::{check_wal, record_cluster};
 use vfq_replica::Replica;
@@ -50,6 +52,11 @@ pub const OWNER_VERSIONS: Target = Target {
         assert_eq!(versions.len(), split_payloads(input).len());
         Some(())
     },
+};
+pub const OWNER_COMPACTIONS: Target = Target {
+    name: "owner_compactions",
+    build_seeds: || vec![build_compactions()],
+    check_input: |input| check_compactions(tempfile::tempdir().unwrap().path(), input),
 };
 pub const QUERY_LOG: Target = Target {
     name: "query_log",

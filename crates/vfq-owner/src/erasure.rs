@@ -4,6 +4,7 @@
 //! no open challenge names such a version.
 
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,8 +23,8 @@ use crate::load::erase_retractions;
 use crate::segments::remove_other_segments;
 use crate::workers::Queue;
 
-const FILE_NAME: &str = "compactions";
-const FORMAT: FileFormat = FileFormat { magic: b"vfq-compactions\n", version: 1 };
+pub const FILE_NAME: &str = "compactions";
+pub const FORMAT: FileFormat = FileFormat { magic: b"vfq-compactions\n", version: 1 };
 
 const DAY_MS: u64 = 86_400_000;
 /// The age of a compaction from which the versions before it need not be provable. The registry
@@ -38,10 +39,10 @@ const FAILURE_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::fr
 /// The time at which the owner first saw a `purged_count` in the log. A lost record only delays
 /// the erasure by [`MIN_COMPACTION_AGE_MS`].
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Compaction {
-    reset_count: u32,
-    purged_count: u64,
-    clock_ms: u64,
+pub struct Compaction {
+    pub reset_count: u32,
+    pub purged_count: u64,
+    pub clock_ms: u64,
 }
 
 /// Erases retractions as they become due. The state changes at least once a minute. Never returns.
@@ -98,6 +99,9 @@ fn count_due_retractions(
 ) -> Result<Option<u64>, OwnerError> {
     let rows = context.access_rows(|store| store.create_snapshot());
     let (erased_count, clock_ms) = (rows.get_erased_count(), state.catalog().clock_ms());
+    if erased_count <= root.counters.purged_count && rows.has_reloaded_erased_rows() {
+        return Ok(Some(erased_count));
+    }
     if erased_count >= root.counters.purged_count {
         return Ok(None);
     }
@@ -106,7 +110,8 @@ fn count_due_retractions(
         purged_count: root.counters.purged_count,
         clock_ms,
     };
-    let compactions = record_compaction(context, current, erased_count)?.into_iter();
+    let directory = &context.config.data_directory;
+    let compactions = record_compaction(directory, current, erased_count)?.into_iter();
     let old_compactions =
         compactions.filter(|compaction| clock_ms - compaction.clock_ms >= MIN_COMPACTION_AGE_MS);
     let compacted_count =
@@ -125,12 +130,12 @@ fn count_due_retractions(
 
 /// Adds `current` to the file unless it has that `purged_count`. Returns the compactions that are
 /// not yet erased, and that the log still has.
-fn record_compaction(
-    context: &Context,
+pub fn record_compaction(
+    directory: &Path,
     current: Compaction,
     erased_count: u64,
 ) -> Result<Vec<Compaction>, OwnerError> {
-    let path = context.config.data_directory.join(FILE_NAME);
+    let path = directory.join(FILE_NAME);
     let mut compactions: Vec<Compaction> = FORMAT.read(&path).unwrap_or_default();
     compactions.retain(|known| {
         known.reset_count == current.reset_count

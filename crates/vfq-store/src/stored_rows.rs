@@ -111,6 +111,15 @@ impl StoredRows {
         load.map_or(self.get_position(), |load| load.start).retracted_count
     }
 
+    /// Returns whether a load from before an erasure was repeated after it, which can have stored
+    /// erased values again. An erasure writes all loads in order, and a repetition follows them.
+    pub fn has_reloaded_erased_rows(&self) -> bool {
+        let mut loads = self.loads.get_chain().iter().rev();
+        let get_offset = |load: &Arc<LoadEntry>| load.extent.byte_range().start;
+        let erased_offset = loads.find(|load| load.header.is_erased).map(get_offset);
+        loads.any(|load| !load.is_empty() && Some(get_offset(load)) > erased_offset)
+    }
+
     /// [`RowSource::scan_rows`], with [`FileError::Invalid`] for damaged or missing rows.
     pub fn read_rows(
         &self,

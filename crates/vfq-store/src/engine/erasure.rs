@@ -42,7 +42,8 @@ pub fn erase_retractions(host: &impl StoreHost, count: u64) -> Result<(), StoreE
         retracted_count: count.min(confirmed.retracted_count),
         ..confirmed
     });
-    if erased.retracted_count <= stored.get_erased_count() {
+    let min_count = stored.get_erased_count() + u64::from(!stored.has_reloaded_erased_rows());
+    if erased.retracted_count < min_count {
         return Ok(());
     }
     if stored.loads.get_chain().len() < stored.loads.len() {

@@ -134,9 +134,11 @@ impl History {
         filter: Option<&PrefixFilter>,
         visit: impl Fn(Vec<KeyEntry>) -> Result<(), FileError> + Sync,
     ) -> Result<(), FileError> {
-        let loads = Vec::from_iter(
-            loads.iter().copied().filter(|&index| self.count_key_entries(&[index]) > 0),
-        );
+        // An erased load holds the state of all keys. An earlier one has entries only if it was
+        // repeated since, and the tombstones that superseded those are gone.
+        let holder = loads.iter().rposition(|&index| self.get_load(index).header.is_erased);
+        let loads = loads[holder.unwrap_or(0)..].iter().copied();
+        let loads = Vec::from_iter(loads.filter(|&index| self.count_key_entries(&[index]) > 0));
         if loads.is_empty() {
             return Ok(());
         }

@@ -3,7 +3,7 @@
 use vfq_core::base_schema::DIAGNOSIS_CODE;
 
 use super::harness::*;
-use crate::LoadMode::{Append, Delete, Upsert};
+use crate::LoadMode::{Append, Delete, Replace, Upsert};
 use crate::testing::list_batch_rows;
 use crate::*;
 
@@ -56,4 +56,43 @@ fn versioned_tombstone_survives_an_erasure() {
     erase_retractions(&site, u64::MAX).unwrap();
     let plan = site.store_batch(&declare_versioned(Upsert), &build_version(2));
     assert_eq!((plan.superseded_count, site.list_rows()), (1, vec![]));
+}
+
+/// Damages the first load, and repeats it with `batch`.
+fn repair_first_load(site: &mut Site, batch: &LoadBatch) {
+    assert!(site.flip_bit(20).is_some());
+    site.load(&declare(Upsert, true, 1), batch).unwrap();
+    assert_eq!(site.restart(), None);
+}
+
+#[test]
+fn values_of_a_load_that_is_repeated_after_an_erasure_are_erased_again() {
+    let (mut site, mut rows) = (Site::new(), build_rows(0..50, 40));
+    rows[0].insert(DIAGNOSIS_CODE, "B20.123".into());
+    let removed = build_keyed(&rows[..1], 0);
+    site.store_batch(&declare(Upsert, true, 1), &build_keyed(&rows, 0));
+    site.store_batch(&declare(Delete, true, 2), &removed);
+    erase_retractions(&site, 1).unwrap();
+    assert!(!site.get_snapshot().has_reloaded_erased_rows());
+    repair_first_load(&mut site, &build_keyed(&rows, 0));
+
+    erase_retractions(&site, 1).unwrap();
+    let value_hash = (site.hasher.hash_values(&removed.rows)[0] as u64).to_le_bytes();
+    assert!(!contains_bytes(&site, b"B20.123") && !contains_bytes(&site, &value_hash));
+    assert!(!site.get_snapshot().has_reloaded_erased_rows());
+    site.store_batch(&declare(Delete, true, 3), &build_keyed(&rows[1..2], 0));
+    assert_eq!((site.restart(), site.list_rows()), (None, rows[2..].to_vec()));
+}
+
+#[test]
+fn load_that_is_repeated_after_an_erasure_does_not_restore_replaced_keys() {
+    let (mut site, rows) = (Site::new(), build_rows(0..6, 40));
+    site.store_batch(&declare(Upsert, true, 1), &build_keyed(&rows, 0));
+    site.store_batch(&declare(Replace, true, 2), &build_keyed(&rows[1..], 100));
+    erase_retractions(&site, 1).unwrap();
+    repair_first_load(&mut site, &build_keyed(&rows, 0));
+
+    let new_rows = build_rows([1], 41);
+    site.store_batch(&declare(Upsert, true, 3), &build_keyed(&new_rows, 0));
+    assert_eq!(site.list_rows(), [&rows[1..2], &new_rows, &rows[2..]].concat());
 }
