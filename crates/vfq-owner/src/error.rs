@@ -36,12 +36,12 @@ pub enum OwnerError {
     RowsLost(RowLoss),
     #[error(
         "the load has more rows than the missing range {missing_rows:?} that it must restore, so it \
-         and any earlier replacement were discarded; load the missing files again from the first"
+         and any earlier replacement were discarded; repeat the missing loads from the first"
     )]
     ReloadTooLong { missing_rows: Range<u64> },
     #[error(
         "the stored rows differ from the committed ones, so this load and other uncommitted \
-         replacements were discarded; repeat the committed loads and undos, in their original order \
+         replacements were discarded; repeat the missing loads and undos, in their original order \
          and with their original files and options. An uncommitted load from a backup is kept unless \
          its file was among them, without --load-id; if vfq owner loads lists a wrong one, remove it \
          with vfq owner discard"

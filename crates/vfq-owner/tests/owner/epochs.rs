@@ -1,16 +1,18 @@
 //! An owner whose registry has lost its last writes, because no copy of the log had them.
 
+use std::fs;
+
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
-use vfq_core::entry::{OwnerEnrollment, Write};
+use vfq_core::entry::{Action, OwnerEnrollment, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
-use vfq_owner::OwnerHandle;
+use vfq_owner::{OwnerError, OwnerHandle, RowLoss};
 use vfq_protocol::proofs::MissingReason;
 use vfq_replica::testing::{TestRegistry, derive_key};
 
 use crate::coordinator::WriteHandling;
 use crate::harness::*;
-use crate::restore::{announce_integer, define_integer};
+use crate::restore::{announce_integer, define_integer, restore_rows};
 
 /// Stops `owner`, and replaces the registry with its `earlier` state.
 async fn lose_writes(network: &Network, owner: OwnerHandle, earlier: TestRegistry) {
@@ -59,4 +61,28 @@ async fn attribute_without_values_is_announced_again_once_its_identifier_is_the_
     define_other_attribute();
     wait_until(|| network.get_record().has_attribute(id)).await;
     assert_eq!(network.get_record().count_predating_rows(id), Some(100));
+}
+
+#[tokio::test]
+async fn reset_that_an_epoch_has_abandoned_lets_no_backup_pass_the_next_one() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    network.start_loaded_owner(&batches).await.shutdown().await;
+    let earlier = network.coordinators.read_registry(Clone::clone);
+    network.submit_action(Action::ResetOwner(OWNER));
+    lose_writes(&network, network.start_loaded_owner(&[]).await, earlier).await;
+    let catalog = network.get_catalog();
+    let mut key_set = catalog.key_set().body.clone();
+    (key_set.sequence, key_set.epoch.number) = (1, 1);
+    let write =
+        Write::InstallKeySet(Signed::sign(key_set, catalog.network(), &derive_key("steward", 0)));
+    network.coordinators.update_registry(|registry| drop(registry.submit(&write).unwrap()));
+    network.start_loaded_owner(&[]).await.shutdown().await;
+    let backup = fs::read(network.get_path("rows")).unwrap();
+
+    restore_rows(&network, &[]);
+    network.submit_action(Action::ResetOwner(OWNER));
+    network.start_loaded_owner(&batches[..1]).await.shutdown().await;
+    restore_rows(&network, &backup);
+    let error = load_batch(&network.start_owner().await, &generate_batch(1)).await.err();
+    assert_eq!(error, Some(OwnerError::RowsLost(RowLoss::Diverged { logged_row_count: 100 })));
 }

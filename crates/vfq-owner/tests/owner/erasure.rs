@@ -6,13 +6,14 @@ use std::time::Duration;
 use vfq_core::base_schema::{DIAGNOSIS_CODE, SEX, build_base_schema};
 use vfq_core::entry::Action;
 use vfq_core::value::Value;
-use vfq_owner::{OwnerHandle, StoredRows};
+use vfq_owner::{OwnerHandle, StoredRows, WaitReason};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::TaskReport;
 use vfq_rows::{Column, RowBatch};
 
 use crate::coordinator::WriteHandling;
 use crate::harness::*;
+use crate::restore::{add_column, announce_integer};
 use crate::retractions::{Model, start_model};
 
 const HOUR: Duration = Duration::from_hours(1);
@@ -183,4 +184,62 @@ async fn compaction_of_several_parts_continues_through_loads_and_a_restart() {
     model.load(&owner, generate_batch(10), [1]).await.unwrap();
     wait_until(|| network.get_root().counters.purged_count >= 40_000).await;
     network.assert_live_rows(&model).await;
+}
+
+#[tokio::test]
+async fn value_that_a_repair_stores_again_is_erased_again() {
+    let network = Network::start();
+    let (owner, mut model) = (network.start_loaded_owner(&[]).await, Model::default());
+    model.load(&owner, generate_rare_row(), []).await.unwrap();
+    model.retract(&owner, RARE_ROW..RARE_ROW + 3_000).await.unwrap();
+    network.wait_for_recorded_compaction().await;
+    network.pass_time(&owner, 32 * DAY).await;
+    wait_until(|| network.search_files().is_empty()).await;
+    owner.shutdown().await;
+
+    flip_bit(&network.get_path("rows"), 20);
+    let owner = network.start_owner().await;
+    Model::default().load(&owner, generate_rare_row(), []).await.unwrap();
+    wait_until(|| network.search_files().is_empty()).await;
+    network.assert_live_rows(&model).await;
+}
+
+/// Resets an owner that has retracted and erased 8,000 rows, some from each side of an announcement.
+async fn reset_after_erasure(network: &Network, quota: Option<u64>) -> (OwnerHandle, Model) {
+    let (owner, mut model) = start_model(network, 9_000).await;
+    let id = announce_integer(&owner, "weight").await;
+    model.load(&owner, add_column(generate_batch(1_000), id), []).await.unwrap();
+    model.retract(&owner, 1_500..9_500).await.unwrap();
+    network.wait_for_recorded_compaction().await;
+    network.pass_time(&owner, 32 * DAY).await;
+    wait_until(|| network.count_erased() == 8_000).await;
+    quota.inspect(|&row_count| network.set_quota(row_count));
+    let version = network.get_root().version;
+    network.submit_action(Action::ResetOwner(OWNER));
+    wait_until(|| {
+        let status = owner.get_status();
+        status.version > version && (status.is_ready || status.wait_reason.is_some())
+    })
+    .await;
+    (owner, model)
+}
+
+#[tokio::test]
+async fn reset_after_an_erasure_keeps_the_first_row_of_an_attribute() {
+    let network = Network::start();
+    let (_owner, model) = reset_after_erasure(&network, None).await;
+    wait_until(|| network.get_root().counters.purged_count == 8_000).await;
+    network.assert_live_rows(&model).await;
+    assert_eq!(network.get_record().attributes[0].first_row_index, 9_000);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a reset charges earlier retractions to the quota again")]
+async fn known_issue_reset_charges_no_earlier_retraction_to_the_quota() {
+    let network = Network::start();
+    let (owner, _) = reset_after_erasure(&network, Some(5_000)).await;
+    assert!(
+        !matches!(owner.get_status().wait_reason, Some(WaitReason::RetractionQuota { .. })),
+        "known issue: a reset charges earlier retractions to the quota again"
+    );
 }

@@ -128,3 +128,19 @@ fn aborted_load_frees_its_space_although_another_was_confirmed_meanwhile() {
     assert_eq!((site.restart(), site.list_rows()), (None, rows));
     assert_eq!(site.store.lock().get_confirmed_position(), site.logged.0);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the loss of a load that changed only keys is not detected")]
+fn known_issue_backup_that_lacks_only_a_change_of_keys_is_detected() {
+    let (mut site, rows) = (Site::new(), build_rows(0..6, 40));
+    site.store_batch(&declare(Upsert, true, 1), &build_keyed(&rows, 0));
+    let backup = site.read_file();
+    site.store_batch(&declare(Replace, true, 2), &build_keyed(&rows, 100));
+    let loss = site.restore_file(&backup);
+    let correction = build_keyed(&build_rows([0], 41), 100);
+    let is_refused = loss.is_some() || site.load(&declare(Upsert, true, 3), &correction).is_err();
+    assert!(
+        is_refused || site.list_rows().len() == rows.len(),
+        "known issue: the loss of a load that changed only keys is not detected"
+    );
+}

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::run_vfq;
+use crate::harness::{run_vfq, wait_until};
 use crate::owner::Clinic;
 
 fn format_claims(claim_ids: impl Iterator<Item = u32>) -> String {
@@ -265,4 +265,87 @@ fn truncation_to_the_printed_length_undoes_a_discard() {
     file.unwrap().set_len(file_length).unwrap();
     clinic.ingest_text("", &format_ages(0..10)).assert_failure(5, "are missing");
     assert_later_files_restore_all_rows(&clinic);
+}
+
+#[test]
+fn owner_replaces_committed_rows_without_a_retraction_only_after_a_reset() {
+    let clinic = Clinic::start();
+    let ingest_ages = |ages| clinic.ingest_text("", &format_ages(ages));
+    for ages in [0..10, 50..60] {
+        ingest_ages(ages).assert_success();
+    }
+    clinic.kill_process();
+    clinic.delete_data();
+    ingest_ages(0..10).assert_failure(5, "are missing");
+    ingest_ages(10..20).assert_failure(2, "differ from the committed ones");
+
+    clinic.delete_data();
+    reset_owner(&clinic);
+    clinic.start_process();
+    for ages in [0..10, 10..20] {
+        ingest_ages(ages).assert_success();
+    }
+    let sql = "SELECT COUNT(*), SUM(age) FROM records WHERE owner_id = 1";
+    assert_eq!(clinic.0.query_rows(sql), serde_json::json!([[20, 190]]));
+    clinic.run_command("audit").assert_success();
+}
+
+/// Loses a `replace` that only retracts, an announcement and a later `replace`. Repeats the first
+/// with `flags`, and returns whether the second then restores all rows.
+fn restore_retraction_before_announcement(flags: &str) -> bool {
+    let clinic = Clinic::start();
+    let ingest_export = |day: u32, row_count: u32, flags: &str| {
+        let rows = String::from_iter((0..row_count).map(|age| format!("{age},70\n")));
+        let flags = format!("--mode replace --as-of 2026-01-0{day} {flags}");
+        clinic.ingest_text(&flags, &format!("age,body_mass\n{rows}"))
+    };
+    ingest_export(1, 10, "").assert_success();
+    ingest_export(2, 9, "").assert_success();
+    clinic.run_command("announce body_mass --type integer").assert_success();
+    ingest_export(3, 8, "").assert_success();
+    clinic.kill_process();
+    clinic.delete_data();
+    ingest_export(1, 10, "").assert_failure(5, "are missing");
+    ingest_export(2, 9, flags).exit_code == Some(5) && ingest_export(3, 8, "").exit_code == Some(0)
+}
+
+#[test]
+fn load_before_an_announcement_is_restored_with_its_columns_mapped() {
+    assert!(restore_retraction_before_announcement("--map age=age"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the repeated load reads an attribute that it predates")]
+fn known_issue_load_that_appends_nothing_before_an_announcement_is_restored() {
+    assert!(
+        restore_retraction_before_announcement(""),
+        "known issue: the repeated load reads an attribute that it predates"
+    );
+}
+
+#[test]
+fn repeating_the_unlisted_loads_restores_an_owner_with_an_undone_load() {
+    let clinic = Clinic::start();
+    let run_step = |index: usize| match [0..10, 50..60, 0..0, 10..20][index].clone() {
+        ages if ages.is_empty() => clinic.run_command("undo 2"),
+        ages => clinic.ingest_text("", &format_ages(ages)),
+    };
+    let (path, mut backups) = (clinic.0.get_path("data/clinic/rows"), Vec::new());
+    for index in 0..4 {
+        run_step(index).assert_success();
+        backups.push(fs::read(&path).unwrap());
+    }
+    let mut damaged = backups[3].clone();
+    damaged[20] ^= 1;
+    clinic.kill_process();
+    for rows in backups.into_iter().chain([damaged]) {
+        fs::write(&path, rows).unwrap();
+        let _owner = clinic.spawn_command("run");
+        wait_until("the owner is running", || clinic.run_command("loads").exit_code == Some(0));
+        while let load_count @ ..4 = clinic.run_command("loads").stdout.lines().count() - 1 {
+            let output = run_step(load_count);
+            assert!(matches!(output.exit_code, Some(0 | 5)), "{output:?}");
+        }
+        assert!(run_step(3).assert_success().stdout.ends_with("with 20 rows\n"));
+    }
 }
