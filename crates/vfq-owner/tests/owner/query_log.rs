@@ -86,6 +86,7 @@ async fn query_log_keeps_the_newest_requests_within_its_limit() {
     assert!(sizes[0] + sizes[1] <= 8_000, "{sizes:?}");
     let queries = list_queries(&network);
     assert!(queries.len() >= 100 && queries.iter().all(|query| query.row_scan.is_some()));
+    assert!(sizes[0] + sizes[1] <= 40 * queries.len() as u64, "an entry exceeds 40 bytes");
     assert!(queries.iter().map(|query| query.version).eq(400 - queries.len() as u64..400));
 }
 
