@@ -80,6 +80,19 @@ fn shifted_bounds_do_not_locate_a_purged_row() {
     }
 }
 
+/// Without a gap in its range, a segment is sealed like one that never had the row.
+#[test]
+#[should_panic(expected = "known issue: the bounds locate the last row of a segment")]
+fn known_issue_shifted_bounds_do_not_locate_a_purged_row_at_the_end_of_a_segment() {
+    let indexes = (0..ROW_COUNT).filter(|&index| index != 9_000).chain([9_000]);
+    let rows = select_rows(&build_distinct_rows(), indexes);
+    assert_ne!(
+        find_first_shifted_chunk(&rows, ROW_COUNT - 1),
+        Some(9_000 / CHUNK_ROW_COUNT),
+        "known issue: the bounds locate the last row of a segment"
+    );
+}
+
 /// An owner seals a lost segment again, so no release may choose other decoy rows.
 #[test]
 fn segment_with_decoy_rows_matches_the_test_vector() {
