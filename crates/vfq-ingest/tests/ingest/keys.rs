@@ -240,3 +240,13 @@ fn list_of_keys_needs_no_mapped_column() {
     let input = format!("id\n{}", String::from_iter((0..300_000).map(|id| format!("{id}\n"))));
     assert_eq!(BTreeSet::from_iter(read_keys(input, flags)).len(), 300_000);
 }
+
+#[test]
+#[should_panic(expected = "known issue: an integer version loses against every timestamp")]
+fn known_issue_integer_version_is_not_ordered_against_a_timestamp() {
+    let versions = ["2", "2026-01-01T00:00:00"].map(|field| parse_version(field).unwrap());
+    assert!(
+        versions[0].partial_cmp(&versions[1]).is_none(),
+        "known issue: an integer version loses against every timestamp"
+    );
+}
