@@ -76,3 +76,9 @@ was rejected, since an honest owner could then miss their deadlines.
 
 A differing partial proof is no evidence against a claim, because no claim names its scan. Extending fraud proofs to restricted scans
 would put the restriction into every verifier. The client asks for the whole proof instead, so only liars cost more.
+
+## The limit of admission
+
+The first limit was 5 s. On a quiet machine, the fault test with a dishonest coordinator then refused two queries for a backlog, while
+every admitted query ended within the promised 10 s. So the limit refused work that the owners could do in time. It is now 8 s. Its
+effect on waits at a very large owner is unmeasured.

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use vfq_core::ids::MemberId;
 
-/// A job is admitted if it can end within this time, which is half of a checkpoint's freshness,
-const MAX_DELAY: Duration = Duration::from_secs(5);
+/// A job is admitted if it can end within this time, which leaves 2 s of a checkpoint's freshness,
+const MAX_DELAY: Duration = Duration::from_secs(8);
 /// or if it waits for less than this.
 const TOLERATED_WAIT: Duration = Duration::from_secs(2);
 /// The weight that earlier jobs keep in the measured speed when another one ends.
@@ -135,8 +135,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn long_queue_has_a_backlog_before_the_first_proof() {
-        assert_eq!(fill_queue(&Admission::new(1), [0; 16].into_iter(), SECOND).len(), 5);
-        assert_eq!(fill_queue(&Admission::new(1), 0..16, SECOND).len(), 5);
+        assert_eq!(fill_queue(&Admission::new(1), [0; 16].into_iter(), SECOND).len(), 8);
+        assert_eq!(fill_queue(&Admission::new(1), 0..16, SECOND).len(), 8);
 
         // A job that outlasts its estimate counts with its time so far.
         let admission = Admission::new(1);
@@ -147,7 +147,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn credit_follows_the_measured_speed() {
-        for (actual_time, expected_count) in [(SECOND / 4, 19), (2 * SECOND, 2)] {
+        for (actual_time, expected_count) in [(SECOND / 4, 31), (2 * SECOND, 4)] {
             let admission = Admission::new(1);
             for _ in 0..10 {
                 let tickets = [0, 1].map(|analyst| admission.add_job(MemberId(analyst), SECOND));
@@ -163,7 +163,7 @@ mod tests {
         let admission = Admission::new(1);
         let costly = fill_queue(&admission, [0; 16].into_iter(), 60 * SECOND);
         assert_eq!(costly.len(), 1);
-        assert_eq!(fill_queue(&admission, 1..100, SECOND / 2).len(), 9);
+        assert_eq!(fill_queue(&admission, 1..100, SECOND / 2).len(), 15);
         assert!(!admission.has_credit(MemberId(1), 60 * SECOND));
         drop(costly);
         assert!(admission.has_credit(MemberId(1), 60 * SECOND));
