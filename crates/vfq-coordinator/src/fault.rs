@@ -11,7 +11,7 @@ pub trait FaultHook: Send + Sync {
     /// Called before `request`, which concerns a round's results, is sent to the registry.
     fn alter_registry_request(&self, _request: &mut Request) {}
     /// Called before an owner is asked for a lane, with the `version` of its root and the encoded
-    /// [`LaneTask`](vfq_protocol::rounds::LaneTask).
+    /// [`LaneTask`](vfq_protocol::old_rounds::LaneTask).
     fn alter_lane_request(&self, _version: &mut u64, _task: &mut Vec<u8>) {}
 }
 

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use tokio::time::timeout;
 use vfq_core::ids::MemberId;
-use vfq_core::round::RoundProof;
+use vfq_core::round::old::RoundProof;
 use vfq_core::state::{Principal, RecordsDelta};
 use vfq_core::sync::{NonceProof, PrefixProof, StateUpdate, SyncScope};
 use vfq_net::Responder;
-use vfq_protocol::rounds::RoundUpdate;
+use vfq_protocol::old_rounds::RoundUpdate;
 use vfq_protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_registry::log_copy::CopyRequest;
 use vfq_replica::SealedReplica;
@@ -167,7 +167,7 @@ impl PeerHandler {
             {
                 let round = timeout(SYNC_TIMEOUT, join_round(backend, rounds, request)).await;
                 let round = round.map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))??;
-                Response::Round(self.build_round_update(&round, known_size).await?)
+                Response::OldRound(self.build_round_update(&round, known_size).await?)
             }
             (Request::GetRound { first, known_size }, Principal::Analyst(analyst)) => {
                 self.require_recent_checkpoint().await?;
@@ -177,7 +177,7 @@ impl PeerHandler {
                 let mut update = self.build_round_update(&round, known_size).await?;
                 let scans = round.content.lanes.iter().flatten();
                 update.scans = scans.map(|scan| (scan.scan.clone(), scan.list_owners())).collect();
-                Response::Round(update)
+                Response::OldRound(update)
             }
             (Request::GetResults(request), Principal::Analyst(analyst)) => {
                 self.require_recent_checkpoint().await?;

@@ -1,10 +1,131 @@
 //! Assigns each owner to two coordinators by rendezvous hashing.
 //!
 //! Owners and clients compute the assignment independently from the registry's state, so the
-//! weight function is part of the protocol. It also orders the leaves of logged result roots.
+//! weight function is part of the protocol. Log entries name owners by their indexes in [`Routes`].
 
-use crate::ids::OwnerId;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{MemberId, OwnerId};
 use crate::keys::PublicKey;
+use crate::owner_set::OwnerSet;
+use crate::state::RegistryState;
+
+/// The number of coordinators to which an owner connects.
+pub const COORDINATORS_PER_OWNER: usize = 2;
+
+/// The assignment of all owners at one checkpoint. Clones share their content.
+#[derive(Debug, Clone, Default)]
+pub struct Routes {
+    coordinators: Arc<[CoordinatorRoutes]>,
+    /// Indexed by owner id: the result of [`select_coordinators`].
+    routes: Arc<[Option<[usize; COORDINATORS_PER_OWNER]>]>,
+}
+
+/// The owners of one coordinator.
+#[derive(Debug, Clone)]
+pub struct CoordinatorRoutes {
+    /// The coordinator.
+    pub id: MemberId,
+    /// Its key.
+    pub public_key: PublicKey,
+    /// Its primary owners ascending, and then its secondary ones ascending.
+    owners: Vec<OwnerId>,
+    primary_count: usize,
+}
+
+/// Some indexes in [`CoordinatorRoutes::get_owners`]. A coordinator's owners are scattered among
+/// all identifiers, but these form a few runs.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerIndexes(OwnerSet);
+
+impl Routes {
+    /// Returns the routes at `state`. That costs almost nothing if they equal these.
+    pub fn update(&self, state: &RegistryState) -> Self {
+        let members =
+            || state.catalog().coordinators().map(|entry| (entry.member, entry.public_key));
+        let owner_count = state.owners().len();
+        if owner_count == self.routes.len()
+            && members().eq(self.coordinators.iter().map(|known| (known.id, known.public_key)))
+        {
+            return self.clone();
+        }
+        Self::new(&Vec::from_iter(members()), owner_count as u32)
+    }
+
+    /// Assigns the first `owner_count` owners to `coordinators`.
+    pub fn new(coordinators: &[(MemberId, PublicKey)], owner_count: u32) -> Self {
+        let keys = || coordinators.iter().map(|(_, key)| key);
+        let owners = (0..owner_count).map(OwnerId);
+        let routes: Arc<[_]> = owners.map(|owner| select_coordinators(owner, keys())).collect();
+        let mut lists = vec![<[Vec<_>; COORDINATORS_PER_OWNER]>::default(); coordinators.len()];
+        for (owner, route) in (0..).map(OwnerId).zip(routes.iter().flatten()) {
+            for (rank, &index) in route.iter().enumerate() {
+                if !route[..rank].contains(&index) {
+                    lists[index][rank].push(owner);
+                }
+            }
+        }
+        let coordinators =
+            coordinators.iter().zip(lists).map(|(&(id, public_key), lists)| CoordinatorRoutes {
+                id,
+                public_key,
+                primary_count: lists[0].len(),
+                owners: lists.concat(),
+            });
+        Self { coordinators: coordinators.collect(), routes }
+    }
+
+    /// Returns the unrevoked coordinators, in the order of the catalog.
+    pub fn get_coordinators(&self) -> &[CoordinatorRoutes] {
+        &self.coordinators
+    }
+
+    /// Returns the routes of the coordinator with `id`, unless it is unknown or revoked.
+    pub fn find_coordinator(&self, id: MemberId) -> Option<&CoordinatorRoutes> {
+        self.coordinators.iter().find(|coordinator| coordinator.id == id)
+    }
+
+    /// Returns the indexes in [`Self::get_coordinators`] of those of `owner`, the primary first.
+    pub fn get_route(&self, owner: OwnerId) -> Option<[usize; COORDINATORS_PER_OWNER]> {
+        *self.routes.get(owner.index())?
+    }
+}
+
+impl CoordinatorRoutes {
+    /// Returns the primary owners ascending, and then the secondary ones ascending.
+    pub fn get_owners(&self) -> &[OwnerId] {
+        &self.owners
+    }
+
+    /// Returns the primary owners, ascending.
+    pub fn get_primary_owners(&self) -> &[OwnerId] {
+        &self.owners[..self.primary_count]
+    }
+
+    /// Returns the owners with `indexes` ascending, or `None` if an index is out of range.
+    pub fn resolve_indexes(&self, indexes: &OwnerIndexes) -> Option<Vec<OwnerId>> {
+        let owners = indexes.iter().map(|index| self.owners.get(index).copied());
+        let mut owners = owners.collect::<Option<Vec<_>>>()?;
+        // The stable sort merges the two ascending runs in linear time.
+        owners.sort();
+        Some(owners)
+    }
+}
+
+impl OwnerIndexes {
+    /// Iterates over the indexes in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().map(OwnerId::index)
+    }
+}
+
+impl FromIterator<usize> for OwnerIndexes {
+    fn from_iter<I: IntoIterator<Item = usize>>(indexes: I) -> Self {
+        Self(indexes.into_iter().map(|index| OwnerId(index as u32)).collect())
+    }
+}
 
 /// Returns the indexes of `owner`'s primary and secondary coordinator within `coordinator_keys`.
 ///
@@ -13,7 +134,7 @@ use crate::keys::PublicKey;
 pub fn select_coordinators<'a>(
     owner: OwnerId,
     coordinator_keys: impl IntoIterator<Item = &'a PublicKey>,
-) -> Option<[usize; 2]> {
+) -> Option<[usize; COORDINATORS_PER_OWNER]> {
     let (mut primary, mut secondary) = (None, None);
     for (index, key) in coordinator_keys.into_iter().enumerate() {
         let candidate = Some((compute_weight(owner, key), key, index));
@@ -51,6 +172,21 @@ mod tests {
     fn handles_fewer_than_two_coordinators() {
         assert_eq!(select_coordinators(OwnerId(7), &generate_keys(0)), None);
         assert_eq!(select_coordinators(OwnerId(7), &generate_keys(1)), Some([0, 0]));
+    }
+
+    #[test]
+    fn indexes_resolve_only_to_assigned_owners() {
+        for coordinator_count in [1, 4] {
+            let members = Vec::from_iter((0..).map(MemberId).zip(generate_keys(coordinator_count)));
+            let routes = Routes::new(&members, 100);
+            for (index, coordinator) in routes.get_coordinators().iter().enumerate() {
+                let is_assigned = |owner: &_| routes.get_route(*owner).unwrap().contains(&index);
+                let expected = Vec::from_iter((0..100).map(OwnerId).filter(is_assigned));
+                let resolve = |count| coordinator.resolve_indexes(&(0..count).collect());
+                assert_eq!(resolve(expected.len() + 1), None);
+                assert_eq!(resolve(expected.len()), Some(expected));
+            }
+        }
     }
 
     #[test]

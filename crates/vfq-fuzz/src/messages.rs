@@ -7,10 +7,10 @@ use vfq_core::ids::MemberId;
 use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_core::sync::{Nonce, SealedState, SyncScope};
 use vfq_owner::fuzzing::{build_control_requests, check_control_request};
-use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, decode_items};
-use vfq_protocol::rounds::{
+use vfq_protocol::old_rounds::{
     AssignedScan, LaneRequest, LaneTask, ResultChunk, ResultsRequest, compress_scan, expand_scan,
 };
+use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, decode_items};
 use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
     SyncRequest,

@@ -7,9 +7,9 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::merkle::PrunedTree;
+use vfq_core::round::old::{Round, RoundScan};
 use vfq_core::round::{
-    Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot, Round, RoundScan,
-    hash_encoded_scan,
+    Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot, hash_encoded_scan,
 };
 use vfq_core::sync::SyncScope;
 use vfq_replica::testing::{TestRegistry, derive_key};

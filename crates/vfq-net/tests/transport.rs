@@ -27,8 +27,8 @@ use vfq_protocol::limits::{
     MAX_CONCURRENT_HANDSHAKES, MAX_OPEN_REQUESTS, MAX_SERVER_FRAME_BYTES, MAX_UNREAD_BYTES,
     MAX_UNSENT_BYTES,
 };
+use vfq_protocol::old_rounds::{LaneRequest, LaneTask};
 use vfq_protocol::proofs::{MissingReason, Outcome};
-use vfq_protocol::rounds::{LaneRequest, LaneTask};
 use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
 };

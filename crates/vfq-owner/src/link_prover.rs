@@ -10,8 +10,8 @@ use tokio::sync::watch;
 use vfq_core::keys::PublicKey;
 use vfq_net::Prover;
 use vfq_protocol::mac::MacKey;
+use vfq_protocol::old_rounds::LaneRequest;
 use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::rounds::LaneRequest;
 use vfq_verify::VerifiedOwnerState;
 
 use crate::disclosure::DisclosurePolicy;

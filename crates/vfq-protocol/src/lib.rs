@@ -6,6 +6,7 @@
 pub mod limits;
 mod log_proof_compression;
 pub mod mac;
+pub mod old_rounds;
 pub mod proofs;
 pub mod rounds;
 pub mod row_proofs;
@@ -22,11 +23,16 @@ use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::merkle::{Frontier, LogHasher};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{Lane, LaneId, LogProof, Round, RoundId, RoundRequest};
+use vfq_core::round::{
+    Lane, LaneId, LogProof, ResultBlocks, Round, RoundId, RoundRequest, SubscriptionId,
+};
 use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
 use vfq_replica::{Rejection, Replica};
 
-use crate::rounds::{CheckpointLink, ResultChunk, ResultsRequest, RoundUpdate, SubmittedRoot};
+use crate::old_rounds::{CheckpointLink, ResultChunk, ResultsRequest, SubmittedRoot};
+use crate::rounds::{
+    LaneUpdate, OpeningsRequest, OwnerOpening, RetryRequest, RoundProposal, RoundUpdate,
+};
 use crate::row_proofs::{RowProofOutcome, RowProofRequest, TaskCommand, TaskId, TaskReport};
 
 /// Identifies an unfinished request on one connection. The dialer chooses it.
@@ -148,6 +154,28 @@ pub enum Request {
     },
     /// An encoded `vfq_registry::log_copy::CopyRequest`. The result is [`Response::LogCopy`].
     LogCopy(Bytes),
+    /// To a coordinator. Yields [`Response::Lane`] for each of the caller's requests that names the
+    /// subscription, and never ends. It replaces an earlier subscription with the identifier.
+    Subscribe {
+        /// The subscription.
+        id: SubscriptionId,
+        /// The digests of the requests whose retained updates are sent first.
+        replayed_requests: Vec<Hash>,
+    },
+    /// To a coordinator: ask these owners, and log a further entry. The updates go to the request's
+    /// subscription. The result is [`Response::Done`].
+    RetryOwners(RetryRequest),
+    /// To a coordinator, from an asker of the scan or an auditor. The result is
+    /// [`Response::Openings`].
+    GetOpenings(OpeningsRequest),
+    /// To a coordinator: retain the openings of the caller's scans in this round for a further
+    /// lifetime. The result is [`Response::Done`].
+    RenewOpenings(RoundId),
+    /// To the registry's leader. Yields [`Response::Proposal`], and ends when it ceases to lead.
+    FollowProposals,
+    /// To the registry's leader: log this entry. The result is [`Response::Done`], which does not
+    /// promise that it commits.
+    SubmitBlocks(Signed<ResultBlocks>),
 }
 
 /// Asks for the changes of the registry's state since a checkpoint.
@@ -196,6 +224,16 @@ pub enum Response {
     RowProofCommand(TaskId, TaskCommand),
     /// A round and its checkpoint.
     Round(Box<RoundUpdate>),
+    /// A round without blocks and its checkpoint.
+    OldRound(Box<old_rounds::RoundUpdate>),
+    /// To a subscription: blocks, a log proof or a status.
+    Lane(LaneUpdate),
+    /// The openings that the coordinator retains.
+    Openings(Vec<OwnerOpening>),
+    /// A round that the leader has proposed.
+    Proposal(RoundProposal),
+    /// The scans of a round without blocks.
+    OldRoundContent(Arc<vfq_core::round::old::Round>),
     /// The outcomes of some owners in one lane.
     Results(Vec<ResultChunk>),
     /// The proof that some earlier results of the request are logged.

@@ -51,7 +51,8 @@ fn compute_size_limit(compressed: &[u8]) -> usize {
 mod tests {
     use vfq_core::hash::Hash;
     use vfq_core::ids::OwnerId;
-    use vfq_core::round::{Lane, LaneId, LogProof, ResultRoots, Round};
+    use vfq_core::round::old::Round;
+    use vfq_core::round::{Lane, LaneId, LogProof, ResultRoots};
     use vfq_replica::testing::TestRegistry;
 
     use super::*;

@@ -1,19 +1,24 @@
 //! The messages of rounds. `docs/rounds.md` gives their sequence.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use vfq_core::assignment::OwnerIndexes;
+use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::encoding::serialize_bytes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{PublicKey, Signature};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{LaneId, RoundProof};
+use vfq_core::round::{
+    Block, LaneId, LoggedBlocks, ResultLeaf, ResultTag, Round, RoundId, RoundProof,
+};
 use vfq_core::sync::{PrefixProof, StateUpdate};
 
 use crate::limits::MAX_PROOF_BYTES;
-use crate::mac::MacTag;
-use crate::proofs::ProofChunk;
+use crate::proofs::MissingReason;
 pub use crate::scan_compression::{compress_scan, expand_scan};
 
 /// The most scans in one lane of a round.
@@ -24,6 +29,19 @@ pub const MAX_LEAF_OVERHEAD_BYTES: usize = 64;
 /// suffices for the other parts of any reply. Beyond it, the owner withholds the largest cells.
 pub const MAX_CELL_BYTES: usize =
     MAX_PROOF_BYTES - MAX_LEAF_OVERHEAD_BYTES * MAX_LANE_SCANS as usize;
+
+/// A round that the leader has proposed. It may never commit.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RoundProposal {
+    /// The log index that the round's entry has if it commits.
+    pub id: RoundId,
+    /// The scans.
+    pub content: Arc<Round>,
+    /// The size of a committed checkpoint that every recipient is expected to hold.
+    pub base_size: u64,
+    /// Each owner whose root changes after `base_size`, with its version at the round's seal.
+    pub versions: Vec<(OwnerId, u64)>,
+}
 
 /// A round's checkpoint with the state changes that lead to it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -36,61 +54,7 @@ pub struct RoundUpdate {
     pub scans: Vec<(Bytes, OwnerSet)>,
 }
 
-/// An analyst's request for the results of some owners.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ResultsRequest {
-    /// The round and the lane.
-    pub lane: LaneId,
-    /// The positions of the scans to open, strictly ascending.
-    pub positions: Vec<u32>,
-    /// The owners.
-    pub owners: OwnerSet,
-    /// Those of them that are requested from their other coordinator too. A failure of any other
-    /// owner is reported ahead of the results, so that its retry overlaps their transfer.
-    pub retried_owners: OwnerSet,
-    /// The size above which the coordinator drops an opening, so that one owner cannot saturate
-    /// the analyst's link.
-    pub max_opening_bytes: u32,
-}
-
-/// Outcomes of owners that share an assignment. Each proof is an encoded
-/// [`Opening`](vfq_core::round::Opening), which is final only once a log proof covers it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ResultChunk {
-    /// The digest of the owners' assignment.
-    pub assignment: Hash,
-    /// The outcomes.
-    pub outcomes: ProofChunk,
-}
-
-/// Links two successive checkpoints that prove entries of one round.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckpointLink {
-    /// The size of the later checkpoint.
-    pub size: u64,
-    /// Its root.
-    pub root: Hash,
-    /// The proof that it extends the earlier one.
-    pub prefix: PrefixProof,
-}
-
-/// The parts of a signed [`ResultRoot`](vfq_core::round::ResultRoot) that the round does not fix.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SubmittedRoot {
-    /// The owner.
-    pub owner: OwnerId,
-    /// The root of its result tree.
-    pub tree_root: Hash,
-    /// Its signature.
-    pub signature: Signature,
-    /// The tag of its digest for the leader, which checks `signature` only if this is invalid.
-    pub tag: MacTag,
-}
-
 /// One item of a coordinator's batch for one lane. The owner answers each lane's items in order.
-///
-/// The reply is the [`SubmittedRoot::tag`], the list of analysts that exceed the owner's rate limit,
-/// and the [`Opening`](vfq_core::round::Opening) of all leaves.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneRequest<'a> {
     /// The version of the owner's root at the round's checkpoint.
@@ -105,8 +69,8 @@ pub struct LaneRequest<'a> {
 pub struct LaneTask<'a> {
     /// The round and the lane.
     pub lane: LaneId,
-    /// The key of the registry's leader, according to the coordinator.
-    pub leader_key: PublicKey,
+    /// The digest of the round's manifest.
+    pub manifest: Hash,
     /// The number of scans in the lane, at most [`MAX_LANE_SCANS`].
     pub scan_count: u32,
     /// The scans, by strictly ascending position.
@@ -122,7 +86,157 @@ pub struct AssignedScan<'a> {
     /// An encoded [`RowScan`](vfq_core::row_scan::RowScan) after [`compress_scan`], not yet validated.
     #[serde(serialize_with = "serialize_bytes")]
     pub scan: &'a [u8],
-    /// The members that receive the result, according to the coordinator. Without any, the owner
-    /// sends only the leaf's hash.
-    pub analysts: SmallVec<[MemberId; 4]>,
+    /// The analysts that receive the result and their keys, according to the coordinator.
+    pub askers: SmallVec<[(MemberId, PublicKey); 2]>,
+}
+
+/// An owner's reply to a [`LaneRequest`], as the bytes of [`Outcome::Proof`](crate::proofs::Outcome):
+/// this header, and then one [`ScanReply`] for each scan of the task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplyHeader {
+    /// The signature of the [`ResultRoot`](vfq_core::round::ResultRoot).
+    pub signature: Signature,
+}
+
+/// An owner's result for one scan.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanReply<'a> {
+    /// The leaf of the result tree.
+    #[serde(borrow)]
+    pub leaf: ResultLeaf<'a>,
+    /// For each asker its tag, or `None` if the owner withholds the result from it.
+    pub tags: SmallVec<[Option<ResultTag>; 2]>,
+}
+
+/// What a coordinator sends to a subscription about one lane of one request.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneUpdate {
+    /// The digest of the request.
+    pub request: Hash,
+    /// The round and the lane.
+    pub lane: LaneId,
+    /// The content.
+    pub event: LaneEvent,
+}
+
+/// The content of a [`LaneUpdate`]. Nothing in it is verified.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LaneEvent {
+    /// The request's blocks of one entry, which is not yet logged.
+    Blocks(EntryBlocks),
+    /// The proof that an entry is logged. It follows the entry's blocks.
+    Logged(Box<EntryInclusion>),
+    /// Replaces the coordinator's earlier status. One precedes the coordinator's first blocks, or
+    /// comes alone if it has none.
+    Status(LaneStatus),
+}
+
+/// The blocks of one entry that one request has asked for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryBlocks {
+    /// The entry's owners.
+    pub owners: OwnerIndexes,
+    /// The blocks, by ascending position.
+    pub blocks: Vec<TaggedBlock>,
+    /// The positions without a block, because an owner withholds a shared result from this asker.
+    pub withheld_positions: Vec<u32>,
+    /// The multiproof of the positions of `blocks` in the entry's tree.
+    pub siblings: Vec<Hash>,
+}
+
+/// A block for one recipient.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaggedBlock {
+    /// The position of the scan.
+    pub position: u32,
+    /// The block.
+    pub block: Block,
+    /// The recipient's [`ResultTag`] for each result of the body that is not withheld.
+    pub tags: Bytes,
+}
+
+/// Proves that a checkpoint includes an entry and extends the round's checkpoint.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryInclusion {
+    /// The entry.
+    pub logged: LoggedBlocks,
+    /// Its log index.
+    pub index: u64,
+    /// A checkpoint that includes it.
+    pub checkpoint: SignedCheckpoint,
+    /// Its inclusion proof.
+    pub inclusion_proof: Vec<Hash>,
+    /// The links between the checkpoints with entries of the round, from the round's to `checkpoint`.
+    pub links: Vec<CheckpointLink>,
+}
+
+/// Links two successive checkpoints that prove entries of one round.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointLink {
+    /// The size of the later checkpoint.
+    pub size: u64,
+    /// Its root.
+    pub root: Hash,
+    /// The proof that it extends the earlier one.
+    pub prefix: PrefixProof,
+}
+
+/// The asked owners, primary and secondary, of which a coordinator expects no timely result.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneStatus {
+    /// The owners and their states.
+    pub unavailable_owners: Vec<(OwnerId, OwnerDelay)>,
+    /// Whether the coordinator reaches no owner, so that the cause may be its own links.
+    pub is_isolated: bool,
+}
+
+/// The reported reason that a coordinator has no result of an owner.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OwnerDelay {
+    /// There will be no result through this coordinator, unless the analyst asks again.
+    Missing(MissingReason),
+    /// The owner is connected, and its oldest unanswered request has been overdue for this time.
+    Overdue {
+        /// The time in milliseconds.
+        overdue_ms: u32,
+    },
+    /// The owner reports progress.
+    Evaluating {
+        /// Whether the estimated cost of this lane, or of one before it in the owner's queue,
+        /// explains the delay.
+        is_costly: bool,
+    },
+}
+
+/// Names the results of some owners for one request.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetryRequest {
+    /// The digest of the request.
+    pub request: Hash,
+    /// The round and the lane.
+    pub lane: LaneId,
+    /// The owners.
+    pub owners: OwnerSet,
+}
+
+/// Names the openings of one scan.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpeningsRequest {
+    /// The round and the lane.
+    pub lane: LaneId,
+    /// The position of the scan.
+    pub position: u32,
+    /// The owners.
+    pub owners: OwnerSet,
+}
+
+/// The evidence of one owner's result for one scan.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerOpening {
+    /// The owner.
+    pub owner: OwnerId,
+    /// The digest of its [`Assignment`](vfq_core::round::Assignment).
+    pub assignment: Hash,
+    /// The encoded [`Opening`](vfq_core::round::Opening) of the scan's leaf.
+    pub opening: Bytes,
 }

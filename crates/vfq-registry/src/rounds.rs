@@ -15,14 +15,15 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::merkle::PrunedTree;
 use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::old::{Manifest, Round, RoundScan};
 use vfq_core::round::{
-    Lane, LaneId, LeafIndexes, LogOrder, MAX_REQUEST_BYTES, MAX_REQUEST_SCANS, Manifest,
-    ROUND_REQUEST_LIFETIME_MS, ResultRoot, ResultRoots, Round, RoundId, RoundRequest, RoundScan,
+    Lane, LaneId, LeafIndexes, LogOrder, MAX_REQUEST_BYTES, MAX_REQUEST_SCANS,
+    ROUND_REQUEST_LIFETIME_MS, ResultRoot, ResultRoots, RoundId, RoundRequest,
 };
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::Principal;
 use vfq_core::state::RegistryState;
-use vfq_protocol::rounds::SubmittedRoot;
+use vfq_protocol::old_rounds::SubmittedRoot;
 use vfq_replica::{Rejection, Replica, require_rounds};
 use vfq_verify::round::{KeyTable, SignatureCheck};
 

@@ -14,7 +14,8 @@ use vfq_core::entry::{Genesis, MAX_NONCE_ROOTS};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, Signed};
-use vfq_core::round::{Manifest, ResultRoots, Round};
+use vfq_core::round::ResultRoots;
+use vfq_core::round::old::{Manifest, Round};
 use vfq_core::sync::{Nonce, SealedCheckpoint};
 use vfq_replica::{Applied, Rejection, Replica, SealedReplica};
 

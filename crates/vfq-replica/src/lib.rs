@@ -213,6 +213,7 @@ impl Replica {
             }
             Entry::Round(manifest_digest) => drop(self.open_round(*manifest_digest)?),
             Entry::ResultRoots(roots) => drop(self.admit_result_roots(roots)?),
+            Entry::ResultBlocks(_) => return Err(Rejection::RoundsUnsupported.into()),
             Entry::Seal(seal) => {
                 check_limit(
                     "nonce root count",

@@ -19,7 +19,8 @@ use vfq_core::merkle::{
     LogHasher, MerkleWindow, TreeHasher, UniformTree, compute_root, prove_consistency,
 };
 use vfq_core::root::{LegacyViews, OwnerRoot, RowCommitment, VIEW_SLOT_COUNT};
-use vfq_core::round::{EntryProof, ResultRoots, Round, RoundId, RoundProof};
+use vfq_core::round::old::{Round, RoundProof};
+use vfq_core::round::{EntryProof, ResultRoots, RoundId};
 use vfq_core::schema::{Attribute, MAX_ROW_COUNT};
 use vfq_core::sync::{
     Nonce, NonceBatch, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope,

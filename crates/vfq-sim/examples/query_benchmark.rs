@@ -24,9 +24,8 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{
-    Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot, Round, RoundProof, RoundScan,
-};
+use vfq_core::round::old::{Round, RoundProof, RoundScan};
+use vfq_core::round::{Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot};
 use vfq_core::row_scan::RowScan;
 use vfq_core::sync::SyncScope;
 use vfq_index::{RowIndex, Scratch};

@@ -14,8 +14,8 @@ use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::RecordsDelta;
 use vfq_core::sync::{Receipt, SealedCheckpoint, StateUpdate};
+use vfq_protocol::old_rounds::{LaneTask, RoundUpdate, SubmittedRoot, compress_scan, expand_scan};
 use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, append_item};
-use vfq_protocol::rounds::{LaneTask, RoundUpdate, SubmittedRoot, compress_scan, expand_scan};
 use vfq_protocol::row_proofs::RowProofOutcome;
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::Rejection;
@@ -144,7 +144,7 @@ impl FaultHook for DishonestCoordinator {
             (Some(ReplayRound), Request::JoinRound { .. })
                 if let Some(round) = self.recorded_round.lock().clone() =>
             {
-                Interception::Answer(Ok(Response::Round(round)))
+                Interception::Answer(Ok(Response::OldRound(round)))
             }
             (Some(RefuseRounds), Request::JoinRound { .. })
             | (Some(RefuseResults), Request::GetResults(_)) => {
@@ -196,7 +196,7 @@ impl FaultHook for DishonestCoordinator {
             (Response::RowProof(_, outcome), Some(behavior)) => {
                 self.alter_value(outcome, |outcome| alter_row_proof(behavior, outcome));
             }
-            (Response::Round(round), _) => {
+            (Response::OldRound(round), _) => {
                 *self.recorded_round.lock() = Some(round.clone());
                 self.alter_value(&mut round.update, |update| self.alter_update(behavior, update));
             }

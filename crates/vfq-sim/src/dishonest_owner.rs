@@ -14,8 +14,8 @@ use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_owner::Interceptor;
 use vfq_protocol::limits::MAX_PROOF_BYTES;
+use vfq_protocol::old_rounds::LaneRequest;
 use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::rounds::LaneRequest;
 use vfq_rows::{RowBatch, RowSource};
 
 use crate::false_rows::FalseRows;

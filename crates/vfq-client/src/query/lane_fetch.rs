@@ -8,8 +8,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use vfq_core::ids::OwnerId;
 use vfq_core::round::LogProof;
+use vfq_protocol::old_rounds::{ResultChunk, ResultsRequest};
 use vfq_protocol::proofs::{MissingReason, Outcome};
-use vfq_protocol::rounds::{ResultChunk, ResultsRequest};
 use vfq_verify::answer::{AnswerVerifier, ContributionError, ReportedReason};
 use vfq_verify::round::{
     LaneVerifier, ReceivedResult, RoundError, SignedResult, VerifiedResult, VerifiedRound,

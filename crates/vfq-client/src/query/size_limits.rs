@@ -10,7 +10,7 @@ use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::MAX_REQUEST_BYTES;
 use vfq_core::row_scan::CellCodec;
 use vfq_protocol::limits::MAX_PROOF_BYTES;
-use vfq_protocol::rounds::{MAX_CELL_BYTES, MAX_LEAF_OVERHEAD_BYTES};
+use vfq_protocol::old_rounds::{MAX_CELL_BYTES, MAX_LEAF_OVERHEAD_BYTES};
 use vfq_verify::MAX_SCAN_GROUPS;
 use vfq_verify::answer::{AnswerVerifier, ReportedReason, Slots};
 use vfq_verify::round::VerifiedRound;
@@ -125,7 +125,7 @@ mod tests {
     use vfq_core::round::MAX_REQUEST_SCANS;
     use vfq_core::state::MAX_ENROLLMENTS;
     use vfq_protocol::limits::MAX_CLIENT_FRAME_BYTES;
-    use vfq_protocol::rounds::MAX_LANE_SCANS;
+    use vfq_protocol::old_rounds::MAX_LANE_SCANS;
     use vfq_protocol::row_proofs::{
         MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, MAX_PROVED_SCANS,
     };

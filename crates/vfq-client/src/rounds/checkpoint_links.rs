@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join_all;
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{LogHasher, verify_consistency};
-use vfq_protocol::rounds::CheckpointLink;
+use vfq_protocol::old_rounds::CheckpointLink;
 use vfq_verify::VerifiedCheckpoint;
 
 use crate::QueryError;

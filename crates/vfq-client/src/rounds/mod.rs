@@ -16,7 +16,7 @@ use vfq_core::round::RoundRequest;
 use vfq_core::state::Principal;
 use vfq_core::sync::Nonce;
 use vfq_net::{Link, LinkError};
-use vfq_protocol::rounds::RoundUpdate;
+use vfq_protocol::old_rounds::RoundUpdate;
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_verify::VerifiedState;
 use vfq_verify::round::VerifiedRound;
@@ -61,7 +61,14 @@ impl Session {
         };
         let sign_request = || {
             let (nonce, issued_at_ms) = (Nonce(rand::random()), known.catalog().clock_ms());
-            let request = RoundRequest { analyst, nonce, issued_at_ms, scans: scans.clone() };
+            let request = RoundRequest {
+                analyst,
+                nonce,
+                issued_at_ms,
+                scans: scans.clone(),
+                subscription: Default::default(),
+                is_exclusive: false,
+            };
             (synchronizer.read_clock(), Signed::sign(request, known.network(), self.key()))
         };
         // Hedged attempts share a request, so that owners evaluate it once.
@@ -108,14 +115,14 @@ impl Session {
         Ok(RoundContext { round, snapshot, known })
     }
 
-    /// Verifies a [`Response::Round`] that continues from `known`. Its scans are not verified.
+    /// Verifies a [`Response::OldRound`] that continues from `known`. Its scans are not verified.
     async fn verify_round(
         &self,
         known: Option<&VerifiedState>,
         response: Response,
         size_bytes: usize,
     ) -> Result<(VerifiedRound, Vec<(Bytes, OwnerSet)>), QueryError> {
-        let Response::Round(response) = response else {
+        let Response::OldRound(response) = response else {
             return Err(LinkError::UnexpectedResponse.into());
         };
         let RoundUpdate { update, proof, scans } = *response;

@@ -15,8 +15,8 @@ use vfq_core::row_scan::RowScan;
 use vfq_core::state::Principal;
 use vfq_net::Link;
 use vfq_protocol::limits::MAX_PROOF_BYTES;
+use vfq_protocol::old_rounds::ResultsRequest;
 use vfq_protocol::proofs::Outcome;
-use vfq_protocol::rounds::ResultsRequest;
 use vfq_protocol::{Request, Response};
 use vfq_verify::round::{LaneVerifier, VerifiedResult, VerifiedRound};
 

@@ -9,15 +9,16 @@ use vfq_core::ids::OwnerId;
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::old::{Round, RoundScan};
 use vfq_core::round::{
     EntryProof, Lane, LaneId, LeafIndexes, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot,
-    Round, RoundRequest, RoundScan,
+    RoundRequest,
 };
 use vfq_core::row_scan::{CellCodec, Cells, RowScan};
 use vfq_core::sync::SyncScope;
 use vfq_protocol::Response;
+use vfq_protocol::old_rounds::{ResultChunk, ResultsRequest, RoundUpdate};
 use vfq_protocol::proofs::{MissingReason, Outcome};
-use vfq_protocol::rounds::{ResultChunk, ResultsRequest, RoundUpdate};
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_rows::RowBatch;
 
@@ -60,7 +61,7 @@ impl MockRounds {
             Some(index) => &self.0[index],
             None => self.0.push_mut(MockRound::run(registry, request, known_size, claimed_rows)),
         };
-        Response::Round(round.update.clone().into())
+        Response::OldRound(round.update.clone().into())
     }
 
     /// Returns the responses to `request`, which report some owners as offline.

@@ -29,7 +29,7 @@ pub struct LaneJob {
 }
 
 impl LaneJob {
-    /// Appends the two fields of a [`LaneRequest`](vfq_protocol::rounds::LaneRequest).
+    /// Appends the two fields of a [`LaneRequest`](vfq_protocol::old_rounds::LaneRequest).
     pub(super) fn append_request(&self, target: &ProofTarget, batch: &mut Vec<u8>) {
         append_item(batch, &target.version);
         batch.extend_from_slice(&self.tasks[&target.owner].encoded);

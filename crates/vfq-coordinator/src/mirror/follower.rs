@@ -16,7 +16,8 @@ use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
 use vfq_core::entry::Entry;
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleError, MerkleWindow, TreeHasher, compute_root};
-use vfq_core::round::{Manifest, Round, RoundId};
+use vfq_core::round::RoundId;
+use vfq_core::round::old::{Manifest, Round};
 use vfq_core::sync::SealedCheckpoint;
 use vfq_net::{Link, LinkError, RegistryClient};
 use vfq_protocol::{Request, Response};
@@ -140,7 +141,7 @@ async fn follow_node(
                 let replay = replay.insert(start_replica(*state, &frontier));
                 replay.publish_checkpoint(*checkpoint, &frontier, (Vec::new(), &[]), Vec::new())?;
             }
-            (Response::RoundContent(content), Some(replay)) => {
+            (Response::OldRoundContent(content), Some(replay)) => {
                 let manifest = content.to_manifest();
                 replay.rounds.insert(manifest.compute_digest(), (content, manifest));
             }

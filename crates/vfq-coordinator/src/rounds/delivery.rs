@@ -9,8 +9,8 @@ use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{LogProof, Refusal, ResultLeaf};
 use vfq_net::Responder;
+use vfq_protocol::old_rounds::{ResultChunk, ResultsRequest};
 use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, append_item};
-use vfq_protocol::rounds::{ResultChunk, ResultsRequest};
 use vfq_protocol::{RequestError, Response};
 
 use super::lane_run::{Event, LaneRun, OwnerOutcome, OwnerResult};

@@ -20,8 +20,8 @@ use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Opening, ResultRoot};
 use vfq_core::state::OwnerRecord;
+use vfq_protocol::old_rounds::SubmittedRoot;
 use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget};
-use vfq_protocol::rounds::SubmittedRoot;
 use vfq_protocol::{Request, RequestError, Response};
 
 use super::plan::{LaneCost, LanePlan};

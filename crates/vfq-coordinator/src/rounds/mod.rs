@@ -23,11 +23,10 @@ use tokio::time::{sleep, timeout};
 use vfq_core::checkpoint::Checkpoint;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::{PublicKey, Signable, Signed};
-use vfq_core::round::{
-    EntryProof, Lane, LaneId, LeafIndexes, LogOrder, Manifest, Round, RoundId, RoundRequest,
-};
+use vfq_core::round::old::{Manifest, Round};
+use vfq_core::round::{EntryProof, Lane, LaneId, LeafIndexes, LogOrder, RoundId, RoundRequest};
 use vfq_net::Responder;
-use vfq_protocol::rounds::{CheckpointLink, ResultsRequest};
+use vfq_protocol::old_rounds::{CheckpointLink, ResultsRequest};
 use vfq_protocol::{Request, RequestError};
 use vfq_replica::{Replica, SealedReplica};
 

@@ -9,10 +9,11 @@ use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::PublicKey;
-use vfq_core::round::{Lane, LaneId, RoundScan};
+use vfq_core::round::old::RoundScan;
+use vfq_core::round::{Lane, LaneId};
 use vfq_core::row_scan::RowScan;
 use vfq_protocol::limits::MAX_PROOF_BYTES;
-use vfq_protocol::rounds::{AssignedScan, LaneTask, compress_scan};
+use vfq_protocol::old_rounds::{AssignedScan, LaneTask, compress_scan};
 
 use super::OpenRound;
 use crate::fan_out::Task;

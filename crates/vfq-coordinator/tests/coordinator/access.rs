@@ -8,7 +8,7 @@ use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_core::sync::SyncScope;
 use vfq_net::{LinkError, LinkStatus, Refusal};
-use vfq_protocol::rounds::ResultsRequest;
+use vfq_protocol::old_rounds::ResultsRequest;
 use vfq_protocol::{Request, RequestError, SyncRequest};
 use vfq_replica::testing::derive_key;
 

@@ -15,14 +15,15 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::SecretKey;
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{Lane, LaneId, Opening, ResultLeaf, Round, RoundScan};
+use vfq_core::round::old::{Round, RoundScan};
+use vfq_core::round::{Lane, LaneId, Opening, ResultLeaf};
 use vfq_core::sync::PrefixProof;
 use vfq_net::{
     Endpoint, Link, LinkError, LinkOptions, Listener, Prover, Responder, serve_requests,
 };
 use vfq_protocol::mac::MacTag;
+use vfq_protocol::old_rounds::{LaneRequest, ResultsRequest, expand_scan};
 use vfq_protocol::proofs::{MissingReason, Outcome, append_item};
-use vfq_protocol::rounds::{LaneRequest, ResultsRequest, expand_scan};
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::Trust;
@@ -338,7 +339,8 @@ async fn stream_log(
         let MockRegistry { log, faults, rounds, .. } = &*registry.lock();
         if sent_count < log.leaves().len() {
             let unsent_rounds = rounds.iter().filter(|(index, _)| *index >= sent_count);
-            backlog.extend(unsent_rounds.map(|(_, round)| Response::RoundContent(round.clone())));
+            backlog
+                .extend(unsent_rounds.map(|(_, round)| Response::OldRoundContent(round.clone())));
             let checkpoint = Box::new(log.sealed().checkpoint.signed.clone());
             backlog.push_back(Response::Entries {
                 leaves: log.leaves()[sent_count..].to_vec(),

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::{DecodeError, decode, encode, encode_into};
 use crate::hash::Hash;
 use crate::keys::Signed;
-use crate::round::ResultRoots;
+use crate::round::{LoggedBlocks, ResultRoots};
 pub use enrollment::{MemberEnrollment, OwnerEnrollment, Role};
 pub use evidence::{ChallengeAnswer, ChallengeAnswerV1, ChallengeRequest, EvidenceSubject};
 pub use genesis::{DisclosureLimit, Genesis, Limits};
@@ -47,8 +47,10 @@ pub enum Entry {
     Write(Write),
     /// Opens a round. It holds the digest of the round's [`Manifest`](crate::round::Manifest).
     Round(Hash),
-    /// Admits result roots of a round.
+    /// Admits result roots of a round, in formats 2 and 3.
     ResultRoots(ResultRoots),
+    /// Admits a coordinator's blocks of a round.
+    ResultBlocks(Box<LoggedBlocks>),
 }
 
 /// Commits to the registry state, and proves to clients that the checkpoint is recent.

@@ -2,21 +2,30 @@
 //!
 //! `docs/rounds.md` is the specification. Nothing here is verified; `vfq_verify::round` does that.
 
+mod block;
+mod entry;
 mod logged;
+mod manifest;
+pub mod old;
 mod result;
+mod tag;
 
 use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::block::{Block, BlockBody, ScanResult, compute_context};
+pub use self::entry::{LoggedBlocks, ResultBlocks};
 pub use self::logged::{EntryProof, LeafIndexes, LogOrder, LogProof, ResultRoots};
+pub use self::manifest::{Asker, Manifest, ManifestScan, Round, RoundProof, RoundScan};
 pub use self::result::{
     Assignment, Opening, Refusal, ResultEvidence, ResultLeaf, ResultRoot, Salt,
 };
+pub use self::tag::{PairKey, ResultTag, TagSubject};
 use crate::encoding::encode;
-use crate::hash::{Hash, hash_value};
-use crate::ids::{MemberId, OwnerId};
+use crate::hash::Hash;
+use crate::ids::MemberId;
 use crate::keys::Signable;
 use crate::owner_set::OwnerSet;
 use crate::sync::Nonce;
@@ -52,6 +61,12 @@ pub struct LaneId {
     pub lane: Lane,
 }
 
+/// A session's random name for its subscriptions, since sessions can share an analyst's key.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct SubscriptionId(pub [u8; 16]);
+
 /// An analyst's request that one round hold all of these scans.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoundRequest {
@@ -61,46 +76,12 @@ pub struct RoundRequest {
     pub nonce: Nonce,
     /// The registry clock in the latest state that the analyst has seen.
     pub issued_at_ms: u64,
+    /// The subscription to which coordinators send the results.
+    pub subscription: SubscriptionId,
+    /// Whether no other request of the round may share one of the scans.
+    pub is_exclusive: bool,
     /// Each encoded [`RowScan`](crate::row_scan::RowScan) with the owners that are to evaluate it.
     pub scans: Vec<(Bytes, OwnerSet)>,
-}
-
-/// The scans of a round. Registry nodes and coordinators hold it briefly; the log does not.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Round {
-    /// The digest of each [`RoundRequest`].
-    pub requests: Vec<Hash>,
-    /// The distinct scans of each lane, by position.
-    pub lanes: [Vec<RoundScan>; Lane::ALL.len()],
-}
-
-/// One scan of a [`Round`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RoundScan {
-    /// An encoded [`RowScan`](crate::row_scan::RowScan).
-    pub scan: Bytes,
-    /// Each analyst that asked, with the owners that it asked.
-    pub askers: Vec<(MemberId, OwnerSet)>,
-}
-
-/// What an analyst learns of a [`Round`]. The round's log entry is the digest of this.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manifest {
-    /// The digest of each [`RoundRequest`]. They also salt the log entry.
-    pub requests: Vec<Hash>,
-    /// The digest of each lane's scans, by position.
-    pub lanes: [Vec<Hash>; Lane::ALL.len()],
-    /// The digest of every scan's askers.
-    pub askers: Hash,
-}
-
-/// Proves that the last leaf but one of a checkpoint is the entry of a round.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RoundProof {
-    /// The round's manifest.
-    pub manifest: Manifest,
-    /// The inclusion proof of the entry.
-    pub entry_proof: Vec<Hash>,
 }
 
 /// Returns the digest of the row scan whose canonical encoding is `bytes`, without decoding it.
@@ -128,55 +109,6 @@ impl Lane {
     /// Returns the index in [`Self::ALL`].
     pub const fn index(self) -> usize {
         self as usize
-    }
-}
-
-impl Round {
-    /// Hashes the scans and the askers.
-    pub fn to_manifest(&self) -> Manifest {
-        let hash_scan = |scan: &RoundScan| hash_encoded_scan(&scan.scan);
-        let askers = Vec::from_iter(self.lanes.iter().flatten().map(|scan| &scan.askers));
-        Manifest {
-            requests: self.requests.clone(),
-            lanes: self.lanes.each_ref().map(|scans| scans.iter().map(hash_scan).collect()),
-            askers: hash_value("vfq/round-askers/v1", &askers),
-        }
-    }
-
-    /// Iterates over the positions of the scans of `lane` that `owner` is to evaluate.
-    pub fn list_positions(&self, lane: Lane, owner: OwnerId) -> impl Iterator<Item = u32> {
-        let is_asked = move |scan: &RoundScan| scan.askers.iter().any(|ask| ask.1.contains(owner));
-        let scans = (0..).zip(&self.lanes[lane.index()]);
-        scans.filter_map(move |(position, scan)| is_asked(scan).then_some(position))
-    }
-}
-
-impl RoundScan {
-    /// Returns the owners that any analyst has asked.
-    pub fn list_owners(&self) -> OwnerSet {
-        self.askers.iter().fold(OwnerSet::default(), |all, (_, owners)| all.union(owners))
-    }
-}
-
-impl Manifest {
-    /// Returns the content of the round's log entry.
-    pub fn compute_digest(&self) -> Hash {
-        hash_value("vfq/round-manifest/v1", self)
-    }
-
-    /// Returns the first position of the scan with `digest`. Every analyst therefore reads a scan
-    /// from the same leaf, even if a dishonest registry has listed it twice.
-    pub fn find_scan(&self, digest: &Hash) -> Option<(Lane, u32)> {
-        Lane::ALL.into_iter().zip(&self.lanes).find_map(|(lane, digests)| {
-            Some((lane, digests.iter().position(|other| other == digest)? as u32))
-        })
-    }
-
-    /// Returns the assignment of an owner that evaluates these `positions` of `lane`.
-    pub fn build_assignment(&self, lane: Lane, positions: &[u32]) -> Assignment {
-        let digests = &self.lanes[lane.index()];
-        let scans = positions.iter().map(|&position| (position, digests[position as usize]));
-        Assignment { scan_count: digests.len() as u32, scans: scans.collect() }
     }
 }
 

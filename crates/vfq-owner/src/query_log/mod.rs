@@ -27,8 +27,8 @@ use vfq_core::view::ViewDefinition;
 use vfq_files::FileError;
 use vfq_files::disk::{Disk, LocalDisk};
 use vfq_files::record_log::{HEADER_BYTES, read_file_length, scan_records, write_record_at};
+use vfq_protocol::old_rounds::{LaneRequest, expand_scan};
 use vfq_protocol::proofs::{MissingReason, append_item, decode_items};
-use vfq_protocol::rounds::{LaneRequest, expand_scan};
 
 pub use self::names::fetch_member_names;
 use crate::clock::read_wall_clock_ms;

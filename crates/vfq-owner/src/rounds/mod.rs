@@ -10,8 +10,8 @@ use vfq_core::ids::MemberId;
 use vfq_core::keys::{PublicKey, Signable};
 use vfq_core::round::{Opening, Refusal, ResultLeaf};
 use vfq_protocol::mac::{MacKey, MacTag};
+use vfq_protocol::old_rounds::{LaneRequest, LaneTask, MAX_LANE_SCANS};
 use vfq_protocol::proofs::{MissingReason, append_item};
-use vfq_protocol::rounds::{LaneRequest, LaneTask, MAX_LANE_SCANS};
 
 use self::results::{Evaluator, list_attributes};
 use crate::link_prover::LinkProver;

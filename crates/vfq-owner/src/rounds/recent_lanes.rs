@@ -8,8 +8,8 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use serde_bytes::Bytes;
 use vfq_core::hash::{Hash, hash_value};
+use vfq_protocol::old_rounds::LaneTask;
 use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::rounds::LaneTask;
 
 use super::results::LaneResults;
 

@@ -17,8 +17,8 @@ use vfq_net::frame::FrameError;
 use vfq_net::{Connection, Listener, RequestAssembler};
 use vfq_protocol::limits::MAX_CLIENT_FRAME_BYTES;
 use vfq_protocol::mac::MacTag;
+use vfq_protocol::old_rounds::{AssignedScan, LaneRequest, LaneTask, compress_scan};
 use vfq_protocol::proofs::{MissingReason, Outcome, decode_items};
-use vfq_protocol::rounds::{AssignedScan, LaneRequest, LaneTask, compress_scan};
 use vfq_protocol::row_proofs::{ProvedCells, RowProofTask, TaskCommand, TaskId, TaskReport};
 use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage, SyncRequest,

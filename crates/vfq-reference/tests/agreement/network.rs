@@ -16,9 +16,8 @@ use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::predicate::Predicate;
 use vfq_core::root::RowCommitment;
-use vfq_core::round::{
-    Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot, Round, RoundProof, RoundScan,
-};
+use vfq_core::round::old::{Round, RoundProof, RoundScan};
+use vfq_core::round::{Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot};
 use vfq_core::row_scan::{CellCodec, Cells, RowScan};
 use vfq_core::schema::{Attribute, CodeSystem, Domain, ValueType};
 use vfq_core::sync::SyncScope;

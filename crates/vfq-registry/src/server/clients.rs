@@ -255,7 +255,7 @@ async fn send_feed(
             let bundle = log.archive.read_bundle(sent_size..log.get_size())?;
             if needs_rounds {
                 for round in log.rounds.list_from(RoundId(sent_size)) {
-                    responder.send(Response::RoundContent(round.content.clone()));
+                    responder.send(Response::OldRoundContent(round.content.clone()));
                 }
             }
             responder.send(Response::Entries {

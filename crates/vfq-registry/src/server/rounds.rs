@@ -8,7 +8,7 @@ use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{LaneId, RoundId, RoundRequest};
-use vfq_protocol::rounds::SubmittedRoot;
+use vfq_protocol::old_rounds::SubmittedRoot;
 use vfq_protocol::{RequestError, Response};
 use vfq_replica::Rejection;
 

@@ -7,10 +7,8 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
-use vfq_core::round::{
-    Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot, Round, RoundId, RoundProof,
-    RoundScan,
-};
+use vfq_core::round::old::{Round, RoundProof, RoundScan};
+use vfq_core::round::{Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot, RoundId};
 use vfq_core::row_scan::RowScan;
 use vfq_verify::round::SavedResults;
 

@@ -5,7 +5,8 @@ use vfq_core::entry::Entry;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::round::{Lane, LaneId, ROUND_LIFETIME_MS, ResultRoots, Round, RoundId};
+use vfq_core::round::old::Round;
+use vfq_core::round::{Lane, LaneId, ROUND_LIFETIME_MS, ResultRoots, RoundId};
 
 use crate::testing::TestRegistry;
 use crate::{Rejection, Replica};

@@ -23,8 +23,8 @@ use vfq_core::value_set::ValueSet;
 use vfq_files::read_secret_key;
 use vfq_net::{Listener, RegistryClient};
 use vfq_protocol::mac::MacTag;
+use vfq_protocol::old_rounds::{AssignedScan, LaneRequest, LaneTask, SubmittedRoot, compress_scan};
 use vfq_protocol::proofs::{Outcome, decode_items};
-use vfq_protocol::rounds::{AssignedScan, LaneRequest, LaneTask, SubmittedRoot, compress_scan};
 use vfq_protocol::{ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage};
 use vfq_replica::Rejection;
 use vfq_sim::cluster::ClusterSettings;
@@ -79,7 +79,18 @@ impl ByzantineCoordinator {
         };
         let scans = [10, 20].map(|age| (encode(&build_scan(age)).into(), OwnerSet::all())).into();
         let (nonce, issued_at_ms) = (Nonce([0; 32]), state.catalog().clock_ms());
-        Signed::sign(RoundRequest { analyst, nonce, issued_at_ms, scans }, state.network(), &key)
+        Signed::sign(
+            RoundRequest {
+                analyst,
+                nonce,
+                issued_at_ms,
+                scans,
+                subscription: Default::default(),
+                is_exclusive: false,
+            },
+            state.network(),
+            &key,
+        )
     }
 
     async fn open_round(&self) -> AuditedRound {

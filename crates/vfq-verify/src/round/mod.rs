@@ -16,7 +16,8 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signable;
 use vfq_core::merkle::MerkleError;
-use vfq_core::round::{Lane, LogOrder, RoundId, RoundProof, RoundRequest};
+use vfq_core::round::old::RoundProof;
+use vfq_core::round::{Lane, LogOrder, RoundId, RoundRequest};
 
 pub use self::lane::{LaneVerifier, ReceivedResult, SignedResult, VerifiedResult};
 pub use self::logged_result::LoggedResult;

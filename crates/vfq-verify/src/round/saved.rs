@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::hash::Hash;
-use vfq_core::round::{LogOrder, LogProof, RoundProof};
+use vfq_core::round::old::RoundProof;
+use vfq_core::round::{LogOrder, LogProof};
 
 use super::{LaneVerifier, RoundError, VerifiedResult, VerifiedRound};
 use crate::{Trust, VerifiedState};

@@ -11,9 +11,10 @@ use vfq_core::keys::{Signable, Signed};
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::predicate::Predicate;
+use vfq_core::round::old::{Round, RoundProof, RoundScan};
 use vfq_core::round::{
-    Lane, LaneId, LogOrder, LogProof, Opening, Refusal, ResultLeaf, ResultRoot, ResultRoots, Round,
-    RoundId, RoundProof, RoundRequest, RoundScan, hash_encoded_scan,
+    Lane, LaneId, LogOrder, LogProof, Opening, Refusal, ResultLeaf, ResultRoot, ResultRoots,
+    RoundId, RoundRequest, hash_encoded_scan,
 };
 use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_core::sync::Nonce;
@@ -372,6 +373,8 @@ fn an_entry_from_a_fork_before_the_round_yields_evidence() {
 fn accepts_a_round_only_with_its_own_manifest_checkpoint_and_request() {
     let network = TestRegistry::new(0).state().network();
     let mut request = RoundRequest {
+        subscription: Default::default(),
+        is_exclusive: false,
         analyst: MemberId(0),
         nonce: Nonce([1; 32]),
         issued_at_ms: 0,
@@ -414,8 +417,14 @@ fn hashes_match_the_vectors() {
     let (digest, owner_root) = (scan.compute_digest(), Hash([2; 32]));
     assert_eq!(hash_encoded_scan(&encode(&scan)), digest);
     let scans = vec![(encode(&scan).into(), [1, 2, 9].map(OwnerId).into_iter().collect())];
-    let request =
-        RoundRequest { analyst: MemberId(3), nonce: Nonce([4; 32]), issued_at_ms: 5, scans };
+    let request = RoundRequest {
+        analyst: MemberId(3),
+        nonce: Nonce([4; 32]),
+        issued_at_ms: 5,
+        scans,
+        subscription: Default::default(),
+        is_exclusive: false,
+    };
     let requests = vec![request.compute_digest(network)];
     let manifest =
         Round { requests, lanes: [build_lane([7, 8, 9]), build_lane([6])] }.to_manifest();

@@ -8,8 +8,8 @@ use vfq_core::base_schema::SEX;
 use vfq_core::ids::MemberId;
 use vfq_core::row_scan::RowScan;
 use vfq_owner::{Availability, Interceptor};
+use vfq_protocol::old_rounds::LaneRequest;
 use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::rounds::LaneRequest;
 use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{ChallengeTask, Contradiction, FraudProof};
 

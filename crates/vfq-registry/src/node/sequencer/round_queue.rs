@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use vfq_core::hash::Hash;
-use vfq_core::round::{Lane, ROUND_REQUEST_LIFETIME_MS, Round, RoundScan};
+use vfq_core::round::old::{Round, RoundScan};
+use vfq_core::round::{Lane, ROUND_REQUEST_LIFETIME_MS};
 use vfq_core::state::RegistryState;
 use vfq_protocol::RequestError;
 

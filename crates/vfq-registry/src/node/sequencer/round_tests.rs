@@ -7,7 +7,8 @@ use vfq_core::entry::Entry;
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{Lane, Round, RoundId};
+use vfq_core::round::old::Round;
+use vfq_core::round::{Lane, RoundId};
 use vfq_replica::Replica;
 use vfq_replica::testing::TestRegistry;
 
