@@ -3,6 +3,7 @@
 //! Each frame holds one message. Requests are multiplexed by id. A request receives any number of
 //! partial responses and then one final result.
 
+pub mod lane;
 pub mod limits;
 mod log_proof_compression;
 pub mod mac;
@@ -154,8 +155,8 @@ pub enum Request {
     },
     /// An encoded `vfq_registry::log_copy::CopyRequest`. The result is [`Response::LogCopy`].
     LogCopy(Bytes),
-    /// To a coordinator. Yields [`Response::Lane`] for each of the caller's requests that names the
-    /// subscription, and never ends. It replaces an earlier subscription with the identifier.
+    /// To a coordinator. Yields [`Response::Done`], and then [`Response::Lane`] for each of the
+    /// caller's requests that names the subscription. It replaces an earlier one with the identifier.
     Subscribe {
         /// The subscription.
         id: SubscriptionId,

@@ -13,7 +13,7 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{PublicKey, Signature};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{
-    Block, LaneId, LoggedBlocks, ResultLeaf, ResultTag, Round, RoundId, RoundProof,
+    Block, LaneId, LoggedBlocks, Refusal, ResultLeaf, ResultTag, Round, RoundId, RoundProof,
 };
 use vfq_core::sync::{PrefixProof, StateUpdate};
 
@@ -29,6 +29,12 @@ pub const MAX_LEAF_OVERHEAD_BYTES: usize = 64;
 /// suffices for the other parts of any reply. Beyond it, the owner withholds the largest cells.
 pub const MAX_CELL_BYTES: usize =
     MAX_PROOF_BYTES - MAX_LEAF_OVERHEAD_BYTES * MAX_LANE_SCANS as usize;
+
+/// The most bytes of replies in one entry, unless it has only one. Further replies go into further
+/// entries, so this also bounds the blocks of one [`LaneUpdate`].
+pub const MAX_ENTRY_BYTES: usize = 4 << 20;
+/// The most bytes of openings in one response.
+pub const MAX_OPENINGS_BYTES: usize = 32 << 20;
 
 /// A round that the leader has proposed. It may never commit.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -153,6 +159,8 @@ pub struct TaggedBlock {
     pub block: Block,
     /// The recipient's [`ResultTag`] for each result of the body that is not withheld.
     pub tags: Bytes,
+    /// The owner's reason for each result of the body that is withheld.
+    pub withheld_reasons: Vec<Refusal>,
 }
 
 /// Proves that a checkpoint includes an entry and extends the round's checkpoint.
