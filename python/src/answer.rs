@@ -155,7 +155,7 @@ impl Report {
     }
 
     fn list_claimed_rows(&self) -> PyResult<Vec<usize>> {
-        Ok(self.get_table()?.claimed_rows.iter().map(|row| row.index).collect())
+        Ok(self.get_table()?.claimed_rows.clone())
     }
 
     fn list_included<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyList>> {

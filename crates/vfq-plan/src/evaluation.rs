@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::histogram::MAX_STATISTICS_WITH_MARGIN;
-use super::result_group::{ResultGroup, TermError, Totals};
+use super::result_group::{ResultGroup, Totals};
+use super::term_values::{TermError, TermValues};
 use super::{BoundPlan, BoundRowScan, Plan, Quantity, Source};
 use crate::query::{Formula, HavingColumn, Query, QueryColumn, SortKey, Term};
 use crate::table::{Cell, ResultRow, ResultTable};
@@ -80,7 +81,11 @@ impl BoundPlan {
 
         let (table, deciding) = match self.select_rows(&groups) {
             Ok((rows, deciding)) => {
-                (Ok(ResultTable { columns: query.list_columns(&self.schema), rows }), deciding)
+                let mut outer_selects = query.outer_selects.iter();
+                let rows = outer_selects.try_fold(rows, |rows, outer| outer.evaluate(&rows));
+                let columns = query.list_columns(&self.schema);
+                let table = rows.map(|rows| ResultTable { columns, rows });
+                (table.map_err(|_| EvaluationError::Overflow), deciding)
             }
             Err((error, failing)) => {
                 (Err(error), DecidingGroups { whole: failing, dropped: Vec::new() })
@@ -306,7 +311,7 @@ impl SortKey {
     }
 }
 
-fn compare_rows(sort_keys: &[SortKey], left: &[Cell], right: &[Cell]) -> Ordering {
+pub(super) fn compare_rows(sort_keys: &[SortKey], left: &[Cell], right: &[Cell]) -> Ordering {
     let cells = sort_keys.iter().zip(left).zip(right);
     let mut orderings = cells.map(|((key, left), right)| key.compare_cells(left, right));
     orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)

@@ -32,10 +32,11 @@ impl KeyMapping {
         let histograms =
             sources.into_iter().enumerate().map(|(index, (filter_index, attribute))| {
                 let value_type = &schema[attribute.index()].value_type;
-                let resolution = resolutions.map_or_else(
-                    || Resolution::new(value_type),
-                    |resolutions| resolutions[index].clone(),
-                );
+                let resolution = match resolutions {
+                    _ if query.has_dispersion(filter_index, attribute) => Resolution::Exact,
+                    Some(resolutions) => resolutions[index].clone(),
+                    None => Resolution::new(value_type),
+                };
                 let mut groupings = groupings.clone();
                 let grouping = choose_histogram_grouping(query, schema, attribute, &resolution);
                 groupings.insert(QueryColumn::Attribute(attribute), grouping);

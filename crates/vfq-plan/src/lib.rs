@@ -9,12 +9,14 @@ mod evaluation;
 mod grouping;
 mod histogram;
 mod key_mapping;
+mod outer_select;
 mod owner_classes;
 pub mod query;
 mod result_group;
 mod subquery;
 pub mod table;
 mod term_bounds;
+mod term_values;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,16 +1,14 @@
 //! Evaluates terms and conditions in one result group.
 
-use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use super::arithmetic::{apply_operator, cast_cell, round_as_decimal, round_cell};
 use super::differences::Differences;
-use super::histogram::ValueRange;
+use super::histogram::{Histogram, ValueRange};
+use super::term_values::{TermError, TermValues};
 use super::{BoundPlan, Quantity, Source};
-use crate::query::{Formula, HavingColumn, Operation, Rank, Term};
-use crate::table::Cell;
+use crate::query::{Formula, Operation, QueryColumn, Rank, Term};
+use crate::table::{Cell, CellType};
 use vfq_core::aggregate::MeasureTotal;
-use vfq_core::predicate::Predicate;
 use vfq_core::value::Value;
 
 /// The totals of one result group.
@@ -50,15 +48,6 @@ impl Totals<'_> {
     }
 }
 
-/// The reason that a term has no value in a group.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum TermError {
-    /// A number is outside the range of its type.
-    Overflow,
-    /// An order statistic lies in one of [`ResultGroup::coarse_ranges`].
-    CoarseHistogram,
-}
-
 /// One result group, with the value of each formula.
 pub(super) struct ResultGroup<'a> {
     pub plan: &'a BoundPlan,
@@ -87,38 +76,6 @@ impl<'a> ResultGroup<'a> {
             group.formulas.push(cell);
         }
         group
-    }
-
-    pub fn evaluate_term(&self, term: Term) -> Result<Cell, TermError> {
-        self.evaluate_filtered_term(term, None)
-    }
-
-    pub fn evaluate_condition(
-        &self,
-        condition: &Predicate<HavingColumn>,
-    ) -> Result<bool, TermError> {
-        let evaluate_column = |column| match column {
-            HavingColumn::Value(term) => {
-                self.evaluate_term(term)?.to_value().ok_or(TermError::Overflow)
-            }
-            HavingColumn::Difference(left, right) => {
-                let ordering = self.evaluate_term(left)?.compare(&self.evaluate_term(right)?);
-                Ok(ordering.map_or(Value::Null, |sign| Value::Integer(sign as i64)))
-            }
-        };
-        let first_error = OnceCell::new();
-        let evaluate_assuming = |default| {
-            condition.evaluate(&|column, set| {
-                let value = evaluate_column(column).map_err(|error| first_error.set(error));
-                value.map_or(default, |value| set.contains(&value))
-            })
-        };
-        // A predicate has no negation, so an error is irrelevant if both defaults give one result.
-        let holds = evaluate_assuming(false);
-        match first_error.get() {
-            Some(&error) if evaluate_assuming(true) != holds => Err(error),
-            _ => Ok(holds),
-        }
     }
 
     /// Returns, for each of `terms`, the number of records that decides whether it is masked.
@@ -162,6 +119,7 @@ impl<'a> ResultGroup<'a> {
             Term::Formula(index) => self.formulas[index].clone()?,
             Term::Key(index) => cell_type.convert_value(&self.keys[index]),
             Term::Constant { unscaled, .. } => cell_type.build_cell(unscaled),
+            Term::Column { .. } => unreachable!("binding rejects a column of an outer SELECT"),
             Term::CountRows | Term::Count(_) => Cell::Integer(non_null_count.into()),
             _ if non_null_count == 0 => Cell::Null,
             Term::Sum(_) | Term::OwnerIdSum => cell_type.build_cell(sum),
@@ -174,61 +132,47 @@ impl<'a> ResultGroup<'a> {
     }
 
     fn evaluate_formula(&mut self, formula: &Formula) -> Result<Cell, TermError> {
-        let cell_type = formula.cell_type;
-        let cell = match formula.operation {
-            Operation::Literal(ref value) => Some(cell_type.convert_value(value)),
+        match formula.operation {
             Operation::Filter { aggregate, filter_index } => {
-                Some(self.evaluate_filtered_term(aggregate, Some(filter_index))?)
+                self.evaluate_filtered_term(aggregate, Some(filter_index))
             }
             Operation::OrderStatistic { attribute, rank, filter_index } => {
                 let source = (filter_index, Quantity::Histogram(attribute));
-                let Some(counts) = self.totals.histograms.get(&source) else {
+                let Some((histogram, counts)) = self.find_histogram(source) else {
                     return Ok(Cell::Null);
                 };
-                let index =
-                    self.plan.keys.find_histogram(source).expect("the counts have a histogram");
-                let histogram = &self.plan.keys.histograms[index];
                 let value = histogram.find_value(counts, rank).map_err(|range| {
+                    (range, Vec::from_iter(histogram.list_nearby_ranges(counts, rank)))
+                });
+                let value = value.map_err(|(range, nearby_ranges)| {
+                    let index = self.plan.keys.find_histogram(source).expect("it was found above");
                     self.coarse_ranges.push((index, range));
-                    let nearby = histogram.list_nearby_ranges(counts, rank);
-                    self.nearby_ranges.extend(nearby.map(|range| (index, range)));
+                    self.nearby_ranges
+                        .extend(nearby_ranges.into_iter().map(|range| (index, range)));
                     TermError::CoarseHistogram
                 })?;
-                Some(cell_type.convert_value(&value))
+                Ok(formula.cell_type.convert_value(&value))
             }
-            Operation::Arithmetic(operator, left, right) => {
-                let (left, right) = (self.evaluate_term(left)?, self.evaluate_term(right)?);
-                apply_operator(operator, &left, &right, cell_type)
+            Operation::Dispersion { attribute, dispersion, filter_index } => {
+                let source = (filter_index, Quantity::Histogram(attribute));
+                let Some((histogram, counts)) = self.find_histogram(source) else {
+                    return Ok(Cell::Null);
+                };
+                let value_type = CellType::from(&self.plan.schema[attribute.index()].value_type);
+                let grouping = &histogram.groupings[&QueryColumn::Attribute(attribute)];
+                let values = counts.iter().filter_map(|(key, &count)| {
+                    Some((value_type.convert_value(&grouping.find_start(key)).to_float()?, count))
+                });
+                dispersion.compute(values).ok_or(TermError::Overflow)
             }
-            Operation::Cast(operand, ref range) => {
-                cast_cell(&self.evaluate_term(operand)?, cell_type).filter(|cell| {
-                    cell.to_decimal().is_none_or(|(stored, _)| range.contains(&stored))
-                })
-            }
-            Operation::Round(operand, digits) => {
-                round_cell(&self.evaluate_term(operand)?, digits.into(), cell_type)
-            }
-            Operation::RoundAsDecimal(operand, digits) => {
-                round_as_decimal(&self.evaluate_term(operand)?, digits.into(), cell_type)
-            }
-            Operation::Case(ref branches) => match self.select_branch(branches)? {
-                Some(result) => cast_cell(&self.evaluate_term(result)?, cell_type),
-                None => Some(Cell::Null),
-            },
-        };
-        cell.ok_or(TermError::Overflow)
+            _ => self.apply_operation(formula),
+        }
     }
 
-    pub fn select_branch(
-        &self,
-        branches: &[(Predicate<HavingColumn>, Term)],
-    ) -> Result<Option<Term>, TermError> {
-        for (condition, result) in branches {
-            if self.evaluate_condition(condition)? {
-                return Ok(Some(*result));
-            }
-        }
-        Ok(None)
+    /// Returns the histogram of `source` and the count of each key, unless the group has no value.
+    fn find_histogram(&self, source: Source) -> Option<(&Histogram, &BTreeMap<&'a Value, u64>)> {
+        let histogram = &self.plan.keys.histograms[self.plan.keys.find_histogram(source)?];
+        Some((histogram, self.totals.histograms.get(&source)?))
     }
 
     /// Returns the record count of each aggregated value that `operation` reads.
@@ -237,13 +181,13 @@ impl<'a> ResultGroup<'a> {
             Operation::Filter { aggregate, filter_index } => {
                 vec![self.get_total(aggregate, Some(filter_index)).non_null_count]
             }
-            Operation::OrderStatistic { attribute, filter_index, .. } => {
+            Operation::OrderStatistic { attribute, filter_index, .. }
+            | Operation::Dispersion { attribute, filter_index, .. } => {
                 let counts =
                     self.totals.histograms.get(&(filter_index, Quantity::Histogram(attribute)));
                 Vec::from_iter(counts.map(|counts| counts.values().sum()))
             }
             _ => (operation.list_operands().into_iter())
-                .filter(|term| !matches!(term, Term::Key(_) | Term::Constant { .. }))
                 .map(|term| self.get_record_count(term, formula_counts))
                 .collect(),
         }
@@ -252,6 +196,7 @@ impl<'a> ResultGroup<'a> {
     fn get_record_count(&self, term: Term, formula_counts: &[u64]) -> u64 {
         match term {
             Term::Formula(index) => formula_counts[index],
+            Term::Key(_) | Term::Constant { .. } => 0,
             _ => self.get_total(term, None).non_null_count,
         }
     }
@@ -259,5 +204,11 @@ impl<'a> ResultGroup<'a> {
     pub fn get_total(&self, term: Term, filter_index: Option<usize>) -> MeasureTotal {
         let quantity = Quantity::for_term(term, &self.plan.schema);
         self.totals.get_measure((filter_index, quantity)).total
+    }
+}
+
+impl TermValues for ResultGroup<'_> {
+    fn evaluate_term(&self, term: Term) -> Result<Cell, TermError> {
+        self.evaluate_filtered_term(term, None)
     }
 }

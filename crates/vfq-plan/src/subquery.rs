@@ -130,6 +130,7 @@ fn validate_query(query: &Query, schema: &[Attribute]) -> Result<(), PlanError> 
     let is_defined = |term, formula_count| match term {
         Term::Key(index) => index < query.groups.len(),
         Term::Formula(index) => index < formula_count,
+        Term::Column { .. } => false,
         _ => true,
     };
     let is_valid_filter =

@@ -26,7 +26,8 @@ pub struct ResultTable {
 pub struct ResultColumn {
     /// The heading.
     pub name: String,
-    /// What the column computes, without any `FILTER` clause.
+    /// What the column computes in the innermost `SELECT`, without any `FILTER` clause. It is a
+    /// [`Term::Column`] if an outer `SELECT` computes the values.
     pub term: Term,
     /// The type of every cell that is not NULL.
     pub cell_type: CellType,
@@ -43,13 +44,14 @@ pub struct ResultRow {
     /// records that remain of its differences.
     #[serde(skip)]
     pub record_counts: Vec<u64>,
-    /// The only owner that contributes to the row, if the statement groups by `owner_id`.
+    /// The only owner that contributes to the row, if the statement groups by `owner_id` and has no
+    /// outer `SELECT`.
     #[serde(skip)]
     pub owner: Option<OwnerId>,
 }
 
 /// The type of a result column.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 #[allow(missing_docs, reason = "each variant is the type of the `Cell` variant of the same name")]
 pub enum CellType {
     Integer,

@@ -9,6 +9,7 @@ use super::arithmetic::{apply_operator, cast_cell, round_as_decimal, round_cell}
 use super::result_group::ResultGroup;
 use crate::query::{HavingColumn, Operation, Operator, Rank, SortKey, Term};
 use crate::table::Cell;
+use crate::term_values::TermValues;
 use vfq_core::value::Value;
 
 /// The values that a term could have.
@@ -125,7 +126,9 @@ impl ResultGroup<'_> {
                     sums.map(|sum| sum.unwrap_or(Cell::Null))
                 })
             }
-            Operation::Arithmetic(..) | Operation::Case(_) => TermBounds::UNKNOWN,
+            Operation::Arithmetic(..) | Operation::Case(_) | Operation::Dispersion { .. } => {
+                TermBounds::UNKNOWN
+            }
         }
     }
 

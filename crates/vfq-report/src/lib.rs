@@ -19,7 +19,7 @@ use vfq_verify::answer::{AnswerSummary, StatementSummary};
 pub use self::excerpt::format_with_excerpt;
 pub use self::grid::{Field, Grid, escape_for_spreadsheet, escape_for_terminal};
 pub use self::listing::{Listing, list_attributes, list_owners};
-pub use self::table::{CLAIM_LABEL, ClaimedRow, Masking, ReportTable};
+pub use self::table::{CLAIM_LABEL, Masking, ReportTable};
 
 /// One statement's answer or refusal. `docs/querying.md` describes the fields.
 #[derive(Debug, Clone, Serialize)]
@@ -58,6 +58,8 @@ pub struct Report {
     /// Whether the statement has `GROUP BY owner_id`, so that only totals over owners are bounded.
     #[serde(skip)]
     is_grouped_by_owner: bool,
+    #[serde(skip)]
+    has_outer_select: bool,
 }
 
 impl Report {
@@ -155,10 +157,12 @@ pub fn report_discredited_owners(
 pub fn build_reports(answer: &Answer, min_cell_count: Option<u64>) -> Vec<Report> {
     let mut reports = build_summary_reports(answer.summary(), &answer.stats, min_cell_count);
     let author = answer.saved_by().and_then(|member| answer.summary().state.get_member(member));
-    for (report, table) in reports.iter_mut().zip(answer.tables()) {
+    let results = answer.summary().statements.iter().zip(answer.tables());
+    for (report, (statement, table)) in reports.iter_mut().zip(results) {
         report.saved_by =
             answer.is_saved().then(|| author.map(|record| record.enrollment.body.name.clone()));
-        report.table = Some(ReportTable::new(table, &report.included.proved, min_cell_count));
+        report.table =
+            Some(ReportTable::new(table, &statement.query, &report.included, min_cell_count));
     }
     reports
 }
@@ -236,6 +240,7 @@ fn build_report(
         discredited: None,
         reset_since: None,
         is_grouped_by_owner: statement.query.find_owner_key().is_some(),
+        has_outer_select: !statement.query.outer_selects.is_empty(),
         warnings: warnings::list_code_warnings(&statement.query, state.catalog().attributes()),
         stats: StatsReport {
             answer_bytes: stats.answer_bytes,

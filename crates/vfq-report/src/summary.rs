@@ -1,6 +1,6 @@
 //! Describes an answer's checkpoint, coverage and exclusions in words.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::iter::{once, repeat};
 
 use chrono::DateTime;
@@ -86,9 +86,13 @@ impl Report {
             ];
         }
         let percentage = (self.max_unproved_share * 1e8).round() / 1e6;
-        let claimed_rows = self.table.iter().flat_map(|table| &table.claimed_rows);
-        let claimants = Vec::from_iter(BTreeSet::from_iter(claimed_rows.map(|row| row.owner.0)));
-        let subject = if self.is_grouped_by_owner { "a total over owners" } else { "a value" };
+        let claimants = self.table.iter().flat_map(|table| &table.claimants);
+        let claimants = Vec::from_iter(claimants.map(|owner| owner.0));
+        let subject = match (self.is_grouped_by_owner, self.has_outer_select) {
+            (true, _) => "a total over owners",
+            (false, true) => "a value of the innermost SELECT",
+            (false, false) => "a value",
+        };
         let mut lines = vec![
             format!(
                 "{proved_count} of {owner_count} owners have proved their contribution against their rows"
@@ -104,8 +108,11 @@ impl Report {
         ];
         if !claimants.is_empty() {
             let ids = format_ids(&claimants);
-            lines
-                .push(format!("each row of these owners is only its owner's {CLAIM_LABEL}: {ids}"));
+            lines.push(if self.has_outer_select {
+                format!("no bound applies to the result, which uses each of these owners' {CLAIM_LABEL}: {ids}")
+            } else {
+                format!("each row of these owners is only its owner's {CLAIM_LABEL}: {ids}")
+            });
         }
         lines
     }

@@ -1,13 +1,15 @@
 //! A statement's result as an analyst sees it: masked, and as text.
 
+use std::collections::BTreeSet;
+
 use serde::{Serialize, Serializer};
 use vfq_core::ids::OwnerId;
-use vfq_plan::query::Term;
+use vfq_plan::query::{Query, Term};
 use vfq_plan::table::{Cell, ResultColumn, ResultTable};
 
-use crate::{Field, Grid};
+use crate::{Field, Grid, IncludedOwners};
 
-/// The text beside a [`ClaimedRow`].
+/// The text beside each of [`ReportTable::claimed_rows`].
 pub const CLAIM_LABEL: &str = "own claim";
 /// The width of the longest histogram bar, in characters.
 const BAR_WIDTH: f64 = 30.0;
@@ -25,21 +27,13 @@ pub struct ReportTable {
     /// The masked cells, if masking was requested.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub masking: Option<Masking>,
-    /// With `GROUP BY owner_id`, the rows whose owners have no row proof. No bound applies to such
-    /// a row. They serialize as their indexes.
+    /// With `GROUP BY owner_id`, the indexes of the rows that depend on one of `claimants`. No bound
+    /// applies to such a row.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub claimed_rows: Vec<ClaimedRow>,
-}
-
-/// A row that is only its owner's own claim.
-#[derive(Debug, Clone, Copy, Serialize)]
-#[serde(transparent)]
-pub struct ClaimedRow {
-    /// The index into [`ReportTable::rows`].
-    pub index: usize,
-    /// The only owner that contributes to the row.
+    pub claimed_rows: Vec<usize>,
+    /// With `GROUP BY owner_id`, the owners without a row proof on which the result depends.
     #[serde(skip)]
-    pub owner: OwnerId,
+    pub claimants: BTreeSet<OwnerId>,
 }
 
 /// The cells that were replaced by NULL because they summarize too few records.
@@ -52,10 +46,10 @@ pub struct Masking {
 }
 
 impl ReportTable {
-    /// `proved` has the owners with a row proof, ascending.
     pub(super) fn new(
         table: &ResultTable,
-        proved: &[OwnerId],
+        query: &Query,
+        included: &IncludedOwners,
         min_cell_count: Option<u64>,
     ) -> Self {
         let mut rows: Vec<_> = table.rows.iter().map(|row| row.cells.clone()).collect();
@@ -63,11 +57,17 @@ impl ReportTable {
         for &(row, column) in masking.iter().flat_map(|masking| &masking.cells) {
             rows[row][column] = Cell::Null;
         }
-        let claimed_rows = table.rows.iter().enumerate().filter_map(|(index, row)| {
-            let owner = row.owner.filter(|owner| proved.binary_search(owner).is_err())?;
-            Some(ClaimedRow { index, owner })
-        });
-        Self { columns: table.columns.clone(), rows, masking, claimed_rows: claimed_rows.collect() }
+        let is_unproved = |owner: &OwnerId| included.proved.binary_search(owner).is_err();
+        let (claimed_rows, claimants) = if query.is_derived_from_owner_rows() {
+            // Any owner's row can change, add or displace any row of an outer `SELECT`.
+            let claimants =
+                BTreeSet::from_iter(included.owners.iter().copied().filter(is_unproved));
+            ((0..rows.len()).filter(|_| !claimants.is_empty()).collect(), claimants)
+        } else {
+            let rows = table.rows.iter().enumerate();
+            rows.filter_map(|(index, row)| Some((index, row.owner.filter(is_unproved)?))).unzip()
+        };
+        Self { columns: table.columns.clone(), rows, masking, claimed_rows, claimants }
     }
 
     /// Returns the row index and the column index of each masked cell.
@@ -88,8 +88,8 @@ impl ReportTable {
         if !self.claimed_rows.is_empty() {
             grid.column_names.push(String::new());
             grid.rows.iter_mut().for_each(|row| row.push(Field::Text(String::new())));
-            for claimed in &self.claimed_rows {
-                grid.rows[claimed.index][self.columns.len()] = Field::Text(CLAIM_LABEL.into());
+            for &index in &self.claimed_rows {
+                grid.rows[index][self.columns.len()] = Field::Text(CLAIM_LABEL.into());
             }
         }
         if let Some(bars) = self.draw_bars() {

@@ -34,14 +34,20 @@ pub(crate) fn list_code_warnings(query: &Query, schema: &[Attribute]) -> Vec<Str
             check_set(column, set);
         }
     }
-    query.having.visit_sets(&mut |column, set| {
-        if let HavingColumn::Value(Term::Key(index)) = column
-            && let Some(key) = query.groups[index].as_scalar()
-            && key.function == ScalarFunction::IDENTITY
-        {
-            check_set(key.column, set);
-        }
-    });
+    let outer_conditions = (1..).zip(&query.outer_selects);
+    let outer_conditions = outer_conditions
+        .flat_map(|(depth, outer)| [(depth, &outer.filter), (depth, &outer.having)]);
+    for (depth, condition) in outer_conditions.chain([(0, &query.having)]) {
+        condition.visit_sets(&mut |column, set| {
+            if let HavingColumn::Value(term) = column
+                && let Some(Term::Key(index)) = query.find_origin(depth, term)
+                && let Some(key) = query.groups[index].as_scalar()
+                && key.function == ScalarFunction::IDENTITY
+            {
+                check_set(key.column, set);
+            }
+        });
+    }
     codes.into_iter().map(|(name, codes)| describe_split_codes(name, &codes)).collect()
 }
 

@@ -210,7 +210,7 @@ async fn marks_each_unproved_row_of_a_table_by_owner_and_prints_no_bound_for_it(
     };
     let report = build_report("SELECT COUNT(*) FROM records GROUP BY owner_id").await;
     let table = report.table.as_ref().unwrap();
-    let indexes = table.claimed_rows.iter().map(|row| row.index as u32);
+    let indexes = table.claimed_rows.iter().map(|&index| index as u32);
     assert!(indexes.eq((0..OWNER_COUNT).filter(|&owner| owner != 2)));
     let table = table.format_table();
     let marks = table.lines().skip(2).map(|line| line.contains("own claim"));
@@ -223,6 +223,11 @@ async fn marks_each_unproved_row_of_a_table_by_owner_and_prints_no_bound_for_it(
     let sql = "SELECT COUNT(*) FROM records GROUP BY owner_id HAVING COUNT(*) < 2";
     let summary = build_report(sql).await.format_summary();
     assert!(summary.ends_with("25 records to a total over owners\n"), "{summary}");
+
+    let sql = "SELECT MEDIAN(n) FROM (SELECT COUNT(*) AS n FROM records GROUP BY owner_id)";
+    let report = build_report(sql).await;
+    assert_eq!(report.table.as_ref().unwrap().claimed_rows, [0]);
+    assert!(report.format_summary().contains("no bound applies to the result"));
 
     let report = build_report("SELECT COUNT(*) FROM records GROUP BY sex").await;
     assert!(report.table.as_ref().unwrap().claimed_rows.is_empty());

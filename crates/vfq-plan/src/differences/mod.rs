@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::result_group::ResultGroup;
 use crate::query::{Operation, Operator, Term};
+use crate::term_values::TermValues;
 
 /// A count or a sum, and the index of its filter.
 type Aggregate = (Term, Option<usize>);
@@ -142,7 +143,9 @@ impl<'a> Differences<'a> {
     /// Returns `None` if the value is not computed from counts or sums.
     fn reduce_operation(&mut self, operation: &Operation) -> Option<Product> {
         Some(match *operation {
-            Operation::Literal(_) | Operation::OrderStatistic { .. } => return None,
+            Operation::Literal(_)
+            | Operation::OrderStatistic { .. }
+            | Operation::Dispersion { .. } => return None,
             Operation::Filter { aggregate, filter_index } => {
                 Product::from_aggregate(aggregate, Some(filter_index))
             }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use super::{HavingColumn, Term};
-use crate::table::CellType;
+use crate::table::{Cell, CellType};
 use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
 use vfq_core::value::Value;
@@ -27,6 +27,8 @@ pub enum Operation {
     Filter { aggregate: Term, filter_index: usize },
     /// The value with `rank` among the non-NULL values of `attribute`.
     OrderStatistic { attribute: AttributeId, rank: Rank, filter_index: Option<usize> },
+    /// The `dispersion` of the non-NULL values of `attribute`.
+    Dispersion { attribute: AttributeId, dispersion: Dispersion, filter_index: Option<usize> },
     /// An operator on two numbers.
     Arithmetic(Operator, Term, Term),
     /// A number in the formula's type. The stored integer of an exact type must be in the range.
@@ -63,11 +65,41 @@ pub enum Rank {
     UpperMedian,
 }
 
+/// A variance or a standard deviation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Dispersion {
+    /// Whether the divisor is one less than the number of values.
+    pub is_sample: bool,
+    /// Whether the result is the square root of the variance.
+    pub is_deviation: bool,
+}
+
+impl Dispersion {
+    /// Each of `values` has the number of its occurrences. Returns `None` on overflow.
+    pub(crate) fn compute(self, values: impl Iterator<Item = (f64, u64)> + Clone) -> Option<Cell> {
+        let total_count = values.clone().map(|(_, count)| count as f64).sum::<f64>();
+        let divisor = total_count - f64::from(u8::from(self.is_sample));
+        let Some((origin, _)) = values.clone().next().filter(|_| divisor > 0.0) else {
+            return Some(Cell::Null);
+        };
+        // Offsets from one of the values are exact if all are equal, so their variance is 0.
+        let offsets = values.map(|(value, count)| (value - origin, count as f64));
+        let mean = offsets.clone().map(|(offset, count)| offset * count).sum::<f64>() / total_count;
+        let variance =
+            offsets.map(|(offset, count)| count * (offset - mean).powi(2)).sum::<f64>() / divisor;
+        let result = if self.is_deviation { variance.sqrt() } else { variance };
+        result.is_finite().then_some(Cell::Float(result))
+    }
+}
+
 impl Operation {
     /// Returns the terms whose values the operation reads.
     pub fn list_operands(&self) -> Vec<Term> {
         match self {
-            Self::Literal(_) | Self::Filter { .. } | Self::OrderStatistic { .. } => Vec::new(),
+            Self::Literal(_)
+            | Self::Filter { .. }
+            | Self::OrderStatistic { .. }
+            | Self::Dispersion { .. } => Vec::new(),
             Self::Arithmetic(_, left, right) => vec![*left, *right],
             Self::Cast(operand, _) | Self::Round(operand, _) | Self::RoundAsDecimal(operand, _) => {
                 vec![*operand]

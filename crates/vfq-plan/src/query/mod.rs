@@ -2,12 +2,14 @@
 
 mod formula;
 mod group_expression;
+mod outer;
 mod scalar;
 
 use std::collections::BTreeSet;
 
-pub use self::formula::{Formula, Operation, Operator, Rank};
+pub use self::formula::{Dispersion, Formula, Operation, Operator, Rank};
 pub use self::group_expression::{ColumnUse, GroupExpression};
+pub use self::outer::{OuterColumn, OuterSelect, RowAggregate, Statistic};
 pub use self::scalar::{DatePart, Scalar, ScalarFunction};
 use crate::table::{CellType, ResultColumn};
 use vfq_core::ids::AttributeId;
@@ -47,6 +49,8 @@ pub struct Query {
     pub offset: u64,
     /// The most rows to return.
     pub limit: Option<u64>,
+    /// The `SELECT`s around this one, innermost first. Each reads the result of the one before.
+    pub outer_selects: Vec<OuterSelect>,
 }
 
 /// A column of the `records` table.
@@ -106,6 +110,13 @@ pub enum Term {
     },
     /// The formula with this index into [`Query::formulas`].
     Formula(usize),
+    /// A value of an outer `SELECT`.
+    Column {
+        /// The index into [`OuterSelect::columns`].
+        index: usize,
+        /// The type of the value.
+        cell_type: CellType,
+    },
 }
 
 /// One result column.
@@ -145,6 +156,11 @@ impl Query {
         self.groups.iter().position(|group| group.as_scalar() == Some(owner_id))
     }
 
+    /// Returns whether an outer `SELECT` reads rows that are grouped by `owner_id`.
+    pub fn is_derived_from_owner_rows(&self) -> bool {
+        !self.outer_selects.is_empty() && self.find_owner_key().is_some()
+    }
+
     /// Returns every term in the outputs, the `HAVING` condition and the sort keys.
     pub fn list_terms(&self) -> BTreeSet<Term> {
         let mut terms: BTreeSet<_> = self.outputs.iter().map(|output| output.term).collect();
@@ -164,15 +180,25 @@ impl Query {
         unfiltered.map(|term| (None, term)).chain(filtered).collect()
     }
 
-    /// Returns the distinct aggregate filter indexes and attributes of the order statistics.
+    /// Returns the distinct aggregate filter indexes and attributes of the order statistics and
+    /// dispersions.
     pub fn list_histograms(&self) -> BTreeSet<(Option<usize>, AttributeId)> {
         let histograms = self.formulas.iter().filter_map(|formula| match formula.operation {
-            Operation::OrderStatistic { attribute, filter_index, .. } => {
+            Operation::OrderStatistic { attribute, filter_index, .. }
+            | Operation::Dispersion { attribute, filter_index, .. } => {
                 Some((filter_index, attribute))
             }
             _ => None,
         });
         histograms.collect()
+    }
+
+    /// Returns whether a dispersion reads this histogram, which must then count each value.
+    pub fn has_dispersion(&self, filter_index: Option<usize>, attribute: AttributeId) -> bool {
+        self.formulas.iter().any(|formula| {
+            matches!(formula.operation, Operation::Dispersion { attribute: other, filter_index: index, .. }
+                if (other, index) == (attribute, filter_index))
+        })
     }
 
     /// Returns whether some term is a sum or an average of `owner_id`.
@@ -198,21 +224,51 @@ impl Query {
         [&self.filter].into_iter().chain(&self.aggregate_filters)
     }
 
-    /// Returns the result columns.
+    /// Returns the result columns of the outermost `SELECT`.
     pub fn list_columns(&self, schema: &[Attribute]) -> Vec<ResultColumn> {
-        let columns = self.outputs.iter().map(|Output { name, term }| ResultColumn {
-            name: name.clone(),
-            term: match *term {
-                Term::Formula(index)
+        let outputs = self.outer_selects.last().map_or(&self.outputs, |outer| &outer.outputs);
+        let columns = outputs.iter().enumerate().map(|(index, Output { name, term })| {
+            let cell_type = match self.outer_selects.last() {
+                Some(outer) if let Term::Formula(index) = *term => outer.formulas[index].cell_type,
+                _ => self.get_cell_type(*term, schema),
+            };
+            let term = match self.find_origin(self.outer_selects.len(), *term) {
+                Some(Term::Formula(index))
                     if let Operation::Filter { aggregate, .. } = self.formulas[index].operation =>
                 {
                     aggregate
                 }
-                term => term,
-            },
-            cell_type: self.get_cell_type(*term, schema),
+                origin => origin.unwrap_or(Term::Column { index, cell_type }),
+            };
+            ResultColumn { name: name.clone(), term, cell_type }
         });
         columns.collect()
+    }
+
+    /// Returns the term of the innermost `SELECT` whose values `term` has, if any. `term` belongs to
+    /// the `SELECT` that is `depth` levels around that one.
+    pub fn find_origin(&self, depth: usize, term: Term) -> Option<Term> {
+        let Some(inner_depth) = depth.checked_sub(1) else { return Some(term) };
+        let Term::Column { index, .. } = term else { return None };
+        let OuterColumn::Input(index) = self.outer_selects[inner_depth].columns[index] else {
+            return None;
+        };
+        let inner = self.outer_selects[..inner_depth].last();
+        self.find_origin(
+            inner_depth,
+            inner.map_or(&self.outputs, |inner| &inner.outputs)[index].term,
+        )
+    }
+
+    /// Returns whether the outermost `ORDER BY` starts with something other than a group key.
+    pub fn is_ranking(&self) -> bool {
+        let orders =
+            [&self.order].into_iter().chain(self.outer_selects.iter().map(|outer| &outer.order));
+        let first_keys =
+            orders.enumerate().filter_map(|(depth, order)| Some((depth, order.first()?)));
+        first_keys.last().is_some_and(|(depth, key)| {
+            !matches!(self.find_origin(depth, key.term), Some(Term::Key(_)))
+        })
     }
 
     /// Returns the type of the values of `term`.
@@ -220,6 +276,7 @@ impl Query {
         match term {
             Term::Key(index) => self.groups[index].get_cell_type(schema),
             Term::Formula(index) => self.formulas[index].cell_type,
+            Term::Column { cell_type, .. } => cell_type,
             Term::Sum(id) => (&schema[id.index()].value_type).into(),
             Term::CountRows | Term::Count(_) | Term::OwnerIdSum => CellType::Integer,
             Term::Constant { scale: 0, .. } => CellType::Integer,
@@ -245,6 +302,7 @@ impl Default for Query {
             order: Vec::new(),
             offset: 0,
             limit: None,
+            outer_selects: Vec::new(),
         }
     }
 }
@@ -302,7 +360,7 @@ impl Term {
         }
     }
 
-    /// Returns whether the term is a count, a sum or an average.
+    /// Returns whether the term is a count, a sum, an average or a value of an outer `SELECT`.
     pub fn is_aggregate(self) -> bool {
         !matches!(self, Self::Key(_) | Self::Constant { .. } | Self::Formula(_))
     }

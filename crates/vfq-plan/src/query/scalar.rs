@@ -28,6 +28,8 @@ pub enum ScalarFunction {
     Truncate(Level),
     /// The Monday on or before a date.
     TruncateToWeek,
+    /// The Sunday on or before a date.
+    TruncateToSunday,
     /// A field of a date.
     Extract(DatePart),
 }
@@ -81,7 +83,7 @@ impl Scalar {
 
     /// Returns the coarsest level, or the weeks, whose keys determine the results.
     pub fn to_partition(self, schema: &[Attribute]) -> Partition {
-        use ScalarFunction::{Extract, Truncate, TruncateToWeek};
+        use ScalarFunction::{Extract, Truncate, TruncateToSunday, TruncateToWeek};
         Partition::Level(match self.function {
             TruncateToWeek | Extract(DatePart::IsoYear | DatePart::IsoWeek) => {
                 return Partition::Week;
@@ -90,7 +92,7 @@ impl Scalar {
             Extract(DatePart::Year) => Level::Year,
             Extract(DatePart::Quarter) => Level::Quarter,
             Extract(DatePart::Month) => Level::Month,
-            Truncate(_) | Extract(_) => Level::Exact,
+            Truncate(_) | TruncateToSunday | Extract(_) => Level::Exact,
         })
     }
 }
@@ -108,6 +110,9 @@ impl ScalarFunction {
             (Self::Truncate(level), _) => level.find_start(&level.apply(raw)),
             (Self::TruncateToWeek, &Value::Integer(day)) => {
                 (day + 1 - DatePart::IsoDayOfWeek.extract(day)).into()
+            }
+            (Self::TruncateToSunday, &Value::Integer(day)) => {
+                (day - DatePart::DayOfWeek.extract(day)).into()
             }
             (Self::Extract(part), &Value::Integer(day)) => part.extract(day).into(),
             _ => Value::Null,

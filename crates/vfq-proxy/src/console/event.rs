@@ -175,8 +175,12 @@ impl TableView {
             |term: Term, terms: &BTreeSet<Term>| term.is_aggregate() || terms.contains(&term);
         for (index, Formula { operation, .. }) in query.formulas.iter().enumerate() {
             let mut operands = operation.list_operands().into_iter();
-            if matches!(operation, Operation::Filter { .. } | Operation::OrderStatistic { .. })
-                || operands.any(|operand| reads_aggregate(operand, &aggregate_terms))
+            if matches!(
+                operation,
+                Operation::Filter { .. }
+                    | Operation::OrderStatistic { .. }
+                    | Operation::Dispersion { .. }
+            ) || operands.any(|operand| reads_aggregate(operand, &aggregate_terms))
             {
                 aggregate_terms.insert(Term::Formula(index));
             }
@@ -201,7 +205,7 @@ impl TableView {
         {
             rows[row][column] = CellView::Masked { masked: true };
         }
-        let claimed_rows = table.claimed_rows.iter().map(|row| row.index);
+        let claimed_rows = table.claimed_rows.iter().copied();
         let claimed_rows = claimed_rows.take_while(|&index| index < rows.len()).collect();
         Self { columns: columns.collect(), rows, row_count: table.rows.len(), claimed_rows }
     }

@@ -2,7 +2,7 @@
 
 use rust_decimal::Decimal;
 use sqlparser::ast::{Expr, Function};
-use vfq_plan::query::{Operation, Operator, Rank, Term};
+use vfq_plan::query::{Dispersion, Operation, Operator, Rank, Term};
 use vfq_plan::table::CellType;
 
 use super::call::Call;
@@ -42,7 +42,13 @@ impl GroupScope<'_> {
             ("max", [Some(column)]) => return select_rank(column, Rank::MAX),
             ("median", [Some(column)]) => return self.resolve_median(column, filter_index),
             ("quantile_disc", [Some(column), Some(fraction)]) => {
-                return select_rank(column, self.parse_quantile(fraction)?);
+                return select_rank(column, Rank::Quantile(self.parse_quantile(fraction)?));
+            }
+            (name, [Some(argument)]) if let Some(dispersion) = find_dispersion(name) => {
+                let attribute = self.names.resolve_numeric_column(argument)?.attribute();
+                let attribute = attribute.ok_or_else(|| reject_owner_column(argument))?;
+                let operation = Operation::Dispersion { attribute, dispersion, filter_index };
+                return self.add_formula(operation, CellType::Float);
             }
             _ => return Err(Diagnostic::unsupported(function, TERM_FORMS)),
         };
@@ -74,8 +80,7 @@ impl GroupScope<'_> {
         filter_index: Option<usize>,
     ) -> Translation<Term> {
         let column = self.names.resolve_column(syntax, "a column", |_| true)?;
-        let attribute = (column.attribute())
-            .ok_or_else(|| Diagnostic::unsupported(syntax, "an attribute, not an owner column"))?;
+        let attribute = column.attribute().ok_or_else(|| reject_owner_column(syntax))?;
         let operation = Operation::OrderStatistic { attribute, rank, filter_index };
         self.add_formula(operation, column.get_type(self.names.schema).into())
     }
@@ -97,7 +102,8 @@ impl GroupScope<'_> {
         self.add_formula(Operation::Arithmetic(Operator::Midpoint, lower, upper), cell_type)
     }
 
-    fn parse_quantile(&self, syntax: &Expr) -> Translation<Rank> {
+    /// Returns the fraction `syntax` in units of [`Rank::PARTS`].
+    pub fn parse_quantile(&self, syntax: &Expr) -> Translation<u64> {
         if let Some(Literal::Number(fraction)) =
             self.names.parse_argument(syntax, CellType::Float)?
             && (Decimal::ZERO..=Decimal::ONE).contains(&fraction)
@@ -105,11 +111,27 @@ impl GroupScope<'_> {
             && parts.is_integer()
             && let Ok(parts) = parts.try_into()
         {
-            return Ok(Rank::Quantile(parts));
+            return Ok(parts);
         }
         Err(Diagnostic::unsupported(
             syntax,
             "a number from 0 to 1 with at most 18 fractional digits",
         ))
     }
+}
+
+/// Returns the variance or the standard deviation that SQL calls `name`.
+pub(super) fn find_dispersion(name: &str) -> Option<Dispersion> {
+    let (is_sample, is_deviation) = match name {
+        "stddev" | "stddev_samp" => (true, true),
+        "stddev_pop" => (false, true),
+        "variance" | "var_samp" => (true, false),
+        "var_pop" => (false, false),
+        _ => return None,
+    };
+    Some(Dispersion { is_sample, is_deviation })
+}
+
+fn reject_owner_column(syntax: &Expr) -> Diagnostic {
+    Diagnostic::unsupported(syntax, "an attribute, not an owner column")
 }

@@ -2,7 +2,7 @@
 
 use sqlparser::ast::{
     DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments,
+    FunctionArguments, OrderByExpr, OrderBySort,
 };
 
 use super::error::{Diagnostic, Translation};
@@ -19,40 +19,55 @@ pub(super) struct Call<'a> {
 
 impl<'a> Call<'a> {
     pub fn parse(function: &'a Function) -> Translation<Self> {
-        let reject_call = || {
-            Diagnostic::unsupported(
-                function,
-                "a call without DISTINCT, a window or named arguments",
-            )
-        };
-        match function {
-            Function {
-                name,
-                uses_odbc_syntax: false,
-                parameters: FunctionArguments::None,
-                args:
-                    FunctionArguments::List(FunctionArgumentList {
-                        duplicate_treatment: None | Some(DuplicateTreatment::All),
-                        args,
-                        clauses,
-                    }),
-                within_group,
-                filter,
-                null_treatment: None,
-                over: None,
-            } if within_group.is_empty() && clauses.is_empty() => {
-                let arguments = args.iter().map(|argument| match argument {
-                    FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Ok(Some(argument)),
-                    FunctionArg::Unnamed(FunctionArgExpr::Wildcard) => Ok(None),
-                    _ => Err(reject_call()),
-                });
-                Ok(Self {
-                    name: name.to_string().to_ascii_lowercase(),
-                    arguments: arguments.collect::<Translation<_>>()?,
-                    filter: filter.as_deref(),
-                })
-            }
-            _ => Err(reject_call()),
+        match Self::parse_aggregate(function)? {
+            _ if function.over.is_some() => Err(Diagnostic::misplaced_window(function)),
+            (call, false) => Ok(call),
+            (_, true) => Err(Diagnostic::unsupported(function, "a call without DISTINCT")),
         }
+    }
+
+    /// Ignores any window, and also returns whether the call has `DISTINCT`. It returns
+    /// `PERCENTILE_CONT(q) WITHIN GROUP (ORDER BY x)` as `quantile_cont(x, q)`, and so for `_DISC`.
+    pub fn parse_aggregate(function: &'a Function) -> Translation<(Self, bool)> {
+        let reject_call = || Diagnostic::unsupported(function, "a call with plain arguments");
+        let Function {
+            name,
+            uses_odbc_syntax: false,
+            parameters: FunctionArguments::None,
+            args:
+                FunctionArguments::List(FunctionArgumentList { duplicate_treatment, args, clauses }),
+            within_group,
+            filter,
+            null_treatment: None,
+            over: _,
+        } = function
+        else {
+            return Err(reject_call());
+        };
+        let arguments = args.iter().map(|argument| match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Ok(Some(argument)),
+            FunctionArg::Unnamed(FunctionArgExpr::Wildcard) => Ok(None),
+            _ => Err(reject_call()),
+        });
+        let mut call = Self {
+            name: name.to_string().to_ascii_lowercase(),
+            arguments: arguments.collect::<Translation<_>>()?,
+            filter: filter.as_deref(),
+        };
+        match (call.name.strip_prefix("percentile_"), &within_group[..]) {
+            _ if !clauses.is_empty() => return Err(reject_call()),
+            (_, []) => {}
+            (Some(kind), [OrderByExpr { expr, options, with_fill: None }])
+                if matches!(options.sort, None | Some(OrderBySort::Asc)) =>
+            {
+                call.name = format!("quantile_{kind}");
+                call.arguments.insert(0, Some(expr));
+            }
+            _ => {
+                let expected = "WITHIN GROUP only on a percentile, with one ascending key";
+                return Err(Diagnostic::unsupported(function, expected));
+            }
+        }
+        Ok((call, *duplicate_treatment == Some(DuplicateTreatment::Distinct)))
     }
 }

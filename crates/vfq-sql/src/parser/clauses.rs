@@ -1,9 +1,11 @@
-//! Rejects every clause that the translation would otherwise ignore.
+//! Finds the `SELECT`s of a statement, and rejects every clause that the translation would ignore.
 //!
 //! The syntax structures are destructured in full, so that a clause added to `sqlparser` is a
 //! compile error here instead of a silently wrong result.
 
-use sqlparser::ast::{self, Distinct, Ident, SetExpr, TableFactor, TableWithJoins};
+use sqlparser::ast::{
+    self, Cte, Distinct, Ident, SetExpr, TableAlias, TableFactor, TableWithJoins,
+};
 use sqlparser::tokenizer::{Span, TokenWithSpan};
 
 use super::error::{Diagnostic, Translation};
@@ -11,11 +13,93 @@ use super::error::{Diagnostic, Translation};
 const SCHEMA_NAME: &str = "public";
 const TABLE_NAME: &str = "records";
 
-/// Returns the `SELECT` of `query` and the name that qualifies its columns.
-pub(super) fn check_clauses<'a>(
+/// The most `SELECT`s of a statement.
+const MAX_SELECT_COUNT: usize = 8;
+
+/// One `SELECT` of a statement.
+pub(super) struct SelectSyntax<'a> {
+    pub query: &'a ast::Query,
+    pub select: &'a ast::Select,
+    /// The name that qualifies its columns.
+    pub table_name: &'a str,
+}
+
+/// Returns the `SELECT` on `records`, and then each one that reads the one before.
+pub(super) fn list_selects<'a>(
+    mut query: &'a ast::Query,
+    tokens: &[TokenWithSpan],
+) -> Translation<Vec<SelectSyntax<'a>>> {
+    let (mut selects, mut definitions) = (Vec::new(), Vec::<&Cte>::new());
+    while selects.len() < MAX_SELECT_COUNT {
+        definitions.extend(query.with.iter().flat_map(|with| &with.cte_tables));
+        let select = check_clauses(query, tokens)?;
+        let [TableWithJoins { relation, .. }] = select.from.as_slice() else {
+            return Err(Diagnostic::new(format!("the statement needs FROM {TABLE_NAME}")));
+        };
+        let (table_name, subquery) = find_source(relation, &mut definitions)?;
+        selects.insert(0, SelectSyntax { query, select, table_name });
+        match (subquery, definitions.last()) {
+            (Some(subquery), _) => query = subquery,
+            (None, None) => return Ok(selects),
+            (None, Some(unread)) => {
+                let name = &unread.alias.name;
+                let message = format!("WITH defines {name}, but the next SELECT does not read it");
+                return Err(Diagnostic::with_span(name.span, message));
+            }
+        }
+    }
+    Err(Diagnostic::new(format!("the statement nests more than {MAX_SELECT_COUNT} SELECTs")))
+}
+
+/// Returns the name of `relation`, and its query unless it is `records`. Each of `definitions` is
+/// read once, the last one first, so any other order leaves one unread.
+fn find_source<'a>(
+    relation: &'a TableFactor,
+    definitions: &mut Vec<&'a Cte>,
+) -> Translation<(&'a str, Option<&'a ast::Query>)> {
+    let get_alias = |alias: &'a Option<TableAlias>, default| match alias {
+        None => Ok(default),
+        Some(alias) if alias.columns.is_empty() && alias.at.is_none() => Ok(&*alias.name.value),
+        Some(alias) => Err(Diagnostic::unsupported(alias, "an alias without column names")),
+    };
+    match relation {
+        TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
+            return Ok((get_alias(alias, "")?, Some(subquery)));
+        }
+        // A table with any modifier, such as TABLESAMPLE, prints as more than its name and alias.
+        TableFactor::Table { name, alias, .. }
+            if let Some(parts) =
+                Option::<Vec<_>>::from_iter(name.0.iter().map(|part| part.as_ident().cloned()))
+                && relation.to_string()
+                    == alias
+                        .as_ref()
+                        .map_or(name.to_string(), |alias| format!("{name} {alias}")) =>
+        {
+            let is_named = |definition: &mut &Cte| {
+                parts.len() == 1 && is_table_name(&parts, &definition.alias.name.value)
+            };
+            if let Some(definition) = definitions.pop_if(is_named) {
+                let Cte { alias: name, query, from: None, .. } = definition else {
+                    return Err(Diagnostic::unsupported(definition, "name AS (SELECT ...)"));
+                };
+                if name.columns.is_empty() {
+                    return Ok((get_alias(alias, &name.name.value)?, Some(query)));
+                }
+                return Err(Diagnostic::unsupported(name, "a name without column names"));
+            } else if is_table_name(&parts, TABLE_NAME) {
+                return Ok((get_alias(alias, TABLE_NAME)?, None));
+            }
+        }
+        _ => {}
+    }
+    let expected = "the table `records`, a subquery, or the last table that WITH defines";
+    Err(Diagnostic::unsupported(relation, expected))
+}
+
+fn check_clauses<'a>(
     query: &'a ast::Query,
     tokens: &[TokenWithSpan],
-) -> Translation<(&'a ast::Select, &'a str)> {
+) -> Translation<&'a ast::Select> {
     let ast::Query {
         with,
         body,
@@ -31,7 +115,7 @@ pub(super) fn check_clauses<'a>(
     reject_clauses(
         tokens,
         &[
-            ("WITH", with.is_some()),
+            ("RECURSIVE", with.as_ref().is_some_and(|with| with.recursive)),
             ("FETCH", fetch.is_some()),
             ("FOR", !locks.is_empty() || for_clause.is_some()),
             ("SETTINGS", settings.is_some()),
@@ -40,7 +124,7 @@ pub(super) fn check_clauses<'a>(
         ],
     )?;
     match &**body {
-        SetExpr::Select(select) => Ok((select, check_select(select, tokens)?)),
+        SetExpr::Select(select) => check_select(select, tokens).map(|()| &**select),
         SetExpr::SetOperation { op, .. } => Err(report_clause(tokens, &op.to_string())),
         other => Err(Diagnostic::unsupported(other, "SELECT")),
     }
@@ -57,7 +141,7 @@ pub(super) fn is_table_name(parts: &[Ident], table_name: &str) -> bool {
     }
 }
 
-fn check_select<'a>(select: &'a ast::Select, tokens: &[TokenWithSpan]) -> Translation<&'a str> {
+fn check_select(select: &ast::Select, tokens: &[TokenWithSpan]) -> Translation<()> {
     let ast::Select {
         select_token: _,
         optimizer_hints: _,
@@ -103,22 +187,7 @@ fn check_select<'a>(select: &'a ast::Select, tokens: &[TokenWithSpan]) -> Transl
             ("WINDOW", !named_window.is_empty()),
             ("QUALIFY", qualify.is_some()),
         ],
-    )?;
-    let [TableWithJoins { relation, .. }] = from.as_slice() else {
-        return Err(Diagnostic::new(format!("the statement needs FROM {TABLE_NAME}")));
-    };
-    // A table with any modifier, such as TABLESAMPLE, prints as more than its name and alias.
-    if let TableFactor::Table { name, alias, .. } = relation
-        && let Some(parts) =
-            Option::<Vec<_>>::from_iter(name.0.iter().map(|part| part.as_ident().cloned()))
-        && is_table_name(&parts, TABLE_NAME)
-        && alias.iter().all(|alias| alias.columns.is_empty() && alias.at.is_none())
-        && relation.to_string()
-            == alias.as_ref().map_or(name.to_string(), |alias| format!("{name} {alias}"))
-    {
-        return Ok(alias.as_ref().map_or(TABLE_NAME, |alias| &alias.name.value));
-    }
-    Err(Diagnostic::unsupported(relation, "the table `records`, not another table or a subquery"))
+    )
 }
 
 fn reject_clauses(tokens: &[TokenWithSpan], clauses: &[(&str, bool)]) -> Translation<()> {

@@ -34,6 +34,11 @@ pub(super) fn find_date_part(name: &str) -> Option<DatePart> {
     })
 }
 
+/// Returns whether `syntax` is the number 1 or an interval of one day.
+pub(super) fn is_one_day(syntax: &Expr) -> bool {
+    matches!(Interval::parse(syntax), Ok(Interval { months: 0, days: 1 }))
+}
+
 impl Interval {
     /// Parses `INTERVAL 3 MONTH`, `INTERVAL '1 year 2 days'` or a number of days.
     pub fn parse(syntax: &Expr) -> Translation<Self> {

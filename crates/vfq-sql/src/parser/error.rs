@@ -27,6 +27,8 @@ pub(super) struct Diagnostic {
     pub span: Span,
     /// Whether the expression is no function of one row, and may still be valid for a group.
     pub is_outside_rows: bool,
+    /// Whether the expression has a window function, and may still be valid in an outer `SELECT`.
+    pub has_window: bool,
 }
 
 pub(super) type Translation<T> = Result<T, Diagnostic>;
@@ -41,12 +43,18 @@ impl Diagnostic {
     }
 
     pub fn with_span(span: Span, message: impl Display) -> Self {
-        Self { message: message.to_string(), span, is_outside_rows: false }
+        Self { message: message.to_string(), span, is_outside_rows: false, has_window: false }
     }
 
     /// Sets [`Self::is_outside_rows`].
     pub fn outside_rows(self) -> Self {
         Self { is_outside_rows: true, ..self }
+    }
+
+    /// Reports a window function in `syntax`, and sets [`Self::has_window`].
+    pub fn misplaced_window(syntax: &impl Spanned) -> Self {
+        let message = "a window function is supported only in an output, outside aggregates";
+        Self { has_window: true, ..Self::at(syntax, message) }
     }
 
     /// Reports that `syntax` is not one of the `expected` forms.

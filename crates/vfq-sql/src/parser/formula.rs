@@ -17,8 +17,8 @@ use super::group_expression::unify_types;
 use super::literal::Literal;
 use super::term::{GroupScope, build_constant};
 
-pub(super) const TERM_FORMS: &str = "a GROUP BY expression, COUNT, SUM, AVG, MIN, MAX, MEDIAN or \
-    QUANTILE_DISC, or +, -, *, /, CAST, ROUND, NULLIF, COALESCE or CASE on those";
+pub(super) const TERM_FORMS: &str = "a GROUP BY expression, COUNT, SUM, AVG, MIN, MAX, MEDIAN, \
+    QUANTILE_DISC, STDDEV or VARIANCE, or +, -, *, /, CAST, ROUND, NULLIF, COALESCE or CASE on those";
 /// The most digits of a decimal.
 const MAX_PRECISION: u8 = 38;
 /// The fractional digits of a double that is cast to `NUMERIC` in [`Dialect::PostgreSql`].

@@ -25,7 +25,8 @@ fn format_expression(syntax: &Expr) -> String {
         }
         Expr::Floor { expr, .. } => format!("floor({})", format_expression(expr)),
         Expr::Function(function)
-            if let Ok(Call { name, arguments, filter }) = Call::parse(function) =>
+            if function.within_group.is_empty()
+                && let Ok(Call { name, arguments, filter }) = Call::parse(function) =>
         {
             let arguments: Vec<_> =
                 arguments.into_iter().flatten().map(format_expression).collect();

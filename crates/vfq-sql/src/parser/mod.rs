@@ -11,6 +11,8 @@ mod formula;
 mod group_expression;
 mod heading;
 mod literal;
+mod outer_scope;
+mod outer_select;
 mod owner_filter;
 mod parameters;
 mod pattern;
@@ -168,7 +170,9 @@ fn translate_tokens(tokens: Vec<TokenWithSpan>, names: Scope) -> Translation<Que
         return Err(Diagnostic::with_span(next.span, message));
     }
     match statements.as_slice() {
-        [Statement::Query(query)] => select::translate_query(query, &parser.into_tokens(), names),
+        [Statement::Query(query)] => {
+            outer_select::translate_statement(query, &parser.into_tokens(), names)
+        }
         [statement] => Err(Diagnostic::unsupported(statement, "SELECT")),
         statements => {
             Err(Diagnostic::new(format!("expected one statement, found {}", statements.len())))

@@ -19,7 +19,7 @@ use vfq_plan::table::CellType;
 use super::Dialect;
 use super::call::Call;
 use super::clauses::is_table_name;
-use super::date::{DATE_PART_NAMES, find_date_part};
+use super::date::{DATE_PART_NAMES, find_date_part, is_one_day};
 use super::description::ParameterTypes;
 use super::error::{Diagnostic, Translation};
 use super::literal::{Literal, scale_number};
@@ -84,6 +84,12 @@ impl<'a> Scope<'a> {
         }
     }
 
+    /// Returns the scope of a `SELECT` around this one, whose table is called `table_name`.
+    pub fn create_outer_scope(&self, table_name: &'a str) -> Self {
+        let Self { dialect, is_from_sqlalchemy, parameter_types, .. } = *self;
+        Self { table_name, dialect, is_from_sqlalchemy, parameter_types, ..Self::new(self.schema) }
+    }
+
     /// Resolves `syntax`. A column takes precedence over an alias with its name.
     pub fn resolve_scalar(&self, syntax: &Expr) -> Translation<Scalar> {
         let reject_form = || Diagnostic::unsupported(syntax, SCALAR_FORMS).outside_rows();
@@ -111,6 +117,9 @@ impl<'a> Scope<'a> {
                 .resolve_bucket(left, right)?
                 .or(self.resolve_bucket(right, left)?)
                 .ok_or_else(reject_form),
+            Expr::BinaryOp { left, op: BinaryOperator::Minus, right } if is_one_day(right) => {
+                self.resolve_sunday(left)?.ok_or_else(reject_form)
+            }
             Expr::Cast {
                 kind: CastKind::Cast | CastKind::DoubleColon,
                 expr,
@@ -121,7 +130,7 @@ impl<'a> Scope<'a> {
                 Some(self.resolve_scalar(expr)?).filter(is_date).ok_or_else(reject_form)
             }
             Expr::Subquery(_) | Expr::Exists { .. } => {
-                Err(Diagnostic::at(syntax, "a subquery is not supported"))
+                Err(Diagnostic::at(syntax, "a subquery is supported only in FROM"))
             }
             _ => Err(reject_form()),
         }
@@ -249,6 +258,31 @@ impl<'a> Scope<'a> {
             }
         };
         Ok(Scalar { column: self.resolve_date_column(date)?, function })
+    }
+
+    /// Resolves `monday - 1`, or returns `None` unless `monday` is `DATE_TRUNC('week', date + 1)`.
+    fn resolve_sunday(&self, monday: &Expr) -> Translation<Option<Scalar>> {
+        match strip_parentheses(monday) {
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type: DataType::Date,
+                format: None,
+            } => self.resolve_sunday(expr),
+            Expr::Function(function)
+                if let Call { name, arguments, filter: None } = Call::parse(function)?
+                    && let ("date_trunc", &[Some(unit), Some(next_day)]) =
+                        (&*name, &arguments[..])
+                    && let Expr::BinaryOp { left, op: BinaryOperator::Plus, right } =
+                        strip_parentheses(next_day)
+                    && is_one_day(right)
+                    && self.parse_date_part(unit)? == Some(DatePart::IsoWeek) =>
+            {
+                let column = self.resolve_date_column(left)?;
+                Ok(Some(Scalar { column, function: ScalarFunction::TruncateToSunday }))
+            }
+            _ => Ok(None),
+        }
     }
 
     fn resolve_field(&self, part: DatePart, date: &Expr) -> Translation<Scalar> {

@@ -1,4 +1,4 @@
-//! Assembles a query from the clauses of a `SELECT`.
+//! Assembles a query from the clauses of the `SELECT` on `records`.
 
 use sqlparser::ast::{
     self, Expr, GroupByExpr, Ident, LimitClause, OrderByKind, OrderByOptions, OrderBySort,
@@ -7,17 +7,17 @@ use sqlparser::ast::{
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 use vfq_core::predicate::Predicate;
-use vfq_plan::query::{GroupExpression, Output, Query, QueryColumn, SortKey};
+use vfq_plan::query::{GroupExpression, OuterSelect, Output, Query, QueryColumn, SortKey};
 use vfq_plan::table::CellType;
 
-use super::clauses::check_clauses;
+use super::clauses::SelectSyntax;
 use super::condition::ConditionScope;
 use super::error::{Diagnostic, Translation};
 use super::heading::derive_heading;
 use super::literal::Literal;
 use super::owner_filter::translate_owner_filter;
 use super::scalar::{Alias, Scope, strip_parentheses};
-use super::term::{GroupScope, intern_item};
+use super::term::{GroupScope, build_constant, intern_item};
 
 /// One output, before the groups are known.
 struct Item<'a> {
@@ -29,18 +29,26 @@ struct Item<'a> {
     reads_column: bool,
 }
 
+/// Translates the `SELECT` on `records`. `translate_outer` gets its resolved outputs, and returns
+/// the `SELECT`s around it.
 pub(super) fn translate_query(
-    syntax: &ast::Query,
+    &SelectSyntax { query: syntax, select, table_name }: &SelectSyntax,
     tokens: &[TokenWithSpan],
     names: Scope,
+    translate_outer: &dyn Fn(&GroupScope) -> Translation<Vec<OuterSelect>>,
 ) -> Translation<Query> {
-    let (select, table_name) = check_clauses(syntax, tokens)?;
     let mut names = Scope { table_name, ..names };
     let items = list_items(select, tokens, &mut names)?;
     let scope = GroupScope::new(&names, translate_groups(&select.group_by, &items, &names)?);
-    for Item { syntax, alias, expression, .. } in items {
+    for (index, Item { syntax, alias, expression, .. }) in items.into_iter().enumerate() {
         let key = expression.and_then(|expression| scope.find_key(&expression));
-        let term = key.map_or_else(|| scope.resolve_term(syntax), Ok)?;
+        let term = match key.map_or_else(|| scope.resolve_term(syntax), Ok) {
+            Err(error) if error.has_window => {
+                scope.window_outputs.borrow_mut().insert(index);
+                build_constant(0.into())
+            }
+            result => result?,
+        };
         if matches!(select.group_by, GroupByExpr::All(_))
             && !scope.shadowed_columns.borrow().is_empty()
         {
@@ -53,16 +61,15 @@ pub(super) fn translate_query(
     }
     let having = (select.having.as_ref())
         .map_or(Ok(Predicate::TRUE), |syntax| scope.translate_condition(syntax, true))?;
-    let order = syntax
-        .order_by
-        .as_ref()
-        .map_or(Ok(Vec::new()), |order_by| translate_order(order_by, &scope))?;
-    let (offset, limit) = translate_limit(syntax.limit_clause.as_ref(), &names)?;
+    // With a window function, an outer `SELECT` orders and limits the rows.
+    if scope.window_outputs.borrow().is_empty() {
+        translate_order_and_limit(syntax, &scope)?;
+    }
+    let outer_selects = translate_outer(&scope)?;
     for attribute in scope.shadowed_columns.take().into_iter().filter_map(QueryColumn::attribute) {
         names.announced_attributes.borrow_mut().remove(&attribute);
     }
-    let mut query =
-        Query { having, order, offset: offset.unwrap_or(0), limit, ..scope.query.into_inner() };
+    let mut query = Query { having, outer_selects, ..scope.query.take() };
     if query.groups.is_empty()
         && query.list_aggregates().is_empty()
         && query.list_histograms().is_empty()
@@ -73,9 +80,45 @@ pub(super) fn translate_query(
         query.filter = names.translate_filter(condition)?;
         query.owner_filter = translate_owner_filter(condition, &query.filter, &names)?;
     }
-    query.owner_literals = names.owner_literals.into_inner();
-    query.announced_attributes = names.announced_attributes.into_inner();
+    query.owner_literals = names.owner_literals.take();
+    query.announced_attributes = names.announced_attributes.take();
     Ok(query)
+}
+
+/// Sets the order, the offset and the limit of the query in `scope`.
+pub(super) fn translate_order_and_limit(
+    syntax: &ast::Query,
+    scope: &GroupScope,
+) -> Translation<()> {
+    let order = syntax.order_by.as_ref().map(|order_by| translate_order(order_by, scope));
+    let order = order.transpose()?.unwrap_or_default();
+    let (offset, limit) = translate_limit(syntax.limit_clause.as_ref(), scope.names)?;
+    let query = &mut *scope.query.borrow_mut();
+    (query.order, query.offset, query.limit) = (order, offset.unwrap_or(0), limit);
+    Ok(())
+}
+
+/// Returns the expression and the alias of `item`.
+pub(super) fn parse_item<'a>(
+    item: &'a SelectItem,
+    tokens: &[TokenWithSpan],
+    names: &Scope,
+) -> Translation<(&'a Expr, Option<String>)> {
+    match item {
+        SelectItem::UnnamedExpr(expr) => Ok((expr, None)),
+        SelectItem::ExprWithAlias { alias, .. }
+            if !names.is_legacy && is_postfix_operator(alias, tokens) =>
+        {
+            let message = "the operator ISNULL is not supported: write IS NULL";
+            Err(Diagnostic::with_span(alias.span, message))
+        }
+        SelectItem::ExprWithAlias { expr, alias } => Ok((expr, Some(alias.value.clone()))),
+        _ => {
+            let message =
+                format!("row selection (SELECT {item}) is not supported: select an aggregate");
+            Err(Diagnostic::at(item, message))
+        }
+    }
 }
 
 /// Returns the outputs of `select`, and adds their aliases to `names`.
@@ -86,24 +129,10 @@ fn list_items<'a>(
 ) -> Translation<Vec<Item<'a>>> {
     let mut items = Vec::new();
     for (output_index, item) in select.projection.iter().enumerate() {
-        let (syntax, alias) = match item {
-            SelectItem::UnnamedExpr(expr) => (expr, None),
-            SelectItem::ExprWithAlias { alias, .. }
-                if !names.is_legacy && is_postfix_operator(alias, tokens) =>
-            {
-                let message = "the operator ISNULL is not supported: write IS NULL";
-                return Err(Diagnostic::with_span(alias.span, message));
-            }
-            SelectItem::ExprWithAlias { expr, alias } => (expr, Some(alias.value.clone())),
-            _ => {
-                let message =
-                    format!("row selection (SELECT {item}) is not supported: select an aggregate");
-                return Err(Diagnostic::at(item, message));
-            }
-        };
+        let (syntax, alias) = parse_item(item, tokens, names)?;
         let previous_reference_count = names.column_reference_count.get();
         let expression = match names.resolve_group_expression(syntax) {
-            Err(error) if !error.is_outside_rows => return Err(error),
+            Err(error) if !error.is_outside_rows && !error.has_window => return Err(error),
             result => result.ok(),
         };
         let reads_column = names.column_reference_count.get() > previous_reference_count;
@@ -176,7 +205,7 @@ fn translate_order(order_by: &ast::OrderBy, scope: &GroupScope) -> Translation<V
             let translate_key = |key: &ast::OrderByExpr| {
                 let output = find_position(&key.expr, outputs.len(), scope.names)?
                     .map(|index| outputs[index]);
-                let output = output.or_else(|| scope.find_alias(&key.expr));
+                let output = output.or(scope.find_alias(&key.expr)?);
                 build_key(output.map_or_else(|| scope.resolve_term(&key.expr), Ok)?, &key.options)
             };
             keys.iter().map(translate_key).collect()
@@ -186,7 +215,11 @@ fn translate_order(order_by: &ast::OrderBy, scope: &GroupScope) -> Translation<V
 }
 
 /// Returns the index of the output that a `GROUP BY` or `ORDER BY` key names by its position.
-fn find_position(syntax: &Expr, output_count: usize, names: &Scope) -> Translation<Option<usize>> {
+pub(super) fn find_position(
+    syntax: &Expr,
+    output_count: usize,
+    names: &Scope,
+) -> Translation<Option<usize>> {
     let syntax = strip_parentheses(syntax);
     if matches!(syntax, Expr::UnaryOp { .. })
         && !names.is_legacy

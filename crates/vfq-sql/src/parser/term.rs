@@ -21,6 +21,7 @@ use super::condition::{ConditionScope, Test};
 use super::error::{Diagnostic, Translation};
 use super::group_expression::unify_types;
 use super::literal::{Literal, Position};
+use super::outer_scope::OuterScope;
 use super::scalar::{Scope, strip_parentheses};
 use super::value_test::{Subject, select_nulls, select_orderings};
 
@@ -36,6 +37,10 @@ pub(super) struct GroupScope<'a> {
     pub query: RefCell<Query>,
     /// The columns whose names were resolved as aliases so far. Empty for a legacy statement.
     pub shadowed_columns: RefCell<BTreeSet<QueryColumn>>,
+    /// Present if this is an outer `SELECT`.
+    pub outer: Option<OuterScope<'a>>,
+    /// The indexes of the outputs with a window function, which only an outer `SELECT` resolves.
+    pub window_outputs: RefCell<BTreeSet<usize>>,
     /// The term of each syntax node, by address. `IN` and `BETWEEN` resolve their subject repeatedly.
     terms: RefCell<HashMap<*const Expr, Term>>,
     depth: Cell<usize>,
@@ -48,6 +53,8 @@ impl<'a> GroupScope<'a> {
             names,
             query,
             shadowed_columns: RefCell::default(),
+            outer: None,
+            window_outputs: RefCell::default(),
             terms: RefCell::default(),
             depth: Cell::default(),
         }
@@ -65,25 +72,31 @@ impl<'a> GroupScope<'a> {
         }
         self.depth.update(|depth| depth + 1);
         let result =
-            self.resolve_new_term(syntax).or_else(|error| self.resolve_alias(syntax).ok_or(error));
+            self.resolve_new_term(syntax).or_else(|error| self.resolve_alias(syntax)?.ok_or(error));
         self.depth.update(|depth| depth - 1);
         result.inspect(|&term| self.terms.borrow_mut().extend([(std::ptr::from_ref(syntax), term)]))
     }
 
     /// Returns the term of the last resolved output whose alias is `syntax`.
-    pub fn find_alias(&self, syntax: &Expr) -> Option<Term> {
-        let mut aliases = self.names.list_aliases(syntax);
-        aliases.find_map(|alias| Some(self.query.borrow().outputs.get(alias.output_index)?.term))
+    pub fn find_alias(&self, syntax: &Expr) -> Translation<Option<Term>> {
+        let outputs = &self.query.borrow().outputs;
+        let mut indexes = self.names.list_aliases(syntax).map(|alias| alias.output_index);
+        match indexes.find(|&index| index < outputs.len()) {
+            Some(index) if self.window_outputs.borrow().contains(&index) => {
+                Err(Diagnostic::misplaced_window(syntax))
+            }
+            index => Ok(index.map(|index| outputs[index].term)),
+        }
     }
 
     /// Like [`Self::find_alias`], and records the column that the alias shadows.
-    fn resolve_alias(&self, syntax: &Expr) -> Option<Term> {
-        let term = self.find_alias(syntax)?;
+    fn resolve_alias(&self, syntax: &Expr) -> Translation<Option<Term>> {
+        let Some(term) = self.find_alias(syntax)? else { return Ok(None) };
         if let (Expr::Identifier(name), false) = (syntax, self.names.is_legacy) {
             let column = QueryColumn::find(self.names.schema, &name.value.to_ascii_lowercase());
             self.shadowed_columns.borrow_mut().extend(column);
         }
-        Some(term)
+        Ok(Some(term))
     }
 
     /// Returns the term of the formula, which is added unless the query has it.
@@ -115,6 +128,8 @@ impl<'a> GroupScope<'a> {
     fn resolve_new_term(&self, syntax: &Expr) -> Translation<Term> {
         if let Some(literal) = Literal::parse(syntax)? {
             return self.resolve_literal(syntax, &literal);
+        } else if let Some(outer) = &self.outer {
+            return outer.resolve_term(self, syntax);
         }
         match self.names.resolve_group_expression(syntax) {
             Ok(expression) if let Some(key) = self.find_key(&expression) => Ok(key),
@@ -140,6 +155,14 @@ impl<'a> GroupScope<'a> {
                 groups.contains(&GroupExpression::Scalar(Scalar::new(scalar.column, Level::Exact)))
             });
         is_determined.then(|| Term::Key(intern_item(groups, expression.clone())))
+    }
+
+    /// Returns the innermost scope with a term among whose values are all those of `term`.
+    fn find_origin(&self, term: Term) -> (&GroupScope<'a>, Term) {
+        match self.outer.as_ref().and_then(|outer| outer.find_source(self, term)) {
+            Some((scope, source)) => scope.find_origin(source),
+            None => (self, term),
+        }
     }
 
     /// Returns the scalar whose results `term` has: a key, or the column of an order statistic.
@@ -254,8 +277,10 @@ impl ConditionScope for GroupScope<'_> {
             return self.compare_terms(syntax, test, truth);
         }
         let term = self.resolve_term(syntax)?;
-        let scalar = self.find_scalar(term);
-        let value_type = scalar.is_none().then(|| self.find_value_type(term)).flatten();
+        // A literal means what it does in the `SELECT` that computes the values.
+        let (scope, origin) = self.find_origin(term);
+        let scalar = scope.find_scalar(origin);
+        let value_type = scalar.is_none().then(|| scope.find_value_type(origin)).flatten();
         let subject = match (scalar, &value_type) {
             (Some(scalar), _) => Subject::new(syntax, scalar, self.names.schema),
             (None, Some(argument_type)) => Subject {
@@ -268,7 +293,7 @@ impl ConditionScope for GroupScope<'_> {
             (None, None) => return self.compare_terms(syntax, test, truth),
         };
         let mut results = subject.select_results(test, truth, self.names)?;
-        if let Some((scalar, constants)) = self.find_code_results(syntax, term) {
+        if let Some((scalar, constants)) = scope.find_code_results(syntax, origin) {
             // A literal stands for a code unless it matches one of the key's constants.
             let equality = match test {
                 Test::Compare(_, other) => Test::Compare(&[Ordering::Equal], other),

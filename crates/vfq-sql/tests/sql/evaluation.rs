@@ -15,14 +15,14 @@ use vfq_rows::{Column, RowBatch};
 use crate::network::Network;
 
 /// One owner and its rows.
-struct Owner {
+pub struct Owner {
     network: Network,
     rows: RowBatch,
 }
 
 impl Owner {
     /// Each row has an age and an amount in cents.
-    fn new(rows: impl IntoIterator<Item = (i64, i64)>) -> Self {
+    pub fn new(rows: impl IntoIterator<Item = (i64, i64)>) -> Self {
         let (ages, amounts): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
         let row_count = ages.len();
         let columns = [(AGE, Column::Integers(ages)), (DISPENSE_AMOUNT, Column::Integers(amounts))];
@@ -47,7 +47,7 @@ impl Owner {
     }
 
     /// Refines `plan` until it has a result. Returns that and the number of plans tried.
-    fn search_result(&self, sql: &str, mut plan: Plan) -> (Evaluation, usize) {
+    pub fn search_result(&self, sql: &str, mut plan: Plan) -> (Evaluation, usize) {
         for plan_count in 1..20 {
             match self.evaluate_plan(sql, &plan) {
                 Err(EvaluationError::NeedsRefinement(refined)) => plan = refined,
@@ -57,12 +57,12 @@ impl Owner {
         panic!("the search for the result of {sql} does not end");
     }
 
-    fn evaluate(&self, sql: &str) -> Evaluation {
+    pub fn evaluate(&self, sql: &str) -> Evaluation {
         self.search_result(sql, Plan::OnDemand).0
     }
 }
 
-fn format_rows(evaluation: &Evaluation) -> Vec<String> {
+pub fn format_rows(evaluation: &Evaluation) -> Vec<String> {
     let rows = evaluation.table.as_ref().unwrap().rows.iter();
     rows.map(|row| Vec::from_iter(row.cells.iter().map(ToString::to_string)).join(" ")).collect()
 }

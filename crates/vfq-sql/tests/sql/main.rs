@@ -5,6 +5,7 @@ mod dates;
 mod evaluation;
 mod literals;
 mod network;
+mod outer;
 mod parameters;
 mod parser;
 mod planner;

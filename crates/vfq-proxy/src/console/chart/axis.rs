@@ -38,7 +38,7 @@ pub(super) fn compare_cells(left: &Cell, right: &Cell) -> Ordering {
 pub(super) fn list_buckets(cells: &[Cell], function: ScalarFunction) -> Option<Vec<Cell>> {
     let (level, origin) = match function {
         ScalarFunction::Truncate(level) => (level, 0),
-        ScalarFunction::TruncateToWeek => {
+        ScalarFunction::TruncateToWeek | ScalarFunction::TruncateToSunday => {
             (Level::Bucket(7), function.evaluate(&0.into()).as_integer()?)
         }
         ScalarFunction::Extract(_) => (Level::Exact, 0),

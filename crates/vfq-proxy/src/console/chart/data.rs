@@ -66,7 +66,7 @@ pub(super) fn arrange_result<'a>(
     let (&axis_index, series_indexes) = key_indexes.split_first().ok_or(ChartError::MissingKey)?;
 
     let mut categories = list_distinct(&table.rows, axis_index);
-    let is_ranking = query.order.first().is_some_and(|key| !matches!(key.term, Term::Key(_)));
+    let is_ranking = query.is_ranking();
     let axis_scalar = find_group(axis_index).and_then(GroupExpression::as_scalar);
     let buckets = axis_scalar
         .filter(|group| !is_ranking && group.column.attribute().is_some())

@@ -5,6 +5,7 @@
 
 mod columns;
 mod generator;
+mod outer;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -41,7 +42,6 @@ struct Observation {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "needs DuckDB; scripts/test runs it"]
 async fn random_statements_match_duckdb() {
-    let read_setting = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seed = read_setting("VFQ_TEST_SEED").unwrap_or(1);
     let statement_count = read_setting("VFQ_TEST_STATEMENT_COUNT").unwrap_or(320);
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
@@ -65,7 +65,9 @@ async fn random_statements_match_duckdb() {
     let (mut outcome_counts, mut failures) = (BTreeMap::<String, u64>::new(), Vec::new());
     for ((Case { sql, .. }, expected), result) in cases.iter().zip(expected_results).zip(results) {
         match result {
-            Ok(Observation { basis, table: actual, .. }) if is_equivalent(&actual, &expected) => {
+            Ok(Observation { basis, table: actual, .. })
+                if is_equivalent(&actual, &expected, 1e-15) =>
+            {
                 let outcome = if actual["rows"] == json!([]) {
                     "no rows".into()
                 } else {
@@ -102,6 +104,10 @@ async fn random_statements_match_duckdb() {
             && get_percent("refused") < 10
             && get_percent("OnDemandExact") > 10
     );
+}
+
+fn read_setting(name: &str) -> Option<u64> {
+    std::env::var(name).ok().map(|text| text.parse().unwrap())
 }
 
 /// Returns what the generator lacks: the longest lists, aliases that shadow columns, and outputs
@@ -264,22 +270,22 @@ fn is_announced(column: &Column) -> bool {
     matches!(column.origin, Origin::Announcement(_))
 }
 
-/// Requires equality, except in the last bits of DuckDB's floating-point averages and buckets.
-fn is_equivalent(actual: &Value, expected: &Value) -> bool {
+/// Requires equality, except in buckets and for a relative `tolerance` in floating-point numbers.
+fn is_equivalent(actual: &Value, expected: &Value, tolerance: f64) -> bool {
     match (actual, expected) {
         (Value::Object(actual), Value::Object(_)) => {
-            actual.iter().all(|(name, member)| is_equivalent(member, &expected[name]))
+            actual.iter().all(|(name, member)| is_equivalent(member, &expected[name], tolerance))
         }
         (Value::Array(actual), Value::Array(expected)) => {
             actual.len() == expected.len()
                 && actual
                     .iter()
                     .zip(expected)
-                    .all(|(actual, expected)| is_equivalent(actual, expected))
+                    .all(|(actual, expected)| is_equivalent(actual, expected, tolerance))
         }
         (Value::Number(actual), Value::Number(expected)) if expected.is_f64() => {
             let [actual, expected] = [actual, expected].map(|number| number.as_f64().unwrap());
-            (actual - expected).abs() <= expected.abs() * 1e-15
+            (actual - expected).abs() <= expected.abs() * tolerance
         }
         // A bucket of decimals is a decimal here.
         (Value::String(actual), Value::Number(expected)) if expected.is_f64() => {
