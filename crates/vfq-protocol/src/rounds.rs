@@ -5,17 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use vfq_core::assignment::OwnerIndexes;
-use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::encoding::serialize_bytes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{PublicKey, Signature};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{
-    Block, LaneId, LoggedBlocks, Refusal, ResultLeaf, ResultTag, Round, RoundId, RoundProof,
-};
-use vfq_core::sync::{PrefixProof, StateUpdate};
+pub use vfq_core::round::{CheckpointLink, EntryBlocks, EntryInclusion, OwnerOpening, TaggedBlock};
+use vfq_core::round::{LaneId, ResultLeaf, ResultTag, Round, RoundId, RoundProof};
+use vfq_core::sync::StateUpdate;
 
 use crate::limits::MAX_PROOF_BYTES;
 use crate::proofs::MissingReason;
@@ -137,58 +134,6 @@ pub enum LaneEvent {
     Status(LaneStatus),
 }
 
-/// The blocks of one entry that one request has asked for.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EntryBlocks {
-    /// The entry's owners.
-    pub owners: OwnerIndexes,
-    /// The blocks, by ascending position.
-    pub blocks: Vec<TaggedBlock>,
-    /// The positions without a block, because an owner withholds a shared result from this asker.
-    pub withheld_positions: Vec<u32>,
-    /// The multiproof of the positions of `blocks` in the entry's tree.
-    pub siblings: Vec<Hash>,
-}
-
-/// A block for one recipient.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TaggedBlock {
-    /// The position of the scan.
-    pub position: u32,
-    /// The block.
-    pub block: Block,
-    /// The recipient's [`ResultTag`] for each result of the body that is not withheld.
-    pub tags: Bytes,
-    /// The owner's reason for each result of the body that is withheld.
-    pub withheld_reasons: Vec<Refusal>,
-}
-
-/// Proves that a checkpoint includes an entry and extends the round's checkpoint.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EntryInclusion {
-    /// The entry.
-    pub logged: LoggedBlocks,
-    /// Its log index.
-    pub index: u64,
-    /// A checkpoint that includes it.
-    pub checkpoint: SignedCheckpoint,
-    /// Its inclusion proof.
-    pub inclusion_proof: Vec<Hash>,
-    /// The links between the checkpoints with entries of the round, from the round's to `checkpoint`.
-    pub links: Vec<CheckpointLink>,
-}
-
-/// Links two successive checkpoints that prove entries of one round.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckpointLink {
-    /// The size of the later checkpoint.
-    pub size: u64,
-    /// Its root.
-    pub root: Hash,
-    /// The proof that it extends the earlier one.
-    pub prefix: PrefixProof,
-}
-
 /// The asked owners, primary and secondary, of which a coordinator expects no timely result.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneStatus {
@@ -236,15 +181,4 @@ pub struct OpeningsRequest {
     pub position: u32,
     /// The owners.
     pub owners: OwnerSet,
-}
-
-/// The evidence of one owner's result for one scan.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OwnerOpening {
-    /// The owner.
-    pub owner: OwnerId,
-    /// The digest of its [`Assignment`](vfq_core::round::Assignment).
-    pub assignment: Hash,
-    /// The encoded [`Opening`](vfq_core::round::Opening) of the scan's leaf.
-    pub opening: Bytes,
 }

@@ -40,6 +40,7 @@ mod fork;
 pub mod fraud;
 mod owner_summary;
 mod records;
+pub mod results;
 mod root_context;
 pub mod round;
 pub mod row_proof;

@@ -16,6 +16,8 @@ pub struct OwnerSummary {
     pub version: u64,
     /// The live rows of the current root, and those that a lost later root has appended.
     pub row_count: u64,
+    /// The live rows of the current root alone, which the owner's tags cover.
+    pub root_row_count: u64,
     /// Whether pending retractions make the row proofs of the current root too large.
     pub is_compaction_pending: bool,
     /// The digest of the latest root.
@@ -29,6 +31,7 @@ impl OwnerSummary {
             version: record.current_root().map_or(0, |root| root.version),
             row_count: record.row_count()
                 + (record.get_confirmed_row_count() - record.count_appended_rows()),
+            root_row_count: record.row_count(),
             is_compaction_pending: record.current_root().is_some_and(is_compaction_pending),
             root_digest,
         }

@@ -3,6 +3,7 @@
 //! `docs/rounds.md` is the specification. Nothing here is verified; `vfq_verify::round` does that.
 
 mod block;
+mod delivery;
 mod entry;
 mod logged;
 mod manifest;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::block::{Block, BlockBody, ScanResult, compute_context};
+pub use self::delivery::{CheckpointLink, EntryBlocks, EntryInclusion, OwnerOpening, TaggedBlock};
 pub use self::entry::{LoggedBlocks, ResultBlocks};
 pub use self::logged::{EntryProof, LeafIndexes, LogOrder, LogProof, ResultRoots};
 pub use self::manifest::{Asker, Manifest, ManifestScan, Round, RoundProof, RoundScan};

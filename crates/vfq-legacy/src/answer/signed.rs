@@ -145,6 +145,7 @@ impl SignedAnswer {
             policy: self.policy,
             max_unproved_share: self.max_unproved_share,
             statements: summaries.collect(),
+            retracting_owners: Default::default(),
         };
         check_coverage(&summary)?;
         let mut tables = Vec::new();

@@ -95,8 +95,13 @@ impl UnsignedAnswer {
         let summarize =
             |other: &CheckedStatement| other.bound.summarize(&owners, other.find_basis(&state));
         let summaries = statements.iter().map(summarize).collect();
-        let summary =
-            AnswerSummary { state, policy, max_unproved_share: 1.0, statements: summaries };
+        let summary = AnswerSummary {
+            state,
+            policy,
+            max_unproved_share: 1.0,
+            statements: summaries,
+            retracting_owners: Default::default(),
+        };
         check_coverage(&summary)?;
         let tables = (statements.iter().zip(&summary.statements))
             .map(|(statement, summary)| statement.compute_table(&summary.owners.included))

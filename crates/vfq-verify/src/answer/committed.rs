@@ -1,5 +1,6 @@
 //! Adds the row proofs that an answer needs, and constructs the [`VerifiedAnswer`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use vfq_core::ids::OwnerId;
@@ -24,6 +25,7 @@ pub struct CommittedAnswer {
     pub(super) max_unproved_share: f64,
     /// For each statement, its result and the owners that the rule names. An exclusion clears it.
     pub(super) evaluations: Vec<Outcome>,
+    pub(super) retracting_owners: BTreeSet<OwnerId>,
 }
 
 impl CommittedAnswer {
@@ -70,6 +72,20 @@ impl CommittedAnswer {
         for accepted in self.statements.iter_mut().filter(|other| other.statement.sql == sql) {
             accepted.refinement_count = refinement_count;
         }
+    }
+
+    /// Lists the selected owners that have retracted rows since `earlier`, at which an attempt
+    /// showed them the scans.
+    pub fn record_earlier_attempt(&mut self, earlier: &VerifiedState) {
+        let count_retractions = |state: &VerifiedState, owner| {
+            Some(state.get_owner(owner)?.current_root()?.counters.retracted_count)
+        };
+        let owners = self.statements.iter().flat_map(|other| &other.plan.selected_owners);
+        self.retracting_owners.extend(owners.filter(|&&owner| {
+            let counts =
+                count_retractions(earlier, owner).zip(count_retractions(&self.state, owner));
+            counts.is_some_and(|(earlier_count, count)| count > earlier_count)
+        }));
     }
 
     /// Keeps only the statement with `index`, over the same owners.
@@ -233,6 +249,7 @@ impl CommittedAnswer {
                 .iter()
                 .map(|other| self.summarize_statement(other))
                 .collect(),
+            retracting_owners: self.retracting_owners.clone(),
         }
     }
 

@@ -1,5 +1,7 @@
 //! Collects at most one on-demand result from each target of one row scan.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::hash::Hash;
@@ -13,6 +15,7 @@ use super::slots::Slots;
 use super::{ContributionError, ReportedReason, ScanContributions};
 use crate::MAX_SCAN_GROUPS;
 use crate::VerifiedState;
+use crate::results::{BlockResult, LoggedEntry, ResultStatus};
 use crate::round::{SavedResults, SignedResult, VerifiedResult};
 
 /// What the targets of one row scan contributed to an answer.
@@ -22,6 +25,8 @@ pub struct RoundContributions {
     cells: ScanContributions,
     /// One for each owner with cells, by ascending owner id.
     results: Vec<VerifiedResult>,
+    /// The entry of each owner with cells, by ascending owner id. A saved answer has none.
+    entries: Vec<(OwnerId, Arc<LoggedEntry>)>,
 }
 
 /// [`RoundContributions`] in the form in which they are saved.
@@ -49,6 +54,17 @@ impl RoundContributions {
         &self.results
     }
 
+    /// Returns the entry that commits to the cells of `owner`.
+    pub fn find_entry(&self, owner: OwnerId) -> Option<&Arc<LoggedEntry>> {
+        let index = self.entries.binary_search_by_key(&owner, |&(owner, _)| owner).ok()?;
+        Some(&self.entries[index].1)
+    }
+
+    /// Iterates over the entry of each owner with cells.
+    pub fn list_entries(&self) -> impl Iterator<Item = &LoggedEntry> {
+        self.entries.iter().map(|(_, entry)| &**entry)
+    }
+
     /// Returns the signed claim of `owner`, if it has contributed.
     pub fn get_evidence(&self, owner: OwnerId) -> Option<ResultEvidence> {
         let index = self.results.binary_search_by_key(&owner, VerifiedResult::owner).ok()?;
@@ -68,6 +84,7 @@ pub struct ScanResults {
     digest: Hash,
     state: VerifiedState,
     results: Vec<VerifiedResult>,
+    entries: Vec<(OwnerId, Arc<LoggedEntry>)>,
     codec: CellCodec,
     /// The sum of the cells in `slots` and in `unlogged_cells`.
     accumulator: CellAccumulator,
@@ -94,7 +111,8 @@ impl ScanResults {
             max_cell_count: None,
             max_owner_count: 0,
             digest: bound.scan.compute_digest(),
-            results: Vec::with_capacity(bound.targets.len()),
+            results: Vec::new(),
+            entries: Vec::with_capacity(bound.targets.len()),
             bound,
             codec,
         })
@@ -130,6 +148,40 @@ impl ScanResults {
             && self.unlogged_cells.get(owner.index()) == Some(&None)
             && self.accumulator.group_count() <= MAX_SCAN_GROUPS
             && let Ok(cells) = result.get_cells(&self.digest)
+            && self.accumulate_cells(owner, partition, &cells).is_ok()
+        {
+            self.unlogged_cells[owner.index()] = Some(cells);
+        }
+    }
+
+    /// Adds the cells of `result`, if they are authentic and logged.
+    pub(super) fn add_block_result(
+        &mut self,
+        result: BlockResult,
+    ) -> Result<(), ContributionError> {
+        if !result.is_for(self.state.checkpoint(), &self.digest) {
+            return Err(ContributionError::OtherRound);
+        }
+        let entry = result.entry().ok_or(ContributionError::NotLogged)?;
+        match result.status() {
+            _ if result.is_repeated() => return Err(ContributionError::Repeated),
+            ResultStatus::Cells => self.add_cells(result.owner(), result.to_cells())?,
+            ResultStatus::Refused(refusal) => return Err(ContributionError::Refused(refusal)),
+            ResultStatus::Withheld(reason) => return Err(ContributionError::Withheld(reason)),
+            ResultStatus::InvalidTag => return Err(ContributionError::InvalidTag),
+        }
+        self.entries.push((result.owner(), entry.clone()));
+        Ok(())
+    }
+
+    /// Does most of the work of [`Self::add_block_result`] in advance. The owner stays missing.
+    pub(super) fn prepare_block_result(&mut self, result: BlockResult) {
+        let owner = result.owner();
+        if let Some(partition) = self.slots.find_missing_partition(owner)
+            && result.status() == ResultStatus::Cells
+            && self.unlogged_cells.get(owner.index()) == Some(&None)
+            && self.accumulator.group_count() <= MAX_SCAN_GROUPS
+            && let cells = result.to_cells()
             && self.accumulate_cells(owner, partition, &cells).is_ok()
         {
             self.unlogged_cells[owner.index()] = Some(cells);
@@ -175,10 +227,13 @@ impl ScanResults {
         self.discard_unlogged_cells();
         self.results.sort_by_cached_key(VerifiedResult::owner);
         self.results.retain(|result| self.slots.is_filled(result.owner()));
+        // The stable sort merges the ascending runs of the entries.
+        self.entries.sort_by_key(|&(owner, _)| owner);
+        self.entries.retain(|&(owner, _)| self.slots.is_filled(owner));
         let groups = self.accumulator.list_groups().collect();
         let summary = ScanSummary { groups, max_owner_count: self.max_owner_count };
         let (scan, cells) = (self.bound.scan, self.slots.into_contributions());
-        (summary, RoundContributions { scan, cells, results: self.results })
+        (summary, RoundContributions { scan, cells, results: self.results, entries: self.entries })
     }
 
     /// Returns the number of `cells` of `owner`, or 0 if they do not decode.

@@ -17,10 +17,18 @@ pub enum ContributionError {
     Duplicate,
     #[error(transparent)]
     Cells(#[from] CellError),
-    #[error("the result belongs to the round of another checkpoint")]
+    #[error("the result belongs to another round or scan")]
     OtherRound,
     #[error("the result has no cells for the scan: {0:?}")]
     Refused(Refusal),
+    #[error("the block withholds the result: {0:?}")]
+    Withheld(Refusal),
+    #[error("the result has no valid tag or opening")]
+    InvalidTag,
+    #[error("the log is not known to commit to the result")]
+    NotLogged,
+    #[error("the scan has several askers, and an earlier entry has the owner")]
+    Repeated,
 }
 
 /// What the targets of one scan contributed.

@@ -69,6 +69,8 @@ pub struct AnswerSummary {
     pub max_unproved_share: f64,
     /// One or more statements. An owner that is excluded from one is included in none.
     pub statements: Vec<StatementSummary>,
+    /// The owners that have retracted rows since an earlier attempt showed them the scans.
+    pub retracting_owners: BTreeSet<OwnerId>,
 }
 
 /// One statement of an [`AnswerSummary`].
@@ -131,6 +133,7 @@ impl VerifiedAnswer {
             statements: Vec::new(),
             max_unproved_share: summary.max_unproved_share,
             evaluations: Vec::new(),
+            retracting_owners: BTreeSet::new(),
         };
         Self { summary, tables, committed, legacy_checkpoints }
     }
@@ -202,6 +205,8 @@ impl VerifiedAnswer {
     pub fn list_checkpoints(&self) -> Vec<&VerifiedCheckpoint> {
         let results = self.list_round_scans().flat_map(RoundContributions::results);
         let mut checkpoints = Vec::from_iter(results.map(|result| result.checkpoint()));
+        let entries = self.list_round_scans().flat_map(RoundContributions::list_entries);
+        checkpoints.extend(entries.map(|entry| &entry.checkpoint));
         checkpoints.extend(self.legacy_checkpoints.iter().chain([self.checkpoint()]));
         checkpoints.sort_by_key(|checkpoint| (checkpoint.size(), checkpoint.root()));
         checkpoints.dedup_by_key(|checkpoint| checkpoint.root());

@@ -13,6 +13,7 @@ use super::{
     ExclusionReason, PROVE_NONE, Participants, ReportedReason, SavedRoundScan, ScanResults, Slots,
     Statement, VerifiedAnswer,
 };
+use crate::results::BlockResult;
 use crate::round::{RoundError, SignedResult, VerifiedResult};
 use crate::{Trust, VerifiedState};
 
@@ -137,6 +138,21 @@ impl AnswerVerifier {
         self.round_scans[scan_index].prepare_result(result);
     }
 
+    /// Adds the cells of `result` to one of [`Self::round_scans`].
+    pub fn add_block_result(
+        &mut self,
+        scan_index: usize,
+        result: BlockResult,
+    ) -> Result<(), ContributionError> {
+        self.round_scans[scan_index].add_block_result(result)
+    }
+
+    /// Adds up the cells of `result` while its log proof is in transit, which shortens
+    /// [`Self::add_block_result`]. It has no effect on the answer.
+    pub fn prepare_block_result(&mut self, scan_index: usize, result: BlockResult) {
+        self.round_scans[scan_index].prepare_block_result(result);
+    }
+
     /// Records why the result of `owner` for one of [`Self::round_scans`] is missing, if it is.
     pub fn report_result_failure(
         &mut self,
@@ -219,6 +235,7 @@ impl AnswerVerifier {
             participants,
             max_unproved_share: PROVE_NONE,
             evaluations: Vec::new(),
+            retracting_owners: Default::default(),
         }
     }
 
