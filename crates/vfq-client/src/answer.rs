@@ -38,7 +38,7 @@ pub(crate) enum Origin {
 pub struct AnswerStats {
     /// The size of all proofs received, including duplicates and invalid ones.
     pub answer_bytes: u64,
-    /// The CPU time spent verifying proofs and computing the result.
+    /// The CPU time spent planning, verifying proofs and computing the result.
     pub verify_cpu_time: Duration,
     /// The time from submission to the verified answer.
     pub latency: Duration,

@@ -1,21 +1,17 @@
 //! A session's links to the coordinators, and the route to each owner.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use vfq_core::assignment::select_coordinators;
-use vfq_core::ids::OwnerId;
-use vfq_core::keys::SecretKey;
+use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::state::RegistryState;
 use vfq_net::{Endpoint, Link, LinkOptions};
 
-use crate::downlink::Downlink;
-
-/// How long a coordinator that trailed the others is asked second.
+/// How long a coordinator that sent nothing for a query is asked second.
 const DEMOTION_PERIOD: Duration = Duration::from_secs(5);
 
 /// An owner's coordinators as indexes, in the order of asking. Equal if there is only one.
@@ -33,8 +29,6 @@ pub(crate) enum Preference {
 
 /// Keeps a [`RoutingTable`] in step with the registry state.
 pub(crate) struct Coordinators {
-    /// Schedules the proofs of all links.
-    pub downlink: Downlink,
     key: SecretKey,
     link_options: LinkOptions,
     bootstrap_endpoints: Mutex<Vec<Endpoint>>,
@@ -49,8 +43,6 @@ pub(crate) struct RoutingTable {
     enrolled_count: usize,
     /// Indexed by owner id. Empty if no coordinator is enrolled.
     routes: Vec<Route>,
-    /// The owners that were offline or stalled when they were last asked.
-    pub unavailable_owners: Mutex<BTreeSet<OwnerId>>,
 }
 
 /// One coordinator.
@@ -66,7 +58,6 @@ impl Coordinators {
         bootstrap_endpoints: Vec<Endpoint>,
     ) -> Self {
         let coordinators = Self {
-            downlink: Downlink::default(),
             key,
             link_options,
             bootstrap_endpoints: Mutex::new(bootstrap_endpoints),
@@ -115,8 +106,7 @@ impl Coordinators {
             .collect();
         let enrolled_count = enrolled.len();
         let peers = self.connect_peers(enrolled, &table.peers);
-        *table =
-            Arc::new(RoutingTable { peers, enrolled_count, routes, ..RoutingTable::default() });
+        *table = Arc::new(RoutingTable { peers, enrolled_count, routes });
     }
 
     fn connect_peers(&self, mut endpoints: Vec<Endpoint>, open: &[Arc<Peer>]) -> Vec<Arc<Peer>> {
@@ -139,6 +129,12 @@ impl Coordinators {
 impl RoutingTable {
     pub fn get_enrolled_peers(&self) -> &[Arc<Peer>] {
         &self.peers[..self.enrolled_count]
+    }
+
+    /// Returns the link to the enrolled coordinator with `key`.
+    pub fn find_link(&self, key: &PublicKey) -> Option<&Link> {
+        let mut links = self.get_enrolled_peers().iter().map(|peer| &peer.link);
+        links.find(|link| link.endpoint().public_key == *key)
     }
 
     /// Returns each owner's route, in the order of `preference` unless only its first is unhealthy.

@@ -1,20 +1,20 @@
 //! A member's connection to a network.
 
 use std::collections::{BTreeSet, HashMap};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use vfq_core::assignment::Routes;
 use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::entry::{Action, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
-use vfq_core::round::LogOrder;
 use vfq_files::{read_secret_key, read_toml};
 use vfq_net::{Link, LinkOptions};
 use vfq_protocol::limits::EVIDENCE_BYTE_TIME;
@@ -26,7 +26,8 @@ use crate::checks::BackgroundChecks;
 use crate::clock::{Clock, DualClock};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
-use crate::rounds::ResultWindow;
+use crate::pair_keys::PairKeyCache;
+use crate::query::{ConcurrencyLimit, Subscriptions};
 use crate::row_proofs::{ProofWindow, Reservation};
 use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
 use crate::{Answer, ClientConfig, QueryError};
@@ -52,6 +53,8 @@ pub struct SessionOptions {
     pub link_shape: Option<vfq_net::LinkShape>,
     /// The least mean delay between row proofs of random contributions, which no query waits for.
     pub check_interval: Option<Duration>,
+    /// Where the keys shared with the owners are stored, instead of beside the session file.
+    pub pair_key_file: Option<PathBuf>,
 }
 
 impl Default for SessionOptions {
@@ -63,6 +66,7 @@ impl Default for SessionOptions {
             #[cfg(feature = "simulation")]
             link_shape: None,
             check_interval: Some(Duration::from_secs(60)),
+            pair_key_file: None,
         }
     }
 }
@@ -79,14 +83,16 @@ struct Shared {
     synchronizer: Arc<Synchronizer>,
     /// The size of the latest checkpoint that acknowledged one of the session's writes.
     acknowledged_size: AtomicU64,
-    log_order: Mutex<LogOrder>,
+    routes: Mutex<Routes>,
     background_checks: BackgroundChecks,
     /// When each owner last gave the session a valid row proof.
     row_proof_times: Mutex<HashMap<OwnerId, Instant>>,
     unfinished_queries: TaskTracker,
     proof_window: ProofWindow,
     proof_backlog: Backlog,
-    result_window: ResultWindow,
+    concurrency_limit: ConcurrencyLimit,
+    subscriptions: Subscriptions,
+    pair_keys: PairKeyCache,
     _background_sync: Option<AbortOnDropHandle<()>>,
 }
 
@@ -119,11 +125,14 @@ impl Session {
         let background_sync = options.sync_interval.map(|interval| {
             AbortOnDropHandle::new(tokio::spawn(sync_periodically(synchronizer.clone(), interval)))
         });
+        let pair_key_file = (options.pair_key_file)
+            .or_else(|| Some(config.session_file.as_ref()?.with_added_extension("keys")));
         Ok(Self(Arc::new(Shared {
+            pair_keys: PairKeyCache::new(key.clone(), pair_key_file),
             key,
             synchronizer,
             acknowledged_size: AtomicU64::new(0),
-            log_order: Mutex::default(),
+            routes: Mutex::default(),
             background_checks: BackgroundChecks::new(
                 options.check_interval,
                 config.session_file.as_deref(),
@@ -132,7 +141,8 @@ impl Session {
             unfinished_queries: TaskTracker::new(),
             proof_window: ProofWindow::default(),
             proof_backlog: Backlog::default(),
-            result_window: ResultWindow::default(),
+            concurrency_limit: ConcurrencyLimit::default(),
+            subscriptions: Subscriptions::default(),
             _background_sync: background_sync,
         })))
     }
@@ -155,6 +165,13 @@ impl Session {
             ));
         }
         Ok(())
+    }
+
+    /// Subscribes at the coordinators and derives the keys shared with the owners, which the first
+    /// query would otherwise wait for.
+    pub async fn prepare_queries(&self) {
+        self.0.subscriptions.follow_table(&self.synchronizer().coordinators.get_table());
+        self.0.pair_keys.get_keys(&self.state()).await;
     }
 
     /// Returns the cost of all syncs so far.
@@ -219,19 +236,20 @@ impl Session {
         &self.0.key
     }
 
-    pub(crate) fn log_order(&self) -> &Mutex<LogOrder> {
-        &self.0.log_order
+    pub(crate) fn routes(&self) -> &Mutex<Routes> {
+        &self.0.routes
     }
 
-    /// Waits until the session's link has room for results of `size_bytes`.
-    pub(crate) async fn reserve_results(
-        &self,
-        size_bytes: u64,
-    ) -> Result<SemaphorePermit<'_>, QueryError> {
-        let rate = self.synchronizer().coordinators.downlink.get_max_rate();
-        let (owner_count, query_count) =
-            (self.state().owners().len(), self.0.unfinished_queries.len());
-        self.0.result_window.reserve_share(size_bytes, owner_count, rate, query_count).await
+    pub(crate) fn concurrency_limit(&self) -> &ConcurrencyLimit {
+        &self.0.concurrency_limit
+    }
+
+    pub(crate) fn subscriptions(&self) -> &Subscriptions {
+        &self.0.subscriptions
+    }
+
+    pub(crate) fn pair_keys(&self) -> &PairKeyCache {
+        &self.0.pair_keys
     }
 
     pub(crate) fn row_proof_times(&self) -> &Mutex<HashMap<OwnerId, Instant>> {

@@ -1,28 +1,106 @@
-//! Plans statements at one state.
+//! Plans statements at one state, and derives what they ask of a round.
 
 use std::collections::BTreeMap;
 
-use vfq_plan::Plan;
+use bytes::Bytes;
+use vfq_catalog::scan_cost::estimate_scan_cost;
+use vfq_core::encoding::encode;
+use vfq_core::format_version::FormatVersion;
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::state::OwnerStatus;
 use vfq_plan::query::Query;
+use vfq_plan::{BoundRowScan, Plan};
+use vfq_protocol::limits::MAX_PROOF_BYTES;
 use vfq_sql::{Dialect, MAX_ANSWER_BYTES, PlanningError, check_plan};
 use vfq_verify::VerifiedState;
-use vfq_verify::answer::{AnswerError, Statement};
+use vfq_verify::answer::{AnswerError, AnswerVerifier, Statement};
 
-use crate::QueryError;
+use super::size_limits::check_round_request_size;
+use crate::{QueryError, QueryOptions};
+
+/// The tag and the length that accompany an owner's cells.
+const RESULT_OVERHEAD_BYTES: u64 = 10;
 
 /// The plan of each statement, by its text, whose first histograms were too coarse. It is valid
 /// only while the statement resolves to the same query.
-pub(super) type RefinedPlans = BTreeMap<String, (Query, Plan)>;
+pub type RefinedPlans = BTreeMap<String, (Query, Plan)>;
+
+/// The statements of one query, planned at one state.
+pub struct QueryPlan {
+    sqls: Vec<String>,
+    refined_plans: RefinedPlans,
+    pub(super) options: QueryOptions,
+    statements: Vec<(Statement, Query)>,
+    /// Each distinct scan with the owners to ask.
+    pub(super) scans: Vec<(Bytes, OwnerSet)>,
+    /// The estimated size of all results.
+    pub(super) result_bytes: u64,
+}
+
+impl QueryPlan {
+    /// Plans `sqls` at `state`. Also returns the verifier for that state, which is complete if the
+    /// plan asks no owner.
+    pub fn new(
+        sqls: Vec<String>,
+        refined_plans: RefinedPlans,
+        options: QueryOptions,
+        state: &VerifiedState,
+    ) -> Result<(Self, AnswerVerifier), QueryError> {
+        require_current_format(state)?;
+        let statements = plan_statements(&sqls, options.dialect, &refined_plans, state)?;
+        let verifier = AnswerVerifier::new(state, options.get_policy(), statements.clone())
+            .map_err(QueryError::InvalidRequest)?;
+        let (scans, result_bytes) =
+            (list_scans(&verifier, state), estimate_result_bytes(&verifier, state));
+        check_round_request_size(&scans)?;
+        Ok((Self { sqls, refined_plans, options, statements, scans, result_bytes }, verifier))
+    }
+
+    /// Plans the same statements at another state.
+    pub(super) fn replan(
+        &self,
+        state: &VerifiedState,
+    ) -> Result<(Self, AnswerVerifier), QueryError> {
+        Self::new(self.sqls.clone(), self.refined_plans.clone(), self.options.clone(), state)
+    }
+
+    /// Returns the verifier for the `state` of a round. Returns `None` if the scans do not suffice
+    /// there, because attributes or owners have changed.
+    pub(super) fn bind(&self, state: &VerifiedState) -> Option<AnswerVerifier> {
+        let has_same_queries = self.sqls.iter().zip(&self.statements).all(|(sql, (_, query))| {
+            parse_statement(sql, self.options.dialect, state).is_ok_and(|parsed| parsed == *query)
+        });
+        let verifier =
+            AnswerVerifier::new(state, self.options.get_policy(), self.statements.clone()).ok()?;
+        let has_requested_all = verifier.round_scans().iter().all(|results| {
+            let BoundRowScan { scan, targets, .. } = results.bound();
+            let encoded = encode(scan);
+            self.scans.iter().any(|(requested, owners)| {
+                *requested == encoded
+                    && (owners.is_all() || targets.iter().all(|target| owners.contains(target.0)))
+            })
+        });
+        (has_same_queries && has_requested_all).then_some(verifier)
+    }
+}
+
+/// Fails unless the network of `state` has the format that this program queries.
+pub(crate) fn require_current_format(state: &VerifiedState) -> Result<(), QueryError> {
+    match state.catalog().format_version() {
+        FormatVersion::CURRENT => Ok(()),
+        version => Err(QueryError::NotUpgraded(version)),
+    }
+}
 
 /// Returns each of `sqls` with its plan, and the query that it resolves to in `state`.
-pub(super) fn plan_statements(
-    sqls: &[&str],
+fn plan_statements(
+    sqls: &[String],
     dialect: Dialect,
     refined_plans: &RefinedPlans,
     state: &VerifiedState,
 ) -> Result<Vec<(Statement, Query)>, QueryError> {
     let (mut statements, mut estimated_bytes) = (Vec::new(), 0);
-    for &sql in sqls {
+    for sql in sqls {
         let parsed = parse_statement(sql, dialect, state)?;
         let refined = refined_plans.get(sql).filter(|(query, _)| *query == parsed);
         let plan = refined.map_or(Plan::OnDemand, |(_, plan)| plan.clone());
@@ -56,4 +134,37 @@ pub(super) fn parse_statement(
     }
     drop(selected);
     Ok(query)
+}
+
+/// A round holds a scan once, so statements that share one ask the union of their owners.
+fn list_scans(verifier: &AnswerVerifier, state: &VerifiedState) -> Vec<(Bytes, OwnerSet)> {
+    let active_count = list_active_row_counts(state).count();
+    let mut scans = BTreeMap::<Bytes, OwnerSet>::new();
+    for results in verifier.round_scans() {
+        let BoundRowScan { scan, targets, .. } = results.bound();
+        let owners = match targets.len() == active_count {
+            true => OwnerSet::all(),
+            false => targets.iter().map(|&(owner, _)| owner).collect(),
+        };
+        let requested = scans.entry(encode(scan).into()).or_default();
+        *requested = requested.union(&owners);
+    }
+    scans.into_iter().collect()
+}
+
+fn estimate_result_bytes(verifier: &AnswerVerifier, state: &VerifiedState) -> u64 {
+    let row_counts = list_active_row_counts(state);
+    let row_count = row_counts.clone().sum::<u64>() / row_counts.count().max(1) as u64;
+    let sizes = verifier.round_scans().iter().map(|results| {
+        let BoundRowScan { scan, targets, .. } = results.bound();
+        let cell_bytes =
+            estimate_scan_cost(scan, state.catalog().attributes(), row_count).result_bytes;
+        targets.len() as u64 * (cell_bytes.min(MAX_PROOF_BYTES as u64) + RESULT_OVERHEAD_BYTES)
+    });
+    sizes.sum()
+}
+
+fn list_active_row_counts(state: &VerifiedState) -> impl Iterator<Item = u64> + Clone {
+    let owners = state.owner_summaries().iter();
+    owners.filter(|owner| owner.status == OwnerStatus::Active).map(|owner| owner.row_count)
 }

@@ -10,10 +10,10 @@ use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::MAX_REQUEST_BYTES;
 use vfq_core::row_scan::CellCodec;
 use vfq_protocol::limits::MAX_PROOF_BYTES;
-use vfq_protocol::old_rounds::{MAX_CELL_BYTES, MAX_LEAF_OVERHEAD_BYTES};
+use vfq_protocol::rounds::MAX_CELL_BYTES;
 use vfq_verify::MAX_SCAN_GROUPS;
 use vfq_verify::answer::{AnswerVerifier, ReportedReason, Slots};
-use vfq_verify::round::VerifiedRound;
+use vfq_verify::results::VerifiedRound;
 
 use super::MAX_CHECKPOINT_AGE;
 use crate::QueryError;
@@ -21,7 +21,7 @@ use crate::QueryError;
 /// A size limit that can have excluded an honest owner.
 pub(super) struct SizeFailure {
     pub error: QueryError,
-    /// Whether a request with [`MAX_PROOF_BYTES`] as its limit, or another round, may succeed.
+    /// Whether another round may succeed.
     pub is_transient: bool,
 }
 
@@ -63,16 +63,15 @@ pub(super) fn check_group_limit(verifier: &AnswerVerifier) -> Result<(), QueryEr
     )))
 }
 
-/// Examines the contributions that were reported as too large, after requests with the limit
-/// `max_proof_bytes`. A report that no rows can explain is the owner's failure, and is ignored.
+/// Examines the contributions that were reported as too large. A report that no rows can explain
+/// is the owner's failure, and is ignored.
 pub(super) fn find_size_failure(
     verifier: &AnswerVerifier,
     round: &VerifiedRound,
-    max_proof_bytes: usize,
 ) -> Option<SizeFailure> {
     let owners = verifier.round_scans().iter().flat_map(|scan| list_oversized(scan.slots()));
     let failures = (BTreeSet::from_iter(owners).into_iter())
-        .filter_map(|owner| examine_results(verifier, round, owner, max_proof_bytes));
+        .filter_map(|owner| examine_results(verifier, round, owner));
     failures.min_by_key(|failure| failure.is_transient)
 }
 
@@ -86,7 +85,6 @@ fn examine_results(
     verifier: &AnswerVerifier,
     round: &VerifiedRound,
     owner: OwnerId,
-    max_proof_bytes: usize,
 ) -> Option<SizeFailure> {
     let schema = round.state().catalog().attributes();
     let row_count = round.state().owner_summaries()[owner.index()].row_count;
@@ -98,16 +96,12 @@ fn examine_results(
             let (lane, _) = round.find_scan(&results.digest()).ok()?;
             total_bytes += size_bytes;
             // An owner withholds only the largest cells of a lane that exceeds the limit.
-            can_be_displaced |= size_bytes * round.count_scans(lane) as u64 > MAX_CELL_BYTES as u64;
+            can_be_displaced |=
+                size_bytes * round.count_scans(lane.lane) as u64 > MAX_CELL_BYTES as u64;
         }
     }
-    let scan_count = round.list_scans().count();
-    let is_shared = scan_count > verifier.round_scans().len();
-    let opening_bytes = total_bytes + (scan_count * MAX_LEAF_OVERHEAD_BYTES) as u64;
-    if max_proof_bytes < MAX_PROOF_BYTES && opening_bytes > max_proof_bytes as u64 {
-        let message = format!("the contribution of owner {owner} exceeds {max_proof_bytes} bytes");
-        Some(SizeFailure { error: QueryError::Unavailable(message), is_transient: true })
-    } else if total_bytes > MAX_CELL_BYTES as u64 {
+    let is_shared = round.list_scans().count() > verifier.round_scans().len();
+    if total_bytes > MAX_CELL_BYTES as u64 {
         let message = format!(
             "owner {owner} reports over {MAX_CELL_BYTES} bytes of results; use fewer groups or \
              FILTER clauses, or add the condition owner_id <> {owner}"
@@ -125,7 +119,7 @@ mod tests {
     use vfq_core::round::MAX_REQUEST_SCANS;
     use vfq_core::state::MAX_ENROLLMENTS;
     use vfq_protocol::limits::MAX_CLIENT_FRAME_BYTES;
-    use vfq_protocol::old_rounds::MAX_LANE_SCANS;
+    use vfq_protocol::rounds::MAX_LANE_SCANS;
     use vfq_protocol::row_proofs::{
         MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, MAX_PROVED_SCANS,
     };

@@ -53,7 +53,7 @@ impl Session {
             scans.iter().map(|scan| (encode(scan).into(), owners.iter().copied().collect()));
         let scans = scans.collect();
         self.get_recent_snapshot().await?;
-        let round_context = self.join_round(scans).await?;
+        let round_context = self.join_old_round(scans).await?;
         self.synchronizer()
             .adopt_snapshot(&round_context.snapshot, Some(&round_context.known))
             .await?;
@@ -74,7 +74,7 @@ impl Session {
             let mut responses = link.send_request(Request::GetRound { first, known_size });
             let response = responses.receive_response().await?;
             let (round, scans) =
-                self.verify_round(known, response, responses.received_bytes()).await?;
+                self.verify_old_round(known, response, responses.received_bytes()).await?;
             let scans =
                 scans.into_iter().map(|(scan, owners)| decode(&scan).map(|scan| (scan, owners)));
             let scans: Vec<(RowScan, _)> =

@@ -58,11 +58,14 @@ impl Bench {
                 .0
                 .is_wan
                 .then(|| LinkShape::new(WAN_ROUND_TRIP_TIME, rate, rate));
-            let options = SessionOptions { link_shape, ..Default::default() };
             let config = cluster.get_analyst_config(analyst % analyst_count);
+            let pair_key_file = Some(config.key_file.with_extension("pair-keys"));
+            let options = SessionOptions { link_shape, pair_key_file, ..Default::default() };
             let session =
-                tokio::spawn(async move { Session::connect_with(&config, options).await });
-            anyhow::Ok((analyst, session.await??))
+                tokio::spawn(async move { Session::connect_with(&config, options).await })
+                    .await??;
+            session.prepare_queries().await;
+            anyhow::Ok((analyst, session))
         };
         let sessions =
             stream::iter(analysts).map(connect_analyst).buffer_unordered(CONCURRENT_CONNECTS);

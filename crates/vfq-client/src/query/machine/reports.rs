@@ -1,0 +1,469 @@
+//! Decides from the coordinators' reports for one lane whom to ask again, how long to wait, and
+//! which owners to exclude.
+//!
+//! No report is verified. So an owner is excluded only on the reports of all its coordinators,
+//! apart from those that are down or silent. `docs/rounds.md`, "Failures", is the specification.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use vfq_core::assignment::{COORDINATORS_PER_OWNER, Routes};
+use vfq_core::ids::OwnerId;
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::{LaneStatus, OwnerDelay};
+use vfq_verify::answer::ReportedReason;
+
+use super::timers::*;
+
+/// What one coordinator has sent about an owner that has no counted result.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Report {
+    #[default]
+    None,
+    /// The status lists the owner as overdue or evaluating since this time.
+    Late { since: Instant, is_evaluating: bool },
+    /// The status lists the owner as missing.
+    Missing(ReportedReason),
+    /// Blocks that arrived at this time await their log proof.
+    Delivered { since: Instant },
+    /// An entry has no result with a valid tag or opening.
+    Unusable(ReportedReason),
+    /// A logged entry has a result for a shared scan, but an earlier entry has the owner too.
+    Repeated,
+}
+
+/// The reason that a round ends without the result of an owner.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Failure {
+    /// The owner has failed, according to its coordinators or its own tag.
+    Owner(ReportedReason),
+    /// The coordinators or the leader have failed, so the owner must not be excluded for it.
+    Lost,
+    /// The owner has not finished a lane whose cost explains that.
+    Evaluating,
+    /// Only an exclusive request can count another result of the owner.
+    Shared,
+}
+
+/// The reports of all coordinators for one lane of one request.
+pub(super) struct LaneReports {
+    start: Instant,
+    is_shared: bool,
+    grace_period: Duration,
+    routes: Routes,
+    /// Indexed like [`Routes::get_coordinators`].
+    coordinators: Vec<Coordinator>,
+    /// Indexed by owner id. It has a value while a result is missing.
+    targets: Vec<Option<Target>>,
+    /// Includes every owner with a value in `targets`, ascending.
+    missing_owners: Vec<OwnerId>,
+    target_count: usize,
+    /// When half of the coordinators with primary targets had delivered a result.
+    median_time: Option<Instant>,
+    last_progress: Instant,
+    /// When a result of an owner that was listed as late was last counted.
+    last_late_result: Option<Instant>,
+    /// The most owners that have been late at once.
+    late_count: usize,
+}
+
+#[derive(Clone, Default)]
+struct Target {
+    /// By rank in the owner's route.
+    reports: [Report; COORDINATORS_PER_OWNER],
+    is_retried: [bool; COORDINATORS_PER_OWNER],
+    /// Whether the coordinator has reported progress on a costly lane.
+    is_costly: [bool; COORDINATORS_PER_OWNER],
+    was_late: bool,
+    /// Whether a result with a valid tag has arrived, so that the owner has done its part.
+    is_authentic: bool,
+}
+
+#[derive(Clone, Default)]
+struct Coordinator {
+    is_primary: bool,
+    has_sent_update: bool,
+    has_delivered: bool,
+    is_down: bool,
+    is_isolated: bool,
+    /// The owners of its last status.
+    listed_owners: Vec<OwnerId>,
+    /// When it last sent an update for the lane, or was asked for one.
+    last_contact: Option<Instant>,
+    /// Until this time, its updates may be queued behind other bytes.
+    transfer_end: Option<Instant>,
+    /// It gets no retry before this time.
+    error_end: Option<Instant>,
+}
+
+/// The result of [`LaneReports::assess`].
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Assessment {
+    /// The owners to ask, by coordinator.
+    pub retries: BTreeMap<usize, Vec<OwnerId>>,
+    /// The owners that are not awaited, provided that coverage is met.
+    pub failures: Vec<(OwnerId, Failure)>,
+    /// Whether any other owner is awaited.
+    pub is_waiting: bool,
+    /// Until this time, some of `failures` are still awaited if coverage is not met.
+    pub uncovered_deadline: Option<Instant>,
+}
+
+impl LaneReports {
+    /// Expects a result of each of `owners`, which must be ascending and have routes.
+    pub fn new(
+        now: Instant,
+        routes: &Routes,
+        owners: Vec<OwnerId>,
+        is_shared: bool,
+        grace_period: Duration,
+    ) -> Self {
+        let mut coordinators = vec![Coordinator::default(); routes.get_coordinators().len()];
+        let mut targets = vec![None; owners.last().map_or(0, |owner| owner.index() + 1)];
+        for &owner in &owners {
+            targets[owner.index()] = Some(Target::default());
+            list_ranks(routes, owner).take(1).for_each(|(_, index)| {
+                coordinators[index].is_primary = true;
+            });
+        }
+        Self {
+            start: now,
+            is_shared,
+            grace_period,
+            routes: routes.clone(),
+            coordinators,
+            targets,
+            target_count: owners.len(),
+            missing_owners: owners,
+            median_time: None,
+            last_progress: now,
+            last_late_result: None,
+            late_count: 0,
+        }
+    }
+
+    /// Returns whether the lane lacks the result of `owner`.
+    pub fn is_missing(&self, owner: OwnerId) -> bool {
+        matches!(self.targets.get(owner.index()), Some(Some(_)))
+    }
+
+    /// Returns whether the result of `owner` is missing, and in no earlier entry of `coordinator`.
+    pub fn expects_entry(&mut self, coordinator: usize, owner: OwnerId) -> bool {
+        self.find_target(coordinator, owner).is_some_and(|(target, rank)| {
+            matches!(target.reports[rank], Report::None | Report::Late { .. } | Report::Missing(_))
+        })
+    }
+
+    /// Records that the result of `owner` is final. An entry of `coordinator` has it.
+    pub fn record_result(&mut self, now: Instant, coordinator: usize, owner: OwnerId) {
+        let Some(target) = self.targets.get_mut(owner.index()).and_then(Option::take) else {
+            return;
+        };
+        self.last_progress = now;
+        if target.was_late {
+            self.last_late_result = Some(now);
+        }
+        if !std::mem::replace(&mut self.coordinators[coordinator].has_delivered, true) {
+            let primaries = self.coordinators.iter().filter(|other| other.is_primary);
+            let delivered_count = primaries.clone().filter(|other| other.has_delivered).count();
+            if 2 * delivered_count >= primaries.count() {
+                self.median_time.get_or_insert(now);
+            }
+        }
+    }
+
+    /// Records what an entry of `coordinator` has for `owner`.
+    pub fn record_report(&mut self, coordinator: usize, owner: OwnerId, report: Report) {
+        if let Some((target, rank)) = self.find_target(coordinator, owner) {
+            target.reports[rank] = report;
+        }
+    }
+
+    /// Records that all results of `owner` have arrived with valid tags.
+    pub fn record_valid_tags(&mut self, owner: OwnerId) {
+        if let Some(Some(target)) = self.targets.get_mut(owner.index()) {
+            target.is_authentic = true;
+        }
+    }
+
+    /// Replaces the earlier status of `coordinator`.
+    pub fn record_status(&mut self, now: Instant, coordinator: usize, status: &LaneStatus) {
+        let mut earlier_reports = BTreeMap::new();
+        for owner in std::mem::take(&mut self.coordinators[coordinator].listed_owners) {
+            if let Some((target, rank)) = self.find_target(coordinator, owner)
+                && let Report::Late { .. } | Report::Missing(_) = target.reports[rank]
+            {
+                earlier_reports.insert(owner, std::mem::take(&mut target.reports[rank]));
+            }
+        }
+        self.coordinators[coordinator].is_isolated = status.is_isolated;
+        for &(owner, delay) in &status.unavailable_owners {
+            let Some((target, rank)) = self.find_target(coordinator, owner) else { continue };
+            if target.reports[rank] != Report::None {
+                continue;
+            }
+            target.reports[rank] = match (delay, earlier_reports.get(&owner)) {
+                (OwnerDelay::Missing(reason), _) => Report::Missing(convert_reason(reason)),
+                (OwnerDelay::Overdue { overdue_ms }, _) => {
+                    let overdue_time = Duration::from_millis(overdue_ms.into());
+                    let since = now.checked_sub(overdue_time).unwrap_or(now);
+                    Report::Late { since, is_evaluating: false }
+                }
+                (OwnerDelay::Evaluating { is_costly }, earlier) => {
+                    target.is_costly[rank] |= is_costly;
+                    let since =
+                        if let Some(&Report::Late { since, .. }) = earlier { since } else { now };
+                    Report::Late { since, is_evaluating: true }
+                }
+            };
+            target.was_late |= matches!(target.reports[rank], Report::Late { .. });
+            self.coordinators[coordinator].listed_owners.push(owner);
+        }
+    }
+
+    /// Records that `coordinator` has sent an update for the lane.
+    pub fn record_update(&mut self, now: Instant, coordinator: usize) {
+        let coordinator = &mut self.coordinators[coordinator];
+        (coordinator.has_sent_update, coordinator.last_contact) = (true, Some(now));
+    }
+
+    /// Records that bytes of `coordinator` which precede the lane's updates arrived at `time`.
+    pub fn record_transfer(&mut self, time: Instant, coordinator: usize) {
+        let end = (time + TRANSFER_TIMEOUT).min(self.start + MAX_TRANSFER_TIME);
+        let transfer_end = &mut self.coordinators[coordinator].transfer_end;
+        *transfer_end = Some(end).max(*transfer_end);
+    }
+
+    /// Sets whether nothing more is expected of `coordinator`.
+    pub fn set_down(&mut self, coordinator: usize, is_down: bool) {
+        self.coordinators[coordinator].is_down = is_down;
+    }
+
+    /// Records that `coordinator` has failed a retry, which is therefore repeated.
+    pub fn record_retry_error(&mut self, now: Instant, coordinator: usize) {
+        self.coordinators[coordinator].error_end = Some(now + ERROR_DELAY);
+    }
+
+    /// Returns the retries that are due, which count as sent, and the fate of each missing owner.
+    pub fn assess(&mut self, now: Instant, timer: &mut NextTimer) -> Assessment {
+        self.missing_owners.retain(|owner| self.targets[owner.index()].is_some());
+        let mut assessment =
+            Assessment { retries: self.take_retries(now, timer), ..Default::default() };
+        let (mut late_count, mut evaluating_count) = (0, 0);
+        for (_, target) in self.list_targets() {
+            let is_late = |report: &_| matches!(report, Report::Late { .. });
+            let is_evaluating =
+                |report: &_| matches!(report, Report::Late { is_evaluating: true, .. });
+            late_count += usize::from(target.reports.iter().any(is_late));
+            evaluating_count += usize::from(target.reports.iter().any(is_evaluating));
+        }
+        self.late_count = self.late_count.max(late_count);
+        if 2 * evaluating_count > self.target_count.max(2) {
+            self.mark_evaluations_as_costly();
+        }
+        for (owner, target) in self.list_targets() {
+            match self.assess_owner(now, owner, target, timer) {
+                Some(failure) => assessment.failures.push((owner, failure)),
+                None => assessment.is_waiting = true,
+            }
+        }
+        assessment.uncovered_deadline = (late_count > 0).then(|| self.get_progress_deadline());
+        assessment
+    }
+
+    /// When most owners are still evaluating, the lane is costlier than its estimate.
+    fn mark_evaluations_as_costly(&mut self) {
+        for target in self.targets.iter_mut().flatten() {
+            for (report, is_costly) in target.reports.iter().zip(&mut target.is_costly) {
+                *is_costly |= matches!(report, Report::Late { is_evaluating: true, .. });
+            }
+        }
+    }
+
+    fn take_retries(
+        &mut self,
+        now: Instant,
+        timer: &mut NextTimer,
+    ) -> BTreeMap<usize, Vec<OwnerId>> {
+        let is_due = |coordinator: &mut Coordinator| {
+            coordinator
+                .error_end
+                .take_if(|end| !timer.wait_until(now, *end, Timer::Retry))
+                .is_some()
+        };
+        let is_repeated = Vec::from_iter(self.coordinators.iter_mut().map(is_due));
+        let lane_time = self.median_time.map_or(self.start + MAX_RETRY_DELAY, |median| {
+            median + (median - self.start).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
+        });
+        let mut retries = BTreeMap::<_, Vec<_>>::new();
+        for &owner in &self.missing_owners {
+            let target = self.targets[owner.index()].as_mut().expect("assess has pruned the list");
+            for (rank, index) in list_ranks(&self.routes, owner) {
+                if target.reports[rank] != Report::None || self.coordinators[index].is_down {
+                    continue;
+                }
+                let compute_time = |(other_rank, other): (usize, usize)| {
+                    let other = &self.coordinators[other];
+                    let time = match target.reports[other_rank] {
+                        _ if other.is_down => return now,
+                        Report::Unusable(_) => return now,
+                        Report::Delivered { since } => since + LOG_PROOF_TIMEOUT,
+                        _ => lane_time,
+                    };
+                    time.max(other.transfer_end.unwrap_or(time))
+                };
+                let others = list_ranks(&self.routes, owner).filter(|other| other.0 != rank);
+                let time = others.map(compute_time).max().unwrap_or(lane_time);
+                if target.is_retried[rank] {
+                    if is_repeated[index] {
+                        retries.entry(index).or_default().push(owner);
+                    }
+                } else if !timer.wait_until(now, time, Timer::Retry) {
+                    (target.is_retried[rank], self.last_progress) = (true, now);
+                    self.coordinators[index].last_contact = Some(now);
+                    retries.entry(index).or_default().push(owner);
+                }
+            }
+        }
+        retries
+    }
+
+    /// Returns `None` while the result of `owner` is awaited.
+    fn assess_owner(
+        &self,
+        now: Instant,
+        owner: OwnerId,
+        target: &Target,
+        timer: &mut NextTimer,
+    ) -> Option<Failure> {
+        let ranks = list_ranks(&self.routes, owner)
+            .map(|(rank, index)| (rank, target.reports[rank], &self.coordinators[index]));
+        if self.is_shared
+            && target.reports.iter().any(|report| matches!(report, Report::Unusable(_)))
+        {
+            return Some(Failure::Shared);
+        }
+        let is_repeated = target.reports.contains(&Report::Repeated);
+        let is_reported =
+            is_repeated || target.reports.iter().any(|report| report.find_reason().is_some());
+        let is_costly = target.is_costly.contains(&true);
+        let deadline = self.get_progress_deadline();
+        let mut is_awaited = false;
+        for (rank, report, coordinator) in ranks.clone().filter(|(.., other)| !other.is_down) {
+            let (time, name) = match report {
+                Report::None if is_reported && target.is_retried[rank] => {
+                    (self.compute_silence_end(coordinator).unwrap_or(now), Timer::Silence)
+                }
+                Report::Late { since, .. } if !is_costly && !target.is_authentic => {
+                    (self.compute_grace_end(since), Timer::Grace)
+                }
+                Report::None | Report::Late { .. } | Report::Delivered { .. } => {
+                    (deadline, Timer::Progress)
+                }
+                Report::Missing(_) | Report::Unusable(_) | Report::Repeated => continue,
+            };
+            is_awaited |= timer.wait_until(now, time.min(deadline), name);
+        }
+        if is_awaited {
+            return None;
+        } else if is_repeated {
+            return Some(Failure::Shared);
+        }
+
+        let reasons = ranks.clone().map(|(_, report, _)| report.find_reason());
+        let reason = (reasons.clone().map(|reason| reason.unwrap_or(ReportedReason::Unreachable)))
+            .reduce(ReportedReason::combine)
+            .filter(|_| !target.is_authentic);
+        let mut reporters = ranks.clone().filter(|(_, report, _)| report.find_reason().is_some());
+        let is_confirmed = reasons.clone().all(|reason| reason.is_some())
+            || reporters.clone().any(|(.., coordinator)| !coordinator.is_isolated);
+        Some(match reason.filter(|_| is_confirmed) {
+            Some(ReportedReason::Stalled) if reporters.all(|(rank, ..)| target.is_costly[rank]) => {
+                Failure::Evaluating
+            }
+            Some(reason) => Failure::Owner(reason),
+            None if ranks.clone().any(|(.., coordinator)| coordinator.is_down)
+                && timer.wait_until(now, self.start + RECONNECT_TIMEOUT, Timer::Reconnect) =>
+            {
+                return None;
+            }
+            None => Failure::Lost,
+        })
+    }
+
+    /// Returns when `coordinator`, which has been retried, counts as silent.
+    fn compute_silence_end(&self, coordinator: &Coordinator) -> Option<Instant> {
+        let lane_time = self.median_time.filter(|_| !coordinator.has_sent_update);
+        let timeout = lane_time.map_or(SILENCE_TIMEOUT, |median| {
+            (2 * (median - self.start)).clamp(MIN_SILENCE_TIMEOUT, SILENCE_TIMEOUT)
+        });
+        coordinator.last_contact.map(|time| time + timeout).max(coordinator.transfer_end)
+    }
+
+    /// Returns when an owner that is late `since` then is excluded if coverage is met. The wait is
+    /// longer if the lane was slow for everyone, or if a noticeable part of the answer is at stake.
+    fn compute_grace_end(&self, since: Instant) -> Instant {
+        let wait_per_owner = WAIT_PER_LATE_FRACTION / self.target_count as u32;
+        let wait =
+            (wait_per_owner * self.late_count as u32).min(wait_per_owner.max(MAX_SHARED_LATE_WAIT));
+        let lane_time = self.median_time.map_or(Duration::ZERO, |median| median - self.start);
+        let end = since + self.grace_period.max(lane_time / 4).max(wait);
+        self.last_late_result.map_or(end, |time| end.max(time + wait))
+    }
+
+    fn get_progress_deadline(&self) -> Instant {
+        let transfer_ends = self.coordinators.iter().filter_map(|other| other.transfer_end);
+        transfer_ends
+            .fold(self.last_progress + PROGRESS_TIMEOUT.max(self.grace_period), Instant::max)
+    }
+
+    fn list_targets(&self) -> impl Iterator<Item = (OwnerId, &Target)> {
+        let find_target = |&owner: &OwnerId| Some((owner, self.targets[owner.index()].as_ref()?));
+        self.missing_owners.iter().filter_map(find_target)
+    }
+
+    fn find_target(&mut self, coordinator: usize, owner: OwnerId) -> Option<(&mut Target, usize)> {
+        let (rank, _) = list_ranks(&self.routes, owner).find(|&(_, index)| index == coordinator)?;
+        Some((self.targets.get_mut(owner.index())?.as_mut()?, rank))
+    }
+}
+
+impl Report {
+    /// Returns what the coordinator holds against the owner.
+    fn find_reason(self) -> Option<ReportedReason> {
+        match self {
+            Self::Late { .. } => Some(ReportedReason::Stalled),
+            Self::Missing(reason) | Self::Unusable(reason) => {
+                Some(reason).filter(|reason| !reason.is_coordinator_failure())
+            }
+            Self::None | Self::Delivered { .. } | Self::Repeated => None,
+        }
+    }
+}
+
+/// Iterates over the rank and the index of each distinct coordinator of `owner`.
+fn list_ranks(
+    routes: &Routes,
+    owner: OwnerId,
+) -> impl Iterator<Item = (usize, usize)> + Clone + use<> {
+    routes.get_route(owner).into_iter().flat_map(|route| {
+        route.into_iter().enumerate().filter(move |(rank, index)| !route[..*rank].contains(index))
+    })
+}
+
+pub(super) fn convert_reason(reason: MissingReason) -> ReportedReason {
+    match reason {
+        MissingReason::Offline => ReportedReason::Offline,
+        MissingReason::Stalled => ReportedReason::Stalled,
+        MissingReason::Declined => ReportedReason::Declined,
+        MissingReason::BandwidthLimit => ReportedReason::BandwidthLimit,
+        MissingReason::RateLimit => ReportedReason::RateLimit,
+        MissingReason::InvalidResult => ReportedReason::InvalidProof,
+        MissingReason::NotInRound => ReportedReason::Unreachable,
+        MissingReason::DataLost => ReportedReason::DataLost,
+        MissingReason::TooLarge => ReportedReason::ProofTooLarge,
+        MissingReason::UnknownVersion | MissingReason::MissingView | MissingReason::InvalidScan => {
+            ReportedReason::OwnerError
+        }
+    }
+}
