@@ -27,8 +27,8 @@ use vfq_protocol::limits::{
     MAX_CONCURRENT_HANDSHAKES, MAX_OPEN_REQUESTS, MAX_SERVER_FRAME_BYTES, MAX_UNREAD_BYTES,
     MAX_UNSENT_BYTES,
 };
-use vfq_protocol::old_rounds::{LaneRequest, LaneTask};
 use vfq_protocol::proofs::{MissingReason, Outcome};
+use vfq_protocol::rounds::{LaneRequest, LaneTask};
 use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
 };
@@ -325,7 +325,7 @@ async fn connect_prover(prover: Arc<dyn Prover>) -> (Link, FrameReader, FrameWri
 fn build_lane_request(lane: Lane, reply_bytes: u64) -> ServerMessage {
     let task = LaneTask {
         lane: LaneId { round: RoundId(0), lane },
-        leader_key: build_key(SERVER).public_key(),
+        manifest: vfq_core::hash::Hash::ZERO,
         scan_count: 0,
         scans: Vec::new(),
     };

@@ -21,6 +21,7 @@ use crate::erasure::erase_when_due;
 use crate::error::OwnerError;
 use crate::load::{commit_changes, fetch_current_version, wait_until_published};
 use crate::publisher::Publisher;
+use crate::rounds::preload_pair_keys;
 use crate::row_proofs::serve_row_proofs;
 use crate::scrub::scrub_periodically;
 use crate::status::{Publication, Status};
@@ -52,6 +53,7 @@ pub async fn start_owner(
         context.spawn_task(listener.accept_clients(context.clone()));
     }
     context.spawn_task(follow_coordinators(context.clone()));
+    context.spawn_task(preload_pair_keys(context.clone()));
     context.spawn_task(Publisher::run(context.clone()));
     context.spawn_task(serve_row_proofs(context.clone()));
     context.spawn_task(scrub_periodically(context.clone()));
@@ -115,6 +117,11 @@ impl OwnerHandle {
     #[cfg(feature = "simulation")]
     pub fn set_availability(&self, availability: crate::Availability) {
         self.context.coordinators.set_availability(availability);
+    }
+
+    /// Returns whether the owner has derived its key for each analyst that was enrolled at its start.
+    pub fn has_pair_keys(&self) -> bool {
+        self.context.link_prover.pair_keys.is_preloaded()
     }
 
     /// Returns the owner's status.

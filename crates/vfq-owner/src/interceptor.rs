@@ -4,8 +4,8 @@ use vfq_core::ids::MemberId;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
-use vfq_protocol::old_rounds::LaneRequest;
 use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::LaneRequest;
 use vfq_rows::RowBatch;
 
 /// The points at which a test can make an owner dishonest.

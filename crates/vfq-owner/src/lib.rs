@@ -62,6 +62,7 @@ pub use interceptor::Interceptor;
 pub use limits::ResourceLimits;
 pub use load::LoadSchema;
 pub use query_log::{LoggedQuery, LoggedView, fetch_member_names, read_query_log};
+pub use rounds::LaneEvaluator;
 pub use status::{CoordinatorStatus, FileReport, Publication, Status, WaitReason};
 pub use vfq_files::disk::{Disk, LocalDisk};
 pub use vfq_store::{ContentHasher, LoadId, RowLoss, StoredLoad, StoredRows};

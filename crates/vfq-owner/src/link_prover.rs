@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures::future::BoxFuture;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use vfq_core::keys::PublicKey;
 use vfq_net::Prover;
-use vfq_protocol::mac::MacKey;
-use vfq_protocol::old_rounds::LaneRequest;
 use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::LaneRequest;
 use vfq_verify::VerifiedOwnerState;
 
 use crate::disclosure::DisclosurePolicy;
@@ -19,7 +18,7 @@ use crate::identity::Identity;
 use crate::lease::Lease;
 use crate::limits::{AnalystLimit, UploadLimit};
 use crate::query_log::QueryBuffer;
-use crate::rounds::RecentLanes;
+use crate::rounds::{PairKeys, RecentLanes};
 use crate::version::ServedVersions;
 use crate::workers::WorkerPool;
 
@@ -52,8 +51,7 @@ pub struct LinkProver {
     pub disclosure: DisclosurePolicy,
     pub upload_limit: UploadLimit,
     pub analyst_limit: AnalystLimit,
-    /// The leader that the latest lane named, and the key shared with it.
-    pub leader_keys: Mutex<Option<(PublicKey, MacKey)>>,
+    pub pair_keys: PairKeys,
     pub recent_lanes: RecentLanes,
     pub workers: Arc<WorkerPool>,
 }

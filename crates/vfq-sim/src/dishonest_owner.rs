@@ -1,5 +1,6 @@
 //! An owner that runs the real code, but alters its replies, its rows or its results.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,15 +8,17 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use vfq_core::encoding::encode_into;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{AttributeId, MemberId};
 use vfq_core::root::OwnerRoot;
+use vfq_core::round::Opening;
 use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_owner::Interceptor;
 use vfq_protocol::limits::MAX_PROOF_BYTES;
-use vfq_protocol::old_rounds::LaneRequest;
-use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::proofs::{MissingReason, decode_items};
+use vfq_protocol::rounds::{LaneRequest, ScanReply};
 use vfq_rows::{RowBatch, RowSource};
 
 use crate::false_rows::FalseRows;
@@ -28,12 +31,23 @@ const RESULT_DELAY: Duration = Duration::from_millis(400);
 /// The least time between two such delays.
 const RESULT_DELAY_INTERVAL: Duration = Duration::from_secs(2);
 
+thread_local! {
+    /// Whether this thread is evaluating the cells for [`OwnerBehavior::TagOtherCells`].
+    static IS_EVALUATING_TAGGED_CELLS: Cell<bool> = const { Cell::new(false) };
+}
+
 /// One way in which an owner departs from the protocol.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum OwnerBehavior {
-    /// Flips one bit of every reply after it has signed it.
+    /// Flips one bit of the first leaf of every reply after it has signed it.
     AlterReplies,
+    /// Flips one bit of the signature of every reply. The tags are valid.
+    AlterSignatures,
+    /// Flips one bit of every tag. The signed results are true.
+    AlterTags,
+    /// Signs and sends the true cells, with the tags of cells that count every row twice.
+    TagOtherCells,
     /// Omits the last byte of every reply.
     TruncateReplies,
     /// Pads every reply beyond the size limit.
@@ -139,18 +153,31 @@ impl Interceptor for DishonestOwner {
     ) -> Result<(), MissingReason> {
         use OwnerBehavior::*;
         let behavior = *self.behavior.lock();
-        let mut analysts = request.task.scans.iter().flat_map(|scan| &scan.analysts);
+        let mut analysts = request.task.scans.iter().flat_map(|scan| &scan.askers);
         if behavior == Some(AnswerFromOlderVersion)
-            || analysts.any(|&analyst| behavior == Some(Equivocate(analyst)))
+            || analysts.any(|&(analyst, _)| behavior == Some(Equivocate(analyst)))
         {
             let version = request.version.saturating_sub(1);
             return answer_honestly(&LaneRequest { version, ..request.clone() }, reply);
         }
         answer_honestly(request, reply)?;
-        match (behavior, reply.last_mut()) {
-            (Some(AlterReplies), Some(last_byte)) => *last_byte ^= 1,
-            (Some(TruncateReplies), _) => drop(reply.pop()),
-            (Some(OversizeReplies), _) => reply.resize(MAX_PROOF_BYTES + 1, 0),
+        match behavior {
+            Some(AlterReplies) => reply[Opening::SIGNATURE_BYTES + 1] ^= 1,
+            Some(AlterSignatures) => reply[Opening::SIGNATURE_BYTES / 2] ^= 1,
+            Some(AlterTags) => alter_items(reply, |item| {
+                item.tags.iter_mut().flatten().for_each(|tag| tag.0[0] ^= 1);
+            }),
+            Some(TagOtherCells) => {
+                let mut other_reply = Vec::new();
+                IS_EVALUATING_TAGGED_CELLS.set(true);
+                let result = answer_honestly(request, &mut other_reply);
+                IS_EVALUATING_TAGGED_CELLS.set(false);
+                result?;
+                let mut other_items = list_items(&other_reply);
+                alter_items(reply, |item| item.tags = other_items.next().expect("one task").tags);
+            }
+            Some(TruncateReplies) => drop(reply.pop()),
+            Some(OversizeReplies) => reply.resize(MAX_PROOF_BYTES + 1, 0),
             _ => {}
         }
         Ok(())
@@ -164,7 +191,8 @@ impl Interceptor for DishonestOwner {
         bytes: &mut Vec<u8>,
     ) {
         use OwnerBehavior::{CountUnloggedRows, DoubleResults, SignMalformedCells, SignTwoRoots};
-        let behavior = *self.behavior.lock();
+        let is_tagged_only = IS_EVALUATING_TAGGED_CELLS.get();
+        let behavior = if is_tagged_only { Some(DoubleResults) } else { *self.behavior.lock() };
         if behavior == Some(SignMalformedCells) {
             *bytes = vec![u8::MAX];
         }
@@ -193,7 +221,8 @@ impl Interceptor for DishonestOwner {
     }
 
     fn repeats_evaluations(&self) -> bool {
-        *self.behavior.lock() == Some(OwnerBehavior::SignTwoRoots)
+        use OwnerBehavior::{SignTwoRoots, TagOtherCells};
+        matches!(*self.behavior.lock(), Some(SignTwoRoots | TagOtherCells))
     }
 
     fn alter_index_rows(&self, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
@@ -203,4 +232,16 @@ impl Interceptor for DishonestOwner {
     fn withholds_row_proof(&self, _analyst: MemberId) -> bool {
         *self.behavior.lock() == Some(OwnerBehavior::WithholdRowProofs)
     }
+}
+
+fn list_items(reply: &[u8]) -> impl Iterator<Item = ScanReply<'_>> {
+    decode_items(&reply[Opening::SIGNATURE_BYTES..]).map(|item| item.expect("the reply is honest"))
+}
+
+fn alter_items(reply: &mut Vec<u8>, mut alter: impl FnMut(&mut ScanReply<'_>)) {
+    let header = reply[..Opening::SIGNATURE_BYTES].to_vec();
+    *reply = list_items(reply).fold(header, |altered_reply, mut item| {
+        alter(&mut item);
+        encode_into(altered_reply, &item)
+    });
 }

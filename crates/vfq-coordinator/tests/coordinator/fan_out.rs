@@ -7,9 +7,10 @@ use vfq_coordinator::limits::{ISOLATION_TIMEOUT, MAX_CONNECTIONS_PER_OWNER};
 use vfq_net::frame::{FrameReader, FrameWriter};
 use vfq_net::{Prover, connect};
 use vfq_protocol::limits::{MAX_CLIENT_FRAME_BYTES, MAX_PROOF_BYTES, MAX_SERVER_FRAME_BYTES};
-use vfq_protocol::old_rounds::{LaneRequest, MAX_CELL_BYTES, ResultsRequest, expand_scan};
+use vfq_protocol::old_rounds::{MAX_CELL_BYTES, ResultsRequest, expand_scan};
 use vfq_protocol::proofs::MissingReason::{self, DataLost, NotInRound, Offline, Stalled, TooLarge};
 use vfq_protocol::proofs::Outcome;
+use vfq_protocol::rounds::LaneRequest;
 use vfq_protocol::{ClientMessage, OwnerMessage, Request, RequestId, Response, ServerMessage};
 use vfq_replica::testing::derive_key;
 

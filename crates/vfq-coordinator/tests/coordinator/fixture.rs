@@ -22,8 +22,9 @@ use vfq_net::{
     Endpoint, Link, LinkError, LinkOptions, Listener, Prover, Responder, serve_requests,
 };
 use vfq_protocol::mac::MacTag;
-use vfq_protocol::old_rounds::{LaneRequest, ResultsRequest, expand_scan};
+use vfq_protocol::old_rounds::{ResultsRequest, expand_scan};
 use vfq_protocol::proofs::{MissingReason, Outcome, append_item};
+use vfq_protocol::rounds::LaneRequest;
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::Trust;

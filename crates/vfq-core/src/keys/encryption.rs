@@ -4,7 +4,8 @@
 //! ciphertext decrypts to it, and the plaintext must hold enough random bytes not to be guessed.
 
 use curve25519_dalek::MontgomeryPoint;
-use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
+use curve25519_dalek::traits::{Identity, IsIdentity};
 use sha2::{Digest, Sha512};
 
 use super::{PublicKey, SecretKey};
@@ -32,7 +33,7 @@ impl SecretKey {
     /// Returns the plaintext for which [`PublicKey::encrypt_bytes`] yields `ciphertext`, if any.
     pub fn decrypt_bytes(&self, ciphertext: &[u8]) -> Option<Vec<u8>> {
         let (ephemeral_key, masked) = ciphertext.split_first_chunk()?;
-        let shared_point = self.multiply_point(MontgomeryPoint(*ephemeral_key));
+        let shared_point = MontgomeryPoint(*ephemeral_key).mul_clamped(self.expand_scalar());
         let plaintext = apply_key_stream(ephemeral_key, shared_point, masked);
         (self.public_key().encrypt_bytes(&plaintext)? == ciphertext).then_some(plaintext)
     }
@@ -40,13 +41,34 @@ impl SecretKey {
     /// Returns the X25519 secret shared with `peer`, or `None` if `peer` is no point or has small
     /// order.
     pub fn derive_shared_secret(&self, peer: &PublicKey) -> Option<[u8; 32]> {
-        Some(self.multiply_point(peer.to_montgomery()?).0).filter(|secret| *secret != [0; 32])
+        self.derive_shared_secrets(&[*peer])[0]
     }
 
-    /// Multiplies `point` by the secret scalar.
-    fn multiply_point(&self, point: MontgomeryPoint) -> MontgomeryPoint {
-        let hash = Sha512::digest(self.to_seed());
-        point.mul_clamped(*hash.first_chunk().expect("a scalar is shorter than the hash"))
+    /// Like [`Self::derive_shared_secret`] for each of `peers`, with one field inversion for all.
+    ///
+    /// It multiplies on the Edwards curve, also in constant time: unlike the Montgomery ladder, that
+    /// has vector backends.
+    pub fn derive_shared_secrets(&self, peers: &[PublicKey]) -> Vec<Option<[u8; 32]>> {
+        let scalar = self.expand_scalar();
+        let products = Vec::from_iter(peers.iter().map(|peer| {
+            let point = CompressedEdwardsY(peer.0).decompress();
+            point.unwrap_or_else(EdwardsPoint::identity).mul_clamped(scalar)
+        }));
+        // The clamped scalar maps exactly the points of small order to the identity, which has no
+        // Montgomery form.
+        let valid_products =
+            Vec::from_iter(products.iter().copied().filter(|point| !point.is_identity()));
+        let mut secrets = EdwardsPoint::to_montgomery_batch(&valid_products).into_iter();
+        let take_secret = |product: &EdwardsPoint| match product.is_identity() {
+            true => None,
+            false => secrets.next().map(|secret| secret.0),
+        };
+        products.iter().map(take_secret).collect()
+    }
+
+    /// Returns the secret scalar before clamping.
+    fn expand_scalar(&self) -> [u8; 32] {
+        *Sha512::digest(self.to_seed()).first_chunk().expect("a scalar is shorter than the hash")
     }
 }
 
@@ -63,6 +85,21 @@ mod tests {
     use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 
     use super::*;
+
+    #[test]
+    fn shared_secrets_equal_those_of_the_montgomery_ladder() {
+        let key = SecretKey::from_seed([1; 32]);
+        let point = CompressedEdwardsY(SecretKey::from_seed([2; 32]).public_key().0).decompress();
+        let torsion = curve25519_dalek::constants::EIGHT_TORSION;
+        let points = torsion.iter().flat_map(|small| [*small, small + point.unwrap()]);
+        let encodings =
+            points.map(|point| point.compress().0).chain((0..20).map(|byte| [byte; 32]));
+        let peers = Vec::from_iter(encodings.map(PublicKey));
+        let expected = peers.iter().map(|peer| {
+            Some(peer.to_montgomery()?.mul_clamped(key.expand_scalar()).0).filter(|u| *u != [0; 32])
+        });
+        assert_eq!(key.derive_shared_secrets(&peers), Vec::from_iter(expected));
+    }
 
     #[test]
     fn only_the_recipient_decrypts_and_only_unaltered_bytes() {
@@ -89,7 +126,8 @@ mod tests {
         let on_twist = Vec::from_iter(candidates.filter(|point| point.to_edwards(0).is_none()));
         assert!(!on_twist.is_empty());
         for point in on_curve.chain(on_twist) {
-            let masked = apply_key_stream(&point.0, key.multiply_point(point), b"plaintext");
+            let masked =
+                apply_key_stream(&point.0, point.mul_clamped(key.expand_scalar()), b"plaintext");
             assert_eq!(key.decrypt_bytes(&[&point.0[..], &masked].concat()), None, "{point:?}");
         }
     }

@@ -33,10 +33,18 @@ pub struct TagSubject {
 impl PairKey {
     /// Returns the key shared with `peer`, or `None` if `peer` is no point or has small order.
     pub fn derive(own_key: &SecretKey, peer: &PublicKey) -> Option<Self> {
-        let mut keys = [own_key.public_key().0, peer.0];
-        keys.sort_unstable();
-        let material = [keys[0], keys[1], own_key.derive_shared_secret(peer)?];
-        Some(Self(blake3::derive_key("vfq/result-key/v1", material.as_flattened())))
+        Self::derive_many(own_key, &[*peer])[0]
+    }
+
+    /// Like [`Self::derive`] for each of `peers`, but faster.
+    pub fn derive_many(own_key: &SecretKey, peers: &[PublicKey]) -> Vec<Option<Self>> {
+        let derive_key = |(peer, secret): (&PublicKey, Option<[u8; 32]>)| {
+            let mut keys = [own_key.public_key().0, peer.0];
+            keys.sort_unstable();
+            let material = [keys[0], keys[1], secret?];
+            Some(Self(blake3::derive_key("vfq/result-key/v1", material.as_flattened())))
+        };
+        peers.iter().zip(own_key.derive_shared_secrets(peers)).map(derive_key).collect()
     }
 
     /// Returns the tag of `result`.

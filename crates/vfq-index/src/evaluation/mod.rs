@@ -52,8 +52,8 @@ impl Scratch {
     }
 
     /// Makes evaluations fail with [`EvaluationError::TimedOut`] from `deadline` on.
-    pub fn set_deadline(&mut self, deadline: Instant) {
-        self.buffers.deadline = Some(deadline);
+    pub fn set_deadline(&mut self, deadline: impl Into<Option<Instant>>) {
+        self.buffers.deadline = deadline.into();
     }
 
     /// Returns the records of the valid `scan`, by ascending key, for the rows of `segments` less

@@ -26,8 +26,8 @@ use crate::connection::{Endpoint, Refusal};
 #[cfg(feature = "simulation")]
 use crate::shape::LinkShape;
 use vfq_protocol::limits::{MAX_OPEN_REQUESTS, MAX_UNREAD_BYTES};
-use vfq_protocol::old_rounds::LaneRequest;
 use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::LaneRequest;
 use vfq_protocol::row_proofs::PART_BYTES;
 use vfq_protocol::{Request, RequestError, RequestId, Response, SyncRequest};
 

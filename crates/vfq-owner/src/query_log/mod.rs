@@ -27,8 +27,8 @@ use vfq_core::view::ViewDefinition;
 use vfq_files::FileError;
 use vfq_files::disk::{Disk, LocalDisk};
 use vfq_files::record_log::{HEADER_BYTES, read_file_length, scan_records, write_record_at};
-use vfq_protocol::old_rounds::{LaneRequest, expand_scan};
 use vfq_protocol::proofs::{MissingReason, append_item, decode_items};
+use vfq_protocol::rounds::{LaneRequest, expand_scan};
 
 pub use self::names::fetch_member_names;
 use crate::clock::read_wall_clock_ms;
@@ -262,7 +262,7 @@ impl QueryBuffer {
         get_refusal: impl Fn(usize, MemberId) -> Option<MissingReason> + Copy,
     ) {
         let entries = task.scans.iter().enumerate().flat_map(|(index, assigned)| {
-            assigned.analysts.iter().map(move |&analyst| {
+            assigned.askers.iter().map(move |&(analyst, _)| {
                 let request = Request { analyst, version, scan: assigned.scan };
                 (request, LoggedOutcome::CompressedRowScan(get_refusal(index, analyst)))
             })

@@ -9,16 +9,18 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use vfq_core::encoding::{count_encoded_bytes, decode, encode};
+use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::Write;
+use vfq_core::hash::hash_value;
 use vfq_core::ids::MemberId;
-use vfq_core::round::{Lane, LaneId, Opening, ResultLeaf, RoundId};
+use vfq_core::round::{Lane, LaneId, ResultLeaf, RoundId};
 use vfq_net::frame::FrameError;
 use vfq_net::{Connection, Listener, RequestAssembler};
 use vfq_protocol::limits::MAX_CLIENT_FRAME_BYTES;
-use vfq_protocol::mac::MacTag;
-use vfq_protocol::old_rounds::{AssignedScan, LaneRequest, LaneTask, compress_scan};
 use vfq_protocol::proofs::{MissingReason, Outcome, decode_items};
+use vfq_protocol::rounds::{
+    AssignedScan, LaneRequest, LaneTask, ReplyHeader, ScanReply, compress_scan,
+};
 use vfq_protocol::row_proofs::{ProvedCells, RowProofTask, TaskCommand, TaskId, TaskReport};
 use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage, SyncRequest,
@@ -121,6 +123,31 @@ impl Coordinators {
         version: u64,
         scan: &[u8],
     ) -> ScanResult {
+        let round = RoundId(self.round_count.fetch_add(1, Ordering::Relaxed));
+        let askers = [(ANALYST, derive_key("analyst", 0).public_key())][..].into();
+        let scan = &compress_scan(scan);
+        let task = LaneTask {
+            lane: LaneId { round, lane: Lane::Fast },
+            manifest: hash_value("manifest", &round),
+            scan_count: 1,
+            scans: vec![AssignedScan { position: 0, scan, askers }],
+        };
+        let reply = self.request_reply(indexes, &LaneRequest { version, task }).await?;
+        match decode::<(ReplyHeader, ScanReply)>(&reply).unwrap().1.leaf {
+            ResultLeaf::Cells(_, cells) => Ok(cells.to_vec()),
+            ResultLeaf::Refused(_, refusal) | ResultLeaf::Withheld(_, refusal) => {
+                Err(refusal.into())
+            }
+            ResultLeaf::Absent => panic!("the reply lacks the scan"),
+        }
+    }
+
+    /// Like [`Self::request_result_through`] for any `request`. Returns the whole reply.
+    pub async fn request_reply(
+        &self,
+        indexes: &[usize],
+        request: &LaneRequest<'_>,
+    ) -> Result<Vec<u8>, MissingReason> {
         let is_usable = |connection: &&Arc<OwnerConnection>| {
             indexes.contains(&connection.coordinator_index)
                 && connection.is_serving.load(Ordering::Relaxed)
@@ -128,16 +155,7 @@ impl Coordinators {
         };
         let connection = self.connections.lock().iter().rfind(is_usable).cloned();
         let (sender, receiver) = oneshot::channel();
-        let round = RoundId(self.round_count.fetch_add(1, Ordering::Relaxed));
-        let scan = &compress_scan(scan);
-        let task = LaneTask {
-            lane: LaneId { round, lane: Lane::Fast },
-            leader_key: derive_key("leader", 0).public_key(),
-            scan_count: 1,
-            scans: vec![AssignedScan { position: 0, scan, analysts: [ANALYST][..].into() }],
-        };
-        let request = encode(&LaneRequest { version, task });
-        connection.ok_or(MissingReason::Offline)?.requests.send((request, sender)).ok();
+        connection.ok_or(MissingReason::Offline)?.requests.send((encode(request), sender)).ok();
         receiver.await.unwrap_or(Err(MissingReason::Offline))
     }
 
@@ -321,6 +339,9 @@ impl Coordinators {
                     .is_err()
                     .then_some(Ok(Response::Done))
             }
+            Request::ListMembers => Some(Ok(Response::Members(self.read_registry(|registry| {
+                registry.state().members().map(|member| member.enrollment.clone()).collect()
+            })))),
             _ => Some(Err(RequestError::Forbidden)),
         }
     }
@@ -377,17 +398,7 @@ pub async fn serve_without_registry(mut listener: Listener<()>) {
 
 fn convert_outcome(outcome: Outcome) -> ScanResult {
     match outcome {
-        Outcome::Proof(reply) => {
-            let header: (MacTag, Vec<MemberId>) = decode_items(reply).next().unwrap().unwrap();
-            match decode(&reply[count_encoded_bytes(&header) + Opening::SIGNATURE_BYTES..]).unwrap()
-            {
-                ResultLeaf::Cells(_, cells) => Ok(cells.to_vec()),
-                ResultLeaf::Refused(_, refusal) | ResultLeaf::Withheld(_, refusal) => {
-                    Err(refusal.into())
-                }
-                ResultLeaf::Absent => panic!("the reply lacks the scan"),
-            }
-        }
+        Outcome::Proof(reply) => Ok(reply.to_vec()),
         Outcome::Missing(reason) => Err(reason),
         outcome => panic!("only a coordinator reports {outcome:?}"),
     }

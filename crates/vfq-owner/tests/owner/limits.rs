@@ -15,7 +15,7 @@ use crate::query_log::list_queries;
 
 const DISK_BYTES: u64 = 1 << 20;
 /// The upload limit counts this much for each reply to one scan, besides its cells.
-const REPLY_OVERHEAD_BYTES: u64 = 134;
+const REPLY_OVERHEAD_BYTES: u64 = 136;
 
 fn measure_directory(network: &Network) -> u64 {
     let entries = fs::read_dir(&network.config.data_directory).unwrap();

@@ -18,3 +18,4 @@ mod recovery;
 mod restore;
 mod retractions;
 mod row_proofs;
+mod tags;

@@ -119,7 +119,7 @@ impl OwnerHost {
             .map(drop)
     }
 
-    /// Waits until every owner that is not in an outage serves both of its coordinators.
+    /// Waits until every owner that is not in an outage serves its coordinators and has its pair keys.
     pub async fn wait_until_connected(&self) {
         while !self.is_connected() {
             sleep(POLL_INTERVAL).await;
@@ -258,10 +258,12 @@ impl OwnerHost {
     }
 
     fn is_connected(&self) -> bool {
-        let online_owners = self.owners.iter().filter(|owner| owner.is_online());
-        online_owners.map(|owner| owner.handle.get_status()).all(|status| {
+        self.owners.iter().filter(|owner| owner.is_online()).all(|owner| {
+            let status = owner.handle.get_status();
             status.row_loss.is_some()
-                || is_serving(&status) && status.coordinators.iter().all(|link| link.is_connected)
+                || is_serving(&status)
+                    && status.coordinators.iter().all(|link| link.is_connected)
+                    && owner.handle.has_pair_keys()
         })
     }
 

@@ -8,8 +8,8 @@ use vfq_core::base_schema::SEX;
 use vfq_core::ids::MemberId;
 use vfq_core::row_scan::RowScan;
 use vfq_owner::{Availability, Interceptor};
-use vfq_protocol::old_rounds::LaneRequest;
 use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::LaneRequest;
 use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{ChallengeTask, Contradiction, FraudProof};
 
@@ -79,7 +79,8 @@ impl Interceptor for HiddenGroups {
         request: &LaneRequest<'_>,
         reply: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
-        let is_auditor_lane = request.task.scans[0].analysts.contains(&MemberId(0));
+        let is_auditor_lane =
+            request.task.scans[0].askers.iter().any(|asker| asker.0 == MemberId(0));
         self.is_auditor_lane.store(is_auditor_lane, Ordering::SeqCst);
         answer_honestly(request, reply)
     }
