@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 use vfq_net::RegistryClient;
-use vfq_protocol::{Request, Response};
+use vfq_protocol::Response;
 
-use crate::fan_out::FanOut;
+use crate::driver::LaneHandle;
 use crate::mirror::{Copier, Mirror};
 use crate::nonces::NonceBatcher;
+use crate::owners::OwnerShards;
 use crate::row_proofs::RowProofRelay;
 
 /// The parts of a coordinator that requests use.
@@ -18,9 +18,8 @@ pub struct Backend {
     pub registry: RegistryClient,
     pub copier: Option<Arc<Copier>>,
     pub nonces: NonceBatcher,
-    pub fan_out: FanOut,
-    /// The memory that the results of rounds may still take, in bytes.
-    pub free_memory_bytes: Arc<Semaphore>,
+    pub owners: OwnerShards,
+    pub lanes: LaneHandle,
     pub row_proofs: RowProofRelay,
     /// Closed once the coordinator shuts down.
     pub open_requests: TaskTracker,
@@ -38,16 +37,5 @@ impl Backend {
             return altered;
         }
         response
-    }
-
-    /// Like [`Self::apply_fault_hook`], for a request to the registry.
-    pub fn alter_registry_request(&self, request: Request) -> Request {
-        #[cfg(feature = "simulation")]
-        if let Some(hook) = &self.fault_hook {
-            let mut altered = request;
-            hook.alter_registry_request(&mut altered);
-            return altered;
-        }
-        request
     }
 }

@@ -8,17 +8,20 @@ mod admission;
 mod backend;
 mod config;
 mod connection;
-mod fan_out;
+mod driver;
 #[cfg(feature = "simulation")]
 mod fault;
+pub mod lanes;
 pub mod limits;
 mod mirror;
 mod nonces;
+mod owners;
 mod request_metrics;
 mod requests;
-mod rounds;
+mod round_requests;
 mod row_proofs;
 mod server;
+mod subscription;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -26,7 +29,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_util::task::TaskTracker;
 use vfq_core::checkpoint::RegistryKeySet;
@@ -37,11 +39,12 @@ use vfq_verify::Trust;
 use crate::admission::Accounts;
 use crate::backend::Backend;
 pub use crate::config::CoordinatorConfig;
-use crate::fan_out::FanOut;
+use crate::driver::LaneHandle;
 #[cfg(feature = "simulation")]
 pub use crate::fault::{FaultHook, Interception};
 use crate::mirror::{Copier, Mirror};
 use crate::nonces::NonceBatcher;
+use crate::owners::OwnerShards;
 
 /// Settings that a configuration file cannot express.
 #[derive(Default)]
@@ -127,25 +130,24 @@ impl Coordinator {
         options.registry_key_set.inspect(|key_set| registry.accept_key_set(key_set));
         tasks.spawn(mirror::follow_registry(mirror.clone(), registry.clone(), trust));
         tasks.spawn(mirror::follow_key_set(mirror.clone(), registry.clone()));
-        let fan_out =
-            FanOut::start(&config, &mirror, &mut tasks).map_err(CoordinatorError::Thread)?;
-        #[cfg(feature = "simulation")]
-        let fan_out = fan_out.with_fault_hook(options.fault_hook.clone());
+        let (owners, owner_events) =
+            OwnerShards::start(&config, &mirror, &mut tasks).map_err(CoordinatorError::Thread)?;
+        let (lanes, calls) = LaneHandle::new();
         let backend = Arc::new(Backend {
-            fan_out,
+            owners,
+            lanes,
             nonces: NonceBatcher::start(mirror.clone(), registry.clone(), &mut tasks),
             mirror,
             registry,
             copier,
             row_proofs: row_proofs::RowProofRelay::default(),
-            free_memory_bytes: Arc::new(Semaphore::new(limits::MAX_RESULT_MEMORY_BYTES)),
             open_requests: TaskTracker::new(),
             #[cfg(feature = "simulation")]
             fault_hook: options.fault_hook,
         });
-        let rounds = Arc::new(rounds::Rounds::new(key.public_key()));
-        tasks.spawn(rounds::follow_rounds(backend.clone(), rounds.clone(), round_events));
-        tasks.spawn(server::accept_connections(listener, backend.clone(), rounds));
+        tasks.spawn(driver::run_lanes(backend.clone(), key, round_events, owner_events, calls));
+        tasks.spawn(driver::follow_proposals(backend.clone()));
+        tasks.spawn(server::accept_connections(listener, backend.clone()));
         Ok(Self { backend, local_address, tasks })
     }
 
@@ -168,10 +170,10 @@ impl Coordinator {
 
     /// Returns the coordinator's current condition.
     pub fn get_status(&self) -> CoordinatorStatus {
-        let Backend { mirror, fan_out, .. } = &*self.backend;
+        let Backend { mirror, owners, .. } = &*self.backend;
         CoordinatorStatus {
             checkpoint_size: mirror.get_latest().map_or(0, |sealed| sealed.checkpoint.size()),
-            serving_owner_count: fan_out.count_serving_owners(),
+            serving_owner_count: owners.count_serving_owners(),
         }
     }
 
@@ -191,11 +193,14 @@ impl Coordinator {
     }
 
     /// Refuses new requests, which sends their callers to other coordinators, and gives the open
-    /// ones up to [`limits::DRAIN_TIMEOUT`] to finish.
+    /// ones and the open lanes up to [`limits::DRAIN_TIMEOUT`] to finish.
     pub async fn drain_requests(&self) {
         self.backend.open_requests.close();
-        let _ =
-            tokio::time::timeout(limits::DRAIN_TIMEOUT, self.backend.open_requests.wait()).await;
+        let _ = tokio::time::timeout(limits::DRAIN_TIMEOUT, async {
+            self.backend.open_requests.wait().await;
+            self.backend.finish_open_lanes().await;
+        })
+        .await;
         tokio::time::sleep(limits::DRAIN_FLUSH_DELAY).await;
     }
 

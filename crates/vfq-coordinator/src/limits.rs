@@ -1,4 +1,5 @@
-//! Every size, count and time limit of a coordinator. `vfq_protocol::limits` has those of the transport.
+//! Every size, count and time limit of a coordinator. `vfq_protocol::limits` has those of the
+//! transport, and [`crate::lanes::timing`] those of lanes.
 
 use std::time::Duration;
 
@@ -17,31 +18,19 @@ pub const MAX_BURST: Duration = Duration::from_secs(5);
 /// A state update counts as one more request for each this many records.
 pub const RECORDS_PER_REQUEST: usize = 50;
 
-/// A request for results pauses while more bytes than this wait for the analyst's socket.
-pub const QUERY_WINDOW_BYTES: usize = 4 << 20;
-/// The longest time that one request for results may take. No later answer is fresh.
-pub const RESULTS_TIMEOUT: Duration = Duration::from_secs(12);
+/// A request for openings counts as one more request for each this many leaves that it hashes.
+pub const LEAVES_PER_REQUEST: usize = 500;
+/// The most requests whose updates one subscription replays.
+pub const MAX_REPLAYED_REQUESTS: usize = 1_024;
 
-/// An owner is reported as stalled while more request bytes than this wait for its socket.
-pub const MAX_BATCH_BYTES: usize = 2 << 20;
-
-/// The memory for owners' results of recent rounds. Further results are reported as missing.
+/// The memory for recent rounds. Beyond it, finished ones are evicted and then replies dropped.
 pub const MAX_RESULT_MEMORY_BYTES: usize = 1 << 30;
-
-/// A reply gets further time to send its expected size at this rate, which is 10 Mbit/s.
-pub const ASSUMED_UPLINK_BYTES_PER_MS: u64 = 1250;
-/// The age at which any reply is late.
-pub const MAX_LATE_AGE: Duration = Duration::from_secs(1);
-/// The least age of an unanswered request at which its owner is stalled.
-pub const MIN_STALL_AGE: Duration = Duration::from_millis(1500);
-/// The age of an unanswered request at which any silent owner is stalled.
-pub const MAX_STALL_AGE: Duration = Duration::from_secs(4);
-/// The same while progress reports or parts of the reply are arriving. No later result can be
-/// logged in its round.
-pub const MAX_TRANSFER_AGE: Duration = Duration::from_secs(9);
-/// From this estimated evaluation time of a lane, an honest owner may reach its timeout of 5 s.
-/// With a lower value, a dishonest owner could make more queries fail.
-pub const MIN_COSTLY_LANE_TIME: Duration = Duration::from_millis(250);
+/// A subscription's updates are encoded only while fewer bytes than this wait for its socket.
+pub const SUBSCRIPTION_WINDOW_BYTES: usize = 256 << 10;
+/// A subscription ends when an update has waited this long. No later answer is fresh.
+pub const MAX_UPDATE_DELAY: Duration = Duration::from_secs(10);
+/// The size of all waiting updates, from which a subscription ends if its own exceed a 64th of it.
+pub const MAX_BACKLOG_BYTES: usize = 1 << 30;
 
 /// The silence about a row-proof task after which its owner is stalled.
 pub const ROW_PROOF_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -72,3 +61,5 @@ pub const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time that their last responses then get to leave the sockets.
 pub const DRAIN_FLUSH_DELAY: Duration = Duration::from_millis(250);
+/// The interval at which each shard shows that it runs, and the lanes' driver reads its clock.
+pub const SWEEP_INTERVAL: Duration = Duration::from_millis(10);

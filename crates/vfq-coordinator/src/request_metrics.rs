@@ -16,7 +16,8 @@ impl RequestTimer {
     pub fn start(request: &Request) -> Self {
         let kind = match request {
             Request::JoinRound { .. } => "join_round",
-            Request::GetResults(_) => "get_results",
+            Request::RetryOwners(_) => "retry_owners",
+            Request::GetOpenings(_) => "get_openings",
             Request::ProveRows(_) => "prove_rows",
             Request::Sync(_) => "sync",
             Request::Submit(_) => "submit",

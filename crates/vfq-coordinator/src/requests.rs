@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use tokio::time::timeout;
 use vfq_core::ids::MemberId;
-use vfq_core::round::old::RoundProof;
+use vfq_core::round::RoundProof;
 use vfq_core::state::{Principal, RecordsDelta};
 use vfq_core::sync::{NonceProof, PrefixProof, StateUpdate, SyncScope};
 use vfq_net::Responder;
-use vfq_protocol::old_rounds::RoundUpdate;
+use vfq_protocol::rounds::RoundUpdate;
 use vfq_protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_registry::log_copy::CopyRequest;
 use vfq_replica::SealedReplica;
@@ -18,15 +18,19 @@ use vfq_replica::SealedReplica;
 use crate::admission::Peer;
 use crate::backend::Backend;
 use crate::connection::{RequestFuture, RequestHandler};
+use crate::driver::OpenRound;
 #[cfg(feature = "simulation")]
 use crate::fault::Interception;
-use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, RESULTS_TIMEOUT, SYNC_TIMEOUT};
+use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, SYNC_TIMEOUT};
 use crate::request_metrics::RequestTimer;
-use crate::rounds::{OpenRound, Rounds, join_round, send_results};
 use crate::row_proofs::ConnectionActivity;
+use crate::subscription::serve_subscription;
 
 /// The wait for the mirror to reach a receipt, after which another node is followed.
 const RECEIPT_DELAY_LIMIT: Duration = Duration::from_millis(300);
+
+/// A retry is charged for no more owners than a coordinator typically has.
+const MAX_CHARGED_OWNERS: usize = 2_000;
 
 type RequestResult = Result<Response, RequestError>;
 
@@ -74,7 +78,6 @@ impl Backend {
 #[derive(Clone)]
 pub struct PeerHandler {
     backend: Arc<Backend>,
-    rounds: Arc<Rounds>,
     peer: Arc<Peer>,
     /// The registry verifies evidence in order of arrival, so each peer may queue only one.
     evidence_lock: Arc<tokio::sync::Mutex<()>>,
@@ -101,10 +104,9 @@ impl RequestHandler for PeerHandler {
 }
 
 impl PeerHandler {
-    pub fn new(backend: Arc<Backend>, rounds: Arc<Rounds>, peer: Peer) -> Self {
+    pub fn new(backend: Arc<Backend>, peer: Peer) -> Self {
         Self {
             backend,
-            rounds,
             peer: Arc::new(peer),
             evidence_lock: Arc::default(),
             activity: Arc::default(),
@@ -112,7 +114,7 @@ impl PeerHandler {
     }
 
     async fn execute_request(self, mut request: Request, responder: Responder) -> RequestResult {
-        let Self { backend, rounds, peer, evidence_lock, activity } = &self;
+        let Self { backend, peer, evidence_lock, activity } = &self;
         if !self.is_enrolled() {
             return Err(RequestError::Forbidden);
         }
@@ -128,7 +130,7 @@ impl PeerHandler {
             }
             (other, _) => request = other,
         }
-        let _open_request = backend.open_requests.token();
+        let open_request = backend.open_requests.token();
         if backend.open_requests.is_closed() {
             return Err(RequestError::Unavailable("the coordinator is shutting down".into()));
         }
@@ -165,34 +167,57 @@ impl PeerHandler {
             (Request::JoinRound { request, known_size }, Principal::Analyst(analyst))
                 if request.body.analyst == analyst =>
             {
-                let round = timeout(SYNC_TIMEOUT, join_round(backend, rounds, request)).await;
+                let round = timeout(SYNC_TIMEOUT, backend.join_round(request)).await;
                 let round = round.map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))??;
-                Response::OldRound(self.build_round_update(&round, known_size).await?)
+                Response::Round(self.build_round_update(&round, known_size).await?)
             }
             (Request::GetRound { first, known_size }, Principal::Analyst(analyst)) => {
                 self.require_recent_checkpoint().await?;
                 backend.require_auditor(analyst)?;
-                let round = timeout(SYNC_TIMEOUT, rounds.wait_for_round_from(first)).await;
+                let round = timeout(SYNC_TIMEOUT, backend.wait_for_round_from(first)).await;
                 let round = round.map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))?;
                 let mut update = self.build_round_update(&round, known_size).await?;
                 let scans = round.content.lanes.iter().flatten();
-                update.scans = scans.map(|scan| (scan.scan.clone(), scan.list_owners())).collect();
-                Response::OldRound(update)
+                update.scans = scans.map(|scan| (scan.scan.clone(), scan.owners.clone())).collect();
+                Response::Round(update)
             }
-            (Request::GetResults(request), Principal::Analyst(analyst)) => {
+            (Request::Subscribe { id, replayed_requests }, Principal::Analyst(analyst)) => {
                 self.require_recent_checkpoint().await?;
-                let delivery =
-                    send_results(backend, rounds, (analyst, &peer.account), request, responder);
-                timeout(RESULTS_TIMEOUT, delivery).await.map_err(|_| {
-                    RequestError::Unavailable(format!("no results within {RESULTS_TIMEOUT:?}"))
-                })??;
+                peer.account.charge_requests(replayed_requests.len() as u32, Instant::now());
+                // It never ends, so a shutdown does not wait for it.
+                drop(open_request);
+                let subscription = (analyst, id);
+                return Err(serve_subscription(
+                    backend,
+                    subscription,
+                    replayed_requests,
+                    &responder,
+                )
+                .await);
+            }
+            (Request::RetryOwners(retry), Principal::Analyst(analyst)) => {
+                self.require_recent_checkpoint().await?;
+                let request_count =
+                    retry.owners.len().min(MAX_CHARGED_OWNERS) / RECORDS_PER_REQUEST;
+                peer.account.charge_requests(request_count as u32, Instant::now());
+                timeout(SYNC_TIMEOUT, backend.retry_owners(analyst, retry))
+                    .await
+                    .map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))??;
+                Response::Done
+            }
+            (Request::GetOpenings(request), Principal::Analyst(analyst)) => {
+                self.require_recent_checkpoint().await?;
+                Response::Openings(backend.get_openings(analyst, &peer.account, request).await?)
+            }
+            (Request::RenewOpenings(round), Principal::Analyst(analyst)) => {
+                backend.renew_openings(analyst, round).await?;
                 Response::Done
             }
             (Request::ProveRows(request), Principal::Analyst(analyst)) => {
                 self.require_recent_checkpoint().await?;
                 let alter = |response| backend.apply_fault_hook(response);
                 let state = &backend.mirror.wait_for_size(0).await.state;
-                let redial_check = backend.fan_out.create_redial_check();
+                let redial_check = backend.owners.create_redial_check();
                 backend
                     .row_proofs
                     .collect_proofs(analyst, request, state, &redial_check, &responder, &alter)

@@ -12,14 +12,9 @@ use crate::backend::Backend;
 use crate::connection::{RequestFuture, RequestHandler, serve_until_revoked};
 use crate::limits::MAX_OPEN_MEMBER_REQUESTS;
 use crate::requests::PeerHandler;
-use crate::rounds::Rounds;
 
 /// Serves analysts and the steward on this runtime, and passes owners to their shards.
-pub async fn accept_connections(
-    mut listener: Listener<Peer>,
-    backend: Arc<Backend>,
-    rounds: Arc<Rounds>,
-) {
+pub async fn accept_connections(mut listener: Listener<Peer>, backend: Arc<Backend>) {
     let mut connections = JoinSet::new();
     loop {
         let (connection, peer) = tokio::select! {
@@ -27,9 +22,9 @@ pub async fn accept_connections(
             Some(_) = connections.join_next() => continue,
         };
         let principal = peer.principal;
-        let handler = Arc::new(PeerHandler::new(backend.clone(), rounds.clone(), peer));
+        let handler = Arc::new(PeerHandler::new(backend.clone(), peer));
         if let Principal::Owner(owner) = principal {
-            backend.fan_out.add_connection(owner, connection, handler);
+            backend.owners.add_connection(owner, connection, handler);
         } else {
             let service = MemberService { handler: handler.clone() };
             connections.spawn(serve_until_revoked(connection, service, handler));

@@ -66,6 +66,12 @@ impl RegistryClient {
         self.links[*self.last_leader_index.borrow()].endpoint().public_key
     }
 
+    /// Returns a receiver of the index in [`Self::links`] of the node that last acted as the leader.
+    /// It also changes when a request succeeds after a failure.
+    pub fn watch_leader(&self) -> watch::Receiver<usize> {
+        self.last_leader_index.subscribe()
+    }
+
     /// Accepts any key of the verified `key_set` at each node's address, so that a node that is
     /// replaced under a new key stays reachable.
     pub fn accept_key_set(&self, key_set: &RegistryKeySet) {

@@ -221,7 +221,7 @@ struct Progress {
 
 struct QueuedFrame {
     bytes: Vec<u8>,
-    /// The size of all earlier frames of the same request.
+    /// The size of the earlier frames of the same request, since it last had none waiting.
     offset: usize,
     progress: Arc<Progress>,
 }
@@ -234,7 +234,10 @@ impl QueuedFrame {
 
     fn new(message: &ServerMessage, progress: Arc<Progress>) -> Self {
         let bytes = encode_frame(message);
-        progress.unsent_bytes.fetch_add(bytes.len(), Relaxed);
+        // A subscription never ends, and would otherwise come to wait behind every other request.
+        if progress.unsent_bytes.fetch_add(bytes.len(), Relaxed) == 0 {
+            progress.total_bytes.store(0, Relaxed);
+        }
         Self { offset: progress.total_bytes.fetch_add(bytes.len(), Relaxed), bytes, progress }
     }
 }

@@ -274,15 +274,6 @@ impl EntryContent {
         self.tree.root()
     }
 
-    /// Returns the memory that the blocks and tags take.
-    pub fn size_bytes(&self) -> usize {
-        let count_bytes = |SharedBlock { block, tags, .. }: &SharedBlock| {
-            let tag_bytes = tags.iter().flatten().map(Bytes::len).sum::<usize>();
-            size_of::<SharedBlock>() + block.body.len() + tag_bytes
-        };
-        self.blocks.iter().map(count_bytes).sum()
-    }
-
     /// Returns what the asker with the digest `request` receives of this entry of `plan` and
     /// `owners`, or `None` if it has asked none of those owners.
     pub fn select_blocks(

@@ -3,42 +3,62 @@
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use vfq_coordinator::lanes::VerifiedReplies;
 use vfq_coordinator::{FaultHook, Interception};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::predicate::Predicate;
+use vfq_core::round::{Opening, Refusal, ResultLeaf, ResultTag};
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::RecordsDelta;
 use vfq_core::sync::{Receipt, SealedCheckpoint, StateUpdate};
-use vfq_protocol::old_rounds::{LaneTask, RoundUpdate, SubmittedRoot, compress_scan, expand_scan};
-use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, append_item};
+use vfq_protocol::proofs::{MissingReason, append_item, decode_items};
+use vfq_protocol::rounds::{
+    LaneEvent, LaneTask, OwnerDelay, RoundUpdate, ScanReply, compress_scan, expand_scan,
+};
 use vfq_protocol::row_proofs::RowProofOutcome;
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::Rejection;
+
+/// A false list of unavailable owners names this many, whether or not they exist.
+const LISTED_OWNER_COUNT: u32 = 256;
 
 /// One way in which a coordinator departs from the protocol.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::VariantArray)]
 #[serde(rename_all = "snake_case")]
 pub enum CoordinatorBehavior {
-    /// Omits the outcomes of owners with an even identifier.
+    /// Omits the results of owners with an even identifier from its entries.
     DropContributions,
-    /// Sends every outcome twice.
+    /// Sends every result of a block twice.
     DuplicateContributions,
-    /// Attributes each outcome to another owner.
+    /// Logs each result as that of another owner.
     SwapContributions,
-    /// Flips one bit of every result.
+    /// Flips one bit of every result, and logs that.
     AlterContributions,
-    /// Asks owners for scans that select no row, and forwards their signed results.
+    /// Logs the true blocks, and sends them with another salt.
+    AlterBlocks,
+    /// Logs every result as withheld.
+    WithholdResults,
+    /// Claims that owners have given the first asker of each scan no tag.
+    WithholdTags,
+    /// Replaces every tag.
+    AlterTags,
+    /// Replaces every tag, and returns no opening.
+    RefuseOpenings,
+    /// Sends blocks, and submits no entry.
+    SubmitNoEntries,
+    /// Asks owners for scans that select no row, and logs their results.
     SubstituteScans,
-    /// Asks owners for the version before the requested one.
+    /// Asks owners for the version before the requested one, and logs their results.
     AskOlderVersion,
-    /// Reports every owner as offline.
+    /// Logs its entries, but sends no block and lists every owner as offline.
     ClaimOffline,
-    /// Reports every owner as late, and sends no final outcome.
+    /// The same, but lists every owner as long overdue.
     ClaimLate,
     /// Answers syncs with the last update that it sent before it became dishonest.
     ReplayCheckpoint,
@@ -62,9 +82,9 @@ pub enum CoordinatorBehavior {
     ReplayRound,
     /// Refuses every request for a round as overload.
     RefuseRounds,
-    /// Refuses every request for results as overload.
+    /// Refuses every subscription and retry as overload.
     RefuseResults,
-    /// Submits each owner's signed result root of the previous round in place of the current one.
+    /// Logs each owner's reply to an earlier lane in place of the current one.
     OccupyPositions,
     /// Reports that owners are still working on the row proofs that they have sent.
     WithholdRowProofs,
@@ -80,7 +100,7 @@ pub struct DishonestCoordinator {
     recorded_updates: Mutex<[Option<StateUpdate>; 2]>,
     recorded_receipt: Mutex<Option<Box<Receipt>>>,
     recorded_round: Mutex<Option<Box<RoundUpdate>>>,
-    recorded_roots: Mutex<HashMap<OwnerId, SubmittedRoot>>,
+    recorded_replies: Mutex<HashMap<OwnerId, Bytes>>,
     fault_count: AtomicUsize,
 }
 
@@ -144,11 +164,14 @@ impl FaultHook for DishonestCoordinator {
             (Some(ReplayRound), Request::JoinRound { .. })
                 if let Some(round) = self.recorded_round.lock().clone() =>
             {
-                Interception::Answer(Ok(Response::OldRound(round)))
+                Interception::Answer(Ok(Response::Round(round)))
             }
             (Some(RefuseRounds), Request::JoinRound { .. })
-            | (Some(RefuseResults), Request::GetResults(_)) => {
+            | (Some(RefuseResults), Request::Subscribe { .. } | Request::RetryOwners(_)) => {
                 Interception::Answer(Err(RequestError::Overloaded("no capacity".into())))
+            }
+            (Some(RefuseOpenings), Request::GetOpenings(_)) => {
+                Interception::Answer(Ok(Response::Openings(Vec::new())))
             }
             (Some(DenyRequests), _) => Interception::Answer(Err(RequestError::Forbidden)),
             (Some(StaySilent), _) => Interception::Ignore,
@@ -169,34 +192,69 @@ impl FaultHook for DishonestCoordinator {
     }
 
     fn alter_registry_request(&self, request: &mut Request) {
-        let Request::SubmitResultRoots(_, roots) = request else { return };
-        let is_dishonest = *self.behavior.lock() == Some(CoordinatorBehavior::OccupyPositions);
-        for root in roots {
-            let previous = self.recorded_roots.lock().insert(root.owner, *root);
-            if let Some(previous) = previous.filter(|_| is_dishonest) {
-                self.alter_value(root, |root| *root = previous);
-            }
+        if *self.behavior.lock() == Some(CoordinatorBehavior::SubmitNoEntries) {
+            self.fault_count.fetch_add(1, Ordering::Relaxed);
+            *request = Request::ProveConsistency { old_size: 1, new_size: 1 };
         }
+    }
+
+    fn alter_replies(&self, VerifiedReplies { valid, invalid, .. }: &mut VerifiedReplies) {
+        use CoordinatorBehavior::*;
+        let behavior = *self.behavior.lock();
+        let originals =
+            Vec::from_iter(valid.iter().map(|reply| (reply.owner, reply.bytes.clone())));
+        match behavior {
+            Some(DropContributions) => valid.retain(|reply| reply.owner.0 % 2 == 1),
+            Some(SubstituteScans | AskOlderVersion) => {
+                valid.extend(invalid.extract_if(.., |reply| {
+                    list_tag_counts(&reply.bytes)
+                        .is_some_and(|counts| counts.len() == reply.scans.positions.len())
+                }))
+            }
+            Some(SwapContributions) => {
+                for [left, right] in valid
+                    .as_chunks_mut()
+                    .0
+                    .iter_mut()
+                    .filter(|[left, right]| left.scans == right.scans)
+                {
+                    std::mem::swap(&mut left.bytes, &mut right.bytes);
+                }
+            }
+            Some(OccupyPositions) => {
+                for reply in valid.iter_mut() {
+                    let earlier = self.recorded_replies.lock().get(&reply.owner).cloned();
+                    let has_same_layout =
+                        |earlier: &Bytes| list_tag_counts(earlier) == list_tag_counts(&reply.bytes);
+                    reply.bytes = earlier.filter(has_same_layout).unwrap_or(reply.bytes.clone());
+                }
+            }
+            Some(behavior) => {
+                valid.iter_mut().for_each(|reply| reply.bytes = alter_reply(behavior, &reply.bytes))
+            }
+            None => {}
+        }
+        let is_unchanged =
+            valid.iter().map(|reply| (reply.owner, reply.bytes.clone())).eq(originals.clone());
+        self.fault_count.fetch_add(usize::from(!is_unchanged), Ordering::Relaxed);
+        self.recorded_replies.lock().extend(originals);
     }
 
     fn alter_response(&self, response: &mut Response) {
         let behavior = *self.behavior.lock();
         match (&mut *response, behavior) {
-            (Response::Results(chunks), Some(behavior)) => {
-                for chunk in chunks {
-                    self.alter_value(&mut chunk.outcomes, |chunk| {
-                        *chunk = alter_chunk(behavior, chunk)
-                    });
+            (Response::Lane(update), Some(behavior)) => {
+                let mut event = Some(update.event.clone());
+                self.alter_value(&mut event, |event| alter_event(behavior, event));
+                match event {
+                    Some(event) => update.event = event,
+                    None => *response = Response::Done,
                 }
-            }
-            (Response::LogProof(..), Some(CoordinatorBehavior::WithholdLogProofs)) => {
-                self.fault_count.fetch_add(1, Ordering::Relaxed);
-                *response = Response::Results(Vec::new());
             }
             (Response::RowProof(_, outcome), Some(behavior)) => {
                 self.alter_value(outcome, |outcome| alter_row_proof(behavior, outcome));
             }
-            (Response::OldRound(round), _) => {
+            (Response::Round(round), _) => {
                 *self.recorded_round.lock() = Some(round.clone());
                 self.alter_value(&mut round.update, |update| self.alter_update(behavior, update));
             }
@@ -240,25 +298,59 @@ fn alter_row_proof(behavior: CoordinatorBehavior, outcome: &mut RowProofOutcome)
     }
 }
 
-fn alter_chunk(behavior: CoordinatorBehavior, chunk: &ProofChunk) -> ProofChunk {
+/// Returns the number of tags of each item of `reply`, unless it is malformed.
+fn list_tag_counts(reply: &[u8]) -> Option<Vec<usize>> {
+    let items = decode_items::<ScanReply<'_>>(reply.get(Opening::SIGNATURE_BYTES..)?);
+    items.map(|item| Some(item.ok()?.tags.len())).collect()
+}
+
+fn alter_reply(behavior: CoordinatorBehavior, reply: &[u8]) -> Bytes {
     use CoordinatorBehavior::*;
-    let mut items = Vec::new();
-    for (mut owner, mut outcome) in chunk.iter().flatten() {
-        let mut altered_proof;
-        match (behavior, outcome) {
-            (DropContributions, _) if owner.0 % 2 == 0 => continue,
-            (DuplicateContributions, _) => append_item(&mut items, &(owner, outcome)),
-            (SwapContributions, _) => owner.0 ^= 1,
-            (AlterContributions, Outcome::Proof(proof)) if !proof.is_empty() => {
-                altered_proof = proof.to_vec();
-                altered_proof[owner.index() * 31 % proof.len()] ^= 1 << (owner.0 % 8);
-                outcome = Outcome::Proof(&altered_proof);
+    let (signature, items) = reply.split_at(Opening::SIGNATURE_BYTES);
+    let mut altered = signature.to_vec();
+    for ScanReply { mut leaf, mut tags } in decode_items(items).flatten() {
+        let mut altered_cells;
+        match (behavior, leaf) {
+            (AlterContributions, ResultLeaf::Cells(salt, cells)) if !cells.is_empty() => {
+                altered_cells = cells.to_vec();
+                altered_cells[cells.len() / 2] ^= 1;
+                leaf = ResultLeaf::Cells(salt, &altered_cells);
             }
-            (ClaimOffline, _) => outcome = Outcome::Missing(MissingReason::Offline),
-            (ClaimLate, _) => outcome = Outcome::Late,
+            (WithholdResults, _) => {
+                leaf = ResultLeaf::Withheld(Hash::ZERO, Refusal::BandwidthLimit)
+            }
+            (WithholdTags, _) => tags[0] = None,
+            (AlterTags | RefuseOpenings, _) => tags.fill(Some(ResultTag::default())),
             _ => {}
         }
-        append_item(&mut items, &(owner, outcome));
+        append_item(&mut altered, &ScanReply { leaf, tags });
     }
-    ProofChunk(items.into())
+    altered.into()
+}
+
+/// `None` drops the update.
+fn alter_event(behavior: CoordinatorBehavior, event: &mut Option<LaneEvent>) {
+    use CoordinatorBehavior::*;
+    let list_owners =
+        |delay| (0..LISTED_OWNER_COUNT).map(|owner| (OwnerId(owner), delay)).collect();
+    match (behavior, &mut *event) {
+        (DuplicateContributions, Some(LaneEvent::Blocks(entry))) => {
+            for tagged in &mut entry.blocks {
+                (tagged.block.body, tagged.tags) =
+                    (tagged.block.body.repeat(2).into(), tagged.tags.repeat(2).into());
+            }
+        }
+        (AlterBlocks, Some(LaneEvent::Blocks(entry))) => {
+            entry.blocks.iter_mut().for_each(|tagged| tagged.block.salt[0] ^= 1)
+        }
+        (ClaimOffline, Some(LaneEvent::Status(status))) => {
+            status.unavailable_owners = list_owners(OwnerDelay::Missing(MissingReason::Offline));
+        }
+        (ClaimLate, Some(LaneEvent::Status(status))) => {
+            status.unavailable_owners = list_owners(OwnerDelay::Overdue { overdue_ms: u32::MAX });
+        }
+        (ClaimOffline | ClaimLate | StaySilent | DenyRequests | RefuseResults, _)
+        | (WithholdLogProofs, Some(LaneEvent::Logged(_))) => *event = None,
+        _ => {}
+    }
 }

@@ -16,8 +16,8 @@ use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
 use vfq_core::entry::Entry;
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleError, MerkleWindow, TreeHasher, compute_root};
-use vfq_core::round::RoundId;
-use vfq_core::round::old::{Manifest, Round};
+use vfq_core::round::{Manifest, Round, RoundId};
+use vfq_core::state::RegistryState;
 use vfq_core::sync::SealedCheckpoint;
 use vfq_net::{Link, LinkError, RegistryClient};
 use vfq_protocol::{Request, Response};
@@ -26,7 +26,8 @@ use vfq_verify::{
     ForkError, ForkEvidence, SyncError, Trust, VerifiedCheckpoint, verify_sealed_state,
 };
 
-use super::{Mirror, RoundEntry};
+use super::Mirror;
+use crate::lanes::RoundEntry;
 use crate::limits::FOLLOW_TIMEOUT;
 
 /// The shortest interval between two attempts while no node is followed.
@@ -141,7 +142,7 @@ async fn follow_node(
                 let replay = replay.insert(start_replica(*state, &frontier));
                 replay.publish_checkpoint(*checkpoint, &frontier, (Vec::new(), &[]), Vec::new())?;
             }
-            (Response::OldRoundContent(content), Some(replay)) => {
+            (Response::RoundContent(content), Some(replay)) => {
                 let manifest = content.to_manifest();
                 replay.rounds.insert(manifest.compute_digest(), (content, manifest));
             }
@@ -238,11 +239,11 @@ impl Replay<'_> {
             let Some(entry) = self.state.replay_leaf(leaf)? else { continue };
             match entries.push_mut(entry) {
                 Entry::Round(digest) if let Some((content, manifest)) = rounds.remove(digest) => {
-                    let (id, state) = (RoundId(index), Box::new(self.state.clone()));
+                    let (id, state) = (RoundId(index), Box::new(RegistryState::clone(&self.state)));
                     round_entries.push(RoundEntry::Round { id, content, manifest, state });
                 }
-                Entry::ResultRoots(entry) => {
-                    round_entries.push(RoundEntry::ResultRoots { index, entry: entry.clone() });
+                Entry::ResultBlocks(logged) => {
+                    round_entries.push(RoundEntry::Blocks(index, logged.clone()));
                 }
                 _ => {}
             }

@@ -7,17 +7,16 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{Notify, SetOnce, broadcast, mpsc, watch};
 use vfq_core::checkpoint::{Checkpoint, RegistryKeySet};
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleWindow, compute_root};
-use vfq_core::round::old::{Manifest, Round};
-use vfq_core::round::{EntryProof, ResultRoots, RoundId};
 use vfq_core::sync::PrefixProof;
 use vfq_replica::{Replica, SealedReplica};
 use vfq_verify::VerifiedCheckpoint;
 
+use crate::lanes::RoundEntry;
 use crate::limits::{FOLLOW_TIMEOUT, LOG_WINDOW_LEAVES, MIN_OUTAGE_TIME, REDIAL_TIME};
 
 pub use copier::Copier;
@@ -83,20 +82,6 @@ impl FeedTimes {
 pub struct RoundEvents {
     pub sealed: Arc<SealedReplica>,
     pub entries: Vec<RoundEntry>,
-}
-
-pub enum RoundEntry {
-    /// A round whose content matches its entry, with the state after that entry.
-    Round {
-        id: RoundId,
-        content: Arc<Round>,
-        manifest: Manifest,
-        state: Box<Replica>,
-    },
-    ResultRoots {
-        index: u64,
-        entry: ResultRoots,
-    },
 }
 
 impl Mirror {
@@ -199,14 +184,9 @@ impl Mirror {
         self.log.read().prove_inclusion(index, size).ok()
     }
 
-    /// Proves the `entry` at `index` against `sealed`, if the mirror holds the log since its round.
-    pub fn prove_entry(
-        &self,
-        sealed: &SealedReplica,
-        index: u64,
-        entry: ResultRoots,
-    ) -> Option<EntryProof> {
-        EntryProof::build(&*self.log.read(), sealed.checkpoint.signed.clone(), index, entry).ok()
+    /// Returns the part of the log that the mirror holds. No checkpoint is adopted meanwhile.
+    pub fn lock_log(&self) -> RwLockReadGuard<'_, MerkleWindow<LogHasher>> {
+        self.log.read()
     }
 
     /// Reports that the leader seems to be ahead of the followed node, so that another is tried.
@@ -234,7 +214,7 @@ impl Mirror {
         }
         entries.retain(|entry| match entry {
             RoundEntry::Round { id, .. } => id.0 >= log.size(),
-            RoundEntry::ResultRoots { index, .. } => *index >= log.size(),
+            RoundEntry::Blocks(index, _) => *index >= log.size(),
         });
         if log.size() < frontier.size() {
             *log = MerkleWindow::new(frontier);

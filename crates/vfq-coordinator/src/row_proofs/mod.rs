@@ -35,7 +35,7 @@ use self::deadlines::OwnerAccount;
 pub use self::subscription::ConnectionActivity;
 use self::subscription::Subscriptions;
 use self::task_timer::{RequestProgress, TaskTimer, compute_proving_time};
-use crate::fan_out::RedialCheck;
+use crate::owners::RedialCheck;
 
 /// The rate at which one analyst's scans may reach any one owner.
 const SCAN_BYTES_PER_OWNER_SECOND: f64 = (256 << 10) as f64;

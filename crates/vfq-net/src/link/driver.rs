@@ -228,7 +228,7 @@ impl Driver {
     fn handle_command(&mut self, command: Command, writer: &mut FrameWriter) {
         match command {
             Command::Start(id, request, sink, slot) => {
-                if let Request::SubscribeRowProofs = *request {
+                if let Request::SubscribeRowProofs | Request::Subscribe { .. } = *request {
                     self.subscription = Some(id);
                 }
                 self.open_requests.insert(id, (sink, slot));

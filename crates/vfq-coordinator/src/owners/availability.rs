@@ -1,4 +1,4 @@
-//! Which owners have a connection that serves. Shards write it when that changes.
+//! Which owners have a connection that serves. The lanes' driver writes it when that changes.
 
 use std::time::Instant;
 

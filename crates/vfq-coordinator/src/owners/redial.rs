@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use vfq_core::ids::OwnerId;
-use vfq_protocol::proofs::{MissingReason, Outcome};
+use vfq_protocol::proofs::MissingReason;
 
 use super::availability::AvailabilityTable;
 use super::isolation::IsolationDetector;
+use crate::lanes::Reachability;
 use crate::limits::{REDIAL_TIME, WARM_UP_TIME};
 use crate::mirror::Mirror;
 
@@ -22,16 +23,23 @@ pub struct RedialCheck {
 }
 
 impl RedialCheck {
-    /// Returns whether the coordinator's start or outage may have caused `outcome` of `owner`.
-    pub fn is_redial_pending(&self, owner: OwnerId, outcome: Outcome<'_>) -> bool {
-        let reason = match outcome {
-            Outcome::Proof(_) | Outcome::Evaluating { .. } => return false,
-            // Clients may exclude a late owner whose final outcome is omitted.
-            Outcome::Late | Outcome::UnconfirmedLate => MissingReason::Stalled,
-            Outcome::Missing(reason) | Outcome::Unconfirmed(reason) => reason,
-        };
-        let status = self.availability.get_status(owner);
-        self.is_pending_since(owner, reason, status.and_then(|status| status.connect_time))
+    /// Returns what lanes must know about the coordinator's condition.
+    pub fn get_reachability(&self) -> Reachability {
+        let is_after_outage = (self.mirror.get_last_outage())
+            .is_some_and(|outage| self.request_time < outage.end + REDIAL_TIME);
+        let latest =
+            self.mirror.get_latest().filter(|_| is_after_outage || self.is_during_warm_up());
+        let owners =
+            (0..latest.map_or(0, |sealed| sealed.state.owners().len()) as u32).map(OwnerId);
+        let redialing_owners = owners.filter(|&owner| {
+            let connect_time =
+                self.availability.get_status(owner).and_then(|status| status.connect_time);
+            self.is_pending_since(owner, MissingReason::Offline, connect_time)
+        });
+        Reachability {
+            is_isolated: self.is_isolated(),
+            redialing_owners: redialing_owners.collect(),
+        }
     }
 
     /// Returns whether the coordinator's isolation from all owners may have caused `reason`.
@@ -39,16 +47,8 @@ impl RedialCheck {
         matches!(reason, MissingReason::Offline | MissingReason::Stalled) && self.is_isolated()
     }
 
-    /// Applies [`Self::is_unconfirmed`] to `outcome`.
-    pub fn mark_unconfirmed<'a>(&self, outcome: Outcome<'a>) -> Outcome<'a> {
-        match outcome {
-            Outcome::Late if self.is_isolated() => Outcome::UnconfirmedLate,
-            Outcome::Missing(reason) if self.is_unconfirmed(reason) => Outcome::Unconfirmed(reason),
-            outcome => outcome,
-        }
-    }
-
-    /// Like [`Self::is_redial_pending`], for a channel that `owner` last opened at `connect_time`.
+    /// Returns whether the coordinator's start or outage may have caused `reason` on a channel that
+    /// `owner` last opened at `connect_time`.
     pub fn is_pending_since(
         &self,
         owner: OwnerId,

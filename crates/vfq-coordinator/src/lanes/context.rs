@@ -1,0 +1,160 @@
+//! What all lanes of the machine share, and the actions that they request.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use vfq_core::assignment::Routes;
+use vfq_core::hash::Hash;
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::keys::{DecompressedKey, PublicKey, SecretKey, Signed};
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::{Lane, LaneId, ResultBlocks, SubscriptionId};
+use vfq_core::state::RegistryState;
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::LaneUpdate;
+
+use super::links::{ConnectionId, OwnerLinks};
+use super::verification::{Signer, VerificationJob};
+
+/// What the driver of the machine must do.
+pub enum Action {
+    /// Send each target a [`LaneRequest`](vfq_protocol::rounds::LaneRequest).
+    SendLane {
+        /// The owners' queue.
+        lane: Lane,
+        /// The encoded [`LaneTask`](vfq_protocol::rounds::LaneTask).
+        task: Bytes,
+        /// Each connection with the version of its owner's root.
+        targets: Vec<(ConnectionId, u64)>,
+    },
+    /// Run the job, and pass its result to the machine.
+    Verify(VerificationJob),
+    /// Submit the entry to the registry's leader. Its response does not matter.
+    Submit {
+        /// The entry.
+        entry: Signed<ResultBlocks>,
+        /// Whether an earlier submission has had no visible effect.
+        is_repeat: bool,
+    },
+    /// Send an update to a subscription, if the analyst has it.
+    SendUpdate(MemberId, SubscriptionId, LaneUpdate),
+}
+
+/// The failures of owners that the coordinator's own condition may have caused.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Reachability {
+    /// Whether the coordinator reaches no owner.
+    pub is_isolated: bool,
+    /// The owners that have had no time to redial since the coordinator's start or outage.
+    pub redialing_owners: OwnerSet,
+}
+
+/// The state from which a round's requests to owners follow.
+pub struct RoundBasis {
+    /// The state at the round's seal, or an earlier one if the round is only proposed.
+    pub state: RegistryState,
+    /// The versions that, according to the leader, replace those of `state`.
+    pub proposed_versions: Option<BTreeMap<OwnerId, u64>>,
+    pub routes: Routes,
+    /// This coordinator's index in `routes`.
+    pub own_index: usize,
+}
+
+pub struct Context {
+    pub key: SecretKey,
+    pub links: OwnerLinks,
+    pub reachability: Reachability,
+    pub actions: VecDeque<Action>,
+    /// When each unfinished lane must next advance.
+    pub wakeups: BTreeMap<LaneId, Duration>,
+    /// The memory of all retained rounds.
+    pub memory_bytes: usize,
+    salt_key: [u8; 32],
+    next_serial_number: u64,
+    /// Indexed by owner.
+    signers: Vec<Option<Signer>>,
+}
+
+impl RoundBasis {
+    pub fn is_committed(&self) -> bool {
+        self.proposed_versions.is_none()
+    }
+
+    /// Returns this coordinator's owners. Their indexes are those of a lane's slots.
+    pub fn get_owners(&self) -> &[OwnerId] {
+        self.routes.get_coordinators()[self.own_index].get_owners()
+    }
+
+    pub fn count_primary_owners(&self) -> usize {
+        self.routes.get_coordinators()[self.own_index].get_primary_owners().len()
+    }
+
+    pub fn find_slot(&self, owner: OwnerId) -> Option<usize> {
+        let (primary, secondary) = self.get_owners().split_at(self.count_primary_owners());
+        let find_secondary = || Some(primary.len() + secondary.binary_search(&owner).ok()?);
+        primary.binary_search(&owner).ok().or_else(find_secondary)
+    }
+
+    /// Returns the version and the row count of `owner`, unless no answer can include it.
+    pub fn get_root(&self, owner: OwnerId) -> Option<(u64, u64)> {
+        let record = self.state.get_owner(owner)?;
+        let proposed = self.proposed_versions.as_ref().and_then(|versions| versions.get(&owner));
+        let version = proposed.copied().or_else(|| Some(record.active_root()?.version))?;
+        Some((version, record.row_count()))
+    }
+
+    /// Returns the key of `analyst`. An unknown one gets a key of small order, and so no valid tag.
+    pub fn get_analyst_key(&self, analyst: MemberId) -> PublicKey {
+        let member = self.state.get_member(analyst);
+        member.map_or(PublicKey([0; 32]), |member| member.enrollment.body.public_key)
+    }
+}
+
+impl Context {
+    pub fn new(key: SecretKey, salt_key: [u8; 32]) -> Self {
+        Self {
+            key,
+            links: OwnerLinks::default(),
+            reachability: Reachability::default(),
+            actions: VecDeque::new(),
+            wakeups: BTreeMap::new(),
+            memory_bytes: 0,
+            salt_key,
+            next_serial_number: 0,
+            signers: Vec::new(),
+        }
+    }
+
+    /// Makes `lane` advance at the next timeout.
+    pub fn wake_lane(&mut self, lane: LaneId) {
+        self.wakeups.insert(lane, Duration::ZERO);
+    }
+
+    pub fn take_serial_number(&mut self) -> u64 {
+        self.next_serial_number += 1;
+        self.next_serial_number
+    }
+
+    pub fn generate_salt_seed(&mut self) -> Hash {
+        let serial_number = self.take_serial_number();
+        Hash(blake3::keyed_hash(&self.salt_key, &serial_number.to_le_bytes()).into())
+    }
+
+    /// Returns what is known about the signatures of `owner`, whose key is `key`.
+    pub(super) fn get_signer(&mut self, owner: OwnerId, key: &PublicKey) -> &mut Signer {
+        if self.signers.len() <= owner.index() {
+            self.signers.resize(owner.index() + 1, None);
+        }
+        let signer = &mut self.signers[owner.index()];
+        signer.take_if(|signer| signer.key.public_key() != key);
+        signer.get_or_insert_with(|| Signer { key: DecompressedKey::new(*key), is_suspect: false })
+    }
+
+    /// Returns `reason`, or [`MissingReason::NotInRound`] if `owner` may not be its cause.
+    pub fn attribute_failure(&self, owner: OwnerId, reason: MissingReason) -> MissingReason {
+        let is_excused = matches!(reason, MissingReason::Offline | MissingReason::Stalled)
+            && self.reachability.redialing_owners.contains(owner);
+        if is_excused { MissingReason::NotInRound } else { reason }
+    }
+}

@@ -1,0 +1,363 @@
+//! The state machine of a coordinator's rounds. `docs/protocol.md` gives its rules.
+//!
+//! ```text
+//! proposal or commit -> requests -> owners -> replies -> verification -> entry -> log proof
+//! ```
+//!
+//! It reads no clock, random source or socket. A driver calls the `handle_*` methods, then
+//! [`LaneMachine::handle_timeout`] if [`LaneMachine::poll_timeout`] is due, and executes each result
+//! of [`LaneMachine::poll_action`]. Times are durations since any fixed instant.
+//!
+//! Nothing here must survive: owners give the same results again, and clients can join a new round.
+
+mod context;
+mod cost;
+mod entries;
+mod lane;
+mod links;
+mod openings;
+mod requests;
+mod rounds;
+pub mod timing;
+mod verification;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use vfq_core::assignment::Routes;
+use vfq_core::hash::Hash;
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::keys::SecretKey;
+use vfq_core::merkle::{LogHasher, MerkleWindow};
+use vfq_core::round::{Lane, LaneId, LoggedBlocks, Manifest, Round, RoundId, SubscriptionId};
+use vfq_core::state::RegistryState;
+use vfq_protocol::RequestError;
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::{OpeningsRequest, RetryRequest, RoundProposal};
+use vfq_replica::SealedReplica;
+
+pub use self::context::{Action, Reachability};
+use self::context::{Context, RoundBasis};
+use self::entries::estimate_reply_memory;
+pub use self::links::ConnectionId;
+pub use self::openings::OpeningsJob;
+use self::rounds::{RetainedRounds, build_unknown_round_error};
+pub use self::verification::{VerificationJob, VerifiedReplies};
+
+/// Sends lanes to owners, and their results to askers and the log.
+pub struct LaneMachine {
+    context: Context,
+    rounds: RetainedRounds,
+    /// The state at the latest checkpoint.
+    latest_state: Option<RegistryState>,
+    routes: Routes,
+    max_memory_bytes: usize,
+}
+
+/// A log entry that concerns rounds.
+pub enum RoundEntry {
+    /// A round whose content matches its entry.
+    Round {
+        /// The entry's index.
+        id: RoundId,
+        /// The scans.
+        content: Arc<Round>,
+        /// The manifest of `content`.
+        manifest: Manifest,
+        /// The state after the entry.
+        state: Box<RegistryState>,
+    },
+    /// The entry of any coordinator's blocks, after its log index.
+    Blocks(u64, Box<LoggedBlocks>),
+}
+
+impl LaneMachine {
+    /// Creates the machine of the coordinator with `key`. `salt_key` must be random and new. Rounds
+    /// are evicted, and then replies dropped, above `max_memory_bytes`.
+    pub fn new(key: SecretKey, salt_key: [u8; 32], max_memory_bytes: usize) -> Self {
+        let (rounds, routes) = Default::default();
+        Self {
+            context: Context::new(key, salt_key),
+            rounds,
+            latest_state: None,
+            routes,
+            max_memory_bytes,
+        }
+    }
+
+    /// Returns the next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.context.actions.pop_front()
+    }
+
+    /// Returns the time from which [`Self::handle_timeout`] is due. It can be in the past.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.context.wakeups.values().copied().chain(self.rounds.get_next_expiry()).min()
+    }
+
+    /// Drops expired rounds, and advances each lane that has changed or has a timer that is due.
+    pub fn handle_timeout(&mut self, now: Duration) {
+        self.rounds.expire_rounds(&mut self.context, now);
+        while let Some((&id, _)) = self.context.wakeups.iter().find(|(_, time)| **time <= now) {
+            self.context.wakeups.remove(&id);
+            if let Some(lane) = self.rounds.get_open_lane(id) {
+                lane.advance_lane(&mut self.context, now);
+            }
+        }
+    }
+
+    /// Returns the memory of the retained rounds.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.context.memory_bytes
+    }
+
+    /// Returns the lanes that wait for an owner or for the log, ascending.
+    pub fn list_unfinished_lanes(&self) -> Vec<LaneId> {
+        self.context.wakeups.keys().copied().collect()
+    }
+
+    /// Sets what later statuses say about the coordinator's own condition.
+    pub fn set_reachability(&mut self, reachability: Reachability) {
+        self.context.reachability = reachability;
+    }
+
+    /// Sends a round to the primary owners before it commits.
+    pub fn handle_proposal(&mut self, now: Duration, proposal: RoundProposal) {
+        let RoundProposal { id, content, base_size, versions } = proposal;
+        let Some(state) = self.latest_state.clone() else { return };
+        if !(base_size..=id.0).contains(&state.tree_size()) || !self.rounds.can_accept_proposal(now)
+        {
+            return;
+        }
+        if let Some(basis) = self.create_basis(state, Some(versions.into_iter().collect())) {
+            let manifest = content.to_manifest();
+            self.rounds.insert_round(&mut self.context, (id, content, &manifest), basis, now);
+            self.rounds.dispatch_round(&mut self.context, id, now);
+        }
+    }
+
+    /// Adopts a checkpoint with its new `entries`. `log` must hold its recent leaves. Unless
+    /// `is_recent`, owners get its rounds only on request, so that catching up does not flood them.
+    pub fn handle_checkpoint(
+        &mut self,
+        now: Duration,
+        sealed: &SealedReplica,
+        entries: Vec<RoundEntry>,
+        log: &MerkleWindow<LogHasher>,
+        is_recent: bool,
+    ) {
+        let mut new_rounds = Vec::new();
+        for entry in entries {
+            match entry {
+                RoundEntry::Round { id, content, manifest, state } => {
+                    let Some(basis) = self.create_basis(*state, None) else { continue };
+                    self.rounds.insert_round(
+                        &mut self.context,
+                        (id, content, &manifest),
+                        basis,
+                        now,
+                    );
+                    new_rounds.push(id);
+                }
+                RoundEntry::Blocks(index, logged) => {
+                    let checkpoint = &sealed.checkpoint.signed;
+                    self.rounds.add_logged_entry(
+                        &mut self.context,
+                        (index, *logged),
+                        checkpoint,
+                        log,
+                        now,
+                    );
+                }
+            }
+        }
+        self.rounds.close_rounds(&mut self.context, &sealed.state);
+        for id in new_rounds.into_iter().filter(|_| is_recent) {
+            self.rounds.dispatch_round(&mut self.context, id, now);
+        }
+        self.latest_state = Some(RegistryState::clone(&sealed.state));
+    }
+
+    /// Submits every unlogged entry again, since a new leader has none of them.
+    pub fn handle_leader_change(&mut self) {
+        for id in self.list_unfinished_lanes() {
+            if let Some(lane) = self.rounds.get_open_lane(id) {
+                lane.entries.submit_time = None;
+                self.context.wake_lane(id);
+            }
+        }
+    }
+
+    /// Records whether `connection` answers lanes. It gets no request before the first call.
+    pub fn handle_serving(&mut self, connection: ConnectionId, is_serving: bool) {
+        self.context.links.set_serving(connection, is_serving);
+    }
+
+    /// Returns the newest connection of `owner` that answers lanes.
+    pub fn find_serving_connection(&self, owner: OwnerId) -> Option<ConnectionId> {
+        self.context.links.find_serving_connection(owner)
+    }
+
+    /// Moves the unanswered requests of `connection` to another of its owner's, or fails them.
+    pub fn handle_disconnection(&mut self, now: Duration, connection: ConnectionId) {
+        for (lane, request) in self.context.links.remove_connection(connection) {
+            if let Some(lane) = self.rounds.get_open_lane(LaneId { round: request.round, lane }) {
+                lane.handle_outcome(&mut self.context, &request, Err(MissingReason::Offline), now);
+                if self.context.links.find_serving_connection(connection.owner).is_some() {
+                    let slot_index = lane.requests.basis.find_slot(connection.owner);
+                    lane.requests.ask_owners(&mut self.context, slot_index, false, now);
+                }
+            }
+        }
+    }
+
+    /// Records that the owner is working on `lane`. With `is_evaluating` it has said so. Otherwise
+    /// a large message is arriving, behind which its reply may wait.
+    pub fn handle_progress(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        lane: Lane,
+        is_evaluating: bool,
+    ) {
+        let Some(queue) = self.context.links.get_queue(connection, lane) else { return };
+        queue.progress_time = Some(now);
+        if is_evaluating && !std::mem::replace(&mut queue.is_evaluating, true) {
+            self.wake_overdue_lanes(connection, lane);
+        }
+    }
+
+    /// Handles the `outcome` of the oldest unanswered request of `connection` in `lane`.
+    pub fn handle_outcome(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        lane: Lane,
+        outcome: Result<Bytes, MissingReason>,
+    ) {
+        self.wake_overdue_lanes(connection, lane);
+        let queue = self.context.links.get_queue(connection, lane);
+        let Some(request) = queue.and_then(|queue| queue.pop_request(now)) else { return };
+        let outcome = match outcome {
+            // Clients exclude no owner for this reason, so an owner could block answers with it.
+            Err(MissingReason::NotInRound) => Err(MissingReason::InvalidResult),
+            Ok(reply) if !self.reserve_memory(estimate_reply_memory(&reply), now) => {
+                Err(MissingReason::NotInRound)
+            }
+            outcome => outcome,
+        };
+        if let Some(lane) = self.rounds.get_open_lane(LaneId { round: request.round, lane }) {
+            lane.handle_outcome(&mut self.context, &request, outcome, now);
+        }
+    }
+
+    /// Handles the result of an [`Action::Verify`].
+    pub fn handle_verified_replies(&mut self, result: VerifiedReplies) {
+        if let Some(lane) = self.rounds.get_open_lane(result.lane) {
+            self.context.wake_lane(result.lane);
+            lane.entries.finish_verification(&mut self.context, &mut lane.requests, result);
+        }
+    }
+
+    /// Sends the retained updates of `request` again, if `analyst` has made it for `subscription`.
+    pub fn handle_replay(
+        &mut self,
+        now: Duration,
+        analyst: MemberId,
+        subscription: SubscriptionId,
+        request: &Hash,
+    ) {
+        for id in self.rounds.find_lanes(request) {
+            if let Some(lane) = self.rounds.get_committed_lane(id)
+                && let Some(asker) = lane.find_asker(analyst, request)
+                && asker.subscription == subscription
+            {
+                lane.replay_updates(&mut self.context, &asker, now);
+            }
+        }
+    }
+
+    /// Asks the owners that `retry` names, unless they are pending or have replied.
+    pub fn handle_retry(
+        &mut self,
+        now: Duration,
+        analyst: MemberId,
+        retry: &RetryRequest,
+    ) -> Result<(), RequestError> {
+        let lane =
+            self.rounds.get_open_lane(retry.lane).filter(|lane| lane.requests.basis.is_committed());
+        let lane = lane.ok_or_else(|| build_unknown_round_error(retry.lane.round))?;
+        let asker = lane.find_asker(analyst, &retry.request).ok_or(RequestError::Forbidden)?;
+        lane.retry_owners(&mut self.context, &asker, &retry.owners, now);
+        Ok(())
+    }
+
+    /// Retains `round` for a further [`timing::RETENTION`]. `reader` must be one of its askers, or
+    /// `None` for an auditor.
+    pub fn handle_renewal(
+        &mut self,
+        now: Duration,
+        reader: Option<MemberId>,
+        round: RoundId,
+    ) -> Result<(), RequestError> {
+        self.rounds.renew_round(reader, round, now)
+    }
+
+    /// Authorizes `request`. `reader` must be an asker of the scan, or `None` for an auditor.
+    pub fn prepare_openings(
+        &mut self,
+        reader: Option<MemberId>,
+        request: OpeningsRequest,
+    ) -> Result<OpeningsJob, RequestError> {
+        let lane = self.rounds.get_committed_lane(request.lane);
+        let lane = lane.ok_or_else(|| build_unknown_round_error(request.lane.round))?;
+        let plan = lane.requests.plan.clone();
+        let scan = plan.scans().get(request.position as usize).ok_or_else(|| {
+            RequestError::Invalid(format!(
+                "position {} is not below {}",
+                request.position,
+                plan.scans().len()
+            ))
+        })?;
+        if reader.is_some_and(|reader| scan.askers.iter().all(|asker| asker.analyst != reader)) {
+            return Err(RequestError::Forbidden);
+        }
+        let replies = lane.entries.entries.iter().map(|entry| entry.replies.clone()).collect();
+        Ok(OpeningsJob { plan, replies, request, reader })
+    }
+
+    /// Returns `None` unless `state` enrolls this coordinator.
+    fn create_basis(
+        &mut self,
+        state: RegistryState,
+        proposed_versions: Option<BTreeMap<OwnerId, u64>>,
+    ) -> Option<Arc<RoundBasis>> {
+        self.routes = self.routes.update(&state);
+        let (routes, own_key) = (self.routes.clone(), self.context.key.public_key());
+        let own_index =
+            routes.get_coordinators().iter().position(|other| other.public_key == own_key)?;
+        Some(Arc::new(RoundBasis { state, proposed_versions, routes, own_index }))
+    }
+
+    /// Wakes the lanes that list the owner of `connection`, because its state is about to change.
+    fn wake_overdue_lanes(&mut self, connection: ConnectionId, lane: Lane) {
+        let Context { links, wakeups, .. } = &mut self.context;
+        if let Some(queue) =
+            links.get_queue(connection, lane).filter(|queue| queue.overdue_time.is_some())
+        {
+            let lanes = queue.list_requests().map(|request| LaneId { round: request.round, lane });
+            wakeups.extend(lanes.map(|lane| (lane, Duration::ZERO)));
+        }
+    }
+
+    fn reserve_memory(&mut self, size_bytes: usize, now: Duration) -> bool {
+        while self.context.memory_bytes + size_bytes > self.max_memory_bytes {
+            if !self.rounds.evict_round(&mut self.context, now) {
+                return false;
+            }
+        }
+        true
+    }
+}

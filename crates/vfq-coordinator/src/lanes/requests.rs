@@ -1,0 +1,375 @@
+//! Which owners one lane has asked, which of them it waits for, and why the others have no result.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use vfq_core::ids::OwnerId;
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::LaneId;
+use vfq_protocol::lane::{LanePlan, OwnerScans};
+use vfq_protocol::proofs::MissingReason;
+
+use super::context::{Action, Context, RoundBasis};
+use super::cost::LaneCost;
+use super::links::{ConnectionId, RequestQueue, SentRequest};
+use super::timing::{
+    DEFAULT_REPLY_TIMEOUT, MAX_ATTEMPTS, MAX_PEER_REPLY_TIME, PRIMARY_MARGIN, RETRY_MARGIN, Timer,
+    Timers, is_congestion,
+};
+
+pub struct LaneRequests {
+    pub plan: Arc<LanePlan>,
+    pub basis: Arc<RoundBasis>,
+    pub cost: LaneCost,
+    pub start_time: Duration,
+    /// One for each of the coordinator's owners.
+    pub slots: Vec<Slot>,
+    /// The distinct assignments of those owners. Most lanes have one.
+    assignments: Vec<Option<Arc<OwnerScans>>>,
+    /// The unanswered requests, and answered ones until the next review.
+    pending: Vec<PendingRequest>,
+    sent_count: usize,
+    /// The unanswered requests to owners that were not overdue at the last review.
+    pub awaited_count: usize,
+    /// Whether one of those is from the lane's dispatch.
+    pub awaits_primary_owner: bool,
+    /// The longest time that a timely reply to the dispatch has taken.
+    peer_reply_time: Option<Duration>,
+    /// Whether [`Self::list_delays`] may have changed.
+    pub has_status_change: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Slot {
+    pub stage: Stage,
+    /// Whether a logged entry of any coordinator has the owner.
+    pub is_logged: bool,
+    assignment_index: u32,
+    attempt_count: u8,
+    /// That of the latest request.
+    dispatch_number: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// No scan asks the owner, or it has no root.
+    Irrelevant,
+    Unasked,
+    /// The request is from the lane's dispatch, or a later one.
+    Asked {
+        is_dispatch: bool,
+        is_awaited: bool,
+    },
+    Replied,
+    Failed(MissingReason),
+}
+
+/// An [`OwnerDelay`](vfq_protocol::rounds::OwnerDelay) that does not depend on the time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Delay {
+    Missing(MissingReason),
+    OverdueSince(Duration),
+    Evaluating { is_costly: bool },
+}
+
+struct PendingRequest {
+    connection: ConnectionId,
+    slot_index: u32,
+    dispatch_number: u32,
+    send_time: Duration,
+    estimated_time: Duration,
+    overdue_time: Option<Duration>,
+}
+
+impl LaneRequests {
+    pub fn new(plan: Arc<LanePlan>, basis: Arc<RoundBasis>, now: Duration) -> Self {
+        let owners = basis.get_owners();
+        let (classes, representatives) = classify_owners(&plan, owners);
+        let assignments = Vec::from_iter(representatives.map(|owner| plan.assign_scans(owner)));
+        let create_slot = |assignment_index: u32| {
+            let is_asked = assignments[assignment_index as usize].is_some();
+            let stage = if is_asked { Stage::Unasked } else { Stage::Irrelevant };
+            Slot { stage, is_logged: false, assignment_index, attempt_count: 0, dispatch_number: 0 }
+        };
+        Self {
+            slots: classes.into_iter().map(create_slot).collect(),
+            assignments,
+            cost: LaneCost::estimate(&plan, &basis.state),
+            plan,
+            basis,
+            start_time: now,
+            pending: Vec::new(),
+            sent_count: 0,
+            awaited_count: 0,
+            awaits_primary_owner: false,
+            peer_reply_time: None,
+            has_status_change: true,
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let positions =
+            self.assignments.iter().flatten().map(|scans| size_of_val(&*scans.positions));
+        let scan_bytes = self.plan.scans().iter().map(|scan| 2 * scan.scan.len());
+        size_of_val(&*self.slots) + positions.chain(scan_bytes).sum::<usize>()
+    }
+
+    pub fn get_scans(&self, slot_index: usize) -> &Arc<OwnerScans> {
+        let scans = &self.assignments[self.slots[slot_index].assignment_index as usize];
+        scans.as_ref().expect("only relevant owners are asked")
+    }
+
+    /// Adopts the committed `basis`, which has the same routes. An owner with another version than
+    /// the proposed one counts as never asked.
+    pub fn commit_basis(&mut self, basis: Arc<RoundBasis>) {
+        let get_version = |basis: &RoundBasis, owner| basis.get_root(owner).map(|root| root.0);
+        for (slot, &owner) in self.slots.iter_mut().zip(basis.get_owners()) {
+            if slot.attempt_count > 0
+                && get_version(&self.basis, owner) != get_version(&basis, owner)
+            {
+                (slot.stage, slot.attempt_count) = (Stage::Unasked, 0);
+            }
+        }
+        (self.cost, self.basis) = (LaneCost::estimate(&self.plan, &basis.state), basis);
+    }
+
+    /// Asks the owners with `slot_indexes`, except those that are pending or have replied.
+    pub fn ask_owners(
+        &mut self,
+        context: &mut Context,
+        slot_indexes: impl IntoIterator<Item = usize>,
+        is_dispatch: bool,
+        now: Duration,
+    ) {
+        let (LaneId { round, lane }, basis) = (self.plan.id(), self.basis.clone());
+        let dispatch_number = context.take_serial_number() as u32;
+        let mut batches = BTreeMap::new();
+        for index in slot_indexes {
+            let (slot, owner) = (self.slots[index], basis.get_owners()[index]);
+            if !matches!(slot.stage, Stage::Unasked | Stage::Failed(_))
+                || slot.attempt_count >= MAX_ATTEMPTS
+            {
+                continue;
+            }
+            (self.slots[index].attempt_count, self.has_status_change) =
+                (slot.attempt_count + 1, true);
+            let Some((version, row_count)) = basis.get_root(owner) else {
+                self.slots[index].stage = Stage::Irrelevant;
+                continue;
+            };
+            let (connection, queue) = match context.links.select_connection(owner, lane, now) {
+                Ok(selected) => selected,
+                Err(reason) => {
+                    self.fail_owner(context, index, reason);
+                    continue;
+                }
+            };
+            let (task, targets) = batches.entry(slot.assignment_index).or_insert_with(|| {
+                let get_key = |analyst| basis.get_analyst_key(analyst);
+                (self.plan.encode_task(self.get_scans(index), get_key), Vec::new())
+            });
+            targets.push((connection, version));
+            let (estimated_time, is_costly) = self.cost.get_owner_time(row_count);
+            let (slot_index, size_bytes, base_time) =
+                (index as u32, task.len() as u32, now + estimated_time);
+            queue.push_request(SentRequest {
+                round,
+                slot_index,
+                dispatch_number,
+                size_bytes,
+                is_costly,
+                base_time,
+            });
+            self.pending.push(PendingRequest {
+                connection,
+                slot_index,
+                dispatch_number,
+                send_time: now,
+                estimated_time,
+                overdue_time: None,
+            });
+            let slot = &mut self.slots[index];
+            (slot.stage, slot.dispatch_number) =
+                (Stage::Asked { is_dispatch, is_awaited: false }, dispatch_number);
+            self.sent_count += 1;
+        }
+        let actions =
+            batches.into_values().map(|(task, targets)| Action::SendLane { lane, task, targets });
+        context.actions.extend(actions);
+    }
+
+    /// Ends `request` at `now`, and returns whether the lane still needed its outcome.
+    pub fn finish_request(
+        &mut self,
+        request: &SentRequest,
+        has_result: bool,
+        now: Duration,
+    ) -> bool {
+        let Some(slot) = self.slots.get_mut(request.slot_index as usize) else { return false };
+        let Stage::Asked { is_dispatch, is_awaited } = slot.stage else { return false };
+        if slot.dispatch_number != request.dispatch_number {
+            return false;
+        }
+        slot.stage = Stage::Replied;
+        self.awaited_count -= usize::from(is_awaited);
+        self.has_status_change |= !is_awaited;
+        if has_result && is_dispatch && is_awaited {
+            self.peer_reply_time = Some((now - self.start_time).min(MAX_PEER_REPLY_TIME));
+        }
+        true
+    }
+
+    pub fn fail_owner(&mut self, context: &Context, slot_index: usize, reason: MissingReason) {
+        let reason = context.attribute_failure(self.basis.get_owners()[slot_index], reason);
+        (self.slots[slot_index].stage, self.has_status_change) = (Stage::Failed(reason), true);
+    }
+
+    /// Returns whether so many requests are awaited that none is overdue before the default timeout.
+    pub fn is_congested(&self) -> bool {
+        is_congestion(self.awaited_count, self.sent_count)
+    }
+
+    pub fn has_pending_request(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    /// Marks overdue requests, fails those of stalled owners, and counts the awaited ones.
+    pub fn review_requests(&mut self, context: &mut Context, timers: &mut Timers, now: Duration) {
+        let (lane, mut pending) = (self.plan.id().lane, std::mem::take(&mut self.pending));
+        self.awaited_count = 0;
+        pending.retain(|request| {
+            let slot = &self.slots[request.slot_index as usize];
+            let is_pending = matches!(slot.stage, Stage::Asked { .. })
+                && slot.dispatch_number == request.dispatch_number;
+            let queue = context.links.get_queue(request.connection, lane).filter(|_| is_pending);
+            self.awaited_count +=
+                usize::from(queue.is_some_and(|queue| queue.overdue_time.is_none()));
+            is_pending
+        });
+        let is_congested = self.is_congested();
+        (self.awaited_count, self.awaits_primary_owner) = (0, false);
+        pending.retain_mut(|request| {
+            let index = request.slot_index as usize;
+            let Stage::Asked { is_dispatch, is_awaited: was_awaited } = self.slots[index].stage
+            else {
+                unreachable!("the request is pending")
+            };
+            let queue = context.links.get_queue(request.connection, lane);
+            let queue = queue.expect("a disconnection ends its requests");
+            if request.overdue_time.is_none() {
+                let timeout = self.compute_timeout(request, queue, is_dispatch, is_congested);
+                let is_overdue =
+                    timers.check_deadline(Timer::Reply, request.send_time + timeout, now);
+                request.overdue_time = is_overdue.then_some(now);
+            }
+            if queue.overdue_time.is_none() && request.overdue_time.is_some() {
+                queue.overdue_time = request.overdue_time;
+                let others =
+                    queue.list_requests().filter(|other| other.round != self.plan.id().round);
+                context
+                    .wakeups
+                    .extend(others.map(|other| (LaneId { round: other.round, lane }, now)));
+            }
+            let (is_awaited, stall_time) = (queue.overdue_time.is_none(), queue.get_stall_time());
+            self.slots[index].stage = Stage::Asked { is_dispatch, is_awaited };
+            self.awaited_count += usize::from(is_awaited);
+            self.awaits_primary_owner |= is_awaited && is_dispatch;
+            self.has_status_change |= !is_awaited || !was_awaited;
+            let is_stalled =
+                stall_time.is_some_and(|time| timers.check_deadline(Timer::Reply, time, now));
+            if is_stalled {
+                self.fail_owner(context, index, MissingReason::Stalled);
+            }
+            !is_stalled
+        });
+        pending.shrink_to(2 * pending.len());
+        self.pending = pending;
+    }
+
+    /// Returns the relevant owners of which no timely result is expected, asked or not.
+    pub fn list_delays(&self, context: &mut Context, now: Duration) -> Vec<(OwnerId, Delay)> {
+        let (id, owners) = (self.plan.id(), self.basis.get_owners());
+        let mut delays = Vec::new();
+        for (slot, &owner) in self.slots.iter().zip(owners) {
+            let delay = match slot.stage {
+                Stage::Failed(reason) => Some(Delay::Missing(reason)),
+                Stage::Unasked => match context.links.select_connection(owner, id.lane, now) {
+                    Ok((_, queue)) => describe_queue(queue, id),
+                    Err(reason) => Some(Delay::Missing(context.attribute_failure(owner, reason))),
+                },
+                _ => None,
+            };
+            delays.extend(delay.map(|delay| (owner, delay)));
+        }
+        for request in &self.pending {
+            if let Stage::Asked { is_awaited: false, .. } =
+                self.slots[request.slot_index as usize].stage
+            {
+                let queue = context.links.get_queue(request.connection, id.lane);
+                let delay = queue.and_then(|queue| describe_queue(queue, id));
+                delays.extend(delay.map(|delay| (request.connection.owner, delay)));
+            }
+        }
+        let redialing_owners = &context.reachability.redialing_owners;
+        delays.retain(|&(owner, delay)| {
+            !matches!(delay, Delay::OverdueSince(_)) || !redialing_owners.contains(owner)
+        });
+        delays.sort_by_key(|(owner, _)| *owner);
+        delays.dedup_by_key(|(owner, _)| *owner);
+        delays
+    }
+
+    /// Returns the age at which `request` is overdue. While the replies of other owners are
+    /// arriving, all of them wait in some queue, which may be the coordinator's own.
+    fn compute_timeout(
+        &self,
+        request: &PendingRequest,
+        queue: &RequestQueue,
+        is_dispatch: bool,
+        is_congested: bool,
+    ) -> Duration {
+        let margin = if is_dispatch { PRIMARY_MARGIN } else { RETRY_MARGIN };
+        let by_peers = self.peer_reply_time.map(|time| time + margin.max(time / 2));
+        let reply_time = queue.mean_reply_time.or(by_peers.map(|_| Duration::ZERO));
+        let by_owner = reply_time.filter(|_| !is_congested).map_or(DEFAULT_REPLY_TIMEOUT, |time| {
+            (time + request.estimated_time + margin).min(DEFAULT_REPLY_TIMEOUT)
+        });
+        by_owner.max(by_peers.unwrap_or_default())
+    }
+}
+
+/// Returns the delay of a request for `lane` in `queue`. A costly request also delays later ones.
+fn describe_queue(queue: &RequestQueue, lane: LaneId) -> Option<Delay> {
+    let overdue_time = queue.overdue_time?;
+    let mut earlier = queue.list_requests().filter(|request| request.round <= lane.round);
+    Some(match queue.is_evaluating {
+        true => Delay::Evaluating { is_costly: earlier.any(|request| request.is_costly) },
+        false => Delay::OverdueSince(overdue_time),
+    })
+}
+
+/// Partitions `owners` by the scans that ask them. Returns the class of each, and one owner of each
+/// class.
+fn classify_owners(
+    plan: &LanePlan,
+    owners: &[OwnerId],
+) -> (Vec<u32>, impl Iterator<Item = OwnerId> + use<>) {
+    let mut classes = vec![0; owners.len()];
+    let mut representatives = Vec::from_iter(owners.first().copied());
+    let mut previous_set = &OwnerSet::all();
+    for set in plan.scans().iter().map(|scan| &scan.owners) {
+        if set.is_all() || set == std::mem::replace(&mut previous_set, set) {
+            continue;
+        }
+        let mut successors = vec![[None; 2]; std::mem::take(&mut representatives).len()];
+        for (class, &owner) in classes.iter_mut().zip(owners) {
+            let successor = &mut successors[*class as usize][usize::from(set.contains(owner))];
+            *class = *successor.get_or_insert_with(|| {
+                representatives.push(owner);
+                representatives.len() as u32 - 1
+            });
+        }
+    }
+    (classes, representatives.into_iter())
+}

@@ -1,0 +1,110 @@
+//! The timers of a lane, and every duration and size that the machine uses.
+
+use std::time::Duration;
+
+use vfq_core::round::ROUND_LIFETIME_MS;
+
+/// The time beyond its expected reply time for which a primary owner delays the lane's first entry.
+pub const PRIMARY_MARGIN: Duration = Duration::from_millis(30);
+/// The same for any later request. It is longer, because clients may exclude an owner once both
+/// coordinators list it.
+pub const RETRY_MARGIN: Duration = Duration::from_millis(100);
+/// The age at which a request is overdue if nothing predicts its reply time, or the lane is
+/// congested. No estimate for one owner exceeds it.
+pub const DEFAULT_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most that one reply counts toward its owner's mean reply time. It bounds the delay that a
+/// dishonest owner adds to a cheap lane.
+pub const MAX_REPLY_TIME_SAMPLE: Duration = Duration::from_millis(250);
+/// The most that the replies of other owners raise the expected reply time.
+pub const MAX_PEER_REPLY_TIME: Duration = Duration::from_secs(2);
+/// An owner is stalled once it has been overdue and without progress for this time. Owners report
+/// progress every 500 ms.
+pub const STALL_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// An owner that reports progress is stalled after this time, since the round is about to close.
+pub const EVALUATION_TIMEOUT: Duration = Duration::from_secs(9);
+/// From this estimated evaluation time of a lane, an honest owner may reach its timeout of 5 s.
+/// With a lower value, a dishonest owner could make more queries fail.
+pub const MIN_COSTLY_LANE_TIME: Duration = Duration::from_millis(250);
+/// A reply gets further time to send its expected size at this rate, which is 10 Mbit/s.
+pub const ASSUMED_UPLINK_BYTES_PER_MS: u64 = 1_250;
+
+/// The longest time that a reply waits for others to fill its batch of signatures.
+pub const VERIFICATION_DELAY: Duration = Duration::from_millis(5);
+/// The replies in a full batch. Larger batches save little, and keep fewer cores busy.
+pub const VERIFICATION_BATCH_REPLIES: usize = 192;
+/// While owners are still replying, entries are the lane's age divided by this apart. Every asker
+/// verifies every entry, so a slow lane must have few.
+pub const ENTRY_INTERVAL_DIVISOR: u32 = 8;
+/// The time without effect after which a submission is repeated, since the leader may have failed.
+pub const RESUBMIT_INTERVAL: Duration = Duration::from_millis(250);
+/// The least age of a lane at which a secondary asks in place of a primary that has logged nothing.
+pub const TAKEOVER_DELAY: Duration = Duration::from_millis(100);
+/// It also waits this multiple of the time that its own owners took. Otherwise an overload would
+/// double the load.
+pub const TAKEOVER_FACTOR: u32 = 2;
+/// The least time between two statuses of a lane, unless blocks or a log proof follow.
+pub const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(10);
+/// The greatest time between two statuses of an unfinished lane.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+
+/// The time after which a proposed round that has not committed is dropped.
+pub const PROPOSAL_LIFETIME: Duration = Duration::from_secs(2);
+/// The most proposals within that time that have not committed. It bounds the work that a leader
+/// causes without logging it.
+pub const MAX_PROPOSALS: usize = 8;
+/// The time for which a round is retained after its commit, and after each renewal.
+pub const RETENTION: Duration = Duration::from_millis(ROUND_LIFETIME_MS);
+/// The greatest age of a renewed round.
+pub const MAX_RETENTION: Duration = Duration::from_secs(600);
+/// A shortage of memory evicts no round that is younger.
+pub const MIN_RETENTION: Duration = Duration::from_millis(1_500);
+
+/// The most requests to one owner in one lane.
+pub const MAX_ATTEMPTS: u8 = 3;
+/// The most unanswered requests of one connection and lane.
+pub const MAX_UNANSWERED_REQUESTS: usize = 1_024;
+/// The size of unanswered requests from which a connection gets no further one for that lane.
+pub const MAX_UNANSWERED_BYTES: usize = 8 << 20;
+
+/// What a lane waits for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Timer {
+    /// An unanswered request becomes overdue, or its owner stalled.
+    Reply,
+    /// A partial batch of replies is verified.
+    Verification,
+    /// A further entry is built although owners are still replying.
+    Entry,
+    /// The unlogged entry is submitted again.
+    Resubmission,
+    /// The secondary asks the owners that are in no entry.
+    Takeover,
+    /// The askers get a status.
+    Status,
+}
+
+/// The deadline of each [`Timer`].
+#[derive(Debug, Default)]
+pub struct Timers([Option<Duration>; Timer::Status as usize + 1]);
+
+impl Timers {
+    /// Returns whether `deadline` has passed at `now`. If not, `timer` fires no later than then.
+    pub fn check_deadline(&mut self, timer: Timer, deadline: Duration, now: Duration) -> bool {
+        if now < deadline {
+            let earliest = self.0[timer as usize].get_or_insert(deadline);
+            *earliest = deadline.min(*earliest);
+        }
+        now >= deadline
+    }
+
+    /// Returns when the first timer fires.
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        self.0.iter().flatten().min().copied()
+    }
+}
+
+/// Returns whether `count` of `total_count` owners are so many that they probably share a cause,
+/// such as the coordinator's own overload. An outage of a few percent of all owners stays below it.
+pub fn is_congestion(count: usize, total_count: usize) -> bool {
+    count > (total_count / 8).max(2)
+}

@@ -1,0 +1,156 @@
+//! Turns an owner's messages into events for the lane machine, and rejects those out of turn.
+
+use std::mem::take;
+use std::time::{Duration, Instant};
+
+use bytes::{Bytes, BytesMut};
+use vfq_core::round::Lane;
+use vfq_net::frame::FrameError;
+use vfq_protocol::OwnerMessage;
+use vfq_protocol::limits::{MAX_CLIENT_FRAME_BYTES, MAX_PROOF_BYTES};
+use vfq_protocol::proofs::{MissingReason, Outcome, decode_items};
+
+use crate::lanes::ConnectionId;
+
+/// The size of the buffers that small replies share.
+const ARENA_BYTES: usize = 256 << 10;
+/// A larger reply has a buffer of its own, so that one that is dropped frees its memory.
+const MAX_SHARED_REPLY_BYTES: usize = 16 << 10;
+/// The least time between two events about one connection's progress in a lane.
+const PROGRESS_EVENT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The arguments of a method of [`LaneMachine`](crate::lanes::LaneMachine).
+pub enum OwnerEvent {
+    Serving(ConnectionId, bool),
+    Disconnection(ConnectionId),
+    Progress { connection: ConnectionId, lane: Lane, is_evaluating: bool },
+    Outcome(ConnectionId, Lane, Result<Bytes, MissingReason>),
+}
+
+/// The events that a shard has not yet sent.
+#[derive(Default)]
+pub struct EventBatch {
+    pub events: Vec<OwnerEvent>,
+    arena: BytesMut,
+}
+
+/// The receiving state of one connection.
+pub struct ReplyReader {
+    id: ConnectionId,
+    is_serving: Option<bool>,
+    lanes: [LaneReader; Lane::ALL.len()],
+}
+
+#[derive(Default)]
+struct LaneReader {
+    unanswered_count: usize,
+    /// The leading parts of the next batch of outcomes.
+    partial_outcomes: Vec<u8>,
+    /// When progress was last reported without and with `is_evaluating`.
+    progress_times: [Option<Instant>; 2],
+}
+
+impl EventBatch {
+    fn copy_reply(&mut self, reply: &[u8]) -> Bytes {
+        if reply.len() > MAX_SHARED_REPLY_BYTES {
+            return Bytes::copy_from_slice(reply);
+        }
+        if self.arena.capacity() < reply.len() {
+            self.arena = BytesMut::with_capacity(ARENA_BYTES);
+        }
+        self.arena.extend_from_slice(reply);
+        self.arena.split().freeze()
+    }
+}
+
+impl ReplyReader {
+    pub fn new(id: ConnectionId) -> Self {
+        Self { id, is_serving: None, lanes: Default::default() }
+    }
+
+    pub fn record_request(&mut self, lane: Lane) {
+        self.lanes[lane.index()].unanswered_count += 1;
+    }
+
+    /// Records that part of a large message has arrived, behind which replies may wait.
+    pub fn record_transfer(&mut self, batch: &mut EventBatch) {
+        Lane::ALL.into_iter().for_each(|lane| self.report_progress(lane, false, batch));
+    }
+
+    /// After an error, the connection must be closed.
+    pub fn handle_message(
+        &mut self,
+        message: OwnerMessage,
+        batch: &mut EventBatch,
+    ) -> Result<(), FrameError> {
+        match message {
+            OwnerMessage::SetServing(is_serving) => {
+                if self.is_serving.replace(is_serving) != Some(is_serving) {
+                    batch.events.push(OwnerEvent::Serving(self.id, is_serving));
+                }
+            }
+            OwnerMessage::LaneProgress(lane) => self.report_progress(lane, true, batch),
+            OwnerMessage::LaneOutcomesPart(lane, part) => {
+                let partial_outcomes = &mut self.lanes[lane.index()].partial_outcomes;
+                let size_bytes = partial_outcomes.len() + part.len();
+                if size_bytes > MAX_CLIENT_FRAME_BYTES {
+                    return Err(FrameError::TooLarge {
+                        size_bytes,
+                        max_bytes: MAX_CLIENT_FRAME_BYTES,
+                    });
+                }
+                partial_outcomes.extend_from_slice(&part);
+                self.report_progress(lane, false, batch);
+            }
+            OwnerMessage::LaneOutcomes(lane, outcomes) => {
+                self.handle_outcomes(lane, &outcomes, batch)?
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_outcomes(
+        &mut self,
+        lane: Lane,
+        outcomes: &[u8],
+        batch: &mut EventBatch,
+    ) -> Result<(), FrameError> {
+        if outcomes.is_empty() {
+            return Err(FrameError::ProtocolViolation("the batch of outcomes is empty"));
+        }
+        let reader = &mut self.lanes[lane.index()];
+        let mut assembled = take(&mut reader.partial_outcomes);
+        let outcomes = if assembled.is_empty() {
+            outcomes
+        } else {
+            assembled.extend_from_slice(outcomes);
+            &assembled
+        };
+        reader.progress_times = [None; 2];
+        for outcome in decode_items(outcomes) {
+            let outcome = match outcome? {
+                Outcome::Proof(reply) if reply.len() > MAX_PROOF_BYTES => {
+                    Err(MissingReason::TooLarge)
+                }
+                Outcome::Proof(reply) => Ok(batch.copy_reply(reply)),
+                Outcome::Missing(reason) => Err(reason),
+                _ => return Err(FrameError::ProtocolViolation("an owner's outcome must be final")),
+            };
+            reader.unanswered_count = (reader.unanswered_count.checked_sub(1))
+                .ok_or(FrameError::ProtocolViolation("the outcome answers no request"))?;
+            batch.events.push(OwnerEvent::Outcome(self.id, lane, outcome));
+        }
+        Ok(())
+    }
+
+    fn report_progress(&mut self, lane: Lane, is_evaluating: bool, batch: &mut EventBatch) {
+        let LaneReader { unanswered_count, progress_times, .. } = &mut self.lanes[lane.index()];
+        let last_time = &mut progress_times[usize::from(is_evaluating)];
+        if *unanswered_count > 0
+            && last_time.is_none_or(|time| time.elapsed() >= PROGRESS_EVENT_INTERVAL)
+        {
+            *last_time = Some(Instant::now());
+            batch.events.push(OwnerEvent::Progress { connection: self.id, lane, is_evaluating });
+        }
+    }
+}
