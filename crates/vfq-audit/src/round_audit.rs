@@ -64,8 +64,8 @@ impl Auditor {
         &self,
         AuditedRound { round, scans }: AuditedRound,
     ) -> Result<Option<AuditReport>, QueryError> {
-        let roots = round.state().owners().filter_map(OwnerRecord::active_root);
-        let active_owners = Vec::from_iter(roots.map(|root| root.owner));
+        let records = round.state().owners().filter(|record| record.active_summary().is_some());
+        let active_owners = Vec::from_iter(records.map(OwnerRecord::id));
         let list_active = |asked: &OwnerSet| {
             Vec::from_iter(active_owners.iter().copied().filter(|&owner| asked.contains(owner)))
         };

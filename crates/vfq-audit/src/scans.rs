@@ -85,7 +85,7 @@ impl AuditScans {
 }
 
 fn get_root_size(record: &OwnerRecord) -> RootSize {
-    record.current_root().map(RootSize::from).unwrap_or_default()
+    record.current_summary().map(RootSize::from).unwrap_or_default()
 }
 
 fn build_total_scan(filter: Predicate<AttributeId>) -> RowScan {

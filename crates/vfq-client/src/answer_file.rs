@@ -117,9 +117,11 @@ impl SavedAnswer {
             let proofs = statement.row_proofs().iter();
             proofs.map(|(&owner, proof)| (owner, proof.input().proof.clone())).collect()
         });
+        let proofs = answer.statements().iter().flat_map(|other| other.row_proofs().values());
+        let state = summary.state.with_roots(proofs.map(VerifiedRowProof::root));
         Self {
             author,
-            state: summary.state.to_update(),
+            state: state.expect("each proof is of a root in the state").to_update(),
             policy: summary.policy,
             statements: summary.statements.iter().map(|other| other.statement.clone()).collect(),
             round_scans: answer.list_round_scans().map(RoundContributions::to_saved).collect(),

@@ -9,7 +9,7 @@ use crate::binding::{Statement, bind_statement};
 use crate::cells::{MAX_SCAN_GROUPS, decode_cells};
 use crate::checkpoint::Trust;
 use crate::format::ReportedReason::OtherStatement;
-use crate::format::{Reports, Root, RootStatus, RowProof, SavedAnswer, decode_file};
+use crate::format::{Reports, RootStatus, RootSummary, RowProof, SavedAnswer, decode_file};
 use crate::proof_rule::{Groups, list_required_owners};
 use crate::round::verify_round_results;
 use crate::row_proof::verify_row_proof;
@@ -120,8 +120,8 @@ impl Verifier<'_> {
     }
 
     /// Returns the root that gives `owner` its rows and attributes in the denominators of coverage.
-    fn get_counted_root(&self, owner: OwnerId) -> Option<&Root> {
-        Some(&self.registry.get_owner(owner).root.as_ref()?.body)
+    fn get_counted_root(&self, owner: OwnerId) -> Option<RootSummary> {
+        self.registry.get_owner(owner).get_latest_root()
     }
 
     /// A reset owner has `no_root` first, so the counted root also decides `missing_attribute`.
@@ -130,7 +130,7 @@ impl Verifier<'_> {
         let plans = plans.filter(|plan| plan.selected_owners.contains(&owner));
         let mut attributes = plans.flat_map(|plan| &plan.required_attributes);
         let (record, root) = (self.registry.get_owner(owner), self.get_counted_root(owner));
-        let attribute_count = root.map_or(0, |root| root.get_attribute_count());
+        let attribute_count = root.map_or(0, |root| root.attribute_count);
         let committed = record.announced.iter().take(attribute_count as usize);
         attributes.any(|&attribute| {
             !record.holds_attribute(attribute) && committed.clone().all(|&(id, ..)| id != attribute)

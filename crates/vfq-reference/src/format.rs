@@ -105,10 +105,10 @@ pub struct State {
     pub inclusion_proof: Vec<Hash>,
     no_prefix_proof: Zero,
     pub catalog: Catalog,
-    full_scope: Zero,
+    summary_scope: Two,
     pub members: Table<(Signed<MemberEnrollment>, u64)>,
     pub owners: Table<Owner>,
-    no_root_patches: Zero,
+    no_root_changes: Zero,
     no_nonce_proof: Zero,
 }
 
@@ -116,6 +116,20 @@ pub struct State {
 #[derive(Serialize, Deserialize)]
 enum Zero {
     Zero,
+}
+
+/// The byte 2.
+#[derive(Serialize, Deserialize)]
+enum Two {
+    #[serde(deserialize_with = "refuse_variant")]
+    Zero(()),
+    #[serde(deserialize_with = "refuse_variant")]
+    One(()),
+    Two,
+}
+
+fn refuse_variant<'de, D: Deserializer<'de>>(_: D) -> Result<(), D::Error> {
+    Err(D::Error::custom("the state does not have the summary scope"))
 }
 
 /// The position, the log index of the last change, and the record of each row.
@@ -216,14 +230,27 @@ pub struct Owner {
     pub root_enrollment: Option<Signed<OwnerEnrollment>>,
     /// The attribute, the first row and the log index of each announcement.
     pub announced: Vec<(AttributeId, u64, u64)>,
-    /// The extension is the retraction limits, the replaced keys, and the `reset_count` of a
-    /// discarded root.
-    pub reset_count: Flagged<(RetractionLimits, Vec<Key>, Option<u32>)>,
+    /// The extension is the retraction limits, the replaced keys, the `reset_count` of a discarded
+    /// root, and whether the row commits to a summary.
+    pub reset_count: Flagged<(RetractionLimits, Vec<Key>, Option<u32>, bool)>,
     pub root_status: RootStatus,
     /// The log index and the `reset_count` of each suspension.
     pub suspensions: Vec<(u64, u32)>,
     pub challenges: Challenges,
     pub withdrawn_views: Vec<u32>,
+    /// The summary and the digest of a root that the file omits.
+    pub omitted_root: Option<(RootSummary, Hash)>,
+}
+
+#[derive(Serialize, Deserialize, Clone, Copy, Default)]
+pub struct RootSummary {
+    pub version: u64,
+    /// The number of live rows.
+    pub row_count: u64,
+    pub attribute_count: u32,
+    pub retracted_count: u64,
+    pub purged_count: u64,
+    pub page_count: u64,
 }
 
 #[derive(Serialize, Deserialize, Clone, PartialEq)]

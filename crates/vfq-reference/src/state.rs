@@ -54,7 +54,7 @@ impl<'a> Registry<'a> {
         &self.state.owners[owner.index()].2
     }
 
-    pub fn get_root(&self, owner: OwnerId) -> Result<&'a Root> {
+    pub fn get_root(&self, owner: OwnerId) -> Result<RootSummary> {
         let root = self.state.owners.get(owner.index()).and_then(|(.., record)| record.get_root());
         root.with_context(|| format!("owner {owner} has no root"))
     }
@@ -113,34 +113,69 @@ impl Owner {
             enrollment.verify("vfq/owner-enrollment/v1", trust.network(), trust.steward_key)?;
             ensure!(enrollment.body.owner == id, "an enrollment is of another owner");
         }
-        let Some(signed) = &self.root else { return Ok(()) };
-        signed.verify(ROOT_DOMAIN, trust.network(), signer.body.key)?;
-        let root = &signed.body;
-        ensure!(root.owner == id, "the root is of another owner");
+        if let Some(signed) = &self.root {
+            signed.verify(ROOT_DOMAIN, trust.network(), signer.body.key)?;
+            signed.body.version.get_number()?;
+            ensure!(signed.body.owner == id, "the root is of another owner");
+            ensure!(self.omitted_root.is_none(), "the record has a root and a summary");
+        }
+        let row_count = self.get_latest_root().map_or(0, |root| root.row_count);
         let max_rows = signer.body.max_rows.min(MAX_ROW_COUNT);
-        ensure!(root.row_count <= max_rows, "row_count {} exceeds {max_rows}", root.row_count);
+        ensure!(row_count <= max_rows, "row_count {row_count} exceeds {max_rows}");
         Ok(())
     }
 
-    /// Returns the root, unless the owner has logged none since its enrollment or reset.
-    pub fn get_root(&self) -> Option<&Root> {
-        let root = &self.root.as_ref()?.body;
+    /// Returns the summary of the latest root, even if a reset has discarded that.
+    pub fn get_latest_root(&self) -> Option<RootSummary> {
+        let Some(Signed { body: root, .. }) = &self.root else {
+            return self.omitted_root.map(|(summary, _)| summary);
+        };
+        let Counters { retracted_count, purged_count, page_count, .. } = root.get_counters();
+        Some(RootSummary {
+            version: root.version.get_number().ok()?,
+            row_count: root.row_count,
+            attribute_count: root.get_attribute_count(),
+            retracted_count,
+            purged_count,
+            page_count,
+        })
+    }
+
+    /// Returns the root's summary, unless the owner has logged none since its enrollment or reset.
+    pub fn get_root(&self) -> Option<RootSummary> {
         let is_reset = matches!(
             self.root_status,
             RootStatus::Reset | RootStatus::Incomplete { is_reset: true, .. }
         );
-        (!is_reset).then_some(root)
+        self.get_latest_root().filter(|_| !is_reset)
+    }
+
+    /// Returns the value that the state's row commits to.
+    fn compute_row(&self, network: Hash) -> Result<impl Serialize> {
+        let mut resets = self.reset_count.clone();
+        let Extensible::Extended(_, (limits, _, _, true)) = &mut resets else {
+            bail!("an owner's row does not commit to a summary");
+        };
+        let limits = std::mem::take(limits);
+        let enrollment = (&self.enrollment, self.enrollment_log_index);
+        let no_root = (None::<()>, 0u64, &self.root_enrollment);
+        let audits = (&self.suspensions, &self.challenges, &self.withdrawn_views);
+        let profile = (enrollment, no_root, &self.announced, resets, &self.root_status, audits);
+        let profile = hash_value("vfq/owner-profile/v1", profile);
+        let root = self.get_latest_root().zip(self.compute_root_digest(network));
+        Ok((profile, root, self.root_log_index, limits))
     }
 
     /// Returns the most live rows of a root that the log has lost, until the owner reaches it again.
     pub fn get_lost_row_count(&self) -> Option<u64> {
         let RootStatus::Incomplete { row_count, .. } = self.root_status else { return None };
-        let retracted_count = self.get_root().map_or(0, |root| root.get_counters().retracted_count);
+        let retracted_count = self.get_root().map_or(0, |root| root.retracted_count);
         Some(row_count.saturating_sub(retracted_count))
     }
 
     pub fn compute_root_digest(&self, network: Hash) -> Option<Hash> {
-        Some(self.root.as_ref()?.compute_digest(ROOT_DOMAIN, network))
+        let digest = self.root.as_ref().map(|root| root.compute_digest(ROOT_DOMAIN, network));
+        digest.or(self.omitted_root.map(|(_, digest)| digest))
     }
 
     pub fn is_suspended(&self) -> bool {
@@ -148,8 +183,8 @@ impl Owner {
     }
 
     pub fn is_compaction_pending(&self) -> bool {
-        let counters = self.get_root().map(Root::get_counters).unwrap_or_default();
-        counters.retracted_count > counters.purged_count && counters.page_count > 1 << 20
+        let root = self.get_root().unwrap_or_default();
+        root.retracted_count > root.purged_count && root.page_count > 1 << 20
     }
 
     pub fn has_overdue_challenge(&self) -> bool {
@@ -163,7 +198,7 @@ impl Owner {
     }
 
     pub fn holds_attribute(&self, attribute: AttributeId) -> bool {
-        let attribute_count = self.get_root().map_or(0, |root| root.get_attribute_count());
+        let attribute_count = self.get_root().map_or(0, |root| root.attribute_count);
         let mut announced = self.announced.iter().take(attribute_count as usize);
         attribute.0 < BASE_ATTRIBUTE_COUNT || announced.any(|&(id, ..)| id == attribute)
     }
@@ -195,14 +230,11 @@ fn compute_state_root(
         hash_table(&catalog.coordinators)?,
     ];
     let owner_rows = owners.iter().map(|(position, log_index, owner)| {
-        let profile = Owner { root: None, root_log_index: 0, ..owner.clone() };
-        let signature = owner.root.as_ref().map(|root| root.signature);
-        let root = owner.compute_root_digest(network).zip(signature);
-        let record = (hash_value("vfq/owner-profile/v1", profile), root, owner.root_log_index);
-        (*position, *log_index, record)
+        Ok((*position, *log_index, owner.compute_row(network)?))
     });
     let catalog_root = hash_value("vfq/catalog/v1", (counters, tables));
-    let roots = (catalog_root, hash_table(members)?, hash_table(&owner_rows.collect())?);
+    let roots =
+        (catalog_root, hash_table(members)?, hash_table(&owner_rows.collect::<Result<_>>()?)?);
     Ok(hash_value("vfq/state/v1", roots))
 }
 

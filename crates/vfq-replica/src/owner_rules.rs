@@ -119,6 +119,7 @@ impl Replica {
     }
 
     /// Raises the format version. After version 1, every current root lacks its row commitment.
+    /// Version 4 rewrites every owner's row.
     pub(crate) fn upgrade_format(&mut self, version: FormatVersion) -> Result<(), Rejection> {
         let was_v1 = self.catalog().format_version() == FormatVersion::V1;
         catalog_rules::upgrade_format(self.state.catalog_mut(), version)?;
@@ -129,6 +130,8 @@ impl Replica {
                     challenges: Challenges::None,
                     ..record.clone()
                 });
+            } else if version >= FormatVersion::V4 && !record.commits_to_summary {
+                self.state.set_owner(record.clone());
             }
         }
         Ok(())

@@ -6,7 +6,6 @@ use serde::{Serialize, Serializer};
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::entry::OwnerEnrollment;
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::keys::Signable;
 use vfq_core::schema::{Attribute, MAX_CATEGORY_VALUES, OWNER_COLUMN_NAMES, ValueType};
 use vfq_core::state::{OwnerStatus, RegistryState};
 use vfq_plan::table::CellType::{Boolean, Integer, Text};
@@ -46,7 +45,7 @@ impl Serialize for Listing {
 pub fn list_attributes(state: &RegistryState) -> Listing {
     let build_row = |attribute: &Attribute, id: Option<AttributeId>| {
         let holders = state.owners().filter(|owner| {
-            owner.active_root().is_some() && id.is_none_or(|id| owner.has_attribute(id))
+            owner.active_summary().is_some() && id.is_none_or(|id| owner.has_attribute(id))
         });
         vec![
             Cell::text(&attribute.name),
@@ -82,7 +81,7 @@ pub fn list_owners(state: &RegistryState) -> Listing {
             Cell::text(&owner.enrollment.body.kind),
             Cell::text(&owner.enrollment.body.region),
             Cell::text(get_status_name(owner.get_status())),
-            owner.current_root().map_or(Cell::Null, |root| Cell::Integer(root.version.into())),
+            owner.current_summary().map_or(Cell::Null, |root| Cell::Integer(root.version.into())),
             Cell::Integer(owner.row_count().into()),
             Cell::Integer(owner.reset_count.into()),
         ]
@@ -103,16 +102,16 @@ impl IncludedOwners {
 
     /// Lists each owner with the root that the answer used.
     pub fn to_listing(&self) -> Listing {
-        let roots = self.owners.iter().filter_map(|&id| self.state.get_owner(id)?.current_root());
-        let rows = roots.map(|root| {
-            vec![
-                Cell::Integer(root.owner.0.into()),
+        let rows = self.owners.iter().filter_map(|&owner| {
+            let root = self.state.get_owner(owner)?.current_summary()?;
+            Some(vec![
+                Cell::Integer(owner.0.into()),
                 Cell::Integer(root.version.into()),
-                Cell::text(root.compute_digest(self.state.network())),
+                Cell::text(self.state.get_root_digest(owner)?),
                 Cell::Integer(root.row_count.into()),
-                Cell::Boolean(self.proved.binary_search(&root.owner).is_ok()),
-                Cell::Integer(self.count_recent_retractions(root.owner).into()),
-            ]
+                Cell::Boolean(self.proved.binary_search(&owner).is_ok()),
+                Cell::Integer(self.count_recent_retractions(owner).into()),
+            ])
         });
         Listing { columns: Self::COLUMNS, rows: rows.collect() }
     }

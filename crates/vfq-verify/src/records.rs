@@ -2,11 +2,12 @@
 //!
 //! The registry quorum is trusted for which records are current, but not for the records: the
 //! steward's signature on each enrollment and the owner's signature on each root are checked here.
+//! An owner confirms the digest of an omitted root in each of its results.
 
 use vfq_core::hash::Hash;
 use vfq_core::ids::NetworkId;
 use vfq_core::keys::{DecompressedKey, PublicKey, Signable, SignatureBatch, Signed};
-use vfq_core::state::{OwnerRecord, StateDelta};
+use vfq_core::state::{OwnerRecord, RegistryState, StateDelta};
 
 use crate::{SyncError, Trust};
 
@@ -17,27 +18,45 @@ pub(crate) struct RecordVerifier {
     steward_key: PublicKey,
 }
 
+impl Trust {
+    /// Verifies the part of a received `state` that its root does not cover: the signatures of the
+    /// owners' roots, from format version 4 on.
+    pub fn verify_root_signatures(&self, state: &RegistryState) -> Result<(), SyncError> {
+        let mut verifier = RecordVerifier::new(self);
+        for record in state.owners().filter(|record| record.commits_to_summary) {
+            verifier.add_root(record, state.get_root_digest(record.id()));
+        }
+        verifier.verify_signatures()
+    }
+}
+
 impl RecordVerifier {
-    /// Starts with the enrollments of the members in `delta`.
-    pub fn new(trust: &Trust, delta: &StateDelta) -> Self {
-        let (network, steward_key) = (trust.network(), trust.steward_key);
-        let mut verifier = Self { batch: SignatureBatch::new(), network, steward_key };
-        let coordinators = delta.catalog.coordinators.iter().map(|row| &row.value);
-        let members = delta.records.members().iter().map(|row| &row.value.enrollment);
-        coordinators.chain(members).for_each(|enrollment| verifier.add_enrollment(enrollment));
-        verifier
+    pub fn new(trust: &Trust) -> Self {
+        Self {
+            batch: SignatureBatch::new(),
+            network: trust.network(),
+            steward_key: trust.steward_key,
+        }
     }
 
-    /// Adds what `record` has that `known` lacks. `root_digest` is the digest of `record.root`.
+    /// Adds the enrollments of the members in `delta`.
+    pub fn add_members(&mut self, delta: &StateDelta) {
+        let coordinators = delta.catalog.coordinators.iter().map(|row| &row.value);
+        let members = delta.records.members().iter().map(|row| &row.value.enrollment);
+        coordinators.chain(members).for_each(|enrollment| self.add_enrollment(enrollment));
+    }
+
+    /// Adds what `record` has that `known` lacks. Each comes with the digest of its root.
     pub fn add_owner(
         &mut self,
-        record: &OwnerRecord,
-        root_digest: Option<Hash>,
-        known: Option<&OwnerRecord>,
-        decompress_key: impl FnOnce(PublicKey) -> DecompressedKey,
+        (record, root_digest): (&OwnerRecord, Option<Hash>),
+        known: Option<(&OwnerRecord, Option<Hash>)>,
     ) -> Result<(), SyncError> {
-        let get_version = |record: &OwnerRecord| record.root.as_ref().map(|root| root.body.version);
-        let is_root_new = known.is_none_or(|known| known.root != record.root);
+        let get_version = |record: &OwnerRecord| record.get_root_id().version;
+        let is_root_new = known.is_none_or(|(known, known_digest)| {
+            (known.latest_summary(), known_digest) != (record.latest_summary(), root_digest)
+        });
+        let known = known.map(|(known, _)| known);
         if known.is_some_and(|known| {
             record.enrollment.body.sequence < known.enrollment.body.sequence
                 || (is_root_new && get_version(record) <= get_version(known))
@@ -47,17 +66,28 @@ impl RecordVerifier {
         if known.is_none_or(|known| known.enrollment != record.enrollment) {
             self.add_enrollment(&record.enrollment);
         }
-        let Some(root) = record.root.as_ref().filter(|_| is_root_new) else { return Ok(()) };
-        let replaced =
-            record.root_enrollment.as_deref().inspect(|replaced| self.add_enrollment(replaced));
-        let enrollment = &replaced.unwrap_or(&record.enrollment).body;
-        let (row_count, max_rows) = (root.body.row_count, enrollment.max_rows);
-        if row_count > max_rows {
+        if let Some(replaced) = &record.root_enrollment
+            && known.is_none_or(|known| known.root_enrollment != record.root_enrollment)
+        {
+            self.add_enrollment(replaced);
+        }
+        let row_count = record.latest_summary().map_or(0, |summary| summary.row_count);
+        let max_rows = record.get_root_enrollment().body.max_rows;
+        if is_root_new && row_count > max_rows {
             return Err(SyncError::TooManyRows { owner: record.id(), row_count, max_rows });
         }
-        let digest = root_digest.expect("the state has the digest of every root");
-        self.batch.add_digest(&digest, &root.signature, &decompress_key(enrollment.public_key));
+        if known.is_none_or(|known| known.root != record.root) {
+            self.add_root(record, root_digest);
+        }
         Ok(())
+    }
+
+    /// Adds the signature of the root in `record`, if it holds one.
+    fn add_root(&mut self, record: &OwnerRecord, root_digest: Option<Hash>) {
+        if let Some((root, digest)) = record.root.as_ref().zip(root_digest) {
+            let key = DecompressedKey::new(record.get_root_enrollment().body.public_key);
+            self.batch.add_digest(&digest, &root.signature, &key);
+        }
     }
 
     pub fn verify_signatures(self) -> Result<(), SyncError> {

@@ -5,10 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::aggregate::{Aggregate, MeasureTotal};
+use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
+use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{CellCodec, CellError, Cells, RowScan, RowScanError};
 use vfq_core::schema::{Attribute, Domain};
-use vfq_core::state::RegistryState;
+use vfq_core::state::{RegistryState, RootSummary};
 use vfq_row_proof::{
     ProvedCells, RootContext, ScanClaim, VerifyError, verify_scan_batch, verify_scans,
 };
@@ -41,6 +44,8 @@ pub struct RowProofInput {
 pub struct VerifiedRowProof {
     input: RowProofInput,
     context: RootContext,
+    root: Arc<Signed<OwnerRoot>>,
+    root_digest: Hash,
     history: RowHistory,
 }
 
@@ -59,6 +64,16 @@ pub(crate) struct AppendedRows {
     pub cells: Vec<Cells>,
 }
 
+/// The reason that a root does not belong to a state.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum RootError {
+    #[error("the root of owner {owner} with version {version} is not the one in the state")]
+    NotLogged { owner: OwnerId, version: u64 },
+    #[error("the root of owner {owner} with version {version} has an invalid signature")]
+    InvalidSignature { owner: OwnerId, version: u64 },
+}
+
 /// The reason that a row proof is rejected.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants and their fields")]
@@ -68,6 +83,8 @@ pub enum RowProofError {
     #[error("the proof has the cells of {actual} scans, expected {expected}")]
     ScanCount { expected: usize, actual: usize },
     #[error(transparent)]
+    Root(#[from] RootError),
+    #[error(transparent)]
     Scan(#[from] RowScanError),
     #[error(transparent)]
     Cells(#[from] CellError),
@@ -75,14 +92,35 @@ pub enum RowProofError {
     Argument(#[from] VerifyError),
 }
 
-/// Verifies each of `inputs` against its owner's root in `state`. A batch shares most of the cost.
-/// [`verify_scan_batch`] describes `task_count`.
+/// Verifies each of `inputs` against the root that `state` holds for its owner. A batch shares most
+/// of the cost. [`verify_scan_batch`] describes `task_count`.
 pub fn verify_row_proofs(
     state: &VerifiedState,
     inputs: Vec<RowProofInput>,
     task_count: usize,
 ) -> Vec<Result<VerifiedRowProof, RowProofError>> {
-    let decoded = Vec::from_iter(inputs.into_iter().map(|input| decode_input(state, input)));
+    let decode_with_held_root = |input: RowProofInput| {
+        let root = state.get_owner(input.owner).and_then(|record| record.root.clone());
+        decode_input(state, input, root.ok_or(RowProofError::NoCommitment)?.into())
+    };
+    verify_decoded(state, inputs.into_iter().map(decode_with_held_root).collect(), task_count)
+}
+
+/// Like [`verify_row_proofs`], for proofs that arrive with an untrusted root, which `state` may omit.
+pub fn verify_received_proofs(
+    state: &VerifiedState,
+    inputs: Vec<(RowProofInput, Arc<Signed<OwnerRoot>>)>,
+    task_count: usize,
+) -> Vec<Result<VerifiedRowProof, RowProofError>> {
+    let decoded = inputs.into_iter().map(|(input, root)| decode_input(state, input, root));
+    verify_decoded(state, decoded.collect(), task_count)
+}
+
+fn verify_decoded(
+    state: &VerifiedState,
+    decoded: Vec<Result<(VerifiedRowProof, Vec<Cells>), RowProofError>>,
+    task_count: usize,
+) -> Vec<Result<VerifiedRowProof, RowProofError>> {
     let claims = decoded.iter().flatten().map(|(proof, cells)| ScanClaim {
         context: proof.context,
         scans: &proof.input.scans,
@@ -149,6 +187,11 @@ impl VerifiedRowProof {
         &self.input
     }
 
+    /// Returns the root that the proof is of.
+    pub fn root(&self) -> &Signed<OwnerRoot> {
+        &self.root
+    }
+
     /// Returns the proved cells of each scan. `schema` must be that of the proof's network.
     pub fn read_cells(&self, schema: &[Attribute]) -> Vec<Cells> {
         let cells = decode_cells(&self.input, schema, self.context.row_count);
@@ -157,7 +200,9 @@ impl VerifiedRowProof {
 
     /// Returns whether the proof is of the root that its owner has in `state`.
     pub fn is_current(&self, state: &RegistryState) -> bool {
-        find_root(state, self.input.owner) == Some((self.context, self.history))
+        let owner = self.input.owner;
+        find_root(state, owner).is_some_and(|(_, history)| history == self.history)
+            && state.get_root_digest(owner) == Some(self.root_digest)
     }
 
     /// Subtracts the proved cells from the `claimed` cells of each scan. Returns `None` unless the
@@ -168,8 +213,8 @@ impl VerifiedRowProof {
         claimed: &[Cells],
         state: &RegistryState,
     ) -> Option<AppendedRows> {
-        let (root, _) = find_root(state, self.input.owner).filter(|(root, history)| {
-            (root.network, *history) == (self.context.network, self.history)
+        let (root, _) = find_root(state, self.input.owner).filter(|(_, history)| {
+            (state.network(), *history) == (self.context.network, self.history)
                 && claimed.len() == self.input.scans.len()
         })?;
         let row_count = root.row_count.checked_sub(self.context.row_count)?;
@@ -183,24 +228,31 @@ impl VerifiedRowProof {
     }
 }
 
-fn find_root(state: &RegistryState, owner: OwnerId) -> Option<(RootContext, RowHistory)> {
+fn find_root(state: &RegistryState, owner: OwnerId) -> Option<(RootSummary, RowHistory)> {
     let record = state.get_owner(owner)?;
-    let root = record.current_root()?;
-    let history = RowHistory {
-        reset_count: record.reset_count,
-        retracted_count: root.counters.retracted_count,
-    };
-    Some((build_root_context(state.network(), root)?, history))
+    let root = record.current_summary()?;
+    let history =
+        RowHistory { reset_count: record.reset_count, retracted_count: root.retracted_count };
+    Some((root, history))
 }
 
 /// Returns the proof that `input` is if its argument holds, and its cells.
 fn decode_input(
     state: &VerifiedState,
     input: RowProofInput,
+    root: Arc<Signed<OwnerRoot>>,
 ) -> Result<(VerifiedRowProof, Vec<Cells>), RowProofError> {
-    let (context, history) = find_root(state, input.owner).ok_or(RowProofError::NoCommitment)?;
+    let (_, history) = find_root(state, input.owner).ok_or(RowProofError::NoCommitment)?;
+    let owner = input.owner;
+    if root.body.owner != owner {
+        return Err(RootError::NotLogged { owner, version: root.body.version }.into());
+    }
+    state.verify_root(&root)?;
+    let context =
+        build_root_context(state.network(), &root.body).ok_or(RowProofError::NoCommitment)?;
+    let root_digest = state.get_root_digest(owner).expect("the owner has a root");
     let cells = decode_cells(&input, state.catalog().attributes(), context.row_count)?;
-    Ok((VerifiedRowProof { input, context, history }, cells))
+    Ok((VerifiedRowProof { input, context, root, root_digest, history }, cells))
 }
 
 fn decode_cells(
@@ -289,8 +341,12 @@ mod tests {
         for (retracted_count, expected) in [(0, Some(3)), (2, None), (3, None)] {
             let mut registry = TestRegistry::new(1);
             registry.publish_root(owner, 10, view_slots).unwrap();
-            let (context, history) = find_root(registry.state(), owner).unwrap();
-            let earlier = VerifiedRowProof { input: input.clone(), context, history };
+            let trust = crate::Trust::from_catalog(registry.state().catalog());
+            let root = registry.state().get_owner(owner).unwrap().root.clone().unwrap().into();
+            registry.seal(Vec::new());
+            let update = registry.build_update(vfq_core::sync::SyncScope::Full, 0);
+            let state = VerifiedState::advance(&trust, None, &update).unwrap();
+            let (earlier, _) = decode_input(&state, input.clone(), root).unwrap();
 
             let (mut root, proof) = registry.build_root(owner, 13, view_slots);
             root.row_count -= retracted_count;

@@ -10,15 +10,15 @@ use std::sync::Arc;
 use vfq_core::entry::Seal;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::keys::{DecompressedKey, Signable};
+use vfq_core::keys::{Signable, Signed};
 use vfq_core::merkle::{Blake3Hasher, compute_root_from_inclusion};
+use vfq_core::root::OwnerRoot;
 use vfq_core::state::{Catalog, DeltaError, OwnerState, RegistryState};
-use vfq_core::sync::{
-    Nonce, NonceProof, PrefixProof, SealedCheckpoint, SealedState, StateUpdate, SyncScope,
-};
+use vfq_core::sync::{Nonce, NonceProof, PrefixProof, SealedCheckpoint, SealedState, StateUpdate};
 
 use crate::records::RecordVerifier;
 use crate::round::KeyTable;
+use crate::row_proof::RootError;
 use crate::{CheckpointError, ForkError, ForkEvidence, OwnerSummary, Trust, VerifiedCheckpoint};
 
 /// The whole registry state at a verified checkpoint. Clones share their content.
@@ -81,12 +81,13 @@ impl VerifiedState {
         update: &StateUpdate,
     ) -> Result<Self, SyncError> {
         let next = Self::apply_update(trust, previous, update)?;
-        let (state, mut verifier) = (&next.sealed.state, RecordVerifier::new(trust, &update.delta));
+        let (state, mut verifier) = (&next.sealed.state, RecordVerifier::new(trust));
+        verifier.add_members(&update.delta);
         for owner in update.delta.records.list_owners() {
             let record = state.get_owner(owner).expect("the delta has set this record");
-            let known = previous.and_then(|known| known.get_owner(owner));
-            let decompress_key = |key| next.owner_keys.decompress_key(owner, key);
-            verifier.add_owner(record, state.get_root_digest(owner), known, decompress_key)?;
+            let known = previous
+                .and_then(|known| Some((known.get_owner(owner)?, known.get_root_digest(owner))));
+            verifier.add_owner((record, state.get_root_digest(owner)), known)?;
         }
         verifier.verify_signatures()?;
         Ok(next)
@@ -101,9 +102,36 @@ impl VerifiedState {
 
     /// Returns an update from which [`Self::advance`] builds this state without a previous one.
     pub fn to_update(&self) -> StateUpdate {
-        self.sealed
-            .build_update(SyncScope::Full, None, None)
-            .expect("the full scope names no owner")
+        let (checkpoint, delta) = (self.sealed.checkpoint.clone(), self.to_delta());
+        StateUpdate { checkpoint, prefix_proof: None, delta, nonce_proof: None }
+    }
+
+    /// Returns the same state, in which the owners of `roots` hold them instead of their summaries.
+    pub fn with_roots<'a>(
+        &self,
+        roots: impl IntoIterator<Item = &'a Signed<OwnerRoot>>,
+    ) -> Result<Self, RootError> {
+        let mut sealed = SealedState::clone(&self.sealed);
+        for root in roots {
+            self.verify_root(root)?;
+            sealed.state.insert_root(root).expect("the root matches its record");
+        }
+        Ok(Self { sealed: Arc::new(sealed), ..self.clone() })
+    }
+
+    /// Verifies that `root` is the latest root of its owner, and that the owner signed it.
+    pub fn verify_root(&self, root: &Signed<OwnerRoot>) -> Result<(), RootError> {
+        let OwnerRoot { owner, version, .. } = root.body;
+        let record = self.get_owner(owner).filter(|record| {
+            record.latest_summary() == Some((&root.body).into())
+                && self.get_root_digest(owner) == Some(root.body.compute_digest(self.network()))
+        });
+        let record = record.ok_or(RootError::NotLogged { owner, version })?;
+        // The sync has verified the signature of a root that the record holds.
+        let key = &record.get_root_enrollment().body.public_key;
+        let is_signed =
+            record.root.as_ref() == Some(root) || root.verify(self.network(), key).is_ok();
+        is_signed.then_some(()).ok_or(RootError::InvalidSignature { owner, version })
     }
 
     /// Returns the checkpoint.
@@ -142,7 +170,7 @@ impl VerifiedState {
         update: &StateUpdate,
     ) -> Result<Self, SyncError> {
         let checkpoint = verify_history(trust, previous.map(Self::checkpoint), update)?;
-        let state = RegistryState::apply_delta(previous.map(Self::state), &update.delta)?;
+        let state = RegistryState::apply_summary_delta(previous.map(Self::state), &update.delta)?;
         check_sealed_state(trust, &update.checkpoint, state.root(), state.catalog())?;
         // The rest of `state` is a clone of `previous`, so only these owners can differ.
         let (mut summaries, mut owner_keys) = previous
@@ -178,10 +206,13 @@ impl VerifiedOwnerState {
         if state.record().id() != owner {
             return Err(DeltaError::WrongScope.into());
         }
-        let (record, known) = (state.record(), previous.map(|known| known.record()));
-        let digest = record.root.as_ref().map(|root| root.body.compute_digest(trust.network()));
-        let mut verifier = RecordVerifier::new(trust, &update.delta);
-        verifier.add_owner(record, digest, known, DecompressedKey::new)?;
+        let compute_digest = |state: &OwnerState| {
+            Some(state.record().root.as_ref()?.body.compute_digest(trust.network()))
+        };
+        let known = previous.map(|known| (known.record(), compute_digest(known)));
+        let mut verifier = RecordVerifier::new(trust);
+        verifier.add_members(&update.delta);
+        verifier.add_owner((state.record(), compute_digest(&state)), known)?;
         verifier.verify_signatures()?;
         Ok(Self {
             checkpoint,

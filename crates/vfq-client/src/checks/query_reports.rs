@@ -121,7 +121,7 @@ impl Drop for PendingProofs<'_> {
     fn drop(&mut self) {
         let mut overdue = BTreeMap::new();
         for (owner, scans, online_time) in self.fetch.list_unproved_tasks() {
-            let root = self.answer.state().get_owner(owner).and_then(OwnerRecord::current_root);
+            let root = self.answer.state().get_owner(owner).and_then(OwnerRecord::current_summary);
             let Some(root) = root else { continue };
             let cost = Duration::from_micros(estimate_proving_cost_us(scans, root));
             // The owner counts as connected until its next heartbeat is due.

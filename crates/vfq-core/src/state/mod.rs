@@ -9,6 +9,7 @@ mod delta;
 mod owner_entry;
 mod records;
 mod retraction_limits;
+mod root_summary;
 mod table;
 
 use std::collections::HashMap;
@@ -23,11 +24,13 @@ pub use challenges::{
     Challenges,
 };
 pub use delta::{DeltaError, OwnerState, RecordProof, RecordsDelta, StateDelta};
+pub use owner_entry::{RootChange, SummarizedRecord};
 pub use records::{
     AnnouncedAttribute, MemberRecord, NextRoot, OwnerRecord, OwnerStatus, Principal, RootState,
     Suspension,
 };
 pub use retraction_limits::{RETRACTION_BURST_COUNT, RetractionLimits};
+pub use root_summary::{RootId, RootSummary};
 pub use table::Row;
 
 use compact_str::CompactString;
@@ -35,9 +38,11 @@ use compact_str::CompactString;
 use self::owner_entry::OwnerEntry;
 use self::table::{RowProof, Table};
 use crate::entry::{MemberEnrollment, OwnerEnrollment, Role};
+use crate::format_version::FormatVersion;
 use crate::hash::{Hash, hash_value};
 use crate::ids::{MemberId, NetworkId, OwnerId};
 use crate::keys::{PublicKey, Signed};
+use crate::root::OwnerRoot;
 
 /// The most owners of a network, and the most members.
 pub const MAX_ENROLLMENTS: u64 = 65_536;
@@ -191,12 +196,22 @@ impl RegistryState {
     }
 
     /// Adds `record`, or replaces the one with its identifier.
-    pub fn set_owner(&mut self, record: OwnerRecord) {
+    pub fn set_owner(&mut self, mut record: OwnerRecord) {
+        record.commits_to_summary = self.catalog.format_version() >= FormatVersion::V4;
         self.index_key(KeyHolder::Owner(record.id()), record.enrollment.body.public_key);
         self.copy_owner_columns(&record.enrollment.body);
         let (index, log_index) = (record.id().0, self.tree_size());
         let entry = OwnerEntry::new(record, self.owners.get(index), log_index, self.network());
         self.owners.set(index, log_index, entry);
+    }
+
+    /// Adds `root` to the record that omits it, which leaves the state root unchanged. Returns the
+    /// record, or `None` if that has another root. The signature is not checked.
+    pub fn insert_root(&mut self, root: &Signed<OwnerRoot>) -> Option<&OwnerRecord> {
+        let row = self.owners.get_row(root.body.owner.0)?;
+        let entry = row.value.insert_root(root, self.network())?;
+        self.owners.set(row.index, row.changed_at, entry);
+        self.get_owner(root.body.owner)
     }
 
     /// Adds the record of `enrollment`, or replaces the one with its identifier.

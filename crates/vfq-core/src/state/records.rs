@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Challenges, RetractionLimits};
+use super::{Challenges, RetractionLimits, RootId, RootSummary};
 use crate::base_schema::BASE_ATTRIBUTE_COUNT;
 use crate::entry::{MemberEnrollment, OwnerEnrollment};
 use crate::format_version::Flagged;
@@ -44,8 +44,10 @@ pub struct OwnerRecord {
     pub enrollment: Signed<OwnerEnrollment>,
     /// The log index of `enrollment`.
     pub enrollment_index: u64,
-    /// The latest root. Answers use only [`Self::active_root`].
+    /// The latest root, unless the state omits it. Answers use only [`Self::active_summary`].
     pub root: Option<Signed<OwnerRoot>>,
+    /// Replaces `root` in an analyst's state. It is not part of the record's encoding.
+    pub omitted_root: Option<RootSummary>,
     /// The log index of `root`.
     pub root_index: u64,
     /// The enrollment under which `root` was admitted, if it has since been replaced.
@@ -69,6 +71,9 @@ pub struct OwnerRecord {
     /// The `reset_count` under which `root` was admitted, if it has format version 4 and a reset
     /// has discarded it.
     pub discarded_root_reset_count: Option<u32>,
+    /// Whether the state's row commits to the root's summary instead of its signature, as it does
+    /// from format version 4 on.
+    pub commits_to_summary: bool,
 }
 
 /// Whether the latest root of an owner still counts.
@@ -181,6 +186,7 @@ impl OwnerRecord {
             enrollment,
             enrollment_index,
             root: None,
+            omitted_root: None,
             root_index: 0,
             root_enrollment: None,
             attributes: Vec::new(),
@@ -192,6 +198,7 @@ impl OwnerRecord {
             retraction_limits: RetractionLimits::default(),
             previous_keys: Vec::new(),
             discarded_root_reset_count: None,
+            commits_to_summary: false,
         }
     }
 
@@ -208,7 +215,7 @@ impl OwnerRecord {
             OwnerStatus::Suspended
         } else if self.challenges.is_overdue() {
             OwnerStatus::ChallengeOverdue
-        } else if self.current_root().is_none()
+        } else if self.current_summary().is_none()
             || matches!(self.root_state, RootState::Incomplete { .. })
         {
             OwnerStatus::NoRoot
@@ -219,8 +226,35 @@ impl OwnerRecord {
         }
     }
 
-    /// Returns the latest root, unless a reset has discarded it.
+    /// Returns the summary of the latest root, even if a reset has discarded it.
+    pub fn latest_summary(&self) -> Option<RootSummary> {
+        self.root.as_ref().map(|root| RootSummary::from(&root.body)).or(self.omitted_root)
+    }
+
+    /// Returns the summary of the latest root, unless a reset has discarded it.
+    pub fn current_summary(&self) -> Option<RootSummary> {
+        self.latest_summary().filter(|_| !self.root_state.is_reset())
+    }
+
+    /// Returns the summary of the root that answers use, if the owner is [`OwnerStatus::Active`].
+    pub fn active_summary(&self) -> Option<RootSummary> {
+        self.current_summary().filter(|_| self.get_status() == OwnerStatus::Active)
+    }
+
+    /// Names the latest root. Its version is 0 if there is none.
+    pub fn get_root_id(&self) -> RootId {
+        let version = self.latest_summary().map_or(0, |summary| summary.version);
+        RootId { owner: self.id(), version, log_index: self.root_index }
+    }
+
+    /// Returns the enrollment whose key signed the latest root.
+    pub fn get_root_enrollment(&self) -> &Signed<OwnerEnrollment> {
+        self.root_enrollment.as_deref().unwrap_or(&self.enrollment)
+    }
+
+    /// Returns the latest root, unless a reset has discarded it. The state must not omit it.
     pub fn current_root(&self) -> Option<&OwnerRoot> {
+        debug_assert!(self.omitted_root.is_none(), "the state omits roots: use current_summary");
         self.root.as_ref().filter(|_| !self.root_state.is_reset()).map(|root| &root.body)
     }
 
@@ -231,12 +265,12 @@ impl OwnerRecord {
 
     /// Returns the `row_count` of the current root, or 0.
     pub fn row_count(&self) -> u64 {
-        self.current_root().map_or(0, |root| root.row_count)
+        self.current_summary().map_or(0, |summary| summary.row_count)
     }
 
     /// Returns the size of the current root's row log, or 0.
     pub fn count_appended_rows(&self) -> u64 {
-        self.current_root().map_or(0, OwnerRoot::count_appended_rows)
+        self.current_summary().map_or(0, |summary| summary.count_appended_rows())
     }
 
     /// Returns the `row_count` of a lost root that has more rows, or else
@@ -288,7 +322,7 @@ impl OwnerRecord {
             return Some(0);
         }
         let mut committed =
-            self.attributes.iter().take(self.current_root()?.attribute_count as usize);
+            self.attributes.iter().take(self.current_summary()?.attribute_count as usize);
         committed
             .find(|announced| announced.attribute == attribute)
             .map(|announced| announced.first_row_index)
@@ -365,6 +399,7 @@ impl Serialize for OwnerRecord {
             self.retraction_limits.clone(),
             self.previous_keys.clone(),
             self.discarded_root_reset_count,
+            self.commits_to_summary,
         );
         let resets = Flagged(self.reset_count, extension);
         let audits = (&self.suspensions, &self.challenges, &self.withdrawn_views);
@@ -378,7 +413,10 @@ impl<'de> Deserialize<'de> for OwnerRecord {
             (enrollment, enrollment_index),
             (root, root_index, root_enrollment),
             attributes,
-            Flagged(reset_count, (retraction_limits, previous_keys, discarded_root_reset_count)),
+            Flagged(
+                reset_count,
+                (retraction_limits, previous_keys, discarded_root_reset_count, commits_to_summary),
+            ),
             root_state,
             (suspensions, challenges, withdrawn_views),
         ) = Deserialize::deserialize(deserializer)?;
@@ -386,6 +424,7 @@ impl<'de> Deserialize<'de> for OwnerRecord {
             enrollment,
             enrollment_index,
             root,
+            omitted_root: None,
             root_index,
             root_enrollment,
             attributes,
@@ -397,6 +436,7 @@ impl<'de> Deserialize<'de> for OwnerRecord {
             retraction_limits,
             previous_keys,
             discarded_root_reset_count,
+            commits_to_summary,
         })
     }
 }

@@ -174,17 +174,17 @@ impl<T: Clone + Serialize> Table<T> {
     ) -> Result<(), DeltaError> {
         let mut min_index = 0;
         for row in rows {
-            if !(min_index..=self.row_count).contains(&row.index) {
-                return Err(DeltaError::RowIndex {
-                    index: row.index,
-                    min_index,
-                    max_index: self.row_count,
-                });
-            }
+            self.check_index(row.index, min_index)?;
             self.set(row.index, row.changed_at, merge_row(row, self.get(row.index))?);
             min_index = row.index + 1;
         }
         Ok(())
+    }
+
+    /// Fails unless `index` is at least `min_index`, and names a row or directly follows the last.
+    pub fn check_index(&self, index: u32, min_index: u32) -> Result<(), DeltaError> {
+        let error = DeltaError::RowIndex { index, min_index, max_index: self.row_count };
+        (min_index..=self.row_count).contains(&index).then_some(()).ok_or(error)
     }
 
     pub fn prove_row(&self, index: u32) -> Option<RowProof<T>> {

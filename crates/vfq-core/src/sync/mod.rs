@@ -26,6 +26,8 @@ pub enum SyncScope {
     Full,
     /// The catalog and this owner's record.
     Owner(OwnerId),
+    /// The whole state, with the summary and the digest of each owner's root instead of the root.
+    Summary,
 }
 
 /// Advances a party from the checkpoint that it knows to a later one.
@@ -113,6 +115,7 @@ impl<State: Borrow<RegistryState>> SealedState<State> {
         let known_size = prefix_proof.as_ref().map_or(0, |prefix| prefix.size);
         let delta = match scope {
             SyncScope::Full => self.state.borrow().delta_since(known_size),
+            SyncScope::Summary => self.state.borrow().summary_delta_since(known_size),
             SyncScope::Owner(owner) => self.state.borrow().owner_delta_since(owner, known_size)?,
         };
         Some(StateUpdate { checkpoint: self.checkpoint.clone(), prefix_proof, delta, nonce_proof })

@@ -54,7 +54,7 @@ impl Console {
                 *text = escape_for_terminal(text).into();
             }
         }
-        let roots: Vec<_> = state.owners().filter_map(|owner| owner.active_root()).collect();
+        let roots: Vec<_> = state.owners().filter_map(|owner| owner.active_summary()).collect();
         let network = json!({
             "origin": state.catalog().origin(),
             "owner_count": roots.len(),

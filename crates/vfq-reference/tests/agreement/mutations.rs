@@ -103,7 +103,9 @@ fn mutated_catalogs_that_a_quorum_seals_get_equal_outcomes() {
 /// Seals the state of `saved`, if it has a root, and returns whether both verifiers accept it and
 /// expect the same owners. No round has that state, so every owner is reported as offline.
 fn seal_and_compare(mut saved: SavedAnswer, case: &str) -> bool {
-    let Ok(state) = RegistryState::apply_delta(None, &saved.state.delta) else { return false };
+    let Ok(state) = RegistryState::apply_summary_delta(None, &saved.state.delta) else {
+        return false;
+    };
     let (mut seal, mut log) = (saved.state.checkpoint.seal, NETWORK.registry.log().clone());
     seal.state_root = state.root();
     log.push(LogHasher::hash_leaf(&seal.to_leaves()[0]));

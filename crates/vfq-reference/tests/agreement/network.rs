@@ -187,7 +187,7 @@ impl Network {
         verifier.add_saved_results(&build_trust(), round_scans.clone()).unwrap();
         let saved = SavedAnswer {
             author: derive_key("analyst", 0).public_key(),
-            state: update,
+            state: state.to_update(),
             policy,
             row_proofs: vec![BTreeMap::new(); statements.len()],
             statements,

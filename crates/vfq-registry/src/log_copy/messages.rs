@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::{RegistryKeySet, SignedCheckpoint};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::keys::Signed;
+use vfq_core::root::OwnerRoot;
 use vfq_net::{Link, LinkError};
 use vfq_protocol::{Request, RequestError, Response};
 
@@ -55,6 +56,8 @@ pub enum CopyRequest {
         /// Whether `bytes` complete the log.
         is_last: bool,
     },
+    /// The result is the [`CopyResponse::Root`] in the entry at this log index.
+    ReadRoot(u64),
 }
 
 /// The result of a [`CopyRequest`]. Nothing in it is verified.
@@ -72,6 +75,8 @@ pub enum CopyResponse {
     Log(Box<NodeLog>),
     /// A copy up to a damaged record. The entries after it may have been confirmed.
     PartialSnapshot(Box<SignedSnapshot>),
+    /// An owner's root, or `None` if the entry publishes none.
+    Root(Option<Box<Signed<OwnerRoot>>>),
 }
 
 /// What a node tells coordinators and the steward about itself.

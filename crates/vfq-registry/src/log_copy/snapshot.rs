@@ -30,6 +30,7 @@ impl SignedSnapshot {
     /// Verifies that a quorum has signed the state and the Merkle tree.
     pub fn verify(&self, trust: &Trust) -> Result<VerifiedCheckpoint, VerificationError> {
         let verified = verify_sealed_state(trust, &self.sealed)?;
+        trust.verify_root_signatures(&self.sealed.state)?;
         if !self.head.matches_checkpoint(verified.body()) {
             return Err(VerificationError::LogMismatch);
         }

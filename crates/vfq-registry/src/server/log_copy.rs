@@ -5,12 +5,15 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use vfq_core::encoding::decode;
-use vfq_core::keys::PublicKey;
+use vfq_core::entry::{Entry, EntryDecoder, Write};
+use vfq_core::keys::{PublicKey, Signed};
+use vfq_core::root::OwnerRoot;
 use vfq_protocol::RequestError;
 
 use super::clients::{RequestResult, build_out_of_service_error};
 use super::driver::{DriverHandle, Input};
 use crate::archive::blocks::BlockId;
+use crate::archive::split_bundle;
 use crate::log_copy::messages::MAX_BLOCK_COUNT;
 use crate::log_copy::{CopyRequest, CopyResponse};
 use crate::state_machine::SealedLog;
@@ -37,6 +40,13 @@ impl CopyService {
             CopyRequest::ReadBlocks { first, epoch_number } => {
                 return read_blocks(get_log()?, first, epoch_number).await;
             }
+            CopyRequest::ReadRoot(log_index) => {
+                let log = get_log()?;
+                let root = tokio::task::spawn_blocking(move || read_root(&log, log_index)).await;
+                return Ok(
+                    CopyResponse::Root(root.map_err(|_| build_out_of_service_error())??).into()
+                );
+            }
             CopyRequest::Restore { offset, bytes, is_last }
                 if self.client_key == self.driver.steward_key =>
             {
@@ -61,6 +71,26 @@ impl CopyService {
         self.driver.send_input(input).await;
         Ok(result.await.map_err(|_| build_out_of_service_error())??.into())
     }
+}
+
+/// Returns the root that the entry at `log_index` publishes.
+fn read_root(
+    log: &SealedLog,
+    log_index: u64,
+) -> Result<Option<Box<Signed<OwnerRoot>>>, RequestError> {
+    let mut decoder = EntryDecoder::default();
+    for index in log_index..log.get_checkpoint().body.size {
+        let bundle = log.archive.read_bundle(index..index + 1);
+        let bundle = bundle.map_err(|error| RequestError::Unavailable(error.to_string()))?;
+        match decoder.push_leaf(split_bundle(&bundle).next().unwrap_or_default()) {
+            Ok(None) => {}
+            Ok(Some(Entry::Write(Write::UpdateRoot(update)))) => {
+                return Ok(Some(update.root.into()));
+            }
+            _ => return Ok(None),
+        }
+    }
+    Err(RequestError::Unavailable(format!("the node's log ends before log index {log_index}")))
 }
 
 async fn read_blocks(log: Arc<SealedLog>, first: BlockId, epoch_number: u32) -> RequestResult {

@@ -102,8 +102,9 @@ impl RunRecord {
                 let mut record = OwnerRecord::clone(
                     records.get(&owner).context("an included owner has no record")?,
                 );
-                let root = &mut record.root.as_mut().context("an included owner has no root")?.body;
-                (root.row_count, root.counters.retracted_count) = (row_count, retracted_count);
+                let latest = record.latest_summary().context("an included owner has no root")?;
+                let summary = vfq_core::state::RootSummary { row_count, retracted_count, ..latest };
+                (record.root, record.omitted_root) = (None, Some(summary));
                 open_rows(&record)
             });
             let rows: Vec<_> = serde_json::from_str(&answer.rows_json)?;

@@ -64,7 +64,7 @@ impl ClusterDirectory {
 }
 
 fn count_retractions(record: &OwnerRecord) -> u64 {
-    record.current_root().map_or(0, |root| root.counters.retracted_count)
+    record.current_summary().map_or(0, |summary| summary.retracted_count)
 }
 
 fn describe_rows(

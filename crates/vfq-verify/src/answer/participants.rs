@@ -112,7 +112,7 @@ fn assess_status((summary, record): (&OwnerSummary, &OwnerRecord)) -> Option<Par
     };
     // The rows of a reset owner still exist, and the answer lacks them.
     let row_count = match summary.row_count {
-        0 => record.root.as_ref().map_or(0, |root| root.body.row_count),
+        0 => record.latest_summary().map_or(0, |root| root.row_count),
         row_count => row_count,
     };
     Some(Participant { row_count, exclusion, is_in_scope: true })
@@ -120,7 +120,7 @@ fn assess_status((summary, record): (&OwnerSummary, &OwnerRecord)) -> Option<Par
 
 /// Returns whether the last logged root holds `attribute`, even if a reset has discarded that root.
 fn is_holder(record: &OwnerRecord, attribute: AttributeId) -> bool {
-    let attribute_count = record.root.as_ref().map_or(0, |root| root.body.attribute_count);
+    let attribute_count = record.latest_summary().map_or(0, |root| root.attribute_count);
     let mut committed = record.attributes.iter().take(attribute_count as usize);
     record.has_attribute(attribute) || committed.any(|announced| announced.attribute == attribute)
 }

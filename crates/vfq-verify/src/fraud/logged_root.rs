@@ -51,6 +51,9 @@ impl LoggedRoot {
         if self.record_proof.compute_state_root(&self.catalog_root, network)
             != Ok(self.checkpoint.seal.state_root)
             || !(record.current_root() == Some(root) || answered_challenge)
+            || record.commits_to_summary
+                && !answered_challenge
+                && record.root.as_ref() != Some(&self.signed)
         {
             return Err(EvidenceError::RootNotLogged(root.version));
         }

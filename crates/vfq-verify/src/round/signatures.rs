@@ -39,12 +39,6 @@ impl KeyTable {
         }
     }
 
-    /// Returns `key` decompressed, and keeps the result if that is the enrolled key of `owner`.
-    pub(crate) fn decompress_key(&self, owner: OwnerId, key: PublicKey) -> DecompressedKey {
-        let enrolled = self.get_key(owner).filter(|enrolled| *enrolled.public_key() == key);
-        enrolled.copied().unwrap_or_else(|| DecompressedKey::new(key))
-    }
-
     /// Returns whether each of `checks` is valid.
     pub fn verify_signatures(&self, checks: &[SignatureCheck]) -> Vec<bool> {
         let mut validity_flags = vec![true; checks.len()];

@@ -36,7 +36,7 @@ fn seal_false_delta(
     mut update: StateUpdate,
 ) -> StateUpdate {
     let mut seal = update.checkpoint.seal;
-    if let Ok(state) = RegistryState::apply_delta(Some(known), &update.delta) {
+    if let Ok(state) = RegistryState::apply_summary_delta(Some(known), &update.delta) {
         seal.state_root = state.root();
     }
     let mut log = registry.log().clone();
@@ -127,7 +127,9 @@ fn rejects_every_altered_byte_without_reporting_fork() {
     registry.publish_root(OWNER, 11, SLOTS).unwrap();
     for scope in [SyncScope::Full, owner_scope] {
         let advance_state = |update: &StateUpdate| match scope {
-            SyncScope::Full => VerifiedState::advance(&trust, Some(&known), update).map(drop),
+            SyncScope::Full | SyncScope::Summary => {
+                VerifiedState::advance(&trust, Some(&known), update).map(drop)
+            }
             SyncScope::Owner(owner) => {
                 VerifiedOwnerState::advance(&trust, owner, Some(&known_to_owner), update).map(drop)
             }
