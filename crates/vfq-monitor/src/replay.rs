@@ -6,7 +6,7 @@ use vfq_core::entry::{Entry, EntryDecoder};
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{Frontier, LogHasher, TreeHasher};
-use vfq_replica::{Rejection, ReplayError, Replica, authenticate_write};
+use vfq_replica::{Rejection, ReplayError, Replica, authenticate_blocks, authenticate_write};
 use vfq_verify::Trust;
 
 /// This many of the latest seals are all retained. Each doubling of the age halves the density.
@@ -62,8 +62,10 @@ impl Replay {
         let Some(entry) = self.decoder.push_leaf(leaf)? else { return Ok(()) };
         let state = match (&mut self.state, &entry) {
             (Some(state), _) => {
-                if let Entry::Write(write) = &entry {
-                    authenticate_write(state, write)?;
+                match &entry {
+                    Entry::Write(write) => authenticate_write(state, write)?,
+                    Entry::ResultBlocks(logged) => authenticate_blocks(state, &logged.entry)?,
+                    _ => {}
                 }
                 state.replay_entry(&entry)?;
                 state

@@ -165,6 +165,12 @@ impl Environment for Network {
         self.latest_log = log;
     }
 
+    fn publish_proposal(&mut self, _: vfq_protocol::rounds::RoundProposal) {}
+
+    fn read_monotonic_clock(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     fn read_wall_clock_ms(&self) -> u64 {
         0
     }

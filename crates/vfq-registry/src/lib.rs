@@ -15,13 +15,13 @@
 //! connects it to sockets and a clock.
 
 mod archive;
+mod batch;
 mod config;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod key_set;
 pub mod log_copy;
-mod mac_keys;
 mod node;
 mod rounds;
 mod server;

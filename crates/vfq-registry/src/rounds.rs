@@ -1,33 +1,25 @@
-//! The recent rounds that a node holds in memory, and the leader's checks that precede them.
+//! The recent rounds that a node holds in memory, and the leader's checks of a request.
 //!
 //! The checks need no exclusive access to the state, so they run off the consensus thread.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use vfq_catalog::disclosure::check_scan;
 use vfq_catalog::scan_cost::{ScanCost, estimate_scan_cost};
 use vfq_core::encoding::decode;
-use vfq_core::hash::Hash;
-use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::keys::{Signable, Signed};
-use vfq_core::merkle::PrunedTree;
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::{PublicKey, Signable, Signed};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::old::{Manifest, Round, RoundScan};
 use vfq_core::round::{
-    Lane, LaneId, LeafIndexes, LogOrder, MAX_REQUEST_BYTES, MAX_REQUEST_SCANS,
-    ROUND_REQUEST_LIFETIME_MS, ResultRoot, ResultRoots, RoundId, RoundRequest,
+    Asker, Lane, MAX_REQUEST_BYTES, MAX_REQUEST_SCANS, ROUND_REQUEST_LIFETIME_MS, ResultBlocks,
+    Round, RoundId, RoundRequest,
 };
 use vfq_core::row_scan::RowScan;
-use vfq_core::state::Principal;
-use vfq_core::state::RegistryState;
-use vfq_protocol::old_rounds::SubmittedRoot;
-use vfq_replica::{Rejection, Replica, require_rounds};
-use vfq_verify::round::{KeyTable, SignatureCheck};
-
-use crate::mac_keys::MacKeys;
+use vfq_core::state::{Principal, RegistryState};
+use vfq_protocol::RequestError;
+use vfq_replica::{Rejection, Replica, authenticate_blocks};
 
 /// A scan that is expected to take an owner longer goes to the slow lane,
 const MAX_FAST_EVALUATION_US: u64 = 500;
@@ -39,37 +31,19 @@ const MAX_FAST_SCAN_BYTES: usize = 32 << 10;
 const UPLINK_BYTES_PER_US: u64 = 2;
 /// and a downlink of 80 Mbit/s.
 const DOWNLINK_BYTES_PER_US: u64 = 10;
-/// The salt, the path and the signature that accompany a result.
-const RESULT_OVERHEAD_BYTES: u64 = 220;
+/// The salt, the tag and the lengths that accompany a result.
+const RESULT_OVERHEAD_BYTES: u64 = 32;
 const ROW_COUNT_SAMPLE_SIZE: usize = 128;
 
-/// The rounds that still admit result roots, ascending. No snapshot holds them, so a node can lack
-/// some. Clones share their content.
+/// The rounds that still admit entries, ascending. No snapshot holds them, so a node can lack some.
+/// Clones share their content.
 #[derive(Clone, Default)]
-pub(crate) struct RecentRounds {
-    rounds: Arc<VecDeque<Arc<RecentRound>>>,
-    order: LogOrder,
-    keys: Arc<Mutex<KeyTable>>,
-}
+pub(crate) struct RecentRounds(Arc<VecDeque<(RoundId, Arc<Round>)>>);
 
-pub(crate) struct RecentRound {
-    pub id: RoundId,
-    pub content: Arc<Round>,
-    manifest: Manifest,
-    state: Replica,
-    order: LogOrder,
-    /// Shared by all rounds, so that each owner's key is decompressed once.
-    shared_keys: Arc<Mutex<KeyTable>>,
-    keys: OnceLock<KeyTable>,
-    asked_counts: [OnceLock<usize>; Lane::ALL.len()],
-    /// The trees of the entries that this node has proposed, by root.
-    trees: Mutex<BTreeMap<Hash, Arc<(LeafIndexes, PrunedTree)>>>,
-}
-
-/// A request with a valid signature of an analyst, and valid scans.
+/// A request with a valid signature of an analyst, and valid, distinct scans.
 pub(crate) struct AuthenticatedRequest {
-    pub digest: Hash,
-    pub analyst: MemberId,
+    pub asker: Asker,
+    pub is_exclusive: bool,
     pub scans: Vec<ClassifiedScan>,
 }
 
@@ -77,145 +51,47 @@ pub(crate) struct ClassifiedScan {
     pub scan: Bytes,
     pub owners: OwnerSet,
     pub lane: Lane,
-    /// The time for which the scan occupies the processor and the link of an average owner.
+    /// The time for which the scan occupies the processor and the link of an average asked owner.
     pub cost_us: u64,
+    /// That time as a mean over all owners, at least 1.
+    pub mean_cost_us: u64,
 }
 
-/// The digests of result roots that their owners have authenticated and that match the round.
-pub(crate) struct AuthenticatedRoots {
-    pub round: Arc<RecentRound>,
-    pub lane: Lane,
-    pub digests: Vec<(OwnerId, Hash)>,
-}
-
-/// Submitted result roots whose tags have been checked.
-pub(crate) struct RootChecks {
-    roots: AuthenticatedRoots,
-    invalid_owners: Vec<OwnerId>,
-    /// The signatures of the roots without a valid tag.
-    checks: Vec<SignatureCheck>,
-}
-
-impl RootChecks {
-    pub fn has_signatures(&self) -> bool {
-        !self.checks.is_empty()
-    }
-
-    /// Returns the roots with a valid tag or signature, and the owners of the others.
-    pub fn check_signatures(self) -> (AuthenticatedRoots, OwnerSet) {
-        let Self { mut roots, mut invalid_owners, checks } = self;
-        let RecentRound { keys, shared_keys, state, .. } = &*roots.round;
-        let get_keys = || keys.get_or_init(|| shared_keys.lock().update(state));
-        let validity_flags = (!checks.is_empty()).then(|| get_keys().verify_signatures(&checks));
-        for (is_valid, check) in validity_flags.into_iter().flatten().zip(checks) {
-            if is_valid {
-                roots.digests.push((check.owner, check.digest));
-            } else {
-                invalid_owners.push(check.owner);
-            }
-        }
-        (roots, invalid_owners.into_iter().collect())
+impl AuthenticatedRequest {
+    pub fn sum_mean_costs(&self) -> u64 {
+        self.scans.iter().map(|scan| scan.mean_cost_us).sum()
     }
 }
 
 impl RecentRounds {
-    /// Adds the round whose entry `state` has just admitted.
-    pub fn push_round(&mut self, content: Round, manifest: Manifest, state: &Replica) {
-        self.order = self.order.update(state);
-        Arc::make_mut(&mut self.rounds).push_back(Arc::new(RecentRound {
-            id: RoundId(state.tree_size() - 1),
-            content: Arc::new(content),
-            manifest,
-            state: state.clone(),
-            order: self.order.clone(),
-            shared_keys: self.keys.clone(),
-            keys: OnceLock::new(),
-            asked_counts: Default::default(),
-            trees: Mutex::default(),
-        }));
+    pub fn push_round(&mut self, id: RoundId, content: Arc<Round>) {
+        Arc::make_mut(&mut self.0).push_back((id, content));
     }
 
     /// Removes the rounds that have expired in `state`.
     pub fn expire_rounds(&mut self, state: &Replica) {
-        while self.rounds.front().is_some_and(|round| !state.is_round_open(round.id)) {
-            Arc::make_mut(&mut self.rounds).pop_front();
+        while self.0.front().is_some_and(|(id, _)| !state.is_round_open(*id)) {
+            Arc::make_mut(&mut self.0).pop_front();
         }
     }
 
     /// Iterates over the rounds from `first` on.
-    pub fn list_from(&self, first: RoundId) -> impl Iterator<Item = &Arc<RecentRound>> {
-        self.rounds.range(self.rounds.partition_point(|round| round.id < first)..)
-    }
-
-    pub fn get_round(&self, id: RoundId) -> Option<&Arc<RecentRound>> {
-        self.list_from(id).next().filter(|round| round.id == id)
+    pub fn list_from(&self, first: RoundId) -> impl Iterator<Item = &(RoundId, Arc<Round>)> {
+        self.0.range(self.0.partition_point(|(id, _)| *id < first)..)
     }
 }
 
-impl RecentRound {
-    /// Returns the number of active owners that any scan of `lane` asks.
-    pub fn count_asked_owners(&self, lane: Lane) -> usize {
-        let count = || count_owners(&self.content.lanes[lane.index()], &self.state).0;
-        *self.asked_counts[lane.index()].get_or_init(count)
+/// Checks that the holder of `client_key` is the coordinator of `entry`, and has signed it.
+/// Otherwise one coordinator could fill another's queue with that one's earlier entries.
+pub(crate) fn authenticate_submission(
+    state: &RegistryState,
+    client_key: PublicKey,
+    entry: &Signed<ResultBlocks>,
+) -> Result<(), RequestError> {
+    if state.find_principal(&client_key) != Some(Principal::Coordinator(entry.body.coordinator)) {
+        return Err(RequestError::Forbidden);
     }
-
-    /// Checks each tag against the owner's root and assignment in this round.
-    pub fn check_tags(
-        self: Arc<Self>,
-        lane: Lane,
-        roots: &[SubmittedRoot],
-        mac_keys: &MacKeys,
-    ) -> RootChecks {
-        let (mut checks, mut invalid_owners) = (Vec::new(), Vec::new());
-        let mut digests = Vec::with_capacity(roots.len());
-        let mut assignments = BTreeMap::new();
-        for &SubmittedRoot { owner, tree_root, signature, tag } in roots {
-            let positions = Vec::from_iter(self.content.list_positions(lane, owner));
-            let Some(owner_root) =
-                self.state.get_root_digest(owner).filter(|_| !positions.is_empty())
-            else {
-                invalid_owners.push(owner);
-                continue;
-            };
-            let assignment = *assignments.entry(positions).or_insert_with_key(|positions| {
-                self.manifest.build_assignment(lane, positions).compute_digest()
-            });
-            let lane = LaneId { round: self.id, lane };
-            let root = ResultRoot { owner, lane, owner_root, assignment, tree_root };
-            let digest = root.compute_digest(self.state.network());
-            let record = self.state.get_owner(owner);
-            if record.is_some_and(|record| mac_keys.verify_tag(record, &digest, &tag)) {
-                digests.push((owner, digest));
-            } else {
-                checks.push(SignatureCheck { owner, digest, signature });
-            }
-        }
-        let roots = AuthenticatedRoots { round: self, lane, digests };
-        RootChecks { roots, invalid_owners, checks }
-    }
-
-    /// Builds the entry of `digests`, and keeps its tree. Returns `None` if there is no digest.
-    pub fn build_entry(&self, lane: Lane, digests: Vec<(OwnerId, Hash)>) -> Option<ResultRoots> {
-        let (entry, tree) = self.order.build_entry(LaneId { round: self.id, lane }, digests)?;
-        let indexes = self.order.index_leaves(&entry.owners)?;
-        self.trees.lock().insert(entry.root, Arc::new((indexes, tree)));
-        Some(entry)
-    }
-
-    /// Returns the leaves of `owners` and then their siblings, in the entry's tree with `root`.
-    pub fn prove_roots(&self, root: &Hash, owners: &OwnerSet) -> Option<Vec<Hash>> {
-        let (indexes, tree) = &*self.trees.lock().get(root).cloned()?;
-        tree.prove(&indexes.build_layout(owners)?.1)
-    }
-}
-
-/// Returns the number of active owners that any of `scans` asks, and of all active owners.
-pub(crate) fn count_owners(scans: &[RoundScan], state: &RegistryState) -> (usize, usize) {
-    let asked = scans.iter().fold(OwnerSet::default(), |all, scan| all.union(&scan.list_owners()));
-    let active = state.owners().filter(|record| record.active_root().is_some());
-    active.fold((0, 0), |(asked_count, active_count), record| {
-        (asked_count + usize::from(asked.contains(record.id())), active_count + 1)
-    })
+    authenticate_blocks(state, entry).map_err(RequestError::Rejected)
 }
 
 /// Checks `request` against `state`, and assigns each of its scans a lane and a cost.
@@ -223,9 +99,12 @@ pub(crate) fn authenticate_request(
     state: &Replica,
     request: Signed<RoundRequest>,
 ) -> Result<AuthenticatedRequest, Rejection> {
-    require_rounds(state)?;
+    if !state.has_result_blocks() {
+        return Err(Rejection::RoundsUnsupported);
+    }
     let digest = request.body.compute_digest(state.network());
-    let RoundRequest { analyst, issued_at_ms, scans, .. } = request.body;
+    let RoundRequest { analyst, issued_at_ms, subscription, is_exclusive, scans, .. } =
+        request.body;
     let member = state.get_member(analyst).ok_or(Rejection::InvalidSignature)?;
     let key = member.enrollment.body.public_key;
     if state.find_principal(&key) != Some(Principal::Analyst(analyst)) {
@@ -244,8 +123,16 @@ pub(crate) fn authenticate_request(
             scans.len()
         )));
     }
-    let scans = scans.into_iter().map(|(scan, owners)| classify_scan(state, scan, owners));
-    Ok(AuthenticatedRequest { digest, analyst, scans: scans.collect::<Result<_, _>>()? })
+    let (mut known_owners, mut classified) = (BTreeMap::new(), Vec::new());
+    for (scan, owners) in scans {
+        match known_owners.insert(scan.clone(), owners.clone()) {
+            None => classified.push(classify_scan(state, scan, owners)?),
+            Some(earlier) if earlier == owners => {}
+            Some(_) => return Err(reject_scan("the request has it with two sets of owners")),
+        }
+    }
+    let asker = Asker { analyst, subscription, request: digest };
+    Ok(AuthenticatedRequest { asker, is_exclusive, scans: classified })
 }
 
 fn classify_scan(
@@ -265,7 +152,10 @@ fn classify_scan(
     let cost_us = evaluation_us
         + (result_bytes + RESULT_OVERHEAD_BYTES) / UPLINK_BYTES_PER_US
         + scan.len() as u64 / DOWNLINK_BYTES_PER_US;
+    let owner_count = state.owners().len().max(1) as u64;
+    let mean_cost_us = (cost_us * owner_count.min(owners.len() as u64) / owner_count).max(1);
     Ok(ClassifiedScan {
+        mean_cost_us,
         scan,
         owners,
         lane: if is_fast { Lane::Fast } else { Lane::Slow },

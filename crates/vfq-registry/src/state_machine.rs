@@ -6,91 +6,22 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
-use vfq_core::encoding::{DecodeError, count_encoded_bytes, decode, encode, encode_into};
+use vfq_core::encoding::{DecodeError, decode, encode};
 use vfq_core::entry::{Genesis, MAX_NONCE_ROOTS};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, Signed};
-use vfq_core::round::ResultRoots;
-use vfq_core::round::old::{Manifest, Round};
 use vfq_core::sync::{Nonce, SealedCheckpoint};
 use vfq_replica::{Applied, Rejection, Replica, SealedReplica};
 
 use crate::archive::blocks::BlockStore;
 use crate::archive::{Archive, ArchiveHead};
+pub(crate) use crate::batch::Batch;
+use crate::batch::apply_writes;
 use crate::rounds::RecentRounds;
 use crate::storage::raft_log::{LogId, RaftEntry, RaftLog, Snapshot};
-
-/// The data of one Raft entry.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Batch {
-    /// Encoded writes that the leader has authenticated. The state's rules may still reject them.
-    pub writes: Vec<Bytes>,
-    pub nonce_roots: Vec<Hash>,
-    /// The index and nonce of each node that asks to leave recovery.
-    pub recovery_nonces: Vec<(usize, Nonce)>,
-    pub timestamp_ms: u64,
-    /// Follows the other fields unless it is empty, so earlier batches keep their encoding.
-    #[serde(skip)]
-    pub rounds: RoundEntries,
-}
-
-/// The entries of a batch that exist from format version 2 on.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct RoundEntries {
-    /// The leader has checked the owners' signatures. The state's rules may still reject an entry.
-    pub result_roots: Vec<ResultRoots>,
-    /// The round that the batch's seal closes.
-    pub round: Option<Round>,
-}
-
-impl Batch {
-    /// Returns the `data` of the Raft entry. It allocates once, because a batch can have 2 MiB.
-    pub fn encode(&self) -> Vec<u8> {
-        let extension = (FormatVersion::V2, &self.rounds);
-        let bytes = encode_into(Vec::with_capacity(count_encoded_bytes(&(self, extension))), self);
-        match self.rounds {
-            RoundEntries { ref result_roots, round: None } if result_roots.is_empty() => bytes,
-            _ => encode_into(bytes, &extension),
-        }
-    }
-
-    /// Returns whether the `data` of a Raft entry may hold a write. It starts with their number.
-    pub fn has_writes(data: &[u8]) -> bool {
-        data.first().is_some_and(|&byte| byte != 0)
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        match postcard::take_from_bytes(bytes)? {
-            (batch, []) => Ok(batch),
-            (batch, extension) => {
-                let (_, rounds): (FormatVersion, _) = decode(extension)?;
-                Ok(Self { rounds, ..batch })
-            }
-        }
-    }
-}
-
-impl RoundEntries {
-    /// Applies the entries to `state`, appends their `leaves`, and returns the round that opens.
-    /// A rejected entry is dropped. Its coordinators see that in the log, and submit it again.
-    pub fn admit_entries(
-        self,
-        state: &mut Replica,
-        leaves: &mut Vec<Vec<u8>>,
-    ) -> Option<(Round, Manifest)> {
-        for entry in &self.result_roots {
-            leaves.extend(state.admit_result_roots(entry).unwrap_or_default());
-        }
-        let round = self.round?;
-        let manifest = round.to_manifest();
-        leaves.extend(state.open_round(manifest.compute_digest()).ok()?);
-        Some((round, manifest))
-    }
-}
 
 /// A decoded [`Snapshot`]. Its own encoding is the snapshot's `data`.
 #[derive(Serialize)]
@@ -169,7 +100,7 @@ pub(crate) struct LogPosition {
 pub(crate) struct StateMachine {
     pub applied_id: LogId,
     pub state: Replica,
-    rounds: RecentRounds,
+    pub rounds: RecentRounds,
     pub archive: Archive,
 }
 
@@ -229,15 +160,9 @@ impl StateMachine {
         }
         let batch = Batch::decode(&entry.data).map_err(io::Error::other)?;
         let mut leaves = Vec::new();
-        let apply_write = |bytes: &Bytes| {
-            let write = decode(bytes).map_err(|error| Rejection::Malformed(error.to_string()))?;
-            let mut applied = self.state.apply_write(&write)?;
-            leaves.append(&mut applied.leaves);
-            Ok(applied)
-        };
-        let results = batch.writes.iter().map(apply_write).collect();
-        if let Some((round, manifest)) = batch.rounds.admit_entries(&mut self.state, &mut leaves) {
-            self.rounds.push_round(round, manifest, &self.state);
+        let results = apply_writes(&batch.writes, &mut self.state, &mut leaves);
+        if let Some((id, round)) = batch.rounds.admit_entries(&mut self.state, &mut leaves) {
+            self.rounds.push_round(id, round);
         }
         self.archive.append_entries(&leaves)?;
         let sealed_log = self.append_seal(batch.nonce_roots, batch.timestamp_ms)?;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use vfq_catalog::disclosure::DisclosureError;
 use vfq_core::entry::LeafError;
 use vfq_core::hash::Hash;
-use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::ids::{MemberId, OwnerId, ViewId};
 use vfq_core::keys::PublicKey;
 use vfq_core::round::RoundId;
 use vfq_core::schema::Attribute;
@@ -59,9 +59,7 @@ pub enum Rejection {
     UnknownChallenge(u64),
     #[error("invalid evidence: {0}")]
     InvalidEvidence(String),
-    #[error(
-        "a statement without a standing view needs format version 2: run `vfq steward upgrade`"
-    )]
+    #[error("the network's format version is too old: run `vfq steward upgrade`")]
     RoundsUnsupported,
     #[error("round {0} is unknown or has expired")]
     RoundNotOpen(RoundId),
@@ -76,6 +74,16 @@ pub enum Rejection {
     RetractionQuotaExceeded { owner: OwnerId, row_count: u64, available_count: u64 },
     #[error("the owner has used its burst of retracting roots; retry after {retry_after_ms} ms")]
     RetractionTooEarly { retry_after_ms: u64 },
+    #[error("round {round} does not have the manifest {manifest}")]
+    WrongManifest { round: RoundId, manifest: Hash },
+    #[error("member {coordinator} is not a coordinator of the entry's owners in round {round}")]
+    UnassignedCoordinator { coordinator: MemberId, round: RoundId },
+    #[error("the log already has this entry of coordinator {coordinator} in round {round}")]
+    RepeatedBlocks { coordinator: MemberId, round: RoundId },
+    #[error(
+        "coordinator {coordinator} has an entry in this lane of round {round} since the last seal"
+    )]
+    SecondBlocksInSeal { coordinator: MemberId, round: RoundId },
 }
 
 impl Rejection {
@@ -114,6 +122,8 @@ pub enum ReplayError {
     Rejected(#[from] Rejection),
     #[error("the entry repeats the one at log index {0}")]
     Repeated(u64),
+    #[error("an entry of round {0} has other repeated_owners than the earlier entries yield")]
+    RepeatedOwnersMismatch(RoundId),
     #[error("the seal has state_root {sealed}, but the entries yield {computed}")]
     StateRootMismatch { sealed: Hash, computed: Hash },
 }

@@ -38,10 +38,11 @@ use vfq_core::state::{Catalog, RegistryState, Settings};
 use vfq_core::sync::SealedState;
 
 use self::error::check_limit;
+use self::legacy::round_rules::OpenRoundsV2;
 use self::legacy::view_rules::{declare_standing_view, expire_views};
 use self::replaced_keys::ReplacedKeys;
 use self::request_rules::RecentRequests;
-use self::round_rules::OpenRounds;
+use self::round_rules::{OpenRounds, require_rounds};
 
 pub use self::authentication::{authenticate_write, verify_detached_evidence, verify_evidence};
 pub use self::catalog_rules::MAX_ATTRIBUTES;
@@ -51,7 +52,7 @@ pub use self::error::{Rejection, ReplayError};
 pub use self::owner_rules::MAX_ATTRIBUTES_PER_AUTHOR;
 pub use self::request_rules::REQUEST_LIFETIME_MS;
 pub use self::retraction_rules::check_retraction_quota;
-pub use self::round_rules::require_rounds;
+pub use self::round_rules::{OpenRound, authenticate_blocks};
 
 /// The most that one seal advances the registry clock. A leader seals at least every second, so
 /// a longer interval is an outage or a jump of its wall clock, and must not expire anything.
@@ -66,6 +67,7 @@ pub struct Replica {
     state: RegistryState,
     recent_requests: RecentRequests,
     open_rounds: OpenRounds,
+    open_rounds_v2: OpenRoundsV2,
     replaced_keys: ReplacedKeys,
     decoder: EntryDecoder,
 }
@@ -175,6 +177,12 @@ impl Replica {
             "{} nonce roots exceed one leaf",
             nonce_roots.len()
         );
+        self.apply_seal(timestamp_ms);
+        Seal { state_root: self.root(), nonce_roots, timestamp_ms }
+    }
+
+    /// Like [`Self::seal`], without computing the state root.
+    pub fn apply_seal(&mut self, timestamp_ms: u64) {
         let counters = self.state.catalog_mut().counters_mut();
         let previous_clock_ms = counters.clock_ms;
         // The clock always advances, so requests that follow different seals are distinct.
@@ -182,13 +190,13 @@ impl Replica {
             timestamp_ms.saturating_sub(counters.timestamp_ms).clamp(1, MAX_CLOCK_STEP_MS);
         counters.timestamp_ms = timestamp_ms;
         self.open_rounds.expire_rounds(counters.clock_ms);
+        self.open_rounds_v2.expire_rounds(counters.clock_ms);
         if counters.clock_ms / EXPIRY_INTERVAL_MS > previous_clock_ms / EXPIRY_INTERVAL_MS {
             self.recent_requests.expire_requests(counters.clock_ms);
             expire_views(self.state.catalog_mut());
             self.expire_challenges();
         }
         self.state.catalog_mut().counters_mut().tree_size += 1;
-        Seal { state_root: self.root(), nonce_roots, timestamp_ms }
     }
 
     /// Applies the next `leaf` of the log, and returns the entry that it completes.
@@ -213,7 +221,12 @@ impl Replica {
             }
             Entry::Round(manifest_digest) => drop(self.open_round(*manifest_digest)?),
             Entry::ResultRoots(roots) => drop(self.admit_result_roots(roots)?),
-            Entry::ResultBlocks(_) => return Err(Rejection::RoundsUnsupported.into()),
+            Entry::ResultBlocks(logged) => {
+                let (computed, _) = self.admit_result_blocks(&logged.entry)?;
+                if computed.repeated_owners != logged.repeated_owners {
+                    return Err(ReplayError::RepeatedOwnersMismatch(logged.entry.body.lane.round));
+                }
+            }
             Entry::Seal(seal) => {
                 check_limit(
                     "nonce root count",
@@ -240,6 +253,7 @@ impl From<RegistryState> for Replica {
             state,
             recent_requests: RecentRequests::default(),
             open_rounds: OpenRounds::default(),
+            open_rounds_v2: OpenRoundsV2::default(),
             replaced_keys: ReplacedKeys::default(),
             decoder: EntryDecoder::default(),
         }

@@ -14,8 +14,15 @@ impl Replica {
     /// Returns the digest of what a snapshot holds outside the state root: the recent requests, the
     /// open rounds and the replaced keys.
     pub fn compute_admission_digest(&self) -> Hash {
-        let parts = (&self.recent_requests, &self.open_rounds, self.replaced_keys.digest);
-        hash_value("vfq/admission-state/v1", &parts)
+        let (requests, key_digest) = (&self.recent_requests, self.replaced_keys.digest);
+        if !self.has_result_blocks() {
+            let parts = (requests, &self.open_rounds_v2, key_digest);
+            return hash_value("vfq/admission-state/v1", &parts);
+        }
+        hash_value(
+            "vfq/admission-state/v2",
+            &(requests, self.open_rounds.list_digests(), key_digest),
+        )
     }
 }
 
@@ -25,10 +32,13 @@ impl Serialize for Replica {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let common = (self.delta_since(0), &self.recent_requests);
         match require_rounds(self) {
-            Ok(()) if self.has_replaced_key_list() => {
+            Ok(()) if self.has_result_blocks() => {
                 (common, &self.open_rounds, &self.replaced_keys).serialize(serializer)
             }
-            Ok(()) => (common, &self.open_rounds).serialize(serializer),
+            Ok(()) if self.has_replaced_key_list() => {
+                (common, &self.open_rounds_v2, &self.replaced_keys).serialize(serializer)
+            }
+            Ok(()) => (common, &self.open_rounds_v2).serialize(serializer),
             Err(_) => (common,).serialize(serializer),
         }
     }
@@ -54,8 +64,10 @@ impl<'de> Visitor<'de> for SnapshotVisitor {
         let mut replica =
             Replica::from(RegistryState::apply_delta(None, &delta).map_err(A::Error::custom)?);
         replica.recent_requests = recent_requests;
-        if require_rounds(&replica).is_ok() {
+        if replica.has_result_blocks() {
             replica.open_rounds = read_field(&mut fields)?;
+        } else if require_rounds(&replica).is_ok() {
+            replica.open_rounds_v2 = read_field(&mut fields)?;
         }
         if replica.has_replaced_key_list() {
             replica.replaced_keys = read_field(&mut fields)?;

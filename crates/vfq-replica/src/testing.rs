@@ -4,6 +4,7 @@
 //! signatures, but not the evidence in fraud reports and challenge answers.
 
 mod results;
+mod rounds;
 mod views;
 
 use vfq_core::checkpoint::{Checkpoint, NodeSignature, SignedCheckpoint, VerifierKey};

@@ -30,14 +30,17 @@ use vfq_core::encoding::encode;
 use vfq_core::entry::{Genesis, Write};
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::keys::{PublicKey, SecretKey, Signed};
+use vfq_core::round::ResultBlocks;
 use vfq_core::sync::Nonce;
 use vfq_protocol::RequestError;
+use vfq_protocol::rounds::RoundProposal;
 
 use self::incarnation::{Incarnation, Phase};
 use self::message::PeerMessage;
 use self::replica::Replica;
 use self::sequencer::{AuthenticatedWrite, Sequencer};
 use crate::key_set::check_key_set;
+use crate::rounds::AuthenticatedRequest;
 use crate::state_machine::SealedLog;
 use crate::status::{NodeRole, NodeStatus};
 use crate::storage::directory::Directory;
@@ -68,6 +71,12 @@ pub(crate) trait Environment {
     fn run_task(&mut self, task: Box<dyn FnOnce() + Send>) {
         task();
     }
+
+    /// Tells coordinators of a round that this node proposes.
+    fn publish_proposal(&mut self, proposal: RoundProposal);
+
+    /// Returns the time since any fixed instant. Only the lengths of rounds and batches depend on it.
+    fn read_monotonic_clock(&self) -> Duration;
 
     /// Only the timestamps of seals depend on this.
     fn read_wall_clock_ms(&self) -> u64;
@@ -277,6 +286,32 @@ impl Node {
             replica.record_client(client_key);
         }
         self.get_sequencer()?.add_nonce_root(client_key, root)
+    }
+
+    pub fn submit_round_request(
+        &mut self,
+        request: AuthenticatedRequest,
+        environment: &dyn Environment,
+    ) -> Result<(), RequestError> {
+        let sequencer = self.get_sequencer()?;
+        sequencer.advance_time(environment.read_monotonic_clock());
+        sequencer.add_request(request)
+    }
+
+    /// Queues an `entry` that its coordinator has signed and sent.
+    pub fn submit_blocks(
+        &mut self,
+        entry: Signed<ResultBlocks>,
+        environment: &dyn Environment,
+    ) -> Result<(), RequestError> {
+        let sequencer = self.get_sequencer()?;
+        sequencer.advance_time(environment.read_monotonic_clock());
+        sequencer.add_entry(entry)
+    }
+
+    /// Returns the time on the monotonic clock at which the driver must flush the node again.
+    pub fn get_deadline(&mut self) -> Option<Duration> {
+        self.get_replica()?.get_sequencer()?.get_deadline()
     }
 
     /// Does the disk writes and sends that the calls since the last flush require.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use raft::eraftpb::{self, MessageType};
-use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
+use raft::{GetEntriesContext, ProgressState, RawNode, SnapshotStatus, StateRole};
 use vfq_core::checkpoint::NodeSignature;
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, Signature};
@@ -249,6 +249,7 @@ impl Replica {
         self.check_reachability(environment);
         self.tick_raft();
         if let Some(sequencer) = self.get_sequencer() {
+            sequencer.advance_time(environment.read_monotonic_clock());
             sequencer.tick();
         }
         self.snapshot_ages.values_mut().for_each(|age| *age += 1);
@@ -395,10 +396,11 @@ impl Replica {
         store: &mut Store,
         environment: &mut dyn Environment,
     ) -> Result<(), IncarnationError> {
-        self.propose_batches(environment.read_wall_clock_ms());
+        self.propose_batches(store, environment);
         self.step_appends(store, environment);
         while self.raw_node.has_ready() {
             self.process_ready(store, environment)?;
+            self.propose_batches(store, environment);
             self.step_appends(store, environment);
         }
         self.trim_log(store);
@@ -506,14 +508,25 @@ impl Replica {
         }
     }
 
-    fn propose_batches(&mut self, timestamp_ms: u64) {
+    fn propose_batches(&mut self, store: &Store, environment: &mut dyn Environment) {
+        self.get_sequencer();
+        let Some((_, sequencer)) = &mut self.leadership else { return };
+        sequencer.advance_time(environment.read_monotonic_clock());
         let raft_log = &self.raw_node.raft.raft_log;
-        let free_indexes =
-            raft_log.last_index() + 1..=raft_log.committed + MAX_UNCOMMITTED_BATCH_COUNT;
-        let Some(sequencer) = self.get_sequencer() else { return };
-        let batches: Vec<_> =
-            free_indexes.map_while(|index| sequencer.take_batch(index, timestamp_ms)).collect();
-        for batch in batches {
+        if !sequencer.is_started() {
+            // `store` has yet to install this snapshot.
+            if raft_log.unstable_snapshot().is_some() {
+                return;
+            }
+            let first_index = store.machine.applied_id.index + 1;
+            let entries = raft_log.entries(first_index, None, GetEntriesContext::empty(false));
+            let entries = entries.expect("unapplied entries are not compacted");
+            sequencer.start(&store.machine, entries.into_iter().map(RaftEntry::from));
+        }
+        for index in raft_log.last_index() + 1..=raft_log.committed + MAX_UNCOMMITTED_BATCH_COUNT {
+            let timestamp_ms = environment.read_wall_clock_ms();
+            let Some((batch, proposal)) = sequencer.take_batch(index, timestamp_ms) else { break };
+            proposal.into_iter().for_each(|proposal| environment.publish_proposal(proposal));
             self.raw_node.propose(Vec::new(), batch.encode()).expect("a leader accepts proposals");
         }
     }
@@ -629,6 +642,7 @@ impl Replica {
         // A client that holds a receipt must find its checkpoint on this node.
         environment.publish_log(Some(log.clone()));
         if let Some(sequencer) = self.get_sequencer() {
+            sequencer.advance_time(environment.read_monotonic_clock());
             sequencer.answer_writes(&log);
         }
     }

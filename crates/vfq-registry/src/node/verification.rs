@@ -75,7 +75,7 @@ pub(crate) fn verify_entries(
         }
         if position + 1 < stored_entries.len() + new_entries.len() {
             batch.rounds.admit_entries(&mut state, &mut Vec::new());
-            state.seal(Vec::new(), batch.timestamp_ms);
+            state.apply_seal(batch.timestamp_ms);
         }
     }
     Ok(signatures.verify().map_err(|_| Rejection::InvalidSignature)?)

@@ -27,7 +27,6 @@ use super::log_copy::CopyService;
 use super::rounds::RoundService;
 use crate::archive::split_bundle;
 use crate::archive::tile_reader::TileReader;
-use crate::mac_keys::MacKeys;
 use crate::state_machine::SealedLog;
 
 /// A feed ends when its reader lags by this much. The reader then starts again from a snapshot.
@@ -49,7 +48,6 @@ pub(super) fn accept_clients(
     let mut listener = Listener::new(socket, key, move |client_key| {
         authorize_client(&handle, handle.get_latest_log().as_deref(), client_key)
     })?;
-    let mac_keys = Arc::new(MacKeys::new(key.clone()));
     Ok(async move {
         let mut connections = JoinSet::new();
         let mut authenticators = BTreeMap::new();
@@ -59,7 +57,7 @@ pub(super) fn accept_clients(
             let authenticator = authenticators
                 .entry(connection.peer_key())
                 .or_insert_with(|| authenticator.clone_with_new_quota());
-            let rounds = RoundService::new(driver.clone(), mac_keys.clone());
+            let rounds = RoundService::new(driver.clone());
             connections.spawn(serve_client(
                 driver.clone(),
                 authenticator.clone(),
@@ -107,10 +105,8 @@ async fn serve_client(
         }
         Request::SealNonces(root) => submit_nonce_root(&driver, client_key, root).boxed(),
         Request::QueueScans(request) => rounds.queue_scans(request).boxed(),
-        Request::SubmitResultRoots(lane, roots) => rounds.submit_roots(lane, roots).boxed(),
-        Request::ProveResultRoots { round, root, owners } => {
-            ready(rounds.prove_roots(round, &root, &owners)).boxed()
-        }
+        Request::SubmitBlocks(entry) => rounds.submit_blocks(client_key, entry).boxed(),
+        Request::FollowProposals => rounds.send_proposals(responder).boxed(),
         Request::Follow => send_feed(&driver, client_key, None, responder).boxed(),
         Request::FollowFrom(size) => send_feed(&driver, client_key, Some(size), responder).boxed(),
         Request::ProveConsistency { old_size, new_size } => {
@@ -179,7 +175,7 @@ async fn submit_with_evidence(
     submission.await.map_err(convert_error)?
 }
 
-fn get_leader_log(driver: &DriverHandle) -> Result<Arc<SealedLog>, RequestError> {
+pub(super) fn get_leader_log(driver: &DriverHandle) -> Result<Arc<SealedLog>, RequestError> {
     check_leadership(driver)?;
     driver.get_latest_log().ok_or_else(build_out_of_service_error)
 }
@@ -254,8 +250,8 @@ async fn send_feed(
         if log.get_size() > sent_size {
             let bundle = log.archive.read_bundle(sent_size..log.get_size())?;
             if needs_rounds {
-                for round in log.rounds.list_from(RoundId(sent_size)) {
-                    responder.send(Response::OldRoundContent(round.content.clone()));
+                for (_, round) in log.rounds.list_from(RoundId(sent_size)) {
+                    responder.send(Response::RoundContent(round.clone()));
                 }
             }
             responder.send(Response::Entries {

@@ -3,22 +3,24 @@
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, Signed};
+use vfq_core::round::ResultBlocks;
 use vfq_core::sync::Nonce;
 use vfq_protocol::RequestError;
+use vfq_protocol::rounds::RoundProposal;
 
 use crate::NodeStatus;
 use crate::log_copy::{CopyRequest, CopyResponse};
 use crate::node::message::PeerMessage;
 use crate::node::sequencer::AuthenticatedWrite;
 use crate::node::{Environment, Node, NodeSettings, TICK_INTERVAL};
-use crate::rounds::{AuthenticatedRequest, AuthenticatedRoots};
+use crate::rounds::AuthenticatedRequest;
 use crate::state_machine::SealedLog;
 use crate::storage::raft_log::LogImage;
 
@@ -28,13 +30,16 @@ const MAX_QUEUED_INPUTS: usize = 256;
 /// A feed that lags by more checkpoints than this ends.
 const MAX_QUEUED_CHECKPOINTS: usize = 128;
 
+/// A coordinator that lags by more proposals than this skips some, and waits for their commits.
+const MAX_QUEUED_PROPOSALS: usize = 16;
+
 pub(super) enum Input {
     Message(PublicKey, PeerMessage),
     Disconnect(PublicKey),
     Writes(Vec<AuthenticatedWrite>),
     NonceRoot(PublicKey, Hash, oneshot::Sender<Result<(), RequestError>>),
     RoundRequest(AuthenticatedRequest, oneshot::Sender<Result<(), RequestError>>),
-    ResultRoots(AuthenticatedRoots, oneshot::Sender<Result<(), RequestError>>),
+    Blocks(Signed<ResultBlocks>, oneshot::Sender<Result<(), RequestError>>),
     Copy(PublicKey, CopyRequest, oneshot::Sender<Result<CopyResponse, RequestError>>),
     Restore(LogImage, oneshot::Sender<Result<CopyResponse, RequestError>>),
 }
@@ -52,6 +57,7 @@ pub(super) struct DriverHandle {
     pub checkpoint_time: watch::Receiver<Instant>,
     /// Every checkpoint, because a coordinator needs the one that seals its nonces.
     pub checkpoints: broadcast::Sender<Arc<SealedLog>>,
+    pub proposals: broadcast::Sender<RoundProposal>,
 }
 
 impl DriverHandle {
@@ -81,7 +87,9 @@ struct ServerEnvironment {
     latest_log: watch::Sender<Option<Arc<SealedLog>>>,
     checkpoint_time: watch::Sender<Instant>,
     checkpoints: broadcast::Sender<Arc<SealedLog>>,
+    proposals: broadcast::Sender<RoundProposal>,
     finished_tasks: Arc<Notify>,
+    start_time: Instant,
 }
 
 /// Starts the thread. The handle's `status` closes after `directory_lock` is released.
@@ -103,7 +111,9 @@ pub(super) fn start_driver(
         latest_log: watch::Sender::new(None),
         checkpoint_time: watch::Sender::new(Instant::now()),
         checkpoints: broadcast::Sender::new(MAX_QUEUED_CHECKPOINTS),
+        proposals: broadcast::Sender::new(MAX_QUEUED_PROPOSALS),
         finished_tasks: Arc::default(),
+        start_time: Instant::now(),
     };
     let handle = DriverHandle {
         inputs: input_sender,
@@ -114,6 +124,7 @@ pub(super) fn start_driver(
         latest_log: environment.latest_log.subscribe(),
         checkpoint_time: environment.checkpoint_time.subscribe(),
         checkpoints: environment.checkpoints.clone(),
+        proposals: environment.proposals.clone(),
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     std::thread::Builder::new().name(format!("registry-{node_index}")).spawn(move || {
@@ -135,6 +146,8 @@ async fn run_node(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let (mut received, finished_tasks) = (Vec::new(), environment.finished_tasks.clone());
     loop {
+        let deadline = node.get_deadline();
+        let flush_time = environment.start_time + deadline.unwrap_or_default();
         tokio::select! {
             biased;
             _ = ticks.tick() => {
@@ -147,6 +160,7 @@ async fn run_node(
                 return;
             },
             () = finished_tasks.notified() => {}
+            () = tokio::time::sleep_until(flush_time.into()), if deadline.is_some() => {}
         }
         // One flush covers all inputs that arrived during the previous one: a group commit.
         received.drain(..).for_each(|input| handle_input(&mut node, input, environment));
@@ -163,8 +177,10 @@ fn handle_input(node: &mut Node, input: Input, environment: &mut ServerEnvironme
         Input::Disconnect(peer_key) => node.handle_disconnect(peer_key),
         Input::Writes(writes) => writes.into_iter().for_each(|write| node.submit_write(write)),
         Input::NonceRoot(key, root, reply) => drop(reply.send(node.submit_nonce_root(key, root))),
-        Input::RoundRequest(request, reply) => drop(reply.send(node.submit_round_request(request))),
-        Input::ResultRoots(roots, reply) => drop(reply.send(node.submit_result_roots(roots))),
+        Input::RoundRequest(request, reply) => {
+            drop(reply.send(node.submit_round_request(request, environment)))
+        }
+        Input::Blocks(entry, reply) => drop(reply.send(node.submit_blocks(entry, environment))),
         Input::Copy(client_key, request, reply) => {
             drop(reply.send(node.handle_copy_request(client_key, request, environment)))
         }
@@ -205,6 +221,14 @@ impl Environment for ServerEnvironment {
             task();
             finished_tasks.notify_one();
         });
+    }
+
+    fn publish_proposal(&mut self, proposal: RoundProposal) {
+        let _ = self.proposals.send(proposal);
+    }
+
+    fn read_monotonic_clock(&self) -> Duration {
+        self.start_time.elapsed()
     }
 
     fn read_wall_clock_ms(&self) -> u64 {

@@ -1,22 +1,19 @@
 //! Serves coordinators' requests about rounds. Signatures are checked off the consensus thread.
 
-use std::sync::Arc;
-
 use metrics::counter;
 use tokio::sync::{Semaphore, oneshot};
-use vfq_core::hash::Hash;
-use vfq_core::keys::Signed;
-use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{LaneId, RoundId, RoundRequest};
-use vfq_protocol::old_rounds::SubmittedRoot;
+use vfq_core::encoding::count_encoded_bytes;
+use vfq_core::keys::{PublicKey, Signed};
+use vfq_core::round::{ResultBlocks, RoundRequest};
+use vfq_net::Responder;
 use vfq_protocol::{RequestError, Response};
-use vfq_replica::Rejection;
 
-use super::clients::{RequestResult, build_out_of_service_error, check_leadership};
+use super::clients::{RequestResult, build_out_of_service_error, check_leadership, get_leader_log};
 use super::driver::{DriverHandle, Input};
-use crate::mac_keys::MacKeys;
-use crate::rounds::{RecentRound, authenticate_request};
-use crate::state_machine::SealedLog;
+use crate::rounds::{authenticate_request, authenticate_submission};
+
+/// A coordinator with this many unsent bytes of proposals gets no further one. It waits for commits.
+const MAX_UNSENT_PROPOSAL_BYTES: usize = 1 << 20;
 
 /// The threads that check the requests of one connection, so a flood delays no other coordinator.
 const MAX_CONCURRENT_CHECKS: usize = 2;
@@ -29,20 +26,19 @@ const MAX_INLINE_CHECK_BYTES: usize = 32 << 10;
 /// The handler of one connection.
 pub(super) struct RoundService {
     driver: DriverHandle,
-    mac_keys: Arc<MacKeys>,
     threads: Semaphore,
     free_bytes: Semaphore,
 }
 
 impl RoundService {
-    pub fn new(driver: DriverHandle, mac_keys: Arc<MacKeys>) -> Self {
+    pub fn new(driver: DriverHandle) -> Self {
         let [threads, free_bytes] = [MAX_CONCURRENT_CHECKS, MAX_QUEUED_BYTES].map(Semaphore::new);
-        Self { driver, mac_keys, threads, free_bytes }
+        Self { driver, threads, free_bytes }
     }
 
     pub async fn queue_scans(&self, request: Signed<RoundRequest>) -> RequestResult {
-        let log = self.get_leader_log()?;
-        let size_bytes = vfq_core::encoding::count_encoded_bytes(&request);
+        let log = get_leader_log(&self.driver)?;
+        let size_bytes = count_encoded_bytes(&request);
         let check = move || authenticate_request(&log.sealed.state, request);
         let request =
             self.run_light_check(size_bytes, check).await?.map_err(RequestError::Rejected)?;
@@ -52,37 +48,33 @@ impl RoundService {
         result.map(|()| Response::Done)
     }
 
-    pub async fn submit_roots(&self, lane: LaneId, roots: Vec<SubmittedRoot>) -> RequestResult {
-        let (round, size_bytes) = (self.get_round(lane.round)?, size_of_val(&roots[..]));
-        let mac_keys = self.mac_keys.clone();
-        let check_tags = move || round.check_tags(lane.lane, &roots, &mac_keys);
-        let checks = self.run_light_check(size_bytes, check_tags).await?;
-        let (roots, invalid_owners) = if checks.has_signatures() {
-            self.run_check(size_bytes, || checks.check_signatures()).await?
-        } else {
-            checks.check_signatures()
-        };
-        self.send_input(|reply| Input::ResultRoots(roots, reply)).await?;
-        Ok(Response::InvalidOwners(invalid_owners))
+    pub async fn submit_blocks(
+        &self,
+        client_key: PublicKey,
+        entry: Signed<ResultBlocks>,
+    ) -> RequestResult {
+        let (log, size_bytes) = (get_leader_log(&self.driver)?, count_encoded_bytes(&entry));
+        let check =
+            move || authenticate_submission(&log.sealed.state, client_key, &entry).map(|()| entry);
+        let entry = self.run_light_check(size_bytes, check).await??;
+        self.send_input(|reply| Input::Blocks(entry, reply)).await.map(|()| Response::Done)
     }
 
-    pub fn prove_roots(&self, round: RoundId, root: &Hash, owners: &OwnerSet) -> RequestResult {
-        self.get_round(round)?.prove_roots(root, owners).map(Response::Multiproof).ok_or_else(
-            || RequestError::Invalid(format!("the leader holds no tree {root} with these owners")),
-        )
-    }
-
-    fn get_leader_log(&self) -> Result<Arc<SealedLog>, RequestError> {
-        check_leadership(&self.driver)?;
-        self.driver.get_latest_log().ok_or_else(build_out_of_service_error)
-    }
-
-    fn get_round(&self, id: RoundId) -> Result<Arc<RecentRound>, RequestError> {
-        let log = self.get_leader_log()?;
-        if log.get_size() < id.checkpoint_size() {
-            return Err(RequestError::Unavailable(format!("the node has not reached round {id}")));
+    /// Ends with an error when the node ceases to lead.
+    pub async fn send_proposals(&self, responder: Responder) -> RequestResult {
+        let (mut proposals, mut status) =
+            (self.driver.proposals.subscribe(), self.driver.status.clone());
+        loop {
+            check_leadership(&self.driver)?;
+            tokio::select! {
+                result = status.changed() => result.map_err(|_| build_out_of_service_error())?,
+                result = proposals.recv() => {
+                    if let Ok(proposal) = result && responder.unsent_bytes() < MAX_UNSENT_PROPOSAL_BYTES {
+                        responder.send(Response::Proposal(proposal));
+                    }
+                }
+            }
         }
-        log.rounds.get_round(id).cloned().ok_or(RequestError::Rejected(Rejection::RoundNotOpen(id)))
     }
 
     async fn run_light_check<T: Send + 'static>(

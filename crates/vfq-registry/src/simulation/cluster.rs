@@ -213,6 +213,7 @@ impl Cluster {
             (START_TIME_MS + self.network.now_ms).strict_add_signed(host.clock_offset_ms);
         let mut effects = Effects {
             wall_clock_ms,
+            now: std::time::Duration::from_millis(self.network.now_ms),
             tasks: self.delays_tasks.then(Vec::new),
             ..Effects::default()
         };
@@ -243,6 +244,9 @@ impl Cluster {
             host.latest_log = log;
         }
         let key = host.key.public_key();
+        if let Some(workload) = &mut self.round_workload {
+            workload.proposals.append(&mut effects.proposals);
+        }
         for task in effects.tasks.into_iter().flatten() {
             let max_delay_ms = if self.rng.random_bool(0.05) { 1_000 } else { 20 };
             let delay_ms = self.rng.random_range(0..max_delay_ms);

@@ -1,10 +1,12 @@
 //! One simulated machine: its disks, its clock and the node that may be running on it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::keys::{SecretKey, Signed};
+use vfq_protocol::rounds::RoundProposal;
 
 use crate::archive::blocks::{BlockId, BlockStore};
 use crate::node::message::PeerMessage;
@@ -44,6 +46,8 @@ pub(super) struct DelayedFault(pub Mutex<Option<(u32, WriteFault)>>);
 #[derive(Default)]
 pub(super) struct Effects {
     pub wall_clock_ms: u64,
+    pub now: Duration,
+    pub proposals: Vec<RoundProposal>,
     pub messages: Vec<(usize, PeerMessage)>,
     pub published_logs: Vec<Option<Arc<SealedLog>>>,
     /// With `None`, a task runs at once.
@@ -132,6 +136,14 @@ impl Environment for Effects {
             Some(tasks) => tasks.push(task),
             None => task(),
         }
+    }
+
+    fn publish_proposal(&mut self, proposal: RoundProposal) {
+        self.proposals.push(proposal);
+    }
+
+    fn read_monotonic_clock(&self) -> Duration {
+        self.now
     }
 
     fn read_wall_clock_ms(&self) -> u64 {

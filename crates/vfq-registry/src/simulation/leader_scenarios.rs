@@ -7,7 +7,7 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::PublicKey;
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{Lane, RoundId};
+use vfq_core::round::{Asker, Lane, RoundId};
 use vfq_replica::testing::derive_key;
 
 use super::checker::Violation;
@@ -191,10 +191,15 @@ fn new_leader_puts_no_logged_request_in_another_round() {
     let mut cluster = start_cluster().unwrap();
     let submit_request = |cluster: &mut Cluster| {
         let (owners, lane) = (OwnerSet::all(), Lane::Fast);
-        let scans = vec![ClassifiedScan { scan: "scan".into(), owners, lane, cost_us: 1 }];
-        let request = AuthenticatedRequest { digest: Hash::ZERO, analyst: MemberId(0), scans };
+        let scans =
+            vec![ClassifiedScan { scan: "scan".into(), owners, lane, cost_us: 1, mean_cost_us: 1 }];
+        let asker =
+            Asker { analyst: MemberId(0), subscription: Default::default(), request: Hash::ZERO };
+        let request = AuthenticatedRequest { asker, is_exclusive: false, scans };
         let leader = cluster.find_leader().unwrap();
-        cluster.step_node(leader, |node, _| node.submit_round_request(request).unwrap()).unwrap();
+        cluster
+            .step_node(leader, |node, effects| node.submit_round_request(request, effects).unwrap())
+            .unwrap();
         cluster.run_for(500).unwrap();
     };
     submit_request(&mut cluster);

@@ -1,82 +1,111 @@
-//! Rounds under the simulation's faults, with owners that sign a new result root at every attempt.
+//! Rounds under the simulation's faults, with coordinators that submit overlapping and repeated
+//! entries, also for rounds that are only proposed.
 //!
-//! The final replay of the log checks the admission rules. This module checks the same guarantee
-//! independently: that the log holds at most one root of each owner in a round, and a submitted one.
+//! The final replay of the log checks the admission rules. This module checks their guarantees
+//! independently, and that each proposal that commits has named the round's index and versions.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use rayon::prelude::*;
+use vfq_core::assignment::Routes;
 use vfq_core::encoding::encode;
-use vfq_core::entry::{Entry, EntryDecoder};
+use vfq_core::entry::Entry;
 use vfq_core::hash::Hash;
-use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::ids::MemberId;
+use vfq_core::keys::Signed;
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{Lane, RoundId};
+use vfq_core::round::{Asker, Lane, LaneId, ResultBlocks, RoundId};
+use vfq_protocol::rounds::RoundProposal;
+use vfq_replica::Replica;
+use vfq_replica::testing::derive_key;
 
 use super::checker::Violation;
 use super::cluster::Cluster;
 use super::{FAULT_COUNT, read_seeds};
 use crate::archive::split_bundle;
-use crate::rounds::{AuthenticatedRequest, AuthenticatedRoots, ClassifiedScan};
+use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
 
-/// The number of latest rounds for which roots are submitted.
+/// The number of latest proposals for which entries are submitted.
 const ACTIVE_ROUND_COUNT: usize = 4;
 
-/// The round and the owner of every digest that has been submitted.
 #[derive(Default)]
-pub(super) struct RoundWorkload(BTreeMap<Hash, (RoundId, OwnerId)>);
+pub(super) struct RoundWorkload {
+    pub proposals: Vec<RoundProposal>,
+    submitted: Vec<Signed<ResultBlocks>>,
+}
 
 impl Cluster {
-    /// Sends a request or some result roots to a random node.
+    /// Sends a request or an entry to a random node.
     pub fn run_round_workload(&mut self) -> Result<(), Violation> {
-        let Some(RoundWorkload(submitted)) = &mut self.round_workload else { return Ok(()) };
-        let index = self.rng.random_range(0..self.hosts.len());
-        let Some(log) = self.hosts[index].latest_log.clone() else { return Ok(()) };
-        let rounds = Vec::from_iter(log.rounds.list_from(RoundId(0)));
-        let Some(&round) = rounds
-            .iter()
-            .nth_back(self.rng.random_range(0..ACTIVE_ROUND_COUNT))
-            .filter(|_| self.rng.random_bool(0.8))
-        else {
-            let (digest, lane) = (Hash(self.rng.random()), Lane::Fast);
-            let scan = ClassifiedScan {
-                scan: encode(&digest).into(),
-                owners: OwnerSet::all(),
-                lane,
-                cost_us: 1,
-            };
-            let request = AuthenticatedRequest { digest, analyst: MemberId(0), scans: vec![scan] };
-            return self.step_node(index, |node, _| drop(node.submit_round_request(request)));
+        let Some(RoundWorkload { proposals, submitted }) = &mut self.round_workload else {
+            return Ok(());
         };
-        let mut digests = Vec::new();
-        for record in log.sealed.state.owners() {
-            if self.rng.random_bool(0.4) {
-                let &mut (owner, digest) = digests.push_mut((record.id(), Hash(self.rng.random())));
-                submitted.insert(digest, (round.id, owner));
+        let index = self.rng.random_range(0..self.hosts.len());
+        let age = self.rng.random_range(0..ACTIVE_ROUND_COUNT);
+        let Some(proposal) = proposals.iter().nth_back(age).filter(|_| self.rng.random_bool(0.8))
+        else {
+            let (request, lane, owners) = (Hash(self.rng.random()), Lane::Fast, OwnerSet::all());
+            let scan = encode(&request).into();
+            let scans = vec![ClassifiedScan { scan, owners, lane, cost_us: 1, mean_cost_us: 1 }];
+            let asker = Asker { analyst: MemberId(0), subscription: Default::default(), request };
+            let request = AuthenticatedRequest { asker, is_exclusive: false, scans };
+            return self.step_node(index, |node, effects| {
+                drop(node.submit_round_request(request, effects))
+            });
+        };
+        let entry = match submitted.iter().nth_back(age).filter(|_| self.rng.random_bool(0.3)) {
+            Some(entry) => entry.clone(),
+            None => {
+                let coordinator_index = self.rng.random_range(0..2);
+                let body = ResultBlocks {
+                    lane: LaneId { round: proposal.id, lane: Lane::Fast },
+                    manifest: proposal.content.to_manifest().compute_digest(),
+                    coordinator: MemberId(2 + coordinator_index),
+                    owners: (0..3).filter(|_| self.rng.random_bool(0.4)).collect(),
+                    root: Hash(self.rng.random()),
+                };
+                let key = derive_key("coordinator", coordinator_index);
+                submitted.push_mut(Signed::sign(body, self.genesis.body.network(), &key)).clone()
             }
-        }
-        let roots = AuthenticatedRoots { round: round.clone(), lane: Lane::Fast, digests };
-        self.step_node(index, |node, _| drop(node.submit_result_roots(roots)))
+        };
+        self.step_node(index, |node, effects| drop(node.submit_blocks(entry, effects)))
     }
 
-    /// Checks the longest log, and returns the round of its last result root.
-    fn check_result_roots(&self) -> Option<RoundId> {
+    /// Checks the longest log, and returns the round of its last entry.
+    fn check_rounds(&self) -> Option<RoundId> {
         let logs = self.hosts.iter().filter_map(|host| host.latest_log.as_ref());
-        let log = logs.max_by_key(|log| log.get_size())?;
-        let bundle = log.archive.read_bundle(0..log.get_size()).unwrap();
-        let (mut decoder, mut positions) = (EntryDecoder::default(), BTreeSet::new());
+        let (log, workload) =
+            (logs.max_by_key(|log| log.get_size())?, self.round_workload.as_ref()?);
+        let compute_digest = |it: &RoundProposal| it.content.to_manifest().compute_digest();
+        let proposals =
+            BTreeMap::from_iter(workload.proposals.iter().map(|it| (compute_digest(it), it)));
+        let mut state = Replica::from_genesis(&self.genesis).unwrap();
+        let bundle = log.archive.read_bundle(state.tree_size()..log.get_size()).unwrap();
+        let (mut rounds, mut positions) = (BTreeMap::new(), BTreeSet::new());
+        let mut unsealed = BTreeSet::new();
         for leaf in split_bundle(&bundle) {
-            let Some(Entry::ResultRoots(entry)) = decoder.push_leaf(leaf).unwrap() else {
-                continue;
-            };
-            for owner in entry.owners.iter() {
-                let position = (entry.lane.round, owner);
-                assert!(positions.insert(position), "{position:?} has two result roots");
-                // The root of a tree with one leaf is that leaf.
-                if entry.owners.len() == 1 {
-                    assert_eq!(self.round_workload.as_ref()?.0.get(&entry.root), Some(&position));
+            match state.replay_leaf(leaf).unwrap() {
+                Some(Entry::Seal(_)) => unsealed.clear(),
+                Some(Entry::Round(digest)) => {
+                    let RoundProposal { id, base_size, versions, .. } = proposals[&digest];
+                    assert_eq!(id.0 + 1, state.tree_size());
+                    let expected = (state.list_changed_owners(*base_size))
+                        .filter_map(|record| Some((record.id(), record.active_root()?.version)));
+                    assert_eq!(*versions, Vec::from_iter(expected));
+                    rounds.insert(*id, (digest, Routes::default().update(&state)));
                 }
+                Some(Entry::ResultBlocks(logged)) => {
+                    let ResultBlocks { lane, manifest, coordinator, owners, .. } =
+                        &logged.entry.body;
+                    let (digest, routes) = &rounds[&lane.round];
+                    assert!(manifest == digest && unsealed.insert((*lane, *coordinator)));
+                    for owner in routes.find_coordinator(*coordinator)?.resolve_indexes(owners)? {
+                        let is_first = positions.insert((lane.round, owner));
+                        assert_eq!(is_first, !logged.repeated_owners.contains(owner));
+                    }
+                }
+                _ => {}
             }
         }
         Some(positions.last()?.0)
@@ -92,15 +121,12 @@ fn run_seed(seed: u64) -> Result<(), Violation> {
     cluster.check_after_faults()?;
     let size = cluster.checker.get_latest_size();
     cluster.run_for(10_000)?;
-    assert!(
-        cluster.check_result_roots() >= Some(RoundId(size)),
-        "seed {seed}: rounds have stopped"
-    );
+    assert!(cluster.check_rounds() >= Some(RoundId(size)), "seed {seed}: rounds have stopped");
     Ok(())
 }
 
 #[test]
-fn logs_at_most_one_result_root_for_each_owner_and_round_under_random_faults() {
+fn logs_one_first_result_for_each_owner_and_round_under_random_faults() {
     let seeds = Vec::from_iter(read_seeds().step_by(3));
     seeds.into_par_iter().for_each(|seed| {
         run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));

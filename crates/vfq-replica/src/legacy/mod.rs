@@ -4,4 +4,5 @@
 mod attribute_views;
 pub(crate) mod challenge_rules;
 mod restoration_rules;
+pub(crate) mod round_rules;
 pub(crate) mod view_rules;

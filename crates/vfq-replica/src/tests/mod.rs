@@ -8,6 +8,7 @@ mod restorations;
 mod retractions;
 mod roots;
 mod rounds;
+mod rounds_v2;
 mod upgrade;
 mod views;
 

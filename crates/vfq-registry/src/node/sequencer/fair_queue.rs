@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 
 use vfq_core::ids::MemberId;
 
+/// The virtual finish time, and the number of earlier arrivals.
+type ItemKey = (u64, u64);
+
 pub(super) struct FairQueue<T> {
-    /// By virtual finish time, then by arrival: the analyst, the cost and the item.
-    items: BTreeMap<(u64, u64), (MemberId, u64, T)>,
+    /// The analyst, the cost and the item.
+    items: BTreeMap<ItemKey, (MemberId, u64, T)>,
     /// The virtual finish time of the last item of each analyst that has any.
     finish_times: BTreeMap<MemberId, u64>,
     /// The cost that an analyst would have been served so far if it always had an item.
@@ -50,15 +53,24 @@ impl<T> FairQueue<T> {
         self.items.insert((finish_time, self.arrival_count), (analyst, cost, item));
     }
 
-    pub fn pop(&mut self) -> Option<T> {
-        let ((finish_time, _), (analyst, cost, item)) = self.items.pop_first()?;
+    /// Iterates over the items in the order of service.
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.items.values().map(|(_, _, item)| item)
+    }
+
+    pub fn iter_with_keys(&self) -> impl Iterator<Item = (ItemKey, &T)> {
+        self.items.iter().map(|(&key, (_, _, item))| (key, item))
+    }
+
+    /// Removes the item with `key`, and counts it as served.
+    pub fn serve_item(&mut self, key @ (finish_time, _): ItemKey) {
+        let Some((analyst, cost, _)) = self.items.remove(&key) else { return };
         let start_time = finish_time - cost;
         let share = cost.div_ceil(self.finish_times.len().max(1) as u64);
         self.virtual_time = start_time.max(self.virtual_time + share);
         if self.finish_times.get(&analyst) == Some(&finish_time) {
             self.finish_times.remove(&analyst);
         }
-        Some(item)
     }
 
     /// Removes and returns the items that satisfy `predicate`.

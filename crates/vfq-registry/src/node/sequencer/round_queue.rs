@@ -1,119 +1,122 @@
 //! Admits analysts' requests, and forms rounds of them.
 //!
-//! This is the network's admission control. Each lane has a budget for each tick, and a window of
-//! cost that owners have not answered yet. When owners or coordinators fall behind, the window
-//! fills and shrinks, requests queue, and those that would wait too long are refused at once.
-//! Rounds also become longer, since each costs every owner a message and a signature.
+//! This is the network's only admission control. Each lane has a [`Window`] of cost that owners
+//! have not answered yet. When owners or coordinators fall behind, rounds first become longer,
+//! since each costs every owner a message and a signature. Then the window fills and requests
+//! queue. Once the queue has proved to be excess load, those that would wait are refused at once.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use vfq_core::hash::Hash;
-use vfq_core::round::old::{Round, RoundScan};
-use vfq_core::round::{Lane, ROUND_REQUEST_LIFETIME_MS};
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::{Lane, LaneId, ROUND_REQUEST_LIFETIME_MS, Round, RoundId};
 use vfq_core::state::RegistryState;
 use vfq_protocol::RequestError;
 
 use super::fair_queue::FairQueue;
-use super::window::Window;
-use crate::node::{TICK_INTERVAL, count_ticks};
-use crate::rounds::{AuthenticatedRequest, ClassifiedScan, count_owners};
+use super::round_builder::RoundBuilder;
+use super::window::{Window, WindowLimits};
+use crate::rounds::AuthenticatedRequest;
 
 /// The limits of each lane, in microseconds of an average owner's processor and link.
-const LANE_LIMITS: [LaneLimits; Lane::ALL.len()] = [
-    LaneLimits { window_us: 16_000.0..=64_000.0, burst_capacity_us: 120_000 },
-    // This lane's latency depends on its scans, and so does not indicate a queue.
-    LaneLimits { window_us: 300_000.0..=300_000.0, burst_capacity_us: 2_000_000 },
+static LANE_LIMITS: [LaneLimits; Lane::ALL.len()] = [
+    LaneLimits {
+        window: WindowLimits {
+            initial_size_us: 8_000.0,
+            max_size_us: 128_000.0,
+            queueing_time: Duration::from_millis(200),
+        },
+        burst_capacity_us: 120_000,
+    },
+    LaneLimits {
+        window: WindowLimits {
+            initial_size_us: 32_000.0,
+            max_size_us: 300_000.0,
+            queueing_time: Duration::from_millis(500),
+        },
+        burst_capacity_us: 2_000_000,
+    },
 ];
-/// Each lane may take half of an owner's time.
-const TICK_BUDGET_US: i64 = TICK_INTERVAL.as_micros() as i64 / 2;
+pub(super) const MIN_ROUND_DURATION: Duration = Duration::from_millis(25);
+pub(super) const MAX_ROUND_DURATION: Duration = Duration::from_millis(100);
+/// Rounds become longer by the time for which fast lanes queue, less this normal variation.
+const QUEUEING_TOLERANCE: Duration = Duration::from_millis(10);
+/// Each lane may take this fraction of an asked owner's time.
+const BUDGET_DIVISOR: u64 = 2;
 /// The most that one request counts against a budget, which bounds the wait of the next.
 const MAX_CHARGE_US: u64 = 250_000;
-/// The most lanes in a window.
-const MAX_UNANSWERED_LANES: f64 = 4.0;
+/// While other analysts use a lane, one analyst starts no request beyond this fraction of its window.
+const ANALYST_SHARE_DIVISOR: u64 = 4;
+/// The time after its latest request for which an analyst counts as a user of a lane.
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval at which a queue is judged to hold either a burst or excess load.
-const OVERLOAD_INTERVAL_TICKS: u64 = count_ticks(500);
+const OVERLOAD_INTERVAL: Duration = Duration::from_millis(500);
 /// One request counts as at most this fraction of a queue's capacity.
 const MAX_REQUEST_SHARE_DIVISOR: u64 = 32;
 /// Costs are capped estimates, so a request that has waited this long behind others is refused too.
-const SHARED_WAIT_TIMEOUT_TICKS: u64 = count_ticks(4_000);
+const SHARED_WAIT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Any other request is refused just before its client stops waiting.
-const WAIT_TIMEOUT_TICKS: u64 = count_ticks(9_500);
-/// A lane leaves the window after this time, even if most of its owners have not answered.
-const WINDOW_TIMEOUT_TICKS: u64 = count_ticks(2_000);
-/// No lane is answered later than this.
-const ANSWER_TIMEOUT_TICKS: u64 = count_ticks(10_000);
-/// A round that is not full lasts this multiple of the time for which recent fast lanes have queued,
-const ROUND_QUEUEING_FACTOR: f64 = 2.0;
-/// but at most this long.
-const MAX_ROUND_TICKS: f64 = count_ticks(300) as f64;
-/// The weight of one lane in the mean queueing time, which also decays by this share every ten ticks.
-const QUEUEING_SAMPLE_WEIGHT: f64 = 0.25;
+const WAIT_TIMEOUT: Duration = Duration::from_millis(9_500);
 
 struct LaneLimits {
-    window_us: RangeInclusive<f64>,
+    window: WindowLimits,
     /// The most that a request waits for. It exceeds what accumulates during an election.
     burst_capacity_us: u64,
 }
 
 pub(super) struct RoundQueue {
     lanes: [LaneQueue; Lane::ALL.len()],
-    tick_count: u64,
-    last_round_tick: Option<u64>,
-    /// The mean time by which recent fast lanes have exceeded the shortest latency.
-    queueing_ticks: f64,
+    /// The start of the current round, or `None` if it may close at once.
+    round_start: Option<Duration>,
+    round_count: usize,
+    interval_end: Duration,
     /// The admitted requests that have not expired, each with the reply to a coordinator that
     /// repeats it. That adds no load.
     known_requests: BTreeMap<Hash, Result<(), RequestError>>,
-    request_expiries: VecDeque<(u64, Hash)>,
+    request_expiries: VecDeque<(Duration, Hash)>,
+}
+
+/// A closed round, with the active owners that each lane asks.
+pub(super) struct ClosedRound {
+    pub content: Round,
+    pub asked_owners: [Vec<OwnerId>; Lane::ALL.len()],
 }
 
 struct LaneQueue {
-    /// A request waits in the slowest lane that it uses, at most until the given tick.
-    requests: FairQueue<(AuthenticatedRequest, u64)>,
+    /// A request waits in the slowest lane that it uses, at most until the given time.
+    requests: FairQueue<(AuthenticatedRequest, Duration)>,
     window: Window,
-    /// Whether requests remained after the latest round, or were refused before it.
-    has_backlog: bool,
-    /// Whether requests may wait for only one round.
+    /// Whether requests may wait for only one window.
     is_overloaded: bool,
     /// The least length of `requests` in the previous interval and in this one.
     min_lengths: [usize; 2],
     has_refused_in_interval: bool,
-    /// The charges that the budgets of past ticks have not covered.
-    budget_deficit_us: i64,
-    unanswered: Vec<UnansweredLane>,
-}
-
-struct UnansweredLane {
-    /// Identifies the round, whose log index is not known yet.
-    first_request: Hash,
-    cost_us: u64,
-    /// The size of the window at `start_tick`.
-    window_us: f64,
-    /// The weight in the window, so that requests to a few offline owners cannot fill it.
-    owner_share: f64,
-    /// The result roots that are still needed for half of the lane's owners.
-    missing_count: usize,
-    start_tick: u64,
+    /// The time at which the budget covers every earlier request.
+    budget_time: Duration,
+    latest_analyst: Option<MemberId>,
+    /// The lane has several users until this time.
+    contention_end: Duration,
 }
 
 impl Default for RoundQueue {
     fn default() -> Self {
-        let lanes = LANE_LIMITS.map(|limits| LaneQueue {
+        let lanes = LANE_LIMITS.each_ref().map(|limits| LaneQueue {
             requests: FairQueue::default(),
-            window: Window::new(limits.window_us),
-            has_backlog: false,
+            window: Window::new(&limits.window),
             is_overloaded: false,
             min_lengths: [0; 2],
             has_refused_in_interval: false,
-            budget_deficit_us: 0,
-            unanswered: Vec::new(),
+            budget_time: Duration::ZERO,
+            latest_analyst: None,
+            contention_end: Duration::ZERO,
         });
         Self {
             lanes,
-            tick_count: 0,
-            last_round_tick: None,
-            queueing_ticks: 0.0,
+            round_start: None,
+            round_count: 0,
+            interval_end: Duration::ZERO,
             known_requests: BTreeMap::new(),
             request_expiries: VecDeque::new(),
         }
@@ -121,19 +124,20 @@ impl Default for RoundQueue {
 }
 
 impl RoundQueue {
-    pub fn tick(&mut self) {
-        self.tick_count += 1;
-        self.queueing_ticks *= 1.0 - QUEUEING_SAMPLE_WEIGHT / 10.0;
-        let now = self.tick_count;
+    /// Applies the timeouts that need no precise time.
+    pub fn tick(&mut self, now: Duration) {
+        let is_interval_over = now >= self.interval_end;
+        if is_interval_over {
+            self.interval_end = now + OVERLOAD_INTERVAL;
+        }
         for lane in &mut self.lanes {
-            lane.budget_deficit_us = (lane.budget_deficit_us - TICK_BUDGET_US).max(0);
-            lane.unanswered.retain(|unanswered| unanswered.start_tick + ANSWER_TIMEOUT_TICKS > now);
+            lane.window.expire_lanes(now);
             for (request, _) in lane.requests.remove_items(|&(_, deadline)| deadline <= now) {
                 let reason = "the owners are too far behind with earlier rounds";
                 let refusal = Err(RequestError::Overloaded(reason.into()));
-                self.known_requests.insert(request.digest, refusal);
+                self.known_requests.insert(request.asker.request, refusal);
             }
-            if now.is_multiple_of(OVERLOAD_INTERVAL_TICKS) {
+            if is_interval_over {
                 // The backlog of a burst or of an election shrinks, and that of excess load grows.
                 let [previous, latest] = lane.min_lengths;
                 let has_refused = std::mem::take(&mut lane.has_refused_in_interval);
@@ -141,142 +145,152 @@ impl RoundQueue {
                 lane.min_lengths = [latest, lane.requests.len()];
             }
         }
-        while let Some((_, digest)) = self.request_expiries.pop_front_if(|(tick, _)| *tick <= now) {
+        while let Some((_, digest)) = self.request_expiries.pop_front_if(|(time, _)| *time <= now) {
             self.known_requests.remove(&digest);
         }
     }
 
-    pub fn add_request(&mut self, request: AuthenticatedRequest) -> Result<(), RequestError> {
-        if let Some(reply) = self.known_requests.get(&request.digest) {
+    pub fn add_request(
+        &mut self,
+        request: AuthenticatedRequest,
+        now: Duration,
+    ) -> Result<(), RequestError> {
+        let (analyst, digest) = (request.asker.analyst, request.asker.request);
+        if let Some(reply) = self.known_requests.get(&digest) {
             return reply.clone();
+        }
+        if self.lanes.iter().all(|lane| lane.requests.is_empty() && lane.window.is_empty()) {
+            self.round_start = None;
         }
         let index = request.scans.iter().map(|scan| scan.lane.index()).max().unwrap_or(0);
         let (lane, limits) = (&mut self.lanes[index], &LANE_LIMITS[index]);
-        let cost_us = request.scans.iter().map(|scan| scan.cost_us).sum::<u64>();
-        let cost_us = cost_us.min(limits.burst_capacity_us / MAX_REQUEST_SHARE_DIVISOR);
+        let cost_us =
+            request.sum_mean_costs().min(limits.burst_capacity_us / MAX_REQUEST_SHARE_DIVISOR);
         // An analyst's own batch may always wait behind itself, since that delays nobody else.
-        let (own_wait_us, other_wait_us) = lane.requests.compute_waits(request.analyst, cost_us);
+        let (own_wait_us, other_wait_us) = lane.requests.compute_waits(analyst, cost_us);
         if own_wait_us + other_wait_us >= limits.burst_capacity_us
-            || (lane.is_overloaded && other_wait_us >= lane.window.get_max_round_cost_us())
+            || (lane.is_overloaded && other_wait_us >= lane.window.get_size_us())
         {
             lane.has_refused_in_interval |= other_wait_us > own_wait_us;
             let reason = "the analyst's share of the next rounds is full";
             return Err(RequestError::Overloaded(reason.into()));
         }
-        let digest = request.digest;
-        let timeout_ticks =
-            if other_wait_us > 0 { SHARED_WAIT_TIMEOUT_TICKS } else { WAIT_TIMEOUT_TICKS };
-        lane.requests.push(request.analyst, cost_us, (request, self.tick_count + timeout_ticks));
-        self.record_request(digest);
+        if lane.latest_analyst.replace(analyst).is_some_and(|other| other != analyst) {
+            lane.contention_end = now + CONTENTION_TIMEOUT;
+        }
+        let timeout = if other_wait_us > 0 { SHARED_WAIT_TIMEOUT } else { WAIT_TIMEOUT };
+        lane.requests.push(analyst, cost_us, (request, now + timeout));
+        self.record_request(digest, now);
         Ok(())
     }
 
     /// Keeps the requests with `digests`, which earlier leaders have logged, out of later rounds.
-    pub fn record_logged_requests(&mut self, digests: BTreeSet<Hash>) {
+    pub fn record_logged_requests(&mut self, digests: BTreeSet<Hash>, now: Duration) {
         for lane in &mut self.lanes {
-            lane.requests.remove_items(|(request, _)| digests.contains(&request.digest));
+            lane.requests.remove_items(|(request, _)| digests.contains(&request.asker.request));
         }
-        digests.into_iter().for_each(|digest| self.record_request(digest));
+        digests.into_iter().for_each(|digest| self.record_request(digest, now));
+    }
+
+    /// Returns the earliest time at which a round can close, if any request waits.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let queueing_time = self.lanes[Lane::Fast.index()].window.get_queueing_time();
+        let duration = MIN_ROUND_DURATION + queueing_time.saturating_sub(QUEUEING_TOLERANCE);
+        let end = self.round_start.map(|start| start + duration.min(MAX_ROUND_DURATION));
+        let lanes = self.lanes.iter().filter(|lane| !lane.requests.is_empty());
+        lanes.map(|lane| lane.budget_time.max(end.unwrap_or_default())).min()
     }
 
     /// Returns whether [`Self::take_round`] would return a round.
-    pub fn is_round_due(&self) -> bool {
-        let age_ticks = self.last_round_tick.map_or(u64::MAX, |tick| self.tick_count - tick);
-        let round_ticks = MAX_ROUND_TICKS.min(self.queueing_ticks * ROUND_QUEUEING_FACTOR);
-        let is_complete = age_ticks >= round_ticks.round() as u64;
-        let is_full = |LaneQueue { requests, window, .. }: &LaneQueue| {
-            requests.sum_costs() >= window.get_max_round_cost_us()
+    pub fn is_round_due(&self, now: Duration) -> bool {
+        let can_start = |lane: &LaneQueue| {
+            lane.get_round_capacity(now).is_some()
+                && lane.requests.iter().any(|(request, _)| lane.has_share(request, 0, now))
         };
-        let is_due =
-            |lane: Lane| self.is_ready(lane) && (is_complete || is_full(&self.lanes[lane.index()]));
-        age_ticks > 0 && Lane::ALL.into_iter().any(is_due)
+        self.get_deadline().is_some_and(|time| time <= now) && self.lanes.iter().any(can_start)
     }
 
-    /// Closes a round of the requests that fit the budgets. `state` is any recent state.
-    pub fn take_round(&mut self, state: &RegistryState) -> Option<Round> {
-        if !self.is_round_due() {
+    /// Closes a round, if one is due. Its entry is the next leaf after `state`.
+    pub fn take_round(&mut self, state: &RegistryState, now: Duration) -> Option<ClosedRound> {
+        if !self.is_round_due(now) {
             return None;
         }
-        self.last_round_tick = Some(self.tick_count);
-        let (mut round, mut costs_us) = (Round::default(), [0; Lane::ALL.len()]);
-        let mut positions = BTreeMap::new();
-        for queue in Lane::ALL {
-            let max_cost_us = self.lanes[queue.index()].window.get_max_round_cost_us();
-            while self.is_ready(queue)
-                && costs_us[queue.index()] < max_cost_us
-                && let Some((request, _)) = self.lanes[queue.index()].requests.pop()
-            {
-                round.requests.push(request.digest);
-                let mut charge_us = 0;
-                for ClassifiedScan { scan, owners, lane, cost_us } in request.scans {
-                    let (lane, position) = *positions.entry(scan.clone()).or_insert_with(|| {
-                        let scans = &mut round.lanes[lane.index()];
-                        scans.push(RoundScan { scan, askers: Vec::new() });
-                        (lane.index(), scans.len() - 1)
-                    });
-                    round.lanes[lane][position].askers.push((request.analyst, owners));
-                    costs_us[lane] += cost_us;
-                    charge_us += cost_us;
-                }
-                self.lanes[queue.index()].budget_deficit_us += charge_us.min(MAX_CHARGE_US) as i64;
-            }
-            let LaneQueue { requests, min_lengths, has_backlog, is_overloaded, .. } =
-                &mut self.lanes[queue.index()];
-            min_lengths[1] = min_lengths[1].min(requests.len());
-            *has_backlog = *is_overloaded || !requests.is_empty();
+        let mut builder = RoundBuilder::default();
+        // A request that cannot share a scan keeps its position in its queue. The queues take turns
+        // to be first, so that neither can keep a scan from the other.
+        self.round_count += 1;
+        for offset in 0..Lane::ALL.len() {
+            let index = (self.round_count + offset) % Lane::ALL.len();
+            self.lanes[index].fill_round(&mut builder, index, now);
         }
-        for (index, scans) in round.lanes.iter().enumerate().filter(|(_, scans)| !scans.is_empty())
-        {
-            let (asked_count, active_count) = count_owners(scans, state);
-            let LaneQueue { unanswered, window, .. } = &mut self.lanes[index];
-            unanswered.push(UnansweredLane {
-                window_us: window.size_us,
-                first_request: round.requests[0],
-                cost_us: costs_us[index],
-                owner_share: asked_count as f64 / active_count.max(1) as f64,
-                missing_count: asked_count.div_ceil(2),
-                start_tick: self.tick_count,
-            });
-        }
-        Some(round)
-    }
-
-    /// Records that `owner_count` more owners have answered `lane` of `round`.
-    pub fn record_answers(&mut self, round: &Round, lane: Lane, owner_count: usize) {
-        let LaneQueue { unanswered, window, has_backlog, .. } = &mut self.lanes[lane.index()];
-        unanswered.retain_mut(|unanswered| {
-            if round.requests.first() == Some(&unanswered.first_request) {
-                unanswered.missing_count = unanswered.missing_count.saturating_sub(owner_count);
-            }
-            // The latency of a few owners says nothing about the network.
-            if unanswered.missing_count == 0 && unanswered.owner_share > 0.5 {
-                let latency_ticks = self.tick_count - unanswered.start_tick;
-                let load_us = unanswered.window_us.max(unanswered.cost_us as f64);
-                let sample = window.record_latency(load_us, latency_ticks, *has_backlog);
-                if lane == Lane::Fast {
-                    self.queueing_ticks += QUEUEING_SAMPLE_WEIGHT
-                        * (sample.min(MAX_ROUND_TICKS) - self.queueing_ticks);
-                }
-            }
-            unanswered.missing_count > 0
+        self.round_start = Some(now);
+        let RoundBuilder { round: content, loads, .. } = builder;
+        let active = state.owners().filter(|record| record.active_root().is_some());
+        let active_owners = Vec::from_iter(active.map(|record| record.id()));
+        let asked_owners = content.lanes.each_ref().map(|scans| {
+            let asked = scans.iter().fold(OwnerSet::default(), |all, scan| all.union(&scan.owners));
+            Vec::from_iter(active_owners.iter().copied().filter(|&owner| asked.contains(owner)))
         });
+        for ((lane, mut load), asked) in self.lanes.iter_mut().zip(loads).zip(&asked_owners) {
+            if !asked.is_empty() {
+                (load.asked_count, load.is_broad) =
+                    (asked.len(), 2 * asked.len() > active_owners.len());
+                lane.window.start_lane(RoundId(state.tree_size()), load, now);
+            }
+        }
+        Some(ClosedRound { content, asked_owners })
     }
 
-    fn record_request(&mut self, digest: Hash) {
+    /// Records an entry of `lane`, after which it has `logged_count` owners.
+    pub fn record_entry(&mut self, lane: LaneId, logged_count: usize, now: Duration) {
+        self.lanes[lane.lane.index()].window.record_entry(lane.round, logged_count, now);
+    }
+
+    fn record_request(&mut self, digest: Hash, now: Duration) {
         self.known_requests.insert(digest, Ok(()));
-        let expiry_tick = self.tick_count + count_ticks(ROUND_REQUEST_LIFETIME_MS);
-        self.request_expiries.push_back((expiry_tick, digest));
+        let expiry_time = now + Duration::from_millis(ROUND_REQUEST_LIFETIME_MS);
+        self.request_expiries.push_back((expiry_time, digest));
+    }
+}
+
+impl LaneQueue {
+    fn get_round_capacity(&self, now: Duration) -> Option<u64> {
+        let is_ready = !self.requests.is_empty() && self.budget_time <= now;
+        is_ready.then(|| self.window.get_round_capacity(self.requests.sum_costs(), now))?
     }
 
-    fn is_ready(&self, lane: Lane) -> bool {
-        let LaneQueue { requests, budget_deficit_us, unanswered, window, .. } =
-            &self.lanes[lane.index()];
-        let in_window = (unanswered.iter())
-            .filter(|lane| lane.start_tick + WINDOW_TIMEOUT_TICKS > self.tick_count);
-        let costs_us = in_window.clone().map(|lane| lane.cost_us as f64 * lane.owner_share);
-        !requests.is_empty()
-            && *budget_deficit_us < TICK_BUDGET_US
-            && costs_us.sum::<f64>() < window.size_us
-            && in_window.map(|lane| lane.owner_share).sum::<f64>() < MAX_UNANSWERED_LANES
+    /// Returns whether the analyst of `request` may start it, after `added_us` in this round.
+    fn has_share(&self, request: &AuthenticatedRequest, added_us: u64, now: Duration) -> bool {
+        now >= self.contention_end
+            || self.window.sum_analyst_costs(request.asker.analyst) + added_us
+                <= self.window.get_size_us() / ANALYST_SHARE_DIVISOR
+            || (added_us == 0 && self.window.is_probe_due(now))
+    }
+
+    fn fill_round(&mut self, builder: &mut RoundBuilder, lane_index: usize, now: Duration) {
+        if let Some(capacity_us) = self.get_round_capacity(now) {
+            // The budget of the time before the longest round is lost.
+            let mut budget_time = self.budget_time.max(now.saturating_sub(MAX_ROUND_DURATION));
+            let (mut taken_us, mut keys) = (0, Vec::new());
+            for (key, (request, _)) in self.requests.iter_with_keys() {
+                let added_us = builder.loads[lane_index].costs_us.get(&request.asker.analyst);
+                if !self.has_share(request, added_us.copied().unwrap_or(0), now)
+                    || !builder.can_add(request)
+                {
+                    continue;
+                }
+                taken_us += request.sum_mean_costs();
+                if !keys.is_empty() && (taken_us > capacity_us || budget_time > now) {
+                    break;
+                }
+                let cost_us = request.scans.iter().map(|scan| scan.cost_us).sum::<u64>();
+                budget_time += Duration::from_micros(BUDGET_DIVISOR * cost_us.min(MAX_CHARGE_US));
+                builder.add_request(request);
+                keys.push(key);
+            }
+            self.budget_time = budget_time;
+            keys.into_iter().for_each(|key| self.requests.serve_item(key));
+        }
+        self.min_lengths[1] = self.min_lengths[1].min(self.requests.len());
     }
 }

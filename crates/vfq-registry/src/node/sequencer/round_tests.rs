@@ -1,215 +1,373 @@
-//! The admission of requests, the budgets of rounds, and the merging of result roots.
+//! The admission of requests, the sharing of scans and the length of rounds, in virtual time.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
 
 use vfq_core::encoding::encode;
-use vfq_core::entry::Entry;
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::old::Round;
-use vfq_core::round::{Lane, RoundId};
+use vfq_core::round::{Asker, Lane, LaneId, Round, RoundId};
 use vfq_replica::Replica;
 use vfq_replica::testing::TestRegistry;
 
-use super::root_queue::RootQueue;
-use super::round_queue::RoundQueue;
-use crate::node::count_ticks;
-use crate::rounds::{AuthenticatedRequest, AuthenticatedRoots, ClassifiedScan, RecentRounds};
+use super::round_queue::{MAX_ROUND_DURATION, MIN_ROUND_DURATION, RoundQueue};
+use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
 
 const OWNER_COUNT: u32 = 20;
 /// The cost of a typical statement.
-const COST_US: u64 = 250;
+const COST_US: u64 = 100;
+/// The time of a run that its totals cover.
+const MEASURED_MS: Range<u64> = 10_000..20_000;
 
-fn build_state() -> Replica {
-    let mut registry = TestRegistry::new(OWNER_COUNT);
-    for owner in (0..OWNER_COUNT).map(OwnerId) {
-        registry.publish_root(owner, 1, [Hash::ZERO; _]).unwrap();
-    }
-    registry.state().clone()
+/// A queue and the state that gives its rounds their identifiers.
+struct Leader {
+    queue: RoundQueue,
+    state: Replica,
+    now_ms: u64,
 }
 
-fn build_request(analyst: u32, scan: u64, lane: Lane, cost_us: u64) -> AuthenticatedRequest {
-    let digest = hash_value("request", &(analyst, scan));
-    let scan =
-        ClassifiedScan { scan: encode(&scan).into(), owners: OwnerSet::all(), lane, cost_us };
-    AuthenticatedRequest { digest, analyst: MemberId(analyst), scans: vec![scan] }
+/// Owners that share one processor, behind a round trip.
+#[derive(Clone)]
+struct Owners {
+    round_trip_ms: f64,
+    lane_ms: f64,
+    request_ms: f64,
+    /// They do nothing during this time,
+    pause_ms: Range<u64>,
+    /// and no lane of this time reaches them.
+    loss_ms: Range<u64>,
+    online_count: usize,
 }
 
-/// The admitted and refused requests, and the longest wait, of the second half of a run.
 #[derive(Debug, Default)]
 struct Totals {
-    admitted: BTreeMap<u32, usize>,
-    refused: BTreeMap<u32, usize>,
-    /// The ticks at whose start the owners had no work.
-    idle_tick_count: u64,
-    max_latency_ticks: u64,
+    answered_count: u64,
+    refused_counts: BTreeMap<u32, usize>,
+    round_count: u64,
+    /// The longest time until an answer, over all analysts but analyst 0.
+    max_latency_ms: u64,
 }
 
-/// Offers the requests of `list_analysts(tick)` for 20 s, to owners that answer after two ticks and
-/// serve `capacity` statements a second.
-fn run_load(capacity: u64, list_analysts: impl Fn(u64) -> Vec<u32>) -> Totals {
-    let (state, mut queue, mut totals) = (build_state(), RoundQueue::default(), Totals::default());
-    let (mut arrival_ticks, mut unanswered) = (BTreeMap::new(), VecDeque::<(f64, Round)>::new());
-    let (ticks_per_second, mut busy_until) = (count_ticks(1_000), 0.0f64);
-    for tick in 0..20 * ticks_per_second {
-        if tick == 10 * ticks_per_second {
-            totals = Totals::default();
+impl Leader {
+    fn new() -> Self {
+        let mut registry = TestRegistry::new(OWNER_COUNT);
+        for owner in (0..OWNER_COUNT).map(OwnerId) {
+            registry.publish_root(owner, 1, [Hash::ZERO; _]).unwrap();
         }
-        totals.idle_tick_count += u64::from(busy_until <= tick as f64);
-        queue.tick();
-        while let Some((_, round)) = unanswered.pop_front_if(|(end, _)| *end <= tick as f64) {
-            queue.record_answers(&round, Lane::Fast, OWNER_COUNT as usize);
-            let latencies = round.requests.iter().map(|digest| tick - arrival_ticks[digest]);
-            totals.max_latency_ticks = latencies.fold(totals.max_latency_ticks, u64::max);
-        }
-        for (index, analyst) in (0..).zip(list_analysts(tick)) {
-            let request = build_request(analyst, tick << 16 | index, Lane::Fast, COST_US);
-            arrival_ticks.insert(request.digest, tick);
-            let is_admitted = queue.add_request(request).is_ok();
-            let counts = if is_admitted { &mut totals.admitted } else { &mut totals.refused };
-            *counts.entry(analyst).or_default() += 1;
-        }
-        if let Some(round) = queue.take_round(&state) {
-            let service_ticks =
-                (round.requests.len() as u64 * ticks_per_second) as f64 / capacity as f64;
-            busy_until = busy_until.max(tick as f64 + 1.0) + service_ticks;
-            unanswered.push_back((busy_until, round));
+        Self { queue: RoundQueue::default(), state: registry.state().clone(), now_ms: 1_000 }
+    }
+
+    fn get_time(&self) -> Duration {
+        Duration::from_millis(self.now_ms)
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now_ms += 1;
+            if self.now_ms.is_multiple_of(50) {
+                self.queue.tick(self.get_time());
+            }
         }
     }
-    totals
+
+    fn admit_request(&mut self, request: AuthenticatedRequest) -> bool {
+        self.queue.add_request(request, self.get_time()).is_ok()
+    }
+
+    fn take_round(&mut self) -> Option<(RoundId, Round)> {
+        let round = self.queue.take_round(&self.state, self.get_time())?;
+        let id = RoundId(self.state.tree_size());
+        self.state.apply_seal(0);
+        Some((id, round.content))
+    }
+
+    fn answer_lane(&mut self, round: RoundId, lane: Lane, owner_count: usize) {
+        self.queue.record_entry(LaneId { round, lane }, owner_count, self.get_time());
+    }
+}
+
+impl Owners {
+    /// Serves `capacity` statements a second, without a cost for each lane.
+    fn new(capacity: u64) -> Self {
+        let (request_ms, online_count) = (1e3 / capacity as f64, OWNER_COUNT as usize);
+        Self {
+            round_trip_ms: 50.0,
+            lane_ms: 0.0,
+            request_ms,
+            pause_ms: 0..0,
+            loss_ms: 0..0,
+            online_count,
+        }
+    }
+
+    /// 4,000 owners on 32 cores, at 70 µs for a lane and 30 µs for a statement.
+    fn on_one_machine() -> Self {
+        Self { lane_ms: 8.75, request_ms: 3.75, ..Self::new(1) }
+    }
+
+    /// Offers the requests of `list_analysts(now_ms)` until the end of [`MEASURED_MS`].
+    fn run_load(&self, list_analysts: impl Fn(u64) -> Vec<u32>) -> Totals {
+        let (mut leader, mut totals, mut busy_until) = (Leader::new(), Totals::default(), 0.0f64);
+        let mut arrival_times = BTreeMap::new();
+        let mut unanswered = VecDeque::<(f64, RoundId, Round)>::new();
+        for now_ms in 0..MEASURED_MS.end {
+            if now_ms == MEASURED_MS.start {
+                totals = Totals::default();
+            }
+            leader.advance_time(1);
+            while let Some((_, id, round)) = unanswered.pop_front_if(|it| it.0 <= now_ms as f64) {
+                leader.answer_lane(id, Lane::Fast, self.online_count);
+                for asker in list_askers(&round) {
+                    totals.answered_count += 1;
+                    if asker.analyst != MemberId(0) {
+                        let latency_ms = now_ms - arrival_times[&asker.request];
+                        totals.max_latency_ms = totals.max_latency_ms.max(latency_ms);
+                    }
+                }
+            }
+            for (index, analyst) in (0..).zip(list_analysts(now_ms)) {
+                let request = build_request(analyst, now_ms << 16 | index, Lane::Fast, COST_US);
+                arrival_times.insert(request.asker.request, now_ms);
+                if !leader.admit_request(request) {
+                    *totals.refused_counts.entry(analyst).or_default() += 1;
+                }
+            }
+            if let Some((id, round)) =
+                leader.take_round().filter(|_| !self.loss_ms.contains(&now_ms))
+            {
+                let start_ms =
+                    if self.pause_ms.contains(&now_ms) { self.pause_ms.end } else { now_ms };
+                let service_ms = self.lane_ms + self.request_ms * round.lanes[0].len() as f64;
+                busy_until = busy_until.max(start_ms as f64) + service_ms;
+                unanswered.push_back((busy_until + self.round_trip_ms, id, round));
+                totals.round_count += 1;
+            }
+        }
+        totals
+    }
+}
+
+pub(super) fn build_request(
+    analyst: u32,
+    scan: u64,
+    lane: Lane,
+    cost_us: u64,
+) -> AuthenticatedRequest {
+    let request = hash_value("request", &(analyst, scan));
+    let (scan, owners) = (encode(&scan).into(), OwnerSet::all());
+    AuthenticatedRequest {
+        asker: Asker { analyst: MemberId(analyst), subscription: Default::default(), request },
+        is_exclusive: false,
+        scans: vec![ClassifiedScan { scan, owners, lane, cost_us, mean_cost_us: cost_us }],
+    }
+}
+
+fn list_askers(round: &Round) -> impl Iterator<Item = &Asker> {
+    round.lanes.iter().flatten().flat_map(|scan| &scan.askers)
 }
 
 fn spread_over_analysts(rate: u64) -> impl Fn(u64) -> Vec<u32> {
-    let count = rate / count_ticks(1_000);
-    move |tick| (tick * count..(tick + 1) * count).map(|index| 1 + index as u32 % 800).collect()
+    move |now_ms| {
+        let indexes = now_ms * rate / 1_000..(now_ms + 1) * rate / 1_000;
+        indexes.map(|index| 1 + index as u32 % 800).collect()
+    }
 }
 
 #[test]
-fn closes_a_round_at_once_when_idle_and_then_once_a_tick() {
-    let (state, mut queue) = (build_state(), RoundQueue::default());
-    assert_eq!(queue.take_round(&state), None);
-    queue.add_request(build_request(0, 0, Lane::Fast, COST_US)).unwrap();
-    assert!(queue.take_round(&state).is_some());
-    // The first request is a repeat, and the next two share a scan.
-    for (analyst, scan) in [(0, 0), (0, 1), (1, 1), (1, 2)] {
-        queue.add_request(build_request(analyst, scan, Lane::Fast, COST_US)).unwrap();
+fn closes_a_round_at_once_when_idle_and_otherwise_after_25_ms() {
+    let mut leader = Leader::new();
+    assert_eq!(leader.take_round(), None);
+    for scan in 0..2 {
+        assert!(leader.admit_request(build_request(0, scan, Lane::Fast, COST_US)));
+        let (id, _) = leader.take_round().unwrap();
+        if scan == 0 {
+            leader.advance_time(3);
+            leader.answer_lane(id, Lane::Fast, OWNER_COUNT as usize);
+        }
     }
-    assert_eq!(queue.take_round(&state), None);
-    queue.tick();
-    let round = queue.take_round(&state).unwrap();
+    // The first request is a repeat, and the next two share a scan.
+    for (analyst, scan) in [(0, 0), (0, 2), (1, 2), (1, 3)] {
+        assert!(leader.admit_request(build_request(analyst, scan, Lane::Fast, COST_US)));
+    }
+    assert_eq!(leader.queue.get_deadline(), Some(leader.get_time() + MIN_ROUND_DURATION));
+    leader.advance_time(24);
+    assert_eq!(leader.take_round(), None);
+    leader.advance_time(1);
+    let (_, round) = leader.take_round().unwrap();
     assert!(round.lanes[0].iter().map(|scan| scan.askers.len()).eq([2, 1]));
 }
 
 #[test]
-fn refuses_nothing_below_capacity_or_after_an_election() {
-    let totals = run_load(1_500, spread_over_analysts(1_000));
-    assert!(
-        totals.refused.is_empty() && totals.max_latency_ticks <= count_ticks(150),
-        "{totals:?}"
-    );
+fn shares_a_scan_only_between_equal_owner_sets_without_an_exclusive_request() {
+    let mut leader = Leader::new();
+    for analyst in 0..6 {
+        let mut request = build_request(analyst, 0, Lane::Fast, COST_US);
+        request.is_exclusive = analyst == 1 || analyst == 5;
+        if analyst == 2 || analyst == 4 {
+            request.scans[0].owners = (0..19).map(OwnerId).collect();
+        }
+        assert!(leader.admit_request(request));
+    }
+    for expected in [&[0, 3][..], &[1], &[2, 4], &[5]] {
+        let (_, round) = leader.take_round().unwrap();
+        assert_eq!(round.lanes[0].len(), 1);
+        assert_eq!(Vec::from_iter(list_askers(&round).map(|asker| asker.analyst.0)), expected);
+        leader.advance_time(25);
+    }
+}
 
-    let (peak, election) = (spread_over_analysts(300), count_ticks(12_000)..count_ticks(13_500));
-    let totals = run_load(1_000, |tick| match tick {
-        _ if election.contains(&tick) => Vec::new(),
-        _ if tick == election.end => election.clone().flat_map(&peak).collect(),
-        _ => peak(tick),
+#[test]
+fn an_analyst_cannot_keep_a_scan_from_another_with_exclusive_requests() {
+    for lane in Lane::ALL {
+        let mut leader = Leader::new();
+        for index in 0..100 {
+            let mut request = build_request(0, index, lane, COST_US);
+            request.scans.append(&mut build_request(0, 1_000, Lane::Fast, COST_US).scans);
+            request.is_exclusive = true;
+            assert!(leader.admit_request(request));
+        }
+        leader.take_round().unwrap();
+        assert!(leader.admit_request(build_request(1, 1_000, Lane::Fast, COST_US)));
+        let is_listed = (0..2).any(|_| {
+            leader.advance_time(25);
+            list_askers(&leader.take_round().unwrap().1).any(|asker| asker.analyst == MemberId(1))
+        });
+        assert!(is_listed, "{lane:?}");
+    }
+}
+
+#[test]
+fn refuses_nothing_below_capacity_or_after_an_election() {
+    let totals = Owners::new(1_500).run_load(spread_over_analysts(1_000));
+    assert!(totals.refused_counts.is_empty() && totals.max_latency_ms <= 150, "{totals:?}");
+
+    let (peak, election_ms) = (spread_over_analysts(300), 12_000..13_500);
+    let totals = Owners::new(1_000).run_load(|now_ms| match now_ms {
+        _ if election_ms.contains(&now_ms) => Vec::new(),
+        _ if now_ms == election_ms.end => election_ms.clone().flat_map(&peak).collect(),
+        _ => peak(now_ms),
     });
-    assert!(totals.refused.is_empty(), "{totals:?}");
+    assert!(totals.refused_counts.is_empty(), "{totals:?}");
 }
 
 #[test]
 fn keeps_goodput_and_bounds_the_wait_at_twice_any_capacity() {
-    for capacity in [400, 1_000] {
-        let totals = run_load(capacity, spread_over_analysts(2 * capacity));
-        let admitted_count = totals.admitted.values().sum::<usize>() as u64;
-        assert!(admitted_count >= 9 * capacity, "{admitted_count} admitted at {capacity}");
-        assert!(
-            totals.max_latency_ticks <= count_ticks(400_000 / capacity),
-            "{}",
-            totals.max_latency_ticks
-        );
+    for (owners, capacity) in
+        [(Owners::new(400), 400), (Owners::new(1_000), 1_000), (Owners::on_one_machine(), 243)]
+    {
+        let totals = owners.run_load(spread_over_analysts(2 * capacity));
+        assert!(totals.answered_count >= 95 * capacity / 10, "{totals:?} at {capacity}");
+        assert!(totals.max_latency_ms <= 400, "{} ms at {capacity}", totals.max_latency_ms);
     }
 }
 
 #[test]
 fn admits_no_more_than_very_slow_owners_serve() {
-    let capacity = 10;
-    let totals = run_load(capacity, spread_over_analysts(16 * capacity));
-    let admitted_count = totals.admitted.values().sum::<usize>() as u64;
+    let (capacity, rate) = (10, 160);
+    let totals = Owners::new(capacity).run_load(spread_over_analysts(rate));
+    let admitted_count = 10 * rate - totals.refused_counts.values().sum::<usize>() as u64;
     assert!(admitted_count <= 2 * 10 * capacity, "{admitted_count} admitted in 10 s");
-    assert!(totals.idle_tick_count <= count_ticks(1_000), "{}", totals.idle_tick_count);
+    assert!(totals.answered_count >= 9 * capacity, "{}", totals.answered_count);
 }
 
-/// A lane takes the owners 70 ms whatever its scans, which is longer than a tick.
 #[test]
-fn rounds_become_longer_instead_of_queueing_when_their_fixed_cost_saturates_owners() {
-    let (state, mut queue) = (build_state(), RoundQueue::default());
-    let mut unanswered = VecDeque::<(f64, u64, Round)>::new();
-    let (mut busy_until, mut latencies) = (0.0f64, Vec::new());
-    for tick in 0..count_ticks(10_000) {
-        queue.tick();
-        while let Some((_, start, round)) = unanswered.pop_front_if(|(end, ..)| *end <= tick as f64)
-        {
-            queue.record_answers(&round, Lane::Fast, OWNER_COUNT as usize);
-            latencies.push(tick - start);
-        }
-        queue.add_request(build_request(tick as u32, tick, Lane::Fast, COST_US)).unwrap();
-        if let Some(round) = queue.take_round(&state) {
-            busy_until = busy_until.max(tick as f64) + 1.4;
-            unanswered.push_back((busy_until, tick, round));
-        }
+fn the_length_of_rounds_follows_the_load() {
+    for (rate, expected_ms, max_latency_ms) in
+        [(80, 25..=27, 110), (150, 25..=40, 140), (200, 35..=70, 200), (235, 70..=100, 300)]
+    {
+        let totals = Owners::on_one_machine().run_load(spread_over_analysts(rate));
+        let length_ms = 10_000 / totals.round_count;
+        assert!(expected_ms.contains(&length_ms), "rounds of {length_ms} ms at {rate}/s");
+        assert!(totals.refused_counts.is_empty(), "{totals:?} at {rate}/s");
+        assert!(totals.max_latency_ms <= max_latency_ms, "{totals:?} at {rate}/s");
     }
-    let recent = &latencies[latencies.len() - 50..];
-    assert!(recent.iter().sum::<u64>() <= 50 * count_ticks(200), "{recent:?}");
 }
 
 #[test]
-fn refuses_only_the_analyst_that_floods() {
+fn a_fixed_cost_that_saturates_owners_builds_no_queue() {
+    for (lane_ms, max_latency_ms) in
+        [(70.0, 300), (2.0 * MAX_ROUND_DURATION.as_millis() as f64, 1_200)]
+    {
+        let totals = Owners { lane_ms, ..Owners::new(100_000) }.run_load(spread_over_analysts(100));
+        assert!(totals.refused_counts.is_empty(), "{totals:?}");
+        assert!(totals.max_latency_ms <= max_latency_ms, "{totals:?}");
+    }
+}
+
+#[test]
+fn an_analyst_that_floods_is_refused_and_hardly_delays_the_others() {
     let others = spread_over_analysts(300);
-    let totals = run_load(1_000, |tick| [vec![0; 500], others(tick)].concat());
-    assert!(totals.refused.keys().eq(&[0]), "{:?}", totals.refused);
+    let totals = Owners::new(1_000).run_load(|now_ms| [vec![0; 10], others(now_ms)].concat());
+    assert!(totals.refused_counts.keys().eq(&[0]), "{:?}", totals.refused_counts);
+    assert!(totals.max_latency_ms <= 200 && totals.answered_count >= 8_000, "{totals:?}");
+}
+
+#[test]
+fn admission_is_normal_a_second_after_a_fault() {
+    let (normal, peak) = (Owners::new(1_000), spread_over_analysts(300));
+    for owners in [
+        Owners { pause_ms: 5_000..8_000, ..normal.clone() },
+        Owners { loss_ms: 5_000..8_000, ..normal.clone() },
+        Owners { online_count: 2, ..normal.clone() },
+    ] {
+        let totals = owners.run_load(&peak);
+        assert!(totals.refused_counts.is_empty() && totals.max_latency_ms <= 100, "{totals:?}");
+    }
+}
+
+#[test]
+fn latency_is_normal_two_seconds_after_a_tenfold_burst() {
+    let (peak, burst) = (spread_over_analysts(300), spread_over_analysts(3_000));
+    let totals = Owners::new(1_000).run_load(|now_ms| {
+        if (5_000..8_000).contains(&now_ms) { burst(now_ms) } else { peak(now_ms) }
+    });
+    assert!(totals.refused_counts.is_empty(), "{totals:?}");
+    assert!(totals.max_latency_ms <= Owners::new(1_000).run_load(&peak).max_latency_ms + 1);
 }
 
 #[test]
 fn an_unanswered_slow_lane_or_an_offline_owner_blocks_no_fast_scan() {
-    let (state, mut queue) = (build_state(), RoundQueue::default());
-    for tick in 0..10 {
-        let mut narrow = build_request(1, 100 + tick, Lane::Fast, 20 * COST_US);
+    let mut leader = Leader::new();
+    for index in 0..10 {
+        let mut narrow = build_request(1, 100 + index, Lane::Fast, 20 * COST_US);
         narrow.scans[0].owners = [OwnerId(0)].into_iter().collect();
-        queue.add_request(narrow).unwrap();
-        queue.add_request(build_request(tick as u32, tick, Lane::Slow, 10_000_000)).unwrap();
-        let scan_counts = queue.take_round(&state).unwrap().lanes.map(|scans| scans.len());
-        assert_eq!(scan_counts, [1, usize::from(tick == 0)]);
-        queue.tick();
+        narrow.scans[0].mean_cost_us = COST_US;
+        assert!(leader.admit_request(narrow));
+        assert!(leader.admit_request(build_request(index as u32, index, Lane::Slow, 10_000_000)));
+        let scan_counts = leader.take_round().unwrap().1.lanes.map(|scans| scans.len());
+        assert_eq!(scan_counts, [1, usize::from(index == 0)]);
+        leader.advance_time(50);
     }
 }
 
-/// Sends slow requests with these analysts and costs at once, and repeats them at each tick as
-/// coordinators do. Owners take `lane_ms` for a lane. Returns the tick at which each request is
-/// listed or refused, if that happens within a client's timeout.
+/// Sends slow requests with these analysts and costs at once, and repeats them as coordinators do.
+/// Owners take `lane_ms` for a lane. Returns the time at which each request is listed or refused,
+/// if that happens within a client's timeout.
 fn run_slow_burst(requests: &[(u32, u64)], lane_ms: u64) -> Vec<Option<Result<u64, u64>>> {
-    let (state, mut queue) = (build_state(), RoundQueue::default());
-    let (mut outcomes, mut unanswered) = (vec![None; requests.len()], VecDeque::new());
+    let (mut leader, mut unanswered) = (Leader::new(), VecDeque::new());
+    let mut outcomes = vec![None; requests.len()];
     let build = |index: usize| {
         build_request(requests[index].0, index as u64, Lane::Slow, requests[index].1)
     };
-    for tick in 0..count_ticks(10_000) {
-        while let Some((_, round)) = unanswered.pop_front_if(|(end_tick, _)| *end_tick <= tick) {
-            queue.record_answers(&round, Lane::Slow, OWNER_COUNT as usize);
+    for now_ms in (0..10_000).step_by(50) {
+        while let Some((_, id)) = unanswered.pop_front_if(|(end_ms, _)| *end_ms <= now_ms) {
+            leader.answer_lane(id, Lane::Slow, OWNER_COUNT as usize);
         }
         for (index, outcome) in outcomes.iter_mut().enumerate() {
-            *outcome = outcome.or_else(|| queue.add_request(build(index)).err().map(|_| Err(tick)));
+            *outcome =
+                outcome.or_else(|| (!leader.admit_request(build(index))).then_some(Err(now_ms)));
         }
-        if let Some(round) = queue.take_round(&state) {
+        if let Some((id, round)) = leader.take_round() {
             for (index, outcome) in outcomes.iter_mut().enumerate() {
-                if round.requests.contains(&build(index).digest) {
-                    assert_eq!(outcome.replace(Ok(tick)), None);
+                if list_askers(&round).any(|asker| *asker == build(index).asker) {
+                    assert_eq!(outcome.replace(Ok(now_ms)), None);
                 }
             }
-            unanswered.push_back((tick + count_ticks(lane_ms), round));
+            unanswered.push_back((now_ms + lane_ms, id));
         }
-        queue.tick();
+        leader.advance_time(50);
     }
     outcomes
 }
@@ -220,7 +378,8 @@ fn costly_requests_are_listed_or_refused_in_time_and_a_small_one_passes_them() {
     for lane_ms in [300, 5_000] {
         let outcomes = run_slow_burst(&requests, lane_ms);
         assert_eq!(outcomes[24], Some(Ok(0)));
-        let is_in_time = |outcome: &_| matches!(*outcome, Some(Ok(tick) | Err(tick)) if tick <= count_ticks(4_000));
+        assert!(!outcomes[..24].contains(&Some(Ok(0))), "{outcomes:?}");
+        let is_in_time = |outcome: &_| matches!(*outcome, Some(Ok(ms) | Err(ms)) if ms <= 4_000);
         assert!(outcomes.iter().all(is_in_time), "{outcomes:?}");
     }
 }
@@ -230,35 +389,4 @@ fn one_analysts_costly_batch_waits_as_long_as_its_client() {
     let outcomes = run_slow_burst(&[(0, 1_000_000); 24], 300);
     assert!(outcomes[..19].iter().all(|outcome| matches!(outcome, Some(Ok(_)))), "{outcomes:?}");
     assert!(outcomes.iter().all(Option::is_some), "{outcomes:?}");
-}
-
-#[test]
-fn latency_is_normal_two_seconds_after_a_tenfold_burst() {
-    let (peak, burst) = (spread_over_analysts(300), spread_over_analysts(3_000));
-    let burst_ticks = count_ticks(5_000)..count_ticks(8_000);
-    let totals =
-        run_load(1_000, |tick| if burst_ticks.contains(&tick) { burst(tick) } else { peak(tick) });
-    assert!(totals.refused.is_empty(), "{totals:?}");
-    assert_eq!(totals.max_latency_ticks, run_load(1_000, &peak).max_latency_ticks);
-}
-
-#[test]
-fn roots_need_an_early_seal_once_their_lane_is_nearly_complete() {
-    let (mut state, mut queue, mut rounds) =
-        (build_state(), RoundQueue::default(), RecentRounds::default());
-    queue.add_request(build_request(0, 0, Lane::Fast, COST_US)).unwrap();
-    let content = queue.take_round(&state).unwrap();
-    let manifest = content.to_manifest();
-    state.replay_leaf(&Entry::Round(manifest.compute_digest()).to_leaves()[0]).unwrap();
-    rounds.push_round(content, manifest, &state);
-    let (round, mut roots) = (rounds.list_from(RoundId(0)).next().unwrap(), RootQueue::default());
-    for owner in 0..OWNER_COUNT {
-        roots.take_entries(owner.into());
-        let digests = vec![(OwnerId(owner), Hash::ZERO)];
-        roots.add_roots(
-            AuthenticatedRoots { round: round.clone(), lane: Lane::Fast, digests },
-            &state,
-        );
-        assert_eq!(roots.needs_early_seal(), owner == OWNER_COUNT - 1);
-    }
 }

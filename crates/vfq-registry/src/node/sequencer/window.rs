@@ -1,66 +1,174 @@
-//! The cost that a lane may have in flight, adapted to what the network serves without queueing.
+//! The cost that a lane may have in flight, adapted to what the network serves.
+//!
+//! Costs are estimates in microseconds of an average owner. By Little's law, a lane that starts
+//! with a load in flight and finishes after some latency proves a throughput of their ratio. The
+//! window is the highest such throughput times the latency that the lane may have.
 
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use crate::node::count_ticks;
+use vfq_core::ids::MemberId;
+use vfq_core::round::{ROUND_LIFETIME_MS, RoundId};
 
-/// A lane that takes this much longer than the fastest recent one has waited in some queue.
-const QUEUEING_TICKS: f64 = 1.5;
-/// A longer wait takes the window below its bounds. Coordinators report owners as late after 1 s.
-const MAX_QUEUEING_TICKS: f64 = count_ticks(600) as f64;
-/// The shortest latency rises by one tick in this many lanes, so that it follows a slower network.
-const LATENCY_AGING_LANE_COUNT: f64 = 4_000.0;
-const INCREASE_FACTOR: f64 = 1.05;
-const DECREASE_FACTOR: f64 = 0.85;
-/// The increase of a window that is below its bounds.
-const RECOVERY_FACTOR: f64 = 1.25;
 /// Less than any request costs. A window without a lane admits one request of any cost.
-const MIN_SIZE_US: f64 = 100.0;
+const MIN_SIZE_US: f64 = 10.0;
+/// A lane with entries, but none for this long, has finished, even if most owners are offline.
+const ENTRY_TIMEOUT: Duration = Duration::from_millis(500);
+/// A lane for a minority of the owners leaves the window after this time. They may all be offline.
+const NARROW_LANE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The weight of one lane in the mean queueing time.
+const SAMPLE_WEIGHT: f64 = 0.25;
+
+pub(super) struct WindowLimits {
+    pub initial_size_us: f64,
+    pub max_size_us: f64,
+    /// The time by which a full window lengthens a lane.
+    pub queueing_time: Duration,
+}
 
 pub(super) struct Window {
-    pub size_us: f64,
-    bounds_us: RangeInclusive<f64>,
-    min_latency_ticks: f64,
+    limits: &'static WindowLimits,
+    size_us: f64,
+    lanes: VecDeque<UnfinishedLane>,
+    /// The latency of a lane without load.
+    base_latency: Option<Duration>,
+    latest_latency: Duration,
+    latest_start: Duration,
+    /// The mean time by which recent lanes have exceeded `base_latency`.
+    queueing_time: Duration,
+}
+
+/// What one round adds to a window.
+#[derive(Default)]
+pub(super) struct LaneLoad {
+    pub costs_us: BTreeMap<MemberId, u64>,
+    pub request_count: usize,
+    /// The active owners that any scan asks.
+    pub asked_count: usize,
+    /// Whether those are most of the active owners. The latency of a few says nothing of the rest.
+    pub is_broad: bool,
+}
+
+struct UnfinishedLane {
+    round: RoundId,
+    load: LaneLoad,
+    start_time: Duration,
+    latest_entry_time: Option<Duration>,
+    /// The size of the window at `start_time`, and its cost in flight with this lane.
+    window_us: f64,
+    total_cost_us: u64,
+    /// Whether one request was then the whole load.
+    is_alone: bool,
 }
 
 impl Window {
-    pub fn new(bounds_us: RangeInclusive<f64>) -> Self {
-        let size_us = compute_initial_size(&bounds_us);
-        Self { size_us, bounds_us, min_latency_ticks: f64::INFINITY }
+    pub fn new(limits: &'static WindowLimits) -> Self {
+        Self {
+            limits,
+            size_us: limits.initial_size_us,
+            lanes: VecDeque::new(),
+            base_latency: None,
+            latest_latency: Duration::ZERO,
+            latest_start: Duration::ZERO,
+            queueing_time: Duration::ZERO,
+        }
     }
 
-    /// A round of the whole window would leave each stage idle while it is in another.
-    pub fn get_max_round_cost_us(&self) -> u64 {
-        self.size_us as u64 / 2
+    pub fn get_size_us(&self) -> u64 {
+        self.size_us as u64
     }
 
-    /// Records that a lane was answered after `latency_ticks`, and returns the ticks that it has
-    /// waited in queues. `load_us` is its cost, or the window's size at its start if that is more.
-    /// The window grows beyond its initial size only while it
-    /// `is_limiting`, so a sudden burst finds no untested room.
-    pub fn record_latency(&mut self, load_us: f64, latency_ticks: u64, is_limiting: bool) -> f64 {
-        let (latency_ticks, (min_us, max_us)) =
-            (latency_ticks as f64, self.bounds_us.clone().into_inner());
-        self.min_latency_ticks =
-            latency_ticks.min(self.min_latency_ticks + LATENCY_AGING_LANE_COUNT.recip());
-        let queueing_ticks = latency_ticks - self.min_latency_ticks;
-        let size_us = if queueing_ticks > MAX_QUEUEING_TICKS {
-            self.size_us.min(load_us * MAX_QUEUEING_TICKS / queueing_ticks)
-        } else if self.size_us < min_us {
-            let has_room = queueing_ticks * RECOVERY_FACTOR < MAX_QUEUEING_TICKS;
-            self.size_us * if has_room { RECOVERY_FACTOR } else { 1.0 }
-        } else if queueing_ticks > QUEUEING_TICKS {
-            min_us.max(self.size_us * DECREASE_FACTOR)
-        } else if is_limiting || self.size_us < compute_initial_size(&self.bounds_us) {
-            self.size_us * INCREASE_FACTOR
-        } else {
-            self.size_us
+    pub fn get_queueing_time(&self) -> Duration {
+        self.queueing_time
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lanes.is_empty()
+    }
+
+    pub fn sum_analyst_costs(&self, analyst: MemberId) -> u64 {
+        self.lanes.iter().filter_map(|lane| lane.load.costs_us.get(&analyst)).sum()
+    }
+
+    /// Returns the cost that the next round may add, or `None` if it must wait. It may always add
+    /// one request. `queued_us` is the cost of the waiting requests.
+    pub fn get_round_capacity(&self, queued_us: u64, now: Duration) -> Option<u64> {
+        let (size_us, free_us) =
+            (self.get_size_us(), self.get_size_us().saturating_sub(self.sum_costs()));
+        // Each round has a fixed cost, so a backlog is served in few large ones. A round of the
+        // whole window would leave each stage idle while it is in another.
+        if free_us >= queued_us.min(size_us / 3).max(1) {
+            return Some(free_us.min(size_us / 2));
+        }
+        self.is_probe_due(now).then_some(0)
+    }
+
+    /// Returns whether one request may exceed the limits, since the lanes in flight may be lost.
+    pub fn is_probe_due(&self, now: Duration) -> bool {
+        now >= self.latest_start + 2 * self.latest_latency.max(self.limits.queueing_time)
+    }
+
+    pub fn start_lane(&mut self, round: RoundId, load: LaneLoad, now: Duration) {
+        self.latest_start = now;
+        self.lanes.push_back(UnfinishedLane {
+            round,
+            start_time: now,
+            latest_entry_time: None,
+            window_us: self.size_us,
+            total_cost_us: self.sum_costs() + load.costs_us.values().sum::<u64>(),
+            is_alone: self.lanes.is_empty() && load.request_count == 1,
+            load,
+        });
+    }
+
+    /// Records an entry of `round`, after which the lane has `logged_count` owners.
+    pub fn record_entry(&mut self, round: RoundId, logged_count: usize, now: Duration) {
+        let Some(index) = self.lanes.iter().position(|lane| lane.round == round) else { return };
+        self.lanes[index].latest_entry_time = Some(now);
+        // One coordinator of two has about half of the owners, and the other may be dead.
+        if 5 * logged_count >= 2 * self.lanes[index].load.asked_count {
+            self.finish_lane(index, now);
+        }
+    }
+
+    pub fn expire_lanes(&mut self, now: Duration) {
+        self.lanes.retain(|lane| {
+            let lifetime = Duration::from_millis(ROUND_LIFETIME_MS);
+            now < lane.start_time + if lane.load.is_broad { lifetime } else { NARROW_LANE_TIMEOUT }
+        });
+        while let Some((index, time)) = self.lanes.iter().enumerate().find_map(|(index, lane)| {
+            Some((index, lane.latest_entry_time.filter(|&time| time + ENTRY_TIMEOUT <= now)?))
+        }) {
+            self.finish_lane(index, time);
+        }
+    }
+
+    fn sum_costs(&self) -> u64 {
+        self.lanes.iter().flat_map(|lane| lane.load.costs_us.values()).sum()
+    }
+
+    fn finish_lane(&mut self, index: usize, end_time: Duration) {
+        let lane = self.lanes.remove(index).expect("index is in range");
+        if !lane.load.is_broad {
+            return;
+        }
+        // Owners answer in order, so the earlier lanes are no longer a load.
+        self.lanes.drain(..index);
+        let latency = (end_time - lane.start_time).max(Duration::from_millis(1));
+        let base_latency = match self.base_latency {
+            Some(base) if base < latency && lane.is_alone => (base + latency) / 2,
+            base => base.map_or(latency, |base| base.min(latency)),
         };
-        self.size_us = size_us.clamp(MIN_SIZE_US, max_us);
-        queueing_ticks
+        (self.base_latency, self.latest_latency) = (Some(base_latency), latency);
+        let sample = (latency - base_latency).min(self.limits.queueing_time);
+        self.queueing_time =
+            self.queueing_time.mul_f64(1.0 - SAMPLE_WEIGHT) + sample.mul_f64(SAMPLE_WEIGHT);
+        let factor = (base_latency + self.limits.queueing_time).div_duration_f64(latency);
+        // Lanes that one fault has delayed scale the same size, so their effects do not multiply.
+        let size_us = match factor < 1.0 {
+            true => self.size_us.min(factor * lane.window_us),
+            false => self.size_us.max(factor * lane.total_cost_us as f64),
+        };
+        self.size_us = size_us.clamp(MIN_SIZE_US, self.limits.max_size_us);
     }
-}
-
-fn compute_initial_size(bounds_us: &RangeInclusive<f64>) -> f64 {
-    (bounds_us.start() * bounds_us.end()).sqrt()
 }
