@@ -5,10 +5,10 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{Lane, LaneId, RoundId};
+use vfq_core::round::{Lane, LaneId, RoundId, SubscriptionId};
 use vfq_core::sync::SyncScope;
 use vfq_net::{LinkError, LinkStatus, Refusal};
-use vfq_protocol::old_rounds::ResultsRequest;
+use vfq_protocol::rounds::{OpeningsRequest, RetryRequest};
 use vfq_protocol::{Request, RequestError, SyncRequest};
 use vfq_replica::testing::derive_key;
 
@@ -34,19 +34,25 @@ async fn refuses_unknown_keys_and_keys_of_servers() {
 #[tokio::test]
 async fn forbids_requests_outside_the_role() {
     let (_network, host, _coordinator) = start_network(2).await;
-    let results = Request::GetResults(ResultsRequest {
-        lane: LaneId { round: RoundId(0), lane: Lane::Fast },
-        positions: vec![0],
-        owners: OwnerSet::all(),
-        retried_owners: OwnerSet::all(),
-        max_opening_bytes: 1_000,
-    });
+    let lane = LaneId { round: RoundId(0), lane: Lane::Fast };
+    let subscription =
+        Request::Subscribe { id: SubscriptionId::default(), replayed_requests: Vec::new() };
+    let retry =
+        Request::RetryOwners(RetryRequest { request: Hash::ZERO, lane, owners: OwnerSet::all() });
+    let openings =
+        Request::GetOpenings(OpeningsRequest { lane, position: 0, owners: OwnerSet::all() });
     for (role, request) in [
         ("owner", build_sync(SyncScope::Full)),
         ("owner", build_sync(SyncScope::Owner(OwnerId(1)))),
         ("owner", Request::GetRound { first: RoundId(0), known_size: 0 }),
-        ("owner", results.clone()),
-        ("steward", results),
+        ("owner", subscription.clone()),
+        ("steward", subscription),
+        ("owner", retry),
+        ("owner", openings.clone()),
+        ("steward", openings),
+        ("owner", Request::RenewOpenings(RoundId(0))),
+        ("analyst", Request::GetRound { first: RoundId(0), known_size: 0 }),
+        ("analyst", Request::FollowProposals),
         ("analyst", Request::Follow),
         ("analyst", Request::SealNonces(Hash::ZERO)),
     ] {
@@ -104,10 +110,7 @@ async fn serves_no_revoked_analyst_although_the_feed_is_delayed() {
     network.registry.lock().log.submit(&Write::EnrollMember(revocation)).unwrap();
     tokio::time::sleep(vfq_coordinator::limits::MAX_MIRROR_AGE).await;
     let error = collect_outcomes(&link, request).await.unwrap_err();
-    assert!(
-        !error.to_string().contains("is not open") && !error.to_string().contains("no results"),
-        "{error}"
-    );
+    assert!(!error.to_string().contains("does not hold round"), "{error}");
 }
 
 #[tokio::test]

@@ -1,39 +1,24 @@
 //! Rounds through a coordinator while owners and analysts fail or misbehave.
 
-use std::time::Instant;
-
 use futures::future::join_all;
 use vfq_coordinator::limits::{ISOLATION_TIMEOUT, MAX_CONNECTIONS_PER_OWNER};
-use vfq_net::frame::{FrameReader, FrameWriter};
-use vfq_net::{Prover, connect};
+use vfq_core::round::Lane;
+use vfq_net::connect;
+use vfq_net::frame::{FrameReader, FrameWriter, encode_frame};
 use vfq_protocol::limits::{MAX_CLIENT_FRAME_BYTES, MAX_PROOF_BYTES, MAX_SERVER_FRAME_BYTES};
-use vfq_protocol::old_rounds::{MAX_CELL_BYTES, ResultsRequest, expand_scan};
 use vfq_protocol::proofs::MissingReason::{self, DataLost, NotInRound, Offline, Stalled, TooLarge};
-use vfq_protocol::proofs::Outcome;
-use vfq_protocol::rounds::LaneRequest;
+use vfq_protocol::rounds::{LaneEvent, MAX_CELL_BYTES};
 use vfq_protocol::{ClientMessage, OwnerMessage, Request, RequestId, Response, ServerMessage};
 use vfq_replica::testing::derive_key;
 
 use crate::fixture::{
-    Host, LabelProver, Outcomes, collect_outcomes, run_with_timeout, start_network, wait_until,
-    write_reply,
+    Host, Outcomes, collect_outcomes, collect_updates, label_cells, run_with_timeout,
+    start_network, wait_until,
 };
 
-/// Answers with as many bytes of cells as the scan, a little-endian `usize`, says.
-struct SizedProver;
-
-impl Prover for SizedProver {
-    fn evaluate_lane(
-        &self,
-        request: &LaneRequest<'_>,
-        _: Instant,
-        reply: &mut Vec<u8>,
-    ) -> Result<(), MissingReason> {
-        let mut scan = Vec::new();
-        expand_scan(request.task.scans[0].scan, &mut scan);
-        write_reply(&vec![0; usize::from_le_bytes(scan.try_into().unwrap())], reply);
-        Ok(())
-    }
+/// Returns as many bytes of cells as `scan`, a little-endian `usize`, says.
+fn build_sized_cells(scan: &[u8]) -> Vec<u8> {
+    vec![0; usize::from_le_bytes(scan.try_into().unwrap())]
 }
 
 fn build_proof(label: u32, scan: &[u8]) -> Result<Vec<u8>, MissingReason> {
@@ -97,16 +82,14 @@ async fn reports_a_stalled_owner_and_uses_it_again_when_it_resumes() {
 }
 
 #[tokio::test]
-async fn isolated_coordinator_sends_an_unconfirmed_late_notice() {
+async fn isolated_coordinator_says_so_when_it_lists_an_owner() {
     let (network, host, coordinator) = start_network(1).await;
     let owners = host.connect_owners(&coordinator, 1).await;
     owners[0].set_stalled(true);
     tokio::time::sleep(2 * ISOLATION_TIMEOUT).await;
-    let analyst = host.connect("analyst", 0);
-    let mut responses = analyst.send_request(Request::GetResults(network.open_round(b"scan")));
-    let response = run_with_timeout(responses.receive_response()).await.unwrap();
-    let Response::Results(chunks) = response else { panic!("{response:?} has no outcome") };
-    assert_eq!(chunks[0].outcomes.iter().next().unwrap().unwrap().1, Outcome::UnconfirmedLate);
+    let (outcomes, status) =
+        collect_updates(&host.connect("analyst", 0), network.open_round(b"scan")).await.unwrap();
+    assert!(outcomes[&0].is_err() && status.is_isolated, "{status:?}");
 }
 
 #[tokio::test]
@@ -121,7 +104,7 @@ async fn of_two_processes_with_one_key_the_serving_one_answers() {
         .await;
     };
     let first = host.connect_owners(&coordinator, 1).await.remove(0);
-    let second = host.connect_owner(0, LabelProver(7));
+    let second = host.connect_owner(0, label_cells(7));
     wait_for_outcome(build_proof(7, b"scan")).await;
     second.set_serving(false);
     wait_for_outcome(build_proof(0, b"scan")).await;
@@ -141,19 +124,14 @@ async fn surplus_connection_of_an_owner_closes_its_oldest() {
 }
 
 #[tokio::test]
-async fn replaces_results_above_either_size_limit() {
+async fn replaces_a_reply_above_the_size_limit() {
     let (network, host, coordinator) = start_network(1).await;
-    let _owner = host.connect_owner(0, SizedProver);
+    let _owner = host.connect_owner(0, build_sized_cells);
     wait_until(|| coordinator.get_status().serving_owner_count == 1).await;
-    // An opening adds a signature, a salt and 3 bytes of framing to its cells.
-    for (cell_bytes, max_opening_bytes, expected) in [
-        (1000, 1083, Ok(1000)),
-        (1001, 1083, Err(TooLarge)),
-        (MAX_CELL_BYTES, u32::MAX, Ok(MAX_CELL_BYTES)),
-        (MAX_PROOF_BYTES, u32::MAX, Err(TooLarge)),
-    ] {
-        let request =
-            ResultsRequest { max_opening_bytes, ..network.open_round(&cell_bytes.to_le_bytes()) };
+    for (cell_bytes, expected) in
+        [(MAX_CELL_BYTES, Ok(MAX_CELL_BYTES)), (MAX_PROOF_BYTES, Err(TooLarge))]
+    {
+        let request = network.open_round(&cell_bytes.to_le_bytes());
         let mut outcomes = collect_outcomes(&host.connect("analyst", 0), request).await.unwrap();
         assert_eq!(outcomes.remove(&0).unwrap().map(|cells| cells.len()), expected);
     }
@@ -164,9 +142,18 @@ async fn query_completes_without_an_owner_whose_reply_is_oversized_malformed_or_
     let oversized_header = (MAX_CLIENT_FRAME_BYTES as u32 + 1).to_le_bytes().to_vec();
     let malformed_frame = vec![1, 0, 0, 0, 0x7f];
     let incomplete_frame = vec![0, 0, 1, 0, 3, 1];
-    for (reply, reason) in
-        [(oversized_header, Offline), (malformed_frame, Offline), (incomplete_frame, Stalled)]
-    {
+    let build_outcomes = |lane, outcomes: &'static [u8]| {
+        encode_frame(&ClientMessage::Owner(OwnerMessage::LaneOutcomes(lane, outcomes.into())))
+    };
+    for (reply, reason) in [
+        (oversized_header, Offline),
+        (malformed_frame, Offline),
+        (incomplete_frame, Stalled),
+        (build_outcomes(Lane::Fast, &[]), Offline),
+        (build_outcomes(Lane::Fast, &[2]), Offline),
+        // It answers no request.
+        (build_outcomes(Lane::Slow, &[0, 0]), Offline),
+    ] {
         let (network, host, coordinator) = start_network(3).await;
         let _owners = host.connect_owners(&coordinator, 2).await;
         let (mut reader, mut writer) = open_connection(&host, "owner", 2).await;
@@ -190,22 +177,28 @@ async fn query_completes_without_an_owner_whose_reply_is_oversized_malformed_or_
 }
 
 #[tokio::test]
-async fn slow_reader_pauses_only_its_own_request() {
+async fn slow_reader_pauses_only_its_own_subscription() {
     let (network, host, coordinator) = start_network(100).await;
-    let _owners = Vec::from_iter((0..100).map(|owner| host.connect_owner(owner, SizedProver)));
+    let _owners =
+        Vec::from_iter((0..100).map(|owner| host.connect_owner(owner, build_sized_cells)));
     wait_until(|| coordinator.get_status().serving_owner_count == 100).await;
 
     // The answer of 100 MiB exceeds what a connection may queue.
     let (mut reader, mut writer) = open_connection(&host, "analyst", 0).await;
-    let request = Request::GetResults(network.open_round(&(1usize << 20).to_le_bytes()));
-    writer.write_message(&ClientMessage::Request(RequestId(0), request)).await.unwrap();
-    let mut read_result_count = async || {
-        let message = reader.read_message(MAX_SERVER_FRAME_BYTES).await.unwrap();
-        let ServerMessage::Partial(_, Response::Results(chunks)) = message else {
-            panic!("{message:?} precedes the last result");
+    let query = network.open_round(&(1usize << 20).to_le_bytes());
+    for (id, request) in [(0, query.build_subscription()), (1, Request::RetryOwners(query.retry))] {
+        writer.write_message(&ClientMessage::Request(RequestId(id), request)).await.unwrap();
+    }
+    let mut read_result_count =
+        async || match reader.read_message(MAX_SERVER_FRAME_BYTES).await.unwrap() {
+            ServerMessage::Partial(_, Response::Lane(update))
+                if let LaneEvent::Blocks(entry) = &update.event =>
+            {
+                entry.blocks[0].block.body.len() >> 20
+            }
+            ServerMessage::Partial(..) | ServerMessage::Final(RequestId(1), Ok(_)) => 0,
+            message => panic!("{message:?} precedes the last result"),
         };
-        chunks.iter().map(|chunk| chunk.outcomes.0.len() >> 20).sum::<usize>()
-    };
     // The reader stops once its results have begun to arrive.
     let mut result_count = 0;
     while result_count == 0 {
@@ -228,23 +221,23 @@ async fn slow_reader_pauses_only_its_own_request() {
 async fn drain_finishes_an_open_query_and_refuses_a_new_one() {
     let (network, host, coordinator) = start_network(1).await;
     let owners = host.connect_owners(&coordinator, 1).await;
-    let analyst = host.connect("analyst", 0);
+    let (analyst, query) = (host.connect("analyst", 0), network.open_round(b"open"));
     owners[0].set_stalled(true);
-    let open_query = collect_outcomes(&analyst, network.open_round(b"open"));
-    let shutdown = async {
-        // Requests start in order, so the query is open once this one ends.
-        analyst.call(Request::ListMembers).await.unwrap();
-        tokio::join!(biased; coordinator.drain_requests(), async {
-            let refusal = collect_outcomes(&analyst, network.open_round(b"new")).await;
-            assert!(refusal.unwrap_err().to_string().contains("shutting down"));
-            owners[0].set_stalled(false);
-        });
-        coordinator.shutdown().await;
-    };
-    assert_eq!(
-        tokio::join!(biased; open_query, shutdown).0,
-        Ok(build_expected_outcomes(b"open", 1))
-    );
+    let mut updates = analyst.send_request(query.build_subscription());
+    updates.receive_response().await.unwrap();
+    analyst.call(Request::RetryOwners(query.retry)).await.unwrap();
+    tokio::join!(biased; coordinator.drain_requests(), async {
+        let refusal = collect_outcomes(&analyst, network.open_round(b"new")).await;
+        assert!(refusal.unwrap_err().to_string().contains("shutting down"));
+        owners[0].set_stalled(false);
+    });
+    coordinator.shutdown().await;
+    loop {
+        let Response::Lane(update) = updates.receive_response().await.unwrap() else { continue };
+        if let LaneEvent::Logged(_) = update.event {
+            break;
+        }
+    }
 }
 
 #[tokio::test]

@@ -11,23 +11,24 @@ use tempfile::TempDir;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
+use vfq_core::assignment::Routes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::SecretKey;
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::old::{Round, RoundScan};
-use vfq_core::round::{Lane, LaneId, Opening, ResultLeaf};
+use vfq_core::round::{Asker, Block, Lane, LaneId, Round, RoundScan, ScanResult, SubscriptionId};
+use vfq_core::state::RegistryState;
 use vfq_core::sync::PrefixProof;
 use vfq_net::{
     Endpoint, Link, LinkError, LinkOptions, Listener, Prover, Responder, serve_requests,
 };
-use vfq_protocol::mac::MacTag;
-use vfq_protocol::old_rounds::{ResultsRequest, expand_scan};
-use vfq_protocol::proofs::{MissingReason, Outcome, append_item};
-use vfq_protocol::rounds::LaneRequest;
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::{LaneEvent, LaneRequest, LaneStatus, OwnerDelay, RetryRequest};
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::Trust;
+
+use crate::mock_owner::build_reply;
 
 pub const REGISTRY_SIZE: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -103,25 +104,23 @@ impl Network {
         Self { registry, nodes, directory: TempDir::new().unwrap(), node_tasks, tasks }
     }
 
-    /// Logs a round in which both analysts ask every owner for `scan`, and returns the request for
-    /// its results. The mock logs no result, so they arrive without log proofs.
-    pub fn open_round(&self, scan: &[u8]) -> ResultsRequest {
-        let askers = [0, 1].map(|analyst| (MemberId(analyst), OwnerSet::all())).into();
-        let scans = vec![RoundScan { scan: scan.to_vec().into(), askers }];
-        // Like those of real rounds, the request's digest makes the manifest unique.
-        let requests = vec![Hash(rand::random())];
-        let content = Arc::new(Round { requests, lanes: [scans, Vec::new()] });
+    /// Logs a round in which both analysts ask every owner for `scan`.
+    pub fn open_round(&self, scan: &[u8]) -> Query {
+        let (subscription, request) = (SubscriptionId(rand::random()), Hash(rand::random()));
+        let askers = [0, 1].map(|id| Asker { analyst: MemberId(id), subscription, request }).into();
+        let scans = vec![RoundScan { scan: scan.to_vec().into(), owners: OwnerSet::all(), askers }];
+        let content = Arc::new(Round { lanes: [scans, Vec::new()] });
         let MockRegistry { log, rounds, .. } = &mut *self.registry.lock();
         // Each seal advances the registry clock, by which earlier rounds would expire.
         log.timestamp_ms -= SEAL_INTERVAL.as_millis() as u64;
-        let (round, _) = log.open_round(&content);
+        let (round, _) = log.log_round(&content);
         rounds.push((round.0 as usize, content));
-        ResultsRequest {
-            lane: LaneId { round, lane: Lane::Fast },
-            positions: vec![0],
-            owners: log.state().owners().map(|record| record.id()).collect(),
-            retried_owners: OwnerSet::default(),
-            max_opening_bytes: u32::MAX,
+        let (lane, routes) =
+            (LaneId { round, lane: Lane::Fast }, Routes::default().update(log.state()));
+        Query {
+            subscription,
+            retry: RetryRequest { request, lane, owners: OwnerSet::all() },
+            routes,
         }
     }
 
@@ -150,7 +149,12 @@ impl Network {
         let mut config =
             CoordinatorConfig::new(key_file, trust_file, address.clone(), self.nodes.clone());
         config.shard_count = NonZero::new(2);
-        Host { config, socket, endpoint: Endpoint { address, public_key: key.public_key() } }
+        Host {
+            config,
+            socket,
+            registry: self.registry.clone(),
+            endpoint: Endpoint { address, public_key: key.public_key() },
+        }
     }
 }
 
@@ -159,6 +163,7 @@ pub struct Host {
     pub config: CoordinatorConfig,
     pub endpoint: Endpoint,
     socket: TcpListener,
+    registry: Arc<Mutex<MockRegistry>>,
 }
 
 impl Host {
@@ -173,7 +178,14 @@ impl Host {
         Link::new(self.endpoint.clone(), derive_key(role, index), LinkOptions::default())
     }
 
-    pub fn connect_owner(&self, owner: u32, prover: impl Prover + 'static) -> Link {
+    /// Connects an owner that maps each encoded scan to cells with `get_cells`.
+    pub fn connect_owner(
+        &self,
+        owner: u32,
+        get_cells: impl Fn(&[u8]) -> Vec<u8> + Send + Sync + 'static,
+    ) -> Link {
+        let state = RegistryState::clone(self.registry.lock().log.state());
+        let prover = MockProver { owner, state, get_cells };
         let options = LinkOptions { prover: Some(Arc::new(prover)), shape: None };
         let link = Link::new(self.endpoint.clone(), derive_key("owner", owner), options);
         link.set_serving(true);
@@ -182,7 +194,7 @@ impl Host {
 
     /// Connects owners from 0 on, each with the label of its own index, and waits until they serve.
     pub async fn connect_owners(&self, coordinator: &Coordinator, owner_count: u32) -> Vec<Link> {
-        let links = (0..owner_count).map(|owner| self.connect_owner(owner, LabelProver(owner)));
+        let links = (0..owner_count).map(|owner| self.connect_owner(owner, label_cells(owner)));
         let links: Vec<_> = links.collect();
         wait_until(|| coordinator.get_status().serving_owner_count == links.len()).await;
         links
@@ -198,56 +210,91 @@ pub async fn start_network(owner_count: u32) -> (Network, Host, Coordinator) {
     (network, host, coordinator)
 }
 
-/// Answers with its label and the scan as its cells.
-pub struct LabelProver(pub u32);
+/// Returns a function from a scan to cells that hold `label` and the scan.
+pub fn label_cells(label: u32) -> impl Fn(&[u8]) -> Vec<u8> {
+    move |scan| [&label.to_le_bytes(), scan].concat()
+}
 
-impl Prover for LabelProver {
+struct MockProver<F> {
+    owner: u32,
+    state: RegistryState,
+    get_cells: F,
+}
+
+impl<F: Fn(&[u8]) -> Vec<u8> + Send + Sync> Prover for MockProver<F> {
     fn evaluate_lane(
         &self,
         request: &LaneRequest<'_>,
         _: Instant,
         reply: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
-        let mut scan = Vec::new();
-        expand_scan(request.task.scans[0].scan, &mut scan);
-        write_reply(&[&self.0.to_le_bytes(), &scan[..]].concat(), reply);
+        let signer = (OwnerId(self.owner), &derive_key("owner", self.owner));
+        *reply = build_reply(&self.state, signer, &request.task, None, &self.get_cells);
         Ok(())
     }
 }
 
-/// Writes the reply to a lane of one scan. Only the registry's leader would check its signature.
-pub fn write_reply(cells: &[u8], reply: &mut Vec<u8>) {
-    append_item(reply, &(MacTag::default(), Vec::<MemberId>::new()));
-    reply.extend([0; Opening::SIGNATURE_BYTES]);
-    append_item(reply, &ResultLeaf::Cells([0; 16], cells));
+/// A request of a logged round.
+#[derive(Clone)]
+pub struct Query {
+    subscription: SubscriptionId,
+    /// Names every owner, so that the one running coordinator asks them all at once.
+    pub retry: RetryRequest,
+    routes: Routes,
+}
+
+impl Query {
+    pub fn build_subscription(&self) -> Request {
+        Request::Subscribe { id: self.subscription, replayed_requests: vec![self.retry.request] }
+    }
 }
 
 pub type Outcomes = BTreeMap<u32, Result<Vec<u8>, MissingReason>>;
 
 /// Returns the cells of each owner or the reason for their absence, and checks that none has two.
-pub async fn collect_outcomes(link: &Link, request: ResultsRequest) -> Result<Outcomes, LinkError> {
-    let owner_count = request.owners.len();
-    let (mut responses, mut outcomes) =
-        (link.send_request(Request::GetResults(request)), Outcomes::new());
-    while outcomes.len() < owner_count {
-        let Response::Results(chunks) = run_with_timeout(responses.receive_response()).await?
-        else {
-            panic!("the request has ended with only {outcomes:?}");
+pub async fn collect_outcomes(link: &Link, query: Query) -> Result<Outcomes, LinkError> {
+    Ok(collect_updates(link, query).await?.0)
+}
+
+/// Like [`collect_outcomes`], and also returns the last status.
+pub async fn collect_updates(
+    link: &Link,
+    query: Query,
+) -> Result<(Outcomes, LaneStatus), LinkError> {
+    let mut responses = link.send_request(query.build_subscription());
+    run_with_timeout(responses.receive_response()).await?;
+    run_with_timeout(link.call(Request::RetryOwners(query.retry.clone()))).await?;
+    let routes = &query.routes.get_coordinators()[0];
+    let (mut outcomes, mut status) = (Outcomes::new(), LaneStatus::default());
+    loop {
+        let Response::Lane(update) = run_with_timeout(responses.receive_response()).await? else {
+            panic!("the subscription has ended with only {outcomes:?}");
         };
-        for (owner, outcome) in chunks.iter().flat_map(|chunk| chunk.outcomes.iter().flatten()) {
-            assert!(!outcomes.contains_key(&owner.0), "owner {owner} already has an outcome");
-            let outcome = match outcome {
-                Outcome::Proof(opening) => match Opening::decode(opening, 1).unwrap().leaves[0] {
-                    ResultLeaf::Cells(_, cells) => Ok(cells.to_vec()),
-                    leaf => panic!("{leaf:?} has no cells"),
-                },
-                Outcome::Missing(reason) | Outcome::Unconfirmed(reason) => Err(reason),
-                Outcome::Late | Outcome::UnconfirmedLate | Outcome::Evaluating { .. } => continue,
-            };
-            outcomes.insert(owner.0, outcome);
+        match update.event {
+            LaneEvent::Status(latest) => status = latest,
+            LaneEvent::Logged(_) => {}
+            LaneEvent::Blocks(entry) => {
+                let mut body = &entry.blocks[0].block.body[..];
+                for owner in routes.resolve_indexes(&entry.owners).unwrap() {
+                    let Some(Some(ScanResult::Cells(cells))) = Block::take_result(&mut body) else {
+                        panic!("owner {owner} has no cells");
+                    };
+                    assert!(outcomes.insert(owner.0, Ok(cells.to_vec())).is_none());
+                }
+            }
+        }
+        let failures = status.unavailable_owners.iter().filter_map(|(owner, delay)| match delay {
+            OwnerDelay::Missing(reason) if !outcomes.contains_key(&owner.0) => {
+                Some((owner.0, Err(*reason)))
+            }
+            _ => None,
+        });
+        let failures = Vec::from_iter(failures);
+        if outcomes.len() + failures.len() == routes.get_owners().len() {
+            outcomes.extend(failures);
+            return Ok((outcomes, status));
         }
     }
-    Ok(outcomes)
 }
 
 pub async fn run_with_timeout<F: Future>(future: F) -> F::Output {
@@ -302,6 +349,11 @@ async fn handle_request(
         Request::Submit(write) => Ok(Response::Receipt(
             registry.log.submit(&write).map_err(RequestError::Rejected)?.into(),
         )),
+        Request::SubmitBlocks(entry) => {
+            registry.log.timestamp_ms -= SEAL_INTERVAL.as_millis() as u64;
+            registry.log.log_blocks(entry).map_err(RequestError::Rejected)?;
+            Ok(Response::Done)
+        }
         Request::SealNonces(root) => {
             registry.nonce_roots.push(root);
             Ok(Response::Done)
@@ -340,8 +392,7 @@ async fn stream_log(
         let MockRegistry { log, faults, rounds, .. } = &*registry.lock();
         if sent_count < log.leaves().len() {
             let unsent_rounds = rounds.iter().filter(|(index, _)| *index >= sent_count);
-            backlog
-                .extend(unsent_rounds.map(|(_, round)| Response::OldRoundContent(round.clone())));
+            backlog.extend(unsent_rounds.map(|(_, round)| Response::RoundContent(round.clone())));
             let checkpoint = Box::new(log.sealed().checkpoint.signed.clone());
             backlog.push_back(Response::Entries {
                 leaves: log.leaves()[sent_count..].to_vec(),

@@ -1,7 +1,9 @@
-//! Tests of a running coordinator on real sockets, with mock registry nodes and mock owners.
+//! Tests of a coordinator with mock registry nodes and mock owners. All but `lanes` use sockets.
 
 mod access;
 mod fan_out;
 mod fixture;
+mod lanes;
 mod mirror;
+mod mock_owner;
 mod row_proofs;

@@ -1,0 +1,336 @@
+//! When lanes ask, wait, log and report, while every party is honest.
+
+use bytes::Bytes;
+use vfq_coordinator::lanes::{ConnectionId, Reachability};
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::{Lane, SubscriptionId};
+use vfq_protocol::RequestError;
+use vfq_protocol::proofs::MissingReason::{NotInRound, Offline, Stalled};
+use vfq_protocol::rounds::OwnerDelay::{Evaluating, Missing, Overdue};
+use vfq_protocol::rounds::{LaneEvent, MAX_ENTRY_BYTES, OpeningsRequest};
+
+use super::simulation::{
+    COMMIT_MS, MAX_MEMORY_BYTES, OwnerFault, ROUND_TRIP_MS, Simulation, get_connection,
+};
+
+const LOGGED_MS: u64 = ROUND_TRIP_MS + COMMIT_MS;
+
+/// Returns a network that has answered one query, and a primary owner of coordinator 0.
+fn start_network() -> (Simulation, OwnerId) {
+    let mut simulation = Simulation::new(64);
+    simulation.run_query(1_000);
+    simulation.requests.clear();
+    let owner = simulation.get_primary_owners(0)[0];
+    (simulation, owner)
+}
+
+#[test]
+fn each_owner_is_asked_once_and_each_coordinator_logs_one_entry() {
+    let mut simulation = Simulation::new(500);
+    let some_owners = OwnerSet::from_iter([3, 4, 400].map(OwnerId));
+    let mut query = simulation
+        .build_query(&[("all".into(), OwnerSet::all()), ("some".into(), some_owners.clone())]);
+    simulation.commit_query(&mut query);
+    simulation.run_for(5_000);
+    assert_eq!(simulation.requests.len(), 500);
+    for coordinator in 0..2 {
+        let mut expected = simulation.get_primary_owners(coordinator);
+        let delivery = simulation.verify_delivery(&query, 0, coordinator);
+        assert_eq!(delivery.entries, [(LOGGED_MS, expected.clone())]);
+        assert_eq!(
+            (delivery.list_valid_owners(), delivery.status_times_ms),
+            (expected.clone(), vec![0])
+        );
+        expected.retain(|&owner| some_owners.contains(owner));
+        assert_eq!(
+            simulation.verify_delivery(&query, 1, coordinator).list_valid_owners(),
+            expected
+        );
+    }
+}
+
+#[test]
+fn proposal_is_dispatched_at_once_but_yields_nothing_before_its_commit() {
+    let mut simulation = Simulation::new(16);
+    let mut query = simulation.build_query(&[("scan".into(), OwnerSet::all())]);
+    simulation.propose_query(&query, Vec::new());
+    simulation.run_for(500);
+    assert_eq!(
+        (simulation.requests.len(), simulation.updates.len(), simulation.submit_times_ms.len()),
+        (16, 0, 0)
+    );
+    simulation.commit_query(&mut query);
+    simulation.run_for(500);
+    let expected = [(500 + COMMIT_MS, simulation.get_primary_owners(0))];
+    assert_eq!(simulation.verify_delivery(&query, 0, 0).entries, expected);
+    assert_eq!(simulation.requests.len(), 16);
+}
+
+#[test]
+fn late_owner_delays_the_entry_by_30_ms_and_goes_into_a_further_one() {
+    let (mut simulation, late_owner) = start_network();
+    simulation.owners[late_owner.index()].reply_ms = 150;
+    let query = simulation.run_query(1_000);
+    let delivery = simulation.verify_delivery(&query, 0, 0);
+    let others = simulation.get_primary_owners(0)[1..].to_vec();
+    assert_eq!(
+        delivery.entries,
+        [(1_030 + LOGGED_MS, others), (1_150 + COMMIT_MS, vec![late_owner])]
+    );
+    assert!(delivery.delays.is_empty());
+    let takeovers = simulation.requests.iter().filter(|sent| sent.time_ms > 1_000);
+    let takeovers =
+        Vec::from_iter(takeovers.map(|sent| (sent.time_ms, sent.coordinator, sent.owner)));
+    assert_eq!(takeovers, [(1_030 + LOGGED_MS, 1, late_owner)]);
+}
+
+#[test]
+fn stalled_owner_is_awaited_once_listed_by_both_and_used_again_when_it_resumes() {
+    let (mut simulation, owner) = start_network();
+    simulation.owners[owner.index()].fault = Some(OwnerFault::Stall);
+    let first = simulation.run_query(500);
+    let second = simulation.run_query(LOGGED_MS);
+    let deliveries = [0, 1].map(|coordinator| simulation.verify_delivery(&second, 0, coordinator));
+    assert_eq!(deliveries[0].entries[0].0, 1_500 + LOGGED_MS);
+    // The secondary asked once the primary's entry was logged, and allowed a margin of 100 ms.
+    let expected = [430, 500 - (30 + LOGGED_MS) - (ROUND_TRIP_MS + 100)]
+        .map(|time_ms| Overdue { overdue_ms: time_ms as u32 });
+    assert_eq!(deliveries.map(|delivery| delivery.delays[&owner]), expected);
+
+    simulation.run_for(2_000);
+    let (request_count, third) = (simulation.count_requests(0, owner), simulation.run_query(100));
+    assert_eq!(simulation.count_requests(0, owner), request_count);
+    for (query, coordinator) in [(&first, 0), (&first, 1), (&third, 0), (&third, 1)] {
+        assert_eq!(
+            simulation.verify_delivery(query, 0, coordinator).delays,
+            [(owner, Missing(Stalled))].into()
+        );
+    }
+    simulation.resume_owner(owner);
+    simulation.run_for(1);
+    let fourth = simulation.run_query(LOGGED_MS);
+    assert_eq!(
+        simulation.verify_delivery(&fourth, 0, 0).list_valid_owners(),
+        simulation.get_primary_owners(0)
+    );
+}
+
+#[test]
+fn owner_that_reports_progress_is_stalled_only_when_that_ends_or_after_9_s() {
+    for (is_evaluating, report_count, stall_ms) in
+        [(true, 4, 3_000), (true, 20, 9_070), (false, 20, 9_070)]
+    {
+        let (mut simulation, owner) = start_network();
+        simulation.owners[owner.index()].fault = Some(OwnerFault::Stall);
+        let (query, start_ms) = (simulation.start_query(), simulation.now_ms);
+        for elapsed_ms in (0..stall_ms).step_by(10) {
+            if elapsed_ms % 500 == 0 && elapsed_ms < report_count * 500 {
+                let now = simulation.now();
+                simulation.machines[0].handle_progress(
+                    now,
+                    get_connection(owner),
+                    Lane::Fast,
+                    is_evaluating,
+                );
+            }
+            simulation.run_for(if elapsed_ms + 10 == stall_ms { 9 } else { 10 });
+        }
+        let delay = simulation.verify_delivery(&query, 0, 0).delays[&owner];
+        assert_eq!(
+            (delay == Evaluating { is_costly: false }, matches!(delay, Overdue { .. })),
+            (is_evaluating, !is_evaluating)
+        );
+        simulation.run_for(11);
+        let delivery = simulation.verify_delivery(&query, 0, 0);
+        assert_eq!(delivery.delays[&owner], Missing(Stalled));
+        assert_eq!(delivery.status_times_ms[0], start_ms);
+        assert!(delivery.status_times_ms.is_sorted_by(|left, right| right - left <= 400));
+    }
+}
+
+/// The coordinator's own overload looks like this.
+#[test]
+fn owners_that_are_slow_together_are_neither_listed_nor_asked_twice() {
+    for spread_ms in [0, 25] {
+        let (mut simulation, _) = start_network();
+        for (index, owner) in (0..).zip(&mut simulation.owners) {
+            owner.reply_ms = 900 + index * spread_ms;
+        }
+        let query = simulation.run_query(5_000);
+        assert_eq!(simulation.requests.len(), 64);
+        assert_eq!(simulation.verify_delivery(&query, 0, 0).entries.len(), 1);
+        let lists_owner = |event: &_| matches!(event, LaneEvent::Status(status) if !status.unavailable_owners.is_empty());
+        assert!(!simulation.updates.iter().any(|(.., update)| lists_owner(&update.event)));
+    }
+}
+
+#[test]
+fn secondary_asks_the_owners_of_a_dead_primary_after_100_ms() {
+    let (mut simulation, _) = start_network();
+    simulation.dead_coordinator = Some(0);
+    let query = simulation.run_query(1_000);
+    let expected = [
+        (1_000 + LOGGED_MS, simulation.get_primary_owners(1)),
+        (1_100 + LOGGED_MS, simulation.get_primary_owners(0)),
+    ];
+    assert_eq!(simulation.verify_delivery(&query, 0, 1).entries, expected);
+}
+
+#[test]
+fn entry_is_submitted_again_until_a_leader_logs_it() {
+    let mut simulation = Simulation::new(8);
+    (simulation.dead_coordinator, simulation.drops_submissions) = (Some(1), true);
+    let query = simulation.run_query(600);
+    simulation.drops_submissions = false;
+    simulation.machines[0].handle_leader_change();
+    simulation.run_for(COMMIT_MS);
+    assert_eq!(simulation.submit_times_ms, [40, 290, 540, 600]);
+    assert_eq!(
+        simulation.verify_delivery(&query, 0, 0).entries,
+        [(610, simulation.get_primary_owners(0))]
+    );
+    assert_eq!(simulation.requests.len(), simulation.get_primary_owners(0).len());
+}
+
+#[test]
+fn offline_owner_is_listed_by_both_at_once_unless_it_may_be_redialing() {
+    for (is_redialing, expected) in [(false, Offline), (true, NotInRound)] {
+        let (mut simulation, owner) = start_network();
+        let (now, redialing_owners) =
+            (simulation.now(), OwnerSet::from_iter(is_redialing.then_some(owner)));
+        for machine in &mut simulation.machines {
+            machine.handle_disconnection(now, get_connection(owner));
+            machine.set_reachability(Reachability {
+                is_isolated: false,
+                redialing_owners: redialing_owners.clone(),
+            });
+        }
+        let query = simulation.start_query();
+        for coordinator in 0..2 {
+            assert_eq!(
+                simulation.verify_delivery(&query, 0, coordinator).delays,
+                [(owner, Missing(expected))].into()
+            );
+        }
+    }
+}
+
+#[test]
+fn request_on_a_closed_connection_moves_to_the_newer_one() {
+    let (mut simulation, owner) = start_network();
+    let (query, now) = (simulation.start_query(), simulation.now());
+    simulation.machines[0].handle_serving(ConnectionId { owner, serial_number: 2 }, true);
+    simulation.machines[0].handle_disconnection(now, get_connection(owner));
+    simulation.run_for(20);
+    assert_eq!(simulation.count_requests(0, owner), 2);
+    assert!(simulation.verify_delivery(&query, 0, 0).delays.is_empty());
+}
+
+#[test]
+fn round_that_is_not_recent_is_sent_only_to_the_owners_of_a_retry() {
+    let (mut simulation, owner) = start_network();
+    simulation.is_recent = false;
+    let query = simulation.run_query(1_000);
+    assert!(simulation.requests.is_empty());
+    for _ in 0..2 {
+        let now = simulation.now();
+        simulation.machines[1]
+            .handle_retry(now, MemberId(0), &Simulation::build_retry(&query, &[owner]))
+            .unwrap();
+        simulation.run_for(1_000);
+    }
+    assert_eq!(simulation.requests.len(), 1);
+    assert_eq!(
+        simulation.verify_delivery(&query, 0, 1).entries,
+        [(2_000 + LOGGED_MS, vec![owner])]
+    );
+}
+
+#[test]
+fn replay_repeats_the_blocks_and_proofs_only_for_their_subscription() {
+    let (mut simulation, _) = start_network();
+    let query = simulation.run_query(1_000);
+    for (analyst, subscription, is_replayed) in
+        [(1, [0; 16], false), (0, [1; 16], false), (0, [0; 16], true)]
+    {
+        simulation.updates.clear();
+        let now = simulation.now();
+        simulation.machines[0].handle_replay(
+            now,
+            MemberId(analyst),
+            SubscriptionId(subscription),
+            &query.digests[0],
+        );
+        simulation.run_for(0);
+        assert_eq!(simulation.updates.len(), if is_replayed { 3 } else { 0 });
+    }
+    assert_eq!(
+        simulation.verify_delivery(&query, 0, 0).list_valid_owners(),
+        simulation.get_primary_owners(0)
+    );
+}
+
+#[test]
+fn large_results_are_split_into_entries_with_the_smallest_first() {
+    let (mut simulation, large_owner) = start_network();
+    simulation.owners.iter_mut().for_each(|owner| owner.cell_bytes = 300 << 10);
+    simulation.owners[large_owner.index()].cell_bytes = 3_900 << 10;
+    let query = simulation.run_query(1_000);
+    let delivery = simulation.verify_delivery(&query, 0, 0);
+    assert_eq!(delivery.entries.last().unwrap().1, [large_owner]);
+    assert_eq!(delivery.list_valid_owners(), simulation.get_primary_owners(0));
+    assert!(
+        delivery.entries.iter().all(|(_, owners)| owners.len() * (300 << 10) <= MAX_ENTRY_BYTES)
+    );
+}
+
+#[test]
+fn openings_are_retained_for_10_s_and_while_they_are_renewed() {
+    let (mut simulation, owner) = start_network();
+    let (dropped, renewed) = (simulation.run_query(0), simulation.run_query(9_999));
+    let count_openings = |simulation: &mut Simulation, lane| {
+        let request = OpeningsRequest { lane, position: 0, owners: [owner].into_iter().collect() };
+        let job = simulation.machines[0].prepare_openings(Some(MemberId(0)), request);
+        job.map(|job| job.build_openings().unwrap().len())
+    };
+    assert_eq!(count_openings(&mut simulation, dropped.get_lane()), Ok(1));
+    for renewal_count in 0.. {
+        let now = simulation.now();
+        if simulation.machines[0]
+            .handle_renewal(now, Some(MemberId(0)), renewed.get_lane().round)
+            .is_err()
+        {
+            assert_eq!(renewal_count, (600 - 10) / 5 + 1);
+            break;
+        }
+        assert_eq!(count_openings(&mut simulation, renewed.get_lane()), Ok(1));
+        simulation.run_for(5_000);
+        assert!(matches!(
+            count_openings(&mut simulation, dropped.get_lane()),
+            Err(RequestError::Unavailable(_))
+        ));
+    }
+    assert_eq!(
+        (simulation.machines[0].get_memory_bytes(), simulation.machines[0].poll_timeout()),
+        (0, None)
+    );
+}
+
+#[test]
+fn memory_limit_evicts_finished_rounds_and_then_drops_replies_without_blaming_owners() {
+    let (mut simulation, _) = start_network();
+    simulation.owners.iter_mut().for_each(|owner| owner.cell_bytes = 256 << 10);
+    let expected = simulation.get_primary_owners(0);
+    for _ in 0..5 {
+        let query = simulation.run_query(2_000);
+        assert_eq!(simulation.verify_delivery(&query, 0, 0).list_valid_owners(), expected);
+    }
+    simulation.owners.iter_mut().for_each(|owner| owner.cell_bytes = 2 << 20);
+    let mut query = simulation.build_query(&[(Bytes::from("large"), OwnerSet::all())]);
+    simulation.commit_query(&mut query);
+    simulation.run_for(1_000);
+    let delays = simulation.verify_delivery(&query, 0, 0).delays;
+    assert!(!delays.is_empty() && delays.values().all(|delay| *delay == Missing(NotInRound)));
+    assert!(simulation.machines[0].get_memory_bytes() <= MAX_MEMORY_BYTES);
+}
