@@ -6,6 +6,7 @@ mod answers;
 mod certificates;
 mod data_files;
 mod fixture;
+mod lane_replies;
 mod legacy;
 mod messages;
 mod registry;
@@ -32,6 +33,7 @@ pub const TARGETS: &[Target] = &[
     messages::PEER_MESSAGE,
     messages::COPY_MESSAGE,
     messages::CONTROL_REQUEST,
+    lane_replies::LANE_REPLY,
     registry::WRITE,
     registry::LOG_LEAF,
     registry::STATE_UPDATE,

@@ -3,14 +3,20 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use vfq_core::encoding::{decode, encode};
+use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
-use vfq_core::round::{Lane, LaneId, RoundId};
+use vfq_core::keys::PublicKey;
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::{Asker, Block, Lane, LaneId, Round, RoundId, RoundScan, SubscriptionId};
 use vfq_core::sync::{Nonce, SealedState, SyncScope};
 use vfq_owner::fuzzing::{build_control_requests, check_control_request};
-use vfq_protocol::old_rounds::{
-    AssignedScan, LaneRequest, LaneTask, ResultChunk, ResultsRequest, compress_scan, expand_scan,
+use vfq_protocol::lane::LanePlan;
+use vfq_protocol::proofs::{MissingReason, Outcome, decode_items};
+use vfq_protocol::rounds::{
+    AssignedScan, EntryBlocks, LaneEvent, LaneRequest, LaneStatus, LaneTask, LaneUpdate,
+    OpeningsRequest, OwnerDelay, RetryRequest, RoundProposal, TaggedBlock, compress_scan,
+    expand_scan,
 };
-use vfq_protocol::proofs::{MissingReason, Outcome, ProofChunk, decode_items};
 use vfq_protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
     SyncRequest,
@@ -22,6 +28,7 @@ use crate::Target;
 use crate::fixture::{FIXTURE, OWNER};
 use crate::registry::build_writes;
 
+const LANE: LaneId = LaneId { round: RoundId(7), lane: Lane::Fast };
 const OUTCOMES: [Outcome<'static>; 2] =
     [Outcome::Proof(b"proof"), Outcome::Missing(MissingReason::Declined)];
 
@@ -57,15 +64,18 @@ fn build_client_messages() -> Vec<Vec<u8>> {
         known_size: 300,
         nonce: Some(Nonce([1; 32])),
     };
-    let results = ResultsRequest {
-        lane: LaneId { round: RoundId(7), lane: Lane::Fast },
-        positions: vec![0, 2],
-        owners: [OWNER].into_iter().collect(),
-        retried_owners: vfq_core::owner_set::OwnerSet::all(),
-        max_opening_bytes: 4000,
-    };
+    let owners = OwnerSet::from_iter([OWNER]);
+    let lane_requests = [
+        Request::Subscribe { id: SubscriptionId([1; 16]), replayed_requests: vec![Hash::ZERO] },
+        Request::RetryOwners(RetryRequest {
+            request: Hash::ZERO,
+            lane: LANE,
+            owners: owners.clone(),
+        }),
+        Request::GetOpenings(OpeningsRequest { lane: LANE, position: 1, owners }),
+    ];
     let submissions = build_writes().into_iter().map(|write| Request::Submit(write.into()));
-    let requests = submissions.chain([Request::Sync(sync), Request::GetResults(results)]);
+    let requests = submissions.chain([Request::Sync(sync)]).chain(lane_requests);
     let outcomes = OwnerMessage::LaneOutcomes(Lane::Fast, encode(&OUTCOMES).into());
     let messages = requests.map(|request| ClientMessage::Request(RequestId(1), request));
     messages.chain([ClientMessage::Owner(outcomes)]).map(|message| encode(&message)).collect()
@@ -83,13 +93,40 @@ fn check_client_message(input: &[u8]) -> Option<()> {
 fn build_server_messages() -> Vec<Vec<u8>> {
     let registry = &FIXTURE.registry;
     let SealedState { checkpoint, state } = registry.sealed().clone();
+    let block = Block { salt: [1; 16], body: [2, 0, 7][..].into() };
+    let tagged =
+        TaggedBlock { position: 0, block, tags: [3; 8][..].into(), withheld_reasons: Vec::new() };
+    let (owners, siblings) = ([0].into_iter().collect(), vec![Hash::ZERO]);
+    let blocks =
+        EntryBlocks { owners, blocks: vec![tagged], withheld_positions: vec![1], siblings };
+    let unavailable_owners = vec![(OWNER, OwnerDelay::Overdue { overdue_ms: 30 })];
+    let status = LaneStatus { unavailable_owners, is_isolated: false };
+    let askers = vec![Asker {
+        analyst: MemberId(0),
+        subscription: SubscriptionId([1; 16]),
+        request: Hash::ZERO,
+    }];
+    let scans = vec![RoundScan { scan: "scan".into(), owners: OwnerSet::all(), askers }];
+    let content = Round { lanes: [scans, Vec::new()] }.into();
     let responses = [
         Response::State(registry.build_update(SyncScope::Owner(OWNER), 2).into()),
         Response::Receipt(registry.clone().submit(&build_writes()[0]).unwrap().into()),
-        Response::Results(vec![ResultChunk {
-            assignment: vfq_core::hash::Hash::ZERO,
-            outcomes: ProofChunk::from_iter(OUTCOMES.map(|outcome| (OWNER, outcome))),
-        }]),
+        Response::Lane(LaneUpdate {
+            request: Hash::ZERO,
+            lane: LANE,
+            event: LaneEvent::Blocks(blocks),
+        }),
+        Response::Lane(LaneUpdate {
+            request: Hash::ZERO,
+            lane: LANE,
+            event: LaneEvent::Status(status),
+        }),
+        Response::Proposal(RoundProposal {
+            id: LANE.round,
+            content,
+            base_size: 5,
+            versions: vec![(OWNER, 2)],
+        }),
         Response::Entries {
             leaves: registry.leaves()[1..].to_vec(),
             checkpoint: checkpoint.signed.clone().into(),
@@ -100,14 +137,9 @@ fn build_server_messages() -> Vec<Vec<u8>> {
             frontier: registry.log().frontier(),
         },
     ];
-    let scans =
-        vec![AssignedScan { position: 1, scan: b"scan", analysts: [MemberId(0)][..].into() }];
-    let task = LaneTask {
-        lane: LaneId { round: RoundId(7), lane: Lane::Fast },
-        leader_key: vfq_core::keys::PublicKey([1; 32]),
-        scan_count: 2,
-        scans,
-    };
+    let askers = [(MemberId(0), PublicKey([1; 32]))][..].into();
+    let scans = vec![AssignedScan { position: 1, scan: b"scan", askers }];
+    let task = LaneTask { lane: LANE, manifest: Hash::ZERO, scan_count: 2, scans };
     let rejection = RequestError::Rejected(Rejection::Malformed("reason".into()));
     let others = [
         ServerMessage::LaneRequests(Lane::Fast, encode(&LaneRequest { version: 1, task }).into()),
@@ -119,10 +151,13 @@ fn build_server_messages() -> Vec<Vec<u8>> {
 
 fn check_server_message(input: &[u8]) -> Option<()> {
     match decode_stably(input)? {
-        ServerMessage::Partial(_, Response::Results(chunks)) => chunks
-            .iter()
-            .flat_map(|chunk| chunk.outcomes.iter())
-            .try_for_each(|item| item.ok().map(drop)),
+        // A coordinator plans a proposed round before it has verified it.
+        ServerMessage::Partial(_, Response::Proposal(RoundProposal { content, .. })) => {
+            let plan = LanePlan::new(LANE, content.clone(), &content.to_manifest())?;
+            let task = plan.encode_task(&*plan.assign_scans(OWNER)?, |_| PublicKey([1; 32]));
+            assert_eq!(decode::<LaneTask<'_>>(&task).unwrap().manifest, plan.manifest_digest());
+            Some(())
+        }
         ServerMessage::LaneRequests(_, batch) => {
             let mut bytes = Vec::new();
             for request in decode_items::<LaneRequest<'_>>(&batch) {

@@ -191,7 +191,7 @@ async fn slow_reader_pauses_only_its_own_subscription() {
     }
     let mut read_result_count =
         async || match reader.read_message(MAX_SERVER_FRAME_BYTES).await.unwrap() {
-            ServerMessage::Partial(_, Response::Lane(update))
+            ServerMessage::Partial(_, Response::Lane(ref update))
                 if let LaneEvent::Blocks(entry) = &update.event =>
             {
                 entry.blocks[0].block.body.len() >> 20
