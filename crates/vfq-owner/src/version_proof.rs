@@ -8,7 +8,7 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::{MAX_PROVED_CELLS_BYTES, ProvedCells};
-use vfq_row_proof::RootContext;
+use vfq_row_proof::{Objective, RootContext};
 use vfq_verify::VerifiedOwnerState;
 
 use crate::commitment::{Commitment, get_position};
@@ -23,7 +23,7 @@ pub fn prove_version<Guard>(
     state: &VerifiedOwnerState,
     version: u64,
     root: Option<Signed<OwnerRoot>>,
-    scans: &[RowScan],
+    (scans, objective): (&[RowScan], Objective),
     cancellation: &CancellationToken,
     reserve_memory: impl Fn(usize) -> Guard + Sync,
 ) -> Result<Result<Bytes, MissingReason>, OwnerError> {
@@ -51,7 +51,14 @@ pub fn prove_version<Guard>(
         |_, _| true,
         |lists| {
             let is_cancelled = || cancellation.is_cancelled();
-            lists.prove_scans_with_limits(&root, schema, scans, is_cancelled, &reserve_memory)
+            lists.prove_scans_with_limits(
+                &root,
+                schema,
+                scans,
+                objective,
+                is_cancelled,
+                &reserve_memory,
+            )
         },
     )?;
     let cells = scans.iter().zip(&proved.cells).map(|(scan, cells)| {

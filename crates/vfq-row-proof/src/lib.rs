@@ -54,9 +54,9 @@ pub use self::layout::{
 };
 #[cfg(feature = "prover")]
 pub use self::prover::{
-    BlindingKey, CommittedRows, InstructionSet, RewritePlan, SealedSegment, SegmentLocation,
-    SegmentSource, Transition, build_transition, prepare_prover, prove_rewrite_part, prove_scans,
-    seal_segment,
+    BlindingKey, CommittedRows, InstructionSet, Objective, RewritePlan, SealedSegment,
+    SegmentLocation, SegmentSource, Transition, build_transition, prepare_prover,
+    prove_rewrite_part, prove_scans, seal_segment,
 };
 pub use self::rewrite::{ProvedPart, Rewrite};
 pub use self::scan_proof::{ProvedCells, ScanClaim, verify_scan_batch, verify_scans};

@@ -26,7 +26,7 @@ use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::{
     MAX_PROVED_SCANS, Priority, RowProofTask, TaskReport, decode_scans,
 };
-use vfq_row_proof::estimate_proving_cost_us;
+use vfq_row_proof::{Objective, estimate_proving_cost_us};
 
 use self::admission::Admission;
 use self::fair_queue::FairQueue;
@@ -110,7 +110,10 @@ impl RowProofService {
         }
         scans.iter().try_for_each(|scan| self.check_scan(scan, state.catalog()))?;
 
-        let request = (task.version, state.record().reset_count, &task.scans);
+        // A saved answer holds a proof of every owner, so there the size matters more.
+        let is_saved = task.priority == Priority::Save;
+        let objective = if is_saved { Objective::Size } else { Objective::Time };
+        let request = (task.version, state.record().reset_count, &task.scans, is_saved);
         let digest = hash_value("vfq/row-proof-job/v1", &request);
         let job = self.jobs.lock().get_or_create_job(digest, &context.cancellation);
         let cost = (task.priority == Priority::DefaultRule && !job.is_admitted())
@@ -145,7 +148,7 @@ impl RowProofService {
                     &state,
                     version,
                     root,
-                    &scans,
+                    (&scans, objective),
                     &cancellation,
                     reserve_memory,
                 );

@@ -14,7 +14,7 @@ use super::{CHUNK_ROWS, GROUP_SLOTS};
 use crate::hashing::Hash;
 
 const PAGE_LENGTH: usize = GROUP_SLOTS * CHUNK_ROWS;
-const FOLD_COUNT: usize = 5;
+const PAD_COUNT: usize = 256;
 
 /// `G[0..2560]`, `H` and `U`.
 pub static GENERATORS: LazyLock<Vec<RistrettoPoint>> = LazyLock::new(|| {
@@ -81,6 +81,14 @@ impl Table {
 pub struct Argument<'a> {
     /// The slots of a page in the proof's version.
     pub slot_count: usize,
+    /// Whether the proof has the fast form.
+    pub is_fast: bool,
+    /// The pads that no round variable has taken.
+    free_pads: Range<usize>,
+    /// The round variables whose offsets are still to be read.
+    pending_pads: Vec<usize>,
+    /// Each of these variables is its committed value plus the offset.
+    offsets: Vec<(usize, Scalar)>,
     unread: &'a [u8],
     hasher: blake3::Hasher,
     variable_count: usize,
@@ -104,6 +112,10 @@ impl<'a> Argument<'a> {
 
     fn get_vector_length(&self) -> usize {
         self.slot_count * CHUNK_ROWS
+    }
+
+    fn get_fold_count(&self) -> usize {
+        if self.is_fast { 2 } else { 5 }
     }
 
     pub fn read_bytes<const N: usize>(&mut self) -> Result<[u8; N]> {
@@ -144,6 +156,10 @@ impl<'a> Argument<'a> {
     /// Draws a challenge, which depends on every variable that has been allocated.
     pub fn draw(&mut self) -> Result<Scalar> {
         self.read_messages()?;
+        for index in std::mem::take(&mut self.pending_pads) {
+            let offset = self.read_scalar()?;
+            self.offsets.push((index, offset));
+        }
         let mut output = [[0; 32]; 2];
         self.hasher.finalize_xof().fill(output.as_flattened_mut());
         let [key, mut challenge] = output;
@@ -159,6 +175,19 @@ impl<'a> Argument<'a> {
 
     pub fn allocate_list(&mut self, count: usize) -> Vec<Affine> {
         (0..count).map(|_| self.allocate()).collect()
+    }
+
+    pub fn allocate_round_variables(&mut self, count: usize) -> Vec<Affine> {
+        if !self.is_fast {
+            return self.allocate_list(count);
+        }
+        if self.free_pads.len() < count {
+            self.free_pads = self.variable_count..self.variable_count + PAD_COUNT;
+            self.variable_count += PAD_COUNT;
+        }
+        let indexes = Vec::from_iter(self.free_pads.by_ref().take(count));
+        self.pending_pads.extend(&indexes);
+        indexes.into_iter().map(|index| Affine(vec![(Some(index), Scalar::ONE)])).collect()
     }
 
     pub fn constrain(&mut self, function: Affine, openings: Vec<Opening>) {
@@ -177,7 +206,7 @@ impl<'a> Argument<'a> {
         degree: usize,
     ) -> Result<Affine> {
         for coordinate in point {
-            let coefficients = self.allocate_list(degree);
+            let coefficients = self.allocate_round_variables(degree);
             let previous = std::mem::replace(coordinate, self.draw()?);
             let powers = list_powers(*coordinate, degree + 1);
             let weights = Vec::from_iter(powers[1..].iter().map(|power| power - previous));
@@ -206,7 +235,7 @@ impl<'a> Argument<'a> {
         let tau = self.draw()?;
         commitment += tau * (cross_terms - constant * u);
         let mut generators = GENERATORS[..self.get_vector_length()].to_vec();
-        for _ in 0..FOLD_COUNT {
+        for _ in 0..self.get_fold_count() {
             let (cross_term, challenge) = self.read_cross_term()?;
             commitment += cross_term;
             let half = generators.len() / 2;
@@ -246,7 +275,7 @@ impl<'a> Argument<'a> {
     /// Steps 2 and 3: returns inner products and a constant, whose sum must be zero.
     fn combine_constraints(&mut self) -> Result<(Vec<Opening>, Scalar)> {
         let length = self.get_vector_length();
-        self.allocate_list(length >> FOLD_COUNT);
+        self.allocate_list(length >> self.get_fold_count());
         let weights = list_powers(self.draw()?, self.constraints.len());
         let (mut vectors, mut constant) = (Vec::new(), Scalar::ZERO);
         let mut coefficients = vec![Scalar::ZERO; self.variable_count.next_multiple_of(length)];
@@ -262,6 +291,9 @@ impl<'a> Argument<'a> {
                 opening.coefficients.iter_mut().for_each(|coefficient| *coefficient *= weight);
                 vectors.push(opening);
             }
+        }
+        for &(index, offset) in &self.offsets {
+            constant += coefficients[index] * offset;
         }
         let scales = list_powers(self.draw()?, self.messages.len());
         let mut commitments = vec![RistrettoPoint::default(); coefficients.len() / length];

@@ -51,7 +51,8 @@ fn sum_tree(argument: &mut Argument, series: &[Series], leaf_count: usize) -> Re
     while (1 << point.len()) < leaf_count {
         let lambda = argument.draw()?;
         let claim = argument.run_sumcheck(numerator + &denominator * lambda, &mut point, 2)?;
-        let [p0, q0, p1, q1] = [(); 4].map(|()| argument.allocate());
+        let children = argument.allocate_round_variables(4);
+        let [p0, q0, p1, q1] = std::array::from_fn(|index| children[index].clone());
         let pairs = vec![[q1.clone(), p0.clone() + &q0 * lambda], [q0.clone(), p1.clone()]];
         argument.constrain_product(pairs, claim);
         let coordinate = argument.draw()?;

@@ -43,6 +43,7 @@ enum ScanProof<'a> {
     Version1(Vec<PrunedTree>, #[serde(borrow)] Vec<&'a [u8]>),
     /// The trees of the rows and of the retractions, the marks, and the arguments.
     Version2([Vec<PrunedTree>; 2], Vec<[u8; 32]>, #[serde(borrow)] Vec<&'a [u8]>),
+    Fast([Vec<PrunedTree>; 2], Vec<[u8; 32]>, #[serde(borrow)] Vec<&'a [u8]>),
 }
 
 /// Some of the opened chunks, and the argument about their rows.
@@ -69,13 +70,16 @@ pub fn verify_row_proof(
     else {
         bail!("no row commitment")
     };
-    let (slot_count, trees, marks, arguments) = match postcard::take_from_bytes(proof)? {
+    let decoded: (ScanProof, _) = postcard::take_from_bytes(proof)?;
+    let is_fast = matches!(decoded.0, ScanProof::Fast(..));
+    let (slot_count, trees, marks, arguments) = match decoded {
         (ScanProof::Version1(trees, arguments), []) => {
             (ATTRIBUTE_SLOTS, [trees, Vec::new()], Vec::new(), arguments)
         }
-        (ScanProof::Version2(trees, marks, arguments), []) => {
-            (GROUP_SLOTS, trees, marks, arguments)
-        }
+        (
+            ScanProof::Version2(trees, marks, arguments) | ScanProof::Fast(trees, marks, arguments),
+            [],
+        ) => (GROUP_SLOTS, trees, marks, arguments),
         _ => bail!("the proof has trailing bytes"),
     };
     let node_counts = scans.iter().map(|scan| 1 + scan.groups.len() + count_nodes(&scan.filter));
@@ -119,6 +123,7 @@ pub fn verify_row_proof(
     let claim = (context, Vec::from_iter(formats), scans, cells);
     let digest = match slot_count {
         ATTRIBUTE_SLOTS => hash_named("scans", (claim, &trees[0])),
+        _ if is_fast => hash_named("fast-scans", (claim, &trees, &marks)),
         _ => hash_named("marked-scans", (claim, &trees, &marks)),
     };
     for cells in cells {
@@ -148,6 +153,7 @@ pub fn verify_row_proof(
     let mut committed_total = RistrettoPoint::default();
     for (index, (chunks, bytes)) in parts.into_iter().zip(arguments).enumerate() {
         let mut argument = Argument::new(hash_named("part", (digest, index)), bytes, slot_count);
+        argument.is_fast = is_fast;
         let (part_total, message) = argument.read_total()?;
         committed_total += message;
         let table = &build_table(chunks, &groups);

@@ -26,8 +26,8 @@ use vfq_core::value::Value;
 use vfq_plan::{BoundPlan, EvaluationError, Plan, bind_plan};
 use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_row_proof::{
-    BlindingKey, CommittedRows, Layout, ListKind, Lists, SealedSegment, SegmentLocation,
-    prove_scans, seal_segment,
+    BlindingKey, CommittedRows, Layout, ListKind, Lists, Objective, SealedSegment, SegmentLocation,
+    seal_segment,
 };
 use vfq_rows::{Column, RowBatch};
 use vfq_sql::parse_query;
@@ -222,11 +222,12 @@ impl Network {
         let sources = segments.map(|list| Vec::from_iter(list.iter().map(|segment| segment as _)));
         let [rows, retractions] = ListKind::ALL
             .map(|list| CommittedRows { layout: &layouts[list], sources: &sources[list] });
-        RowProof::new(
-            scans,
-            self.schema(),
-            prove_scans(&context, self.schema(), Lists { rows, retractions }, scans).unwrap(),
-        )
+        // Each form of the argument occurs in every answer that two owners prove.
+        let objective = [Objective::Size, Objective::Time][owner.0 as usize % 2];
+        let (lists, schema) = (Lists { rows, retractions }, self.schema());
+        let proved =
+            lists.prove_scans_with_limits(&context, schema, scans, objective, || false, drop);
+        RowProof::new(scans, schema, proved.unwrap())
     }
 
     pub fn encode_cells(&self, owner: OwnerId, scan: &RowScan) -> Vec<u8> {

@@ -70,9 +70,10 @@ fn sum_tree(session: &mut Session, leaves: &[(usize, Series)], depth: usize) -> 
         let claim = numerator.add_scaled(weight, &denominator);
         let (claim, challenges) = run_sumcheck(session, claim, &point, 2, layer.as_mut())?;
         let values = layer.map(|layer| layer.get_children());
-        let children = [0, 1].map(|side| {
-            [0, 1].map(|index| session.allocate_variable(values.map(|values| values[side][index])))
-        });
+        let values = values.as_ref().map(|values| values.as_flattened());
+        let start = session.allocate_round_variables(4, values).start;
+        let children = [0, 2]
+            .map(|side| [0, 1].map(|index| Linear::from_weights(start + side + index, [ONE])));
         let [[left_numerator, left_denominator], [right_numerator, right_denominator]] =
             children.clone();
         let left = left_numerator.add_scaled(weight, &left_denominator);

@@ -3,6 +3,9 @@
 //! The prover sends no value in the clear. Before each challenge, it sends a blinded commitment
 //! to the variables allocated since the last one. Variable `index` uses generator
 //! `index % block_size`.
+//!
+//! [`ProofVersion::V2Fast`] avoids the many small commitments of sumchecks. The prover commits to
+//! random pads in advance, and sends only each such variable's offset from its pad.
 
 use std::mem::{replace, take};
 use std::ops::Range;
@@ -10,12 +13,15 @@ use std::ops::Range;
 use rayon::prelude::*;
 use vfq_core::hash::Hash;
 
-use super::inner_product::{Message, Opening, Relation, count_responses};
+use super::inner_product::{Message, Opening, Relation};
 use super::transcript::Transcript;
 use crate::error::Result;
 use crate::field::{ONE, Scalar, ZERO, iterate_powers, sample_scalar};
 use crate::generators::{BLINDING_INDEX, EncodedPoint, ProofVersion};
 use crate::prover::commit_scalars;
+
+/// The number of pads that are allocated at once.
+const PAD_COUNT: usize = 256;
 
 /// An affine function of variables.
 #[derive(Debug, Clone, Default)]
@@ -37,6 +43,12 @@ pub struct Session<'a> {
     /// The prover's value of each variable.
     values: Vec<Scalar>,
     messages: Vec<Message>,
+    /// The allocated pads that no variable has taken yet.
+    free_pads: Range<usize>,
+    /// The variables whose offsets precede the next challenge, each with the prover's pad.
+    pending_pads: Vec<(usize, Scalar)>,
+    /// The variables that are their committed pad plus this offset.
+    offsets: Vec<(usize, Scalar)>,
     /// In each, the function plus the openings is zero.
     linear_constraints: Vec<(Linear, Vec<Opening>)>,
     /// In each, the sum of the products equals the function.
@@ -72,6 +84,9 @@ impl<'a> Session<'a> {
             first_pending: 0,
             values: Vec::new(),
             messages: Vec::new(),
+            free_pads: 0..0,
+            pending_pads: Vec::new(),
+            offsets: Vec::new(),
             linear_constraints: Vec::new(),
             quadratic_constraints: Vec::new(),
         }
@@ -105,6 +120,27 @@ impl<'a> Session<'a> {
         self.values.extend(values.unwrap_or_default());
         self.variable_count += count;
         self.variable_count - count..self.variable_count
+    }
+
+    /// Like [`Self::allocate_variables`], for the few that alone precede a challenge.
+    pub fn allocate_round_variables(
+        &mut self,
+        count: usize,
+        values: Option<&[Scalar]>,
+    ) -> Range<usize> {
+        if self.version != ProofVersion::V2Fast {
+            return self.allocate_variables(count, values);
+        }
+        if self.free_pads.len() < count {
+            self.free_pads = self.allocate_random_variables(PAD_COUNT);
+        }
+        let variables = self.free_pads.start..self.free_pads.start + count;
+        self.free_pads.start = variables.end;
+        for (position, index) in variables.clone().enumerate() {
+            let pad = values.map(|values| replace(&mut self.values[index], values[position]));
+            self.pending_pads.push((index, pad.unwrap_or_default()));
+        }
+        variables
     }
 
     pub fn allocate_variable(&mut self, value: Option<Scalar>) -> Linear {
@@ -143,9 +179,17 @@ impl<'a> Session<'a> {
         expose_to_tests!(Variables(crate::tests::Variables {
             values: &mut self.values,
             committed_count: start,
+            pending_pads: &self.pending_pads,
             linear_constraints: &self.linear_constraints,
             quadratic_constraints: &mut self.quadratic_constraints,
         }));
+        // The commitments are to the pads, so those replace the values meanwhile.
+        let mut offsets = take(&mut self.pending_pads);
+        if self.is_prover() {
+            for (index, pad) in &mut offsets {
+                *pad = replace(&mut self.values[*index], *pad) - *pad;
+            }
+        }
         let mut ranges = Vec::new();
         while start < self.variable_count {
             let end = self.variable_count.min((start / block_size + 1) * block_size);
@@ -159,6 +203,11 @@ impl<'a> Session<'a> {
         for (index, variables) in ranges.into_iter().enumerate() {
             self.exchange_message(variables, secrets.as_ref().map(|secrets| secrets[index]))?;
         }
+        for (index, offset) in offsets {
+            let offset = self.transcript.exchange_scalar(self.is_prover().then_some(offset))?;
+            self.values.get_mut(index).into_iter().for_each(|value| *value += offset);
+            self.offsets.push((index, offset));
+        }
         Ok(self.transcript.draw_challenge())
     }
 
@@ -170,9 +219,7 @@ impl<'a> Session<'a> {
     pub fn combine_constraints(mut self) -> Result<Relation<'a>> {
         self.linearize_products()?;
         // Each of these is added to one entry of the halved vector, which makes that uniform.
-        for _ in 0..count_responses(self.version) {
-            self.allocate_variable(self.is_prover().then(sample_scalar));
-        }
+        self.allocate_random_variables(self.version.response_count());
         let weights = iterate_powers(self.draw_challenge()?);
         let mut relation = Relation {
             version: self.version,
@@ -194,7 +241,16 @@ impl<'a> Session<'a> {
                 relation.openings.push(opening);
             }
         }
+        for (index, offset) in self.offsets {
+            relation.constant += relation.coefficients[index] * offset;
+            relation.values.get_mut(index).into_iter().for_each(|value| *value -= offset);
+        }
         Ok(relation)
+    }
+
+    fn allocate_random_variables(&mut self, count: usize) -> Range<usize> {
+        let values = self.is_prover().then(|| Vec::from_iter((0..count).map(|_| sample_scalar())));
+        self.allocate_variables(count, values.as_deref())
     }
 
     /// Returns the commitment to `variables`, and `blinding`.

@@ -20,12 +20,27 @@ use crate::field::{Scalar, ZERO, sample_scalar};
 use crate::generators::ProofVersion;
 use crate::layout::{Layout, Lists, RootContext, SegmentSummary, list_column_groups};
 use crate::marks::{LIVE, UNMATCHED};
-use crate::scan_plan::ScanPlan;
+use crate::scan_plan::{ScanPlan, count_nodes};
 use crate::scan_proof::{ProvedCells, ScanProof, Statement};
 
 /// The most pages that are read at once for the cells. The first batch of each list stays in memory
 /// for its proof.
 const MAX_BATCH_PAGE_COUNT: usize = 1 << 12;
+
+/// Beyond these numbers of opened pages, cells and nodes, [`Objective::Time`] has no effect. The
+/// time that it would save is then a small part of the proof's.
+const MAX_FAST_PAGE_COUNT: usize = 1 << 9;
+const MAX_FAST_CELL_COUNT: usize = 1 << 12;
+const MAX_FAST_NODE_COUNT: u64 = 1 << 8;
+
+/// What the prover minimizes. Verifiers accept both.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Objective {
+    /// For proofs that are stored. [`crate::bound_proof_bytes`] applies only to these.
+    Size,
+    /// For proofs that a query waits for. A small proof grows by about 25 kB.
+    Time,
+}
 
 /// One list of an owner's segments at one version.
 #[derive(Clone, Copy)]
@@ -51,7 +66,7 @@ pub fn prove_scans<'a>(
     lists: impl Into<Lists<CommittedRows<'a>>>,
     scans: &[RowScan],
 ) -> Result<ProvedCells, ProveError> {
-    lists.into().prove_scans_with_limits(context, schema, scans, || false, |_| ())
+    lists.into().prove_scans_with_limits(context, schema, scans, Objective::Size, || false, |_| ())
 }
 
 impl<'a> From<CommittedRows<'a>> for Lists<CommittedRows<'a>> {
@@ -72,6 +87,7 @@ impl Lists<CommittedRows<'_>> {
         context: &RootContext,
         schema: &[Attribute],
         scans: &[RowScan],
+        objective: Objective,
         is_cancelled: impl Fn() -> bool + Sync,
         reserve_memory: impl Fn(usize) -> Guard + Sync,
     ) -> Result<ProvedCells, ProveError> {
@@ -80,7 +96,9 @@ impl Lists<CommittedRows<'_>> {
             prove_part()
         };
         // Entering the pool once spares each parallel step the handover to it.
-        rayon::scope(|_| self.prove_in_pool(context, schema, scans, &is_cancelled, &with_memory))
+        rayon::scope(|_| {
+            self.prove_in_pool(context, schema, scans, objective, &is_cancelled, &with_memory)
+        })
     }
 
     fn prove_in_pool(
@@ -88,6 +106,7 @@ impl Lists<CommittedRows<'_>> {
         context: &RootContext,
         schema: &[Attribute],
         scans: &[RowScan],
+        objective: Objective,
         is_cancelled: IsCancelled,
         with_memory: WithMemory,
     ) -> ProveResult<ProvedCells> {
@@ -114,8 +133,12 @@ impl Lists<CommittedRows<'_>> {
         };
         chunks.append(&mut retractions);
         let mark_pages = commit_marks(&marks);
+        let is_fast = objective == Objective::Time
+            && chunks.len() * groups.len().max(1) <= MAX_FAST_PAGE_COUNT
+            && cells.iter().map(Cells::len).sum::<usize>() <= MAX_FAST_CELL_COUNT
+            && count_nodes(scans) <= MAX_FAST_NODE_COUNT;
         let proof = ScanProof {
-            version: ProofVersion::V2,
+            version: if is_fast { ProofVersion::V2Fast } else { ProofVersion::V2 },
             trees,
             marks: mark_pages.iter().map(|page| page.commitment).collect(),
             arguments: Vec::new(),

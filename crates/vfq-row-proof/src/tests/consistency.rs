@@ -43,7 +43,7 @@ fn replace_segment(owner: &Owner, merged: SealedSegment) -> Result<Owner, Verify
 }
 
 /// Returns a strategy that commits to an invalid key of `attribute` in the first row.
-fn invalidate_first_row(attribute: AttributeId) -> impl FnMut(Secret) {
+fn invalidate_first_row(attribute: AttributeId) -> impl FnMut(Secret) + Clone {
     move |secret| {
         if let Secret::SealedPage(page) = secret {
             page.get_slot_mut(attribute.index())[0] = 1 << 60;

@@ -46,7 +46,7 @@ fn build_original_rows() -> RowBatch {
 }
 
 /// Returns a strategy that commits to `new_key` in the first row with `old_key`, in the same bounds.
-fn replace_key(old_key: u64, new_key: u64) -> impl FnMut(Secret) {
+fn replace_key(old_key: u64, new_key: u64) -> impl FnMut(Secret) + Clone {
     let mut new_key = Some(new_key);
     move |secret| {
         if let Secret::SealedPage(page) = secret

@@ -27,7 +27,8 @@ impl Variables<'_> {
     pub fn repair_constraint(&mut self, changed: &mut Vec<usize>) -> bool {
         let errors = self.list_errors();
         for (constraint, &error) in errors.iter().enumerate().filter(|(_, error)| **error != ZERO) {
-            let recent = (self.committed_count..self.values.len()).take(32).rev();
+            let padded = self.pending_pads.iter().map(|&(index, _)| index);
+            let recent = (self.committed_count..self.values.len()).take(32).rev().chain(padded);
             for index in recent.filter(|index| !changed.contains(index)) {
                 self.values[index] += ONE;
                 let slope = self.list_errors()[constraint] - error;
@@ -71,7 +72,7 @@ fn create_scans() -> [RowScan; 1] {
 
 /// Asserts that claiming a count of 3 instead of 2, and then following `strategy`, is rejected.
 #[track_caller]
-fn assert_false_count_rejected(mut strategy: impl FnMut(Secret) + 'static) {
+fn assert_false_count_rejected(mut strategy: impl FnMut(Secret) + Clone + 'static) {
     create_owner().assert_rejected(&create_scans(), move |secret| match secret {
         Secret::Cells([cells]) => cells.values_mut().for_each(|cell| cell.count += 1),
         secret => strategy(secret),
@@ -80,7 +81,7 @@ fn assert_false_count_rejected(mut strategy: impl FnMut(Secret) + 'static) {
 
 /// As [`assert_false_count_rejected`], but also commits to the total of the false count.
 #[track_caller]
-fn assert_false_total_rejected(mut strategy: impl FnMut(Secret) + 'static) {
+fn assert_false_total_rejected(mut strategy: impl FnMut(Secret) + Clone + 'static) {
     assert_false_count_rejected(move |secret| match secret {
         Secret::Total([total]) => *total *= ONE + HALF,
         secret => strategy(secret),
@@ -177,6 +178,21 @@ fn rejects_a_commitment_that_changes_an_earlier_variable() {
             _ => {}
         });
     }
+}
+
+/// A pad is committed long before its variable, whose offset must still precede its challenge.
+#[test]
+fn rejects_a_round_variable_that_changes_after_its_challenge() {
+    let (mut round_variables, mut is_repaired) = (Vec::new(), false);
+    assert_false_total_rejected(move |secret| {
+        let Secret::Variables(variables) = secret else { return };
+        round_variables.extend(variables.pending_pads.iter().copied());
+        if !is_repaired {
+            let (pending_pads, committed_count) = (&round_variables[..], variables.values.len());
+            let mut variables = Variables { pending_pads, committed_count, ..variables };
+            is_repaired = variables.repair_constraint(&mut Vec::new());
+        }
+    });
 }
 
 /// Otherwise the prover could choose false cells that have the true total.

@@ -32,7 +32,7 @@ fn load_ages(ages: &[i64], retracted_ages: &[i64]) -> Owner {
 }
 
 /// Returns a strategy that gives each chunk its leading `marks`, and ignores unmatched retractions.
-fn set_marks(marks: [&[u8]; 2]) -> impl FnMut(Secret) + use<> {
+fn set_marks(marks: [&[u8]; 2]) -> impl FnMut(Secret) + Clone + use<> {
     let mut chunks = marks.map(<[u8]>::to_vec).into_iter();
     move |secret| match secret {
         Secret::Marks(marks) => {

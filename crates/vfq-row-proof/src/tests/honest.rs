@@ -214,6 +214,7 @@ fn cancellation_after_the_last_read_stops_the_proof() {
             &owner.get_context(),
             &owner.schema,
             &scans,
+            Objective::Size,
             || is_cancelled.load(Ordering::Relaxed),
             |_| is_cancelled.store(true, Ordering::Relaxed),
         )

@@ -73,6 +73,20 @@ fn rejects_a_change_to_any_element() {
 }
 
 #[test]
+fn rejects_a_change_to_any_element_of_the_fast_form() {
+    let (owner, scans) = (load_base_rows(&build_rows(AGE, [1, 2])), count_value(AGE, 1));
+    let original = owner.prove_with_objective(&scans, Objective::Time);
+    assert_eq!(original.proof[0], generators::ProofVersion::V2Fast as u8);
+    let mut proofs = vec![original.clone(); 1 + original.proof.len() / 32];
+    proofs[0].proof[0] = generators::ProofVersion::V2 as u8;
+    for (index, changed) in proofs[1..].iter_mut().enumerate() {
+        changed.proof[original.proof.len() - 32 * (index + 1)] ^= 2;
+    }
+    let claims: Vec<_> = proofs.iter().map(|proved| owner.create_claim(&scans, proved)).collect();
+    assert_eq!(verify_scan_batch(&owner.schema, &claims, 4).iter().position(Result::is_ok), None);
+}
+
+#[test]
 fn rejects_malformed_arguments() {
     let (owner, scans) =
         (load_base_rows(&build_rows(SERVICE_DATE, [1])), count_value(SERVICE_DATE, 2));

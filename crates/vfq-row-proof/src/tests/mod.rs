@@ -62,6 +62,8 @@ pub enum Secret<'a> {
 pub struct Variables<'a> {
     pub values: &'a mut [Scalar],
     pub committed_count: usize,
+    /// The earlier variables that are not fixed yet, each with its pad.
+    pub pending_pads: &'a [(usize, Scalar)],
     pub linear_constraints: &'a [(Linear, Vec<Opening>)],
     pub quadratic_constraints: &'a mut [(Vec<[Linear; 2]>, Linear)],
 }

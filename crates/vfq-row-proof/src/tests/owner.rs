@@ -111,6 +111,14 @@ impl Owner {
         self.with_rows(|rows| prove_scans(&self.get_context(), &self.schema, rows, scans))
     }
 
+    pub fn prove_with_objective(&self, scans: &[RowScan], objective: Objective) -> ProvedCells {
+        let (context, schema) = (self.get_context(), &self.schema);
+        let proved = self.with_rows(|rows| {
+            rows.prove_scans_with_limits(&context, schema, scans, objective, || false, drop)
+        });
+        proved.unwrap()
+    }
+
     pub fn create_claim<'a>(&self, scans: &'a [RowScan], proved: &'a ProvedCells) -> ScanClaim<'a> {
         ScanClaim { context: self.get_context(), scans, cells: &proved.cells, proof: &proved.proof }
     }
@@ -206,9 +214,16 @@ impl Owner {
 
     /// Asserts that the owner, following `strategy`, creates a well-formed but invalid proof.
     #[track_caller]
-    pub fn assert_rejected(&self, scans: &[RowScan], strategy: impl FnMut(Secret) + 'static) {
-        let proved = run_malicious_prover(strategy, || self.prove_scans(scans)).unwrap();
-        assert_eq!(self.verify_scans(scans, &proved), Err(VerifyError::InvalidArgument));
+    pub fn assert_rejected(
+        &self,
+        scans: &[RowScan],
+        strategy: impl FnMut(Secret) + Clone + 'static,
+    ) {
+        for objective in [Objective::Size, Objective::Time] {
+            let prove = || self.prove_with_objective(scans, objective);
+            let result = self.verify_scans(scans, &run_malicious_prover(strategy.clone(), prove));
+            assert_eq!(result, Err(VerifyError::InvalidArgument), "{objective:?}");
+        }
     }
 
     /// Asserts that the owner proves the cells that `scans` have on `rows`.
@@ -228,6 +243,9 @@ impl Owner {
         let max_size =
             bound_proof_bytes(&self.schema, scans, size, &row_counts, cell_count).unwrap();
         assert!(proved.proof.len() as u64 <= max_size);
+        let fast = self.prove_with_objective(scans, Objective::Time);
+        assert!(fast.cells == proved.cells);
+        assert_eq!(self.verify_scans(scans, &fast), Ok(()));
         proved
     }
 }

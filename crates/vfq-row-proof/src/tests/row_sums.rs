@@ -36,7 +36,7 @@ fn check_sum(owner: &Owner, expected: u64) -> Result<Result<bool, VerifyError>, 
 }
 
 /// Returns the strategy that gives `marks` to the root's rows, the appended row and the retraction.
-fn forge_marks(marks: [&'static [u8]; 3]) -> impl FnMut(Secret) {
+fn forge_marks(marks: [&'static [u8]; 3]) -> impl FnMut(Secret) + Clone {
     let mut marks = marks.into_iter();
     move |secret| {
         if let Secret::Marks(chunk_marks) = secret {
