@@ -16,6 +16,8 @@ use crate::keys::Signable;
 pub const VIEW_SLOT_COUNT: usize = 21;
 /// The most segments of a root, those of rows and of retractions together.
 pub const MAX_SEGMENT_COUNT: usize = 4_096;
+/// The largest [`OwnerRoot::load_history`].
+pub const MAX_LOAD_HISTORY_BYTES: usize = 1_024;
 
 /// One version of an owner's data. Answers name it by [`Signable::compute_digest`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +42,8 @@ pub struct OwnerRoot {
     pub counters: RowCounters,
     /// The size of each retraction segment. Like the sizes of row segments, only the owner reads it.
     pub retraction_segment_row_counts: Arc<[u32]>,
+    /// Covers the loads that changed no row. Only the owner reads it. Empty before format version 4.
+    pub load_history: Arc<[u8]>,
     /// Present exactly in the roots of format versions 1 to 3.
     #[serde(skip_serializing_if = "Option::is_none", default)]
     pub legacy_views: Option<Box<LegacyViews>>,
@@ -147,8 +151,8 @@ impl Serialize for OwnerRoot {
         let Some(views) = &self.legacy_views else {
             let commitment = self.row_commitment.as_ref();
             let commitment = commitment.expect("a root of format version 4 has a row commitment");
-            let retractions = (self.counters, &self.retraction_segment_row_counts);
-            return (head, attribute_count, commitment, retractions).serialize(serializer);
+            let tail = (self.counters, &self.retraction_segment_row_counts, &self.load_history);
+            return (head, attribute_count, commitment, tail).serialize(serializer);
         };
         let views = (views.view_count, attribute_count, views.slots);
         match &self.row_commitment {
@@ -189,8 +193,12 @@ impl<'de> Visitor<'de> for RootVisitor {
         };
         let row_commitment =
             (format > FormatVersion::V1).then(|| read_field(&mut fields)).transpose()?;
-        let retractions = legacy_views.is_none().then(|| read_field(&mut fields)).transpose()?;
-        let (counters, retraction_segment_row_counts) = retractions.unwrap_or_default();
+        let tail = legacy_views.is_none().then(|| read_field(&mut fields)).transpose()?;
+        let (counters, retraction_segment_row_counts, load_history): (_, _, Arc<[u8]>) =
+            tail.unwrap_or_default();
+        if load_history.len() > MAX_LOAD_HISTORY_BYTES {
+            return Err(A::Error::custom("load_history exceeds MAX_LOAD_HISTORY_BYTES"));
+        }
         Ok(OwnerRoot {
             owner,
             version,
@@ -201,6 +209,7 @@ impl<'de> Visitor<'de> for RootVisitor {
             row_commitment,
             counters,
             retraction_segment_row_counts,
+            load_history,
             legacy_views,
         })
     }

@@ -131,6 +131,7 @@ fn build_version(
         row_commitment: Some(RowCommitment { hash: commitment, segment_row_counts: [].into() }),
         counters: *counters,
         retraction_segment_row_counts: [].into(),
+        load_history: [].into(),
         legacy_views: None,
     };
     let sources = segments.map(|list| Vec::from_iter(list.iter().map(|&segment| segment as _)));

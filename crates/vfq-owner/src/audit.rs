@@ -14,6 +14,7 @@ use vfq_core::state::Catalog;
 use vfq_net::LinkOptions;
 use vfq_row_proof::{Layout, Lists, SegmentLocation, seal_segment};
 use vfq_rows::RowSource;
+use vfq_store::LoadHistory;
 use vfq_store::{RowLogRange, StoredRows};
 
 use crate::commitment::{Commitment, PurgedRows};
@@ -51,6 +52,8 @@ pub enum Finding {
     MissingRetractions { stored_count: u64, logged_count: u64 },
     #[error("the logged row commitment holds other rows or retractions than the stored ones")]
     RowCommitmentMismatch,
+    #[error("the stored loads that changed no row differ from the {logged_count} logged ones")]
+    RowlessLoadMismatch { logged_count: u64 },
 }
 
 /// Audits the owner with `config` at a fresh checkpoint.
@@ -102,6 +105,10 @@ impl AuditReport {
         let root = &self.root;
         if compute_row_log_root(rows, identity, root.count_appended_rows())? != root.row_log_root {
             self.findings.push(Finding::RowLogMismatch);
+        }
+        let LoadHistory { rowless_count, rowless_digest, .. } = LoadHistory::from_root(root);
+        if rows.hash_rowless_loads(&identity.row_hasher, rowless_count) != rowless_digest {
+            self.findings.push(Finding::RowlessLoadMismatch { logged_count: rowless_count });
         }
         let Some(commitment) = Commitment::from_root(root) else { return Ok(()) };
         let (stored_count, logged_count) =

@@ -15,7 +15,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::root::{OwnerRoot, RowCommitment};
 use vfq_row_proof::{ListKind, Lists, SegmentLocation};
 use vfq_rows::{RowBatch, RowSource};
-use vfq_store::{Position, StoredRows};
+use vfq_store::{LoadHistory, Position, StoredRows};
 
 /// The fields of a root that describe its segments.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -36,11 +36,12 @@ pub struct PurgedRows {
 /// One list of [`PurgedRows`], indexed like [`SegmentLocation::indexes`].
 struct ListSource<'a>(&'a PurgedRows, ListKind);
 
-/// Returns the counts of appended and of retracted rows in `root`.
+/// Returns the position of the loads in `root`.
 pub fn get_position(root: &OwnerRoot) -> Position {
     Position {
         appended_count: root.count_appended_rows(),
         retracted_count: root.counters.retracted_count,
+        rowless_count: LoadHistory::from_root(root).rowless_count,
     }
 }
 
@@ -73,6 +74,7 @@ impl Commitment {
         Position {
             appended_count: self.purged_count + counts.rows,
             retracted_count: self.purged_count + counts.retractions,
+            rowless_count: 0,
         }
     }
 

@@ -297,8 +297,8 @@ pub struct Root {
 enum RootContent {
     V1(ViewCommitment),
     V2(ViewCommitment, RowCommitment),
-    /// The attribute count, the commitment, and the sizes of the retraction segments.
-    V4((u32, RowCommitment, Counters, Vec<u32>)),
+    /// The attribute count, the commitment, the sizes of the retraction segments, and the load history.
+    V4((u32, RowCommitment, Counters, Vec<u32>, Vec<u8>)),
 }
 
 /// The view count, the attribute count and the slots.
@@ -332,7 +332,7 @@ impl Root {
 
     pub fn get_counters(&self) -> Counters {
         match self.content {
-            RootContent::V4((_, _, counters, _)) => counters,
+            RootContent::V4((_, _, counters, ..)) => counters,
             _ => Counters::default(),
         }
     }

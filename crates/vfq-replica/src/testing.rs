@@ -213,6 +213,7 @@ impl TestRegistry {
                 .then(|| build_unopenable_commitment(row_log_root, row_count)),
             counters: next.base_counters,
             retraction_segment_row_counts: [].into(),
+            load_history: [].into(),
             legacy_views: (!is_current).then(|| Box::new(LegacyViews { view_count, slots })),
         };
         (

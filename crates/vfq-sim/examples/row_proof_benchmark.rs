@@ -388,6 +388,7 @@ impl Version {
             row_commitment: Some(RowCommitment { hash, segment_row_counts: [].into() }),
             counters,
             retraction_segment_row_counts: [].into(),
+            load_history: [].into(),
             legacy_views: None,
         };
         let base = Some((old.commitment, old.row_count));

@@ -56,6 +56,12 @@ pub enum RowLoss {
     )]
     MissingRetractions { missing_retractions: Range<u64> },
     #[error(
+        "{load_count} committed loads or undos that changed no row are missing, and with them any \
+         change of keys; repeat them in the original order and with the original options, or ask \
+         the steward to reset this owner"
+    )]
+    MissingLoads { load_count: u64 },
+    #[error(
         "the stored rows predate a reset or lack committed retractions, so they may include rows \
          that were removed since. Restore a later copy, load the later files again in order, or \
          load a complete export into an empty data directory after a reset. To publish them as they \

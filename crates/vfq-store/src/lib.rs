@@ -9,6 +9,7 @@ mod engine;
 mod error;
 mod format;
 mod load;
+mod load_history;
 mod load_index;
 mod load_list;
 mod outcome;
@@ -29,6 +30,7 @@ pub use declaration::{
 pub use engine::{LoadInput, StoreHost, commit_changes, commit_load, erase_retractions, undo_load};
 pub use error::{RowLoss, StoreError};
 pub use load::{ContentHasher, LoadId, StoredLoad};
+pub use load_history::LoadHistory;
 pub use outcome::{
     DateChange, DiscardedLoads, LoadOutcome, LoadSummary, Plan, UndoOutcome, Violation,
 };

@@ -19,7 +19,7 @@ use crate::load_list::{LoadEntry, LoadList};
 use crate::position::Position;
 use crate::row_log::RowLogRange;
 
-/// The sets hold the change indexes of loads that append or retract a row.
+/// The sets hold the change indexes of loads that are not empty.
 #[derive(Default)]
 pub struct LoadIndex {
     /// The intact loads. Damaged ones leave gaps.

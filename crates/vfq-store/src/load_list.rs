@@ -39,9 +39,13 @@ impl LoadEntry {
         Self { header, start, end, retracted_rows, extent }
     }
 
-    /// Whether the load neither appends nor retracts a row. It may still change keys.
+    /// Whether the load has no effect, so that no root covers it.
     pub fn is_empty(&self) -> bool {
         self.start == self.end
+    }
+
+    pub fn changes_rows(&self) -> bool {
+        !self.is_empty() && !self.header.is_rowless
     }
 
     pub fn get_change_index(&self) -> u64 {

@@ -133,6 +133,11 @@ impl RowHasher {
         values
     }
 
+    /// Returns a hash of `value` with which only a holder of the secret can test a guess.
+    pub(crate) fn hash_secretly(&self, domain: &str, value: &impl Serialize) -> Hash {
+        Hash(blake3::keyed_hash(&blake3::derive_key(domain, &self.0.0), &encode(value)).into())
+    }
+
     /// Derives the secret with which a command hashes the keys of records.
     pub fn derive_source_key(&self) -> [u8; 16] {
         let key = blake3::derive_key("vfq/source-fingerprint-key/v1", &self.0.0);

@@ -17,8 +17,8 @@ use vfq_core::state::{OwnerRecord, Suspension};
 use vfq_replica::{Rejection, check_retraction_quota};
 use vfq_rows::RowBatch;
 use vfq_store::{
-    LoadId, Position, Refusal, RowLoss, RowStore, SchemaVersion, StoreError, StoreHost, StoredLoad,
-    UndoOutcome,
+    LoadHistory, LoadId, Position, Refusal, RowLoss, RowStore, SchemaVersion, StoreError,
+    StoreHost, StoredLoad, UndoOutcome,
 };
 use vfq_verify::VerifiedOwnerState;
 
@@ -77,7 +77,7 @@ impl LoadRules {
         if let Some(loss) = store.loss().filter(|_| !store.is_recovering()) {
             return Err(OwnerError::RowsLost(loss.clone()));
         }
-        Ok(Some(Self { attributes: list_attributes(record, store.row_count()), state }))
+        Ok(Some(Self { attributes: list_attributes(record, store.get_position()), state }))
     }
 
     fn list_definitions(&self) -> Vec<(AttributeId, Attribute)> {
@@ -220,8 +220,9 @@ async fn run_load<T: Send + 'static>(
             if store.loss().is_none() {
                 store.record_attributes(&rules.state)?;
             }
-            store
-                .begin_load(rules.attributes != list_attributes(rules.state.record(), u64::MAX))?;
+            let last_position = Position::from_appended_count(u64::MAX);
+            let last_attributes = list_attributes(rules.state.record(), last_position);
+            store.begin_load(rules.attributes != last_attributes)?;
             Ok::<_, OwnerError>((rules, store.get_position()))
         })?;
         let result = operation(&Host { context, rules: &rules, runtime });
@@ -284,13 +285,14 @@ fn check_suspension(record: &OwnerRecord) -> Result<(), OwnerError> {
     }
 }
 
-/// Returns the attributes that the owner held at `row_index`. Ignoring later announcements makes a
+/// Returns the attributes that the owner held at `position`. Ignoring later announcements makes a
 /// file that is loaded again yield the same rows as the first time.
-fn list_attributes(record: &OwnerRecord, row_index: u64) -> Vec<AttributeId> {
+fn list_attributes(record: &OwnerRecord, position: Position) -> Vec<AttributeId> {
     let base_attributes = (0..BASE_ATTRIBUTE_COUNT as u32).map(AttributeId);
-    let attributes =
-        base_attributes.chain(record.attributes.iter().map(|announced| announced.attribute));
-    attributes
+    let history = record.current_root().map(LoadHistory::from_root).unwrap_or_default();
+    let announced = record.attributes.iter().take(history.get_attribute_limit(position) as usize);
+    let row_index = position.appended_count;
+    (base_attributes.chain(announced.map(|announced| announced.attribute)))
         .filter(|&id| record.find_confirmed_first_row(id).is_some_and(|row| row <= row_index))
         .collect()
 }

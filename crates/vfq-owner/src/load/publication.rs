@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use vfq_store::{Position, RowStore, StoredLoad};
+use vfq_store::{RowStore, StoredLoad};
 
 use super::check_suspension;
+use crate::commitment::get_position;
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::status::Publication;
@@ -34,18 +35,13 @@ pub(crate) async fn wait_until_published(
         let publication = changes.borrow_and_update().publication.clone();
         let find_end =
             move |store: &mut RowStore| match (store.find_load_end(load.id), store.loss()) {
-                (None, _) if !is_empty => Err(OwnerError::LoadDiscarded),
+                (None, loss) if !is_empty || loss.is_some() => Err(OwnerError::LoadDiscarded),
                 (_, Some(loss)) => Err(OwnerError::RowsLost(loss.clone())),
                 (end, None) => Ok(end.unwrap_or_default()),
             };
         let end =
             context.run_job(Queue::Disk, move |context| context.access_rows(find_end)).await?;
-        let covers_load = |publication: &Publication| {
-            let root = publication.root();
-            let (appended_count, retracted_count) =
-                (root.count_appended_rows(), root.counters.retracted_count);
-            Position { appended_count, retracted_count }.covers(end)
-        };
+        let covers_load = |publication: &Publication| get_position(publication.root()).covers(end);
         if let Some(publication) = publication.filter(covers_load) {
             let version = Some(publication.root().version);
             if version == initial_version && min_version.is_none() {

@@ -10,7 +10,7 @@ use vfq_row_proof::{
     Change, Layout, ListKind, Lists, MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT, ProveError,
     Transition, build_transition,
 };
-use vfq_store::Position;
+use vfq_store::{LoadHistory, Position};
 
 use crate::clock::read_wall_clock_ms;
 use crate::commitment::{Commitment, get_position};
@@ -101,6 +101,10 @@ pub fn create_version(
     let index = build_index(context, previous, position)?;
     let row_counts = layouts
         .map(|layout| layout.segments.iter().map(|segment| segment.row_count as u32).collect());
+    let (rows, hasher) =
+        (context.access_rows(|store| store.create_snapshot()), &context.identity.row_hasher);
+    let load_history =
+        LoadHistory::new(&rows, hasher, base.root.as_ref(), position, attribute_count);
     let root = OwnerRoot {
         owner: context.identity.owner_id,
         version: next_root.version,
@@ -114,6 +118,7 @@ pub fn create_version(
         }),
         counters,
         retraction_segment_row_counts: row_counts.retractions,
+        load_history: load_history.to_bytes(),
         legacy_views: None,
     };
     let (key, reset_count) = (&context.identity.key, state.record().reset_count);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use vfq_core::keys::Signable;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::{OwnerRecord, RootState};
-use vfq_store::{LoggedResets, RowStore, StoredRows, VoidedRoot};
+use vfq_store::{LoadHistory, LoggedResets, RowStore, StoredRows, VoidedRoot};
 use vfq_verify::VerifiedOwnerState;
 
 use super::Publisher;
@@ -33,6 +33,7 @@ impl Publisher {
         }
         let (position, row_log_root) =
             (self.base.get_position(), self.base.next_root.base_row_log_root);
+        let history = self.base.root.as_ref().map(LoadHistory::from_root).unwrap_or_default();
         let voided = record.discarded_root_reset_count.zip(record.root.as_ref());
         let resets = LoggedResets {
             reset_count: record.reset_count,
@@ -49,7 +50,7 @@ impl Publisher {
             if !store.reconcile_resets(&resets)? {
                 return Ok(None);
             }
-            store.reconcile(position, row_log_root)?;
+            store.reconcile(position, row_log_root, history.rowless_digest)?;
             if has_head {
                 store.confirm_retractions()?;
             }

@@ -6,7 +6,7 @@ use vfq_core::format_version::FormatVersion;
 use vfq_core::root::OwnerRoot;
 use vfq_core::schema::Attribute;
 use vfq_files::FileError;
-use vfq_store::RowStore;
+use vfq_store::{LoadHistory, RowStore};
 use vfq_verify::VerifiedOwnerState;
 
 use super::Publisher;
@@ -139,10 +139,12 @@ fn has_stored_rows(
     schema: &[Attribute],
     root: &OwnerRoot,
 ) -> Result<bool, OwnerError> {
-    let position = get_position(root);
+    let (position, hasher) = (get_position(root), &context.identity.row_hasher);
     let (has_row_log, confirmed_position) = context.access_rows(|store| {
         let has_row_log = store.get_position().covers(position)
-            && store.read_row_log(0..position.appended_count)?.root() == root.row_log_root;
+            && store.read_row_log(0..position.appended_count)?.root() == root.row_log_root
+            && store.create_snapshot().hash_rowless_loads(hasher, position.rowless_count)
+                == LoadHistory::from_root(root).rowless_digest;
         Ok::<_, OwnerError>((has_row_log, store.get_confirmed_position()))
     })?;
     let Some(commitment) =

@@ -15,11 +15,17 @@ pub fn select_position(
     state: &OwnerState,
 ) -> (Position, Option<WaitReason>) {
     let find_position = |retracted_count| {
-        rows.find_position(Position { appended_count: max_row_count, retracted_count })
+        rows.find_position(Position {
+            appended_count: max_row_count,
+            retracted_count,
+            rowless_count: u64::MAX,
+        })
     };
     let logged = base.get_position();
-    let retracted_count = find_position(u64::MAX).retracted_count.max(logged.retracted_count);
-    let latest = Position { appended_count: max_row_count, retracted_count };
+    let stored = find_position(u64::MAX);
+    let retracted_count = stored.retracted_count.max(logged.retracted_count);
+    let rowless_count = stored.rowless_count.max(logged.rowless_count);
+    let latest = Position { appended_count: max_row_count, retracted_count, rowless_count };
     // A first root omits the retracted rows, so it retracts nothing.
     if retracted_count == logged.retracted_count || base.root.is_none() {
         return (latest, None);

@@ -166,6 +166,7 @@ impl Owner {
             row_log_root: compute_root(&UniformTree, row_count).expect("the tree has every node"),
             counters: Default::default(),
             retraction_segment_row_counts: [].into(),
+            load_history: [].into(),
             attribute_count: 0,
             legacy_views: Some(Box::new(vfq_core::root::LegacyViews {
                 view_count: 0,

@@ -306,6 +306,7 @@ fn transition_without_a_base_starts_only_from_purged_rows() {
             row_commitment: Some(RowCommitment { hash, segment_row_counts: [1].into() }),
             counters: RowCounters { page_count: base_counters.page_count + 1, ..base_counters },
             retraction_segment_row_counts: [].into(),
+            load_history: [].into(),
             legacy_views: None,
         };
         let transition = RowTransition { base: None, base_counters, proof: proof.clone().into() };

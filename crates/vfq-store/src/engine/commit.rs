@@ -58,7 +58,11 @@ pub fn commit_load(
         Some(code) => code.eq_ignore_ascii_case(&plan.confirm_code),
         None => plan.violations.is_empty(),
     };
-    let writer = LoadWriter::new(host, plan.added_count, retracted_rows);
+    // Other options may find rows in an input that has none with these.
+    let has_identity = input.record_count > 0 || declaration.get_mode() != LoadMode::Append;
+    let affects_later_loads =
+        has_identity && (declaration.has_key() || declaration.get_mode() != LoadMode::Append);
+    let writer = LoadWriter::new(host, plan.added_count, retracted_rows, affects_later_loads);
     if request.is_dry_run || !is_accepted {
         // Whoever reads the plan also learns what a confirmation would not overcome.
         match writer {
@@ -75,8 +79,6 @@ pub fn commit_load(
     }
     let writer = writer?;
 
-    // Other options may find rows in an input that has none with these.
-    let has_identity = input.record_count > 0 || declaration.get_mode() != LoadMode::Append;
     if !has_identity
         && let Some(&index) = source.loads.iter().find(|&&index| {
             let header = &history.get_load(index).header;
@@ -121,7 +123,7 @@ pub fn commit_changes(
     if let Some((index, false)) = stored.loads.find_identity(id) {
         return Ok(stored.loads[index].describe(index, false).stored);
     }
-    let Position { appended_count, retracted_count } = stored.get_position();
+    let Position { appended_count, retracted_count, .. } = stored.get_position();
     if batch.row_count == 0 && retracted_rows.is_empty() {
         let (rows, retractions) =
             (appended_count..appended_count, retracted_count..retracted_count);
@@ -141,7 +143,7 @@ pub fn commit_changes(
     // The store copies its list of loads while a snapshot shares it.
     drop(stored);
     let rows = rows.into_iter().map(|row| row as u32).collect();
-    let writer = LoadWriter::new(host, batch.row_count as u64, rows)?;
+    let writer = LoadWriter::new(host, batch.row_count as u64, rows, false)?;
     writer.check_gap()?;
     let blocks = (0..batch.row_count).step_by(MAX_BLOCK_ROWS);
     let blocks = Vec::from_iter(

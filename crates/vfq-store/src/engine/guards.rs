@@ -39,7 +39,7 @@ pub fn list_violations(
             violations.push(Violation::FirstReplace { retracted_count: plan.retracted_count });
         }
     }
-    let is_new_source = source.loads.iter().all(|&index| history.get_load(index).is_empty());
+    let is_new_source = source.loads.iter().all(|&index| !history.get_load(index).changes_rows());
     // A versioned deletion may arrive before its record.
     if is_new_source && declaration.mode == Some(LoadMode::Delete) && !declaration.is_versioned {
         violations.extend((input.record_count > 0).then_some(Violation::DeleteInNewSource));

@@ -35,7 +35,7 @@ pub fn undo_load(
     restored_rows.sort_unstable();
 
     let retracted_rows = added_rows.intersect(&history.live_rows).list_members();
-    let writer = LoadWriter::new(host, restored_rows.len() as u64, retracted_rows)?;
+    let writer = LoadWriter::new(host, restored_rows.len() as u64, retracted_rows, true)?;
     writer.check_gap()?;
     let blocks = (0..).step_by(MAX_BLOCK_ROWS).zip(restored_rows.chunks(MAX_BLOCK_ROWS));
     writer.write_blocks(&Vec::from_iter(blocks), |rows| {

@@ -35,18 +35,22 @@ pub struct LoadWriter<'a, H> {
 }
 
 impl<'a, H: StoreHost> LoadWriter<'a, H> {
-    /// Checks the limits, and writes nothing. `retracted_rows` is ascending.
+    /// Checks the limits, and writes nothing. `retracted_rows` is ascending. A load that
+    /// `affects_later_loads` advances the position even if it changes no row.
     pub fn new(
         host: &'a H,
         added_count: u64,
         retracted_rows: Vec<u32>,
+        affects_later_loads: bool,
     ) -> Result<Self, StoreError> {
         let (hasher, start, is_recovering) = host.access_store(|store| {
             (store.get_hasher(), store.get_position(), store.is_recovering())
         });
+        let is_rowless = affects_later_loads && added_count == 0 && retracted_rows.is_empty();
         let end = Position {
             appended_count: start.appended_count.saturating_add(added_count),
             retracted_count: start.retracted_count + retracted_rows.len() as u64,
+            rowless_count: start.rowless_count + u64::from(is_rowless),
         };
         if end.appended_count > MAX_ROW_COUNT {
             return Err(StoreError::TooManyRows { max_rows: MAX_ROW_COUNT });
@@ -88,6 +92,7 @@ impl<'a, H: StoreHost> LoadWriter<'a, H> {
     }
 
     pub fn commit(self, mut header: LoadHeader) -> Result<LoadSummary, StoreError> {
+        header.is_rowless = self.end.rowless_count > self.start.rowless_count;
         header.clock_ms = Some(self.host.get_clock_ms());
         header.stored_at_ms = Some(self.host.read_wall_clock_ms());
         self.host.access_store(|store| store.commit_load(header, self.retracted_rows))

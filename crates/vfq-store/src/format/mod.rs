@@ -2,7 +2,7 @@
 //!
 //! Rows arrive in loads. A load is a series of column records followed by one [`LoadRecord`] that
 //! lists them, so it exists only once that last record does. Records that name a load use its
-//! *change index*: the number of appends and retractions before it.
+//! *change index*: the number of appends, retractions and rowless loads before it.
 
 mod bit_packing;
 pub mod block;
@@ -91,6 +91,8 @@ pub struct LoadRecord {
     pub row_log: RowLogRange,
     /// The number of retractions before the load.
     pub first_retraction: u64,
+    /// The number of rowless loads before the load.
+    pub earlier_rowless_count: u64,
     /// The indexes of the retracted rows, ascending.
     #[serde(with = "ascending_indexes")]
     pub retracted_rows: Vec<u32>,
@@ -114,6 +116,8 @@ pub struct LoadHeader {
     pub id: LoadId,
     /// Whether an input with `id` is a duplicate. Not if the load has relied on rows that are lost.
     pub has_identity: bool,
+    /// Whether the load counts in [`Position::rowless_count`].
+    pub is_rowless: bool,
     pub name: String,
     pub source: Source,
     pub kind: LoadKind,
@@ -214,6 +218,7 @@ impl LoadHeader {
         Self {
             id,
             has_identity: true,
+            is_rowless: false,
             name,
             source,
             kind,
@@ -246,6 +251,7 @@ impl LoadRecord {
             secret_fingerprint: None,
             row_log: RowLogRange::empty(start.appended_count),
             first_retraction: start.retracted_count,
+            earlier_rowless_count: start.rowless_count,
             retracted_rows: Vec::new(),
             blocks: Vec::new(),
             column_digest: Some(0),
@@ -260,11 +266,16 @@ impl LoadRecord {
     }
 
     pub fn get_positions(&self) -> Range<Position> {
-        let (rows, first) = (self.row_log.rows(), self.first_retraction);
-        let retracted_count = first.saturating_add(self.retracted_rows.len() as u64);
-        Position { appended_count: rows.start, retracted_count: first }..Position {
+        let rows = self.row_log.rows();
+        let start = Position {
+            appended_count: rows.start,
+            retracted_count: self.first_retraction,
+            rowless_count: self.earlier_rowless_count,
+        };
+        start..Position {
             appended_count: rows.end,
-            retracted_count,
+            retracted_count: start.retracted_count.saturating_add(self.retracted_rows.len() as u64),
+            rowless_count: start.rowless_count.saturating_add(self.header.is_rowless.into()),
         }
     }
 
@@ -284,6 +295,8 @@ impl LoadRecord {
         (rows.start..=MAX_ROW_COUNT).contains(&rows.end)
             && self.first_retraction <= rows.start
             && self.retracted_rows.last().is_none_or(is_earlier)
+            && self.earlier_rowless_count <= MAX_ROW_COUNT
+            && (!self.header.is_rowless || rows.is_empty() && self.retracted_rows.is_empty())
             && has_valid_copies
             && (self.blocks.is_empty()
                 || sizes.clone().sum::<u64>() == rows.end - rows.start

@@ -43,8 +43,8 @@ pub(super) struct Reconciliation {
     accepted_reset_count: Option<u32>,
     /// Whether the file predates a reset, and has not yet matched the root that followed it.
     is_unverified_backup: bool,
-    /// The position and the row log root of the logged root.
-    logged: Option<(Position, Hash)>,
+    /// The arguments of the last [`RowStore::reconcile`].
+    logged: Option<(Position, Hash, Option<Hash>)>,
     /// A logged position whose retractions differ from those of confirmed loads.
     rejected: Option<Position>,
     /// The longest prefix of the rows that has matched a logged root.
@@ -70,8 +70,10 @@ impl RowStore {
         self.log.resets = Some(*resets);
         // An empty directory starts with the history, so that alone is no backup.
         let history_count = self.history.as_ref().map_or(0, |history| history.row_count());
-        let has_rows = (self.index.loads.iter())
-            .any(|load| !load.is_empty() && load.end.count_changes() > history_count);
+        let has_rows = (self.index.loads.iter()).any(|load| {
+            load.changes_rows()
+                && load.end.appended_count + load.end.retracted_count > history_count
+        });
         let predates_reset = has_rows && stored_count.unwrap_or(0) < reset_count;
         let loss = match resets.logged {
             _ if !predates_reset => None,
@@ -151,13 +153,18 @@ impl RowStore {
         Ok(())
     }
 
-    /// Compares the loads up to `logged` with `row_log_root`, and updates [`Self::loss`].
+    /// Compares the loads up to `logged` with `row_log_root` and `rowless_digest`, and updates [`Self::loss`].
     ///
     /// The row log does not cover retractions, so loads from the first one with any stay unconfirmed
     /// until [`Self::confirm_retractions`]. The arguments must not be older than any root that this
     /// directory has seen confirmed.
-    pub fn reconcile(&mut self, logged: Position, row_log_root: Hash) -> Result<(), FileError> {
-        self.log.logged = Some((logged, row_log_root));
+    pub fn reconcile(
+        &mut self,
+        logged: Position,
+        row_log_root: Hash,
+        rowless_digest: Option<Hash>,
+    ) -> Result<(), FileError> {
+        self.log.logged = Some((logged, row_log_root, rowless_digest));
         let loss = loop {
             let position = self.get_position();
             if position != logged && logged.covers(position) {
@@ -165,7 +172,9 @@ impl RowStore {
             }
             if self.is_boundary(logged) && self.log.rejected != Some(logged) {
                 let prefix = self.read_row_log(0..logged.appended_count)?;
-                if prefix.root() == row_log_root {
+                let stored_digest =
+                    self.create_snapshot().hash_rowless_loads(&self.hasher, logged.rowless_count);
+                if prefix.root() == row_log_root && stored_digest == rowless_digest {
                     self.log.verified_prefix = Some(prefix);
                     let first_unchecked = self.find_unchecked_retractions(logged);
                     self.confirm_loads(first_unchecked.unwrap_or(logged.count_changes()))?;
@@ -203,7 +212,7 @@ impl RowStore {
     /// Records that the retractions of the last argument of [`Self::reconcile`] are the logged ones.
     pub fn confirm_retractions(&mut self) -> Result<(), FileError> {
         match self.log.logged.filter(|_| self.loss().is_none()) {
-            Some((logged, _)) if self.find_unchecked_retractions(logged).is_some() => {
+            Some((logged, ..)) if self.find_unchecked_retractions(logged).is_some() => {
                 self.confirm_loads(logged.count_changes())?;
                 self.reconcile_again()
             }
@@ -213,7 +222,7 @@ impl RowStore {
 
     /// Records that they differ. Discards the loads that can explain that, or sets [`Self::loss`].
     pub fn reject_retractions(&mut self) -> Result<(), FileError> {
-        let Some((logged, _)) = self.log.logged.filter(|_| self.loss().is_none()) else {
+        let Some((logged, ..)) = self.log.logged.filter(|_| self.loss().is_none()) else {
             return Ok(());
         };
         if !self.discard_mismatched_loads(logged)? {
@@ -257,7 +266,9 @@ impl RowStore {
     }
 
     pub(super) fn reconcile_again(&mut self) -> Result<(), FileError> {
-        self.log.logged.map_or(Ok(()), |(position, root)| self.reconcile(position, root))
+        self.log
+            .logged
+            .map_or(Ok(()), |(position, root, digest)| self.reconcile(position, root, digest))
     }
 
     fn stop_loads(&mut self, loss: RowLoss) {
@@ -273,8 +284,11 @@ impl RowStore {
             let missing_rows = start.appended_count..end.appended_count;
             return RowLoss::Missing { missing_rows, logged_row_count: logged.appended_count };
         }
-        let missing_retractions = start.retracted_count..end.retracted_count;
-        RowLoss::MissingRetractions { missing_retractions }
+        if start.retracted_count < end.retracted_count {
+            let missing_retractions = start.retracted_count..end.retracted_count;
+            return RowLoss::MissingRetractions { missing_retractions };
+        }
+        RowLoss::MissingLoads { load_count: end.rowless_count.saturating_sub(start.rowless_count) }
     }
 
     /// Whether a root can have `position`: a load ends there, or only appends across it.
@@ -287,6 +301,7 @@ impl RowStore {
                 load.end == position
                     || load.retracted_rows.is_empty()
                         && load.end.retracted_count == position.retracted_count
+                        && load.end.rowless_count == position.rowless_count
             })
     }
 

@@ -14,7 +14,7 @@ fn reset_log(site: &mut Site) -> Option<RowLoss> {
         .reconcile_resets(&LoggedResets { reset_count: 1, voided, ..LoggedResets::default() })
         .unwrap()
     {
-        store.reconcile(Position::default(), RowLogRange::empty(0).root()).unwrap();
+        store.reconcile(Position::default(), RowLogRange::empty(0).root(), None).unwrap();
     }
     store.loss().cloned()
 }
@@ -130,17 +130,38 @@ fn aborted_load_frees_its_space_although_another_was_confirmed_meanwhile() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the loss of a load that changed only keys is not detected")]
-fn known_issue_backup_that_lacks_only_a_change_of_keys_is_detected() {
+fn backup_that_lacks_only_a_change_of_keys_is_detected() {
     let (mut site, rows) = (Site::new(), build_rows(0..6, 40));
     site.store_batch(&declare(Upsert, true, 1), &build_keyed(&rows, 0));
     let backup = site.read_file();
     site.store_batch(&declare(Replace, true, 2), &build_keyed(&rows, 100));
-    let loss = site.restore_file(&backup);
-    let correction = build_keyed(&build_rows([0], 41), 100);
-    let is_refused = loss.is_some() || site.load(&declare(Upsert, true, 3), &correction).is_err();
-    assert!(
-        is_refused || site.list_rows().len() == rows.len(),
-        "known issue: the loss of a load that changed only keys is not detected"
-    );
+    let expected = Some(RowLoss::MissingLoads { load_count: 1 });
+    assert_eq!(site.restore_file(&backup), expected);
+
+    // Neither a later load nor one with other keys replaces it.
+    let corrected = build_rows([0], 41);
+    for (mode, batch) in [(Upsert, build_keyed(&corrected, 100)), (Replace, build_keyed(&rows, 0))]
+    {
+        site.load(&declare(mode, true, 3), &batch).unwrap();
+        assert_eq!((site.restart(), site.list_rows()), (expected.clone(), rows.clone()));
+    }
+    site.store_batch(&declare(Replace, true, 2), &build_keyed(&rows, 100));
+    site.store_batch(&declare(Upsert, true, 3), &build_keyed(&corrected, 100));
+    assert_eq!(site.list_rows().len(), rows.len());
+}
+
+#[test]
+fn backup_that_lacks_only_a_tombstone_or_its_undo_is_detected() {
+    let (mut site, rows) = (Site::new(), build_rows(0..6, 40));
+    site.store_batch(&declare(Upsert, true, 1), &build_keyed(&rows, 0));
+    let backup = site.read_file();
+    let deletion = build_keyed(&rows[..1], 100);
+    site.store_batch(&declare(Delete, true, 2), &deletion);
+    site.undo(2, false).unwrap();
+    site.publish();
+    assert_eq!(site.restore_file(&backup), Some(RowLoss::MissingLoads { load_count: 2 }));
+    site.load(&declare(Delete, true, 2), &deletion).unwrap();
+    assert_eq!(site.restart(), Some(RowLoss::MissingLoads { load_count: 1 }));
+    site.undo(2, false).unwrap();
+    assert_eq!(site.restart(), None);
 }

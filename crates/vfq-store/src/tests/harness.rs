@@ -28,8 +28,8 @@ pub struct Site {
     pub disk: Arc<CrashingDisk>,
     pub store: Mutex<RowStore>,
     pub hasher: RowHasher,
-    /// The position and the row log root that the registry holds.
-    pub logged: (Position, Hash),
+    /// The position, the row log root and the digest of rowless loads that the registry holds.
+    pub logged: (Position, Hash, Option<Hash>),
 }
 
 impl CrashingDisk {
@@ -110,7 +110,7 @@ impl Site {
         self.disk.0.store(i64::MAX, Ordering::Relaxed);
         let mut store =
             RowStore::open(self.disk.clone(), self.directory.path(), None, self.hasher).unwrap();
-        store.reconcile(self.logged.0, self.logged.1).unwrap();
+        store.reconcile(self.logged.0, self.logged.1, self.logged.2).unwrap();
         self.store = store.into();
         self.store.lock().loss().cloned()
     }
@@ -130,9 +130,13 @@ impl Site {
     pub fn publish(&mut self) {
         let store = self.store.get_mut();
         assert_eq!(store.loss(), None);
-        self.logged =
-            (store.get_position(), store.read_row_log(0..store.row_count()).unwrap().root());
-        store.reconcile(self.logged.0, self.logged.1).unwrap();
+        let position = store.get_position();
+        self.logged = (
+            position,
+            store.read_row_log(0..position.appended_count).unwrap().root(),
+            store.create_snapshot().hash_rowless_loads(&self.hasher, position.rowless_count),
+        );
+        store.reconcile(self.logged.0, self.logged.1, self.logged.2).unwrap();
         store.confirm_retractions().unwrap();
     }
 

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::harness::Site;
 use crate::testing::{Effect, Model, Operation};
-use crate::{LoadOutcome, StoreError, erase_retractions};
+use crate::{LoadMode, LoadOutcome, StoreError, erase_retractions};
 
 /// Confirms any plan. Returns `None` after a disk error.
 fn run_operation(site: &Site, operation: &Operation, batch_size: usize) -> Option<Effect> {
@@ -94,7 +94,12 @@ pub fn run_case(
                 (backup, operations) = (site.read_file(), Vec::new());
             }
             2 => {
-                site.restore_file(&backup);
+                let has_effect = |(operation, _): &(Operation, _)| match operation {
+                    Operation::Load(load) => load.declaration.get_mode() != LoadMode::Append,
+                    Operation::Undo { .. } => true,
+                };
+                let loss = site.restore_file(&backup);
+                assert!(loss.is_some() || !operations.iter().any(has_effect), "{context}");
                 for (operation, offset) in &mut operations {
                     assert_eq!(
                         run_operation(&site, operation, 7),

@@ -290,36 +290,47 @@ fn owner_replaces_committed_rows_without_a_retraction_only_after_a_reset() {
     clinic.run_command("audit").assert_success();
 }
 
-/// Loses a `replace` that only retracts, an announcement and a later `replace`. Repeats the first
-/// with `flags`, and returns whether the second then restores all rows.
-fn restore_retraction_before_announcement(flags: &str) -> bool {
+#[test]
+fn load_that_appends_nothing_before_an_announcement_is_restored() {
+    // The second export retracts a row, or changes none.
+    for second_row_count in [9, 10] {
+        let clinic = Clinic::start();
+        let ingest_export = |day: u32, row_count: u32| {
+            let rows = String::from_iter((0..row_count).map(|age| format!("{age},70\n")));
+            let flags = format!("--mode replace --as-of 2026-01-0{day}");
+            clinic.ingest_text(&flags, &format!("age,body_mass\n{rows}"))
+        };
+        ingest_export(1, 10).assert_success();
+        ingest_export(2, second_row_count).assert_success();
+        clinic.run_command("announce body_mass --type integer").assert_success();
+        ingest_export(3, 8).assert_success();
+        clinic.kill_process();
+        clinic.delete_data();
+        ingest_export(1, 10).assert_failure(5, "are missing");
+        ingest_export(2, second_row_count).assert_failure(5, "are missing");
+        ingest_export(3, 8).assert_success();
+    }
+}
+
+#[test]
+fn backup_that_lacks_only_new_keys_accepts_no_other_load() {
     let clinic = Clinic::start();
-    let ingest_export = |day: u32, row_count: u32, flags: &str| {
-        let rows = String::from_iter((0..row_count).map(|age| format!("{age},70\n")));
-        let flags = format!("--mode replace --as-of 2026-01-0{day} {flags}");
-        clinic.ingest_text(&flags, &format!("age,body_mass\n{rows}"))
+    let ingest_export = |mode: &str, day: u32, rows: &str| {
+        let flags = format!("--id-column claim_id --mode {mode} --as-of 2026-01-0{day}");
+        clinic.ingest_text(&flags, &format!("claim_id,age\n{rows}"))
     };
-    ingest_export(1, 10, "").assert_success();
-    ingest_export(2, 9, "").assert_success();
-    clinic.run_command("announce body_mass --type integer").assert_success();
-    ingest_export(3, 8, "").assert_success();
+    ingest_export("upsert", 1, "A1,40\nA2,50\n").assert_success();
+    let path = clinic.0.get_path("data/clinic/rows");
+    let backup = fs::read(&path).unwrap();
+    ingest_export("replace", 2, "B1,40\nB2,50\n").assert_success();
     clinic.kill_process();
-    clinic.delete_data();
-    ingest_export(1, 10, "").assert_failure(5, "are missing");
-    ingest_export(2, 9, flags).exit_code == Some(5) && ingest_export(3, 8, "").exit_code == Some(0)
-}
-
-#[test]
-fn load_before_an_announcement_is_restored_with_its_columns_mapped() {
-    assert!(restore_retraction_before_announcement("--map age=age"));
-}
-
-#[test]
-#[should_panic(expected = "known issue: the repeated load reads an attribute that it predates")]
-fn known_issue_load_that_appends_nothing_before_an_announcement_is_restored() {
+    fs::write(&path, backup).unwrap();
+    clinic.run_command("audit").assert_failure(4, "");
+    ingest_export("upsert", 3, "B1,41\n").assert_failure(2, "discarded");
+    ingest_export("replace", 2, "A1,40\nA2,50\n").assert_failure(2, "discarded");
+    ingest_export("replace", 2, "B1,40\nB2,50\n").assert_success();
     assert!(
-        restore_retraction_before_announcement(""),
-        "known issue: the repeated load reads an attribute that it predates"
+        ingest_export("upsert", 3, "B1,41\n").assert_success().stdout.ends_with("with 2 rows\n")
     );
 }
 
