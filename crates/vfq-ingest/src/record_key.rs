@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
 use siphasher::sip128::{Hasher128, SipHasher24};
-use vfq_store::{NO_VERSION, RecordVersion};
+use vfq_store::{NO_VERSION, RecordVersion, VersionKind};
 
 use crate::error::{IngestError, KeyError, Position};
 use crate::field::Field;
@@ -213,14 +213,15 @@ fn parse_version_field(field: &[u8]) -> Option<i128> {
     }
     let text = str::from_utf8(text).ok()?;
     if text.as_bytes().get(4) != Some(&b'-') {
-        return text.parse().ok().filter(|_| !is_rounded_integer(field.trim_ascii()));
+        let integer = text.parse().ok().filter(|_| !is_rounded_integer(field.trim_ascii()))?;
+        return VersionKind::Integer.encode_part(integer);
     }
     let text = text.strip_suffix(" UTC").unwrap_or(text);
     let instant = match text.get(ISO_DATE_SIZE_BYTES..)?.contains(['Z', 'z', '+', '-']) {
         true => text.replacen(" +", "+", 1).replacen(" -", "-", 1).parse::<Timestamp>(),
         false => Offset::UTC.to_timestamp(text.parse::<DateTime>().ok()?),
     };
-    instant.ok().map(Timestamp::as_nanosecond)
+    VersionKind::Timestamp.encode_part(instant.ok()?.as_nanosecond())
 }
 
 #[inline]

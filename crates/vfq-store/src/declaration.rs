@@ -6,10 +6,20 @@ use vfq_rows::RowBatch;
 
 use crate::load::LoadId;
 
-/// The version of a record, compared lexicographically. An unused part is `i128::MIN`.
+/// The version of a record, compared lexicographically. A part is `i128::MIN` if it is unused or
+/// NULL, and otherwise the result of [`VersionKind::encode_part`].
 pub type RecordVersion = [i128; 2];
 /// The version of a record that was loaded without version columns. It precedes all others.
 pub const NO_VERSION: RecordVersion = [i128::MIN; 2];
+
+/// What a part of a version counts. Parts of different kinds have no order.
+#[derive(Debug, Clone, Copy)]
+pub enum VersionKind {
+    /// An integer.
+    Integer = 0,
+    /// Nanoseconds since 1970.
+    Timestamp = 1,
+}
 
 /// What the input of a load means.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -97,6 +107,19 @@ pub struct CommitRequest {
     pub is_dry_run: bool,
     /// The code of the only plan that may be stored. It overrides the guards.
     pub confirm_code: Option<String>,
+}
+
+impl VersionKind {
+    /// Returns the part that has `value` above the bit of the kind, unless that overflows.
+    pub fn encode_part(self, value: i128) -> Option<i128> {
+        value.checked_mul(2).filter(|&part| part != i128::MIN).map(|part| part | self as i128)
+    }
+
+    /// Returns whether no part has one kind in `left` and the other in `right`.
+    pub fn are_comparable(left: RecordVersion, right: RecordVersion) -> bool {
+        let mut parts = left.into_iter().zip(right);
+        parts.all(|(left, right)| left.min(right) == i128::MIN || (left ^ right) & 1 == 0)
+    }
 }
 
 impl DateRange {

@@ -25,7 +25,7 @@ mod tests;
 
 pub use declaration::{
     CommitRequest, DateRange, Declaration, GuardLimits, LoadBatch, LoadMode, NO_VERSION,
-    RecordVersion,
+    RecordVersion, VersionKind,
 };
 pub use engine::{LoadInput, StoreHost, commit_changes, commit_load, erase_retractions, undo_load};
 pub use error::{RowLoss, StoreError};

@@ -52,6 +52,12 @@ pub enum Refusal {
     )]
     ConflictingRecords { record_index: u64, other_record_index: u64 },
     #[error(
+        "the record's version is an integer and another version of its key is a timestamp, or the \
+         reverse, so neither is later. After a change of --version-column, load a complete export \
+         once with --mode replace and --as-of"
+    )]
+    IncomparableVersions { record_index: u64 },
+    #[error(
         "{key_count} keys are stored with other values or were deleted, and an append changes no \
          record. Pass --mode upsert to apply the changes"
     )]
@@ -103,7 +109,9 @@ impl Refusal {
     /// Returns the indexes of the input's records that the refusal concerns.
     pub fn list_record_indexes(&self) -> Vec<u64> {
         match *self {
-            Self::OutsideRange { record_index, .. } | Self::ChangedRecords { record_index, .. } => {
+            Self::OutsideRange { record_index, .. }
+            | Self::IncomparableVersions { record_index }
+            | Self::ChangedRecords { record_index, .. } => {
                 vec![record_index]
             }
             Self::ConflictingRecords { record_index, other_record_index } => {

@@ -242,11 +242,15 @@ fn list_of_keys_needs_no_mapped_column() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an integer version loses against every timestamp")]
-fn known_issue_integer_version_is_not_ordered_against_a_timestamp() {
-    let versions = ["2", "2026-01-01T00:00:00"].map(|field| parse_version(field).unwrap());
-    assert!(
-        versions[0].partial_cmp(&versions[1]).is_none(),
-        "known issue: an integer version loses against every timestamp"
-    );
+fn integer_version_is_not_ordered_against_a_timestamp() {
+    for (left, right, expected) in [
+        ("2", "2026-01-01T00:00:00", false),
+        ("1767225600000000000", "2026-01-01T00:00:00", false),
+        ("1,2", "1,1969-01-01", false),
+        ("2", "-3", true),
+        (",2", "2026-01-01,3", true),
+    ] {
+        let [left, right] = [left, right].map(|fields| parse_version(fields).unwrap());
+        assert_eq!(vfq_store::VersionKind::are_comparable(left, right), expected, "{left:?}");
+    }
 }

@@ -7,7 +7,7 @@ use super::bitmap::{Bitmap, PrefixFilter};
 use super::history::{History, list_key_states};
 use super::input::Input;
 use super::spill::{Spill, iterate_partitions};
-use crate::declaration::{LoadMode, NO_VERSION, RecordVersion};
+use crate::declaration::{LoadMode, NO_VERSION, RecordVersion, VersionKind};
 use crate::error::StoreError;
 use crate::format::key_entry::{KeyEntry, get_prefix};
 use crate::refusal::Refusal;
@@ -18,6 +18,8 @@ pub const INPUT_TAG: u32 = 1;
 pub struct KeyJoin<'a> {
     pub history: &'a History,
     pub input: &'a Input,
+    /// The index of the source's last `replace`. `--as-of` orders each later load after it.
+    pub last_replace: Option<usize>,
     /// The rows that a `replace` replaces. Empty in other modes.
     pub range_rows: &'a Bitmap,
     /// The rows that no key keeps. It starts empty.
@@ -38,6 +40,8 @@ pub struct KeyCounts {
     keyed_range_count: u64,
     /// The first record that differs from another with its key and version, and that other.
     conflict: Option<(u32, u32)>,
+    /// The first record whose version has another kind than another version of its key.
+    first_incomparable: Option<u32>,
     /// The keys that an append would change, and their first record.
     changed_count: u64,
     first_changed: Option<u32>,
@@ -80,6 +84,9 @@ impl KeyJoin<'_> {
         if let Some((record_index, other)) = counts.conflict {
             let (record_index, other_record_index) = (record_index.into(), other.into());
             return Err(Refusal::ConflictingRecords { record_index, other_record_index }.into());
+        }
+        if let Some(record_index) = counts.first_incomparable.map(u64::from) {
+            return Err(Refusal::IncomparableVersions { record_index }.into());
         }
         if let Some(record_index) = counts.first_changed.map(u64::from) {
             return Err(
@@ -185,9 +192,18 @@ impl KeyJoin<'_> {
         }
         let KeyEntry { key, mut version, row, .. } = winners[0];
         let stored_version = state.first().map_or(NO_VERSION, |entry| entry.version);
+        let is_comparable = |other| VersionKind::are_comparable(version, other);
+        let is_ordered = is_comparable(stored_version);
+        let follows_replace = || Some(state[0].tag as usize) <= self.last_replace;
+        if !(is_ordered || self.is_replace() || follows_replace())
+            || !records.iter().all(|record| is_comparable(record.version))
+        {
+            join.counts.first_incomparable =
+                select_min(join.counts.first_incomparable, Some(get_index(&winners[0])));
+        }
         if !declaration.is_versioned {
             version = stored_version;
-        } else if version < stored_version && !self.is_replace() {
+        } else if is_ordered && version < stored_version && !self.is_replace() {
             join.counts.superseded_count += records.len() as u64;
             return;
         }
@@ -248,6 +264,7 @@ impl KeyCounts {
                 + other.unmatched_deletion_count,
             keyed_range_count: self.keyed_range_count + other.keyed_range_count,
             conflict: select_min(self.conflict, other.conflict),
+            first_incomparable: select_min(self.first_incomparable, other.first_incomparable),
             changed_count: self.changed_count + other.changed_count,
             first_changed: select_min(self.first_changed, other.first_changed),
         }

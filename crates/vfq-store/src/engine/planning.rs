@@ -66,7 +66,12 @@ impl<'a> SourceState<'a> {
             false => input.rows.clone(),
         };
         let changed_entries = Spill::new(&input.directory);
+        let is_replace = |&index: &usize| {
+            let load = self.history.get_load(index).get_declaration();
+            load.is_some_and(|load| load.mode == LoadMode::Replace)
+        };
         let join = KeyJoin {
+            last_replace: self.loads.iter().copied().rfind(is_replace),
             history: self.history,
             input,
             range_rows: &range_rows,

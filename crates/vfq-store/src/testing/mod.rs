@@ -18,7 +18,7 @@ use vfq_rows::{Column, RowBatch};
 
 pub use self::command::format_row;
 pub use self::sample::run_sample_operations;
-use crate::{CommitRequest, Declaration, LoadBatch, LoadId, LoadMode};
+use crate::{CommitRequest, Declaration, LoadBatch, LoadId, LoadMode, VersionKind};
 
 /// The values of the base attributes that are not NULL.
 pub type Row = BTreeMap<AttributeId, Value>;
@@ -322,7 +322,9 @@ impl ModelLoad {
                 .map(|record| record.key.into())
                 .collect(),
             versions: (records.iter().filter(|_| self.declaration.is_versioned))
-                .map(|record| [record.version, i128::MIN])
+                .map(|record| {
+                    [VersionKind::Integer.encode_part(record.version).unwrap(), i128::MIN]
+                })
                 .collect(),
             is_deleted: records.iter().map(|record| record.row.is_none()).collect(),
         };

@@ -177,3 +177,28 @@ fn value_hash_matches_the_test_vector() {
     let hashes = Site::new().hasher.hash_values(&build_keyless(&build_rows([7, 7], 40)).rows);
     assert_eq!(hashes, [164_930_955_927_385_408_328_804_410_241_821_947_703; 2]);
 }
+
+#[test]
+fn versions_change_their_kind_only_in_a_replace() {
+    use VersionKind::{Integer, Timestamp};
+    let declare =
+        |mode, as_of_us| Declaration { is_versioned: true, ..declare(mode, true, as_of_us) };
+    let build = |rows: &[_], kind: VersionKind, version| LoadBatch {
+        versions: vec![[kind.encode_part(version).unwrap(), i128::MIN]; rows.len()],
+        ..build_keyed(rows, 0)
+    };
+    let (mut site, [rows, changed]) = (Site::new(), [40, 41].map(|age| build_rows(0..3, age)));
+    site.store_batch(&declare(Upsert, 1), &build(&rows, Timestamp, 1 << 60));
+    let refusal = site.refuse_batch(&declare(Upsert, 2), &build(&changed[1..], Integer, 2));
+    assert_eq!(refusal, Refusal::IncomparableVersions { record_index: 0 });
+
+    // The key that the export lacks keeps a tombstone with its timestamp.
+    site.store_batch(&declare(Replace, 3), &build(&rows[1..], Integer, 1));
+    site.store_batch(&declare(Upsert, 4), &build(&changed, Integer, 2));
+    assert_eq!(site.list_rows(), changed);
+
+    let mut mixed = build(&build_rows([7, 7], 40), Integer, 3);
+    mixed.versions[1][0] = Timestamp.encode_part(1).unwrap();
+    let refusal = site.refuse_batch(&declare(Upsert, 5), &mixed);
+    assert!(matches!(refusal, Refusal::IncomparableVersions { .. }), "{refusal}");
+}
