@@ -21,6 +21,12 @@ impl LoadId {
         Self(hash_value("vfq/load-label/v1", label))
     }
 
+    /// Returns the identity as the owner with `source_key` stores it. It outlives the erasure of the
+    /// load's values, and a short input, such as one opt-out, could be guessed from an unkeyed hash.
+    pub fn apply_key(self, source_key: &[u8; 16]) -> Self {
+        Self(hash_value("vfq/keyed-load/v1", &(source_key, self)))
+    }
+
     pub(crate) fn derive(value: &impl Serialize) -> Self {
         Self(hash_value("vfq/load-identity/v1", value))
     }

@@ -33,6 +33,12 @@ pub fn commit_load(
     let history = History::new(host.access_store(|store| store.create_snapshot()));
     let (input, input_entries) = input.finish();
     let declaration = &input.declaration;
+    // Earlier releases stored identities without a key.
+    let mut request = request.clone();
+    if history.stored.loads.iter().all(|load| load.header.id != request.input_id) {
+        request.input_id = request.input_id.apply_key(&input.hasher.derive_source_key());
+    }
+    let request = &request;
     if let Some(index) = find_duplicate(&history, &input, request)? {
         // Only equal bytes reproduce a load: a label accepts its rows in any order.
         let load = history.get_load(index);

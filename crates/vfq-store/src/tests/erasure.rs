@@ -96,3 +96,19 @@ fn load_that_is_repeated_after_an_erasure_does_not_restore_replaced_keys() {
     site.store_batch(&declare(Upsert, true, 3), &build_keyed(&new_rows, 0));
     assert_eq!(site.list_rows(), [&rows[1..2], &new_rows, &rows[2..]].concat());
 }
+
+#[test]
+fn file_has_no_unkeyed_hash_of_an_input() {
+    let (mut site, rows) = (Site::new(), build_rows(0..6, 40));
+    let batches = [build_keyed(&rows, 0), build_keyed(&rows[..1], 0)];
+    let declarations = [declare(Append, true, 1), declare(Delete, true, 2)];
+    for (declaration, batch) in declarations.iter().zip(&batches) {
+        site.store_batch(declaration, batch);
+    }
+    erase_retractions(&site, u64::MAX).unwrap();
+    for (declaration, batch) in declarations.iter().zip(&batches) {
+        let content_hash = vfq_core::encoding::encode(&build_request(batch).input_id);
+        assert!(!contains_bytes(&site, &content_hash));
+        assert!(matches!(site.load(declaration, batch), Ok(LoadOutcome::Duplicate(_))));
+    }
+}

@@ -199,7 +199,7 @@ impl Load<'_> {
     ) -> CommandResult<LoadId> {
         Ok(match (&self.arguments.load_id, report.partitioned_id) {
             (Some(label), _) => LoadId::from_label(label),
-            (None, Some(id)) if find_load(client, report.content_id).await?.is_none() => id,
+            (None, Some(id)) if self.find_load(client, report.content_id).await?.is_none() => id,
             (None, _) => report.content_id,
         })
     }
@@ -231,7 +231,7 @@ impl Load<'_> {
         let has_source = |load: &LoadSummary| {
             load.source.as_ref().is_none_or(|source| *source == self.declaration.source)
         };
-        let Some(load) = find_load(client, id).await?.filter(has_source) else {
+        let Some(load) = self.find_load(client, id).await?.filter(has_source) else {
             return Err(failure);
         };
         let cause = failure.downcast_ref::<InputError>().map(|error| error.cause.to_string());
@@ -248,12 +248,17 @@ impl Load<'_> {
         let label = self.arguments.load_id.as_ref().map(|label| format!("--load-id {label:?}"));
         describe_duplicate(label.as_ref().unwrap_or(&self.input.name), load)
     }
-}
 
-/// Returns the load with `id`, unless it is undone.
-async fn find_load(client: &mut ControlClient, id: LoadId) -> CommandResult<Option<LoadSummary>> {
-    let loads = client.list_loads().await.map_err(classify_error)?;
-    Ok(loads.into_iter().rfind(|load| load.stored.id == id && !load.is_undone))
+    /// Returns the append of the input with `id`, unless it is undone.
+    async fn find_load(
+        &self,
+        client: &mut ControlClient,
+        id: LoadId,
+    ) -> CommandResult<Option<LoadSummary>> {
+        let loads = client.list_loads().await.map_err(classify_error)?;
+        let ids = [id, id.apply_key(&self.key_secret.0)];
+        Ok(loads.into_iter().rfind(|load| ids.contains(&load.stored.id) && !load.is_undone))
+    }
 }
 
 /// Whether `path` has the `expected` version, if there is one.
