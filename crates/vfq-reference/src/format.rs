@@ -278,7 +278,7 @@ pub enum ChallengeStatus<T> {
     Answered(T),
 }
 
-type RetractionLimits = (Option<u64>, Option<[u64; 3]>, u64, Vec<(u64, u64)>);
+type RetractionLimits = (Option<u64>, Option<[u64; 3]>, u64, Vec<(u64, u64)>, u64);
 
 /// The format version in `version` selects the form of `content`.
 #[derive(Serialize, Clone)]

@@ -191,10 +191,11 @@ pub(crate) fn reset_record(record: &mut OwnerRecord) {
     if record.current_root().is_some_and(|root| root.format_version() >= FormatVersion::V4) {
         record.discarded_root_reset_count = Some(record.reset_count);
     }
+    let retracted_count = record.current_root().map_or(0, |root| root.counters.retracted_count);
+    record.retraction_limits.restart_row_log(retracted_count);
     record.reset_count = record.reset_count.saturating_add(1);
     record.root_state = RootState::Reset;
     record.withdrawn_views.clear();
-    record.retraction_limits.restart_row_log();
     record.challenges = Challenges::None;
     record.attributes.iter_mut().for_each(|announced| announced.first_row_index = 0);
 }

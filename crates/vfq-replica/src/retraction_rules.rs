@@ -30,17 +30,26 @@ pub(crate) fn admit_retractions(
     {
         return reject("purged_count is below the logged one or above retracted_count");
     }
-    let row_count = match root.counters.retracted_count.checked_sub(logged.retracted_count) {
-        None => return reject("retracted_count is below the logged one"),
-        // A first root retracts no logged row. Its counters only keep the row indexes.
-        Some(row_count) if row_count > 0 && record.current_root().is_some() => row_count,
-        Some(_) => return Ok(record.retraction_limits.clone()),
-    };
-    check_retraction_quota(record, row_count, catalog)?;
-    match record.get_retraction_delay_ms(catalog) {
-        0 => Ok(record.charge_retractions(row_count, catalog)),
-        retry_after_ms => Err(Rejection::RetractionTooEarly { retry_after_ms }),
+    if root.counters.retracted_count < logged.retracted_count {
+        return reject("retracted_count is below the logged one");
     }
+    // A first root retracts no logged row. Its counters only keep the row indexes.
+    let charged_count =
+        record.current_root().map_or(u64::MAX, |logged| record.count_charged_retractions(logged));
+    let mut limits = match root.counters.retracted_count.saturating_sub(charged_count) {
+        0 => record.retraction_limits.clone(),
+        row_count => {
+            check_retraction_quota(record, row_count, catalog)?;
+            match record.get_retraction_delay_ms(catalog) {
+                0 => record.charge_retractions(row_count, catalog),
+                retry_after_ms => return Err(Rejection::RetractionTooEarly { retry_after_ms }),
+            }
+        }
+    };
+    if root.attribute_count as usize == record.attributes.len() {
+        limits.finish_restoration();
+    }
+    Ok(limits)
 }
 
 /// Fails unless the next root of `record` may retract `row_count` rows.

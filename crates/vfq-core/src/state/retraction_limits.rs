@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, OwnerRecord};
+use crate::root::OwnerRoot;
 
 /// The number of retracting roots that an owner can log without waiting.
 pub const RETRACTION_BURST_COUNT: u64 = 8;
@@ -29,6 +30,8 @@ pub struct RetractionLimits {
     burst_full_at_ms: u64,
     /// The retracted rows in each recent hour of the registry clock that has any, ascending.
     hourly_counts: Vec<(u64, u64)>,
+    /// The `retracted_count` that a reset has voided, until a root has every attribute again.
+    voided_count: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,9 +49,15 @@ impl RetractionLimits {
         (self.quota_override, self.quota_use) = (row_count, None);
     }
 
-    /// Restarts the refill by appends, because a reset has emptied the row log.
-    pub fn restart_row_log(&mut self) {
+    /// Restarts the refill by appends, because a reset has voided a root with `retracted_count`.
+    pub fn restart_row_log(&mut self, retracted_count: u64) {
+        self.voided_count = self.voided_count.max(retracted_count);
         self.quota_use.iter_mut().for_each(|quota_use| quota_use.appended_row_count = 0);
+    }
+
+    /// Ends the repetition of voided retractions.
+    pub fn finish_restoration(&mut self) {
+        self.voided_count = 0;
     }
 
     /// Returns the rows retracted in the 24 hours before `clock_ms`, and in the hour before those.
@@ -63,6 +72,16 @@ impl RetractionLimits {
 }
 
 impl OwnerRecord {
+    /// Returns the `retracted_count` up to which neither limit applies to the successor of `root`.
+    ///
+    /// After a reset, an owner needs one root for each attribute's first row, so it repeats its
+    /// earlier retractions in several roots.
+    pub fn count_charged_retractions(&self, root: &OwnerRoot) -> u64 {
+        let is_restoring = (root.attribute_count as usize) < self.attributes.len();
+        let voided_count = if is_restoring { self.retraction_limits.voided_count } else { 0 };
+        root.counters.retracted_count.max(voided_count)
+    }
+
     /// Returns the capacity of the retraction quota, in rows.
     pub fn get_retraction_quota(&self) -> u64 {
         let default = (self.row_count() / QUOTA_DIVISOR).max(MIN_QUOTA_ROW_COUNT);
@@ -103,6 +122,7 @@ impl OwnerRecord {
             burst_full_at_ms: (limits.burst_full_at_ms.max(clock_ms))
                 .saturating_add(catalog.limits().period_ms),
             hourly_counts,
+            voided_count: limits.voided_count,
         }
     }
 

@@ -26,16 +26,18 @@ pub fn select_position(
     let retracted_count = stored.retracted_count.max(logged.retracted_count);
     let rowless_count = stored.rowless_count.max(logged.rowless_count);
     let latest = Position { appended_count: max_row_count, retracted_count, rowless_count };
+    let (record, catalog) = (state.record(), state.catalog());
     // A first root omits the retracted rows, so it retracts nothing.
-    if retracted_count == logged.retracted_count || base.root.is_none() {
+    let charged_count =
+        base.root.as_ref().map_or(u64::MAX, |root| record.count_charged_retractions(root));
+    if retracted_count <= charged_count {
         return (latest, None);
     }
-    let (record, catalog) = (state.record(), state.catalog());
     let (allowed_count, reason) = match record.get_retraction_delay_ms(catalog) {
         _ if lacks_retractions(state, base) => (0, None),
         0 => {
             let (row_count, available_count) =
-                (retracted_count - logged.retracted_count, record.count_retractable_rows(catalog));
+                (retracted_count - charged_count, record.count_retractable_rows(catalog));
             if row_count <= available_count {
                 return (latest, None);
             }
@@ -43,7 +45,7 @@ pub fn select_position(
         }
         delay_ms => (0, Some(WaitReason::RetractionRate { delay_ms })),
     };
-    let position = find_position(logged.retracted_count + allowed_count);
+    let position = find_position(charged_count + allowed_count);
     (if position.covers(logged) { position } else { logged }, reason)
 }
 

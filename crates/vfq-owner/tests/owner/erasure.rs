@@ -6,7 +6,7 @@ use std::time::Duration;
 use vfq_core::base_schema::{DIAGNOSIS_CODE, SEX, build_base_schema};
 use vfq_core::entry::Action;
 use vfq_core::value::Value;
-use vfq_owner::{OwnerHandle, StoredRows, WaitReason};
+use vfq_owner::{OwnerHandle, StoredRows};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::TaskReport;
 use vfq_rows::{Column, RowBatch};
@@ -234,12 +234,10 @@ async fn reset_after_an_erasure_keeps_the_first_row_of_an_attribute() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a reset charges earlier retractions to the quota again")]
-async fn known_issue_reset_charges_no_earlier_retraction_to_the_quota() {
+async fn reset_charges_no_earlier_retraction_to_the_quota() {
     let network = Network::start();
-    let (owner, _) = reset_after_erasure(&network, Some(5_000)).await;
-    assert!(
-        !matches!(owner.get_status().wait_reason, Some(WaitReason::RetractionQuota { .. })),
-        "known issue: a reset charges earlier retractions to the quota again"
-    );
+    let (owner, model) = reset_after_erasure(&network, Some(5_000)).await;
+    assert_eq!(owner.get_status().wait_reason, None);
+    network.assert_live_rows(&model).await;
+    assert_eq!(network.get_record().count_retractable_rows(&network.get_catalog()), 5_000);
 }

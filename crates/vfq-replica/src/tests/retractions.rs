@@ -121,6 +121,28 @@ fn root_after_a_reset_keeps_its_row_indexes_without_using_the_quota() {
     assert_eq!(registry.count_retractable_rows(), 10_000);
 }
 
+#[test]
+fn reset_frees_only_the_voided_retractions_and_only_until_every_attribute_is_committed() {
+    let mut registry = TestRegistry::with_rows(1_000_000);
+    registry.announce_attribute(OWNER, build_attribute("height", 300)).unwrap();
+    registry.submit(&registry.sign_change(0, 40_000)).unwrap();
+    registry.submit(&registry.sign_action("steward", Action::ResetOwner(OWNER))).unwrap();
+    let key = derive_key("owner", 0);
+    registry.submit_with_retry(registry.sign_root(1_000, &key, |root| root.attribute_count = 0));
+    assert_rejected!(
+        registry,
+        registry.sign_change(100_000, 40_001),
+        Rejection::RetractionQuotaExceeded { row_count: 1, available_count: 0, .. }
+    );
+    registry.submit_with_retry(registry.sign_change(100_000, 20_000));
+    registry.announce_attribute(OWNER, build_attribute("weight", 300)).unwrap();
+    assert_rejected!(
+        registry,
+        registry.sign_change(0, 1),
+        Rejection::RetractionQuotaExceeded { row_count: 1, .. }
+    );
+}
+
 /// Its transition has no base, but the logged root of format version 1 has rows.
 #[test]
 fn first_row_commitment_uses_the_quota_for_the_rows_that_it_drops() {
