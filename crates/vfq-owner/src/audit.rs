@@ -12,7 +12,7 @@ use vfq_core::hash::Hash;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::Catalog;
 use vfq_net::LinkOptions;
-use vfq_row_proof::{Layout, Lists, SegmentLocation, seal_segment};
+use vfq_row_proof::{Layout, Lists, SegmentLocation};
 use vfq_rows::RowSource;
 use vfq_store::LoadHistory;
 use vfq_store::{RowLogRange, StoredRows};
@@ -120,8 +120,8 @@ impl AuditReport {
         let rows = PurgedRows::new(rows.clone(), commitment.purged_count);
         let seal_list = |locations: Vec<SegmentLocation>| {
             let segments = locations.into_iter().map(|location| {
-                let source = rows.select_list(location.list);
-                Ok(seal_segment(&identity.blinding_key, catalog.attributes(), &source, location)?
+                Ok(rows
+                    .seal_segment(&identity.blinding_key, catalog.attributes(), &location)?
                     .summary)
             });
             Ok::<_, OwnerError>(Layout { segments: segments.collect::<Result<_, OwnerError>>()? })

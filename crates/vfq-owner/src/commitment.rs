@@ -13,7 +13,10 @@ use serde::{Deserialize, Serialize};
 use vfq_core::hash::Hash;
 use vfq_core::ids::AttributeId;
 use vfq_core::root::{OwnerRoot, RowCommitment};
-use vfq_row_proof::{ListKind, Lists, SegmentLocation};
+use vfq_core::schema::Attribute;
+use vfq_row_proof::{
+    BlindingKey, ListKind, Lists, ProveError, SealedSegment, SegmentLocation, seal_segment,
+};
 use vfq_rows::{RowBatch, RowSource};
 use vfq_store::{LoadHistory, Position, StoredRows};
 
@@ -128,9 +131,14 @@ impl PurgedRows {
         row_counts.into_iter().map(locate_segment).collect()
     }
 
-    /// Returns the source from which the segments of `list` are sealed.
-    pub fn select_list(&self, list: ListKind) -> impl RowSource {
-        ListSource(self, list)
+    pub fn seal_segment(
+        &self,
+        key: &BlindingKey,
+        schema: &[Attribute],
+        location: &SegmentLocation,
+    ) -> Result<SealedSegment, ProveError> {
+        let key = key.select_purged_count(self.get_purged_count());
+        seal_segment(&key, schema, &ListSource(self, location.list), location.clone())
     }
 }
 

@@ -13,7 +13,7 @@ use vfq_core::schema::Attribute;
 use vfq_files::FileError;
 use vfq_row_proof::{
     CommittedRows, Layout, ListKind, Lists, MIN_SORTED_ROW_COUNT, ProveError, SealedSegment,
-    SegmentLocation, SegmentSource, SegmentSummary, seal_segment,
+    SegmentLocation, SegmentSource, SegmentSummary,
 };
 
 use crate::commitment::{Commitment, PurgedRows};
@@ -156,8 +156,11 @@ impl<'a> SegmentStore<'a> {
         if self.cancellation.is_cancelled() {
             return Err(OwnerError::Stopped);
         }
-        let (key, source) = (&self.context.identity.blinding_key, rows.select_list(location.list));
-        let sealed = Arc::new(seal_segment(key, self.schema, &source, location.clone())?);
+        let sealed = Arc::new(rows.seal_segment(
+            &self.context.identity.blinding_key,
+            self.schema,
+            location,
+        )?);
         if !has_file(location) {
             self.context.segment_cache.lock().segments.insert(location.clone(), sealed.clone());
         } else if rows.get_purged_count()

@@ -217,7 +217,13 @@ impl Publisher {
             self.rewrites.restart_job();
             self.rewrites.start_job(&self.context, state.catalog(), root, rows);
         }
-        let part = self.rewrites.take_part().await?;
+        let mut part = self.rewrites.take_part().await?;
+        if let Some(root) = &self.base.root {
+            part.take_if(|part| part.omits_segment(root));
+            if part.as_ref().is_some_and(|part| part.starts_purging(root)) {
+                content = Content::from_root(root);
+            }
+        }
         if let Some(root) = &self.base.root
             && excess_count > part.as_ref().map_or(0, PreparedPart::count_saved_segments)
         {

@@ -12,8 +12,8 @@ use vfq_core::hash::Hash;
 use vfq_core::root::{OwnerRoot, RowCounters};
 use vfq_core::state::Catalog;
 use vfq_row_proof::{
-    Change, Layout, ListKind, Lists, Rewrite, RewritePlan, SegmentLocation, SegmentSource,
-    SegmentSummary, is_compaction_pending, prove_rewrite_part,
+    Change, Layout, ListKind, Lists, MIN_SORTED_ROW_COUNT, Rewrite, RewritePlan, SegmentLocation,
+    SegmentSource, SegmentSummary, is_compaction_pending, prove_rewrite_part,
 };
 use vfq_store::StoredRows;
 
@@ -141,6 +141,23 @@ impl RewriteSchedule {
 }
 
 impl PreparedPart {
+    /// Returns whether the part ends the first compaction of `root`. From then on every sorted
+    /// segment must have decoy rows, so its version can append none.
+    pub fn starts_purging(&self, root: &OwnerRoot) -> bool {
+        self.is_last && root.counters.purged_count == 0 && self.sealed.purged_count > 0
+    }
+
+    /// Returns whether the part would leave a sorted segment of `root` without decoy rows, because a
+    /// load has appended that since the plan.
+    pub fn omits_segment(&self, root: &OwnerRoot) -> bool {
+        let is_sorted = |&row_count: &u64| row_count >= MIN_SORTED_ROW_COUNT;
+        let logged = root.row_commitment.iter().flat_map(|rows| rows.segment_row_counts.iter());
+        let replaced = self.sealed.rewrite.replaced.iter().map(|segment| segment.row_count);
+        self.starts_purging(root)
+            && logged.copied().map(u64::from).filter(is_sorted).count()
+                > replaced.filter(is_sorted).count()
+    }
+
     /// Returns the number of segments that the part removes, less those that it adds.
     pub fn count_saved_segments(&self) -> isize {
         let Rewrite { replaced, purged, created, .. } = &self.sealed.rewrite;
@@ -243,7 +260,10 @@ fn plan_rewrite(
         Vec::from_iter((rows.locate_commitment(commitment).rows.iter()).map(|location| {
             count_rows_before(location.indexes.end) - count_rows_before(location.indexes.start)
         }));
-    Some(layouts.plan_compaction(retraction_segment_count, &purged_row_counts))
+    Some(match commitment.purged_count {
+        0 => layouts.plan_first_compaction(retraction_segment_count, &purged_row_counts),
+        _ => layouts.plan_compaction(retraction_segment_count, &purged_row_counts),
+    })
 }
 
 fn seal_rewrite(

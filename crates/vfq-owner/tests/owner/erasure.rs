@@ -241,3 +241,20 @@ async fn reset_charges_no_earlier_retraction_to_the_quota() {
     network.assert_live_rows(&model).await;
     assert_eq!(network.get_record().count_retractable_rows(&network.get_catalog()), 5_000);
 }
+
+#[tokio::test]
+async fn first_compaction_gives_every_sorted_segment_decoy_rows() {
+    let network = Network::start();
+    network.set_quota(1 << 20);
+    let (owner, mut model) = start_model(&network, 600_000).await;
+    model.load(&owner, generate_batch(70_000), []).await.unwrap();
+    // Only the last segment has purged rows, and they leave no gap in it.
+    model.retract(&owner, 630_000..670_000).await.unwrap();
+    wait_until(|| network.get_root().counters.compaction.is_some()).await;
+    // Unless the last part precedes it, the plan lacks this segment.
+    model.load(&owner, generate_batch(20_000), []).await.unwrap();
+    wait_until(|| network.get_root().counters.purged_count == 40_000).await;
+    network.assert_live_rows(&model).await;
+    let report = vfq_owner::audit_owner(network.config.clone(), None).await.unwrap();
+    assert_eq!(report.findings, []);
+}

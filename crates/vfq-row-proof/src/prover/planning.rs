@@ -82,10 +82,31 @@ impl Lists<Layout> {
         purged_segment_count: usize,
         purged_row_counts: &[u64],
     ) -> RewritePlan {
-        let mut start = purged_row_counts.iter().position(|&count| count > 0).unwrap_or(0);
-        let mut end =
-            purged_row_counts.iter().rposition(|&count| count > 0).map_or(0, |last| last + 1);
+        self.plan_purge(purged_segment_count, purged_row_counts, false)
+    }
+
+    /// Like [`Self::plan_compaction`], for a root that has purged no row. It also replaces every
+    /// sorted segment, so that each gets decoy rows.
+    pub fn plan_first_compaction(
+        &self,
+        purged_segment_count: usize,
+        purged_row_counts: &[u64],
+    ) -> RewritePlan {
+        self.plan_purge(purged_segment_count, purged_row_counts, true)
+    }
+
+    fn plan_purge(
+        &self,
+        purged_segment_count: usize,
+        purged_row_counts: &[u64],
+        replaces_sorted: bool,
+    ) -> RewritePlan {
         let segments = &self.rows.segments;
+        let is_replaced = |&index: &usize| {
+            purged_row_counts[index] > 0 || replaces_sorted && segments[index].is_sorted()
+        };
+        let mut start = (0..segments.len()).find(is_replaced).unwrap_or(0);
+        let mut end = (0..segments.len()).rfind(is_replaced).map_or(0, |last| last + 1);
         let count_remaining =
             |index: usize| segments[index].row_count.saturating_sub(purged_row_counts[index]);
         // Too few rows would end up in unsorted segments, which a merge would give the old bounds.

@@ -39,7 +39,8 @@ fn seal_without_row(owner: &Owner, rows: &RowBatch, purged_index: usize) -> (Own
     let end = rows.row_count - usize::from(purged_index + 1 == rows.row_count);
     let location = SegmentLocation { row_count: live.row_count as u64, ..(0..end as u64).into() };
     let source = BatchedRows(&live, 5_000);
-    let segment = seal_segment(&Owner::derive_key(), &owner.schema, &source, location).unwrap();
+    let key = Owner::derive_key().select_purged_count(1);
+    let segment = seal_segment(&key, &owner.schema, &source, location).unwrap();
     (Owner { segments: vec![segment], ..owner.clone() }, live)
 }
 
@@ -80,17 +81,12 @@ fn shifted_bounds_do_not_locate_a_purged_row() {
     }
 }
 
-/// Without a gap in its range, a segment is sealed like one that never had the row.
+/// The row leaves no gap in the segment's range.
 #[test]
-#[should_panic(expected = "known issue: the bounds locate the last row of a segment")]
-fn known_issue_shifted_bounds_do_not_locate_a_purged_row_at_the_end_of_a_segment() {
+fn shifted_bounds_do_not_locate_a_purged_row_at_the_end_of_a_segment() {
     let indexes = (0..ROW_COUNT).filter(|&index| index != 9_000).chain([9_000]);
     let rows = select_rows(&build_distinct_rows(), indexes);
-    assert_ne!(
-        find_first_shifted_chunk(&rows, ROW_COUNT - 1),
-        Some(9_000 / CHUNK_ROW_COUNT),
-        "known issue: the bounds locate the last row of a segment"
-    );
+    assert_ne!(find_first_shifted_chunk(&rows, ROW_COUNT - 1), Some(9_000 / CHUNK_ROW_COUNT),);
 }
 
 /// An owner seals a lost segment again, so no release may choose other decoy rows.
