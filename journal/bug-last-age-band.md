@@ -15,3 +15,5 @@
 - **Second attempt, on paper:** counting 110 in the band below gives a wrong number under the label 100. Storing 110 as 109 changes
   committed rows. Declining is one line (`ignores_last_band`), but removes such an owner from every default view with age bands
   and from every histogram without `age < 110`. Widening the domain only makes the check pass, since no stored age exceeds 110.
+- **Third attempt, kept:** views are gone, and with them the main cost. The owner now declines, and the analyst adds `age < 110`
+  or uses `CASE`, as beside a single day. The exception for the last band is deleted.

@@ -32,10 +32,7 @@ type Alternative = BTreeMap<AttributeId, ValueSet>;
 
 /// Returns whether one alternative of the filter, together with the groups, has all of `flags`.
 pub fn narrows_to(scan: &RowScan, schema: &[Attribute], flags: u8) -> bool {
-    // Otherwise a limit on single ages alone would forbid all bands of 2, 5 or 10 years.
-    let ignores_last_band = flags == SINGLE_AGE;
-    let is_narrow =
-        |attribute, set: &ValueSet| is_narrow(attribute, set, scan, schema, ignores_last_band);
+    let is_narrow = |attribute, set: &ValueSet| is_narrow(attribute, set, scan, schema);
     let mut candidates = scan.filter.columns();
     // A filter can exclude the only narrow group of a coarser partition.
     let narrow_groups = scan.groups.iter().filter(|group| {
@@ -157,13 +154,7 @@ fn intersect_alternatives(mut left: Alternative, right: &Alternative) -> Option<
 
 /// Returns whether `attribute` has a flag, and one of its groups has so few values of `set`
 /// that its totals give the count of each.
-fn is_narrow(
-    attribute: AttributeId,
-    set: &ValueSet,
-    scan: &RowScan,
-    schema: &[Attribute],
-    ignores_last_band: bool,
-) -> bool {
+fn is_narrow(attribute: AttributeId, set: &ValueSet, scan: &RowScan, schema: &[Attribute]) -> bool {
     if get_flag(attribute, schema) == 0 {
         return false;
     }
@@ -175,20 +166,12 @@ fn is_narrow(
             .contains(&ranges.iter().map(|range| range.end - range.start).sum()),
         Some(Partition::Level(Level::Exact)) => !ranges.is_empty(),
         Some(Partition::Classes(classes)) => has_narrow_class(classes, ranges, max_value_count),
-        Some(partition) => {
-            has_narrow_interval(partition, &ranges, &domain, ignores_last_band, max_value_count)
-        }
+        Some(partition) => has_narrow_interval(partition, &ranges, max_value_count),
     }
 }
 
 /// The keys of `partition` ascend with the values, so each group is consecutive in `ranges`.
-fn has_narrow_interval(
-    partition: &Partition,
-    ranges: &[Range<i64>],
-    domain: &Domain,
-    ignores_last_band: bool,
-    max_value_count: i64,
-) -> bool {
+fn has_narrow_interval(partition: &Partition, ranges: &[Range<i64>], max_value_count: i64) -> bool {
     // Every period has several days, so only the ends of a range of days can be alone in one.
     let is_period =
         !matches!(partition, Partition::Level(Level::Bucket(_) | Level::Logarithmic(_)));
@@ -196,11 +179,8 @@ fn has_narrow_interval(
         let head_end = if is_period { end.min(start + 2) } else { end };
         let values = (start..head_end).chain(head_end.max(end - 2)..end);
         values.map(move |value| {
-            let is_open_ended = ignores_last_band
-                && value > start
-                && matches!(domain, &Domain::Integers { max, .. } if max == value);
             let is_interior = is_period && value > start && value + 1 < end;
-            (partition.apply(&value.into()), !is_open_ended && !is_interior)
+            (partition.apply(&value.into()), !is_interior)
         })
     });
     let keys = Vec::from_iter(values);

@@ -193,11 +193,12 @@ fn last_age_band_counts_as_a_single_age_beside_a_single_day() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the band of ages from 110 is a single age")]
-fn known_issue_last_age_band_counts_as_a_single_age() {
-    let groups =
-        vec![RowGrouping { attribute: AGE, partition: Partition::Level(Level::Bucket(10)) }];
-    let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
-    let is_narrow = narrows_to(&scan, &build_base_schema(), SINGLE_AGE);
-    assert!(is_narrow, "known issue: the band of ages from 110 is a single age");
+fn last_age_band_counts_as_a_single_age() {
+    let below_110 = Predicate::In(AGE, ValueSet::range(0.into(), Some(110.into())));
+    for (filter, expected) in [(Predicate::TRUE, true), (below_110, false)] {
+        let groups =
+            vec![RowGrouping { attribute: AGE, partition: Partition::Level(Level::Bucket(10)) }];
+        let scan = RowScan { filter, groups, measures: Vec::new() };
+        assert_eq!(narrows_to(&scan, &build_base_schema(), SINGLE_AGE), expected);
+    }
 }
