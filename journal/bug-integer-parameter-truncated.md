@@ -13,3 +13,6 @@ A model tester of this fix found a regression: asyncpg no longer bound a NumPy i
 length is now described to asyncpg as a double, which takes both and keeps a fraction
 (`test_asyncpg_binds_any_whole_number_to_a_limit` failed before). Comparisons and casts stay `numeric`, so asyncpg still refuses a NumPy
 integer there: as a double, a long `Decimal` or an integer above 2^53 would silently change.
+
+That was later narrowed: a parameter that is only compared with integers is a double too. Stored integers are below 2^39, so rounding
+changes a comparison only for a `Decimal` that differs from an integer after its 15th digit. PostgreSQL would truncate that one whole.

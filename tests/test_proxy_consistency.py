@@ -419,10 +419,15 @@ def test_asyncpg_binds_any_whole_number_to_a_limit(proxy, limit):
     assert fetch_asyncpg_value(proxy, f"SELECT COUNT(*) {AT_CLINIC} LIMIT $1", limit) == 5
 
 
-@pytest.mark.xfail(strict=True, raises=asyncpg.DataError, reason="the parameter is numeric")
-def test_known_issue_asyncpg_compares_a_numpy_integer(proxy):
-    sql = f"SELECT COUNT(*) {AT_CLINIC} AND age > $1"
-    assert fetch_asyncpg_value(proxy, sql, np.int64(30)) == fetch_asyncpg_value(proxy, sql, 30)
+def test_asyncpg_compares_a_numpy_integer(proxy):
+    for condition, value, expected in [
+        ("cost = $1", np.int64(9_000_000_000), 1),
+        ("cost = $1", Decimal("9000000000.5"), 0),
+        ("owner_id = ANY($1)", [np.int64(CLINIC_ID)], 5),
+        ("cost = $1::NUMERIC(30, 10)", Decimal("9000000000.0000000001"), 0),
+    ]:
+        sql = f"SELECT COUNT(*) {AT_CLINIC} AND {condition}"
+        assert fetch_asyncpg_value(proxy, sql, value) == expected
 
 
 def test_asyncpg_datetime_keeps_its_time(proxy):

@@ -460,8 +460,10 @@ fn choose_parameter_type(
         let name = number.to_string();
         let inferred = description.parameter_types.get(&name);
         let scalar = match inferred.map_or(CellType::Text, |inferred| inferred.cell_type) {
-            // This is a row count or a length. asyncpg truncates a fraction for an integer type, and
-            // refuses a NumPy integer for `numeric`.
+            // asyncpg truncates a fraction for an integer type, and refuses a NumPy integer for `numeric`.
+            _ if is_asyncpg && inferred.is_some_and(|inferred| inferred.is_integer_bound) => {
+                ScalarType::Float8
+            }
             CellType::Integer if is_asyncpg => ScalarType::Float8,
             CellType::Integer => ScalarType::Numeric,
             CellType::Date if is_asyncpg && description.uncast_names.contains(&name) => {

@@ -63,6 +63,8 @@ pub struct ParameterType {
     pub cell_type: CellType,
     /// Whether the placeholder is the argument of `ANY` or `ALL`.
     pub is_list: bool,
+    /// Whether the placeholder has no cast, and is only compared with integers.
+    pub is_integer_bound: bool,
 }
 
 /// The types found so far.
@@ -94,6 +96,7 @@ impl ParameterTypes {
     pub fn record_type(&self, syntax: &Expr, cell_type: CellType) -> bool {
         self.uncast_names.borrow_mut().extend(find_uncast_placeholder(syntax));
         self.update_type(syntax, |known| {
+            known.is_integer_bound = false;
             // A driver would truncate a fraction that another use of the placeholder accepts.
             if !(cell_type == CellType::Integer && known.cell_type.is_number()) {
                 known.cell_type = cell_type;
@@ -109,6 +112,18 @@ impl ParameterTypes {
             syntax,
             if is_integer { CellType::Decimal { scale: 0 } } else { cell_type },
         )
+    }
+
+    /// Like [`Self::record_value`], for a value that is compared with an operand of `cell_type`.
+    fn record_bound(&self, syntax: &Expr, cell_type: CellType) {
+        let is_integer_bound = cell_type == CellType::Integer
+            && find_uncast_placeholder(syntax).is_some_and(|name| {
+                let types = self.types.borrow();
+                (types.get(&name))
+                    .is_none_or(|known| known.is_integer_bound || known.cell_type == CellType::Text)
+            });
+        self.record_value(syntax, cell_type);
+        self.update_type(syntax, |known| known.is_integer_bound = is_integer_bound);
     }
 
     /// Gives a cast placeholder the type of its cast. Any other use of it takes precedence.
@@ -139,7 +154,8 @@ impl ParameterTypes {
 
     fn update_type(&self, syntax: &Expr, update: impl FnOnce(&mut ParameterType)) -> bool {
         let Some(name) = find_placeholder(syntax) else { return false };
-        let text = ParameterType { cell_type: CellType::Text, is_list: false };
+        let text =
+            ParameterType { cell_type: CellType::Text, is_list: false, is_integer_bound: false };
         update(self.types.borrow_mut().entry(name.to_owned()).or_insert(text));
         true
     }
@@ -190,7 +206,7 @@ impl Scope<'_> {
             let cell_type = find_type(operand)?;
             // A cast to a number resolves by itself, which records the cast's type.
             if find_type(value).is_err() {
-                types.record_value(value, cell_type);
+                types.record_bound(value, cell_type);
             }
         }
         Ok(true)
