@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use vfq_admin::AdminError;
 use vfq_client::{ErrorKind, QueryError};
 use vfq_files::FileError;
+use vfq_registry::RegistryError;
 
 use crate::output::print_diagnostic;
 
@@ -67,21 +68,18 @@ impl<E: Into<anyhow::Error>> From<E> for Failure {
         let kind = (error.downcast_ref().map(classify_query_error))
             .or_else(|| error.downcast_ref().map(classify_admin_error))
             .unwrap_or(FailureKind::Other);
-        Self { kind, error }
-    }
-}
-
-/// An absent or invalid file is a usage error. Any other I/O error may be temporary.
-pub fn classify_file_error(error: &FileError) -> FailureKind {
-    match error {
-        FileError::Io { .. } if !error.is_not_found() => FailureKind::Other,
-        _ => FailureKind::Usage,
+        Self::new(kind, error)
     }
 }
 
 fn is_temporary_io_error(error: &(dyn std::error::Error + 'static)) -> bool {
     use io::ErrorKind::{InvalidFilename, IsADirectory, NotADirectory, NotFound, PermissionDenied};
-    let io_error = match error.downcast_ref() {
+    // A transparent variant is not the source of its error.
+    let file_error = match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(AdminError::File(error)), _) | (_, Some(RegistryError::File(error))) => Some(error),
+        _ => error.downcast_ref(),
+    };
+    let io_error = match file_error {
         Some(FileError::Io { error, .. }) => Some(error),
         _ => error.downcast_ref::<io::Error>(),
     };
@@ -104,7 +102,6 @@ fn classify_query_error(error: &QueryError) -> FailureKind {
 
 fn classify_admin_error(error: &AdminError) -> FailureKind {
     match error {
-        AdminError::File(error) => classify_file_error(error),
         AdminError::Registry(_) => FailureKind::Other,
         AdminError::WrongNetwork(_)
         | AdminError::RolledBack { .. }
@@ -119,5 +116,27 @@ fn classify_admin_error(error: &AdminError) -> FailureKind {
         | AdminError::NoMajority { .. }
         | AdminError::TooFewReadyNodes { .. } => FailureKind::Unavailable,
         _ => FailureKind::Usage,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_temporary_io_error_is_not_bad_usage() {
+        const EIO: i32 = 5;
+        const EACCES: i32 = 13;
+        for (code, expected) in [(EIO, FailureKind::Other), (EACCES, FailureKind::Usage)] {
+            let create_error =
+                || FileError::with_path("rows".as_ref())(io::Error::from_raw_os_error(code));
+            for failure in [
+                Failure::usage(create_error()),
+                Failure::usage(RegistryError::File(create_error())),
+                AdminError::File(create_error()).into(),
+            ] {
+                assert_eq!(failure.kind, expected, "{failure:?}");
+            }
+        }
     }
 }

@@ -6,7 +6,7 @@ use vfq_registry::{
     Registry, RegistryConfig, RegistryError, RegistryOptions, move_to_cold_storage,
 };
 
-use crate::exit::{CommandResult, Failure, FailureKind, classify_file_error};
+use crate::exit::{CommandResult, Failure, FailureKind};
 use crate::output::print_diagnostic;
 use crate::process::block_on;
 use crate::server::Monitoring;
@@ -74,8 +74,8 @@ fn archive_entries(
 /// Assigns `error` its exit code. A supervisor does not restart a node after a usage error.
 fn classify_error(error: RegistryError) -> Failure {
     let kind = match &error {
-        RegistryError::File(error) => classify_file_error(error),
-        RegistryError::InvalidGenesis(_)
+        RegistryError::File(_)
+        | RegistryError::InvalidGenesis(_)
         | RegistryError::KeySet(_)
         | RegistryError::WrongKey { .. }
         | RegistryError::WrongPeerCount { .. }
