@@ -80,11 +80,11 @@ fn list_terms(filter: &Filter) -> Vec<Filter> {
 }
 
 /// Returns the flags of each cell of `scan` under `filter`.
-fn list_cell_flags(scan: &RowScan, filter: &Filter, max_age: i64) -> BTreeSet<u8> {
+fn list_cell_flags(scan: &RowScan, filter: &Filter) -> BTreeSet<u8> {
     let mut cells = BTreeMap::<_, [BTreeSet<i64>; 2]>::new();
     // These ranges leave several values in each group that they cut.
     for (day, age) in
-        (19_805..19_824).flat_map(|day| (57..75).chain(105..=max_age).map(move |age| (day, age)))
+        (19_805..19_824).flat_map(|day| (57..75).chain(105..=110).map(move |age| (day, age)))
     {
         let get_value = |attribute| match attribute {
             SERVICE_DATE => Value::from(day),
@@ -114,17 +114,13 @@ fn rule_agrees_with_an_enumeration_of_each_cell() {
         let measures = Vec::from_iter((seed >= 3_000).then_some(AGE));
         let scan = RowScan { measures, ..generate_scan(&mut ChaCha8Rng::seed_from_u64(seed)) };
         for (flags, counts) in FLAGS.into_iter().zip(&mut outcome_counts) {
-            // The limit on single ages alone ignores a last band that starts at 110.
-            let has_last_band = (scan.groups.iter())
-                .any(|group| group.partition == Partition::Level(Level::Bucket(5)));
-            let max_age = if flags == SINGLE_AGE && has_last_band { 109 } else { 110 };
             let terms = Vec::from_iter(
-                list_terms(&scan.filter).iter().map(|term| list_cell_flags(&scan, term, max_age)),
+                list_terms(&scan.filter).iter().map(|term| list_cell_flags(&scan, term)),
             );
             let has_flags = |cells: &BTreeSet<u8>| cells.iter().any(|cell| cell & flags == flags);
             let actual = narrows_to(&scan, &schema, flags);
-            let expected = has_flags(&list_cell_flags(&scan, &scan.filter, max_age))
-                || terms.iter().any(has_flags);
+            let expected =
+                has_flags(&list_cell_flags(&scan, &scan.filter)) || terms.iter().any(has_flags);
             // The rule may also refuse a scan for an alternative that no row satisfies.
             let may_differ = actual && terms.iter().any(BTreeSet::is_empty);
             assert!(actual == expected || may_differ, "seed {seed}, flags {flags}: {scan:?}");

@@ -208,6 +208,11 @@ impl ShapeChecker {
         row.has_mapped_field() && !may_be_footer
     }
 
+    /// Whether `row` has a date, a code or a category.
+    pub fn has_dimension(&self, row: RowShape) -> bool {
+        row.filled & self.dimensions != 0
+    }
+
     /// Whether `row` has a single field unlike the first record, as a line of text has.
     pub fn is_single_field(&self, row: RowShape) -> bool {
         self.first_row.is_some_and(|(_, first_row)| row.has_one_field(first_row))
@@ -229,7 +234,8 @@ impl ShapeChecker {
         if let Some(position) = self.get_footer_position() {
             return Err(IngestError::PossibleFooter { position });
         }
-        let header = self.first_row.filter(|&(_, row)| self.may_be_header(row));
+        let header =
+            self.first_row.filter(|&(_, row)| self.may_be_header(row) || self.may_be_heading(row));
         let heading = self.headings.first().copied().filter(|_| self.field_kinds.is_some());
         header
             .or(heading)
@@ -247,6 +253,15 @@ impl ShapeChecker {
                     && pattern.filled & !first_row.filled & !self.dimensions != 0
                     && !(first_row.has_mapped_field() && first_row.has_identifier(pattern))
         })
+    }
+
+    /// Whether `first_row` has only an unmapped label or phrase, although records have several mapped
+    /// fields. A report that is grouped by a column starts so, and its records can repeat that text.
+    fn may_be_heading(&self, first_row: RowShape) -> bool {
+        let filled = self.field_kinds.into_iter().flatten().fold(0, |union, kind| union | kind);
+        first_row.filled.count_ones() == 1
+            && first_row.labels | first_row.phrases >= FIRST_UNMAPPED_BIT
+            && (filled & (FIRST_UNMAPPED_BIT - 1)).count_ones() > 1
     }
 
     fn count_record(&mut self, row: RowShape) {

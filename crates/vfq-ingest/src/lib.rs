@@ -11,6 +11,7 @@ mod date;
 mod error;
 mod field;
 mod field_class;
+mod file_patterns;
 mod footer;
 mod format;
 mod input;

@@ -334,6 +334,11 @@ pub enum ValueError {
     AmbiguousCentury { year: i32 },
     #[error("it is an ATC code, and not an ICD-10 code")]
     DrugAsDiagnosis,
+    #[error(
+        "it is an ICD-9 code that ICD-10 lacks, and all codes of the column are spelled like ICD-9. \
+         Load them into their own attribute: vfq owner announce NAME --type code"
+    )]
+    Icd9Code,
     #[error("--null or --value declares this number, but with leading zeros")]
     DeclaredWithZeros,
     #[error("programs write this text for a missing value")]

@@ -23,6 +23,8 @@ pub struct FooterFilter<R> {
     pub matched_line_count: u64,
     /// The bytes that the end of the input may remove, or has removed.
     pub held_bytes: Vec<u8>,
+    /// The result of [`derive_pattern`] for the released footer.
+    pub released_pattern: Option<String>,
     output: Cursor<Vec<u8>>,
     is_at_end: bool,
 }
@@ -35,6 +37,7 @@ impl<R> FooterFilter<R> {
             pattern: options.compile_footer_pattern()?,
             matched_line_count: 0,
             held_bytes: Vec::new(),
+            released_pattern: None,
             output: Cursor::default(),
             is_at_end: false,
         })
@@ -44,6 +47,7 @@ impl<R> FooterFilter<R> {
     pub fn release_footer(&mut self) {
         let footer = remove_end_mark(&self.held_bytes);
         self.output = Cursor::new(footer[remove_lines(footer, self.line_count).len()..].into());
+        self.released_pattern = derive_pattern(self.output.get_ref());
         self.held_bytes.clear();
     }
 
@@ -83,6 +87,17 @@ impl<R: Read> Read for FooterFilter<R> {
         }
         self.output.read(buffer)
     }
+}
+
+/// Returns a pattern that matches the lines of `footer` with any other numbers and dates.
+fn derive_pattern(footer: &[u8]) -> Option<String> {
+    const NUMBER: &str = "[0-9][-0-9.,:/]*";
+    let number = Regex::new(NUMBER).expect("the pattern is valid");
+    let lines = str::from_utf8(footer).ok()?.split(['\r', '\n']);
+    let lines = lines.filter(|line| line.contains(char::is_alphanumeric));
+    let patterns =
+        lines.map(|line| Vec::from_iter(number.split(line).map(regex_lite::escape)).join(NUMBER));
+    Some(format!("^({})$", Vec::from_iter(patterns).join("|")))
 }
 
 fn remove_end_mark(bytes: &[u8]) -> &[u8] {

@@ -114,6 +114,10 @@ impl FieldSource for JsonLinesSource<'_> {
         true
     }
 
+    fn get_footer_pattern(&self) -> Option<String> {
+        self.reader.get_footer_pattern()
+    }
+
     fn count_matched_footer_lines(&self) -> u64 {
         self.reader.count_matched_footer_lines()
     }

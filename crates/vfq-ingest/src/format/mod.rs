@@ -66,6 +66,11 @@ pub(crate) trait FieldSource: Send {
         false
     }
 
+    /// Returns a `footer_pattern` that matches the released footer of a text file.
+    fn get_footer_pattern(&self) -> Option<String> {
+        None
+    }
+
     /// Returns the number of lines at the end of the file that match `--footer-pattern`.
     fn count_matched_footer_lines(&self) -> u64 {
         0

@@ -99,6 +99,10 @@ impl<'a> TextReader<'a> {
         (self.is_at_end, self.is_footer_released, self.next_blocks) = (false, true, None);
     }
 
+    pub fn get_footer_pattern(&self) -> Option<String> {
+        self.input.released_pattern.clone()
+    }
+
     pub fn count_matched_footer_lines(&self) -> u64 {
         self.input.matched_line_count
     }

@@ -329,6 +329,14 @@ impl IngestOptions {
         }
     }
 
+    /// Returns the mapping to save for a load with these options, which has `inferred` further ones.
+    pub fn with_inferred(mut self, inferred: Self) -> Self {
+        if inferred.footer_pattern.is_some() && self.footer_pattern.is_none() {
+            self.footer_lines = None;
+        }
+        self.with_defaults(inferred)
+    }
+
     pub(crate) fn find_time_zone(&self) -> Result<Option<TimeZone>, IngestError> {
         let find_zone = |name: &String| {
             TimeZone::get(name).map_err(|_| IngestError::UnknownTimeZone(name.clone()))

@@ -37,6 +37,7 @@ impl RowReader<'_> {
             required_attributes: detected_columns
                 .map(|column| column.attribute.name.clone())
                 .collect(),
+            footer_pattern: self.footer_pattern.clone(),
             allow_record_as_footer: self.has_record_as_footer,
             ..IngestOptions::default()
         }

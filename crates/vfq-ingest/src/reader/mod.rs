@@ -17,6 +17,7 @@ use crate::column::ColumnReader;
 use crate::column_samples::ColumnSamples;
 use crate::error::{IngestError, Position};
 use crate::field::Field;
+use crate::file_patterns::PatternChecker;
 use crate::footer::{RowShape, ShapeChecker};
 use crate::format::{Deletions, FieldChunk, FieldSource, open_stream};
 use crate::mapping::{MappedColumn, Mapping, is_similar_name};
@@ -84,9 +85,12 @@ pub struct RowReader<'a> {
     samples: ColumnSamples,
     shapes: ShapeChecker,
     totals: TotalsChecker,
+    patterns: PatternChecker,
     /// Until a declared footer has been checked, whether it may have a valid record.
     allows_record_as_footer: Option<bool>,
     has_record_as_footer: bool,
+    /// Replaces `footer_lines` in a saved mapping, if only its text tells the footer from a record.
+    footer_pattern: Option<String>,
     notices: Notices,
     is_at_end: bool,
 }
@@ -151,9 +155,11 @@ impl<'a> RowReader<'a> {
                 &columns,
                 options.id_columns.len() == 1,
             ),
+            patterns: PatternChecker::new(&columns, options.totals_rows == Some(TotalsRows::Keep)),
             allows_record_as_footer: (options.footer_lines.unwrap_or(0) > 0)
                 .then_some(!options.is_footer_saved || options.allow_record_as_footer),
             has_record_as_footer: false,
+            footer_pattern: None,
             source,
             next_chunks: None,
             mapping,
@@ -191,6 +197,7 @@ impl<'a> RowReader<'a> {
         self.record_count += rows.row_count as u64;
         if rows.row_count > 0 {
             self.totals.add_batch(&self.columns, &rows, &positions, &shapes)?;
+            self.patterns.add_batch(&rows, &positions);
             self.add_partition_columns(&mut rows)?;
         } else if self.deletions.positions.is_empty() {
             self.is_at_end = true;
@@ -212,6 +219,7 @@ impl<'a> RowReader<'a> {
         }
         self.totals.check_last_row(&self.columns)?;
         self.shapes.check_outer_rows()?;
+        self.patterns.check_file()?;
         if self.record_count > 0 {
             self.samples.check_columns(&self.mapping, names)?;
         }
@@ -269,11 +277,16 @@ impl<'a> RowReader<'a> {
         let is_text = values.contains(&None)
             && values.iter().flatten().all(Value::is_null)
             && shape.is_some_and(|row| self.shapes.lacks_common_column(row));
-        if is_text
-            || shape.is_some_and(|row| !self.shapes.has_record_shape(row))
-            || chunk.labeled_rows.iter().any(is_label)
-        {
+        if is_text || chunk.labeled_rows.iter().any(is_label) {
             return Ok(());
+        }
+        if let Some(row) = shape.filter(|&row| !self.shapes.has_record_shape(row)) {
+            if values.contains(&None) || !self.shapes.has_dimension(row) {
+                return Ok(());
+            }
+            // `TRL,2026-03-05,,12` has the shape of a record whose identifier lacks a digit.
+            self.footer_pattern = self.source.get_footer_pattern();
+            return if is_allowed { Ok(()) } else { Err(IngestError::RecordAsFooter { position }) };
         }
         // The saved permission ends this check for all later files, so it needs a valid record.
         // With `--totals-rows keep`, no label shows whether the footer is one.

@@ -65,9 +65,8 @@ fn loads_long_runs_of_zero() {
     }
 }
 
+/// A writer produces the same bytes for a column with those zeros, so only a checksum shows the damage.
 #[test]
-#[should_panic(expected = "known issue: a zeroed sector is read as values")]
-fn known_issue_refuses_a_zeroed_sector_in_a_parquet_page_without_a_checksum() {
-    let offsets = list_misread_offsets(&encode_amounts(0..1_000, false));
-    assert!(offsets.is_empty(), "known issue: a zeroed sector is read as values");
+fn zeroed_sector_among_values_that_include_zero_is_read_without_a_checksum() {
+    assert!(!list_misread_offsets(&encode_amounts(0..1_000, false)).is_empty());
 }

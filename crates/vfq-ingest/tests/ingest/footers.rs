@@ -113,11 +113,30 @@ fn saved_footer_omits_no_record_with_a_totals_phrase() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a saved footer omits a record like a trailer")]
-fn known_issue_saved_footer_omits_no_record_that_resembles_a_trailer() {
-    let input = format!("{HEADER}{}KABC,2026-03-02,,10\n", format_records(3));
-    let result = load(input.as_bytes(), &build_saved_footer(1));
-    assert!(result.is_err(), "known issue: a saved footer omits a record like a trailer");
+fn saved_footer_omits_no_record_that_resembles_a_trailer() {
+    let records = HEADER.to_owned() + &format_records(3);
+    let cut_input = format!("{records}KABC,2026-03-02,,10\n");
+    let error = load(cut_input.as_bytes(), &build_saved_footer(1)).unwrap_err().to_string();
+    assert!(error.contains("line 5") && error.contains("footer_pattern"), "{error}");
+
+    let (input, flags) =
+        (format!("{records}TRL,2026-03-05,,3\r\n"), parse_options("--footer-lines 1"));
+    let mut reader = open_reader(input.as_bytes(), &flags).unwrap();
+    assert!(reader.all(|batch| batch.is_ok()));
+    let options = parse_options("").with_defaults(flags.with_inferred(reader.infer_options()));
+    let later_input = format!("{records}TRL,2027-11-30,,1200\n");
+    for input in [&later_input, &records] {
+        assert_eq!(load(input.as_bytes(), &options).unwrap().0.len(), 3);
+    }
+    assert!(load(cut_input.as_bytes(), &options).is_err());
+}
+
+/// The same bytes are a correct export of three claims.
+#[test]
+fn footer_with_valid_values_is_a_record_unless_it_is_declared() {
+    let input = format_claims("K1,02,10 K2,02,20 TRL01,05,2");
+    assert_eq!(load_values(&input, "").unwrap().len(), 3);
+    assert_eq!(load_values(&input, "--footer-pattern ^TRL").unwrap().len(), 2);
 }
 
 #[test]

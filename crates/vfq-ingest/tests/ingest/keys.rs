@@ -13,7 +13,7 @@ use crate::support::*;
 
 const KEY: &str = "--id-column id";
 
-fn read_batches(input: impl AsRef<[u8]>, flags: &str) -> Result<Vec<LoadBatch>, String> {
+pub fn read_batches(input: impl AsRef<[u8]>, flags: &str) -> Result<Vec<LoadBatch>, String> {
     let reader = open_reader(input.as_ref(), &parse_options(flags));
     let batches = reader.and_then(|reader| reader.map(|batch| Ok(batch?.records)).collect());
     batches.map_err(|error| error.to_string())

@@ -9,7 +9,6 @@ mod formats;
 mod inputs;
 mod json_lines;
 mod keys;
-mod known_issues;
 mod mappings;
 mod misreads;
 mod ordinary_files;

@@ -5,6 +5,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_ingest::{IngestOptions, ReadSettings, RowReader};
 
+use crate::keys::read_batches;
 use crate::parquet::convert_value;
 use crate::support::*;
 
@@ -277,4 +278,19 @@ fn refuses_an_unnamed_column_that_every_row_fills_until_it_is_named() {
     assert_error(format!("service_date,dispense_amount,\n{rows}"), &expected_parts);
     let expected_rows = ["2025-03-01|12.00", "2025-03-02|7.00"];
     assert_rows(format!("service_date,dispense_amount,bed\n{rows}"), &expected_rows);
+}
+
+#[test]
+fn refuses_a_column_of_icd9_codes_with_letters() {
+    assert_error("diagnosis_code\nE8889\nV5869\nE9290\n", &["line 4", "it is an ICD-9 code"]);
+    assert!(load_values("diagnosis_code\nE119\nV5869\nE9290\n", "").is_ok());
+}
+
+/// `E88.89` is also a code of ICD-10-CM, so only another column can tell the system.
+#[test]
+fn icd9_code_that_icd10_also_has_is_omitted_only_by_its_type() {
+    let input = "code_type,diagnosis_code\n10,E119\n9,E8889\n";
+    assert_eq!(load_values(input, "").unwrap(), ["E11.9", "E88.89"]);
+    let batches = read_batches(input, "--delete-if code_type=9").unwrap();
+    assert_eq!((batches[0].rows.row_count, &batches[1].is_deleted[..]), (1, &[true][..]));
 }

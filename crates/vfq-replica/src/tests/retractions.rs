@@ -234,3 +234,19 @@ fn compacted_root_can_be_challenged_for_a_day() {
         .unwrap();
     assert!(is_admitted(&registry, DAY_MS) && !is_admitted(&registry, DAY_MS + 1));
 }
+
+/// The row log of format version 1 is salted with the owner's secret, so no node can compare them.
+#[test]
+fn only_the_first_row_commitment_is_not_bound_to_earlier_rows() {
+    let mut registry = TestRegistry::with_format_version(1, FormatVersion::V1);
+    registry.publish_root(OWNER, 5, SLOTS).unwrap();
+    registry.submit(&registry.sign_action("steward", Action::Upgrade(FormatVersion::V4))).unwrap();
+    let commitment =
+        vfq_core::root::RowCommitment { hash: Hash([1; 32]), segment_row_counts: [5].into() };
+    let key = derive_key("owner", 0);
+    let first = registry.sign_root(5, &key, |root| root.row_commitment = Some(commitment));
+    registry.submit(&first).unwrap();
+    let Write::UpdateRoot(mut second) = registry.sign_root(5, &key, |_| {}) else { unreachable!() };
+    second.row_transition.base = None;
+    assert_rejected!(registry, Write::UpdateRoot(second), Rejection::Malformed(_));
+}

@@ -129,6 +129,10 @@ impl FieldSource for CsvSource<'_> {
         self.reader.release_footer();
     }
 
+    fn get_footer_pattern(&self) -> Option<String> {
+        self.reader.get_footer_pattern()
+    }
+
     fn count_matched_footer_lines(&self) -> u64 {
         self.reader.count_matched_footer_lines()
     }

@@ -172,7 +172,7 @@ impl Load<'_> {
             }
         };
         if let Some(path) = arguments.save_mapping.as_ref().filter(|_| !arguments.dry_run) {
-            let options = self.options.clone().with_defaults(report.inferred_options);
+            let options = self.options.clone().with_inferred(report.inferred_options);
             write_toml(path, &options).map_err(|error| report_failed_output(&summary, error))?;
         }
         report_publication(client, load.stored, &summary, self.arguments.expected_version.is_some())
