@@ -49,8 +49,10 @@ fn versioned_tombstone_survives_an_erasure() {
     let (mut site, rows) = (Site::new(), build_rows(0..1, 40));
     let declare_versioned =
         |mode| Declaration { is_versioned: true, as_of_us: None, ..declare(mode, true, 0) };
-    let build_version =
-        |version| LoadBatch { versions: vec![[version, 0]], ..build_keyed(&rows, 0) };
+    let build_version = |version| LoadBatch {
+        versions: vec![[VersionKind::Integer.encode_part(version).unwrap(), 0]],
+        ..build_keyed(&rows, 0)
+    };
     site.store_batch(&declare_versioned(Upsert), &build_version(1));
     site.store_batch(&declare_versioned(Delete), &build_version(3));
     erase_retractions(&site, u64::MAX).unwrap();

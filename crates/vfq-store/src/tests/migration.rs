@@ -82,7 +82,10 @@ fn rows_without_a_source_must_be_assigned_and_adopt_keys_in_one_replace() {
     let logged = site.logged;
     assert_eq!(site.store_batch(&declare_claims(Replace), &claims).unchanged_count, 3);
     assert_eq!(site.store_batch(&declare_claims(Append), &claims).unchanged_count, 3);
-    assert_eq!(site.logged, logged);
+    assert_eq!(
+        (site.logged.0, site.logged.1),
+        (Position { rowless_count: 2, ..logged.0 }, logged.1)
+    );
     site.undo(4, false).unwrap();
     assert_eq!(site.list_rows().len(), 8);
 }
