@@ -12,8 +12,9 @@ use vfq_core::hash::Hash;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::Catalog;
 use vfq_net::LinkOptions;
-use vfq_row_proof::{Layout, Lists, SegmentLocation, seal_segment};
+use vfq_row_proof::{Layout, Lists, SegmentLocation};
 use vfq_rows::RowSource;
+use vfq_store::LoadHistory;
 use vfq_store::{RowLogRange, StoredRows};
 
 use crate::commitment::{Commitment, PurgedRows};
@@ -51,6 +52,8 @@ pub enum Finding {
     MissingRetractions { stored_count: u64, logged_count: u64 },
     #[error("the logged row commitment holds other rows or retractions than the stored ones")]
     RowCommitmentMismatch,
+    #[error("the stored loads that changed no row differ from the {logged_count} logged ones")]
+    RowlessLoadMismatch { logged_count: u64 },
 }
 
 /// Audits the owner with `config` at a fresh checkpoint.
@@ -103,6 +106,10 @@ impl AuditReport {
         if compute_row_log_root(rows, identity, root.count_appended_rows())? != root.row_log_root {
             self.findings.push(Finding::RowLogMismatch);
         }
+        let LoadHistory { rowless_count, rowless_digest, .. } = LoadHistory::from_root(root);
+        if rows.hash_rowless_loads(&identity.row_hasher, rowless_count) != rowless_digest {
+            self.findings.push(Finding::RowlessLoadMismatch { logged_count: rowless_count });
+        }
         let Some(commitment) = Commitment::from_root(root) else { return Ok(()) };
         let (stored_count, logged_count) =
             (rows.get_position().retracted_count, root.counters.retracted_count);
@@ -113,8 +120,8 @@ impl AuditReport {
         let rows = PurgedRows::new(rows.clone(), commitment.purged_count);
         let seal_list = |locations: Vec<SegmentLocation>| {
             let segments = locations.into_iter().map(|location| {
-                let source = rows.select_list(location.list);
-                Ok(seal_segment(&identity.blinding_key, catalog.attributes(), &source, location)?
+                Ok(rows
+                    .seal_segment(&identity.blinding_key, catalog.attributes(), &location)?
                     .summary)
             });
             Ok::<_, OwnerError>(Layout { segments: segments.collect::<Result<_, OwnerError>>()? })

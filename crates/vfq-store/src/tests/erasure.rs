@@ -49,8 +49,10 @@ fn versioned_tombstone_survives_an_erasure() {
     let (mut site, rows) = (Site::new(), build_rows(0..1, 40));
     let declare_versioned =
         |mode| Declaration { is_versioned: true, as_of_us: None, ..declare(mode, true, 0) };
-    let build_version =
-        |version| LoadBatch { versions: vec![[version, 0]], ..build_keyed(&rows, 0) };
+    let build_version = |version| LoadBatch {
+        versions: vec![[VersionKind::Integer.encode_part(version).unwrap(), 0]],
+        ..build_keyed(&rows, 0)
+    };
     site.store_batch(&declare_versioned(Upsert), &build_version(1));
     site.store_batch(&declare_versioned(Delete), &build_version(3));
     erase_retractions(&site, u64::MAX).unwrap();
@@ -95,4 +97,20 @@ fn load_that_is_repeated_after_an_erasure_does_not_restore_replaced_keys() {
     let new_rows = build_rows([1], 41);
     site.store_batch(&declare(Upsert, true, 3), &build_keyed(&new_rows, 0));
     assert_eq!(site.list_rows(), [&rows[1..2], &new_rows, &rows[2..]].concat());
+}
+
+#[test]
+fn file_has_no_unkeyed_hash_of_an_input() {
+    let (mut site, rows) = (Site::new(), build_rows(0..6, 40));
+    let batches = [build_keyed(&rows, 0), build_keyed(&rows[..1], 0)];
+    let declarations = [declare(Append, true, 1), declare(Delete, true, 2)];
+    for (declaration, batch) in declarations.iter().zip(&batches) {
+        site.store_batch(declaration, batch);
+    }
+    erase_retractions(&site, u64::MAX).unwrap();
+    for (declaration, batch) in declarations.iter().zip(&batches) {
+        let content_hash = vfq_core::encoding::encode(&build_request(batch).input_id);
+        assert!(!contains_bytes(&site, &content_hash));
+        assert!(matches!(site.load(declaration, batch), Ok(LoadOutcome::Duplicate(_))));
+    }
 }
