@@ -77,6 +77,8 @@ pub struct OwnerOptions {
     /// The longest time that a reply waits for its entry in the query log. The default is below
     /// the clients' default grace period for a late owner.
     pub query_log_timeout: Duration,
+    /// The longest time from a write to the query log until its sync begins.
+    pub query_log_sync_interval: Duration,
 }
 
 /// Simulates outages of an owner's connections.
@@ -143,6 +145,7 @@ impl Default for OwnerOptions {
             max_segment_count: vfq_core::root::MAX_SEGMENT_COUNT,
             scrub_interval: Duration::from_hours(24),
             query_log_timeout: Duration::from_millis(40),
+            query_log_sync_interval: Duration::from_secs(1),
         }
     }
 }

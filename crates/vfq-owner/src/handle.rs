@@ -21,6 +21,7 @@ use crate::erasure::erase_when_due;
 use crate::error::OwnerError;
 use crate::load::{commit_changes, fetch_current_version, wait_until_published};
 use crate::publisher::Publisher;
+use crate::query_log::sync_query_log;
 use crate::rounds::preload_pair_keys;
 use crate::row_proofs::serve_row_proofs;
 use crate::scrub::scrub_periodically;
@@ -56,6 +57,7 @@ pub async fn start_owner(
     context.spawn_task(preload_pair_keys(context.clone()));
     context.spawn_task(Publisher::run(context.clone()));
     context.spawn_task(serve_row_proofs(context.clone()));
+    context.spawn_task(sync_query_log(context.clone()));
     context.spawn_task(scrub_periodically(context.clone()));
     context.spawn_task(erase_when_due(context.clone()));
     context.spawn_task(answer_challenges(context.clone()));

@@ -1,13 +1,16 @@
 //! The versions in memory, from which the owner answers rounds.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::time::Instant;
+use vfq_core::hash::Hash;
+use vfq_core::keys::Signable;
 use vfq_core::root::OwnerRoot;
 use vfq_index::RowIndex;
 use vfq_protocol::proofs::MissingReason;
+use vfq_verify::Trust;
 
 /// The time for which an owner answers at a version after a newer one is logged.
 const RETENTION: Duration = Duration::from_secs(60);
@@ -24,8 +27,9 @@ pub struct Version {
 /// The versions that an owner answers at.
 #[derive(Default)]
 pub struct ServedVersions {
-    /// Ascending by version, each with its expiry time once a later version is logged.
-    versions: VecDeque<(Arc<Version>, Option<Instant>)>,
+    /// Ascending by version, each with its expiry time once a later version is logged, and the digest
+    /// of its root once a lane has needed it.
+    versions: VecDeque<(Arc<Version>, Option<Instant>, OnceLock<Hash>)>,
     /// Refuses every request.
     pub has_lost_rows: bool,
 }
@@ -40,25 +44,25 @@ impl ServedVersions {
     /// Adds `version`. It replaces any with the same or a higher number, which were never logged.
     pub fn insert(&mut self, version: Arc<Version>) {
         self.remove_from(version.root.version);
-        self.versions.push_back((version, None));
+        self.versions.push_back((version, None, OnceLock::new()));
     }
 
     /// Removes the versions numbered `first_version` and higher.
     pub fn remove_from(&mut self, first_version: u64) {
-        self.versions.retain(|(version, _)| version.root.version < first_version);
+        self.versions.retain(|(version, ..)| version.root.version < first_version);
     }
 
     /// Starts the retention period of the versions before `logged_version`. Removes and returns
     /// those whose period has ended.
     pub fn expire_versions(&mut self, logged_version: u64, now: Instant) -> Vec<Arc<Version>> {
-        for (version, expiry) in &mut self.versions {
+        for (version, expiry, _) in &mut self.versions {
             if version.root.version < logged_version {
                 expiry.get_or_insert(now + RETENTION);
             }
         }
         let count =
-            self.versions.partition_point(|(_, expiry)| expiry.is_some_and(|time| time <= now));
-        self.versions.drain(..count).map(|(version, _)| version).collect()
+            self.versions.partition_point(|(_, expiry, _)| expiry.is_some_and(|time| time <= now));
+        self.versions.drain(..count).map(|(version, ..)| version).collect()
     }
 
     /// Returns the time at which the next retention period ends.
@@ -68,7 +72,7 @@ impl ServedVersions {
 
     /// Iterates over the versions, oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Arc<Version>> + ExactSizeIterator {
-        self.versions.iter().map(|(version, _)| version)
+        self.versions.iter().map(|(version, ..)| version)
     }
 
     /// Returns the version numbered `number`.
@@ -76,12 +80,19 @@ impl ServedVersions {
         self.iter().rfind(|version| version.root.version == number)
     }
 
-    /// Like [`Self::get_version`], with the reason that the owner cannot answer at `number`.
-    pub fn require_version(&self, number: u64) -> Result<&Arc<Version>, MissingReason> {
+    /// Returns the version numbered `number` and the digest of its root, or the reason that the owner
+    /// cannot answer at it.
+    pub fn require_version(
+        &self,
+        number: u64,
+        trust: &Trust,
+    ) -> Result<(Arc<Version>, Hash), MissingReason> {
         if self.has_lost_rows {
             return Err(MissingReason::DataLost);
         }
-        self.get_version(number).ok_or(MissingReason::UnknownVersion)
+        let found = self.versions.iter().rfind(|(version, ..)| version.root.version == number);
+        let (version, _, digest) = found.ok_or(MissingReason::UnknownVersion)?;
+        Ok((version.clone(), *digest.get_or_init(|| version.root.compute_digest(trust.network()))))
     }
 }
 

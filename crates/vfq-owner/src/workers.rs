@@ -9,6 +9,8 @@ use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use vfq_core::round::Lane;
 
+use crate::query_log::WriteQueue;
+
 /// Number of jobs that may wait for the disk at once.
 const DISK_THREAD_COUNT: usize = 16;
 
@@ -32,6 +34,7 @@ thread_local! {
 
 /// The threads that the owners of one process share.
 pub struct WorkerPool {
+    pub(crate) log_queue: WriteQueue,
     foreground: JobQueue,
     background: JobQueue,
     disk: BlockingThreads,
@@ -71,6 +74,7 @@ impl WorkerPool {
         let background = JobQueue::new("owner-merge", thread_count, enter_background);
         background.threads.spawn(vfq_row_proof::prepare_prover);
         Arc::new(Self {
+            log_queue: WriteQueue::default(),
             foreground,
             background,
             interactive_proof: ProofQueue::new("owner-proof", thread_count, enter_background),

@@ -2,47 +2,39 @@
 //!
 //! Each request is written to the file `queries` before its reply is sent, unless the disk is slow:
 //! clients would exclude an owner that waited for it. That file replaces `queries.old` when it
-//! reaches half of the size limit. Records are not synced, so they survive a crash of the owner,
-//! but the last ones do not survive one of the operating system.
+//! reaches half of the size limit. Records survive a crash of the owner at once, and one of the
+//! operating system after the next periodic sync.
 
+mod buffer;
 mod definition;
 mod names;
+mod queue;
+mod writer;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::sync::Arc;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
-use tokio::time::timeout;
 use vfq_core::base_schema::{BASE_ATTRIBUTE_COUNT, build_base_schema};
-use vfq_core::encoding::{count_encoded_bytes, decode, encode, serialize_bytes};
+use vfq_core::encoding::{decode, serialize_bytes};
 use vfq_core::ids::{AttributeId, MemberId, ViewId};
 use vfq_core::row_scan::RowScan;
 use vfq_core::scan::Scan;
 use vfq_core::schema::Attribute;
 use vfq_core::view::ViewDefinition;
 use vfq_files::FileError;
-use vfq_files::disk::{Disk, LocalDisk};
-use vfq_files::record_log::{HEADER_BYTES, read_file_length, scan_records, write_record_at};
-use vfq_protocol::proofs::{MissingReason, append_item, decode_items};
-use vfq_protocol::rounds::{LaneRequest, expand_scan};
+use vfq_files::record_log::scan_records;
+use vfq_protocol::proofs::{MissingReason, decode_items};
+use vfq_protocol::rounds::expand_scan;
 
+pub(crate) use self::buffer::{QueryBuffer, sync_query_log};
 pub use self::names::fetch_member_names;
-use crate::clock::read_wall_clock_ms;
-use crate::context::Context;
-use crate::workers::Queue;
+pub(crate) use self::queue::WriteQueue;
 
 /// The name of the current file, and the start of the previous one's.
 pub(crate) const FILE_NAME: &str = "queries";
 const PREVIOUS_FILE_NAME: &str = "queries.old";
-/// While the disk is this far behind, requests are counted instead of logged.
-const MAX_BUFFER_BYTES: usize = 16 << 20;
-/// A write is slow if it exceeds `query_log_timeout` divided by this. The threshold is lower than
-/// the timeout because the waits of a link's requests add up.
-const SLOW_WRITE_DIVISOR: u32 = 20;
 
 /// One logged request.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -166,250 +158,11 @@ impl LogEntry<'_> {
     }
 }
 
-/// Passes requests to a disk thread. The `record_*` methods do not wait for it.
-#[derive(Default)]
-pub(crate) struct QueryBuffer {
-    state: Mutex<BufferState>,
-    /// Signals that `written_count` has grown.
-    has_written: Notify,
-    /// Locked before `state`.
-    writer: Mutex<LogWriter>,
-}
-
-#[derive(Default)]
-struct BufferState {
-    /// Set while the owner holds the lock of its data directory.
-    context: Weak<Context>,
-    pending: PendingEntries,
-    /// The number of calls of `push_entries`.
-    pushed_count: u64,
-    /// The number of those whose write has ended.
-    written_count: u64,
-    /// Whether a job will write `pending`.
-    is_flush_scheduled: bool,
-    /// Whether the last write was slow, or a wait has timed out since.
-    is_disk_slow: bool,
-}
-
-#[derive(Default)]
-struct PendingEntries {
-    /// The announced attributes that the row scans in `entries` read.
-    attributes: BTreeSet<AttributeId>,
-    entries: Vec<u8>,
-    dropped_count: u64,
-}
-
-impl QueryBuffer {
-    /// Starts to write to the data directory of `context`.
-    pub fn open(&self, context: &Arc<Context>) {
-        self.state.lock().context = Arc::downgrade(context);
-    }
-
-    /// Accepts no further request, and waits until the pending ones are written.
-    pub async fn close(&self) {
-        let context = std::mem::take(&mut self.state.lock().context);
-        if let Some(context) = context.upgrade() {
-            let workers = context.workers.clone();
-            workers.run_job(Queue::Disk, move || flush_buffer(&context)).await;
-        }
-    }
-
-    /// Waits until the operating system has the requests so far, for at most `query_log_timeout`,
-    /// and not at all while the disk is slow.
-    pub async fn wait_for_write(&self) {
-        let (pushed_count, write_timeout) = {
-            let state = self.state.lock();
-            let Some(context) = state.context.upgrade().filter(|_| !state.is_disk_slow) else {
-                return;
-            };
-            (state.pushed_count, context.options.query_log_timeout)
-        };
-        let write = async {
-            loop {
-                let notification = self.has_written.notified();
-                if self.state.lock().written_count >= pushed_count {
-                    return;
-                }
-                notification.await;
-            }
-        };
-        if timeout(write_timeout, write).await.is_err() {
-            let mut state = self.state.lock();
-            state.is_disk_slow |= state.written_count < pushed_count;
-        }
-    }
-
-    /// Adds one request for a row proof.
-    pub fn record_row_scan(
-        &self,
-        analyst: MemberId,
-        version: u64,
-        scan: &RowScan,
-        refusal: Option<MissingReason>,
-    ) {
-        let mut attributes = BTreeSet::new();
-        add_announced_attributes(scan, &mut attributes);
-        let request = Request { analyst, version, scan: &encode(scan) };
-        self.push_entries([(request, LoggedOutcome::RowScan(refusal))], &attributes);
-    }
-
-    /// Adds a request for each analyst of each scan of a lane, whose scans read the announced
-    /// `attributes`. `get_refusal` receives the index of the scan.
-    pub fn record_lane(
-        &self,
-        &LaneRequest { version, ref task }: &LaneRequest,
-        attributes: &BTreeSet<AttributeId>,
-        get_refusal: impl Fn(usize, MemberId) -> Option<MissingReason> + Copy,
-    ) {
-        let entries = task.scans.iter().enumerate().flat_map(|(index, assigned)| {
-            assigned.askers.iter().map(move |&(analyst, _)| {
-                let request = Request { analyst, version, scan: assigned.scan };
-                (request, LoggedOutcome::CompressedRowScan(get_refusal(index, analyst)))
-            })
-        });
-        self.push_entries(entries, attributes);
-    }
-
-    fn push_entries<'a>(
-        &self,
-        entries: impl IntoIterator<Item = (Request<'a>, LoggedOutcome)>,
-        attributes: &BTreeSet<AttributeId>,
-    ) {
-        let mut state = self.state.lock();
-        let Some(context) = state.context.upgrade() else { return };
-        let (time_ms, pending) = (read_wall_clock_ms(), &mut state.pending);
-        pending.attributes.extend(attributes);
-        for (request, outcome) in entries {
-            if pending.entries.len() < MAX_BUFFER_BYTES {
-                append_item(&mut pending.entries, &LogEntry { time_ms, request, outcome });
-            } else {
-                pending.dropped_count += 1;
-            }
-        }
-        state.pushed_count += 1;
-        if !std::mem::replace(&mut state.is_flush_scheduled, true) {
-            let job_context = context.clone();
-            context.workers.spawn_disk_job(move || flush_buffer(&job_context));
-        }
-    }
-}
-
-/// Writes the pending entries of the query buffer of `context` until none are left.
-fn flush_buffer(context: &Context) {
-    let Some(buffer) = &context.handler.query_buffer else { return };
-    let mut writer = buffer.writer.lock();
-    let mut state = buffer.state.lock();
-    while state.written_count < state.pushed_count {
-        let (pending, pushed_count) = (std::mem::take(&mut state.pending), state.pushed_count);
-        drop(state);
-        let start_time = Instant::now();
-        writer.write_entries(context, &pending);
-        let write_time = start_time.elapsed();
-        state = buffer.state.lock();
-        state.is_disk_slow = write_time > context.options.query_log_timeout / SLOW_WRITE_DIVISOR;
-        state.written_count = pushed_count;
-        buffer.has_written.notify_waiters();
-    }
-    state.is_flush_scheduled = false;
-}
-
 /// Adds the announced attributes that `scan` reads to `attributes`.
 pub(crate) fn add_announced_attributes(scan: &RowScan, attributes: &mut BTreeSet<AttributeId>) {
     scan.visit_attributes(|id| {
         attributes.extend((id.index() >= BASE_ATTRIBUTE_COUNT).then_some(id))
     });
-}
-
-#[derive(Default)]
-struct LogWriter {
-    /// The attributes that this process has defined in the current file.
-    defined_attributes: BTreeSet<AttributeId>,
-    /// The attributes that the entries in progress read.
-    used_attributes: BTreeSet<AttributeId>,
-    dropped_count: u64,
-}
-
-impl LogWriter {
-    /// A failure must not stop the owner from answering, so it is reported and counted.
-    fn write_entries(&mut self, context: &Context, pending: &PendingEntries) {
-        let PendingEntries { attributes, entries, dropped_count } = pending;
-        self.dropped_count += dropped_count;
-        self.used_attributes.clone_from(attributes);
-        let max_file_bytes = context.config.limits.get_query_log_bytes() / 2;
-        let mut parts = VecDeque::from_iter(split_entries(entries, max_file_bytes as usize / 4));
-        while let Some(entries) = parts.pop_front() {
-            let Err(error) = self.append_record(context, entries, max_file_bytes) else {
-                self.dropped_count = 0;
-                continue;
-            };
-            self.defined_attributes.clear();
-            match (error, decode_entries(entries).count()) {
-                // The entries do not fit one file together.
-                (FileError::Invalid { .. }, 2..) => {
-                    parts = split_entries(entries, 1).chain(parts).collect()
-                }
-                (error, entry_count) => {
-                    context.report_error(format_args!("cannot log queries: {error}"));
-                    self.dropped_count += entry_count as u64;
-                }
-            }
-        }
-    }
-
-    fn append_record(
-        &mut self,
-        context: &Context,
-        entries: &[u8],
-        max_file_bytes: u64,
-    ) -> Result<(), FileError> {
-        let path = context.config.data_directory.join(FILE_NAME);
-        let fits_after =
-            |length, record: &[u8]| length + (HEADER_BYTES + record.len()) as u64 <= max_file_bytes;
-        let (mut length, mut record) =
-            (read_file_length(&path)?, self.encode_record(context, entries));
-        if !fits_after(length, &record) {
-            self.defined_attributes.clear();
-            (length, record) = (0, self.encode_record(context, entries));
-            if !fits_after(0, &record) {
-                let reason =
-                    format!("a record of {} bytes exceeds half of the limit", record.len());
-                return Err(FileError::invalid(&path, reason));
-            }
-            let previous_path = path.with_file_name(PREVIOUS_FILE_NAME);
-            // ext4 starts to write a file to the disk when it replaces another.
-            LocalDisk.remove(&previous_path).ok();
-            LocalDisk.rename(&path, &previous_path).map_err(FileError::with_path(&path))?;
-        }
-        write_record_at(&LocalDisk, &path, length, &record).map_err(FileError::with_path(&path))?;
-        Ok(())
-    }
-
-    fn encode_record(&mut self, context: &Context, entries: &[u8]) -> Vec<u8> {
-        let record =
-            LogRecord { new_views: Vec::new(), entries, dropped_count: self.dropped_count };
-        if self.used_attributes.is_subset(&self.defined_attributes) {
-            return encode(&record);
-        }
-        let state = context.coordinators.watch_state().borrow().clone();
-        let schema = state.as_ref().map_or(&[][..], |state| state.catalog().attributes());
-        let new_ids = self.used_attributes.difference(&self.defined_attributes);
-        let new_attributes: NewAttributes =
-            new_ids.filter_map(|&id| Some((id, schema.get(id.index())?.clone()))).collect();
-        self.defined_attributes.extend(new_attributes.iter().map(|(id, _)| id));
-        if new_attributes.is_empty() { encode(&record) } else { encode(&(record, new_attributes)) }
-    }
-}
-
-/// Splits `entries` after each entry that brings a part to `part_bytes`.
-fn split_entries(mut entries: &[u8], part_bytes: usize) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let mut ends = decode_entries(entries).scan(0, |end, entry| {
-            *end += count_encoded_bytes(&entry);
-            Some(*end)
-        });
-        let end = (entries.len() > part_bytes).then(|| ends.find(|&end| end >= part_bytes));
-        entries.split_off(..end.flatten().unwrap_or(entries.len())).filter(|part| !part.is_empty())
-    })
 }
 
 fn decode_entries(entries: &[u8]) -> impl Iterator<Item = LogEntry<'_>> {

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use smallvec::SmallVec;
 use vfq_core::ids::MemberId;
-use vfq_core::keys::{PublicKey, Signable};
+use vfq_core::keys::PublicKey;
 use vfq_core::round::{Opening, Refusal, ResultLeaf};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneRequest;
@@ -38,8 +38,9 @@ pub(crate) fn answer_lane(
     let query_buffer = prover.handler.query_buffer.as_ref();
     let state = prover.state.borrow().clone().ok_or(MissingReason::UnknownVersion);
     let state = prover.authorize_coordinator(coordinator_key).and(state);
-    let version = prover.handler.served.read().require_version(request.version).cloned();
-    let (version, state) =
+    let version =
+        prover.handler.served.read().require_version(request.version, &prover.identity.trust);
+    let ((version, root_digest), state) =
         version.and_then(|version| Ok((version, state?))).inspect_err(|&reason| {
             if let Some(buffer) = query_buffer {
                 buffer.record_lane(request, &list_attributes(task), |_, _| Some(reason));
@@ -48,7 +49,7 @@ pub(crate) fn answer_lane(
     let evaluator = LaneEvaluator {
         key: &prover.identity.key,
         root: &version.root,
-        root_digest: version.root.compute_digest(state.catalog().network()),
+        root_digest,
         index: &version.index,
         catalog: state.catalog(),
         disclosure: prover.disclosure,

@@ -340,16 +340,18 @@ async fn version_that_has_left_the_journal_stays_provable_after_a_power_loss() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a power failure loses answered queries")]
-async fn known_issue_query_log_is_synced_before_an_answer() {
+async fn answered_query_survives_a_power_failure_after_the_periodic_sync() {
     let network = Network::start();
     let disk =
         FaultyDisk { fault: Fault::PowerLoss, fault_index: usize::MAX, state: Mutex::default() };
     let disk = Arc::new(disk);
-    let options = OwnerOptions { disk: disk.clone(), ..build_options() };
+    let query_log_sync_interval = OwnerOptions::default().query_log_sync_interval;
+    let options = OwnerOptions { disk: disk.clone(), query_log_sync_interval, ..build_options() };
     let owner = start_owner(network.config.clone(), options).await.unwrap();
     load_batch(&owner, &generate_batches::<1>()[0]).await.unwrap();
     network.request_cells(network.get_root().version).await.unwrap();
-    let is_synced = disk.state.lock().synced_inodes.contains_key(&network.get_path("queries"));
-    assert!(is_synced, "known issue: a power failure loses answered queries");
+    wait_until(|| disk.state.lock().synced_inodes.contains_key(&network.get_path("queries"))).await;
+    owner.shutdown().await;
+    disk.discard_unsynced_data();
+    assert_eq!(crate::query_log::list_queries(&network).len(), 1);
 }

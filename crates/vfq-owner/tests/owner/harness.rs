@@ -199,7 +199,12 @@ impl Network {
 }
 
 pub fn build_options() -> OwnerOptions {
-    OwnerOptions { workers: Some(WORKERS.clone()), ..OwnerOptions::default() }
+    // A periodic sync would open the FIFOs of some tests, and renumber the disk operations of others.
+    OwnerOptions {
+        workers: Some(WORKERS.clone()),
+        query_log_sync_interval: Duration::from_hours(24),
+        ..OwnerOptions::default()
+    }
 }
 
 /// Returns the scan that counts and sums all rows by `attributes`.

@@ -1,0 +1,199 @@
+//! The requests that wait for the query log's writer, and the replies that wait for them.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use vfq_core::encoding::encode;
+use vfq_core::ids::{AttributeId, MemberId};
+use vfq_core::row_scan::RowScan;
+use vfq_protocol::proofs::{MissingReason, append_item};
+use vfq_protocol::rounds::LaneRequest;
+
+use super::writer::{LogWriter, PendingEntries, sync_files};
+use super::{LogEntry, LoggedOutcome, Request, add_announced_attributes};
+use crate::clock::read_wall_clock_ms;
+use crate::context::Context;
+use crate::workers::Queue;
+
+/// While the disk is this far behind, requests are counted instead of logged.
+const MAX_BUFFER_BYTES: usize = 16 << 20;
+/// The usual size of an entry without its scan, at most.
+const ENTRY_OVERHEAD_BYTES: usize = 20;
+/// A write is slow if it exceeds `query_log_timeout` divided by this. The threshold is lower than
+/// the timeout because the waits of a link's requests add up.
+const SLOW_WRITE_DIVISOR: u32 = 20;
+
+/// Passes requests to a disk thread. The `record_*` methods do not wait for it.
+#[derive(Default)]
+pub(crate) struct QueryBuffer {
+    state: Mutex<BufferState>,
+    /// Signals that `written_count` has grown.
+    has_written: Notify,
+    /// Signals that the files have changed since their last sync.
+    needs_sync: Notify,
+    /// Locked before `state`.
+    writer: Mutex<LogWriter>,
+}
+
+#[derive(Default)]
+struct BufferState {
+    /// Set while the owner holds the lock of its data directory.
+    context: Weak<Context>,
+    write_timeout: Duration,
+    pending: PendingEntries,
+    /// The number of calls of `push_entries`.
+    pushed_count: u64,
+    /// The number of those whose write has ended.
+    written_count: u64,
+    /// Whether a job will write `pending`.
+    is_flush_scheduled: bool,
+    /// Whether the last write was slow, or a wait has timed out since.
+    is_disk_slow: bool,
+}
+
+impl QueryBuffer {
+    /// Starts to write to the data directory of `context`.
+    pub fn open(&self, context: &Arc<Context>) {
+        let mut state = self.state.lock();
+        state.context = Arc::downgrade(context);
+        state.write_timeout = context.options.query_log_timeout;
+    }
+
+    /// Accepts no further request, and waits until the pending ones are written.
+    pub async fn close(&self) {
+        let context = std::mem::take(&mut self.state.lock().context);
+        if let Some(context) = context.upgrade() {
+            let workers = context.workers.clone();
+            workers.run_job(Queue::Disk, move || flush_buffer(&context)).await;
+            self.wake_waiters();
+        }
+    }
+
+    /// Waits until the operating system has the requests so far, for at most `query_log_timeout`,
+    /// and not at all while the disk is slow.
+    pub async fn wait_for_write(&self) {
+        let (pushed_count, write_timeout) = {
+            let state = self.state.lock();
+            if state.is_disk_slow || state.written_count == state.pushed_count {
+                return;
+            }
+            (state.pushed_count, state.write_timeout)
+        };
+        let write = async {
+            loop {
+                let notification = self.has_written.notified();
+                if self.state.lock().written_count >= pushed_count {
+                    return;
+                }
+                notification.await;
+            }
+        };
+        if timeout(write_timeout, write).await.is_err() {
+            let mut state = self.state.lock();
+            state.is_disk_slow |= state.written_count < pushed_count;
+        }
+    }
+
+    /// Ends each [`Self::wait_for_write`] whose requests [`flush_buffer`] has written.
+    pub(super) fn wake_waiters(&self) {
+        self.has_written.notify_waiters();
+        self.needs_sync.notify_one();
+    }
+
+    /// Adds one request for a row proof.
+    pub fn record_row_scan(
+        &self,
+        analyst: MemberId,
+        version: u64,
+        scan: &RowScan,
+        refusal: Option<MissingReason>,
+    ) {
+        let mut attributes = BTreeSet::new();
+        add_announced_attributes(scan, &mut attributes);
+        let request = Request { analyst, version, scan: &encode(scan) };
+        self.push_entries([(request, LoggedOutcome::RowScan(refusal))], 0, &attributes);
+    }
+
+    /// Adds a request for each analyst of each scan of a lane, whose scans read the announced
+    /// `attributes`. `get_refusal` receives the index of the scan.
+    pub fn record_lane(
+        &self,
+        &LaneRequest { version, ref task }: &LaneRequest,
+        attributes: &BTreeSet<AttributeId>,
+        get_refusal: impl Fn(usize, MemberId) -> Option<MissingReason> + Copy,
+    ) {
+        let entries = task.scans.iter().enumerate().flat_map(|(index, assigned)| {
+            assigned.askers.iter().map(move |&(analyst, _)| {
+                let request = Request { analyst, version, scan: assigned.scan };
+                (request, LoggedOutcome::CompressedRowScan(get_refusal(index, analyst)))
+            })
+        });
+        let size_bytes = task.scans.iter().map(|scan| scan.scan.len() + ENTRY_OVERHEAD_BYTES).sum();
+        self.push_entries(entries, size_bytes, attributes);
+    }
+
+    fn push_entries<'a>(
+        &self,
+        entries: impl IntoIterator<Item = (Request<'a>, LoggedOutcome)>,
+        expected_bytes: usize,
+        attributes: &BTreeSet<AttributeId>,
+    ) {
+        let mut state = self.state.lock();
+        let Some(context) = state.context.upgrade() else { return };
+        let (time_ms, pending) = (read_wall_clock_ms(), &mut state.pending);
+        pending.attributes.extend(attributes);
+        pending.entries.reserve(expected_bytes);
+        for (request, outcome) in entries {
+            if pending.entries.len() < MAX_BUFFER_BYTES {
+                append_item(&mut pending.entries, &LogEntry { time_ms, request, outcome });
+            } else {
+                pending.dropped_count += 1;
+            }
+        }
+        state.pushed_count += 1;
+        if !std::mem::replace(&mut state.is_flush_scheduled, true) {
+            drop(state);
+            context.workers.log_queue.push_owner(&context);
+        }
+    }
+}
+
+/// Syncs the query log within `query_log_sync_interval` of each write. No reply
+/// waits for that, since a slow disk would exclude the owner from answers.
+pub async fn sync_query_log(context: Arc<Context>) {
+    let Some(buffer) = &context.handler.query_buffer else { return };
+    loop {
+        buffer.needs_sync.notified().await;
+        // The jitter keeps the owners of one disk from syncing together.
+        sleep(context.options.query_log_sync_interval.mul_f64(rand::random_range(0.5..1.0))).await;
+        if let Ok(Err(error)) =
+            context.run_job(Queue::Disk, |context| Ok(sync_files(context))).await
+        {
+            context.report_error(format_args!("cannot sync the query log: {error}"));
+        }
+    }
+}
+
+/// Writes the pending entries of the query buffer of `context`, and returns whether more have
+/// arrived meanwhile. [`QueryBuffer::wake_waiters`] must follow.
+pub(super) fn flush_buffer(context: &Context) -> bool {
+    let Some(buffer) = &context.handler.query_buffer else { return false };
+    let mut writer = buffer.writer.lock();
+    let mut state = buffer.state.lock();
+    if state.written_count < state.pushed_count {
+        let (pending, pushed_count) = (std::mem::take(&mut state.pending), state.pushed_count);
+        drop(state);
+        let start_time = Instant::now();
+        writer.write_entries(context, &pending);
+        let write_time = start_time.elapsed();
+        state = buffer.state.lock();
+        state.is_disk_slow = write_time > state.write_timeout / SLOW_WRITE_DIVISOR;
+        state.written_count = pushed_count;
+    }
+    state.is_flush_scheduled = state.written_count < state.pushed_count;
+    state.is_flush_scheduled
+}
