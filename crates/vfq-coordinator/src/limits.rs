@@ -61,5 +61,8 @@ pub const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time that their last responses then get to leave the sockets.
 pub const DRAIN_FLUSH_DELAY: Duration = Duration::from_millis(250);
+/// While replies are arriving, shards and the lanes' driver handle them at this interval. Waking a
+/// thread for each reply would cost more than the reply.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The interval at which each shard shows that it runs, and the lanes' driver reads its clock.
 pub const SWEEP_INTERVAL: Duration = Duration::from_millis(10);

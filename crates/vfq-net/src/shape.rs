@@ -1,4 +1,8 @@
 //! Simulated wide-area links: propagation delay and rate limits, applied below TLS by the dialer.
+//!
+//! The whole round-trip time applies to incoming bytes. A dialer talks only through its link, so
+//! that equals half in each direction with the dialer's clock shifted. A small message then leaves
+//! without a timer, and a flush waits only for the transmission, as on a real socket.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -20,6 +24,10 @@ use crate::socket::poll_read_available;
 /// scheduling delays, so that a busy link reaches its rate.
 const MAX_BACKLOG: Duration = Duration::from_millis(10);
 
+/// Outgoing bytes that the link would send within this time are written at once. The delay of
+/// incoming bytes includes it, so no round trip is too short.
+const MAX_EARLY_TIME: Duration = Duration::from_micros(500);
+
 /// One party's access link. Clones share the rate limits.
 #[derive(Debug, Clone)]
 pub struct LinkShape {
@@ -35,13 +43,13 @@ impl LinkShape {
         uplink_bits_per_second: Option<u64>,
         downlink_bits_per_second: Option<u64>,
     ) -> Self {
-        let build_direction = |bits_per_second| {
+        let build_direction = |delay, bits_per_second| {
             let idle_at = Mutex::new(Instant::now());
-            Arc::new(Direction { delay: round_trip_time / 2, bits_per_second, idle_at })
+            Arc::new(Direction { delay, bits_per_second, idle_at })
         };
         Self {
-            uplink: build_direction(uplink_bits_per_second),
-            downlink: build_direction(downlink_bits_per_second),
+            uplink: build_direction(Duration::ZERO, uplink_bits_per_second),
+            downlink: build_direction(round_trip_time + MAX_EARLY_TIME, downlink_bits_per_second),
             is_enabled: Arc::new(true.into()),
         }
     }
@@ -105,7 +113,10 @@ impl DelayLine {
         if *arrival <= now {
             return Poll::Ready(segment);
         }
-        self.timer.as_mut().reset(resume_time.map_or(*arrival, |time| time.min(*arrival)));
+        let deadline = resume_time.map_or(*arrival, |time| time.min(*arrival));
+        if deadline != self.timer.deadline() {
+            self.timer.as_mut().reset(deadline);
+        }
         if self.timer.as_mut().poll(context).is_ready() {
             context.waker().wake_by_ref();
         }
@@ -154,9 +165,20 @@ impl Shaper {
             ready!(self.poll_deliver(stream, context, now))?;
         }
         let length = slices.iter().map(|slice| slice.len()).sum();
-        let mut segment = BytesMut::with_capacity(length);
-        slices.iter().for_each(|slice| segment.extend_from_slice(slice));
-        self.outgoing.push(segment, now);
+        let (line, mut written_length) = (&mut self.outgoing, 0);
+        let arrival = line.direction.reserve_transmission(length, now);
+        if line.segments.is_empty()
+            && arrival <= now + MAX_EARLY_TIME
+            && let Poll::Ready(result) = Pin::new(stream).poll_write_vectored(context, slices)
+        {
+            written_length = result?;
+        }
+        if written_length < length {
+            let mut segment = BytesMut::with_capacity(length);
+            slices.iter().for_each(|slice| segment.extend_from_slice(slice));
+            segment.advance(written_length);
+            line.segments.push_back((arrival, segment));
+        }
         Poll::Ready(Ok(length))
     }
 
@@ -165,6 +187,9 @@ impl Shaper {
         stream: &mut TcpStream,
         context: &mut Context<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.outgoing.segments.is_empty() {
+            return Poll::Ready(Ok(()));
+        }
         self.poll_deliver(stream, context, Instant::now())
     }
 
@@ -195,8 +220,12 @@ mod tests {
         let milliseconds = Duration::from_millis;
         let shape = LinkShape::new(milliseconds(40), None, Some(100_000_000));
         let (clone, now) = (shape.clone(), Instant::now());
-        assert_eq!(shape.downlink.reserve_transmission(1_000_000, now), now + milliseconds(100));
-        assert_eq!(clone.downlink.reserve_transmission(1_000_000, now), now + milliseconds(180));
-        assert_eq!(clone.uplink.reserve_transmission(1_000_000, now), now + milliseconds(20));
+        let arrivals = [&shape.downlink, &clone.downlink]
+            .map(|link| link.reserve_transmission(1_000_000, now));
+        assert_eq!(
+            arrivals,
+            [120, 200].map(|time_ms| now + milliseconds(time_ms) + MAX_EARLY_TIME)
+        );
+        assert_eq!(clone.uplink.reserve_transmission(1_000_000, now), now);
     }
 }

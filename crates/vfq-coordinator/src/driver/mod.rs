@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant, SystemTime};
 
+use metrics::{counter, gauge};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -25,7 +26,7 @@ use vfq_replica::SealedReplica;
 use self::clock::RunningClock;
 use crate::backend::Backend;
 use crate::lanes::{Action, LaneMachine, RoundEntry, VerificationJob, VerifiedReplies};
-use crate::limits::{MAX_RESULT_MEMORY_BYTES, SWEEP_INTERVAL};
+use crate::limits::{MAX_RESULT_MEMORY_BYTES, POLL_INTERVAL, SWEEP_INTERVAL};
 use crate::mirror::RoundEvents;
 use crate::owners::OwnerEvent;
 
@@ -112,10 +113,11 @@ pub async fn run_lanes(
         reachability_time: None,
     };
     let (mut clock, mut timer) = (RunningClock::new(Instant::now()), pin!(sleep(Duration::ZERO)));
+    let mut is_busy = false;
     loop {
         let (mut events, mut checkpoint, mut call) = (None, None, None);
         tokio::select! {
-            Some(received) = owner_events.recv() => events = Some(received),
+            Some(received) = owner_events.recv(), if !is_busy => events = Some(received),
             Some(received) = checkpoints.recv() => checkpoint = Some(received),
             Some(received) = calls.recv() => call = Some(received),
             Some(result) = driver.running_jobs.join_next() => {
@@ -127,6 +129,7 @@ pub async fn run_lanes(
             () = &mut timer => {}
         }
         driver.now = clock.advance_to(Instant::now(), backend.owners.get_sweep_time());
+        is_busy = events.is_some() || !owner_events.is_empty() || (is_busy && !timer.is_elapsed());
         // No timer fires while a reply waits in the channel.
         let queued_events = (0..owner_events.len()).map_while(|_| owner_events.try_recv().ok());
         events
@@ -140,8 +143,8 @@ pub async fn run_lanes(
         driver.machine.handle_timeout(driver.now);
         driver.execute_actions();
         let timeout = driver.machine.poll_timeout().map(|time| time.saturating_sub(driver.now));
-        let deadline =
-            tokio::time::Instant::now() + timeout.unwrap_or(SWEEP_INTERVAL).min(SWEEP_INTERVAL);
+        let interval = if is_busy { POLL_INTERVAL } else { SWEEP_INTERVAL };
+        let deadline = tokio::time::Instant::now() + timeout.unwrap_or(interval).min(interval);
         if timer.is_elapsed() || deadline < timer.deadline() {
             timer.as_mut().reset(deadline);
         }
@@ -231,6 +234,7 @@ impl Driver {
             }
             rounds.len() > old_count
         });
+        gauge!("vfq_coordinator_retained_bytes").set(self.machine.get_memory_bytes() as f64);
         let seal_time = Duration::from_millis(sealed.checkpoint.seal.timestamp_ms);
         let age = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(seal_time);
         let log = self.backend.mirror.lock_log();
@@ -247,6 +251,10 @@ impl Driver {
     fn finish_job(&mut self, mut result: VerifiedReplies) {
         #[cfg(feature = "simulation")]
         self.backend.fault_hook.iter().for_each(|hook| hook.alter_replies(&mut result));
+        for (outcome, replies) in [("valid", &result.valid), ("invalid", &result.invalid)] {
+            counter!("vfq_coordinator_replies_total", "outcome" => outcome)
+                .increment(replies.len() as u64);
+        }
         self.machine.handle_verified_replies(result);
     }
 

@@ -13,8 +13,8 @@ use vfq_protocol::rounds::{EntryInclusion, LaneEvent, MAX_ENTRY_BYTES};
 use super::context::{Action, Context};
 use super::requests::{LaneRequests, Stage};
 use super::timing::{
-    ENTRY_INTERVAL_DIVISOR, RESUBMIT_INTERVAL, Timer, Timers, VERIFICATION_BATCH_REPLIES,
-    VERIFICATION_DELAY,
+    CONGESTED_VERIFICATION_DELAY, ENTRY_INTERVAL_DIVISOR, RESUBMIT_INTERVAL, Timer, Timers,
+    VERIFICATION_BATCH_REPLIES, VERIFICATION_DELAY,
 };
 use super::verification::{VerificationJob, VerifiedReplies};
 
@@ -75,7 +75,9 @@ impl LaneEntries {
         timers: &mut Timers,
         now: Duration,
     ) {
-        let deadline = self.first_unverified_time + VERIFICATION_DELAY;
+        let delay =
+            if requests.is_congested() { CONGESTED_VERIFICATION_DELAY } else { VERIFICATION_DELAY };
+        let deadline = self.first_unverified_time + delay;
         if self.unverified.is_empty()
             || !(self.unverified.len() >= VERIFICATION_BATCH_REPLIES
                 || requests.awaited_count == 0

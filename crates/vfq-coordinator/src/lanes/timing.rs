@@ -30,6 +30,8 @@ pub const ASSUMED_UPLINK_BYTES_PER_MS: u64 = 1_250;
 
 /// The longest time that a reply waits for others to fill its batch of signatures.
 pub const VERIFICATION_DELAY: Duration = Duration::from_millis(5);
+/// The same while many owners have yet to reply.
+pub const CONGESTED_VERIFICATION_DELAY: Duration = Duration::from_millis(50);
 /// The replies in a full batch. Larger batches save little, and keep fewer cores busy.
 pub const VERIFICATION_BATCH_REPLIES: usize = 192;
 /// While owners are still replying, entries are the lane's age divided by this apart. Every asker

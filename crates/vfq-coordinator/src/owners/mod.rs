@@ -18,6 +18,7 @@ mod shard;
 use std::io;
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -37,6 +38,7 @@ use self::shard::{ShardContext, ShardMessage, run_shard};
 use crate::config::CoordinatorConfig;
 use crate::connection::RequestHandler;
 use crate::lanes::ConnectionId;
+use crate::limits::POLL_INTERVAL;
 use crate::mirror::Mirror;
 
 const MAX_DEFAULT_SHARD_COUNT: usize = 8;
@@ -86,9 +88,17 @@ impl OwnerShards {
                 isolation: shards.isolation.clone(),
                 events: events.clone(),
                 sweep_time: shards.sweep_times.push_mut(Arc::new(Instant::now().into())).clone(),
+                is_busy: Arc::default(),
                 notice_limit: MAX_NOTICES_PER_SWEEP.div_ceil(shard_count),
             };
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let is_busy = context.is_busy.clone();
+            let delay_poll = move || {
+                if is_busy.swap(false, Ordering::Relaxed) {
+                    std::thread::sleep(POLL_INTERVAL);
+                }
+            };
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            let runtime = builder.enable_all().on_thread_park(delay_poll).build()?;
             let shutdown = shutdown.clone();
             std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
                 let shard = shutdown.run_until_cancelled(run_shard(inbox, context));

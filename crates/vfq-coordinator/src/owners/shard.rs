@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::mem::take;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
@@ -42,6 +43,8 @@ pub struct ShardContext {
     pub isolation: Arc<IsolationDetector>,
     pub events: mpsc::UnboundedSender<Vec<OwnerEvent>>,
     pub sweep_time: Arc<Mutex<Instant>>,
+    /// Whether the shard has sent events since its thread last waited.
+    pub is_busy: Arc<AtomicBool>,
     pub notice_limit: usize,
 }
 
@@ -89,6 +92,7 @@ pub async fn run_shard(mut inbox: mpsc::UnboundedReceiver<ShardMessage>, context
                 ShardMessage::Lane(lane, task, targets) => shard.borrow_mut().send_lane(lane, &task, targets),
             },
             () = has_events.notified() => {
+                context.is_busy.store(true, Ordering::Relaxed);
                 // Sending fails only during shutdown.
                 let _ = context.events.send(take(&mut shard.borrow_mut().batch.events));
             }
