@@ -68,6 +68,8 @@ pub struct Context {
     pub actions: VecDeque<Action>,
     /// When each unfinished lane must next advance.
     pub wakeups: BTreeMap<LaneId, Duration>,
+    /// For each coordinator whose owners were taken over since its last entry, when that began.
+    pub silent_coordinators: BTreeMap<MemberId, Duration>,
     /// The memory of all retained rounds.
     pub memory_bytes: usize,
     salt_key: [u8; 32],
@@ -88,6 +90,12 @@ impl RoundBasis {
 
     pub fn count_primary_owners(&self) -> usize {
         self.routes.get_coordinators()[self.own_index].get_primary_owners().len()
+    }
+
+    /// Returns the index in `routes` of the primary coordinator of the owner with `slot_index`.
+    pub fn get_primary_index(&self, slot_index: usize) -> usize {
+        self.routes.get_route(self.get_owners()[slot_index]).expect("the owner has a coordinator")
+            [0]
     }
 
     pub fn find_slot(&self, owner: OwnerId) -> Option<usize> {
@@ -119,6 +127,7 @@ impl Context {
             reachability: Reachability::default(),
             actions: VecDeque::new(),
             wakeups: BTreeMap::new(),
+            silent_coordinators: BTreeMap::new(),
             memory_bytes: 0,
             salt_key,
             next_serial_number: 0,

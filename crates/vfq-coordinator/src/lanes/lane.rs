@@ -17,8 +17,8 @@ use super::entries::{LaneEntries, estimate_reply_memory};
 use super::links::SentRequest;
 use super::requests::{Delay, LaneRequests, Stage};
 use super::timing::{
-    HEARTBEAT_INTERVAL, MIN_STATUS_INTERVAL, TAKEOVER_DELAY, TAKEOVER_FACTOR, Timer, Timers,
-    is_congestion,
+    HEARTBEAT_INTERVAL, MIN_STATUS_INTERVAL, PRIMARY_TIMEOUT, TAKEOVER_DELAY, TAKEOVER_FACTOR,
+    Timer, Timers, is_congestion,
 };
 
 pub struct LaneRun {
@@ -64,14 +64,18 @@ impl LaneRun {
         Self { requests, entries, size_bytes, askers, takeover, has_logged, status: None }
     }
 
-    /// Asks the primary owners that have not been asked and are in no entry.
+    /// Asks the primary owners, and those of silent primaries, unless they are asked or in an entry.
     pub fn dispatch_lane(&mut self, context: &mut Context, now: Duration) {
-        let primary_slots =
-            self.requests.slots[..self.requests.basis.count_primary_owners()].iter();
-        let unasked = primary_slots
-            .enumerate()
-            .filter(|(_, slot)| slot.stage == Stage::Unasked && !slot.is_logged);
-        let indexes = Vec::from_iter(unasked.map(|(index, _)| index));
+        let LaneRequests { basis, slots, .. } = &self.requests;
+        let is_silent = |index: usize| {
+            let silence_time =
+                context.silent_coordinators.get(&basis.routes.get_coordinators()[index].id);
+            silence_time.is_some_and(|&time| now >= time + PRIMARY_TIMEOUT)
+        };
+        let indexes = Vec::from_iter((0..slots.len()).filter(|&index| {
+            (index < basis.count_primary_owners() || is_silent(basis.get_primary_index(index)))
+                && slots[index].is_open()
+        }));
         self.requests.ask_owners(context, indexes, true, now);
         self.takeover = Takeover::Blocked;
         self.advance_lane(context, now);
@@ -138,6 +142,7 @@ impl LaneRun {
             return;
         };
         self.has_logged[index] = true;
+        context.silent_coordinators.remove(&entry.coordinator);
         let owners = entry.owners.iter().filter_map(|index| routes.get_owners().get(index));
         let is_shared = |&&owner: &&_| {
             basis.routes.get_route(owner).is_some_and(|route| route.contains(&basis.own_index))
@@ -242,17 +247,19 @@ impl LaneRun {
         // For each primary, how many owners it shares with this lane, and those in no entry.
         let mut shares = vec![(0, Vec::new()); self.has_logged.len()];
         for index in basis.count_primary_owners()..slots.len() {
-            let (slot, route) = (&slots[index], basis.routes.get_route(basis.get_owners()[index]));
-            let (count, missing) = &mut shares[route.expect("the owner has this coordinator")[0]];
-            *count += usize::from(slot.stage != Stage::Irrelevant);
-            missing.extend((slot.stage == Stage::Unasked && !slot.is_logged).then_some(index));
+            let (count, missing) = &mut shares[basis.get_primary_index(index)];
+            *count += usize::from(slots[index].stage != Stage::Irrelevant);
+            missing.extend(slots[index].is_open().then_some(index));
         }
         let (mut indexes, mut is_finished) = (Vec::new(), true);
-        for ((count, missing), &has_logged) in shares.into_iter().zip(&self.has_logged) {
-            if missing.is_empty()
-                || (has_logged && !is_congestion(missing.len(), count))
-                || timers.check_deadline(Timer::Takeover, deadline, now)
-            {
+        let primaries = basis.routes.get_coordinators().iter().zip(&self.has_logged);
+        for ((count, missing), (primary, &has_logged)) in shares.into_iter().zip(primaries) {
+            if missing.is_empty() || (has_logged && !is_congestion(missing.len(), count)) {
+                indexes.extend(missing);
+            } else if timers.check_deadline(Timer::Takeover, deadline, now) {
+                if !has_logged {
+                    context.silent_coordinators.entry(primary.id).or_insert(now);
+                }
                 indexes.extend(missing);
             } else {
                 is_finished = false;

@@ -82,6 +82,13 @@ struct PendingRequest {
     overdue_time: Option<Duration>,
 }
 
+impl Slot {
+    /// Returns whether the owner is relevant, has not been asked, and is in no entry.
+    pub fn is_open(&self) -> bool {
+        self.stage == Stage::Unasked && !self.is_logged
+    }
+}
+
 impl LaneRequests {
     pub fn new(plan: Arc<LanePlan>, basis: Arc<RoundBasis>, now: Duration) -> Self {
         let owners = basis.get_owners();

@@ -44,6 +44,8 @@ pub const TAKEOVER_DELAY: Duration = Duration::from_millis(100);
 /// It also waits this multiple of the time that its own owners took. Otherwise an overload would
 /// double the load.
 pub const TAKEOVER_FACTOR: u32 = 2;
+/// A secondary asks at the dispatch once the primary has logged nothing for this time after a takeover.
+pub const PRIMARY_TIMEOUT: Duration = Duration::from_millis(500);
 /// The least time between two statuses of a lane, unless blocks or a log proof follow.
 pub const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(10);
 /// The greatest time between two statuses of an unfinished lane.

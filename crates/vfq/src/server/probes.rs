@@ -109,6 +109,14 @@ impl Probe for Coordinator {
             "vfq_coordinator_requests_total",
             "The ended requests, by kind and outcome."
         );
+        describe_counter!(
+            "vfq_coordinator_replies_total",
+            "The replies of owners to lanes, by the outcome of their verification."
+        );
+        metrics::describe_gauge!(
+            "vfq_coordinator_retained_bytes",
+            "The memory of the retained rounds."
+        );
         describe_histogram!(
             "vfq_coordinator_request_duration_seconds",
             "The time from a request's arrival to its end."

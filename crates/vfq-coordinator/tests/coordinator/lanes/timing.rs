@@ -166,7 +166,7 @@ fn owners_that_are_slow_together_are_neither_listed_nor_asked_twice() {
 }
 
 #[test]
-fn secondary_asks_the_owners_of_a_dead_primary_after_100_ms() {
+fn secondary_asks_the_owners_of_a_dead_primary_after_100_ms_and_then_at_once_until_it_returns() {
     let (mut simulation, _) = start_network();
     simulation.dead_coordinator = Some(0);
     let query = simulation.run_query(1_000);
@@ -175,6 +175,15 @@ fn secondary_asks_the_owners_of_a_dead_primary_after_100_ms() {
         (1_100 + LOGGED_MS, simulation.get_primary_owners(0)),
     ];
     assert_eq!(simulation.verify_delivery(&query, 0, 1).entries, expected);
+    let query = simulation.run_query(1_000);
+    let expected = [(2_000 + LOGGED_MS, Vec::from_iter((0..64).map(OwnerId)))];
+    assert_eq!(simulation.verify_delivery(&query, 0, 1).entries, expected);
+
+    simulation.dead_coordinator = None;
+    simulation.run_query(1_000);
+    simulation.requests.clear();
+    simulation.run_query(1_000);
+    assert_eq!(simulation.requests.len(), 64);
 }
 
 #[test]
