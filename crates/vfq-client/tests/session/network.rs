@@ -19,14 +19,16 @@ use vfq_core::base_schema::{
 };
 use vfq_core::entry::{Limits, Role};
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::keys::Signed;
+use vfq_core::keys::{Signable, Signed};
 use vfq_core::root::RowCommitment;
+use vfq_core::round::{RoundRequest, SubscriptionId};
 use vfq_core::row_scan::CellCodec;
 use vfq_core::sync::PrefixProof;
 use vfq_core::value::Value;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::{Endpoint, Listener, Responder, Service, serve_connection};
 use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::RoundUpdate;
 use vfq_protocol::row_proofs::{ProvedCells, RowProofOutcome, RowProofRequest, decode_scans};
 use vfq_protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_replica::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
@@ -36,7 +38,7 @@ use vfq_row_proof::{
 use vfq_rows::{Column, RowBatch};
 use vfq_verify::{Trust, build_root_context};
 
-use crate::mock_round::MockRounds;
+use crate::mock_round::{MockRound, build_content};
 
 pub const OWNER_COUNT: u32 = 20;
 pub const COUNT_ALL: &str = "SELECT COUNT(*) FROM records";
@@ -104,7 +106,7 @@ pub struct Backend {
     /// While this is true, both coordinators close every connection.
     pub is_down: watch::Sender<bool>,
     pub clock: Arc<ManualClock>,
-    /// Runs once, when the next request for results arrives.
+    /// Runs once, between the next round's checkpoint and its entries.
     pub before_next_proof: Option<fn(&mut Backend)>,
     /// Runs once, when the next request for row proofs arrives.
     pub before_next_row_proof: Option<BackendHook>,
@@ -120,7 +122,9 @@ pub struct Backend {
     /// The number of requests that carried a challenge.
     pub challenge_count: usize,
     first_registry: TestRegistry,
-    rounds: MockRounds,
+    rounds: Vec<(SubscriptionId, MockRound)>,
+    /// By coordinator and identifier.
+    subscriptions: BTreeMap<(usize, SubscriptionId), Responder>,
 }
 
 pub struct MockNetwork {
@@ -153,7 +157,8 @@ impl MockNetwork {
         let backend = Arc::new(Mutex::new(Backend {
             first_registry: registry.clone(),
             registry,
-            rounds: MockRounds::default(),
+            rounds: Vec::new(),
+            subscriptions: BTreeMap::new(),
             owners: (0..OWNER_COUNT).map(|_| MockOwner::default()).collect(),
             behaviors: [Behavior::Honest; 2],
             is_down: watch::Sender::new(false),
@@ -229,6 +234,39 @@ impl Backend {
         mock.segments.insert(root.version, (build_root_context(network, &root).unwrap(), segment));
         let write = self.registry.sign_usable_root(root, proof, &derive_key("owner", owner));
         self.registry.submit(&write).unwrap();
+    }
+
+    /// Returns the round of `request`. A new one is served by each coordinator that accepts requests.
+    fn join_round(&mut self, request: &RoundRequest, known_size: u64) -> RoundUpdate {
+        let digest = request.compute_digest(self.registry.state().network());
+        if let Some((_, round)) = self.rounds.iter().find(|round| round.1.request == digest) {
+            return round.update.clone();
+        }
+        let rows = self.owners.iter().map(|mock| mock.false_rows.as_ref().unwrap_or(&mock.rows));
+        let content = build_content(&self.registry, request);
+        let round = MockRound::open(&mut self.registry, content, known_size, &Vec::from_iter(rows));
+        let index = self.rounds.len();
+        self.rounds.push((request.subscription, round));
+        if let Some(hook) = self.before_next_proof.take() {
+            hook(self);
+        }
+        for coordinator in 0..2 {
+            if !matches!(self.behaviors[coordinator], Behavior::Silent | Behavior::Overloaded) {
+                let owners = self.rounds[index].1.list_primary_owners(coordinator);
+                self.serve_owners(index, coordinator, owners);
+            }
+        }
+        self.rounds[index].1.update.clone()
+    }
+
+    fn serve_owners(&mut self, round_index: usize, coordinator: usize, owners: Vec<OwnerId>) {
+        let (subscription, round) = &mut self.rounds[round_index];
+        let is_offline = |owner: OwnerId| self.owners[owner.index()].is_offline;
+        for update in round.serve_owners(&mut self.registry, coordinator, owners, is_offline) {
+            if let Some(responder) = self.subscriptions.get(&(coordinator, *subscription)) {
+                responder.send(Response::Lane(update));
+            }
+        }
     }
 
     fn handle_sync(&mut self, behavior: Behavior, request: SyncRequest) -> Response {
@@ -326,25 +364,35 @@ fn handle_request(
     request: Request,
     responder: &Responder,
 ) -> Option<RequestResult> {
-    match (backend.behaviors[coordinator_index as usize], request) {
+    let coordinator = coordinator_index as usize;
+    match (backend.behaviors[coordinator], request) {
         (Behavior::Silent, _) => None,
         (Behavior::Overloaded, _) => Some(Err(RequestError::Overloaded("mock".into()))),
         (behavior, Request::Sync(request)) => Some(Ok(backend.handle_sync(behavior, request))),
-        (_, Request::JoinRound { request, known_size }) => {
-            let Backend { registry, owners, rounds, .. } = backend;
-            let rows = owners.iter().map(|mock| mock.false_rows.as_ref().unwrap_or(&mock.rows));
-            Some(Ok(rounds.join_round(registry, &request.body, known_size, &Vec::from_iter(rows))))
+        (_, Request::Subscribe { id, replayed_requests }) => {
+            responder.send(Response::Done);
+            let rounds =
+                backend.rounds.iter().filter(|round| replayed_requests.contains(&round.1.request));
+            for update in rounds.flat_map(|round| &round.1.sent_updates[coordinator]) {
+                responder.send(Response::Lane(update.clone()));
+            }
+            backend.subscriptions.insert((coordinator, id), responder.clone());
+            None
         }
-        (_, Request::GetResults(request)) => {
-            if let Some(hook) = backend.before_next_proof.take() {
-                hook(backend);
-            }
-            let is_offline = |owner: OwnerId| backend.owners[owner.index()].is_offline;
-            for response in backend.rounds.list_results(&request, is_offline) {
-                responder.send(response);
-            }
+        (_, Request::JoinRound { request, known_size }) => {
+            Some(Ok(Response::Round(backend.join_round(&request.body, known_size).into())))
+        }
+        (_, Request::RetryOwners(request)) => {
+            let index =
+                backend.rounds.iter().rposition(|round| round.1.request == request.request)?;
+            backend.serve_owners(index, coordinator, request.owners.iter().collect());
             Some(Ok(Response::Done))
         }
+        (_, Request::GetOpenings(request)) => {
+            let round = backend.rounds.iter().rfind(|round| round.1.plan.id() == request.lane)?;
+            Some(Ok(Response::Openings(round.1.list_openings(coordinator, &request))))
+        }
+        (_, Request::RenewOpenings(_)) => Some(Ok(Response::Done)),
         (Behavior::DropsProofs, Request::ProveRows(_)) => Some(Ok(Response::Done)),
         (behavior, Request::ProveRows(request)) => {
             let received = (coordinator_index, request.targets.clone());

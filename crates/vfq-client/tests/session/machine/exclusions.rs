@@ -1,0 +1,221 @@
+//! Which reports exclude an owner, and when.
+
+use std::time::Duration;
+
+use vfq_client::ErrorKind;
+use vfq_client::machine::Timer;
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::{LaneEvent, LaneStatus, OwnerDelay};
+
+use super::harness::{Harness, OFFLINE, get_key};
+
+const COSTLY: OwnerDelay = OwnerDelay::Evaluating { is_costly: true };
+
+fn build_overdue(overdue_ms: u32) -> OwnerDelay {
+    OwnerDelay::Overdue { overdue_ms }
+}
+
+#[test]
+fn owner_that_both_coordinators_list_as_offline_costs_no_wait_and_no_retry() {
+    let (mut harness, owner) = Harness::join(0.5);
+    (0..2).for_each(|coordinator| harness.send_status(coordinator, &[(owner, OFFLINE)]));
+    harness.deliver_all_except(&[owner]);
+    assert_eq!(harness.take_exclusions(), Ok(vec![(owner, "offline".into())]));
+    assert_eq!((harness.get_elapsed_ms(), harness.retries.len()), (0, 0));
+}
+
+#[test]
+fn report_of_one_coordinator_excludes_no_owner_while_the_other_is_late() {
+    for delay in [OFFLINE, build_overdue(60_000), OwnerDelay::Missing(MissingReason::InvalidResult)]
+    {
+        let (mut harness, owner) = Harness::join(0.5);
+        harness.send_status(0, &[(owner, delay)]);
+        harness.deliver_all_except(&[owner]);
+        for _ in 0..10 {
+            harness.advance_time(400);
+            harness.send_status(1, &[]);
+        }
+        assert_eq!(harness.serve_retries(), [(1, vec![owner])]);
+        assert_eq!(harness.take_exclusions(), Ok(vec![]), "{delay:?}");
+    }
+}
+
+#[test]
+fn grace_period_counts_from_the_later_of_the_first_overdue_requests() {
+    for (overdue_times, expected_ms) in
+        [([0, 0], 300), ([100, 200], 200), ([60_000, 0], 300), ([300, 400], 0)]
+    {
+        let (mut harness, owner) = Harness::join(0.5);
+        for (coordinator, overdue_ms) in overdue_times.into_iter().enumerate() {
+            harness.send_status(coordinator, &[(owner, build_overdue(overdue_ms))]);
+        }
+        harness.deliver_all_except(&[owner]);
+        assert_eq!(harness.wait_for_decision(), expected_ms, "{overdue_times:?}");
+        assert_eq!(harness.take_exclusions(), Ok(vec![(owner, "stalled".into())]));
+    }
+}
+
+#[test]
+fn late_owner_is_awaited_beyond_its_grace_period_while_coverage_needs_it() {
+    let (mut harness, owner) = Harness::join(1.0);
+    (0..2).for_each(|coordinator| harness.send_status(coordinator, &[(owner, build_overdue(0))]));
+    harness.deliver_all_except(&[owner]);
+    harness.advance_time(4_900);
+    harness.deliver_owners(1, &[owner]);
+    assert_eq!(harness.take_exclusions(), Ok(vec![]));
+}
+
+#[test]
+fn stalled_owner_that_coverage_needs_is_asked_in_three_rounds_and_an_offline_one_in_one() {
+    for (reason, expected_count) in [(MissingReason::Stalled, 3), (MissingReason::Offline, 1)] {
+        let (mut harness, owner) = Harness::join(1.0);
+        loop {
+            (0..2).for_each(|index| {
+                harness.send_status(index, &[(owner, OwnerDelay::Missing(reason))])
+            });
+            harness.deliver_all_except(&[owner]);
+            harness.wait_for_decision();
+            if harness.is_finished() {
+                break;
+            }
+            harness.open_round(|_| ());
+        }
+        assert_eq!(
+            (harness.take_exclusions(), harness.rounds.len()),
+            (Err(ErrorKind::Refused), expected_count)
+        );
+    }
+}
+
+#[test]
+fn owner_that_abandons_a_costly_lane_is_named_after_one_repeat() {
+    let (mut harness, owner) = Harness::join(0.5);
+    for is_last in [false, true] {
+        (0..2).for_each(|coordinator| harness.send_status(coordinator, &[(owner, COSTLY)]));
+        harness.deliver_all_except(&[owner]);
+        harness.advance_time(4_900);
+        assert!(!harness.is_finished() && harness.joins.is_empty());
+        (0..2).for_each(|index| {
+            harness.send_status(index, &[(owner, OwnerDelay::Missing(MissingReason::Stalled))])
+        });
+        harness.wait_for_decision();
+        if !is_last {
+            harness.open_round(|_| ());
+        }
+    }
+    assert!(harness.take_error().to_string().contains(&format!("owner_id <> {owner}")));
+}
+
+#[test]
+fn coordinator_cannot_fail_a_query_by_reporting_progress_of_an_absent_owner() {
+    for (delay, expected) in [(OFFLINE, "offline"), (build_overdue(1_000), "stalled")] {
+        let (mut harness, owner) = Harness::join(0.5);
+        harness.send_status(0, &[(owner, COSTLY)]);
+        harness.send_status(1, &[(owner, delay)]);
+        harness.deliver_all_except(&[owner]);
+        assert_eq!(harness.wait_for_decision(), 5_000);
+        assert_eq!(harness.take_exclusions(), Ok(vec![(owner, expected.into())]));
+    }
+}
+
+#[test]
+fn killed_coordinator_is_replaced_at_once() {
+    let (mut harness, owner) = Harness::join(0.5);
+    harness.set_down(0, true);
+    let (coordinator, retry) = harness.retries.remove(0);
+    assert_eq!(
+        (coordinator, Vec::from_iter(retry.owners.iter())),
+        (1, harness.round().list_primary_owners(0))
+    );
+    harness.send_status(1, &[(owner, OFFLINE)]);
+    harness.deliver_owners(1, &Vec::from_iter(retry.owners.iter().filter(|&other| other != owner)));
+    harness.deliver_primaries(1, &[]);
+    assert_eq!(
+        (harness.take_exclusions(), harness.get_elapsed_ms()),
+        (Ok(vec![(owner, "offline".into())]), 0)
+    );
+}
+
+#[test]
+fn paused_coordinator_delays_an_answer_with_an_offline_owner_by_half_a_second() {
+    let (mut harness, owner) = Harness::join(0.5);
+    harness.send_status(1, &[(owner, OFFLINE)]);
+    harness.deliver_primaries(1, &[]);
+    let mut others = harness.round().list_primary_owners(0);
+    others.retain(|&other| other != owner);
+    harness.deliver_owners(1, &others);
+    assert_eq!(
+        [harness.fire_timer(), harness.fire_timer()],
+        [(Timer::Retry, 200), (Timer::Silence, 500)]
+    );
+    assert_eq!(harness.take_exclusions(), Ok(vec![(owner, "offline".into())]));
+}
+
+#[test]
+fn isolated_or_uncertain_coordinator_excludes_no_owner_without_the_other() {
+    for (delay, is_isolated) in
+        [(OFFLINE, true), (OwnerDelay::Missing(MissingReason::NotInRound), false)]
+    {
+        let (mut harness, owner) = Harness::join(0.5);
+        let status = LaneStatus { unavailable_owners: vec![(owner, delay)], is_isolated };
+        harness.send_event(0, LaneEvent::Status(status));
+        harness.deliver_all_except(&[owner]);
+        harness.set_down(1, true);
+        harness.wait_for_decision();
+        assert!(!harness.is_finished(), "{delay:?}");
+    }
+}
+
+#[test]
+fn owner_that_no_coordinator_reports_is_never_excluded() {
+    let (mut harness, owner) = Harness::join(0.5);
+    for _ in 0..2 {
+        harness.deliver_all_except(&[owner]);
+        harness.wait_for_decision();
+        harness.open_round(|_| ());
+    }
+    harness.deliver_all_except(&[owner]);
+    harness.wait_for_decision();
+    assert_eq!(harness.take_exclusions(), Err(ErrorKind::Unavailable));
+}
+
+#[test]
+fn failed_retry_is_sent_again() {
+    let (mut harness, _) = Harness::join(1.0);
+    harness.set_down(0, true);
+    let (_, retry) = harness.retries.remove(0);
+    harness.machine.handle_retry_error(harness.now, &get_key(1), &retry);
+    harness.deliver_primaries(1, &[]);
+    assert_eq!(harness.fire_timer(), (Timer::Retry, 200));
+    assert_eq!(harness.retries, [(1, retry)]);
+}
+
+#[test]
+fn client_that_was_paused_reads_its_sockets_before_it_excludes_an_owner() {
+    let (mut harness, owner) = Harness::join(0.5);
+    (0..2).for_each(|coordinator| harness.send_status(coordinator, &[(owner, build_overdue(0))]));
+    harness.deliver_all_except(&[owner]);
+    harness.now += Duration::from_secs(2);
+    harness.poll_actions();
+    assert_eq!(
+        harness.machine.poll_timeout(),
+        Some((harness.now + Duration::from_millis(500), Timer::CatchUp))
+    );
+    harness.deliver_owners(0, &[owner]);
+    assert_eq!(harness.take_exclusions(), Ok(vec![]));
+}
+
+#[test]
+fn coordinator_whose_earlier_blocks_are_arriving_is_retried_only_after_7_s() {
+    let (mut harness, _) = Harness::join(1.0);
+    harness.machine.handle_transfer(harness.now, &get_key(0));
+    harness.deliver_primaries(1, &[]);
+    while harness.retries.iter().all(|retry| retry.0 == 0) {
+        harness.machine.handle_transfer(harness.now, &get_key(0));
+        harness.advance_time(100);
+    }
+    assert_eq!(harness.get_elapsed_ms(), 7_000);
+    harness.retries.retain(|retry| retry.0 == 1);
+    harness.serve_retries();
+    assert_eq!(harness.take_exclusions(), Ok(vec![]));
+}
