@@ -7,12 +7,12 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use strum::VariantArray;
 use vfq_client::{ErrorKind, Session};
+use vfq_coordinator::lanes::VerifiedReplies;
 use vfq_coordinator::{CoordinatorOptions, FaultHook, Interception};
-use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_owner::{Availability, OwnerOptions};
-use vfq_protocol::old_rounds::{ResultChunk, ResultsRequest};
-use vfq_protocol::proofs::{MissingReason, Outcome};
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::{LaneEvent, LaneUpdate, OwnerDelay};
 use vfq_protocol::{Request, Response};
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster};
 use vfq_sim::dishonest_coordinator::CoordinatorBehavior::{self, *};
@@ -24,7 +24,7 @@ use crate::{OWNER_COUNT, list_exclusions, skip_row_proofs};
 
 const OWNER: OwnerId = OwnerId(3);
 
-/// What one coordinator sends in place of the outcome of [`OWNER`].
+/// What one coordinator reports in place of the result of [`OWNER`].
 #[derive(Clone, Copy)]
 enum Replacement {
     Nothing,
@@ -49,32 +49,28 @@ struct FaultyNetwork {
     faults: Arc<Faults>,
 }
 
-impl CoordinatorFaults {
-    fn build_chunk(&self) -> ResultChunk {
-        let is_offline = matches!(*self.replacement.lock(), Some(Replacement::Offline));
-        let outcome = is_offline.then_some((OWNER, Outcome::Missing(MissingReason::Offline)));
-        ResultChunk { assignment: Hash::ZERO, outcomes: outcome.into_iter().collect() }
-    }
-}
-
 impl FaultHook for CoordinatorFaults {
     fn intercept_request(&self, request: &mut Request) -> Interception {
-        if let Request::GetResults(ResultsRequest { owners, .. }) = request
-            && self.replacement.lock().is_some()
-        {
-            *owners = owners.iter().filter(|&owner| owner != OWNER).collect();
-            if owners.is_empty() {
-                return Interception::Answer(Ok(Response::Results(vec![self.build_chunk()])));
-            }
-        }
         self.coordinator.intercept_request(request)
     }
 
     fn alter_response(&self, response: &mut Response) {
-        if let Response::Results(chunks) = response {
-            chunks.push(self.build_chunk());
+        if let Response::Lane(LaneUpdate { event: LaneEvent::Status(status), .. }) = response
+            && let Some(replacement) = *self.replacement.lock()
+        {
+            status.unavailable_owners.retain(|(owner, _)| *owner != OWNER);
+            if let Replacement::Offline = replacement {
+                status
+                    .unavailable_owners
+                    .push((OWNER, OwnerDelay::Missing(MissingReason::Offline)));
+            }
         }
         self.coordinator.alter_response(response);
+    }
+
+    fn alter_replies(&self, replies: &mut VerifiedReplies) {
+        replies.valid.retain(|reply| reply.owner != OWNER || self.replacement.lock().is_none());
+        self.coordinator.alter_replies(replies);
     }
 
     fn alter_registry_request(&self, request: &mut Request) {
@@ -200,21 +196,21 @@ async fn invalid_result_blocks_no_answer_while_the_other_coordinator_drops_it() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: one coordinator hides healthy owners")]
-async fn known_issue_one_coordinator_hides_owners_while_the_other_is_late() {
+async fn lost_link_of_either_coordinator_excludes_no_owner() {
+    for coordinator_index in 0..2 {
+        let network = FaultyNetwork::start().await;
+        network.replace_outcome(coordinator_index, Replacement::Offline);
+        assert_eq!(network.query_exclusions(0.5).await, Ok(Vec::new()));
+    }
+}
+
+/// The client cannot tell this from an offline owner, which must not block an answer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: two faulty coordinators hide a healthy owner")]
+async fn known_issue_one_coordinator_hides_no_owner_while_the_other_is_down() {
     let network = FaultyNetwork::start().await;
     network.replace_outcome(0, Replacement::Offline);
     network.set_behaviors([None, Some(StaySilent)]);
     let exclusions = network.query_exclusions(0.1).await.unwrap_or_default();
-    assert!(exclusions.is_empty(), "known issue: one coordinator hides healthy owners");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a lost link excludes a healthy owner")]
-async fn known_issue_lost_link_excludes_no_owner_while_its_other_coordinator_is_overloaded() {
-    let network = FaultyNetwork::start().await;
-    network.replace_outcome(0, Replacement::Offline);
-    network.set_behaviors([None, Some(RefuseResults)]);
-    let exclusions = network.query_exclusions(0.5).await.unwrap_or_default();
-    assert!(exclusions.is_empty(), "known issue: a lost link excludes a healthy owner");
+    assert!(exclusions.is_empty(), "known issue: two faulty coordinators hide a healthy owner");
 }

@@ -8,6 +8,7 @@ use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::ids::OwnerId;
 use vfq_core::round::{Lane, RoundId};
 use vfq_owner::Availability;
+use vfq_protocol::rounds::{LaneEvent, LaneUpdate};
 use vfq_protocol::{Request, Response};
 use vfq_registry::NodeRole;
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster};
@@ -88,44 +89,43 @@ async fn a_large_batch_is_answered_and_the_session_passes_every_round() {
     try_join_all((1..300).map(run_query)).await.unwrap();
 }
 
-/// Drops the log proofs of the first round, as the loss of the leader's trees would.
+/// Drops the log proofs of the first round.
 #[derive(Default)]
-pub struct LostPaths(OnceLock<RoundId>);
+pub struct LostLogProofs(OnceLock<RoundId>);
 
-impl FaultHook for LostPaths {
+impl FaultHook for LostLogProofs {
     fn intercept_request(&self, _: &mut Request) -> Interception {
         Interception::Forward
     }
 
     fn alter_response(&self, response: &mut Response) {
-        if let Response::LogProof(proof, _) = response
-            && let round = proof.entry.entry.lane.round
-            && *self.0.get_or_init(|| round) == round
+        if let &mut Response::Lane(LaneUpdate { lane, event: LaneEvent::Logged(_), .. }) = response
+            && *self.0.get_or_init(|| lane.round) == lane.round
         {
-            *response = Response::Results(Vec::new());
+            *response = Response::Done;
         }
     }
 }
 
-impl Hooks for LostPaths {
+impl Hooks for LostLogProofs {
     fn configure_coordinator(&self, _: &str, options: &mut CoordinatorOptions) {
         options.fault_hook = Some(Arc::<Self>::default());
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn results_without_a_path_are_not_accepted_but_requested_in_a_new_round() {
-    let (settings, hooks) = (ClusterSettings::for_tests(3), Arc::<LostPaths>::default());
+async fn results_without_a_log_proof_are_not_accepted_but_requested_in_a_new_round() {
+    let (settings, hooks) = (ClusterSettings::for_tests(3), Arc::<LostLogProofs>::default());
     let cluster = InProcessCluster::start_with(settings, Default::default(), hooks).await.unwrap();
     let session = cluster.connect_analyst(0).await.unwrap();
     let answer = session.query(SQL, &require_coverage(0.0)).await.unwrap();
     assert_eq!((answer.stats.round_count, answer.included().count()), (2, 3));
 }
 
-/// Makes the leader give no valid path for any result.
-struct UnknownEntries;
+/// Makes the leader log no entry.
+struct UnloggedEntries;
 
-impl FaultHook for UnknownEntries {
+impl FaultHook for UnloggedEntries {
     fn intercept_request(&self, _: &mut Request) -> Interception {
         Interception::Forward
     }
@@ -133,13 +133,13 @@ impl FaultHook for UnknownEntries {
     fn alter_response(&self, _: &mut Response) {}
 
     fn alter_registry_request(&self, request: &mut Request) {
-        if let Request::ProveResultRoots { root, .. } = request {
-            root.0[0] ^= 1;
+        if let Request::SubmitBlocks(entry) = request {
+            entry.body.root.0[0] ^= 1;
         }
     }
 }
 
-impl Hooks for UnknownEntries {
+impl Hooks for UnloggedEntries {
     fn configure_coordinator(&self, _: &str, options: &mut CoordinatorOptions) {
         options.fault_hook = Some(Arc::new(Self));
     }
@@ -147,7 +147,7 @@ impl Hooks for UnknownEntries {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn results_that_every_round_loses_exclude_no_owner() {
-    let (settings, hooks) = (ClusterSettings::for_tests(3), Arc::new(UnknownEntries));
+    let (settings, hooks) = (ClusterSettings::for_tests(3), Arc::new(UnloggedEntries));
     let cluster = InProcessCluster::start_with(settings, Default::default(), hooks).await.unwrap();
     let session = cluster.connect_analyst(0).await.unwrap();
     let result = session.query(SQL, &require_coverage(0.0)).await;

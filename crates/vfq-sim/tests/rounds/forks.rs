@@ -11,9 +11,10 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::merkle::{LogHasher, TreeHasher};
-use vfq_core::round::{EntryProof, Lane};
+use vfq_core::round::Lane;
 use vfq_files::read_secret_key;
 use vfq_owner::OwnerOptions;
+use vfq_protocol::rounds::{EntryInclusion, LaneEvent, LaneUpdate};
 use vfq_protocol::{Request, Response};
 use vfq_registry::RegistryConfig;
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster};
@@ -41,12 +42,13 @@ impl FaultHook for ForkInjector {
     }
 
     fn alter_response(&self, response: &mut Response) {
-        if let Response::LogProof(proof, _) = response
-            && proof.entry.entry.lane.lane == Lane::Fast
+        if let Response::Lane(LaneUpdate { lane, event: LaneEvent::Logged(inclusion), .. }) =
+            response
+            && lane.lane == Lane::Fast
         {
             self.probe.set_pause(None);
             if let Some(keys) = self.registry_keys.get() {
-                fork_log(Arc::make_mut(&mut proof.entry), keys);
+                fork_log(inclusion, keys);
             }
         }
     }
@@ -62,13 +64,15 @@ impl Hooks for ForkHooks {
     }
 }
 
-/// Replaces every subtree after the entry of `proof`, and signs the resulting checkpoint.
-fn fork_log(proof: &mut EntryProof, keys: &[SecretKey]) {
-    let EntryProof { entry, index, checkpoint, inclusion_proof, prefix_proof } = proof;
+/// Replaces every subtree after the entry of `inclusion`, and signs the resulting checkpoint.
+fn fork_log(inclusion: &mut EntryInclusion, keys: &[SecretKey]) {
+    let EntryInclusion { logged, index, checkpoint, inclusion_proof, links } = inclusion;
+    let link = links.last_mut().unwrap();
     let mut replace_hash = |[old, new]: [Hash; 2]| {
-        prefix_proof.proof.iter_mut().filter(|hash| **hash == old).for_each(|hash| *hash = new);
+        link.prefix.proof.iter_mut().filter(|hash| **hash == old).for_each(|hash| *hash = new);
     };
-    let mut nodes = [LogHasher::hash_leaf(&Entry::ResultRoots(entry.clone()).to_leaves()[0]); 2];
+    let mut nodes =
+        [LogHasher::hash_leaf(&Entry::ResultBlocks(logged.clone().into()).to_leaves()[0]); 2];
     let has_sibling = |level: &u32| ((*index >> level) ^ 1) << level < checkpoint.body.size;
     for (level, sibling) in (0..32).filter(has_sibling).zip(inclusion_proof) {
         if (*index >> level) % 2 == 1 {
@@ -80,7 +84,7 @@ fn fork_log(proof: &mut EntryProof, keys: &[SecretKey]) {
         }
         replace_hash(nodes);
     }
-    checkpoint.body.root = nodes[1];
+    (checkpoint.body.root, link.root) = (nodes[1], nodes[1]);
     for signature in &mut checkpoint.signatures {
         signature.signature = checkpoint.body.sign(&keys[usize::from(signature.key_index)]);
     }

@@ -8,32 +8,32 @@ use vfq_client::{ErrorKind, QueryError};
 use vfq_coordinator::{CoordinatorOptions, FaultHook, Interception};
 use vfq_core::ids::OwnerId;
 use vfq_owner::Availability;
-use vfq_protocol::{Request, RequestError, Response};
+use vfq_protocol::{Request, Response};
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster};
 use vfq_sim::hooks::Hooks;
 
 use crate::{SQL, list_exclusions, require_coverage};
 
-/// Makes the first coordinator refuse requests for contributions while `is_overloaded` is set.
+/// Makes the first coordinator send no update of a lane while `is_silent` is set.
 #[derive(Clone, Default)]
-struct OverloadHook {
+struct SilenceHook {
     is_installed: Arc<AtomicBool>,
-    is_overloaded: Arc<AtomicBool>,
+    is_silent: Arc<AtomicBool>,
 }
 
-impl FaultHook for OverloadHook {
-    fn intercept_request(&self, request: &mut Request) -> Interception {
-        let is_fetch = matches!(request, Request::GetResults(_));
-        if is_fetch && self.is_overloaded.load(Ordering::Relaxed) {
-            return Interception::Answer(Err(RequestError::Overloaded("no capacity".into())));
-        }
+impl FaultHook for SilenceHook {
+    fn intercept_request(&self, _: &mut Request) -> Interception {
         Interception::Forward
     }
 
-    fn alter_response(&self, _: &mut Response) {}
+    fn alter_response(&self, response: &mut Response) {
+        if matches!(response, Response::Lane(_)) && self.is_silent.load(Ordering::Relaxed) {
+            *response = Response::Done;
+        }
+    }
 }
 
-impl Hooks for OverloadHook {
+impl Hooks for SilenceHook {
     fn configure_coordinator(&self, _: &str, options: &mut CoordinatorOptions) {
         if !self.is_installed.swap(true, Ordering::Relaxed) {
             options.fault_hook = Some(Arc::new(self.clone()));
@@ -45,7 +45,7 @@ impl Hooks for OverloadHook {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn coordinator_that_reaches_no_owner_excludes_none_without_the_other() {
     for availability in [Availability::Offline, Availability::Stalled] {
-        let (settings, hook) = (ClusterSettings::for_tests(3), OverloadHook::default());
+        let (settings, hook) = (ClusterSettings::for_tests(3), SilenceHook::default());
         let cluster =
             InProcessCluster::start_with(settings, Default::default(), Arc::new(hook.clone()));
         let cluster = cluster.await.unwrap();
@@ -56,14 +56,14 @@ async fn coordinator_that_reaches_no_owner_excludes_none_without_the_other() {
         (0..3).for_each(|owner| cluster.owners.set_availability(OwnerId(owner), availability));
         let is_without_owners = |error| matches!(error, QueryError::Refused { summary, .. } if summary.statements[0].owners.excluded.len() == 3);
         for sql in ["SELECT COUNT(*) FROM records", SQL] {
-            hook.is_overloaded.store(false, Ordering::Relaxed);
+            hook.is_silent.store(false, Ordering::Relaxed);
             // The reports of both coordinators exclude the owners.
             while !session.query(sql, &options).await.is_err_and(is_without_owners)
                 || cluster.coordinators[1].get_status().serving_owner_count > 0
             {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
-            hook.is_overloaded.store(true, Ordering::Relaxed);
+            hook.is_silent.store(true, Ordering::Relaxed);
             let result = session.query(sql, &options).await;
             let actual = result.as_ref().map(list_exclusions).map_err(|error| error.kind());
             assert_eq!(actual, Err(ErrorKind::Unavailable), "{availability:?}, {sql}");

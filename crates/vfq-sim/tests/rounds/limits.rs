@@ -15,7 +15,7 @@ use vfq_core::row_scan::{CellCodec, Partition, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_net::LinkShape;
 use vfq_owner::{Interceptor, OwnerOptions};
-use vfq_protocol::old_rounds::MAX_CELL_BYTES;
+use vfq_protocol::rounds::MAX_CELL_BYTES;
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
 use vfq_sim::hooks::Hooks;
 

@@ -16,7 +16,7 @@ use vfq_sim::cluster::ClusterSettings;
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_verify::MAX_SCAN_GROUPS;
 
-use crate::faults::LostPaths;
+use crate::faults::LostLogProofs;
 use crate::limits::query_until_timely;
 use crate::{Network, OWNER_COUNT, SQL, list_exclusions, require_coverage};
 
@@ -201,7 +201,7 @@ async fn an_analyst_over_the_rate_limit_cannot_read_a_statement_that_it_shares()
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_repeated_round_and_its_row_proof_count_once_against_the_rate_limit() {
-    let fault_hook = Arc::<LostPaths>::default();
+    let fault_hook = Arc::<LostLogProofs>::default();
     let network = Network::start_with(ClusterSettings::for_tests(1), Some(fault_hook)).await;
     let fixture = OwnerFixture::start_in(network, |config, _| {
         config.limits.analyst_scans_per_minute = Some(1)
