@@ -1,29 +1,36 @@
-//! Measures the cost of admitting roots and of state sync at 4,000 owners, on one thread.
+//! Measures state sync and the admission of roots at 4,000 owners, in thread CPU time.
+//!
+//! Each update is verified once by each of many sessions, so no state is in the processor's cache.
 //!
 //! Usage: `cargo run --release -p vfq-verify --example state_sync [ATTRIBUTE_COUNT]`
 
 use std::hint::black_box;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::Write;
-use vfq_core::hash::{Hash, hash_value};
+use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::sync::{StateUpdate, SyncScope};
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::{Trust, VerifiedOwnerState, VerifiedState};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const OWNER_COUNT: u32 = 4_000;
+const SESSION_COUNT: usize = 31;
 /// Coprime to `OWNER_COUNT`, so that its multiples scatter over all owners.
 const OWNER_STRIDE: u32 = 1_237;
-/// For each update: its name, the number of appends, and the number of roots that only add a view.
-const UPDATES: [(&str, u32, u32); 4] = [
-    ("nothing changed", 0, 0),
-    ("2 s of appends", 140, 0),
-    ("2 s of appends and views", 140, 800),
-    ("30 s of appends and views", 1_640, 12_000),
+/// For each update: its name and the number of new roots, at 70 a second.
+const UPDATES: [(&str, u32); 5] = [
+    ("whole state", OWNER_COUNT),
+    ("nothing changed", 0),
+    ("2.7 s of appends", 189),
+    ("2.7 s of appends", 189),
+    ("30 s of appends", 2_100),
 ];
 
 fn main() {
@@ -33,34 +40,30 @@ fn main() {
         (0..OWNER_COUNT).map(|step| OwnerId(step * OWNER_STRIDE % OWNER_COUNT)).cycle();
     let attribute_count = std::env::args().nth(1).map_or(0, |count| count.parse().unwrap());
     owners.clone().take(attribute_count).for_each(|owner| add_attribute(&mut registry, owner));
-    let mut known: Option<VerifiedState> = None;
     println!("{:28}{:>10}{:>12}{:>12}{:>12}", "update", "bytes", "build", "decode", "verify");
-    for (name, append_count, view_count) in
-        [("whole state", OWNER_COUNT, 0)].into_iter().chain(UPDATES)
-    {
-        for (index, owner) in (0..append_count + view_count).zip(&mut owners) {
-            registry.apply_write(&sign_root(&registry, owner, index < append_count)).unwrap();
+    let mut sessions: [Option<VerifiedState>; SESSION_COUNT] = std::array::from_fn(|_| None);
+    let mut advance_sessions = |name, registry: &TestRegistry| {
+        let known_size = sessions[0].as_ref().map_or(0, |known| known.tree_size());
+        let build_update = || registry.build_update(SyncScope::Summary, known_size);
+        measure_update(name, build_update, |index, update| {
+            let next = VerifiedState::advance(&trust, sessions[index].as_ref(), update);
+            sessions[index] = Some(next.unwrap());
+        });
+    };
+    for (name, root_count) in UPDATES {
+        for owner in owners.by_ref().take(root_count as usize) {
+            registry.apply_write(&sign_root(&registry, owner)).unwrap();
         }
         registry.seal(Vec::new());
-        let known_size = known.as_ref().map_or(0, |known| known.tree_size());
-        known = Some(measure_update(
-            name,
-            || registry.build_update(SyncScope::Full, known_size),
-            |update| VerifiedState::advance(&trust, known.as_ref(), update).unwrap(),
-        ));
+        advance_sessions(name, &registry);
     }
-    let known = known.expect("UPDATES is not empty");
     add_attribute(&mut registry, OwnerId(0));
     registry.seal(Vec::new());
-    measure_update(
-        "a new attribute",
-        || registry.build_update(SyncScope::Full, known.tree_size()),
-        |update| VerifiedState::advance(&trust, Some(&known), update).unwrap(),
-    );
+    advance_sessions("a new attribute", &registry);
     measure_update(
         "the session's own file",
-        || registry.build_update(SyncScope::Full, 0),
-        |update| VerifiedState::restore(&trust, update).unwrap(),
+        || sessions[0].as_ref().expect("the session has synchronized").to_update(),
+        |_, update| VerifiedState::restore(&trust, update).unwrap(),
     );
 
     let (owner, size) = (OwnerId(0), registry.state().tree_size());
@@ -69,11 +72,11 @@ fn main() {
     measure_update(
         "for an owner",
         || registry.build_update(SyncScope::Owner(owner), size),
-        |update| VerifiedOwnerState::advance(&trust, owner, Some(&known), update).unwrap(),
+        |_, update| VerifiedOwnerState::advance(&trust, owner, Some(&known), update).unwrap(),
     );
 
-    let writes: Vec<_> = owners.take(200).map(|owner| sign_root(&registry, owner, true)).collect();
-    let duration = measure_median(|| {
+    let writes: Vec<_> = owners.take(200).map(|owner| sign_root(&registry, owner)).collect();
+    let duration = measure_median(|_| {
         let mut state = registry.state().clone();
         writes.iter().for_each(|write| drop(state.apply_write(write).unwrap()));
         state.seal(Vec::new(), 0)
@@ -88,42 +91,36 @@ fn add_attribute(registry: &mut TestRegistry, owner: OwnerId) {
     registry.apply_write(&Write::sign_announcement(owner, attribute, network, &key)).unwrap();
 }
 
-/// Signs the next root of `owner`. An append changes every slot, and a new view only the last.
-fn sign_root(registry: &TestRegistry, owner: OwnerId, is_append: bool) -> Write {
-    let state = registry.state();
-    let current = state.get_owner(owner).unwrap().current_root();
-    let (row_count, mut slots) =
-        current.map_or((3_000_000, [Hash::ZERO; _]), |root| (root.row_count, root.view_slots()));
-    let (added_rows, first_slot) = if is_append { (250, 0) } else { (0, VIEW_SLOT_COUNT - 1) };
-    slots[first_slot..].fill(hash_value("slot", &state.tree_size()));
-    let (root, proof) = registry.build_root(owner, row_count + added_rows, slots);
+/// Signs a root of `owner` that appends rows.
+fn sign_root(registry: &TestRegistry, owner: OwnerId) -> Write {
+    let row_count = registry.state().get_owner(owner).unwrap().row_count().max(3_000_000);
+    let (root, proof) = registry.build_root(owner, row_count + 250, [Hash::ZERO; _]);
     registry.sign_usable_root(root, proof, &derive_key("owner", owner.0))
 }
 
-/// Prints the cost of one update, and returns the state that it leads to.
+/// Prints the cost of one update. `verify_update` also receives the index of a session.
 fn measure_update<T>(
     name: &str,
     build_update: impl Fn() -> StateUpdate,
-    verify_update: impl Fn(&StateUpdate) -> T,
-) -> T {
+    mut verify_update: impl FnMut(usize, &StateUpdate) -> T,
+) {
     let update = build_update();
     let bytes = encode(&update);
     println!(
         "{name:28}{:10}{:>12.2?}{:>12.2?}{:>12.2?}",
         bytes.len(),
-        measure_median(|| encode(&build_update())),
-        measure_median(|| decode::<StateUpdate>(&bytes).unwrap()),
-        measure_median(|| verify_update(&update)),
+        measure_median(|_| encode(&build_update())),
+        measure_median(|_| decode::<StateUpdate>(&bytes).unwrap()),
+        measure_median(|index| verify_update(index, &update)),
     );
-    verify_update(&update)
 }
 
-fn measure_median<T>(operation: impl Fn() -> T) -> Duration {
-    let mut durations: [Duration; 21] = std::array::from_fn(|_| {
-        let start = Instant::now();
-        black_box(operation());
-        start.elapsed()
+fn measure_median<T>(mut operation: impl FnMut(usize) -> T) -> Duration {
+    let mut durations: [Duration; SESSION_COUNT] = std::array::from_fn(|index| {
+        let start_time = clock_gettime(ClockId::ThreadCPUTime);
+        black_box(operation(index));
+        (clock_gettime(ClockId::ThreadCPUTime) - start_time).try_into().unwrap()
     });
     durations.sort();
-    durations[durations.len() / 2]
+    durations[SESSION_COUNT / 2]
 }
