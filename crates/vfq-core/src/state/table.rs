@@ -4,13 +4,17 @@
 //! copies one path, and hashes are computed on demand, so many changes between two seals hash each
 //! node once. Every node knows the log index of its latest change, which makes deltas cheap.
 
+use std::hint::black_box;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::DeltaError;
-use crate::hash::{Hash, hash_value};
+use crate::hash::{Hash, hash_value, hash_values};
 
+const ROW_DOMAIN: &str = "vfq/state-row/v1";
+const BRANCH_DOMAIN: &str = "vfq/state-branch/v1";
 const FANOUT_BITS: u32 = 4;
 const FANOUT: usize = 1 << FANOUT_BITS;
 
@@ -78,7 +82,8 @@ struct Node<T> {
 
 #[derive(Clone, Debug)]
 enum Content<T> {
-    Row(T),
+    /// Boxed, so that the nodes of siblings share few cache lines.
+    Row(Box<T>),
     Branch(Vec<Arc<Node<T>>>),
 }
 
@@ -137,7 +142,7 @@ impl<T: Clone + Serialize> Table<T> {
             }
             node = &mut children[child_index];
         }
-        *node = Node::new(changed_at, Content::Row(value));
+        *node = Node::new(changed_at, Content::Row(Box::new(value)));
     }
 
     pub fn root(&self) -> Hash {
@@ -172,6 +177,13 @@ impl<T: Clone + Serialize> Table<T> {
         rows: &[Row<U>],
         merge_row: impl Fn(&Row<U>, Option<&T>) -> Result<T, DeltaError>,
     ) -> Result<(), DeltaError> {
+        // Copying a branch counts a reference to each child, and an atomic instruction waits for its
+        // cache miss. These plain reads overlap theirs.
+        for row in rows.iter().filter(|row| row.index < self.row_count) {
+            for sibling in self.descend_to_siblings(row.index, |_, _| ()) {
+                black_box((Arc::strong_count(sibling), sibling.hash.get().is_some()));
+            }
+        }
         let mut min_index = 0;
         for row in rows {
             self.check_index(row.index, min_index)?;
@@ -246,12 +258,29 @@ impl<T> Node<T> {
 
 impl<T: Serialize> Node<T> {
     fn get_hash(&self) -> Hash {
-        *self.hash.get_or_init(|| match &self.content {
-            Content::Row(value) => hash_row(self.changed_at, value),
-            Content::Branch(children) => {
-                hash_branch(&children.iter().map(|child| child.get_hash()).collect::<Vec<_>>())
-            }
-        })
+        if self.hash.get().is_none() {
+            Self::hash_level(&[self]);
+        }
+        *self.hash.get().expect("the node has been hashed")
+    }
+
+    /// Hashes `nodes`, which are of one level. Hashing many at once fills the SIMD lanes.
+    fn hash_level(nodes: &[&Self]) {
+        let hashes = if let Some(Self { content: Content::Branch(_), .. }) = nodes.first() {
+            let children = nodes.iter().flat_map(|node| get_children(node)).map(Arc::as_ref);
+            Self::hash_level(&Vec::from_iter(children.filter(|child| child.hash.get().is_none())));
+            let list_hashes = |node: &&Self| {
+                SmallVec::<[Hash; FANOUT]>::from_iter(
+                    get_children(node).iter().map(|child| child.get_hash()),
+                )
+            };
+            hash_values(BRANCH_DOMAIN, nodes.iter().map(list_hashes))
+        } else {
+            hash_values(ROW_DOMAIN, nodes.iter().map(|node| (node.changed_at, get_value(node))))
+        };
+        for (node, hash) in nodes.iter().zip(hashes) {
+            node.hash.get_or_init(|| hash);
+        }
     }
 
     /// `index` is the position of this node within its level.
@@ -282,12 +311,16 @@ fn get_children<T>(branch: &Node<T>) -> &[Arc<Node<T>>] {
     children
 }
 
-fn read_row<T>(siblings: &[Arc<Node<T>>], index: u32) -> Row<&T> {
-    let node = &siblings[get_child_index(index, 0)];
-    let Content::Row(value) = &node.content else {
+fn get_value<T>(row: &Node<T>) -> &T {
+    let Content::Row(value) = &row.content else {
         unreachable!("the lowest level has only rows");
     };
-    Row { index, changed_at: node.changed_at, value }
+    value
+}
+
+fn read_row<T>(siblings: &[Arc<Node<T>>], index: u32) -> Row<&T> {
+    let node = &siblings[get_child_index(index, 0)];
+    Row { index, changed_at: node.changed_at, value: get_value(node) }
 }
 
 fn get_child_index(row_index: u32, level: u32) -> usize {
@@ -295,11 +328,11 @@ fn get_child_index(row_index: u32, level: u32) -> usize {
 }
 
 fn hash_row<T: Serialize>(changed_at: u64, value: &T) -> Hash {
-    hash_value("vfq/state-row/v1", &(changed_at, value))
+    hash_value(ROW_DOMAIN, &(changed_at, value))
 }
 
 fn hash_branch(children: &[Hash]) -> Hash {
-    hash_value("vfq/state-branch/v1", &children)
+    hash_value(BRANCH_DOMAIN, &children)
 }
 
 fn hash_table(row_count: u32, root_branch: &Hash) -> Hash {
