@@ -5,16 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::histogram::MAX_STATISTICS_WITH_MARGIN;
-use super::result_group::{ResultGroup, Totals};
+use super::merging::{AbsoluteSums, ScanGroup, find_histogram_key};
+use super::parallel::{map_items, sort_items};
+use super::result_group::ResultGroup;
 use super::term_values::{TermError, TermValues};
-use super::{BoundPlan, BoundRowScan, Plan, Quantity, Source};
-use crate::query::{Formula, HavingColumn, Query, QueryColumn, SortKey, Term};
+use super::{BoundPlan, Plan, Quantity, Source};
+use crate::query::{Formula, HavingColumn, Query, SortKey, Term};
 use crate::table::{Cell, ResultRow, ResultTable};
-use vfq_core::aggregate::{Aggregate, MeasureTotal};
+use vfq_core::aggregate::Aggregate;
 use vfq_core::ids::OwnerId;
-use vfq_core::row_scan::RowScan;
+use vfq_core::row_scan::GroupSummary;
 use vfq_core::scan::{GroupKey, GroupTotals};
-use vfq_core::value::Value;
 
 /// A result, and the groups of the scans that its rows depend on.
 #[derive(Debug, Clone)]
@@ -46,16 +47,16 @@ pub enum EvaluationError {
     NeedsRefinement(Plan),
 }
 
-/// The groups on which a result depends.
-struct DecidingGroups<'a> {
+/// The indexes of the groups on which a result depends.
+struct DecidingGroups {
     /// Those of which every formula counts.
-    whole: Vec<&'a ResultGroup<'a>>,
+    whole: Vec<usize>,
     /// Those that count only through `HAVING` and `ORDER BY`.
-    dropped: Vec<&'a ResultGroup<'a>>,
+    dropped: Vec<usize>,
 }
 
-/// An error, and the groups that cause it.
-type Failure<'a> = (EvaluationError, Vec<&'a ResultGroup<'a>>);
+/// An error, and the indexes of the groups that cause it.
+type Failure = (EvaluationError, Vec<usize>);
 
 impl BoundPlan {
     /// Returns the query that the plan computes.
@@ -69,15 +70,47 @@ impl BoundPlan {
     pub fn evaluate(
         &self,
         scan_totals: &[GroupTotals],
-        get_absolute_sum: &dyn Fn(usize, &GroupKey, usize) -> u128,
+        get_absolute_sum: &(dyn Fn(usize, &GroupKey, usize) -> u128 + Sync),
     ) -> Evaluation {
-        assert_eq!(scan_totals.len(), self.row_scans.len(), "each scan needs its totals");
-        let query = &self.query;
-        let list_keys = |(index, totals)| self.list_result_keys(index, totals);
-        let scan_keys: Vec<_> = scan_totals.iter().enumerate().map(list_keys).collect();
-        let groups = self.merge_totals(scan_totals, &scan_keys, get_absolute_sum).into_iter();
-        let groups: Vec<_> =
-            groups.map(|(keys, totals)| ResultGroup::new(self, keys, totals)).collect();
+        self.evaluate_scans(scan_totals.iter().map(GroupTotals::iter), &|group, measure_index| {
+            get_absolute_sum(group.scan_index as usize, group.key, measure_index)
+        })
+    }
+
+    /// Like [`Self::evaluate`], for the summary of each group of each scan.
+    pub fn evaluate_summaries(&self, scans: &[&BTreeMap<GroupKey, GroupSummary>]) -> Evaluation {
+        let magnitudes = Vec::from_iter(
+            scans
+                .iter()
+                .map(|groups| Vec::from_iter(groups.values().map(|group| &group.magnitudes))),
+        );
+        let totals =
+            scans.iter().map(|groups| groups.iter().map(|(key, group)| (key, &group.total)));
+        self.evaluate_scans(totals, &|group, measure_index| {
+            let magnitudes = magnitudes[group.scan_index as usize][group.group_index as usize];
+            magnitudes[measure_index].total_absolute_sum
+        })
+    }
+
+    fn evaluate_scans<'a>(
+        &self,
+        scans: impl Iterator<Item = impl ExactSizeIterator<Item = (&'a GroupKey, &'a Aggregate)>>,
+        get_absolute_sum: AbsoluteSums,
+    ) -> Evaluation {
+        let (query, mut scan_groups, mut cell_indexes) = (&self.query, Vec::new(), Vec::new());
+        for (scan_index, groups) in (0..).zip(scans) {
+            cell_indexes.push(vec![None; groups.len()]);
+            scan_groups.extend(groups.zip(0..u32::MAX).map(|((key, total), group_index)| {
+                ScanGroup { scan_index, group_index, key, total }
+            }));
+        }
+        assert_eq!(cell_indexes.len(), self.row_scans.len(), "each scan needs its totals");
+        let runs = self.sort_groups(&mut scan_groups);
+        let mut group_runs = Vec::from_iter(runs.chunk_by(|left, right| left.keys == right.keys));
+        if query.groups.is_empty() && runs.is_empty() {
+            group_runs.push(&[]);
+        }
+        let groups = map_items(&group_runs, |runs| self.merge_runs(runs, get_absolute_sum));
 
         let (table, deciding) = match self.select_rows(&groups) {
             Ok((rows, deciding)) => {
@@ -97,73 +130,82 @@ impl BoundPlan {
         // With `LIMIT` or `OFFSET`, a false row displaces the rows of other owners.
         let owner_key_index =
             self.query.find_owner_key().filter(|_| query.limit.is_none() && query.offset == 0);
-        let (mut cells, mut owner_totals) = (BTreeMap::new(), BTreeMap::new());
-        let mut extremes = BTreeMap::new();
-        for (group, is_dropped) in deciding {
-            let next_index = cells.len();
-            let index = *cells.entry(group.keys).or_insert_with(|| {
-                let Some(key_index) = owner_key_index else { return next_index };
+        let is_histogram = |sources: &Vec<Source>| {
+            sources.iter().any(|source| matches!(source.1, Quantity::Histogram(_)))
+        };
+        let mut extreme_indexes =
+            Vec::from_iter(self.sources.iter().zip(&cell_indexes).map(|(sources, indexes)| {
+                if is_histogram(sources) { indexes.clone() } else { Vec::new() }
+            }));
+        let (mut has_cell, mut cell_count) = (vec![false; groups.len()], 0);
+        let mut owner_totals = BTreeMap::new();
+        for (group_index, is_dropped) in deciding {
+            let group = &groups[group_index];
+            // A returned group can occur again as a dropped one, with some of its formulas.
+            if std::mem::replace(&mut has_cell[group_index], true) {
+                continue;
+            }
+            let index = owner_key_index.map_or(cell_count, |key_index| {
                 let other_keys = (&group.keys[..key_index], &group.keys[key_index + 1..]);
-                *owner_totals.entry((other_keys, is_dropped)).or_insert(next_index)
+                *owner_totals.entry((other_keys, is_dropped)).or_insert(cell_count)
             });
+            cell_count += 1;
             let formulas = if is_dropped { &selecting_formulas } else { &query.formulas };
-            for (source, key, is_maximum) in
-                formulas.iter().filter_map(|formula| group.find_extreme(formula))
-            {
-                extremes.insert((group.keys, source, key), 2 * index + usize::from(is_maximum));
+            let extremes =
+                Vec::from_iter(formulas.iter().filter_map(|formula| group.find_extreme(formula)));
+            for scan_group in group_runs[group_index].iter().flat_map(|run| run.scan_groups) {
+                let (scan_index, position) =
+                    (scan_group.scan_index as usize, scan_group.group_index as usize);
+                cell_indexes[scan_index][position] = Some(index);
+                let scan = &self.row_scans[scan_index].scan;
+                let extreme = self.sources[scan_index].iter().find_map(|&source| {
+                    let key = find_histogram_key(source, scan, scan_group.key)?;
+                    extremes.iter().rfind(|extreme| (extreme.0, extreme.1) == (source, key))
+                });
+                if let Some(&(_, _, is_maximum)) = extreme {
+                    extreme_indexes[scan_index][position] =
+                        Some(2 * index + usize::from(is_maximum));
+                }
             }
         }
-        let find_cell = |keys: &Vec<Value>| cells.get(&keys[..]).copied();
-        let list_extreme_indexes = |scan_index: usize| {
-            let (scan, sources) = (&self.row_scans[scan_index].scan, &self.sources[scan_index]);
-            let groups = scan_totals[scan_index].keys().zip(&scan_keys[scan_index]);
-            let indexes = groups.map_while(|(key, keys)| {
-                let lookups = sources.iter().filter_map(|&source| {
-                    Some(
-                        extremes
-                            .get(&(keys, source, find_histogram_key(source, scan, key)?))
-                            .copied(),
-                    )
-                });
-                lookups.reduce(Option::or)
-            });
-            indexes.collect()
-        };
-        Evaluation {
-            extreme_indexes: (0..self.row_scans.len()).map(list_extreme_indexes).collect(),
-            table,
-            cell_indexes: scan_keys
-                .iter()
-                .map(|keys| keys.iter().map(find_cell).collect())
-                .collect(),
-        }
+        Evaluation { table, cell_indexes, extreme_indexes }
     }
 
     /// Applies `HAVING`, `ORDER BY`, `OFFSET` and `LIMIT` to `groups`.
-    fn select_rows<'a>(
+    fn select_rows(
         &self,
-        groups: &'a [ResultGroup<'a>],
-    ) -> Result<(Vec<ResultRow>, DecidingGroups<'a>), Failure<'a>> {
+        groups: &[ResultGroup],
+    ) -> Result<(Vec<ResultRow>, DecidingGroups), Failure> {
         let query = &self.query;
         let tie_breakers = (0..query.groups.len()).map(Term::Key);
         let tie_breakers =
             tie_breakers.map(|term| SortKey { term, is_descending: false, has_nulls_first: false });
         let sort_keys = Vec::from_iter(query.order.iter().copied().chain(tie_breakers));
-        let mut kept = self.evaluate_groups(groups, |group| {
+        let indexes = Vec::from_iter(0..groups.len());
+        let mut kept = self.evaluate_groups(groups, &indexes, |index, group| {
             if !group.evaluate_condition(&query.having)? {
                 return Ok(None);
             }
             let sort_cells = sort_keys.iter().map(|key| group.evaluate_term(key.term));
-            Ok(Some((sort_cells.collect::<Result<Vec<_>, _>>()?, group)))
+            Ok(Some((sort_cells.collect::<Result<Vec<_>, _>>()?, index)))
         })?;
-        kept.sort_by(|(left, _), (right, _)| compare_rows(&sort_keys, left, right));
         let [offset, limit] = [query.offset, query.limit.unwrap_or(u64::MAX)]
             .map(|count| count.try_into().unwrap_or(usize::MAX));
-        let returned = kept.iter().skip(offset).take(limit).map(|&(_, group)| group);
+        let compare = |left: &(Vec<Cell>, usize), right: &(Vec<Cell>, usize)| {
+            compare_rows(&sort_keys, &left.0, &right.0).then(left.1.cmp(&right.1))
+        };
+        let last_index = offset.saturating_add(limit).saturating_sub(1);
+        if last_index < kept.len() {
+            kept.select_nth_unstable_by(last_index, compare);
+            kept.truncate(last_index + 1);
+        }
+        sort_items(&mut kept, compare);
+        let returned =
+            Vec::from_iter(kept.iter().skip(offset).take(limit).map(|&(_, index)| index));
 
         let terms = query.outputs.iter().map(|output| output.term);
         let owner_key_index = self.query.find_owner_key();
-        let rows = self.evaluate_groups(returned.clone(), |group| {
+        let rows = self.evaluate_groups(groups, &returned, |_, group| {
             let owner_id = owner_key_index.and_then(|index| group.keys[index].as_integer());
             Ok(Some(ResultRow {
                 cells: terms
@@ -174,34 +216,37 @@ impl BoundPlan {
                 owner: owner_id.map(|id| OwnerId(id as u32)),
             }))
         })?;
-        let last_row = kept.get(offset.saturating_add(limit).saturating_sub(1));
-        let is_candidate = |group: &&ResultGroup| {
+        let last_row = kept.get(last_index);
+        let is_candidate = |group: &ResultGroup| {
             group.may_satisfy_having()
                 && last_row.is_none_or(|(row, _)| group.may_precede(&sort_keys, row))
         };
         let candidates = if rows.len() < groups.len() { groups } else { &[] };
-        let dropped = candidates.iter().filter(is_candidate).collect();
-        Ok((rows, DecidingGroups { whole: returned.collect(), dropped }))
+        let flags = map_items(candidates, is_candidate).into_iter().enumerate();
+        let dropped = flags.filter_map(|(index, is_candidate)| is_candidate.then_some(index));
+        Ok((rows, DecidingGroups { whole: returned, dropped: dropped.collect() }))
     }
 
-    /// Applies `evaluate` to all `groups`, so that one refinement serves every group that needs it.
+    /// Applies `evaluate` to the groups at all `indexes`, so that one refinement serves every group that needs it.
     /// A group for which it returns `None` is dropped.
-    fn evaluate_groups<'a, T>(
+    fn evaluate_groups<T: Send>(
         &self,
-        groups: impl IntoIterator<Item = &'a ResultGroup<'a>>,
-        evaluate: impl Fn(&'a ResultGroup<'a>) -> Result<Option<T>, TermError>,
-    ) -> Result<Vec<T>, Failure<'a>> {
+        groups: &[ResultGroup],
+        indexes: &[usize],
+        evaluate: impl Fn(usize, &ResultGroup) -> Result<Option<T>, TermError> + Sync,
+    ) -> Result<Vec<T>, Failure> {
         let histograms = &self.keys.histograms;
         let (mut results, mut coarse_groups, mut coarse_ranges) =
             (Vec::new(), Vec::new(), vec![BTreeMap::new(); histograms.len()]);
-        for group in groups {
-            match evaluate(group) {
+        let outcomes = map_items(indexes, |&index| evaluate(index, &groups[index]));
+        for (&group, outcome) in indexes.iter().zip(outcomes) {
+            match outcome {
                 Ok(None) => continue,
                 Ok(Some(result)) => results.push(result),
                 Err(TermError::Overflow) => return Err((EvaluationError::Overflow, vec![group])),
                 Err(TermError::CoarseHistogram) => coarse_groups.push(group),
             }
-            for &(index, range) in &group.coarse_ranges {
+            for &(index, range) in &groups[group].coarse_ranges {
                 *coarse_ranges[index].entry(range).or_default() += 1;
             }
         }
@@ -211,7 +256,9 @@ impl BoundPlan {
         if coarse_ranges.iter().flat_map(BTreeMap::values).sum::<usize>()
             <= MAX_STATISTICS_WITH_MARGIN
         {
-            for &(index, range) in coarse_groups.iter().flat_map(|group| &group.nearby_ranges) {
+            for &(index, range) in
+                coarse_groups.iter().flat_map(|&group| &groups[group].nearby_ranges)
+            {
                 coarse_ranges[index].entry(range).or_insert(1);
             }
         }
@@ -240,65 +287,6 @@ impl BoundPlan {
         }
         selecting
     }
-
-    /// Returns the values of the `GROUP BY` expressions for each group of the scan with `scan_index`.
-    fn list_result_keys(&self, scan_index: usize, totals: &GroupTotals) -> Vec<Vec<Value>> {
-        let groupings = self.keys.get_groupings(self.sources[scan_index][0]);
-        let evaluate_keys = |key: &GroupKey| {
-            let get_value = |column| {
-                // Attributes are ordered before owner columns.
-                let keys = key.values.iter().chain(&self.partitions[key.partition as usize]);
-                let entry = groupings.iter().zip(keys).find(|((other, _), _)| **other == column);
-                let ((_, grouping), key) = entry.expect("each grouped column has a key");
-                grouping.find_start(key)
-            };
-            self.query.groups.iter().map(|group| group.evaluate(&get_value)).collect()
-        };
-        totals.keys().map(evaluate_keys).collect()
-    }
-
-    /// Adds up `scan_totals` by `scan_keys`, the result group of each of their groups.
-    fn merge_totals<'a>(
-        &self,
-        scan_totals: &'a [GroupTotals],
-        scan_keys: &'a [Vec<Vec<Value>>],
-        get_absolute_sum: &dyn Fn(usize, &GroupKey, usize) -> u128,
-    ) -> BTreeMap<&'a [Value], Totals<'a>> {
-        let mut groups = BTreeMap::<&[Value], Totals>::new();
-        if self.query.groups.is_empty() {
-            groups.insert(&[], Totals::default());
-        }
-        let aggregates_owner_id = self.query.aggregates_owner_id();
-        for (index, BoundRowScan { scan, .. }) in self.row_scans.iter().enumerate() {
-            for ((key, aggregate), keys) in scan_totals[index].iter().zip(&scan_keys[index]) {
-                let totals = groups.entry(keys).or_default();
-                let last_key = self.partitions[key.partition as usize].last();
-                let owner_id = last_key.filter(|_| aggregates_owner_id).and_then(Value::as_integer);
-                let get_absolute_sum = |measure_index| get_absolute_sum(index, key, measure_index);
-                for &source in &self.sources[index] {
-                    if !self.is_null_in_histogram(source, scan, key) {
-                        add_cell(
-                            totals,
-                            source,
-                            scan,
-                            (key, aggregate),
-                            owner_id,
-                            get_absolute_sum,
-                        );
-                    }
-                }
-            }
-        }
-        groups
-    }
-
-    /// Returns whether `source` is a histogram, and `key` is that of NULL in it. Its filter
-    /// excludes NULL, so only a false contribution has that key.
-    fn is_null_in_histogram(&self, source: Source, scan: &RowScan, key: &GroupKey) -> bool {
-        let Quantity::Histogram(attribute) = source.1 else { return false };
-        let grouping = &self.keys.get_groupings(source)[&QueryColumn::Attribute(attribute)];
-        find_histogram_key(source, scan, key).is_some_and(|key| grouping.find_start(key).is_null())
-    }
 }
 
 impl SortKey {
@@ -315,43 +303,4 @@ pub(super) fn compare_rows(sort_keys: &[SortKey], left: &[Cell], right: &[Cell])
     let cells = sort_keys.iter().zip(left).zip(right);
     let mut orderings = cells.map(|((key, left), right)| key.compare_cells(left, right));
     orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
-}
-
-/// Returns the part of `key` that is a range of the histogram `source`, if that is a histogram.
-fn find_histogram_key<'a>(source: Source, scan: &RowScan, key: &'a GroupKey) -> Option<&'a Value> {
-    let mut attributes = scan.groups.iter().map(|group| group.attribute);
-    key.values.get(attributes.position(|id| source.1 == Quantity::Histogram(id))?)
-}
-
-/// Adds the quantity of `source` in one cell of `scan` to `totals`.
-fn add_cell<'a>(
-    totals: &mut Totals<'a>,
-    source: Source,
-    scan: &RowScan,
-    (key, aggregate): (&'a GroupKey, &Aggregate),
-    owner_id: Option<i64>,
-    get_absolute_sum: impl Fn(usize) -> u128,
-) {
-    let addend = match source.1 {
-        Quantity::Histogram(_) => {
-            if let Some(key) = find_histogram_key(source, scan, key) {
-                *totals.histograms.entry(source).or_default().entry(key).or_default() +=
-                    aggregate.count;
-            }
-            return;
-        }
-        Quantity::Measure(id) => {
-            let index =
-                scan.measures.binary_search(&id).expect("binding gave the scan its measures");
-            totals.get_measure_mut(source).absolute_sum += get_absolute_sum(index) as i128;
-            aggregate.measures[index]
-        }
-        Quantity::Values(_) | Quantity::Rows => {
-            let sum = i128::from(aggregate.count) * i128::from(owner_id.unwrap_or(0));
-            MeasureTotal { non_null_count: aggregate.count, sum }
-        }
-    };
-    let total = &mut totals.get_measure_mut(source).total;
-    *total = (total.checked_add(addend))
-        .expect("2^32 owners within MAX_ROW_COUNT and MAX_MAGNITUDE cannot overflow");
 }

@@ -9,8 +9,10 @@ mod evaluation;
 mod grouping;
 mod histogram;
 mod key_mapping;
+mod merging;
 mod outer_select;
 mod owner_classes;
+mod parallel;
 pub mod query;
 mod result_group;
 mod subquery;
@@ -63,6 +65,7 @@ pub struct BoundPlan {
     schema: Arc<Vec<Attribute>>,
     partitions: Vec<Vec<Value>>,
     keys: KeyMapping,
+    aggregates_owner_id: bool,
 }
 
 /// A row scan with the owners that must answer it.
@@ -117,11 +120,16 @@ pub fn bind_plan(
     let resolutions =
         if let Plan::Refined(resolutions) = plan { Some(&resolutions[..]) } else { None };
     let decomposition = Decomposition::with_resolutions(query, state, resolutions)?;
-    let scan_indexes = assign_row_scans(&decomposition.subqueries);
-    Ok(BoundPlan::new(query, decomposition, &scan_indexes))
+    Ok(BoundPlan::from_decomposition(query, decomposition))
 }
 
 impl BoundPlan {
+    /// Returns the plan in which subqueries share row scans where they can.
+    pub fn from_decomposition(query: &Query, decomposition: Decomposition) -> Self {
+        let scan_indexes = assign_row_scans(&decomposition.subqueries);
+        Self::new(query, decomposition, &scan_indexes)
+    }
+
     /// Returns the plan in which the row scan with index `scan_indexes[i]` totals subquery `i`.
     ///
     /// Scans are numbered in order of first use. Subqueries that share one must have the same
@@ -156,6 +164,7 @@ impl BoundPlan {
             schema,
             partitions,
             keys,
+            aggregates_owner_id: query.aggregates_owner_id(),
         }
     }
 }

@@ -1,7 +1,9 @@
 //! Evaluates the owner columns of a query, whose values come from the registry.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::PlanError;
@@ -44,33 +46,49 @@ impl OwnerClasses {
             });
         }
         let aggregates_owner_id = query.aggregates_owner_id();
-        let has_owner_columns = aggregates_owner_id
-            || !owner_tests.is_empty()
-            || !query.owner_filter.is_true()
-            || groupings.keys().any(|column| column.attribute().is_none());
+        let grouped_columns = groupings.keys().filter_map(|column| match column {
+            QueryColumn::Owner(column) => Some(*column),
+            QueryColumn::Attribute(_) => None,
+        });
+        let mut columns =
+            BTreeSet::from_iter(owner_tests.iter().map(|test| test.0).chain(grouped_columns));
+        columns.extend(aggregates_owner_id.then_some(OwnerColumn::Id));
 
-        let (mut class_indexes, mut partition_indexes) = (BTreeMap::new(), BTreeMap::new());
+        let (mut class_indexes, mut partition_indexes) = (BTreeMap::new(), FxHashMap::default());
         // Restricting a filter takes microseconds, and depends only on the results of `owner_tests`.
         let mut class_by_results = BTreeMap::<SmallVec<[bool; 16]>, usize>::new();
         let mut assign_owner = |owner: OwnerValues| {
-            if !query.owner_filter.evaluate(&|column, set| set.contains(&column.get_value(owner))) {
-                return None;
-            }
             let results =
                 owner_tests.iter().map(|(column, set)| set.contains(&column.get_value(owner)));
             let class_index = *class_by_results.entry(results.collect()).or_insert_with(|| {
                 let filters = query.list_filters().map(|filter| restrict_filter(filter, owner));
-                intern_key(&mut class_indexes, filters.collect())
+                let next_index = class_indexes.len();
+                *class_indexes.entry(filters.collect()).or_insert(next_index)
             });
             let keys = list_partition_keys(groupings, owner, aggregates_owner_id);
-            Some((class_index, intern_key(&mut partition_indexes, keys) as u32))
+            let next_index = partition_indexes.len();
+            (class_index, *partition_indexes.entry(keys).or_insert(next_index) as u32)
         };
-        let (mut members, mut assignment) = (Vec::<Vec<_>>::new(), None);
-        for owner in owners.filter(|owner| !owner.is_revoked) {
-            if has_owner_columns || assignment.is_none() {
-                assignment = assign_owner(owner);
-            }
-            let Some((class_index, partition)) = assignment else { continue };
+        let is_selected = |&owner: &OwnerValues| {
+            !owner.is_revoked
+                && query
+                    .owner_filter
+                    .evaluate(&|column, set| set.contains(&column.get_value(owner)))
+        };
+        let (reads_no_column, reads_id) = (columns.is_empty(), columns.contains(&OwnerColumn::Id));
+        // Thousands of owners have a few pairs of a kind and a region.
+        let (mut assignments, mut only_assignment) = (FxHashMap::default(), None);
+        let mut members = Vec::<Vec<_>>::new();
+        for owner in owners.filter(is_selected) {
+            let (class_index, partition) = if reads_no_column {
+                *only_assignment.get_or_insert_with(|| assign_owner(owner))
+            } else if reads_id {
+                assign_owner(owner)
+            } else {
+                *assignments
+                    .entry((owner.kind, owner.region))
+                    .or_insert_with(|| assign_owner(owner))
+            };
             if class_index == MAX_OWNER_CLASSES {
                 return Err(PlanError::TooManyOwnerClasses);
             } else if class_index == members.len() {
@@ -88,13 +106,18 @@ fn check_owner_literals<'a>(
     query: &Query,
     owners: impl Iterator<Item = OwnerValues<'a>> + Clone,
 ) -> Result<(), PlanError> {
-    let mut values_by_column = BTreeMap::<OwnerColumn, BTreeSet<Value>>::new();
+    let owner_count = LazyCell::new(|| owners.clone().count() as i64);
     for OwnerLiteral { column, text, values } in &query.owner_literals {
-        let enrolled = (values_by_column.entry(*column))
-            .or_insert_with(|| owners.clone().map(|owner| column.get_value(owner)).collect());
-        let mut candidates =
-            values.ranges().filter_map(|(start, _)| enrolled.range(start..).next());
-        if !candidates.any(|candidate| values.contains(candidate)) {
+        let is_enrolled = match column {
+            // Identifiers are consecutive from 0, and a list can have thousands of literals.
+            OwnerColumn::Id => values.ranges().any(|(start, _)| {
+                let candidate = start.as_integer().unwrap_or(0).max(0);
+                candidate < *owner_count && values.contains(&candidate.into())
+            }),
+            _ => owners.clone().any(|owner| values.contains(&column.get_value(owner))),
+        };
+        if !is_enrolled {
+            let enrolled = BTreeSet::from_iter(owners.clone().map(|owner| column.get_value(owner)));
             let value_type = QueryColumn::Owner(*column).get_type(&[]);
             let listed = enrolled.iter().take(MAX_LISTED_VALUES);
             let mut listed: Vec<_> = listed.map(|value| value_type.format_value(value)).collect();
@@ -135,12 +158,8 @@ fn list_partition_keys(
     keys.chain(aggregates_owner_id.then(|| OwnerColumn::Id.get_value(owner))).collect()
 }
 
-fn intern_key<K: Ord>(indexes: &mut BTreeMap<K, usize>, key: K) -> usize {
-    let next_index = indexes.len();
-    *indexes.entry(key).or_insert(next_index)
-}
-
-fn list_interned_keys<K>(indexes: BTreeMap<K, usize>) -> Vec<K> {
-    let keys: BTreeMap<_, _> = indexes.into_iter().map(|(key, index)| (index, key)).collect();
-    keys.into_values().collect()
+fn list_interned_keys<K>(indexes: impl IntoIterator<Item = (K, usize)>) -> Vec<K> {
+    let mut keys = Vec::from_iter(indexes);
+    keys.sort_unstable_by_key(|&(_, index)| index);
+    keys.into_iter().map(|(key, _)| key).collect()
 }

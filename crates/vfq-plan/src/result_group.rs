@@ -12,7 +12,6 @@ use vfq_core::aggregate::MeasureTotal;
 use vfq_core::value::Value;
 
 /// The totals of one result group.
-#[derive(Default)]
 pub(super) struct Totals<'a> {
     /// A list, because a million groups cannot each afford the nodes of a map.
     measures: Vec<(Source, QuantityTotal)>,
@@ -31,6 +30,10 @@ pub(super) struct QuantityTotal {
 }
 
 impl Totals<'_> {
+    pub fn with_capacity(source_count: usize) -> Self {
+        Self { measures: Vec::with_capacity(source_count), histograms: BTreeMap::new() }
+    }
+
     pub fn get_measure(&self, source: Source) -> QuantityTotal {
         let entry = self.measures.iter().find(|entry| entry.0 == source);
         entry.map(|entry| entry.1).unwrap_or_default()
@@ -40,10 +43,7 @@ impl Totals<'_> {
         let index = self.measures.iter().position(|entry| entry.0 == source);
         match index {
             Some(index) => &mut self.measures[index].1,
-            None => {
-                self.measures.reserve_exact(1);
-                &mut self.measures.push_mut((source, QuantityTotal::default())).1
-            }
+            None => &mut self.measures.push_mut((source, QuantityTotal::default())).1,
         }
     }
 }
@@ -67,7 +67,7 @@ impl<'a> ResultGroup<'a> {
             plan,
             keys,
             totals,
-            formulas: Vec::new(),
+            formulas: Vec::with_capacity(plan.query.formulas.len()),
             coarse_ranges: Vec::new(),
             nearby_ranges: Vec::new(),
         };

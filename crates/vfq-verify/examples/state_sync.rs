@@ -1,4 +1,4 @@
-//! Measures state sync and the admission of roots at 4,000 owners, in thread CPU time.
+//! Measures state sync, planning and the admission of roots at 4,000 owners, in thread CPU time.
 //!
 //! Each update is verified once by each of many sessions, so no state is in the processor's cache.
 //!
@@ -14,7 +14,10 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::sync::{StateUpdate, SyncScope};
+use vfq_plan::Plan;
 use vfq_replica::testing::{TestRegistry, derive_key};
+use vfq_sql::{check_plan, parse_query};
+use vfq_verify::answer::{AnswerVerifier, CoveragePolicy, CoverageScope, Statement};
 use vfq_verify::{Trust, VerifiedOwnerState, VerifiedState};
 
 #[global_allocator]
@@ -31,6 +34,13 @@ const UPDATES: [(&str, u32); 5] = [
     ("2.7 s of appends", 189),
     ("2.7 s of appends", 189),
     ("30 s of appends", 2_100),
+];
+
+const STATEMENT_CLAUSES: [&str; 4] = [
+    "WHERE age > 64 GROUP BY sex",
+    "WHERE owner_id IN (7, 900, 3000)",
+    "GROUP BY owner_region",
+    "GROUP BY owner_id",
 ];
 
 fn main() {
@@ -66,6 +76,13 @@ fn main() {
         |_, update| VerifiedState::restore(&trust, update).unwrap(),
     );
 
+    for clauses in STATEMENT_CLAUSES {
+        let sql = format!("SELECT COUNT(*) FROM records {clauses}");
+        let duration =
+            measure_median(|index| plan_statement(&sql, sessions[index].as_ref().unwrap()));
+        println!("planning and binding {clauses:45}{duration:>12.2?}");
+    }
+
     let (owner, size) = (OwnerId(0), registry.state().tree_size());
     let first_update = registry.build_update(SyncScope::Owner(owner), 0);
     let known = VerifiedOwnerState::advance(&trust, owner, None, &first_update).unwrap();
@@ -82,6 +99,17 @@ fn main() {
         state.seal(Vec::new(), 0)
     });
     println!("admitting {} roots and sealing: {duration:.2?}", writes.len());
+}
+
+/// Plans `sql` at the session's state, and binds it again at the round's, as a client does.
+fn plan_statement(sql: &str, state: &VerifiedState) -> [AnswerVerifier; 2] {
+    let parse_statement = || parse_query(sql, state.catalog().attributes()).unwrap();
+    check_plan(&parse_statement(), Plan::OnDemand, state).unwrap();
+    let policy = CoveragePolicy { min_coverage: 0.9, scope: CoverageScope::All };
+    std::array::from_fn(|_| {
+        let statements = vec![(Statement::new(sql, Plan::OnDemand), parse_statement())];
+        AnswerVerifier::new(state, policy, statements).unwrap()
+    })
 }
 
 fn add_attribute(registry: &mut TestRegistry, owner: OwnerId) {

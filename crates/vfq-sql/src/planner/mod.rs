@@ -5,7 +5,7 @@ mod cost;
 use vfq_catalog::disclosure::{DisclosureError, check_scan};
 use vfq_core::state::RegistryState;
 use vfq_plan::query::Query;
-use vfq_plan::{Decomposition, Plan, PlanError, bind_plan};
+use vfq_plan::{BoundPlan, Decomposition, Plan, PlanError, bind_plan};
 
 pub use self::cost::estimate_result_bytes;
 
@@ -53,10 +53,15 @@ pub fn check_plan(
 ) -> Result<PlannedQuery, PlanningError> {
     let catalog = state.catalog();
     // Disclosure is judged on the first plan, so that a search does not fail in a later step.
-    for subquery in Decomposition::new(query, state)?.subqueries {
+    let decomposition = Decomposition::new(query, state)?;
+    for subquery in &decomposition.subqueries {
         check_scan(catalog.limits().disclosure, &subquery.build_row_scan(), catalog.attributes())?;
     }
-    let scans = bind_plan(query, &plan, state)?.row_scans.into_iter();
+    let bound = match plan {
+        Plan::OnDemand => BoundPlan::from_decomposition(query, decomposition),
+        Plan::Refined(_) => bind_plan(query, &plan, state)?,
+    };
+    let scans = bound.row_scans.into_iter();
     let sizes = scans.map(|bound| (estimate_result_bytes(&bound.scan, state), bound.targets.len()));
     check_size(PlannedQuery::new(plan, sizes))
 }

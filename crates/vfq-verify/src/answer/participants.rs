@@ -25,8 +25,9 @@ pub struct Participant {
 impl Participants {
     /// Excludes the owners that cannot contribute to `plans`, whatever they send.
     pub fn new(state: &VerifiedState, scope: CoverageScope, plans: &[&BoundPlan]) -> Self {
-        let records = state.owner_summaries().iter().zip(state.owners());
-        let mut participants = Self(records.map(assess_status).collect());
+        let summaries = state.owner_summaries().iter().zip(0..u32::MAX);
+        let assess_owner = |(summary, id)| assess_status(summary, OwnerId(id), state);
+        let mut participants = Self(summaries.map(assess_owner).collect());
         for plan in plans {
             let attributes = plan.required_attributes.iter();
             for &attribute in attributes.filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT) {
@@ -98,7 +99,11 @@ impl Participants {
     }
 }
 
-fn assess_status((summary, record): (&OwnerSummary, &OwnerRecord)) -> Option<Participant> {
+fn assess_status(
+    summary: &OwnerSummary,
+    owner: OwnerId,
+    state: &VerifiedState,
+) -> Option<Participant> {
     let exclusion = match summary.status {
         OwnerStatus::Active if summary.is_compaction_pending => {
             Some(ExclusionReason::CompactionPending)
@@ -112,7 +117,7 @@ fn assess_status((summary, record): (&OwnerSummary, &OwnerRecord)) -> Option<Par
     };
     // The rows of a reset owner still exist, and the answer lacks them.
     let row_count = match summary.row_count {
-        0 => record.latest_summary().map_or(0, |root| root.row_count),
+        0 => state.get_owner(owner)?.latest_summary().map_or(0, |root| root.row_count),
         row_count => row_count,
     };
     Some(Participant { row_count, exclusion, is_in_scope: true })
