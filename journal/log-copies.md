@@ -81,3 +81,11 @@ With every node's disk erased, `steward recover` took 0.6 to 1.0 s on networks o
 Nodes that are restored with their `*.used` files cannot tell that from a power loss, and must ask the copies. They cannot ask the
 steward, which is offline, and a lost copy tells them nothing. If no other holder has a later write, they sign a fork, and nothing
 that runs knows otherwise. Empty nodes without those files equal a new registry, which has to start without its coordinators.
+
+A copy that is restored from a backup has the bytes that the copy had then, so it cannot know of later writes. Recording the file's inode would
+miss restored disk images, and would ask for `--accept-loss` after an intact copy is moved to a new machine. It was not built.
+
+## Scrubbing a copy
+
+Damage to a copy was found only in a recovery, when no node could repair it. A coordinator now reads its blocks at 5 MiB a second, pauses for ten
+minutes, and marks damaged ones as missing, so the code that fills gaps replaces them. `copy.wal` is not read: each pass has it written again from memory.

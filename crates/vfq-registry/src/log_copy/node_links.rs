@@ -14,7 +14,7 @@ use vfq_net::Link;
 use super::messages::{CopyRequest, CopyResponse, MAX_BLOCK_COUNT, NodeReport, call_server};
 use super::store::SharedCopy;
 use crate::archive::block_set::BlockSet;
-use crate::archive::blocks::{BLOCK_SIZE_BYTES, BlockId};
+use crate::archive::blocks::{BLOCK_SIZE_BYTES, BlockId, Stream};
 use crate::node::slow_leader::{SlownessHistory, is_slower_than_majority};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
@@ -24,6 +24,9 @@ const TRANSFER_DELAY: Duration = Duration::from_millis(100);
 const MISSING_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause before blocks that no node had are requested again.
 const UNAVAILABLE_RETRY_DELAY: Duration = Duration::from_secs(10);
+
+/// The pause between two scrubs of all blocks.
+const SCRUB_PAUSE: Duration = Duration::from_mins(10);
 
 /// The round trips to one node.
 #[derive(Clone, Default)]
@@ -58,8 +61,25 @@ pub async fn report_to_nodes(
     }
 }
 
-/// Completes `copy` from the nodes at `links`, after a snapshot has skipped blocks.
+/// Replaces from the nodes at `links` the blocks of `copy` that a snapshot has skipped, or that are
+/// damaged on the disk.
 pub async fn fetch_missing_blocks(links: &[Link], copy: &SharedCopy) -> Infallible {
+    tokio::join!(fetch_marked_blocks(links, copy), scrub_copy(copy)).0
+}
+
+/// Reads every block in turn, so that damage is found while the nodes still hold the log.
+async fn scrub_copy(copy: &SharedCopy) -> Infallible {
+    loop {
+        let mut next = Some(BlockId { stream: Stream::Entries, index: 0 });
+        while let Some(start) = next {
+            sleep(TRANSFER_DELAY).await;
+            next = copy.run(move |store| Ok(store.scrub_blocks(start))).await.ok().flatten();
+        }
+        sleep(SCRUB_PAUSE).await;
+    }
+}
+
+async fn fetch_marked_blocks(links: &[Link], copy: &SharedCopy) -> Infallible {
     let (mut unavailable, mut retry_time) = (BlockSet::default(), Instant::now());
     loop {
         if Instant::now() >= retry_time {

@@ -214,6 +214,34 @@ impl CopyStore {
         }
     }
 
+    /// Reads up to [`MAX_BLOCK_COUNT`] blocks from the disk, from `start` on, and marks the damaged
+    /// ones as missing. Returns where to continue.
+    ///
+    /// After the last block it returns `None`, and the next append replaces [`FILE_NAME`] from memory,
+    /// which removes any damage of that file.
+    pub(super) fn scrub_blocks(&mut self, start: BlockId) -> Option<BlockId> {
+        let head = &self.snapshot.as_ref()?.head;
+        let mut streams = head.list_streams().filter(|&stream| stream >= start.stream);
+        let next = streams.find_map(|stream| {
+            let retained = self.list_retained_blocks(stream);
+            let index = retained.start.max(if stream == start.stream { start.index } else { 0 });
+            let first = self.blocks.find_local_block(BlockId { stream, index });
+            (first.index < retained.end).then_some((first, retained.end))
+        });
+        let Some((first, end)) = next else {
+            self.bytes_until_compaction = 0;
+            return None;
+        };
+        let end = end.min(first.index + MAX_BLOCK_COUNT as u64);
+        self.blocks.evict_file(first);
+        for id in first.iter_from().take_while(|id| id.index < end) {
+            if self.blocks.read_block(id).is_err() {
+                self.blocks.mark_missing(id.stream, id.index..id.index + 1);
+            }
+        }
+        Some(BlockId { index: end, ..first })
+    }
+
     /// Returns the newest run of missing blocks that the copy should hold, from the highest tiles
     /// down to the entries. A run that ends in `skipped` does not count.
     pub(super) fn find_missing_blocks(&self, skipped: &BlockSet) -> Option<(Stream, Range<u64>)> {

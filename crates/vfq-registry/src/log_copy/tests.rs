@@ -165,3 +165,30 @@ fn rejects_a_snapshot_whose_partial_tiles_are_of_another_log() {
     forged.head.frontier = own.head.frontier;
     assert!(forged.verify(&trust).is_err());
 }
+
+#[test]
+fn scrub_marks_a_damaged_block_as_missing_and_renews_a_damaged_file() {
+    let (mut log, disk) = (build_log(9, 0), Arc::new(MemoryDisk::default()));
+    let (leaves, last) = log.updates.pop().unwrap();
+    let mut copy = open_copy(disk.to_directory(), 8).unwrap();
+    store_log(&mut copy, &log);
+    let damaged = BlockId { stream: Stream::Entries, index: 20 };
+    let find_damaged_run = |copy: &CopyStore| {
+        copy.find_missing_blocks(&Default::default()).filter(|(_, indexes)| indexes.contains(&20))
+    };
+    disk.flip_bit(&damaged.get_file_name(), 8 * damaged.get_file_offset() as usize);
+    disk.flip_bit("copy.wal", 8 * 100);
+    assert_eq!(find_damaged_run(&copy), None);
+
+    let mut next = Some(BlockId { index: 0, ..damaged });
+    while let Some(start) = next {
+        next = copy.scrub_blocks(start);
+    }
+    assert_eq!(find_damaged_run(&copy), Some((Stream::Entries, 20..21)));
+    copy.write_missing_blocks(damaged, &log.archive.read_local_blocks(damaged, 1)).unwrap();
+    assert!(copy.append_leaves(&leaves, &last.sealed).unwrap());
+    copy.sync().unwrap();
+    let copy = open_copy(disk.to_directory(), 8).unwrap();
+    assert_eq!(copy.get_end_checkpoint(), Some(last.get_checkpoint()));
+    assert!(check_blocks(&copy, &log) < damaged.index);
+}
