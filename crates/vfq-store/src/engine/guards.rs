@@ -10,7 +10,7 @@ use super::bitmap::Bitmap;
 use super::history::History;
 use super::input::Input;
 use super::planning::{Changes, SourceState};
-use super::scan::{SelectableRows, match_values};
+use super::scan::{SelectableRows, count_unique_values, match_values};
 use crate::declaration::LoadMode;
 use crate::outcome::{DateChange, Plan, Violation};
 
@@ -91,7 +91,9 @@ pub fn list_violations(
         let dates = plan.dates.iter().filter(|change| bound_equal_rows(change) > 0);
         let dates = dates.map(|change| change.date).collect();
         let equal_count = count_equal_rows(history, &remaining_rows, input, changes, &dates)?;
-        if is_excessive(equal_count) {
+        if is_excessive(equal_count)
+            && is_excessive(estimate_repeats(source, input, changes, plan, equal_count)?)
+        {
             violations.push(Violation::EqualRows { equal_count, added_count: plan.added_count });
         }
     }
@@ -146,6 +148,33 @@ fn list_attribute_losses(
     Ok(losses
         .map(|(attribute, retracted_count)| Violation::AttributeLoss { attribute, retracted_count })
         .collect())
+}
+
+/// Returns how many of the `equal_count` added rows repeat stored ones, and are not equal by chance.
+///
+/// A new row equals a stored one as often as a stored row of its source equals another. If every
+/// row that can have a match has one, all count as repeats.
+fn estimate_repeats(
+    source: &SourceState,
+    input: &Input,
+    changes: &Changes,
+    plan: &Plan,
+    equal_count: u64,
+) -> Result<u64, FileError> {
+    let count_comparable =
+        |change: &DateChange| change.added_count.min(change.stored_count - change.retracted_count);
+    let comparable_count: u64 = plan.dates.iter().map(count_comparable).sum();
+    if equal_count >= comparable_count {
+        return Ok(equal_count);
+    }
+    let dates = plan.dates.iter().filter(|change| count_comparable(change) > 0);
+    let (stored, rows) = (&source.history.stored, source.rows.subtract(&changes.retracted_rows));
+    let rows = stored.select_dates(&rows, &dates.map(|change| change.date).collect())?;
+    let unique_count = count_unique_values(&input.hasher, &input.directory, stored, &rows)?;
+    // Only new rows lack a match, and they do so with the probability that a stored row is unique.
+    let unmatched_count = comparable_count - equal_count;
+    let new_count = (unmatched_count * rows.count_members()).checked_div(unique_count);
+    Ok(comparable_count.saturating_sub(new_count.unwrap_or(unmatched_count)))
 }
 
 /// Returns how many added records on `dates` can be paired with equal ones of `rows`.

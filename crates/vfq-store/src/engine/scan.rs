@@ -182,6 +182,23 @@ pub fn match_values(
     })
 }
 
+/// Returns the number of `rows` that equal no other of them.
+pub fn count_unique_values(
+    hasher: &RowHasher,
+    directory: &Path,
+    stored: &StoredRows,
+    rows: &Bitmap,
+) -> Result<u64, FileError> {
+    let values = Spill::new(directory);
+    stored
+        .visit_selection(rows, None, &|_, batch| values.add_values(&hasher.hash_values(batch)))?;
+    let count_partition = |partition| {
+        let values = values.read_sorted(partition)?;
+        Ok(values.chunk_by(u128::eq).filter(|equal| equal.len() == 1).count() as u64)
+    };
+    iterate_partitions(values.count_values()).map(count_partition).sum()
+}
+
 fn list_dates(batch: &RowBatch) -> std::borrow::Cow<'_, [i64]> {
     match batch.columns.get(&SERVICE_DATE) {
         Some(Column::Integers(dates)) => dates.into(),

@@ -1,6 +1,6 @@
 //! The guards at their thresholds, dry runs and confirm codes.
 
-use vfq_core::base_schema::AGE;
+use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SERVICE_DATE};
 
 use super::harness::*;
 use crate::LoadMode::{Append, Delete, Replace, Upsert};
@@ -151,4 +151,33 @@ fn confirm_code_accepts_only_its_plan() {
     assert_eq!(site.list_rows().len(), 1_000);
     assert!(matches!(confirm(&site, &new_plan), LoadOutcome::Stored(..)));
     assert_eq!(site.list_rows(), build_rows(200..1_000, 40));
+}
+
+/// Each night has 400 rows with a date and one of 200 amounts. 40% of them are of the three nights before.
+#[test]
+fn rows_that_are_equal_by_chance_are_not_taken_for_repeats() {
+    use rand::{Rng, SeedableRng};
+    let (mut site, mut random) = (Site::new(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    let mut build_rows = |night: i64, late_count: usize| {
+        let build_row = |index| {
+            let delay = if index < late_count { random.random_range(1..=3) } else { 0 };
+            let values = [
+                (SERVICE_DATE, FIRST_DATE + night - delay),
+                (DISPENSE_AMOUNT, random.random_range(0..200)),
+            ];
+            values.map(|(id, value)| (id, value.into())).into()
+        };
+        Vec::<testing::Row>::from_iter((0..400).map(build_row))
+    };
+    let append = declare(Append, false, 1);
+    for night in 0..15 {
+        let rows = build_rows(night, 160);
+        let plan = site.store_batch(&append, &build_keyless(&rows));
+        assert_eq!(plan.violations, [], "night {night}");
+
+        // The next export repeats 160 rows instead of having late ones.
+        let overlapping = [&rows[240..], &build_rows(night + 1, 0)[160..]].concat();
+        let plan = plan_batch(&site, &append, build_keyless(&overlapping));
+        assert_eq!(plan.violations, [Violation::EqualRows { equal_count: 160, added_count: 400 }]);
+    }
 }
