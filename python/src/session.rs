@@ -59,13 +59,8 @@ impl Session {
         on_progress: Bound<'_, PyAny>,
     ) -> PyResult<Answer> {
         let session = self.get_open_session()?;
-        let skips_proofs = parse_settings(options.clone())?.cross_check == Some(false);
         fetch_answer(python, options, &on_progress, |options| async move {
-            let answer = &answer.get().answer;
-            if skips_proofs {
-                return session.replicate_checkpoints(answer).await.map(|()| answer.clone());
-            }
-            session.certify_answer(answer, &options).await
+            session.certify_answer(&answer.get().answer, &options).await
         })
     }
 

@@ -98,10 +98,9 @@ class Answer(Report):
     ) -> None:
         """Writes the evidence of this statement for `vfq.verify`. The values never change.
 
-        Unless the query had `cross_check=False`, this first fetches a row proof from every included
-        owner, and waits for offline owners until the query's timeout. The answer keeps the proofs
-        that arrive, so a retry asks only the other owners. The file shows each owner's exact
-        cells, so only its creator can read it.
+        This first fetches a row proof from every included owner, and waits for offline owners until
+        the query's timeout. The answer keeps the proofs that arrive, so a retry asks only the other
+        owners. The file shows each owner's exact cells, so only its creator can read it.
 
         Args:
             path: The file to write.

@@ -21,7 +21,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until};
-use vfq_client::{AnswerStats, Finding, QueryError, Session};
+use vfq_client::{AnswerStats, AuditedRound, Finding, QueryError, Session};
 use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
@@ -31,7 +31,6 @@ use vfq_core::state::{ChallengeStatus, OwnerRecord, OwnerStatus};
 use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::VerifiedState;
 use vfq_verify::fraud::Claim;
-use vfq_verify::round::VerifiedRound;
 
 use self::sample_schedule::schedule_samples;
 use self::throttle::Throttle;
@@ -156,7 +155,7 @@ impl Auditor {
         &self,
         scans: &[RowScan],
         owners: &[OwnerId],
-    ) -> Result<VerifiedRound, QueryError> {
+    ) -> Result<AuditedRound, QueryError> {
         let key = rand::random();
         {
             let mut requests = self.own_requests.lock();
@@ -165,11 +164,11 @@ impl Auditor {
             requests
                 .insert(key, OwnRequest { scan_digests, round: None, start_time: Instant::now() });
         }
-        let round = self.session.start_round(scans, owners).await?;
+        let audited = self.session.start_round(scans, owners).await?;
         if let Some(request) = self.own_requests.lock().get_mut(&key) {
-            request.round = Some(round.id());
+            request.round = Some(audited.round.id());
         }
-        Ok(round)
+        Ok(audited)
     }
 
     /// A repeated request can also be in an earlier round than the one that it returned.
@@ -197,7 +196,7 @@ impl Auditor {
         let scans = Vec::from_iter(claims.iter().map(|claim| claim.scan().clone()));
         let cost_us = estimate_proving_cost_us(&scans, &claims[0].root.signed.body);
         let cost = Duration::from_micros(cost_us).saturating_sub(reserved_cost);
-        let claim_sizes = claims.iter().map(|claim| count_encoded_bytes(&claim.logged));
+        let claim_sizes = claims.iter().map(|claim| count_encoded_bytes(&claim.result));
         let downloaded_bytes = stats.answer_bytes + claim_sizes.sum::<usize>() as u64;
         self.throttle.charge_cost(cost + stats.verify_cpu_time, downloaded_bytes);
         let outcome = match finding {

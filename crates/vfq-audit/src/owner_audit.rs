@@ -1,12 +1,13 @@
 //! Obtains one owner's claims about random scans in a round.
 
-use futures::future::try_join_all;
-use vfq_client::{Finding, QueryError};
+use futures::future::join_all;
+use vfq_client::{AuditedRound, Finding, QueryError};
 use vfq_core::ids::OwnerId;
-use vfq_core::round::Refusal;
+use vfq_core::round::{Refusal, ScanResult};
 use vfq_core::state::OwnerStatus;
 use vfq_replica::Rejection;
 use vfq_verify::fraud::Claim;
+use vfq_verify::results::OpenedResult;
 
 use crate::disclosure::is_scan_allowed;
 use crate::scans::AuditScans;
@@ -51,14 +52,14 @@ impl Auditor {
         self.throttle.reserve_cost(audit.estimate_cost()).await;
 
         let (scans, owners) = (&audit.scans, &[owner]);
-        let round = &self.start_own_round(scans, owners).await?;
+        let audited @ AuditedRound { round, .. } = &self.start_own_round(scans, owners).await?;
         let results =
-            scans.iter().map(|scan| self.session.fetch_round_results(round, scan, owners));
+            scans.iter().map(|scan| self.session.fetch_round_results(audited, scan, owners));
         let (mut claims, mut answered, mut declined) = (Vec::new(), Vec::new(), Vec::new());
-        for (scan, results) in scans.iter().zip(try_join_all(results).await?) {
-            match results.first().map(|result| result.get_cells(&scan.compute_digest())) {
-                Some(Ok(_)) => answered.push(scan.clone()),
-                Some(Err(Refusal::Declined)) => declined.push(scan),
+        for (scan, results) in scans.iter().zip(join_all(results).await) {
+            match results.first().map(OpenedResult::result) {
+                Some(ScanResult::Cells(_)) => answered.push(scan.clone()),
+                Some(ScanResult::Refused(Refusal::Declined)) => declined.push(scan),
                 _ => {}
             }
             claims.extend(results.iter().filter_map(|result| Claim::from_result(result, scan)));

@@ -14,7 +14,7 @@ use vfq_core::row_scan::RowScan;
 use vfq_core::state::OwnerRecord;
 use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::fraud::{Claim, Contradiction, FraudProof};
-use vfq_verify::round::VerifiedResult;
+use vfq_verify::results::OpenedResult;
 
 use crate::sample_schedule::choose_burst_round;
 use crate::{AuditOutcome, AuditReport, Auditor, ROUND_SAMPLE_INTERVAL};
@@ -62,8 +62,9 @@ impl Auditor {
 
     pub(crate) async fn audit_round(
         &self,
-        AuditedRound { round, scans }: AuditedRound,
+        audited: AuditedRound,
     ) -> Result<Option<AuditReport>, QueryError> {
+        let AuditedRound { round, scans, .. } = &audited;
         let records = round.state().owners().filter(|record| record.active_summary().is_some());
         let active_owners = Vec::from_iter(records.map(OwnerRecord::id));
         let list_active = |asked: &OwnerSet| {
@@ -75,18 +76,22 @@ impl Auditor {
         let Ok((scan, asked)) = sample else { return Ok(None) };
         let owners =
             list_active(asked).into_iter().choose_multiple(&mut rand::rng(), MAX_COMPARED_OWNERS);
-        let results = self.session.fetch_round_results(&round, scan, &owners).await?;
+        let results = self.session.fetch_round_results(&audited, scan, &owners).await;
+        // Waiting twice for an owner without a result would only delay the sample.
+        let owners = Vec::from_iter(results.iter().map(OpenedResult::owner));
+        if owners.is_empty() {
+            return Ok(None);
+        }
         let repeated_round = self.start_own_round(std::slice::from_ref(scan), &owners).await?;
-        let repeated = self.session.fetch_round_results(&repeated_round, scan, &owners).await?;
-        let digest = scan.compute_digest();
-        let cells = results.iter().chain(&repeated).flat_map(|result| result.get_cells(&digest));
+        let repeated = self.session.fetch_round_results(&repeated_round, scan, &owners).await;
+        let cells = results.iter().chain(&repeated).map(|opened| opened.result().to_parts().1);
         let size_bytes: usize = cells.map(|cells| RESULT_OVERHEAD_BYTES + cells.len()).sum();
         self.throttle.charge_cost(Duration::ZERO, size_bytes as u64);
         self.throttle.record_sample_download(size_bytes as u64);
 
-        let find_fraud = |first: &VerifiedResult| {
+        let find_fraud = |first: &OpenedResult| {
             let second = repeated.iter().find(|second| second.owner() == first.owner())?;
-            let is_different = first.get_cells(&digest) != second.get_cells(&digest);
+            let is_different = first.result() != second.result();
             is_different.then(|| self.prove_equivocation(scan, first, second))?
         };
         if let Some(proof) = results.iter().find_map(find_fraud) {
@@ -137,8 +142,8 @@ impl Auditor {
     fn prove_equivocation(
         &self,
         scan: &RowScan,
-        first: &VerifiedResult,
-        second: &VerifiedResult,
+        first: &OpenedResult,
+        second: &OpenedResult,
     ) -> Option<FraudProof> {
         let contradiction = Contradiction::Claim(Claim::from_result(second, scan)?.into());
         let proof = FraudProof { claim: Claim::from_result(first, scan)?, contradiction };

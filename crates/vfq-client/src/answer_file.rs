@@ -14,8 +14,8 @@ use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat, write_atomically};
 use vfq_sql::parse_query;
 use vfq_verify::answer::{
-    AnswerVerifier, CommittedAnswer, CoveragePolicy, ReportedReason, RoundContributions,
-    SavedRoundScan, Statement, VerifiedAnswer, validate_request,
+    AnswerVerifier, CoveragePolicy, ReportedReason, RowProofVerifier, Statement, VerifiedAnswer,
+    validate_request,
 };
 use vfq_verify::row_proof::{
     RowProof, RowProofError, RowProofInput, VerifiedRowProof, verify_row_proofs,
@@ -37,19 +37,15 @@ pub const ANSWER_FORMAT: FileFormat = FileFormat { magic: b"vfq-answer\n", versi
 pub struct SavedAnswer {
     /// The key of the analyst who accepted the answer.
     pub author: PublicKey,
-    /// The checkpoint and the whole registry state that it seals.
+    /// The checkpoint and the registry state that it seals, with the included owners' signed roots.
     pub state: StateUpdate,
     /// The coverage that was required.
     pub policy: CoveragePolicy,
     /// The statements with their plans.
     pub statements: Vec<Statement>,
-    /// The contributions to each scan.
-    pub round_scans: Vec<SavedRoundScan>,
-    /// The excluded owners, some of which may have contributed.
-    pub exclusions: Vec<(OwnerId, ReportedReason)>,
-    /// The share of a value above which a contribution has a row proof.
-    pub max_unproved_share: f64,
-    /// The row proofs of each statement.
+    /// The excluded owners, each with the author's reason.
+    pub exclusions: BTreeMap<OwnerId, ReportedReason>,
+    /// For each statement, the cells and the row proof of each included owner.
     pub row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
 }
 
@@ -58,15 +54,15 @@ impl Signable for SavedAnswer {
 }
 
 impl Answer {
-    /// Returns the content of the answer's file, which shows the cells of each owner.
-    pub fn encode_file(&self) -> Bytes {
+    /// Returns the content of the answer's file, which shows the cells of each owner. Returns `None`
+    /// if an included owner lacks a row proof, which [`Session::certify_answer`](crate::Session::certify_answer) adds.
+    pub fn encode_file(&self) -> Option<Bytes> {
         match &self.origin {
-            Origin::File { content, .. } => content.clone(),
+            Origin::File { content, .. } => Some(content.clone()),
             Origin::Session(key) => {
-                let saved = SavedAnswer::new(self, key.public_key());
-                ANSWER_FORMAT
-                    .encode(&Signed::sign(saved, self.summary().state.network(), key))
-                    .into()
+                let saved = SavedAnswer::new(self, key.public_key())?;
+                let signed = Signed::sign(saved, self.summary().state.network(), key);
+                Some(ANSWER_FORMAT.encode(&signed).into())
             }
         }
     }
@@ -77,7 +73,9 @@ impl Answer {
         if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
             return Err(FileError::invalid(path, "expected the path of a regular file"));
         }
-        write_atomically(path, &self.encode_file())
+        let reject =
+            || FileError::invalid(path, "only an answer with every row proof can be saved");
+        write_atomically(path, &self.encode_file().ok_or_else(reject)?)
     }
 }
 
@@ -87,7 +85,7 @@ pub fn verify_saved_answer(path: &Path, trust: &Trust) -> Result<Answer, QueryEr
     verify_answer_file(content.map_err(QueryError::Input)?.into(), trust)
 }
 
-/// Makes every check of a live query except freshness. Needs no network and no clock.
+/// Verifies the state and every row proof, and computes the results. Needs no network and no clock.
 pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, QueryError> {
     let start = Instant::now();
     let mut stats = AnswerStats { answer_bytes: content.len() as u64, ..AnswerStats::default() };
@@ -102,7 +100,7 @@ pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, Query
             return result.map_err(|error| report_invalid(format!("{error:#}")));
         }
         let (verified, author) =
-            SavedAnswer::decode_file(&content, trust)?.verify(trust, &mut worker_cpu_time)?;
+            SavedAnswer::decode_file(&content, trust)?.verify(trust, &mut verify_proofs)?;
         Ok((verified, Some(author)))
     })?;
     stats.verify_cpu_time += worker_cpu_time;
@@ -111,24 +109,21 @@ pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, Query
 }
 
 impl SavedAnswer {
-    fn new(answer: &VerifiedAnswer, author: PublicKey) -> Self {
-        let summary = answer.summary();
-        let row_proofs = answer.statements().iter().map(|statement| {
-            let proofs = statement.row_proofs().iter();
-            proofs.map(|(&owner, proof)| (owner, proof.input().proof.clone())).collect()
+    fn new(answer: &VerifiedAnswer, author: PublicKey) -> Option<Self> {
+        let (summary, proofs) = (answer.summary(), answer.list_saved_proofs()?);
+        let state = summary.state.with_roots(proofs.iter().flatten().map(|proof| proof.root()));
+        let row_proofs = proofs.iter().map(|proofs| {
+            let inputs = proofs.iter().map(|proof| proof.input());
+            inputs.map(|input| (input.owner, input.proof.clone())).collect()
         });
-        let proofs = answer.statements().iter().flat_map(|other| other.row_proofs().values());
-        let state = summary.state.with_roots(proofs.map(VerifiedRowProof::root));
-        Self {
+        Some(Self {
             author,
             state: state.expect("each proof is of a root in the state").to_update(),
             policy: summary.policy,
             statements: summary.statements.iter().map(|other| other.statement.clone()).collect(),
-            round_scans: answer.list_round_scans().map(RoundContributions::to_saved).collect(),
             exclusions: answer.list_saved_exclusions(),
-            max_unproved_share: answer.get_saved_share(),
             row_proofs: row_proofs.collect(),
-        }
+        })
     }
 
     /// Decodes the `content` of a file, and checks that its `author` has signed it.
@@ -150,23 +145,11 @@ impl SavedAnswer {
     fn verify(
         self,
         trust: &Trust,
-        worker_cpu_time: &mut Duration,
+        verify_proofs: RowProofVerifier,
     ) -> Result<(VerifiedAnswer, MemberId), QueryError> {
-        let Self {
-            author,
-            state,
-            policy,
-            statements,
-            round_scans,
-            exclusions,
-            max_unproved_share,
-            row_proofs,
-        } = self;
+        let Self { author, state, policy, statements, exclusions, row_proofs } = self;
         if state.prefix_proof.is_some() || state.nonce_proof.is_some() {
             return Err(report_invalid("the state has a prefix_proof or a nonce_proof"));
-        }
-        if row_proofs.len() != statements.len() {
-            return Err(report_invalid("row_proofs does not have one entry for each statement"));
         }
         validate_request(policy, statements.len()).map_err(report_invalid)?;
         let state = VerifiedState::advance(trust, None, &state).map_err(report_invalid)?;
@@ -178,40 +161,10 @@ impl SavedAnswer {
             query.map(|query| (statement, query)).map_err(report_invalid)
         };
         let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;
-        let committed = AnswerVerifier::new(&state, policy, statements).and_then(|mut verifier| {
-            verifier.add_saved_exclusions(&exclusions);
-            verifier.add_saved_results(trust, round_scans)?;
-            verifier.into_committed().require_proofs(max_unproved_share)
-        });
-        let mut committed = committed.map_err(report_invalid)?;
-        add_row_proofs(&mut committed, row_proofs, worker_cpu_time)?;
-        Ok((committed.finish().map_err(report_invalid)?, author))
+        let answer = AnswerVerifier::new(&state, policy, statements)
+            .and_then(|verifier| verifier.verify_saved(&exclusions, &row_proofs, verify_proofs));
+        Ok((answer.map_err(report_invalid)?, author))
     }
-}
-
-/// Verifies the `row_proofs` of each statement, and adds them to `answer`.
-fn add_row_proofs(
-    answer: &mut CommittedAnswer,
-    row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
-    worker_cpu_time: &mut Duration,
-) -> Result<(), QueryError> {
-    let mut inputs = Vec::new();
-    for (statement, proofs) in answer.statements().iter().zip(row_proofs) {
-        for (scans, owners) in statement.group_owners(proofs.keys().copied()) {
-            inputs.extend(owners.into_iter().map(|owner| RowProofInput {
-                owner,
-                scans: scans.clone(),
-                proof: proofs[&owner].clone(),
-            }));
-        }
-    }
-    let results = verify_in_parallel(answer.state(), &inputs, worker_cpu_time);
-    for (RowProofInput { owner, .. }, result) in inputs.iter().zip(results) {
-        let report_error =
-            |error| report_invalid(format!("the row proof of owner {owner} is rejected: {error}"));
-        answer.add_row_proof(&result.map_err(report_error)?);
-    }
-    Ok(())
 }
 
 /// Verifies `inputs` on all cores, and adds the CPU time of the other threads to `worker_cpu_time`.

@@ -1,12 +1,12 @@
 //! A session's links to the coordinators, and the route to each owner.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use vfq_core::assignment::select_coordinators;
+use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::state::RegistryState;
 use vfq_net::{Endpoint, Link, LinkOptions};
@@ -14,18 +14,8 @@ use vfq_net::{Endpoint, Link, LinkOptions};
 /// How long a coordinator that sent nothing for a query is asked second.
 const DEMOTION_PERIOD: Duration = Duration::from_secs(5);
 
-/// An owner's coordinators as indexes, in the order of asking. Equal if there is only one.
-pub(crate) type Route = [u16; 2];
-
-/// Selects which of an owner's coordinators is asked first.
-///
-/// The fast lane uses the primary and the slow lane the secondary, so that large results delay no
-/// small ones.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Preference {
-    Primary,
-    Secondary,
-}
+/// An owner's coordinators as indexes, the primary first. Equal if there is only one.
+type Route = [u16; 2];
 
 /// Keeps a [`RoutingTable`] in step with the registry state.
 pub(crate) struct Coordinators {
@@ -137,21 +127,13 @@ impl RoutingTable {
         links.find(|link| link.endpoint().public_key == *key)
     }
 
-    /// Returns each owner's route, in the order of `preference` unless only its first is unhealthy.
-    pub fn get_routes(&self, preference: Preference) -> Cow<'_, [Route]> {
-        let is_healthy: Vec<_> = self.peers.iter().map(|peer| peer.is_healthy()).collect();
-        let mut routes = Cow::from(&self.routes);
-        if preference == Preference::Secondary {
-            routes.to_mut().iter_mut().for_each(|route| route.reverse());
-        }
-        if is_healthy[..self.enrolled_count].contains(&false) {
-            for route in routes.to_mut() {
-                if route.map(|index| is_healthy[usize::from(index)]) == [false, true] {
-                    route.reverse();
-                }
-            }
-        }
-        routes
+    /// Returns the coordinators that relay row proofs of `owner`, in the order of asking. The
+    /// secondary is first unless only it is unhealthy, so that proofs delay no results.
+    pub fn list_relays(&self, owner: OwnerId) -> Vec<usize> {
+        let route = self.routes.get(owner.index()).into_iter().flatten();
+        let mut indexes = Vec::from_iter(route.rev().copied().map(usize::from));
+        indexes.sort_by_key(|&index| !self.peers[index].is_healthy());
+        indexes
     }
 }
 
@@ -191,15 +173,13 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn preferred_coordinator_is_first_unless_it_is_demoted() {
+    async fn secondary_relays_proofs_unless_it_is_demoted() {
         let socket = TcpListener::bind("127.0.0.1:0").unwrap();
         let routes = vec![[0, 1], [1, 2]];
         let table = RoutingTable { routes, ..RoutingTable::connect_silent_peers(&socket, 3) };
-        let get_routes = |preference| table.get_routes(preference);
-        assert_eq!(*get_routes(Preference::Primary), [[0, 1], [1, 2]]);
-        assert_eq!(*get_routes(Preference::Secondary), [[1, 0], [2, 1]]);
+        let list_relays = || [0, 1].map(|id| table.list_relays(OwnerId(id)));
+        assert_eq!(list_relays(), [[1, 0], [2, 1]]);
         table.peers[1].demote();
-        assert_eq!(*get_routes(Preference::Primary), [[0, 1], [2, 1]]);
-        assert_eq!(*get_routes(Preference::Secondary), [[0, 1], [2, 1]]);
+        assert_eq!(list_relays(), [[0, 1], [2, 1]]);
     }
 }

@@ -5,7 +5,6 @@
 
 mod answer;
 mod answer_file;
-mod backlog;
 mod blocking;
 mod checks;
 mod clock;
@@ -30,6 +29,7 @@ pub use config::ClientConfig;
 pub use error::{ErrorKind, QueryError};
 pub use query::{DEFAULT_MAX_UNPROVED_SHARE, MAX_CHECKPOINT_AGE, Progress, QueryOptions, machine};
 pub use rounds::AuditedRound;
+pub use row_proofs::machine as proof_machine;
 pub use session::{Session, SessionOptions};
 pub use session_file::FORK_EVIDENCE_FORMAT;
 pub use settings::{MAX_TIMEOUT_SECONDS, QuerySettings, SettingError};

@@ -1,6 +1,5 @@
 //! A member's connection to a network.
 
-use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,12 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::Instant;
-use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use tokio_util::task::AbortOnDropHandle;
 use vfq_core::assignment::Routes;
 use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::entry::{Action, Write};
-use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_files::{read_secret_key, read_toml};
 use vfq_net::{Link, LinkOptions};
@@ -21,14 +18,13 @@ use vfq_protocol::limits::EVIDENCE_BYTE_TIME;
 use vfq_replica::REQUEST_LIFETIME_MS;
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 
-use crate::backlog::Backlog;
 use crate::checks::BackgroundChecks;
 use crate::clock::{Clock, DualClock};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::pair_keys::PairKeyCache;
 use crate::query::{ConcurrencyLimit, Subscriptions};
-use crate::row_proofs::{ProofWindow, Reservation};
+use crate::row_proofs::{ProofTimes, ProofWindow};
 use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
 use crate::{Answer, ClientConfig, QueryError};
 
@@ -85,11 +81,8 @@ struct Shared {
     acknowledged_size: AtomicU64,
     routes: Mutex<Routes>,
     background_checks: BackgroundChecks,
-    /// When each owner last gave the session a valid row proof.
-    row_proof_times: Mutex<HashMap<OwnerId, Instant>>,
-    unfinished_queries: TaskTracker,
+    row_proof_times: ProofTimes,
     proof_window: ProofWindow,
-    proof_backlog: Backlog,
     concurrency_limit: ConcurrencyLimit,
     subscriptions: Subscriptions,
     pair_keys: PairKeyCache,
@@ -137,10 +130,8 @@ impl Session {
                 options.check_interval,
                 config.session_file.as_deref(),
             ),
-            row_proof_times: Mutex::default(),
-            unfinished_queries: TaskTracker::new(),
+            row_proof_times: ProofTimes::default(),
             proof_window: ProofWindow::default(),
-            proof_backlog: Backlog::default(),
             concurrency_limit: ConcurrencyLimit::default(),
             subscriptions: Subscriptions::default(),
             _background_sync: background_sync,
@@ -252,21 +243,12 @@ impl Session {
         &self.0.pair_keys
     }
 
-    pub(crate) fn row_proof_times(&self) -> &Mutex<HashMap<OwnerId, Instant>> {
+    pub(crate) fn row_proof_times(&self) -> &ProofTimes {
         &self.0.row_proof_times
     }
 
-    pub(crate) fn unfinished_queries(&self) -> &TaskTracker {
-        &self.0.unfinished_queries
-    }
-
-    /// Waits until the session may ask `owners` for the row proofs of one more query.
-    pub(crate) async fn reserve_row_proofs(
-        &self,
-        owners: BTreeSet<OwnerId>,
-    ) -> Result<Reservation, QueryError> {
-        let reservation = self.0.proof_window.reserve_owners(owners);
-        self.0.proof_backlog.wait_for_admission(self.0.unfinished_queries.len(), reservation).await
+    pub(crate) fn proof_window(&self) -> &ProofWindow {
+        &self.0.proof_window
     }
 
     pub(crate) fn background_checks(&self) -> &BackgroundChecks {

@@ -5,16 +5,22 @@ use vfq_core::encoding::{decode, encode};
 use vfq_core::keys::Signed;
 use vfq_core::row_scan::{CellCodec, Cells};
 use vfq_plan::{EvaluationError, Plan, bind_plan};
-use vfq_replica::testing::derive_key;
+use vfq_replica::testing::{TestRound, derive_key};
 use vfq_report::build_reports;
+use vfq_row_proof::{CommittedRows, Layout, prove_scans};
 use vfq_sql::{check_plan, parse_query};
 use vfq_verify::answer::{
-    AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, SavedRoundScan, Statement,
+    AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, MissingProofs, PROVE_ALL, Statement,
 };
+use vfq_verify::build_root_context;
+use vfq_verify::row_proof::{RowProof, RowProofInput, verify_row_proofs};
 
 use crate::Target;
-use crate::fixture::{FIXTURE, Fixture, verify_state};
+use crate::fixture::{FIXTURE, Fixture};
 use crate::text::STATEMENTS;
+
+/// Each seed takes two row proofs.
+const SEED_COUNT: usize = 3;
 
 /// An input is the content of an answer file without its header, signature and checksum.
 pub const SAVED_ANSWER: Target =
@@ -25,29 +31,23 @@ pub const SAVED_ANSWER: Target =
 /// # Panics
 /// If the verifier rejects the planner's plan or an honest result.
 pub fn run_query(sql: &str) -> Result<Option<Answer>, String> {
-    let Fixture { state, rows, trust, .. } = &*FIXTURE;
+    let Fixture { state, rows, .. } = &*FIXTURE;
     let schema = state.catalog().attributes();
     let query = parse_query(sql, schema).map_err(|error| error.to_string())?;
     check_plan(&query, Plan::OnDemand, state).map_err(|error| error.to_string())?;
-    let (mut registry, plan) =
-        (FIXTURE.registry.clone(), bind_plan(&query, &Plan::OnDemand, state).unwrap());
-    let round = registry.open_scans(plan.row_scans.iter().map(|bound| &bound.scan));
+    let plan = bind_plan(&query, &Plan::OnDemand, state).unwrap();
+    let mut round =
+        TestRound::open(&FIXTURE.registry, plan.row_scans.iter().map(|bound| &bound.scan));
 
     let statements = vec![(Statement::new(sql, Plan::OnDemand), query)];
     let policy = CoveragePolicy { min_coverage: 0.0, scope: CoverageScope::default() };
-    let verifier = AnswerVerifier::new(&verify_state(&registry), policy, statements);
+    let verifier = AnswerVerifier::new(round.round.state(), policy, statements);
     let mut verifier = verifier.map_err(|error| error.to_string())?;
-    let scans = verifier.round_scans().iter().map(|collected| {
-        let (scan, mut cells) = (&collected.bound().scan, Cells::new());
+    round.add_cells(&mut verifier, |scan, _| {
+        let mut cells = Cells::new();
         rows.add_to_cells(scan, &mut cells);
-        let bytes = CellCodec::new(scan, schema).unwrap().encode_cells(&cells);
-        let cells = collected.slots().list_missing().map(|(owner, _)| (owner, bytes.clone()));
-        SavedRoundScan {
-            results: Some(registry.log_cells(&round, scan, cells)),
-            failures: Vec::new(),
-        }
+        Some(CellCodec::new(scan, schema).unwrap().encode_cells(&cells))
     });
-    verifier.add_saved_results(trust, scans.collect()).expect("an honest result is accepted");
     let verified = match verifier.finish() {
         Err(AnswerError::Evaluation { error: EvaluationError::NeedsRefinement(_), .. }) => {
             return Ok(None);
@@ -58,9 +58,35 @@ pub fn run_query(sql: &str) -> Result<Option<Answer>, String> {
 }
 
 fn build_answers() -> Vec<Vec<u8>> {
-    let answers = STATEMENTS.iter().filter_map(|sql| run_query(sql).unwrap());
-    let files = answers.map(|answer| ANSWER_FORMAT.decode(&answer.encode_file()).unwrap());
-    files.map(|signed: Signed<SavedAnswer>| encode(&signed.body)).collect()
+    let answers = STATEMENTS.iter().filter_map(|sql| run_query(sql).unwrap()).take(SEED_COUNT);
+    let files = answers.map(|answer| add_row_proofs(&answer).encode_file().unwrap());
+    let saved = files.map(|file| ANSWER_FORMAT.decode::<Signed<SavedAnswer>>(&file).unwrap());
+    saved.map(|signed| encode(&signed.body)).collect()
+}
+
+fn add_row_proofs(answer: &Answer) -> Answer {
+    let mut committed = answer.to_committed().require_proofs(PROVE_ALL).unwrap();
+    let (state, schema) = (&answer.summary().state, FIXTURE.state.catalog().attributes());
+    for MissingProofs { scans, owners } in committed.list_missing_proofs().unwrap() {
+        for owner in owners {
+            let root = state.get_owner(owner).unwrap().current_root().unwrap();
+            let (context, segment) = (
+                build_root_context(state.network(), root).unwrap(),
+                &FIXTURE.segments[owner.index()],
+            );
+            let layout = &Layout { segments: vec![segment.summary.clone()] };
+            let proved = prove_scans(
+                &context,
+                schema,
+                CommittedRows { layout, sources: &[segment] },
+                &scans,
+            );
+            let proof = RowProof::new(&scans, schema, proved.unwrap());
+            let input = RowProofInput { owner, scans: scans.clone(), proof };
+            committed.add_row_proof(&verify_row_proofs(state, vec![input], 1).remove(0).unwrap());
+        }
+    }
+    Answer::new(committed.finish().unwrap(), AnswerStats::default(), &derive_key("analyst", 0))
 }
 
 /// An answer that verifies and excludes no owner has the true result of the statement it names.

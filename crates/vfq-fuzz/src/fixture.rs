@@ -2,11 +2,13 @@
 
 use std::sync::LazyLock;
 
+use vfq_core::base_schema::build_base_schema;
 use vfq_core::ids::OwnerId;
-use vfq_core::root::OwnerRoot;
+use vfq_core::root::{OwnerRoot, RowCommitment};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::sync::SyncScope;
-use vfq_replica::testing::TestRegistry;
+use vfq_replica::testing::{TestRegistry, derive_key};
+use vfq_row_proof::{BlindingKey, Layout, SealedSegment, seal_segment};
 use vfq_rows::RowBatch;
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_verify::{Trust, VerifiedState};
@@ -26,6 +28,8 @@ pub struct Fixture {
     pub state: VerifiedState,
     pub rows: RowBatch,
     pub root: OwnerRoot,
+    /// The sealed rows of each owner.
+    pub segments: [SealedSegment; 2],
 }
 
 impl Fixture {
@@ -37,10 +41,19 @@ impl Fixture {
         let rows = dataset.owner(OWNER).generate_appended_rows(0, ROW_COUNT);
         registry.announce_attribute(OWNER, Attribute::new("smoker", ValueType::Boolean)).unwrap();
         let (root, _) = registry.build_root(OWNER, ROW_COUNT as u64, Default::default());
-        for owner in [OWNER, OwnerId(1)] {
-            registry.publish_root(owner, root.row_count, Default::default()).unwrap();
-        }
-        Self { state: verify_state(&registry), registry, trust, first_state, rows, root }
+        let segments = [OWNER, OwnerId(1)].map(|owner| {
+            let key = BlindingKey::derive(&[7; 32], trust.network(), owner);
+            let segment =
+                seal_segment(&key, &build_base_schema(), &rows, 0..root.row_count).unwrap();
+            let (mut root, proof) = registry.build_root(owner, root.row_count, Default::default());
+            let hash = Layout { segments: vec![segment.summary.clone()] }.compute_commitment();
+            root.row_commitment =
+                Some(RowCommitment { hash, segment_row_counts: [ROW_COUNT as u32].into() });
+            let write = registry.sign_usable_root(root, proof, &derive_key("owner", owner.0));
+            registry.submit(&write).unwrap();
+            segment
+        });
+        Self { state: verify_state(&registry), registry, trust, first_state, rows, root, segments }
     }
 }
 

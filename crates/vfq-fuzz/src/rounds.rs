@@ -1,69 +1,55 @@
-//! The evidence of on-demand results: manifests, openings, owner sets and log proofs.
+//! What a coordinator sends about one entry: its blocks and their log proof.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use vfq_core::encoding::{decode, encode};
-use vfq_core::hash::Hash;
-use vfq_core::ids::OwnerId;
-use vfq_core::keys::{Signable, Signed};
-use vfq_core::merkle::PrunedTree;
-use vfq_core::round::old::{Round, RoundScan};
-use vfq_core::round::{
-    Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot, hash_encoded_scan,
-};
-use vfq_core::sync::SyncScope;
-use vfq_replica::testing::{TestRegistry, derive_key};
-use vfq_verify::round::SavedResults;
-use vfq_verify::{Trust, VerifiedState};
+use vfq_core::round::{EntryBlocks, EntryInclusion, ScanResult};
+use vfq_core::row_scan::{CellCodec, Cells};
+use vfq_plan::{Plan, bind_plan};
+use vfq_replica::testing::TestRound;
+use vfq_sql::parse_query;
+use vfq_verify::answer::{AnswerVerifier, CoveragePolicy, Statement};
+use vfq_verify::results::EntryHistory;
 
 use crate::Target;
+use crate::fixture::{FIXTURE, OWNER};
 
-const OWNER: OwnerId = OwnerId(0);
-const SCAN: &[u8] = b"scan";
-const CELLS: &[u8] = b"cells";
+const SQL: &str = "SELECT sex, COUNT(*) FROM records GROUP BY sex";
 
 pub const ROUND_RESULTS: Target = Target {
     name: "round_results",
-    build_seeds: || vec![encode(&LOGGED_RESULT.1)],
+    build_seeds: || vec![LOGGED_RESULT.2.clone()],
     check_input: check_results,
 };
 
-/// The state at a round, and the result that the log holds for its first scan.
-static LOGGED_RESULT: LazyLock<(VerifiedState, SavedResults)> = LazyLock::new(|| {
-    let mut registry = TestRegistry::new(1);
-    registry.publish_root(OWNER, 1, [Hash::ZERO; _]).unwrap();
-    let scans = [SCAN, b"other"].map(|scan| RoundScan { scan: scan.into(), askers: Vec::new() });
-    let (id, round) =
-        registry.open_round(&Round { requests: Vec::new(), lanes: [scans.into(), Vec::new()] });
-    let trust = Trust::from_catalog(registry.state().catalog());
-    let state =
-        VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Full, 0)).unwrap();
-
-    let (leaf, owner_root) =
-        (ResultLeaf::Cells([1; 16], CELLS), state.get_root_digest(OWNER).unwrap());
-    let leaves = vec![leaf.compute_hash(&hash_encoded_scan(SCAN), &owner_root), Hash::ZERO];
-    let (lane, tree_root) =
-        (LaneId { round: id, lane: Lane::Fast }, PrunedTree::from_leaves(leaves).unwrap().root());
-    let root = ResultRoot { owner: OWNER, lane, owner_root, assignment: Hash::ZERO, tree_root };
-    let digests = vec![(OWNER, root.compute_digest(state.network()))];
-    let (entry, _) = LogOrder::default().update(&state).build_entry(lane, digests).unwrap();
-    let entry = Arc::new(registry.log_result_roots(entry).unwrap());
-
-    let signature = Signed::sign(root, state.network(), &derive_key("owner", OWNER.0)).signature;
-    let mut opening = Vec::new();
-    Opening { signature, leaves: [leaf][..].into(), siblings: [Hash::ZERO][..].into() }
-        .encode(&mut opening);
-    let proof = LogProof { owners: entry.entry.owners.clone(), entry, siblings: Vec::new() };
-    (state, SavedResults { round, batches: vec![(proof, vec![(Hash::ZERO, opening.into())])] })
+/// A round, the cells of [`OWNER`], and the messages that deliver them.
+static LOGGED_RESULT: LazyLock<(TestRound, Vec<u8>, Vec<u8>)> = LazyLock::new(|| {
+    let (state, mut cells) = (&FIXTURE.state, Cells::new());
+    let query = parse_query(SQL, state.catalog().attributes()).unwrap();
+    let scan = bind_plan(&query, &Plan::OnDemand, state).unwrap().row_scans.remove(0).scan;
+    FIXTURE.rows.add_to_cells(&scan, &mut cells);
+    let cells = CellCodec::new(&scan, state.catalog().attributes()).unwrap().encode_cells(&cells);
+    let mut round = TestRound::open(&FIXTURE.registry, [&scan]);
+    let block = round.build_block(0, [(OWNER, Some(ScanResult::Cells(&cells)))]);
+    let (blocks, entry) = round.build_entry(0, &[OWNER], vec![block]);
+    let messages = encode(&(blocks, round.log_entry(entry)));
+    (round, cells, messages)
 });
 
-/// Whatever is accepted must be the logged result.
+/// Whatever is counted must be the owner's result.
 fn check_results(input: &[u8]) -> Option<()> {
-    let (state, digest) = (&LOGGED_RESULT.0, hash_encoded_scan(SCAN));
-    let saved: SavedResults = decode(input).ok()?;
-    let trust = Trust::from_catalog(state.catalog());
-    for result in saved.verify(&trust, state, digest, &mut Default::default()).ok()? {
-        assert_eq!((result.owner(), &result.get_cells(&digest).ok()?[..]), (OWNER, CELLS));
+    let ((blocks, inclusion), (round, cells, _)) =
+        (decode::<(EntryBlocks, EntryInclusion)>(input).ok()?, &*LOGGED_RESULT);
+    let mut checked = round.create_verifier().check_blocks(0, blocks, &round.keys).ok()?;
+    checked.verify_inclusion(&inclusion, &mut EntryHistory::new(&round.round)).ok()?;
+    let query = parse_query(SQL, FIXTURE.state.catalog().attributes()).unwrap();
+    let policy = CoveragePolicy { min_coverage: 0.0, scope: Default::default() };
+    let statements = vec![(Statement::new(SQL, Plan::OnDemand), query)];
+    let mut answer = AnswerVerifier::new(round.round.state(), policy, statements).unwrap();
+    for result in checked.blocks()[0].list_results() {
+        answer.add_block_result(0, result).ok()?;
     }
+    let counted = answer.round_scans()[0].slots().list_filled();
+    assert!(counted.map(|(owner, cells)| (owner, &cells[..])).all(|other| other == (OWNER, cells)));
     Some(())
 }

@@ -4,13 +4,14 @@
 //! fast. `docs/legacy-formats.md` specifies what it reads.
 //!
 //! The rules in this crate never change. It shares with the live crates only what is still the
-//! same: checkpoints and state, the evaluation of plans, row proofs and the results of rounds.
+//! same: checkpoints and state, the evaluation of plans, row proofs and owners' result trees.
 #![forbid(unsafe_code)]
 
 pub mod answer;
 mod bounds;
 pub mod fraud;
 mod log;
+pub mod results;
 mod tree;
 mod view_rules;
 mod view_scan;

@@ -29,12 +29,10 @@ fn read_inputs() -> Result<(Vec<u8>, Trust)> {
 }
 
 /// Prints all text from the file in quotes, with control characters escaped.
-fn print_answer(
-    Answer { author, checkpoint: (size, root), max_unproved_share, statements }: Answer,
-) {
+fn print_answer(Answer { author, checkpoint: (size, root), statements }: Answer) {
     println!("Checkpoint  size {size}, root {}", BASE64_STANDARD.encode(root));
-    println!("Saved by    member {author}, with max_unproved_share {max_unproved_share}");
-    for StatementResult { sql, table, included, proved, excluded, coverage } in statements {
+    println!("Saved by    member {author}");
+    for StatementResult { sql, table, included, excluded, coverage } in statements {
         println!(
             "\n{sql:?}\n{:?}",
             Vec::from_iter(table.columns.iter().map(|column| &column.name))
@@ -42,9 +40,8 @@ fn print_answer(
         for row in table.rows {
             println!("{:?}", Vec::from_iter(row.cells.iter().map(ToString::to_string)));
         }
-        let label = if proved == included { "Verified " } else { "Committed" };
         println!("Coverage    {} of owners, {} of rows", coverage[0], coverage[1]);
         println!("Excluded    {excluded:?}");
-        println!("{label}   {} of {} owners have a row proof", proved.len(), included.len());
+        println!("Verified    each of {} owners has a row proof", included.len());
     }
 }

@@ -1,6 +1,6 @@
 //! Step 2: derives the scans of a statement from its SQL and its plan.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use vfq_sql::model::*;
@@ -10,12 +10,10 @@ use crate::state::{Registry, list_records};
 
 const MAX_MEASURES: usize = 4;
 
-/// A statement with its scans. `contributions` has one element for each of `plan.row_scans`.
+/// A statement with its scans.
 pub struct Statement<'a> {
     pub sql: &'a str,
     pub plan: BoundPlan,
-    /// The verified cells of each owner, which step 4 adds.
-    pub contributions: Vec<BTreeMap<OwnerId, Cells>>,
 }
 
 pub fn bind_statement<'a>(sql: &'a str, plan: &Plan, registry: &Registry) -> Result<Statement<'a>> {
@@ -32,7 +30,7 @@ pub fn bind_statement<'a>(sql: &'a str, plan: &Plan, registry: &Registry) -> Res
     let parts = Decomposition::for_owners(&query, schema.clone(), owners, resolutions)?;
     let scan_indexes = assign_round_scans(&parts);
     let plan = BoundPlan::new(&query, parts, &scan_indexes);
-    Ok(Statement { sql, plan, contributions: Vec::new() })
+    Ok(Statement { sql, plan })
 }
 
 /// Returns the index of each subquery's scan.

@@ -81,16 +81,6 @@ impl Checkpoint {
         ensure!(root == self.root, "the log has another entry at index {index}");
         Ok(())
     }
-
-    /// Checks that the log of `earlier`, which is not empty, is a prefix of this one.
-    pub fn verify_consistency(&self, earlier: &Checkpoint, proof: &[Hash]) -> Result<()> {
-        ensure!(earlier.size <= self.size, "checkpoint size {} is too small", self.size);
-        let is_replaced = self.key_set.body.sequence < earlier.key_set.body.sequence;
-        ensure!(!is_replaced, "the later checkpoint has a replaced key set");
-        let roots = compute_roots(earlier.size, self.size, Some(earlier.root), proof);
-        ensure!(roots == Some((earlier.root, self.root)), "invalid consistency proof");
-        Ok(())
-    }
 }
 
 fn are_keys_valid(keys: &NamedKeys) -> bool {
@@ -98,32 +88,6 @@ fn are_keys_valid(keys: &NamedKeys) -> bool {
     (keys.len() <= 15 && keys.len() == distinct_keys.len())
         && names.iter().all(|name| (1..=128).contains(&name.len()))
         && names.concat().bytes().all(|byte| byte.is_ascii_graphic() && byte != b'+')
-}
-
-/// Returns the roots of the first `prefix_size` and of all `size` leaves of a subtree, by the
-/// recursion of RFC 6962, section 2.1.2. `known_root` is the former if the subtree starts the log.
-fn compute_roots(
-    prefix_size: u64,
-    size: u64,
-    known_root: Option<Hash>,
-    proof: &[Hash],
-) -> Option<(Hash, Hash)> {
-    if prefix_size == size {
-        return match (known_root, proof) {
-            (Some(root), []) | (None, &[root]) => Some((root, root)),
-            _ => None,
-        };
-    }
-    let (&sibling, proof) = proof.split_last()?;
-    let left_size = 1 << (size - 1).ilog2();
-    if prefix_size <= left_size {
-        let (prefix_root, left) = compute_roots(prefix_size, left_size, known_root, proof)?;
-        Some((prefix_root, hash_children(left, sibling)))
-    } else {
-        let (prefix_root, right) =
-            compute_roots(prefix_size - left_size, size - left_size, None, proof)?;
-        Some((hash_children(sibling, prefix_root), hash_children(sibling, right)))
-    }
 }
 
 fn hash_children(left: Hash, right: Hash) -> Hash {

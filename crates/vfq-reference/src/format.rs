@@ -30,9 +30,7 @@ pub struct SavedAnswer {
     pub min_coverage: f64,
     pub counts_only_holders: bool,
     pub statements: Vec<(String, Plan)>,
-    pub round_scans: Vec<(Option<RoundResults>, Reports)>,
-    pub exclusions: Reports,
-    pub max_unproved_share: f64,
+    pub exclusions: BTreeMap<OwnerId, ReportedReason>,
     pub row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
 }
 
@@ -44,11 +42,8 @@ pub enum Plan {
 
 /// The encoded cells of each scan, and the encoded proof.
 pub type RowProof = (Vec<Vec<u8>>, Vec<u8>);
-pub type Reports = Vec<(OwnerId, ReportedReason)>;
 
-#[derive(
-    Serialize, Deserialize, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr,
-)]
+#[derive(Serialize, Deserialize, Clone, Copy, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum ReportedReason {
     Offline,
@@ -66,35 +61,7 @@ pub enum ReportedReason {
     RateLimit,
     NoRowProof,
     OtherStatement,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct RoundResults {
-    /// The digests of the requests, of each lane's scans, and of the askers.
-    pub manifest: (Vec<Hash>, [Vec<Hash>; 2], Hash),
-    pub inclusion_proof: Vec<Hash>,
-    pub batches: Vec<Batch>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Batch {
-    /// The round, the lane, the owners, and the root of the tree of their result roots.
-    pub entry: (u64, u8, OwnerSet, Hash),
-    pub log_index: u64,
-    pub checkpoint: Checkpoint,
-    pub inclusion_proof: Vec<Hash>,
-    pub prefix: (u64, Hash),
-    pub consistency_proof: Vec<Hash>,
-    pub owners: OwnerSet,
-    pub siblings: Vec<Hash>,
-    /// Each owner's assignment and encoded opening.
-    pub openings: Vec<(Hash, Vec<u8>)>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum OwnerSet {
-    Runs(Vec<u32>),
-    Bitmap(Vec<u8>),
+    CrossCheckFailed,
 }
 
 #[derive(Serialize, Deserialize)]

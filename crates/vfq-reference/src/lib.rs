@@ -8,9 +8,7 @@
 //! | `answer`, `format` | saved-answers.md |
 //! | `hashing`, `checkpoint`, `state` | log-format.md |
 //! | `binding` | saved-answers.md, "Binding" |
-//! | `round` | rounds.md, "Formats" |
 //! | `bits`, `cells` | row-index.md, "Encoding of cells" |
-//! | `proof_rule` | trust-model.md, "When a row proof is required" |
 //! | `row_proof` | row-proofs.md |
 
 #![forbid(unsafe_code)]
@@ -22,8 +20,6 @@ mod cells;
 mod checkpoint;
 mod format;
 mod hashing;
-mod proof_rule;
-mod round;
 mod row_proof;
 mod state;
 

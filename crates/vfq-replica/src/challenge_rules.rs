@@ -145,6 +145,10 @@ impl Replica {
         let record = self.require_owner(subject.owner)?;
         check_not_suspended(record)?;
         check_sequence("reset_count", subject.reset_count.into(), record.reset_count.into())?;
+        // Whoever obtains a replaced key of the owner could sign any result.
+        if let Some(key) = &subject.signing_key {
+            authorize_owner(record, key)?;
+        }
         // Whoever obtains replaced registry keys could sign a state with a root that was never logged.
         let key_set_sequence = self.catalog().key_set().body.sequence;
         check_sequence(

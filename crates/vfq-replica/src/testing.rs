@@ -27,6 +27,7 @@ use vfq_core::sync::{
     Nonce, NonceBatch, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope,
 };
 
+pub use self::results::TestRound;
 use crate::{Applied, MAX_CLOCK_STEP_MS, Rejection, Replica, SealedReplica};
 
 /// The origin of the test network.
@@ -272,7 +273,13 @@ impl TestRegistry {
         let (reset_count, views) = (record.reset_count, Vec::new());
         let key_set_sequence = self.state.catalog().key_set().body.sequence;
         ChallengeRequest {
-            subject: EvidenceSubject { owner, reset_count, views, key_set_sequence },
+            subject: EvidenceSubject {
+                owner,
+                reset_count,
+                signing_key: None,
+                views,
+                key_set_sequence,
+            },
             owner_key: record.enrollment.body.public_key,
             encrypted_task: vec![0].into(),
             claim_digest: Hash::ZERO,

@@ -6,37 +6,31 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use indexmap::IndexMap;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Deserialize;
 use vfq_client::DEFAULT_MAX_UNPROVED_SHARE;
-use vfq_core::encoding::{count_encoded_bytes, decode, encode};
+use vfq_core::assignment::Routes;
+use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{MemberEnrollment, Role};
-use vfq_core::hash::{Hash, hash_value};
+use vfq_core::hash::hash_value;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::keys::{Signable, Signed};
-use vfq_core::merkle::{MultiproofLayout, PrunedTree};
-use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::old::{Round, RoundProof, RoundScan};
-use vfq_core::round::{Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot};
-use vfq_core::row_scan::RowScan;
+use vfq_core::keys::Signed;
+use vfq_core::round::{EntryBlocks, EntryInclusion, PairKey, RoundProof, RoundRequest, ScanResult};
 use vfq_core::sync::SyncScope;
 use vfq_index::{RowIndex, Scratch};
-use vfq_plan::{BoundRowScan, Plan, bind_plan};
-use vfq_protocol::Response;
-use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
+use vfq_plan::{Plan, bind_plan};
+use vfq_replica::testing::{TestRegistry, TestRound, build_genesis, derive_key};
 use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_sql::{check_plan, parse_query};
 use vfq_verify::answer::{AnswerVerifier, CoveragePolicy, CoverageScope, Statement};
-use vfq_verify::round::{LaneVerifier, ReceivedResult, VerifiedRound};
+use vfq_verify::results::{EntryHistory, LaneVerifier, VerifiedRound};
 use vfq_verify::{Trust, VerifiedState};
 
 #[global_allocator]
@@ -70,9 +64,6 @@ struct Arguments {
     /// The number of new roots before each round.
     #[arg(long, default_value_t = 190)]
     appends: usize,
-    /// The number of signatures that are verified together.
-    #[arg(long, default_value_t = 500)]
-    batch_size: usize,
 }
 
 #[derive(Deserialize)]
@@ -84,16 +75,17 @@ struct Line {
 struct Session {
     trust: Trust,
     state: VerifiedState,
-    order: LogOrder,
+    routes: Routes,
 }
 
 /// What an analyst receives for one statement.
 struct Messages {
     update: Vec<u8>,
     round: RoundProof,
-    /// In order of coordinators.
-    openings: Vec<(OwnerId, Bytes)>,
-    log_proofs: Vec<Vec<u8>>,
+    request: RoundRequest,
+    keys: Vec<Option<PairKey>>,
+    /// The encoded blocks and log proof of each coordinator.
+    entries: Vec<[Vec<u8>; 2]>,
 }
 
 /// The figures of one statement, or their sums over several.
@@ -116,10 +108,17 @@ fn main() -> Result<()> {
 
     let mut classes = BTreeMap::<&str, (usize, Figures)>::new();
     for (round_index, lines) in lines.chunks(arguments.round_size).enumerate() {
+        let update = registry.build_update(SyncScope::Full, sessions[0].state.tree_size());
+        for Session { trust, state, .. } in &mut sessions {
+            *state = VerifiedState::advance(trust, Some(state), &decode(&encode(&update))?)?;
+        }
         publish_roots(&mut registry, owners.by_ref().take(arguments.appends), 250)?;
-        let messages = run_round(&mut registry, &indexes, lines, sessions[0].state.tree_size())?;
+        let known_size = sessions[0].state.tree_size();
+        let messages =
+            lines.par_iter().map(|line| run_round(&registry, &indexes, line, known_size));
+        let messages = messages.collect::<Result<Vec<_>>>()?;
         for ((line, session), messages) in lines.iter().zip(&mut sessions).zip(messages) {
-            let figures = session.verify_answer(&line.sql, messages, arguments.batch_size)?;
+            let figures = session.verify_answer(&line.sql, messages)?;
             // The first round only fills each session's tables.
             for class in [&line.class, "~all"].into_iter().filter(|_| round_index > 0) {
                 let (count, sums) = classes.entry(class).or_default();
@@ -181,88 +180,45 @@ fn publish_roots(
     Ok(())
 }
 
-/// Does the work of the registry, the owners and the coordinators for one round of `lines`.
+/// Does the work of the registry, the owners and the coordinators for a round with `line`.
 fn run_round(
-    registry: &mut TestRegistry,
+    registry: &TestRegistry,
     indexes: &[RowIndex],
-    lines: &[Line],
+    Line { sql, .. }: &Line,
     known_size: u64,
-) -> Result<Vec<Messages>> {
-    let state = registry.state().clone();
-    let (schema, network) = (state.catalog().attributes(), state.network());
-    let scans = lines.iter().map(|Line { sql, .. }| {
-        let mut scans = bind_plan(&parse_query(sql, schema)?, &Plan::OnDemand, &state)?.row_scans;
-        ensure!(scans.len() == 1, "{sql} has {} scans", scans.len());
-        let BoundRowScan { scan, targets } = scans.remove(0);
-        Ok((scan, OwnerSet::from_iter(targets.into_iter().map(|(owner, _)| owner))))
-    });
-    let (scans, targets) = scans.collect::<Result<(Vec<_>, Vec<_>)>>()?;
-    let evaluate_scan = |index: &RowIndex, scan| {
+) -> Result<Messages> {
+    let (state, schema) = (registry.state(), registry.state().catalog().attributes());
+    let scans = bind_plan(&parse_query(sql, schema)?, &Plan::OnDemand, state)?.row_scans;
+    ensure!(scans.len() == 1, "{sql} has {} scans", scans.len());
+    let (scan, targets) = (&scans[0].scan, scans[0].targets.iter().map(|&(owner, _)| owner));
+    let cells = indexes.iter().map(|index| {
         let mut cells = Vec::new();
         index.evaluate(scan, schema, usize::MAX, &mut Scratch::default(), &mut cells).map(|_| cells)
-    };
-    let cells: Vec<Vec<_>> = (indexes.iter())
-        .map(|index| scans.iter().map(|scan| evaluate_scan(index, scan)).collect())
-        .collect::<Result<_, _>>()?;
-    let get_leaf = |owner: OwnerId, position: usize| {
+    });
+    let cells = cells.collect::<Result<Vec<_>, _>>()?;
+    let get_result = |&owner: &OwnerId| {
         // A short period would let the processor predict the branches of the decoder.
         let index = usize::from(hash_value("rows", &owner).0[0]) % cells.len();
-        ResultLeaf::Cells([7; _], &cells[index][position])
+        (owner, Some(ScanResult::Cells(&cells[index])))
     };
-
-    let askers = vec![(MemberId(0), OwnerSet::all())];
-    let ask = |scan: &RowScan| RoundScan { scan: encode(scan).into(), askers: askers.clone() };
-    let mut round = Round::default();
-    round.lanes[Lane::Fast.index()] = scans.iter().map(ask).collect();
-    let (id, round) = registry.open_round(&round);
-    let update = encode(&registry.build_update(SyncScope::Full, known_size));
-    let checkpoint = registry.sealed().checkpoint.clone();
-    let (lane, digests) = (LaneId { round: id, lane: Lane::Fast }, &round.manifest.lanes[0]);
-
-    let trees = (0..state.owners().len() as u32).into_par_iter().map(OwnerId).map(|owner| {
-        let owner_root = state.get_root_digest(owner)?;
-        let leaves = (digests.iter().enumerate())
-            .map(|(position, scan)| get_leaf(owner, position).compute_hash(scan, &owner_root));
-        let tree = PrunedTree::from_leaves(leaves.collect())?;
-        let (assignment, tree_root) = (Hash::ZERO, tree.root());
-        let root = ResultRoot { owner, lane, owner_root, assignment, tree_root };
-        Some((Signed::sign(root, network, &derive_key("owner", owner.0)), tree))
+    let set_owners = |request: &mut RoundRequest| request.scans[0].1 = targets.collect();
+    let round = TestRound::open_edited(registry, [scan], set_owners, |_| ());
+    let entries = round.round.routes().get_coordinators().iter().enumerate();
+    let entries = entries.map(|(index, coordinator)| {
+        let mut owners = coordinator.get_primary_owners().to_vec();
+        owners.retain(|&owner| round.request.scans[0].1.contains(owner));
+        let block = round.build_block(0, owners.iter().map(get_result));
+        round.build_entry(index, &owners, vec![block])
     });
-    let trees = trees.collect::<Option<Vec<_>>>().context("an owner has no root")?;
-    let order = LogOrder::default().update(&state);
-    let roots = trees.iter().map(|(root, _)| (root.body.owner, root.body.compute_digest(network)));
-    let (entry, entry_tree) = order.build_entry(lane, roots.collect()).context("no owner")?;
-    let leaf_indexes = order.index_leaves(&entry.owners).context("unknown owner")?;
-    let entry = Arc::new(registry.log_result_roots(entry)?);
-
-    let messages = digests.iter().zip(targets).map(|(digest, targets)| {
-        let (mut sorted_owners, mut log_proofs) = (Vec::new(), Vec::new());
-        for coordinator in state.catalog().coordinators() {
-            let owners = order.list_assigned_owners(&coordinator.public_key, 0).into_iter();
-            let owners = owners.filter(|&owner| targets.contains(owner)).collect();
-            let Some((_, layout)) = leaf_indexes.build_layout(&owners) else { continue };
-            let siblings = entry_tree.prove(&layout)?.split_off(owners.len());
-            sorted_owners.extend(owners.iter());
-            let proof =
-                Response::LogProof(LogProof { entry: entry.clone(), owners, siblings }, Vec::new());
-            log_proofs.push(encode(&proof.compress_log_proof(&checkpoint)));
-        }
-        let (_, position) = round.manifest.find_scan(digest)?;
-        let layout = MultiproofLayout::new(digests.len() as u32, &[position])?;
-        let (mut buffer, mut sizes) = (Vec::new(), Vec::new());
-        for &owner in &sorted_owners {
-            let ((root, tree), start) = (&trees[owner.index()], buffer.len());
-            let leaves = [get_leaf(owner, position as usize)][..].into();
-            let siblings = tree.prove(&layout)?[1..].into();
-            Opening { signature: root.signature, leaves, siblings }.encode(&mut buffer);
-            sizes.push((owner, buffer.len() - start));
-        }
-        let mut buffer = Bytes::from(buffer);
-        let openings = sizes.iter().map(|&(owner, size)| (owner, buffer.split_to(size))).collect();
-        let (update, log_proofs) = (update.clone(), log_proofs.clone());
-        Some(Messages { update, round: round.clone(), openings, log_proofs })
-    });
-    messages.collect::<Option<_>>().context("a scan has no leaf")
+    let (blocks, entries): (Vec<_>, Vec<_>) = entries.unzip();
+    let messages = blocks.iter().zip(round.clone().log_entries(entries));
+    Ok(Messages {
+        update: encode(&round.registry.build_update(SyncScope::Full, known_size)),
+        entries: messages.map(|(blocks, inclusion)| [encode(blocks), encode(&inclusion)]).collect(),
+        round: round.proof,
+        request: round.request,
+        keys: round.keys,
+    })
 }
 
 impl Session {
@@ -270,18 +226,13 @@ impl Session {
         let trust = Trust::from_catalog(registry.state().catalog());
         let update = decode(&encode(&registry.build_update(SyncScope::Full, 0)))?;
         let state = VerifiedState::advance(&trust, None, &update)?;
-        Ok(Self { trust, state, order: LogOrder::default() })
+        Ok(Self { trust, state, routes: Routes::default() })
     }
 
     /// Makes the calls of `vfq_client::Session::query`, in the same order.
-    fn verify_answer(
-        &mut self,
-        sql: &str,
-        messages: Messages,
-        batch_size: usize,
-    ) -> Result<Figures> {
-        let Messages { update, round, openings, log_proofs } = messages;
-        let size_bytes = count_encoded_bytes(&(&openings, &log_proofs));
+    fn verify_answer(&mut self, sql: &str, messages: Messages) -> Result<Figures> {
+        let Messages { update, round, request, keys, entries } = messages;
+        let size_bytes: usize = entries.iter().flatten().map(Vec::len).sum();
         let mut figures = Figures::default();
         let statements = figures.measure_time("plan", || {
             let query = parse_query(sql, self.state.catalog().attributes())?;
@@ -291,43 +242,30 @@ impl Session {
             Ok(statements)
         })?;
         let mut sync_figures = Figures::default();
-        sync_figures.measure_time("sync", || {
-            self.state = VerifiedState::advance(&self.trust, Some(&self.state), &decode(&update)?)?;
-            Ok(())
+        // Each statement has its own branch of the log, so the session does not keep this state.
+        let state = sync_figures.measure_time("sync", || {
+            Ok(VerifiedState::advance(&self.trust, Some(&self.state), &decode(&update)?)?)
         })?;
-        let (mut answer, mut lane) = figures.measure_time("bind", || {
-            let round = VerifiedRound::verify(&self.trust, &self.state, round, &mut self.order)?;
-            let answer = AnswerVerifier::new(&self.state, POLICY, statements)?;
-            let mut lanes = LaneVerifier::for_scans(&round, [answer.round_scans()[0].digest()])?;
-            Ok((answer, lanes.remove(0)))
+        let (mut answer, lane, mut history) = figures.measure_time("bind", || {
+            let round = VerifiedRound::verify(&self.trust, &state, round, &mut self.routes)?;
+            let lane = LaneVerifier::for_scans(&round, &round.locate_scans(&request)?).remove(0);
+            Ok((AnswerVerifier::new(&state, POLICY, statements)?, lane, EntryHistory::new(&round)))
         })?;
-        let mut signed = Vec::from_iter((0..self.state.owners().len()).map(|_| None));
-        for batch in openings.chunks(batch_size) {
-            let results = figures.measure_time("signed", || {
-                let receive =
-                    |(owner, opening)| ReceivedResult { owner, assignment: Hash::ZERO, opening };
-                let results = lane.verify_signatures(batch.iter().cloned().map(receive).collect());
-                Ok(results.collect::<Result<Vec<_>, _>>()?)
+        for (index, [blocks, inclusion]) in entries.iter().enumerate() {
+            let mut checked = figures.measure_time("tags", || {
+                Ok(lane.check_blocks(index, decode::<EntryBlocks>(blocks)?, &keys)?)
             })?;
             figures.measure_time("cells", || {
-                for ((owner, _), result) in batch.iter().zip(results) {
-                    answer.prepare_result(0, signed[owner.index()].insert(result));
-                }
+                let results = checked.blocks()[0].list_results();
+                results.for_each(|result| answer.prepare_block_result(0, result));
                 Ok(())
             })?;
+            figures.measure_time("logged", || {
+                checked.verify_inclusion(&decode::<EntryInclusion>(inclusion)?, &mut history)?;
+                let mut results = checked.blocks()[0].list_results();
+                Ok(results.try_for_each(|result| answer.add_block_result(0, result))?)
+            })?;
         }
-        // In the worst case, the remaining two steps follow the last byte.
-        figures.measure_time("logged", || {
-            for proof in &log_proofs {
-                let response = decode::<Response>(proof)?.expand_log_proof(lane.round_checkpoint());
-                let Response::LogProof(proof, _) = response else {
-                    bail!("the log proof is malformed")
-                };
-                let results = lane.verify_log_proof(proof, |owner| signed[owner.index()].take())?;
-                results.into_iter().try_for_each(|result| answer.add_result(0, &result))?;
-            }
-            Ok(())
-        })?;
         figures.measure_time("finish", || {
             ensure!(answer.is_coverage_met(|_| false), "an owner is excluded from {sql}");
             let mut committed =

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
-use vfq_core::entry::Write;
+use vfq_core::entry::{Entry, Write};
 use vfq_core::hash::Hash;
 use vfq_core::keys::SignatureBatch;
 use vfq_core::merkle::{LogHasher, MerkleError, TreeHasher, verify_inclusion};
-use vfq_core::sync::Receipt;
+use vfq_core::sync::{PrefixProof, Receipt};
 
-use crate::Trust;
+use crate::results::RoundError;
+use crate::{SyncError, Trust};
 
 /// A checkpoint that a quorum of one steward-signed key set has signed.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -109,6 +110,28 @@ impl VerifiedCheckpoint {
     /// Returns the checkpoint with its signatures.
     pub fn signed(&self) -> &SignedCheckpoint {
         &self.0
+    }
+
+    /// Verifies that the checkpoint has `entry`, which must fit one leaf, at `index`.
+    pub fn verify_entry(
+        &self,
+        entry: &Entry,
+        index: u64,
+        proof: &[Hash],
+    ) -> Result<(), RoundError> {
+        match entry.to_leaves().as_slice() {
+            [leaf] if self.verify_leaf(leaf, index, proof).is_ok() => Ok(()),
+            _ => Err(RoundError::MissingEntry(index)),
+        }
+    }
+
+    /// Verifies that `later` extends this checkpoint.
+    pub fn verify_extension(
+        &self,
+        later: &Self,
+        prefix_proof: &PrefixProof,
+    ) -> Result<(), SyncError> {
+        crate::state::verify_extension(self, later, Some(prefix_proof))
     }
 
     pub(crate) fn verify_leaf(

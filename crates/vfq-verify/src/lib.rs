@@ -26,7 +26,7 @@
 //! | --- | --- | --- | --- |
 //! | 1 | `trust`, `checkpoint`, `fork` | A quorum signed the log, and it extends the known one | In [`vfq_core`]: `encoding`, `hash`, `batch_hash`, `ids`, `keys`, `merkle`, `checkpoint`, `entry`, `sync`, `format_version` |
 //! | 2 | `state`, `records`, `owner_summary` | The last leaf seals this catalog and these signed owner roots | `state`, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate` |
-//! | 3 | [`round`] | The log holds these signed cells for one row scan, and no others | `round`, `row_scan`, `scan`, `aggregate`, `interner`, `owner_set`, `assignment` |
+//! | 3 | [`results`] | Owners have tagged these cells for one row scan, and the log commits to them | `round`, `row_scan`, `scan`, `aggregate`, `interner`, `owner_set`, `assignment` |
 //! | 4 | [`answer`] | The scans compute the query, over exactly the listed owners | [`vfq_plan`] |
 //! | 5 | [`row_proof`], `root_context` | An owner's committed rows yield its cells | [`vfq_row_proof`], without its prover |
 //!
@@ -42,7 +42,6 @@ mod owner_summary;
 mod records;
 pub mod results;
 mod root_context;
-pub mod round;
 pub mod row_proof;
 mod state;
 mod trust;

@@ -28,7 +28,7 @@ impl OwnerSummary {
     pub(crate) fn new(record: &OwnerRecord, root_digest: Option<Hash>) -> Self {
         Self {
             status: record.get_status(),
-            version: record.current_root().map_or(0, |root| root.version),
+            version: record.current_summary().map_or(0, |root| root.version),
             row_count: record.row_count()
                 + (record.get_confirmed_row_count() - record.count_appended_rows()),
             root_row_count: record.row_count(),

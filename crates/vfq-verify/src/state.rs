@@ -17,7 +17,6 @@ use vfq_core::state::{Catalog, DeltaError, OwnerState, RegistryState};
 use vfq_core::sync::{Nonce, NonceProof, PrefixProof, SealedCheckpoint, SealedState, StateUpdate};
 
 use crate::records::RecordVerifier;
-use crate::round::KeyTable;
 use crate::row_proof::RootError;
 use crate::{CheckpointError, ForkError, ForkEvidence, OwnerSummary, Trust, VerifiedCheckpoint};
 
@@ -27,7 +26,6 @@ pub struct VerifiedState {
     checkpoint: VerifiedCheckpoint,
     sealed: Arc<SealedState>,
     owner_summaries: Arc<Vec<OwnerSummary>>,
-    pub(crate) owner_keys: KeyTable,
 }
 
 /// The catalog and one owner's record at a verified checkpoint. Clones share their content.
@@ -173,21 +171,18 @@ impl VerifiedState {
         let state = RegistryState::apply_summary_delta(previous.map(Self::state), &update.delta)?;
         check_sealed_state(trust, &update.checkpoint, state.root(), state.catalog())?;
         // The rest of `state` is a clone of `previous`, so only these owners can differ.
-        let (mut summaries, mut owner_keys) = previous
-            .map(|known| (known.owner_summaries.to_vec(), known.owner_keys.clone()))
-            .unwrap_or_default();
+        let mut summaries =
+            previous.map(|known| known.owner_summaries.to_vec()).unwrap_or_default();
         for owner in update.delta.records.list_owners() {
             let record = state.get_owner(owner).expect("the delta has set this record");
             let summary = OwnerSummary::new(record, state.get_root_digest(owner));
             summaries.resize(summaries.len().max(owner.index() + 1), summary);
             summaries[owner.index()] = summary;
-            owner_keys.adopt_key(record);
         }
         Ok(Self {
             checkpoint,
             sealed: Arc::new(SealedState { checkpoint: update.checkpoint.clone(), state }),
             owner_summaries: Arc::new(summaries),
-            owner_keys,
         })
     }
 }

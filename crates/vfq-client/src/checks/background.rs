@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +11,11 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 use vfq_core::ids::OwnerId;
+use vfq_core::state::OwnerRecord;
 use vfq_replica::{CHALLENGES_PER_MINUTE, Rejection};
 use vfq_row_proof::estimate_proving_cost_us;
-use vfq_verify::VerifiedState;
 use vfq_verify::answer::CommittedAnswer;
-use vfq_verify::fraud::{Claim, FraudProof};
+use vfq_verify::fraud::LoggedCells;
 
 use super::Finding;
 use super::stored_schedule::StoredSchedule;
@@ -65,18 +66,18 @@ impl BackgroundChecks {
         !owners.remove(&owner) && owners.insert(owner)
     }
 
-    /// Returns a random unproved claim of `answer`, if the session file's schedule has a check due.
+    /// Returns random unproved cells of `answer`, if the session file's schedule has a check due.
     /// The caller must check it before it returns, since the process may then exit.
-    pub async fn take_due_claim(&self, answer: &CommittedAnswer) -> Option<Claim> {
+    pub async fn take_due_sample(&self, answer: &CommittedAnswer) -> Option<LoggedCells> {
         let &(interval, _) = self.schedule.as_ref()?;
         let stored_schedule = self.stored_schedule.lock().take()?;
         let Some(is_due) = stored_schedule.is_check_due().await else {
             stored_schedule.store_delay(draw_delay(interval)).await;
             return None;
         };
-        let claim = is_due.then(|| choose_unproved_claim(answer))??;
-        stored_schedule.store_delay(draw_delay_after(&claim, interval)).await;
-        Some(claim)
+        let cells = is_due.then(|| choose_unproved_cells(answer))??;
+        stored_schedule.store_delay(draw_delay_after(&cells, interval)).await;
+        Some(cells)
     }
 }
 
@@ -91,15 +92,14 @@ impl Session {
     pub(super) fn start_stored_reports(&self) {
         let BackgroundChecks { unreported_fraud, stored_reports, .. } = self.background_checks();
         for proof in unreported_fraud.take_proofs() {
-            self.spawn_fraud_report(stored_reports, proof);
+            let session = self.clone();
+            stored_reports.spawn(async move {
+                log_finding(
+                    proof.claim.owner(),
+                    session.record_fraud(&session.state(), proof).await,
+                );
+            });
         }
-    }
-
-    pub(super) fn spawn_fraud_report(&self, tracker: &TaskTracker, proof: FraudProof) {
-        let session = self.clone();
-        tracker.spawn(async move {
-            log_finding(proof.claim.owner(), session.record_fraud(&session.state(), proof).await);
-        });
     }
 
     /// Starts the check of a random contribution to `answer`, if one is due.
@@ -107,18 +107,15 @@ impl Session {
         let Some((interval, next_time)) = &self.background_checks().schedule else { return };
         let mut next_time = next_time.lock();
         if *next_time <= Instant::now()
-            && let Some(claim) = choose_unproved_claim(answer)
+            && let Some(cells) = choose_unproved_cells(answer)
         {
-            *next_time = Instant::now() + draw_delay_after(&claim, *interval);
-            self.start_check(answer.state(), claim);
+            *next_time = Instant::now() + draw_delay_after(&cells, *interval);
+            let (session, state) = (self.clone(), answer.state().clone());
+            self.spawn_check(cells.owner, async move {
+                let claims = session.require_claims(&[cells]).await;
+                session.check_claims(&state, &claims, &mut AnswerStats::default()).await
+            });
         }
-    }
-
-    fn start_check(&self, state: &VerifiedState, claim: Claim) {
-        let (session, state) = (self.clone(), state.clone());
-        self.spawn_check(claim.owner(), async move {
-            session.check_claims(&state, &[claim], &mut AnswerStats::default()).await
-        });
     }
 
     /// Runs `check`, unless `owner` or too many others are being checked.
@@ -141,23 +138,24 @@ impl Session {
     }
 }
 
-fn choose_unproved_claim(answer: &CommittedAnswer) -> Option<Claim> {
+fn choose_unproved_cells(answer: &CommittedAnswer) -> Option<LoggedCells> {
     let rng = &mut rand::rng();
     let statement = answer.statements().choose(rng)?;
     let unproved = statement.plan().selected_owners.iter().filter(|&&owner| {
         answer.get_exclusion(owner).is_none() && !statement.row_proofs().contains_key(&owner)
     });
-    statement.list_claims(*unproved.choose(rng)?).into_iter().choose(rng)
+    statement.list_logged_cells(*unproved.choose(rng)?).into_iter().choose(rng)
 }
 
 fn draw_delay(mean_delay: Duration) -> Duration {
     mean_delay.mul_f64(rand::random_range(0.5..1.5))
 }
 
-/// Returns the delay between the check of `claim` and the next one.
-fn draw_delay_after(claim: &Claim, interval: Duration) -> Duration {
-    let (scans, root) = ([claim.scan().clone()], &claim.root.signed.body);
-    let cost = Duration::from_micros(estimate_proving_cost_us(&scans, root));
+/// Returns the delay between the check of `cells` and the next one.
+fn draw_delay_after(cells: &LoggedCells, interval: Duration) -> Duration {
+    let record = cells.entry.round.state().get_owner(cells.owner);
+    let root = record.and_then(OwnerRecord::current_summary).expect("the owner has contributed");
+    let cost = Duration::from_micros(estimate_proving_cost_us(from_ref(&cells.scan), root));
     draw_delay((cost * CHECK_COST_FACTOR).max(interval))
 }
 

@@ -1,6 +1,7 @@
 //! Checks owners' claims against row proofs, and takes each failure to the registry.
 
 mod background;
+mod openings;
 mod query_reports;
 mod stored_schedule;
 mod unreported_fraud;
@@ -20,7 +21,8 @@ use vfq_verify::row_proof::VerifiedRowProof;
 
 pub(crate) use self::background::BackgroundChecks;
 use self::background::log_finding;
-pub(crate) use self::query_reports::{PendingProofs, QueryReports, list_claims};
+pub(crate) use self::openings::OpeningsQuery;
+pub(crate) use self::query_reports::{PendingProofs, QueryReports};
 use crate::clock::measure_cpu_time;
 use crate::row_proofs::{FetchedProofs, ProofFetch};
 use crate::{AnswerStats, QueryError, Session};
@@ -47,7 +49,7 @@ pub enum Finding {
     },
     /// The owner gave no row proof. This is the log index of the challenge, or why there is none.
     Withheld(Result<u64, QueryError>),
-    /// The owner or its coordinators were offline when the row proof was requested.
+    /// The owner or its coordinators gave no opening, or were offline when the row proof was requested.
     Unreachable,
 }
 
@@ -153,7 +155,8 @@ impl Session {
             let scans: Arc<[RowScan]> = claims.iter().map(|claim| claim.scan().clone()).collect();
             MissingProofs { scans, owners: vec![claims[0].owner()] }
         });
-        let mut fetch = ProofFetch::new(self, state, missing.collect(), Priority::Background);
+        let mut fetch =
+            ProofFetch::new(self, state, &Vec::from_iter(missing), Priority::Background);
         fetch.run(stats, drop, |_| ()).await
     }
 

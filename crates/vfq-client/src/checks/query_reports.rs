@@ -15,10 +15,10 @@ use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, OwnerRecord};
 use vfq_protocol::row_proofs::HEARTBEAT_INTERVAL;
 use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::answer::CommittedAnswer;
-use vfq_verify::fraud::Claim;
+use vfq_verify::fraud::{Claim, LoggedCells};
 use vfq_verify::row_proof::VerifiedRowProof;
 
-use super::background::MAX_CHECKED_OWNERS;
+use super::background::{MAX_CHECKED_OWNERS, log_finding};
 use super::{Finding, find_fraud};
 use crate::row_proofs::ProofFetch;
 use crate::{ExclusionReason, Session};
@@ -28,9 +28,11 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The submissions of one query. They continue if it is dropped.
 pub(crate) struct QueryReports<'a> {
-    session: &'a Session,
+    pub session: &'a Session,
     fraud_reports: TaskTracker,
     challenges: TaskTracker,
+    /// Whether coordinators must still retain the answer's openings.
+    has_openings: bool,
 }
 
 /// The row proofs that a query is waiting for. If the query ends first, as it does at a short
@@ -39,14 +41,18 @@ pub(crate) struct QueryReports<'a> {
 pub(crate) struct PendingProofs<'a> {
     pub reports: &'a QueryReports<'a>,
     pub answer: &'a mut CommittedAnswer,
-    pub fetch: ProofFetch<'a>,
+    pub fetch: ProofFetch,
 }
 
 impl<'a> QueryReports<'a> {
     /// Also starts the reports that earlier queries have stored, for which it never waits.
-    pub fn new(session: &'a Session) -> Self {
-        let reports =
-            Self { session, fraud_reports: TaskTracker::new(), challenges: TaskTracker::new() };
+    pub fn new(session: &'a Session, has_openings: bool) -> Self {
+        let reports = Self {
+            session,
+            fraud_reports: TaskTracker::new(),
+            challenges: TaskTracker::new(),
+            has_openings,
+        };
         // A closed tracker still accepts tasks, and its `wait` returns whenever it has none.
         reports.fraud_reports.close();
         reports.challenges.close();
@@ -63,10 +69,29 @@ impl<'a> QueryReports<'a> {
         let is_reported = is_contradicted(answer);
         answer.add_row_proof(proof);
         if !is_reported && is_contradicted(answer) {
-            let claims = list_claims(answer, owner);
-            let claims = self.session.select_valid_claims(answer.state(), &claims);
-            if let Some(fraud) = find_fraud(answer.state(), &claims, proof) {
-                self.session.spawn_fraud_report(&self.fraud_reports, fraud);
+            let claims = self.fetch_claims(answer.list_logged_cells(owner));
+            let (session, state, proof) =
+                (self.session.clone(), answer.state().clone(), proof.clone());
+            self.fraud_reports.spawn(async move {
+                let claims = claims.await;
+                let claims = session.select_valid_claims(&state, &claims);
+                if let Some(fraud) = find_fraud(&state, &claims, &proof) {
+                    log_finding(owner, session.record_fraud(&session.state(), fraud).await);
+                }
+            });
+        }
+    }
+
+    /// Fetches the openings of `logged_cells`. Without one, nothing can be reported or challenged.
+    pub fn fetch_claims(
+        &self,
+        logged_cells: Vec<LoggedCells>,
+    ) -> impl Future<Output = Vec<Claim>> + use<> {
+        let (session, has_openings) = (self.session.clone(), self.has_openings);
+        async move {
+            match has_openings {
+                true => session.require_claims(&logged_cells).await,
+                false => session.fetch_claims(&logged_cells).await,
             }
         }
     }
@@ -88,14 +113,16 @@ impl<'a> QueryReports<'a> {
         });
         let rng = &mut rand::rng();
         for (owner, scans) in unchallenged.choose_multiple(rng, MAX_CHECKED_OWNERS) {
-            let (claims, others): (Vec<_>, Vec<_>) = (list_claims(answer, owner).into_iter())
-                .partition(|claim| scans.contains(claim.scan()));
+            let (cells, others): (Vec<_>, Vec<_>) = (answer.list_logged_cells(owner).into_iter())
+                .partition(|cells| scans.contains(&cells.scan));
             // The scans of a partial proof have no claims of their own.
-            let claims = if claims.is_empty() { others } else { claims };
-            if let Some(claim) = claims.into_iter().choose(rng) {
-                let session = self.session.clone();
-                let challenge =
-                    async move { Finding::Withheld(session.challenge_claim(claim).await) };
+            let cells = if cells.is_empty() { others } else { cells };
+            if let Some(cells) = cells.into_iter().choose(rng) {
+                let (session, claims) = (self.session.clone(), self.fetch_claims(vec![cells]));
+                let challenge = async move {
+                    let Some(claim) = claims.await.pop() else { return Finding::Unreachable };
+                    Finding::Withheld(session.challenge_claim(claim).await)
+                };
                 self.session.spawn_check(owner, self.challenges.track_future(challenge));
             }
         }
@@ -131,9 +158,4 @@ impl Drop for PendingProofs<'_> {
         }
         self.reports.challenge_owners(self.answer, overdue);
     }
-}
-
-/// Returns what `owner` has committed to in all statements of `answer`.
-pub(crate) fn list_claims(answer: &CommittedAnswer, owner: OwnerId) -> Vec<Claim> {
-    answer.statements().iter().flat_map(|statement| statement.list_claims(owner)).collect()
 }

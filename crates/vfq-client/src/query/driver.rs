@@ -113,7 +113,7 @@ impl Session {
         driver.run(notices).await
     }
 
-    async fn renew_openings(self, round: RoundId) {
+    pub(crate) async fn renew_openings(self, round: RoundId) {
         loop {
             sleep(RENEWAL_INTERVAL).await;
             let table = self.synchronizer().coordinators.get_table();

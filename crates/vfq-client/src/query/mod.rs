@@ -84,6 +84,9 @@ impl Session {
             (refinement_counts.iter().filter(|(_, count)| count.is_power_of_two()))
                 .for_each(|(sql, &count)| committed.set_refinement_count(sql, count));
             let result = row_proofs.complete_answer(&mut committed, &mut stats).await?;
+            if let Err(AnswerError::MissingRowProof(_)) = result {
+                continue;
+            }
             let mut refinements = committed.list_refinements();
             let result = result
                 .and_then(|()| measure_cpu_time(&mut stats.verify_cpu_time, || committed.finish()));

@@ -1,10 +1,10 @@
 //! Verifies the rounds that coordinators return, and starts rounds for audits.
 
-mod old;
 mod sampling;
 
 use bytes::Bytes;
-use vfq_core::keys::Signed;
+use vfq_core::hash::Hash;
+use vfq_core::keys::{Signable, Signed};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::RoundRequest;
 use vfq_core::state::Principal;
@@ -22,11 +22,12 @@ use crate::synchronizer::Snapshot;
 use crate::{QueryError, Session};
 
 impl Session {
-    /// Returns a round of the session's history that holds `scans`. Its blocks are not received.
+    /// Returns a round of the session's history that holds `scans`, and the digest of the request.
+    /// Its blocks are not received.
     pub(crate) async fn join_round(
         &self,
         scans: Vec<(Bytes, OwnerSet)>,
-    ) -> Result<VerifiedRound, QueryError> {
+    ) -> Result<(VerifiedRound, Hash), QueryError> {
         let (synchronizer, state) = (self.synchronizer(), self.get_recent_snapshot().await?.state);
         require_current_format(&state)?;
         let Some(Principal::Analyst(analyst)) = state.find_principal(&self.key().public_key())
@@ -46,16 +47,16 @@ impl Session {
             let signed = Signed::sign(request.clone(), state.network(), self.key());
             let (round, known) = self.request_round(link, signed).await?;
             round.locate_scans(&request).map_err(report_invalid_round)?;
-            Ok((round, known, sealed_after))
+            Ok((round, known, sealed_after, request.compute_digest(state.network())))
         };
         let total = synchronizer.timeout;
         let timeouts = Timeouts { hedge_delay: total / 8, total, is_exhaustive: false };
         let table = synchronizer.coordinators.get_table();
-        let (round, known, sealed_after) =
+        let (round, known, sealed_after, request) =
             ask_any_coordinator(&table, "no round", timeouts, attempt).await?;
         let snapshot = Snapshot { state: round.state().clone(), sealed_after };
         synchronizer.adopt_snapshot(&snapshot, Some(&known)).await?;
-        Ok(round)
+        Ok((round, request))
     }
 
     /// Returns the round that `link` reports for `request`, and the state that it extends.

@@ -1,37 +1,37 @@
 //! Lets an auditor read owners' results for the scans of any round that is still open.
 //!
-//! Owners log and limit the auditor like any other analyst, and cannot give it other cells than
-//! the log holds.
+//! Coordinators open the results that they have logged, so owners cannot give it other cells.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use futures::future::join_all;
-use tokio::time::timeout;
 use vfq_core::encoding::{decode, encode};
+use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::RoundId;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::Principal;
 use vfq_net::Link;
-use vfq_protocol::limits::MAX_PROOF_BYTES;
-use vfq_protocol::old_rounds::ResultsRequest;
-use vfq_protocol::proofs::Outcome;
-use vfq_protocol::{Request, Response};
-use vfq_verify::round::{LaneVerifier, VerifiedResult, VerifiedRound};
+use vfq_protocol::Request;
+use vfq_verify::results::{OpenedResult, VerifiedRound};
 
 use super::report_invalid_round;
-use crate::coordinators::Preference;
+use crate::checks::OpeningsQuery;
 use crate::failover::{Timeouts, ask_any_coordinator};
-use crate::{MAX_CHECKPOINT_AGE, QueryError, Session};
+use crate::{QueryError, Session};
 
-/// A round with all of its scans.
+/// The time in which an owner's result must be logged and opened. Coordinators retain it for 10 s.
+const RESULT_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// A round with some of its scans.
 #[derive(Debug, Clone)]
 pub struct AuditedRound {
     /// The round.
     pub round: VerifiedRound,
     /// Each scan, with the owners that were asked according to a coordinator.
     pub scans: Vec<(RowScan, OwnerSet)>,
+    /// The digest of the session's request, if it has started the round.
+    pub request: Option<Hash>,
 }
 
 impl Session {
@@ -48,16 +48,12 @@ impl Session {
         &self,
         scans: &[RowScan],
         owners: &[OwnerId],
-    ) -> Result<VerifiedRound, QueryError> {
-        let scans =
-            scans.iter().map(|scan| (encode(scan).into(), owners.iter().copied().collect()));
-        let scans = scans.collect();
-        self.get_recent_snapshot().await?;
-        let round_context = self.join_old_round(scans).await?;
-        self.synchronizer()
-            .adopt_snapshot(&round_context.snapshot, Some(&round_context.known))
-            .await?;
-        Ok(round_context.round)
+    ) -> Result<AuditedRound, QueryError> {
+        let owners = OwnerSet::from_iter(owners.iter().copied());
+        let encoded = scans.iter().map(|scan| (encode(scan).into(), owners.clone()));
+        let (round, request) = self.join_round(encoded.collect()).await?;
+        let scans = scans.iter().map(|scan| (scan.clone(), owners.clone())).collect();
+        Ok(AuditedRound { round, scans, request: Some(request) })
     }
 
     /// Returns the first open round from `first` on, or with `None` the first that the session's
@@ -74,7 +70,7 @@ impl Session {
             let mut responses = link.send_request(Request::GetRound { first, known_size });
             let response = responses.receive_response().await?;
             let (round, scans) =
-                self.verify_old_round(known, response, responses.received_bytes()).await?;
+                self.verify_round(known, response, responses.received_bytes()).await?;
             let scans =
                 scans.into_iter().map(|(scan, owners)| decode(&scan).map(|scan| (scan, owners)));
             let scans: Vec<(RowScan, _)> =
@@ -84,7 +80,7 @@ impl Session {
             {
                 return Err(report_invalid_round("it is too early, or has other scans"));
             }
-            Ok(AuditedRound { round, scans })
+            Ok(AuditedRound { round, scans, request: None })
         };
         let total = synchronizer.timeout;
         let timeouts = Timeouts { hedge_delay: total / 8, total, is_exhaustive: false };
@@ -98,85 +94,14 @@ impl Session {
         Ok(audited)
     }
 
-    /// Returns the logged results for `scan` of those `owners` that supply one while `round` is open.
+    /// Returns the results for `scan` of those `owners` whose coordinators open one in time.
     pub async fn fetch_round_results(
         &self,
-        round: &VerifiedRound,
+        &AuditedRound { ref round, request, .. }: &AuditedRound,
         scan: &RowScan,
         owners: &[OwnerId],
-    ) -> Result<Vec<VerifiedResult>, QueryError> {
-        let table = self.synchronizer().coordinators.get_table();
-        let (routes, mut results) = (table.get_routes(Preference::Primary), BTreeMap::new());
-        let mut noted_roots = BTreeSet::new();
-        for rank in 0..2 {
-            let mut shares = BTreeMap::<_, Vec<_>>::new();
-            for &owner in owners.iter().filter(|owner| !results.contains_key(*owner)) {
-                let Some(route) = routes.get(owner.index()) else { continue };
-                shares.entry(usize::from(route[rank])).or_default().push(owner);
-            }
-            let mut fetches = Vec::new();
-            for (index, owners) in shares {
-                let verifiers = LaneVerifier::for_scans(round, [scan.compute_digest()]);
-                let verifier = verifiers.map_err(report_invalid_round)?.remove(0);
-                fetches.push(fetch_share(
-                    &table.peers[index].link,
-                    verifier,
-                    owners.into_iter().collect(),
-                ));
-            }
-            for result in join_all(fetches).await.into_iter().flatten() {
-                if noted_roots.insert(result.checkpoint().root()) {
-                    let prefix = Some(round.state().checkpoint());
-                    self.synchronizer().note_checkpoint(result.checkpoint(), prefix).await?;
-                }
-                results.insert(result.owner(), result);
-            }
-        }
-        Ok(results.into_values().collect())
+    ) -> Vec<OpenedResult> {
+        let (scan, timeout) = (scan.compute_digest(), RESULT_TIMEOUT);
+        self.fetch_openings(OpeningsQuery { round, scan, owners, request, timeout }, |_| true).await
     }
-}
-
-/// Returns the valid results that `link` delivers before its first error.
-async fn fetch_share(
-    link: &Link,
-    mut verifier: LaneVerifier,
-    owners: OwnerSet,
-) -> Vec<VerifiedResult> {
-    let mut responses = link.send_request(Request::GetResults(ResultsRequest {
-        lane: verifier.lane(),
-        positions: verifier.positions().to_vec(),
-        owners: owners.clone(),
-        retried_owners: OwnerSet::all(),
-        max_opening_bytes: MAX_PROOF_BYTES as u32,
-    }));
-    let (mut openings, mut results) = (BTreeMap::new(), Vec::new());
-    let reception = async {
-        loop {
-            let response = responses.receive_response().await;
-            match response.map(|response| response.expand_log_proof(verifier.round_checkpoint())) {
-                Ok(Response::Results(chunks)) => {
-                    for chunk in &chunks {
-                        for item in chunk.outcomes.iter() {
-                            if let Ok((owner, Outcome::Proof(opening))) = item
-                                && owners.contains(owner)
-                            {
-                                let opening = chunk.outcomes.0.slice_ref(opening);
-                                openings.insert(owner, (chunk.assignment, opening));
-                            }
-                        }
-                    }
-                }
-                Ok(Response::LogProof(proof, _)) => {
-                    let batch = proof.owners.iter().map_while(|owner| openings.remove(&owner));
-                    let batch = batch.collect();
-                    let Ok(verified) = verifier.verify_batch(proof, batch) else { return };
-                    results.extend(verified);
-                }
-                _ => return,
-            }
-        }
-    };
-    // The other coordinators must be asked before the round expires.
-    let _ = timeout(MAX_CHECKPOINT_AGE / 3, reception).await;
-    results
 }

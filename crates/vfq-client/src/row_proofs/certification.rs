@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use vfq_core::ids::OwnerId;
+use vfq_core::round::RoundId;
 use vfq_core::state::Principal;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::Priority;
@@ -14,13 +16,16 @@ use vfq_verify::row_proof::VerifiedRowProof;
 
 use super::ProofFetch;
 use super::limits::{check_circuit_limits, check_proof_limits, check_request_size};
-use super::task::TaskFailure;
+use super::machine::TaskFailure;
 use crate::checks::{PendingProofs, QueryReports};
 use crate::clock::measure_cpu_time;
 use crate::{Answer, AnswerStats, Progress, QueryError, QueryOptions, Session};
 
 /// The delay before owners that were offline or overloaded are asked again.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Coordinators retain openings for 10 s after a query has last renewed them.
+const MAX_RENEWAL_GAP: Duration = Duration::from_secs(5);
 
 /// One call of [`Session::certify_answer`].
 struct Certification<'a> {
@@ -62,10 +67,12 @@ impl Session {
             session: self,
             answer,
             options,
-            reports: QueryReports::new(self),
+            reports: QueryReports::new(self, answer.accepted_at.elapsed() < MAX_RENEWAL_GAP),
             committed: committed.map_err(QueryError::InvalidRequest)?,
             stats: answer.stats,
         };
+        let round = RoundId::from_checkpoint_size(answer.checkpoint().size());
+        let _renewal = AbortOnDropHandle::new(tokio::spawn(self.clone().renew_openings(round)));
         let result = timeout(options.timeout, certification.add_missing_proofs()).await;
         certification.reports.wait_for_receipts().await;
         let Ok(result) = result else {
@@ -127,7 +134,7 @@ impl Certification<'_> {
             let progress = Progress { finished_count, proof_count };
             options.on_progress.iter().for_each(|on_progress| on_progress(progress));
         };
-        let fetch = ProofFetch::new(session, state, missing.to_vec(), Priority::Save);
+        let fetch = ProofFetch::new(session, state, missing, Priority::Save);
         let mut pending = PendingProofs { reports, answer: committed, fetch };
         let add_proof = |proof: &VerifiedRowProof| {
             measure_cpu_time(&mut cpu_time, || reports.add_row_proof(pending.answer, proof));
@@ -150,7 +157,7 @@ impl Certification<'_> {
         for ((index, owner), failure) in failures {
             let TaskFailure::Owner(reason) = failure else { continue };
             if reason == MissingReason::TooLarge {
-                check_proof_limits(session, committed, owner, &missing[index].scans)?;
+                check_proof_limits(reports, committed, owner, &missing[index].scans).await?;
             }
             committed.report_exclusion(owner, ReportedReason::NoRowProof);
         }

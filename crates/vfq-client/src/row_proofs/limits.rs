@@ -9,8 +9,8 @@ use vfq_row_proof::validate_scans;
 use vfq_verify::answer::CommittedAnswer;
 use vfq_verify::fraud::bound_reply_bytes;
 
-use crate::checks::list_claims;
-use crate::{QueryError, Session};
+use crate::QueryError;
+use crate::checks::QueryReports;
 
 /// Fails if coordinators or owners would refuse a request for `scans`.
 pub(super) fn check_request_size(scans: &[RowScan]) -> Result<(), QueryError> {
@@ -27,18 +27,19 @@ pub(super) fn check_circuit_limits(
 }
 
 /// Fails if an honest owner with the rows and the claims of `owner` may be unable to prove `scans`.
-pub(super) fn check_proof_limits(
-    session: &Session,
+pub(super) async fn check_proof_limits(
+    reports: &QueryReports<'_>,
     answer: &CommittedAnswer,
     owner: OwnerId,
     scans: &[RowScan],
 ) -> Result<(), QueryError> {
-    let (catalog, claims) = (answer.state().catalog(), list_claims(answer, owner));
+    let (catalog, trust) = (answer.state().catalog(), reports.session.trust());
+    let claims = reports.fetch_claims(answer.list_logged_cells(owner)).await;
     let Some(root) = claims.first().map(|claim| &claim.root.signed.body) else { return Ok(()) };
     let Some(commitment) = &root.row_commitment else { return Ok(()) };
     let cells = Vec::from_iter(scans.iter().map(|scan| {
         let claim = claims.iter().find(|claim| claim.scan() == scan);
-        let claim = claim.and_then(|claim| claim.verify(session.trust(), catalog).ok());
+        let claim = claim.and_then(|claim| claim.verify(trust, catalog).ok());
         claim.map(|claim| claim.cells().clone()).unwrap_or_default()
     }));
     let segments = [&*commitment.segment_row_counts, &root.retraction_segment_row_counts];

@@ -3,7 +3,7 @@
 mod certification;
 mod fetch;
 mod limits;
-mod task;
+pub mod machine;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,17 +19,22 @@ use vfq_verify::answer::{
 };
 use vfq_verify::row_proof::VerifiedRowProof;
 
-use self::fetch::TaskKey;
 pub(crate) use self::fetch::{FetchedProofs, ProofFetch};
 use self::limits::{check_circuit_limits, check_proof_limits, check_request_size};
-use self::task::TaskFailure;
-pub(crate) use self::window::{ProofWindow, Reservation};
+pub(crate) use self::machine::{ProofTimes, ROW_PROOF_BATCH_SIZE};
+use self::machine::{TaskFailure, TaskKey};
+pub(crate) use self::window::ProofWindow;
+use self::window::Reservation;
 use crate::checks::{PendingProofs, QueryReports};
 use crate::clock::measure_cpu_time;
 use crate::{AnswerStats, DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryError, QueryOptions, Session};
 
-/// The most row proofs that one thread verifies together.
-pub(crate) const ROW_PROOF_BATCH_SIZE: usize = 64;
+/// A query that has waited longer to ask for proofs first moves to a new checkpoint, which costs
+/// owners far less than proofs that outlast the old one.
+const MAX_WINDOW_DELAY: Duration = Duration::from_secs(2);
+/// One in this many refusals for a backlog leads to a challenge. A backlog excuses no claim, or a
+/// false one could block queries forever. But each challenge adds a whole proof to that backlog.
+const BACKLOGS_PER_CHALLENGE: u32 = 100;
 
 /// A query fails once valid proofs have outlasted the checkpoints of this many attempts.
 const MAX_EXPIRED_ATTEMPTS: usize = 3;
@@ -73,7 +78,7 @@ impl<'a> RowProofs<'a> {
             options,
             last_progress,
             verified: Vec::new(),
-            reports: QueryReports::new(session),
+            reports: QueryReports::new(session, true),
             missing_owners: BTreeSet::new(),
             has_expired_attempt: false,
             expired_attempt_count: 0,
@@ -120,29 +125,9 @@ impl<'a> RowProofs<'a> {
         self.reports.wait_for_receipts().await;
     }
 
-    /// Waits until the session may ask for the proofs that `answer` needs by the default rule, and
-    /// returns how long that took. A query waits only once.
-    pub async fn wait_for_window(
-        &mut self,
-        answer: &mut CommittedAnswer,
-        stats: &mut AnswerStats,
-    ) -> Result<Duration, QueryError> {
-        if self.reservation.is_some() || self.options.max_unproved_share == PROVE_ALL {
-            return Ok(Duration::ZERO);
-        }
-        let missing = measure_cpu_time(&mut stats.verify_cpu_time, || answer.list_missing_proofs());
-        let owners = missing.into_iter().flatten().flat_map(|missing| missing.owners);
-        let (owners, start) = (BTreeSet::from_iter(owners), Instant::now());
-        if owners.is_empty() {
-            return Ok(Duration::ZERO);
-        }
-        self.reservation = Some(self.session.reserve_row_proofs(owners).await?);
-        Ok(start.elapsed())
-    }
-
     /// Adds row proofs to `answer`, and excludes owners, until none is missing. The inner error
     /// concerns only this attempt, and the outer one ends the query. After
-    /// [`AnswerError::MissingRowProof`], the query must wait for the window again.
+    /// [`AnswerError::MissingRowProof`], the query must start a new attempt.
     pub async fn complete_answer(
         &mut self,
         answer: &mut CommittedAnswer,
@@ -193,6 +178,14 @@ impl<'a> RowProofs<'a> {
                 return Ok(Ok(()));
             }
             missing.iter().try_for_each(|missing| check_request_size(&missing.scans))?;
+            if priority == Priority::DefaultRule && self.reservation.is_none() {
+                let owners = missing.iter().flat_map(|missing| missing.owners.iter().copied());
+                let (start, window) = (Instant::now(), session.proof_window());
+                self.reservation = Some(window.reserve_owners(owners.collect()).await);
+                if start.elapsed() > MAX_WINDOW_DELAY {
+                    return Ok(Err(AnswerError::MissingRowProof(missing[0].owners[0])));
+                }
+            }
             stats.row_proof_count += proof_count;
             self.requested_count += proof_count;
             let report_progress = |finished_count| {
@@ -200,7 +193,7 @@ impl<'a> RowProofs<'a> {
                     *last_progress.lock().insert(Progress { finished_count, proof_count });
                 options.on_progress.iter().for_each(|on_progress| on_progress(progress));
             };
-            let fetch = ProofFetch::new(session, &state, missing.clone(), priority);
+            let fetch = ProofFetch::new(session, &state, &missing, priority);
             let mut pending = PendingProofs { reports: &self.reports, answer, fetch };
             let mut cpu_time = Duration::ZERO;
             let add_proof = |proof: &_| {
@@ -245,17 +238,15 @@ impl<'a> RowProofs<'a> {
         {
             return false;
         }
-        let Some(claim) = self.session.background_checks().take_due_claim(answer).await else {
+        let Some(sample) = self.session.background_checks().take_due_sample(answer).await else {
             return false;
         };
-        let mut groups = answer
-            .statements()
-            .iter()
-            .flat_map(|statement| statement.group_owners([claim.owner()]));
-        let Some((scans, owners)) = groups.find(|(scans, _)| scans.contains(claim.scan())) else {
+        let mut groups =
+            answer.statements().iter().flat_map(|statement| statement.group_owners([sample.owner]));
+        let Some((scans, owners)) = groups.find(|(scans, _)| scans.contains(&sample.scan)) else {
             return false;
         };
-        let missing = vec![MissingProofs { scans: scans.clone(), owners }];
+        let missing = &[MissingProofs { scans: scans.clone(), owners }];
         let mut fetch =
             ProofFetch::new(self.session, answer.state(), missing, Priority::DefaultRule);
         let fetched = timeout(SAMPLE_TIMEOUT, fetch.run(stats, drop, |_| ())).await;
@@ -266,7 +257,7 @@ impl<'a> RowProofs<'a> {
         drop(fetch);
         let Some(proof) = fetched.unwrap_or_default().proofs.pop() else {
             if is_owner_connected {
-                self.reports.challenge_owners(answer, [(claim.owner(), scans)].into());
+                self.reports.challenge_owners(answer, [(sample.owner, scans)].into());
                 self.reports.wait_for_receipts().await;
             }
             return false;
@@ -274,7 +265,7 @@ impl<'a> RowProofs<'a> {
         // A true sample leaves the answer unchanged.
         let mut checked = answer.clone();
         self.reports.add_row_proof(&mut checked, &proof);
-        let is_false = checked.get_exclusion(claim.owner()).is_some();
+        let is_false = checked.get_exclusion(sample.owner).is_some();
         if is_false {
             *answer = checked;
             self.verified.push(proof);
@@ -295,13 +286,13 @@ impl<'a> RowProofs<'a> {
             }
         }
         let unexcused =
-            failures.iter().filter(|(_, failure)| failure.is_challenged(&mut rand::rng()));
+            failures.iter().filter(|&(_, &failure)| is_challenged(failure, &mut rand::rng()));
         let scans = unexcused.map(|(&(index, owner), _)| (owner, missing[index].scans.clone()));
         self.reports.challenge_owners(answer, scans.collect());
         for ((index, owner), failure) in failures {
             match failure {
                 TaskFailure::Owner(MissingReason::TooLarge) => {
-                    check_proof_limits(self.session, answer, owner, &missing[index].scans)?;
+                    check_proof_limits(&self.reports, answer, owner, &missing[index].scans).await?;
                 }
                 TaskFailure::Owner(_) => {}
                 TaskFailure::Backlogged | TaskFailure::Overloaded => {
@@ -321,5 +312,32 @@ impl<'a> RowProofs<'a> {
         }
         self.reports.wait_for_receipts().await;
         Ok(())
+    }
+}
+
+/// Draws whether the claim of an owner whose task has ended in `failure` is challenged.
+fn is_challenged(failure: TaskFailure, rng: &mut impl rand::Rng) -> bool {
+    match failure {
+        TaskFailure::Backlogged => rng.random_ratio(1, BACKLOGS_PER_CHALLENGE),
+        _ => !failure.is_disconnection(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    #[test]
+    fn backlog_is_challenged_rarely_and_a_withheld_proof_always() {
+        let (rng, stalled) = (&mut StdRng::seed_from_u64(1), MissingReason::Stalled);
+        let failures =
+            [TaskFailure::Backlogged, TaskFailure::Overloaded, TaskFailure::Owner(stalled)];
+        let [backlogged, others @ ..] =
+            failures.map(|failure| (0..10_000).filter(|_| is_challenged(failure, rng)).count());
+        assert!((70..130).contains(&backlogged), "{backlogged}");
+        assert_eq!(others, [10_000; 2]);
     }
 }

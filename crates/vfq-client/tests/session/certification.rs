@@ -56,7 +56,7 @@ async fn waits_for_owners_that_are_never_online_together() {
         result = session.certify_answer(&answer, &options) => result.unwrap(),
         never = alternate_owners => never,
     };
-    let saved = verify_answer_file(certified.encode_file(), session.trust()).unwrap();
+    let saved = verify_answer_file(certified.encode_file().unwrap(), session.trust()).unwrap();
     assert_eq!((saved.is_proved(), saved.tables()), (true, answer.tables()));
     assert_eq!(network.lock().challenge_count, 0);
 }

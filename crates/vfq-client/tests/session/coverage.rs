@@ -23,7 +23,10 @@ async fn reset_owner_counts_with_the_rows_of_its_last_root() {
     let result = session.query(COUNT_ALL, &require_coverage(0.9)).await;
     assert!(matches!(result, Err(QueryError::Refused { .. })), "{:?}", result.map(drop));
     let live = session.query(COUNT_ALL, &require_coverage(0.5)).await.unwrap();
-    for answer in [verify_answer_file(live.encode_file(), session.trust()).unwrap(), live] {
+    let certified = session.certify_answer(&live, &Default::default()).await.unwrap();
+    for answer in
+        [verify_answer_file(certified.encode_file().unwrap(), session.trust()).unwrap(), live]
+    {
         let report = &answer.summary().statements[0].owners;
         assert_eq!(report.count_excluded_rows(), count_rows_except(&[4]));
         let groups = report.compute_coverage_by(&answer.summary().state, |_| "all");

@@ -1,8 +1,9 @@
 //! The content of challenges, their answers and fraud reports. `docs/audit.md` describes them.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::format_version::Flagged;
 use crate::hash::Hash;
 use crate::ids::{OwnerId, ViewId};
 use crate::keys::{PublicKey, Signable, Signed};
@@ -11,16 +12,33 @@ use crate::root::OwnerRoot;
 /// The facts of some evidence that must still hold when its write is applied.
 ///
 /// Evidence is verified earlier, so these keep a logged write valid at its log position.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct EvidenceSubject<Views = Vec<ViewId>> {
     /// The owner.
     pub owner: OwnerId,
     /// The owner's number of resets before the cited roots.
     pub reset_count: u32,
+    /// From format version 4 on: the key that signed the cited results. It must be the current one.
+    pub signing_key: Option<PublicKey>,
     /// The views that a reader of the log needs to verify the evidence.
     pub views: Views,
     /// The earliest key set that signed one of the cited checkpoints.
     pub key_set_sequence: u32,
+}
+
+impl<Views: Serialize> Serialize for EvidenceSubject<Views> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let flagged = Flagged(self.reset_count, self.signing_key);
+        (self.owner, flagged, &self.views, self.key_set_sequence).serialize(serializer)
+    }
+}
+
+impl<'de, Views: Deserialize<'de>> Deserialize<'de> for EvidenceSubject<Views> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (owner, Flagged(reset_count, signing_key), views, key_set_sequence) =
+            Deserialize::deserialize(deserializer)?;
+        Ok(Self { owner, reset_count, signing_key, views, key_set_sequence })
+    }
 }
 
 /// Requires an owner to prove cells that it has committed to. It discloses neither them nor their

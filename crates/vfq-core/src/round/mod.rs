@@ -1,6 +1,6 @@
 //! Rounds: the row scans that owners evaluate together at one checkpoint, and commit in the log.
 //!
-//! `docs/rounds.md` is the specification. Nothing here is verified; `vfq_verify::round` does that.
+//! `docs/rounds.md` is the specification. Nothing here is verified; `vfq_verify::results` does that.
 
 mod block;
 mod delivery;

@@ -3,7 +3,6 @@
 mod code_ranking;
 mod cross_check;
 mod proof_rule;
-mod round_results;
 mod scan;
 mod signed;
 mod statement;
@@ -12,15 +11,13 @@ mod unsigned;
 use anyhow::{Result, anyhow};
 use vfq_core::ids::MemberId;
 use vfq_files::FileFormat;
-use vfq_verify::answer::VerifiedAnswer;
-use vfq_verify::row_proof::{RowProofError, RowProofInput, VerifiedRowProof};
-use vfq_verify::{Trust, VerifiedState};
+use vfq_verify::Trust;
+use vfq_verify::answer::{RowProofVerifier, VerifiedAnswer};
 
 pub use self::code_ranking::PrefixBound;
 pub use self::cross_check::CrossCheck;
-pub use self::round_results::SavedRoundScan;
 pub use self::scan::SavedViewScan;
-pub use self::signed::{SavedPlan, SignedAnswer, Version2, Version3};
+pub use self::signed::{SavedPlan, SavedRoundScan, SignedAnswer, Version2, Version3};
 pub use self::unsigned::{UnsignedAnswer, UnsignedStatement};
 
 /// The format of a file that holds one [`UnsignedAnswer`].
@@ -29,12 +26,6 @@ pub const FORMAT_V1: FileFormat = FileFormat { magic: b"vfq-answer\n", version: 
 pub const FORMAT_V2: FileFormat = FileFormat { version: 2, ..FORMAT_V1 };
 /// The format of a file that holds one signed [`Version3`].
 pub const FORMAT_V3: FileFormat = FileFormat { version: 3, ..FORMAT_V1 };
-
-/// Has the result of [`vfq_verify::row_proof::verify_row_proofs`]. It can use several threads.
-pub type RowProofVerifier<'a> = &'a mut dyn FnMut(
-    &VerifiedState,
-    &[RowProofInput],
-) -> Vec<Result<VerifiedRowProof, RowProofError>>;
 
 /// Verifies the `content` of a file, and returns the answer and the analyst who signed it, if any.
 /// Returns `None` unless the file has the header of version 1, 2 or 3.

@@ -21,11 +21,11 @@ use vfq_verify::answer::{
 use vfq_verify::row_proof::{RowProof, RowProofInput};
 use vfq_verify::{Trust, VerifiedState};
 
-use super::round_results::verify_round_results;
 use super::scan::check_failures;
 use super::statement::{BoundStatement, check_coverage};
 use super::unsigned::ignore_reset_roots;
-use super::{FORMAT_V2, FORMAT_V3, RowProofVerifier, SavedRoundScan, SavedViewScan};
+use super::{FORMAT_V2, FORMAT_V3, RowProofVerifier, SavedViewScan};
+use crate::results::SavedResults;
 
 /// The inputs of an answer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -48,6 +48,15 @@ pub struct SignedAnswer {
     pub max_unproved_share: f64,
     /// The row proofs of each statement.
     pub row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
+}
+
+/// What the targets of one row scan contributed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedRoundScan {
+    /// The results, if there is any.
+    pub results: Option<SavedResults>,
+    /// The other targets, by ascending owner id.
+    pub failures: Vec<(OwnerId, ReportedReason)>,
 }
 
 /// Where owners took their contributions from.
@@ -124,10 +133,10 @@ impl SignedAnswer {
                     (index, saved.proofs, saved.failures)
                 } else {
                     let (index, saved) = round_scans.next().expect("the scans were counted");
-                    let (results, context) = (saved.results, (trust, &state));
+                    let (digest, context) = (bound.scan.compute_digest(), (trust, &state));
                     let cells =
-                        verify_round_results(results, &bound.scan, context, &mut checkpoints)?;
-                    (index, cells, saved.failures)
+                        saved.results.map(|all| all.verify(digest, context, &mut checkpoints));
+                    (index, cells.transpose()?.unwrap_or_default(), saved.failures)
                 };
                 let missing = scan.add_contributions(contributions, &state, &owners)?;
                 check_failures(index, &failures, missing, &self.exclusions)?;

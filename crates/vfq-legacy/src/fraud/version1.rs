@@ -96,6 +96,7 @@ impl FraudProof {
         EvidenceSubject {
             owner: record.id(),
             reset_count: record.reset_count,
+            signing_key: None,
             views: sides.map(|side| side.view),
             key_set_sequence: first.min(second),
         }

@@ -8,10 +8,10 @@ use vfq_core::ids::ViewId;
 use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::state::Catalog;
 use vfq_verify::fraud::{self, EvidenceError, LoggedRoot};
-use vfq_verify::round::LoggedResult;
 use vfq_verify::row_proof::{RowProof, RowProofError};
 use vfq_verify::{Trust, build_root_context};
 
+use crate::results::LoggedResult;
 use crate::tree::verify_tree_proof;
 use crate::view_scan::{derive_view_scan, get_view, select_measures};
 
@@ -115,9 +115,13 @@ impl Claim {
     }
 
     fn verify(&self, trust: &Trust, catalog: &Catalog) -> Result<Cells> {
-        let ClaimOpening::View { view, scan, proof } = &self.opening else {
-            let claim = self.to_current().expect("the claim opens no view");
-            return Ok(claim.verify(trust, catalog)?.cells().clone());
+        let (view, scan, proof) = match &self.opening {
+            ClaimOpening::View { view, scan, proof } => (view, scan, proof),
+            ClaimOpening::Result(logged) => {
+                logged.verify_inclusion(trust)?;
+                let claim = self.to_current().expect("the claim opens no view");
+                return Ok(claim.verify(trust, catalog)?.cells().clone());
+            }
         };
         self.root.verify(trust)?;
         scan.validate(catalog.attributes())?;
@@ -131,7 +135,7 @@ impl Claim {
 
     fn to_current(&self) -> Option<fraud::Claim> {
         let ClaimOpening::Result(logged) = &self.opening else { return None };
-        Some(fraud::Claim { root: self.root.clone(), logged: logged.clone() })
+        Some(fraud::Claim { root: self.root.clone(), result: logged.result.clone().into() })
     }
 
     fn to_subject(&self) -> EvidenceSubject {
@@ -144,6 +148,6 @@ impl Claim {
         };
         let (owner, reset_count) =
             (self.root.signed.body.owner, self.root.record_proof.record().reset_count);
-        EvidenceSubject { owner, reset_count, views, key_set_sequence }
+        EvidenceSubject { owner, reset_count, signing_key: None, views, key_set_sequence }
     }
 }

@@ -128,5 +128,6 @@ fn claim_in_a_round_converts_to_a_current_fraud_proof() {
     let (cells, current) =
         (proof.verify(&trust, state.catalog()).unwrap(), proof.to_current().unwrap());
     assert_eq!(current.verify(&trust, state.catalog()).unwrap().cells(), cells.each_ref());
-    assert_eq!(current.to_subject(), proof.to_subject());
+    let signing_key = Some(state.record().enrollment.body.public_key);
+    assert_eq!(current.to_subject(), EvidenceSubject { signing_key, ..proof.to_subject() });
 }

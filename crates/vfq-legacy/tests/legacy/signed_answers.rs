@@ -103,7 +103,7 @@ fn rejects_forged_round_results_and_row_proofs() {
             saved.round_scans[0].results.as_mut().unwrap().batches.extend_from_within(..1)
         }),
         ("malformed", |saved| {
-            saved.round_scans[0].results.as_mut().unwrap().batches[0].1[0].1.truncate(9)
+            saved.round_scans[0].results.as_mut().unwrap().batches[0].openings[0].1.truncate(9)
         }),
         ("row proof of owner 1 is rejected", |saved| {
             let proof = saved.row_proofs[0][&OwnerId(0)].clone();

@@ -90,7 +90,8 @@ async fn serve_answer_part(
     match part {
         ["outcome"] => Ok(build_json_response(&retained.build_outcome(min_cell_count))),
         ["saved"] => {
-            let content = run_blocking(move || retained.saved.get().map(Answer::encode_file)).await;
+            let content =
+                run_blocking(move || retained.saved.get().and_then(Answer::encode_file)).await;
             Ok(build_response(
                 "application/octet-stream",
                 content.ok_or_else(HttpError::not_found)?,

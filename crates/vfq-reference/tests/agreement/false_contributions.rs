@@ -52,7 +52,7 @@ fn build_network(row_count: usize, values: &[Value; 5], min_group_count: usize) 
 }
 
 fn collect_committed(network: &Network, sql: &str) -> CommittedAnswer {
-    network.collect_committed(vec![Statement::new(sql, Plan::OnDemand)]).1
+    network.collect_committed(Statement::new(sql, Plan::OnDemand))
 }
 
 fn needs_proof(answer: &CommittedAnswer, share: f64) -> Result<bool, AnswerError> {
@@ -182,8 +182,8 @@ fn unfiltered_scan_that_omits_rows_needs_a_proof() {
 #[test]
 fn false_record_that_prolongs_a_search_needs_a_proof() {
     let sql = format!("SELECT MAX(dispense_amount) {FROM}");
-    let statements = vec![Statement::new(&sql, Plan::OnDemand)];
-    let (_, mut answer) = build_network_with_one_false_row().run_plans(statements);
+    let statements = [Statement::new(&sql, Plan::OnDemand)];
+    let mut answer = build_network_with_one_false_row().run_plans(&statements, &|_| true);
     for share in [PROVE_ALL, SHARE] {
         answer.set_refinement_count(&sql, 3);
         assert!(matches!(needs_proof(&answer, share), Err(AnswerError::Evaluation { .. })));

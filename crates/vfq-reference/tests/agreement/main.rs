@@ -4,6 +4,7 @@ mod commitments;
 mod false_contributions;
 mod mutations;
 mod network;
+mod proof_rule;
 mod valid_answers;
 
 use rand::Rng;
@@ -51,12 +52,12 @@ fn compare_on_file(file: &[u8], trust: &Trust, case: &str) -> Result<Answer, Err
 }
 
 fn convert_answer(answer: &vfq_client::Answer) -> Answer {
+    assert!(answer.is_proved());
     let statements = answer.summary().statements.iter().zip(answer.tables());
     let statements = statements.map(|(summary, table)| StatementResult {
         sql: summary.statement.sql.clone(),
         table: table.clone(),
         included: summary.owners.included.to_vec(),
-        proved: summary.proved.to_vec(),
         excluded: (summary.owners.excluded.iter())
             .map(|exclusion| (exclusion.owner, exclusion.reason.to_string()))
             .collect(),
@@ -65,7 +66,6 @@ fn convert_answer(answer: &vfq_client::Answer) -> Answer {
     Answer {
         author: answer.saved_by().unwrap().0,
         checkpoint: (answer.checkpoint().size(), answer.checkpoint().root().0),
-        max_unproved_share: answer.summary().max_unproved_share,
         statements: statements.collect(),
     }
 }

@@ -1,15 +1,11 @@
 //! Answers that an analyst, or a registry quorum, has changed and signed again.
 
-use std::sync::Arc;
-
-use rand::seq::{IndexedMutRandom, IndexedRandom};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_client::SavedAnswer;
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::Write;
 use vfq_core::ids::OwnerId;
-use vfq_core::keys::Signed;
 use vfq_core::merkle::{LogHasher, TreeHasher};
 use vfq_core::state::RegistryState;
 use vfq_core::sync::{NonceProof, PrefixProof, SealedCheckpoint};
@@ -33,7 +29,7 @@ pub fn run_seeded_cases(case_count: u64, check_case: impl Fn(&mut ChaCha8Rng, &s
 
 #[test]
 fn mutated_bytes_get_equal_outcomes() {
-    let saved = NETWORK.collect_mixed_answer();
+    let saved = NETWORK.collect_mixed_answer(&[3]);
     let (body, state_size) = (encode(&saved), encode(&saved.state).len());
     let regions = [0..1_200, 0..state_size, state_size..state_size + 400, state_size..body.len()];
     run_seeded_cases(800, |random, case| {
@@ -45,11 +41,9 @@ fn mutated_bytes_get_equal_outcomes() {
 
 #[test]
 fn mutated_structures_get_equal_outcomes() {
-    let unproved = NETWORK.collect_mixed_answer();
-    let mut proved = unproved.clone();
-    [3, 5, 12].into_iter().for_each(|owner| NETWORK.add_row_proof(&mut proved, 0, OwnerId(owner)));
+    let saved = NETWORK.collect_mixed_answer(&[3]);
     run_seeded_cases(400, |random, case| {
-        let mut saved = if random.random_ratio(1, 8) { &proved } else { &unproved }.clone();
+        let mut saved = saved.clone();
         (0..random.random_range(1..4)).for_each(|_| mutate_structure(&mut saved, random));
         compare_verifiers(&saved, case).is_ok()
     });
@@ -57,11 +51,11 @@ fn mutated_structures_get_equal_outcomes() {
 
 #[test]
 fn mutated_row_proofs_get_equal_outcomes() {
-    let mut saved = NETWORK.collect_mixed_answer();
-    NETWORK.add_row_proof(&mut saved, 1, LARGE_OWNER);
+    let sql = "SELECT SUM(days_supply) FROM records WHERE diagnosis_code LIKE 'E11%'";
+    let saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(sql)], &[LARGE_OWNER.0]);
     run_seeded_cases(150, |random, case| {
         let mut saved = saved.clone();
-        let proof = saved.row_proofs[1].get_mut(&LARGE_OWNER).unwrap();
+        let proof = saved.row_proofs[0].get_mut(&LARGE_OWNER).unwrap();
         let field =
             if random.random_ratio(1, 8) { &mut proof.cells[0] } else { &mut proof.argument };
         // The chunk trees are at the start of a proof.
@@ -75,7 +69,7 @@ fn mutated_row_proofs_get_equal_outcomes() {
 #[test]
 fn mutated_records_that_a_quorum_seals_get_equal_outcomes() {
     let saved =
-        NETWORK.collect_answer(vec![NETWORK.plan_statement("SELECT COUNT(*) FROM records")]);
+        NETWORK.collect_answer(vec![NETWORK.plan_statement("SELECT COUNT(*) FROM records")], &[]);
     run_seeded_cases(500, |random, case| {
         let (mut saved, mut bytes) = (saved.clone(), encode(&saved.state.delta.records));
         let index = random.random_range(0..bytes.len());
@@ -89,7 +83,7 @@ fn mutated_records_that_a_quorum_seals_get_equal_outcomes() {
 #[test]
 fn mutated_catalogs_that_a_quorum_seals_get_equal_outcomes() {
     let sql = "SELECT sex, SUM(days_supply) FROM records WHERE owner_id = 3 GROUP BY 1";
-    let saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(sql)]);
+    let saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(sql)], &[]);
     run_seeded_cases(1_000, |random, case| {
         let (mut saved, mut bytes) = (saved.clone(), encode(&saved.state.delta.catalog));
         let index = random.random_range(0..bytes.len());
@@ -101,7 +95,7 @@ fn mutated_catalogs_that_a_quorum_seals_get_equal_outcomes() {
 }
 
 /// Seals the state of `saved`, if it has a root, and returns whether both verifiers accept it and
-/// expect the same owners. No round has that state, so every owner is reported as offline.
+/// expect the same owners. `saved` must report every owner as offline.
 fn seal_and_compare(mut saved: SavedAnswer, case: &str) -> bool {
     let Ok(state) = RegistryState::apply_summary_delta(None, &saved.state.delta) else {
         return false;
@@ -111,12 +105,6 @@ fn seal_and_compare(mut saved: SavedAnswer, case: &str) -> bool {
     log.push(LogHasher::hash_leaf(&seal.to_leaves()[0]));
     let signed = NETWORK.registry.sign_checkpoint(&log);
     saved.state.checkpoint = SealedCheckpoint::build(&log, signed, seal).unwrap();
-    for scan in &mut saved.round_scans {
-        let batches = scan.results.take().unwrap().batches;
-        let owners = batches.iter().flat_map(|(proof, _)| proof.owners.iter());
-        scan.failures.extend(owners.map(|owner| (owner, ReportedReason::Offline)));
-        scan.failures.sort();
-    }
     let Err(errors) = compare_verifiers(&saved, case) else { return true };
     let [fast, reference] = errors.each_ref().map(|error| error.contains("no owner"));
     assert_eq!(fast, reference, "{case}: {errors:?}");
@@ -126,31 +114,15 @@ fn seal_and_compare(mut saved: SavedAnswer, case: &str) -> bool {
 #[test]
 fn both_reject_row_proof_that_omits_selected_chunks() {
     let (mut saved, mut proof) =
-        (NETWORK.collect_mixed_answer(), NETWORK.prove_scans(LARGE_OWNER, &[]));
+        (NETWORK.collect_mixed_answer(&[0]), NETWORK.prove_scans(LARGE_OWNER, &[]));
     proof.cells.push(Vec::new().into());
     saved.row_proofs[1].insert(LARGE_OWNER, proof);
     assert!(compare_verifiers(&saved, "omitted").unwrap_err()[1].contains("omitted chunk"));
 }
 
 #[test]
-fn both_reject_results_that_a_replaced_key_set_has_logged() {
-    let (mut network, catalog) = (NETWORK.clone(), NETWORK.registry.state().catalog());
-    let mut key_set = catalog.key_set().body.clone();
-    key_set.sequence += 1;
-    let key_set = Signed::sign(key_set, catalog.network(), &derive_key("steward", 0));
-    network.registry.submit(&Write::InstallKeySet(key_set)).unwrap();
-    let mut saved = network.collect_mixed_answer();
-    compare_verifiers(&saved, "current").unwrap();
-
-    // Both sets have the same keys, so the signatures of the checkpoint stay valid.
-    let (proof, _) = &mut saved.round_scans[0].results.as_mut().unwrap().batches[0];
-    Arc::make_mut(&mut proof.entry).checkpoint.key_set = catalog.key_set().clone();
-    assert!(compare_verifiers(&saved, "replaced").unwrap_err()[1].contains("replaced key set"));
-}
-
-#[test]
 fn both_accept_only_an_analyst_as_author() {
-    let mut saved = NETWORK.collect_mixed_answer();
+    let mut saved = NETWORK.collect_mixed_answer(&[3]);
     for role in ["analyst", "coordinator", "owner", "registry", "unknown"] {
         let key = derive_key(role, 1);
         saved.author = key.public_key();
@@ -162,16 +134,16 @@ fn both_accept_only_an_analyst_as_author() {
 
 #[test]
 fn both_apply_the_limits_of_the_trust_file() {
-    let saved = NETWORK.collect_mixed_answer();
+    let saved = NETWORK.collect_mixed_answer(&[3]);
     let (file, size) =
         (sign_file(&encode(&saved), &derive_key("analyst", 0)), saved.state.checkpoint.size());
     for (min_signatures, end_index, is_valid) in
-        [(5, size + 9, true), (6, size + 9, false), (0, size, false)]
+        [(5, size, true), (6, size, false), (0, size - 1, false)]
     {
         let trust = Trust { min_signatures, key_set_end_indexes: vec![end_index], ..build_trust() };
         assert_eq!(compare_on_file(&file, &trust, "trust").is_ok(), is_valid);
     }
-    for (end_index, is_valid) in [(size, false), (i64::MAX as u64, true)] {
+    for (end_index, is_valid) in [(size - 1, false), (i64::MAX as u64, true)] {
         let trust = Trust { epoch: 1, key_set_end_indexes: vec![end_index], ..build_trust() };
         assert_eq!(compare_on_file(&file, &trust, "later epoch").is_ok(), is_valid);
     }
@@ -179,52 +151,37 @@ fn both_apply_the_limits_of_the_trust_file() {
 
 #[test]
 fn both_reject_padded_integer_under_the_original_signature() {
-    let mut file = sign_file(&encode(&NETWORK.collect_mixed_answer()), &derive_key("analyst", 0));
+    let mut file =
+        sign_file(&encode(&NETWORK.collect_mixed_answer(&[3])), &derive_key("analyst", 0));
     file.truncate(file.len() - 32);
-    let last_body_index = file.len() - 65;
-    file.insert(last_body_index, 0x80);
+    // The length of the checkpoint's origin follows the author.
+    let index = vfq_client::ANSWER_FORMAT.magic.len() + 2 + 32;
+    drop(file.splice(index..=index, [file[index] | 0x80, 0]));
     file.extend(blake3::hash(&file).as_bytes());
     assert!(compare_on_file(&file, &build_trust(), "padded").is_err());
 }
 
 fn mutate_structure(saved: &mut SavedAnswer, random: &mut ChaCha8Rng) {
     use ReportedReason::*;
-    let reason =
-        *[Offline, Timeout, TooManyGroups, NoRowProof, OtherStatement].choose(random).unwrap();
+    let reason = *[Offline, Timeout, TooManyGroups, NoRowProof, OtherStatement, CrossCheckFailed]
+        .choose(random)
+        .unwrap();
     let owner = OwnerId(*[0, 1, 3, 5, 12, 15, OWNER_COUNT].choose(random).unwrap());
-    let Some(scan) = saved.round_scans.choose_mut(random) else { return };
-    match random.random_range(0..20) {
-        0 | 1 => mutate_list(&mut scan.failures, random),
-        2..6 => {
-            if let Some(results) = &mut scan.results {
-                results.batches.retain(|(proof, _)| !proof.owners.contains(owner));
-            }
-            scan.failures.retain(|failure| failure.0 != owner);
-            let reports = if random.random() { &mut scan.failures } else { &mut saved.exclusions };
-            reports.insert(0, (owner, reason));
-        }
-        6..9 => saved.exclusions.push((owner, reason)),
-        9 => {
-            scan.results = None;
-            scan.failures =
-                (0..random.random_range(3..5)).map(|id| (OwnerId(id), reason)).collect();
-        }
-        10 | 11 => {
-            let Some(results) = &mut scan.results else { return };
-            match (random.random_range(0..3), results.batches.choose_mut(random)) {
-                (0, Some((proof, _))) => mutate_list(&mut proof.siblings, random),
-                (1, Some((_, openings))) => mutate_list(openings, random),
-                _ => mutate_list(&mut results.batches, random),
-            }
-        }
-        12 => mutate_list(&mut saved.round_scans, random),
+    let Some(proofs) = saved.row_proofs.last_mut() else { return };
+    match random.random_range(6..20) {
+        6..9 => _ = saved.exclusions.insert(owner, reason),
+        9 => _ = saved.exclusions.remove(&owner),
+        10 => drop(proofs.pop_first()),
+        11 => proofs.extend(proofs.values().next().cloned().map(|proof| (owner, proof))),
+        12 => proofs.values_mut().for_each(|proof| mutate_list(&mut proof.cells, random)),
         13 => mutate_list(&mut saved.statements, random),
         14 => mutate_list(&mut saved.row_proofs, random),
         15 => {
             (0..3).for_each(|_| mutate_list(&mut saved.state.checkpoint.signed.signatures, random))
         }
-        16 => saved.policy.min_coverage = *[-0.1, 0.4, 0.6, 0.61, f64::NAN].choose(random).unwrap(),
-        17 => saved.max_unproved_share = *[0.0, 0.999, 1.1, f64::NAN].choose(random).unwrap(),
+        16 | 17 => {
+            saved.policy.min_coverage = *[-0.1, 0.01, 0.2, 0.26, f64::NAN].choose(random).unwrap()
+        }
         18 => saved.state.prefix_proof = PrefixProof::build(NETWORK.registry.log(), 1, 2).ok(),
         _ => {
             saved.state.nonce_proof =

@@ -7,23 +7,16 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_client::SavedAnswer;
-use vfq_core::encoding::encode;
 use vfq_core::entry::{Action, OwnerEnrollment, Write};
-use vfq_core::hash::Hash;
 use vfq_core::ids::{AttributeId, MemberId, OwnerId};
-use vfq_core::keys::{SecretKey, Signable, Signed};
-use vfq_core::merkle::{MultiproofLayout, PrunedTree};
-use vfq_core::owner_set::OwnerSet;
+use vfq_core::keys::Signed;
 use vfq_core::predicate::Predicate;
 use vfq_core::root::RowCommitment;
-use vfq_core::round::old::{Round, RoundProof, RoundScan};
-use vfq_core::round::{Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot};
 use vfq_core::row_scan::{CellCodec, Cells, RowScan};
 use vfq_core::schema::{Attribute, CodeSystem, Domain, ValueType};
-use vfq_core::sync::SyncScope;
 use vfq_core::value::Value;
 use vfq_plan::{BoundPlan, EvaluationError, Plan, bind_plan};
-use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
+use vfq_replica::testing::{TestRegistry, TestRound, build_genesis, derive_key};
 use vfq_row_proof::{
     BlindingKey, CommittedRows, Layout, ListKind, Lists, Objective, SealedSegment, SegmentLocation,
     seal_segment,
@@ -32,13 +25,10 @@ use vfq_rows::{Column, RowBatch};
 use vfq_sql::parse_query;
 use vfq_verify::answer::{
     AnswerError, AnswerVerifier, CommittedAnswer, CoveragePolicy, CoverageScope, ReportedReason,
-    SavedRoundScan, Statement,
+    Statement,
 };
-use vfq_verify::round::SavedResults;
+use vfq_verify::build_root_context;
 use vfq_verify::row_proof::RowProof;
-use vfq_verify::{VerifiedState, build_root_context};
-
-use crate::build_trust;
 
 pub const OWNER_COUNT: u32 = 18;
 /// It has a sorted segment, of which row proofs omit chunks.
@@ -55,6 +45,8 @@ const CHALLENGED_OWNER: OwnerId = OwnerId(14);
 const RESET_OWNER: OwnerId = OwnerId(15);
 const REVOKED_OWNER: OwnerId = OwnerId(16);
 const EMPTY_OWNER: OwnerId = OwnerId(17);
+
+const POLICY: CoveragePolicy = CoveragePolicy { min_coverage: 0.0, scope: CoverageScope::All };
 
 pub static NETWORK: LazyLock<Network> = LazyLock::new(Network::new);
 
@@ -102,7 +94,7 @@ impl Network {
 
         network.enroll_again(REVOKED_OWNER, |enrollment| enrollment.is_revoked = true);
         network.enroll_again(ROTATED_OWNER, |enrollment| {
-            enrollment.public_key = get_current_key(ROTATED_OWNER).public_key();
+            enrollment.public_key = derive_key("rotated", 0).public_key();
         });
         let subject = network.registry.build_challenge(SUSPENDED_OWNER).subject;
         for action in [
@@ -128,89 +120,77 @@ impl Network {
         bind_plan(&parse_query(sql, self.schema()).unwrap(), plan, self.registry.state()).unwrap()
     }
 
-    /// Returns the answer to `statements` without row proofs. It refines their plans if necessary.
-    pub fn collect_answer(&self, statements: Vec<Statement>) -> SavedAnswer {
-        self.collect_committed(statements).0
+    /// Returns the saved answer to `statements` from `owners`, which must be honest and selected.
+    /// It reports all others as offline.
+    pub fn collect_answer(&self, statements: Vec<Statement>, owners: &[u32]) -> SavedAnswer {
+        let owners = Vec::from_iter(owners.iter().copied().map(OwnerId));
+        let (statements, committed) = self.refine_plans(statements, &|id| owners.contains(&id));
+        let row_proofs = committed.statements().iter().map(|statement| {
+            let selected = statement.plan().selected_owners.iter().filter(|id| owners.contains(id));
+            let included = selected.copied().filter(|&id| committed.get_exclusion(id).is_none());
+            let groups = statement.group_owners(included).into_iter();
+            let proofs = groups.flat_map(|(scans, owners)| {
+                owners.into_iter().map(move |id| (id, self.prove_scans(id, &scans)))
+            });
+            proofs.collect()
+        });
+        let others = (0..OWNER_COUNT).map(OwnerId).filter(|id| !owners.contains(id));
+        SavedAnswer {
+            author: derive_key("analyst", 0).public_key(),
+            state: committed.state().to_update(),
+            policy: POLICY,
+            statements,
+            exclusions: others.map(|id| (id, ReportedReason::Offline)).collect(),
+            row_proofs: row_proofs.collect(),
+        }
     }
 
-    /// Like [`Self::collect_answer`], and also returns the verifier's state.
-    pub fn collect_committed(
+    /// Returns the contributions of all owners but one to `statement`, without row proofs.
+    pub fn collect_committed(&self, statement: Statement) -> CommittedAnswer {
+        self.refine_plans(vec![statement], &|owner| owner != OFFLINE_OWNER).1
+    }
+
+    fn refine_plans(
         &self,
         mut statements: Vec<Statement>,
-    ) -> (SavedAnswer, CommittedAnswer) {
-        let (saved, committed) = self.run_plans(statements.clone());
+        is_online: &dyn Fn(OwnerId) -> bool,
+    ) -> (Vec<Statement>, CommittedAnswer) {
+        let committed = self.run_plans(&statements, is_online);
         if let Err(AnswerError::Evaluation { sql, error: EvaluationError::NeedsRefinement(plan) }) =
             committed.clone().finish()
         {
             statements.iter_mut().find(|statement| statement.sql == sql).unwrap().plan = plan;
-            return self.collect_committed(statements);
+            return self.refine_plans(statements, is_online);
         }
-        (saved, committed)
+        (statements, committed)
     }
 
     /// Collects the contributions to the plans of `statements`, without refining them.
-    pub fn run_plans(&self, statements: Vec<Statement>) -> (SavedAnswer, CommittedAnswer) {
-        let (mut registry, mut round) = (self.registry.clone(), Round::default());
-        let scans =
-            statements.iter().flat_map(|statement| self.bind_statement(statement).row_scans);
-        for (index, bound) in scans.enumerate() {
-            // The other analysts' scans give each leaf siblings.
-            let scans = [vec![0xff], vec![0xfe], encode(&bound.scan)].into_iter();
-            let scans = scans.map(|scan| RoundScan { scan: scan.into(), askers: Vec::new() });
-            round.lanes[index % 2].extend(scans);
-        }
-        let (round_id, round_proof) = registry.open_round(&round);
-        let update = registry.build_update(SyncScope::Full, 0);
-        let state = VerifiedState::advance(&build_trust(), None, &update).unwrap();
-        let policy = CoveragePolicy { min_coverage: 0.0, scope: CoverageScope::All };
+    pub fn run_plans(
+        &self,
+        statements: &[Statement],
+        is_online: &dyn Fn(OwnerId) -> bool,
+    ) -> CommittedAnswer {
+        let plans = Vec::from_iter(statements.iter().map(|other| self.bind_statement(other)));
+        let scans = plans.iter().flat_map(|plan| &plan.row_scans).map(|bound| &bound.scan);
+        let mut round = TestRound::open(&self.registry, scans);
         let parse = |statement: &Statement| parse_query(&statement.sql, self.schema()).unwrap();
         let queries = statements.iter().map(|statement| (statement.clone(), parse(statement)));
-        let mut verifier = AnswerVerifier::new(&state, policy, queries.collect()).unwrap();
-
-        let targets = verifier.list_slots().map(|slots| {
-            let owners = slots.list_missing().map(|(owner, _)| (owner, ReportedReason::Offline));
-            owners.partition::<Vec<_>, _>(|&(owner, _)| owner != OFFLINE_OWNER)
+        let mut verifier =
+            AnswerVerifier::new(round.round.state(), POLICY, queries.collect()).unwrap();
+        round.add_cells(&mut verifier, |scan, id| {
+            is_online(id).then(|| self.encode_cells(id, scan))
         });
-        let mut round_scans = Vec::new();
-        let row_scans =
-            Vec::from_iter(verifier.round_scans().iter().map(|scan| &scan.bound().scan));
-        let lanes = Lane::ALL.map(|lane| LaneId { round: round_id, lane });
-        for (scan, (owners, failures)) in row_scans.iter().zip(targets) {
-            let owners = Vec::from_iter(owners.into_iter().map(|(owner, _)| owner));
-            let (lane, position) = round_proof.manifest.find_scan(&scan.compute_digest()).unwrap();
-            let leaf = (lanes[lane.index()], position);
-            let results = self.log_results(registry.clone(), &round_proof, leaf, scan, &owners);
-            round_scans.push(SavedRoundScan { results: Some(results), failures });
-        }
-
-        verifier.add_saved_results(&build_trust(), round_scans.clone()).unwrap();
-        let saved = SavedAnswer {
-            author: derive_key("analyst", 0).public_key(),
-            state: state.to_update(),
-            policy,
-            row_proofs: vec![BTreeMap::new(); statements.len()],
-            statements,
-            round_scans,
-            exclusions: Vec::new(),
-            max_unproved_share: 1.0,
-        };
-        (saved, verifier.into_committed())
+        verifier.into_committed()
     }
 
-    /// Returns the answer to two statements, which select few owners.
-    pub fn collect_mixed_answer(&self) -> SavedAnswer {
-        self.collect_answer(vec![
-            self.plan_statement("SELECT sex, COUNT(*) FROM records WHERE owner_id IN (0, 3, 5, 12, 15) GROUP BY 1"),
-            Statement::new("SELECT SUM(days_supply) FROM records WHERE diagnosis_code LIKE 'E11%' AND owner_id < 4", Plan::OnDemand),
-        ])
-    }
-
-    /// Adds the row proof of `owner` for the statement with `index`.
-    pub fn add_row_proof(&self, saved: &mut SavedAnswer, index: usize, owner: OwnerId) {
-        let mut scans = self.bind_statement(&saved.statements[index]).row_scans;
-        scans.retain(|bound| bound.targets.iter().any(|target| target.0 == owner));
-        let scans = Vec::from_iter(scans.into_iter().map(|bound| bound.scan));
-        saved.row_proofs[index].insert(owner, self.prove_scans(owner, &scans));
+    /// Returns the answer to two statements from `owners`. Both select owners 0 and 3.
+    pub fn collect_mixed_answer(&self, owners: &[u32]) -> SavedAnswer {
+        let statements = [
+            "SELECT sex, COUNT(*) FROM records WHERE owner_id IN (0, 3, 5, 12, 15) GROUP BY 1",
+            "SELECT SUM(days_supply) FROM records WHERE diagnosis_code LIKE 'E11%' AND owner_id < 4",
+        ];
+        self.collect_answer(statements.map(|sql| self.plan_statement(sql)).into(), owners)
     }
 
     pub fn prove_scans(&self, owner: OwnerId, scans: &[RowScan]) -> RowProof {
@@ -241,50 +221,8 @@ impl Network {
         CellCodec::new(scan, self.schema()).unwrap().encode_cells(&cells)
     }
 
-    /// Logs the results of `owners` for `scan` in several entries, each of which has one more owner.
-    fn log_results(
-        &self,
-        registry: TestRegistry,
-        round: &RoundProof,
-        (lane, position): (LaneId, u32),
-        scan: &RowScan,
-        owners: &[OwnerId],
-    ) -> SavedResults {
-        let (state, assignment) = (registry.state(), Hash([7; 32]));
-        let scan_count = round.manifest.lanes[lane.lane.index()].len();
-        let sign_result = |&owner: &OwnerId| {
-            let (cells, owner_root) =
-                (self.encode_cells(owner, scan), state.get_root_digest(owner).unwrap());
-            let (leaf, mut hashes) =
-                (ResultLeaf::Cells([9; 16], &cells), vec![Hash([1; 32]); scan_count]);
-            hashes[position as usize] = leaf.compute_hash(&scan.compute_digest(), &owner_root);
-            let tree = PrunedTree::from_leaves(hashes).unwrap();
-            let root = ResultRoot { owner, lane, owner_root, assignment, tree_root: tree.root() };
-            let signature = Signed::sign(root, state.network(), &get_current_key(owner)).signature;
-            let layout = MultiproofLayout::new(scan_count as u32, &[position]).unwrap();
-            let (siblings, mut opening) = (tree.prove(&layout).unwrap()[1..].into(), Vec::new());
-            Opening { signature, leaves: vec![leaf].into(), siblings }.encode(&mut opening);
-            ((owner, root.compute_digest(state.network())), (assignment, opening.into()))
-        };
-        let order = LogOrder::default().update(state);
-        let batches = owners.chunks(7).map(|owners| {
-            let (mut digests, openings): (Vec<_>, _) = owners.iter().map(sign_result).unzip();
-            digests.push((OFFLINE_OWNER, Hash([2; 32])));
-            let (entry, tree) = order.build_entry(lane, digests).unwrap();
-            let owners = OwnerSet::from_iter(owners.iter().copied());
-            let (_, layout) =
-                order.index_leaves(&entry.owners).unwrap().build_layout(&owners).unwrap();
-            let siblings = tree.prove(&layout).unwrap().split_off(owners.len());
-            let mut registry = registry.clone();
-            registry.advance_clock(500 * owners.len() as u64);
-            let entry = Arc::new(registry.log_result_roots(entry).unwrap());
-            (LogProof { entry, owners, siblings }, openings)
-        });
-        SavedResults { round: round.clone(), batches: batches.collect() }
-    }
-
     /// An owner with an even identifier has also appended some rows twice, and retracted the copies.
-    fn publish_root(&mut self, owner: OwnerId) {
+    pub fn publish_root(&mut self, owner: OwnerId) {
         let (state, schema) = (self.registry.state(), self.schema());
         let rows = generate_rows(schema, owner, 0);
         let claimed_rows = generate_rows(schema, owner, (owner == DISHONEST_OWNER).into());
@@ -330,10 +268,6 @@ impl Network {
         let signed = Signed::sign(enrollment, state.network(), &derive_key("steward", 0));
         self.registry.submit(&Write::EnrollOwner(signed)).unwrap();
     }
-}
-
-fn get_current_key(owner: OwnerId) -> SecretKey {
-    derive_key(if owner == ROTATED_OWNER { "rotated" } else { "owner" }, owner.0)
 }
 
 /// The last 9 rows, which form a segment, have no value of an announced attribute.

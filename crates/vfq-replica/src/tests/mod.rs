@@ -118,6 +118,7 @@ fn build_fraud_report(view: ViewId, key_set_sequence: u32) -> Action {
     let subject = EvidenceSubject {
         owner: OWNER,
         reset_count: 0,
+        signing_key: None,
         views: [ViewId(1), view],
         key_set_sequence,
     };

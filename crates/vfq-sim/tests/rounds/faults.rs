@@ -65,9 +65,9 @@ async fn a_group_has_one_checkpoint_and_one_owner_set_across_lanes() {
     let answer = network.session.query_group(&statements, &require_coverage(0.0)).await.unwrap();
 
     let lanes = answer.list_round_scans().map(|contributions| {
-        let round = contributions.results()[0].round();
+        let round = &contributions.find_entry(OwnerId(0)).unwrap().round;
         assert_eq!(round.state().checkpoint(), answer.checkpoint());
-        round.find_scan(&contributions.scan().compute_digest()).unwrap().0
+        round.find_scan(&contributions.scan().compute_digest()).unwrap().0.lane
     });
     assert_eq!(Vec::from_iter(lanes), [Lane::Fast, Lane::Fast, Lane::Slow]);
     assert_eq!(list_exclusions(&answer), ["1 offline"]);

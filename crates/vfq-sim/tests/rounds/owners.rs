@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use vfq_client::{Answer, QueryError, Session, SessionOptions};
+use vfq_client::{Answer, AuditedRound, QueryError, Session, SessionOptions};
 use vfq_core::aggregate::Aggregate;
 use vfq_core::entry::Action;
 use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
+use vfq_core::round::{ResultEvidence, RoundId};
 use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_owner::{Interceptor, LoggedQuery, OwnerConfig, OwnerHandle, OwnerOptions, start_owner};
@@ -108,43 +109,49 @@ async fn a_statement_on_a_few_owners_reaches_only_those() {
     assert_eq!(Vec::from_iter(owner_sets), [[2, 5].into(), (0..OWNER_COUNT).collect()]);
 }
 
+async fn fetch_own_evidence(session: &Session, answer: &Answer, owner: OwnerId) -> ResultEvidence {
+    *session.fetch_claims(&answer.to_committed().list_logged_cells(owner)).await.remove(0).result
+}
+
+async fn fetch_audited_evidence(
+    auditor: &Session,
+    answer: &Answer,
+    owner: OwnerId,
+) -> ResultEvidence {
+    let round = RoundId::from_checkpoint_size(answer.checkpoint().size());
+    let audited = auditor.get_round(Some(round)).await.unwrap();
+    let (scan, _) = &audited.scans[0];
+    auditor.fetch_round_results(&audited, scan, &[owner]).await[0].to_evidence(scan).unwrap()
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_owner_that_is_asked_for_a_lane_again_does_not_evaluate_it_again() {
     let network = Network::start(ClusterSettings::for_tests(1)).await;
     let auditor = network.connect_auditor().await;
     let answer = network.session.query(SQL, &require_coverage(1.0)).await.unwrap();
-    let contributions = &answer.statements()[0].round_scans()[0];
     let evaluation_count = network.probe.evaluations.borrow().len();
-
-    let audited = auditor.get_round(Some(contributions.results()[0].round().id())).await.unwrap();
-    let (scan, _) = &audited.scans[0];
-    let results = auditor.fetch_round_results(&audited.round, scan, &[OwnerId(0)]).await.unwrap();
     assert_eq!(
-        results[0].to_evidence(scan).unwrap(),
-        contributions.get_evidence(OwnerId(0)).unwrap()
+        fetch_audited_evidence(&auditor, &answer, OwnerId(0)).await,
+        fetch_own_evidence(&network.session, &answer, OwnerId(0)).await
     );
     assert_eq!(network.probe.evaluations.borrow().len(), evaluation_count);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_owner_that_restarts_gives_an_auditor_the_logged_result_and_logs_both_readers() {
+async fn an_owner_that_restarts_gives_an_auditor_the_logged_result() {
     let mut fixture = OwnerFixture::start(|_, _| ()).await;
     let auditor = fixture.network.connect_auditor().await;
     let answer = fixture.query_as(0, SQL).await;
     fixture.restart().await;
 
-    let contributions = &answer.statements()[0].round_scans()[0];
-    let audited = auditor.get_round(Some(contributions.results()[0].round().id())).await.unwrap();
-    let (scan, _) = &audited.scans[0];
-    let results = auditor.fetch_round_results(&audited.round, scan, &[SITE]).await.unwrap();
-    let evidence = contributions.get_evidence(SITE).unwrap();
-    assert_eq!(results[0].to_evidence(scan).unwrap(), evidence);
+    let session = &fixture.network.session;
+    let evidence = fetch_own_evidence(session, &answer, SITE).await;
+    assert_eq!(fetch_audited_evidence(&auditor, &answer, SITE).await, evidence);
 
-    let later =
-        fixture.query_as(0, SQL).await.statements()[0].round_scans()[0].get_evidence(SITE).unwrap();
+    let later = fetch_own_evidence(session, &fixture.query_as(0, SQL).await, SITE).await;
     assert!(later.cells == evidence.cells && later.salt != evidence.salt);
     let queries = fixture.read_query_log().await;
-    assert_eq!(BTreeSet::from_iter(queries.iter().map(|query| query.analyst)).len(), 2);
+    assert_eq!(BTreeSet::from_iter(queries.iter().map(|query| query.analyst)).len(), 1);
     assert!(queries.iter().all(|query| query.build_definition().is_some()));
 }
 
@@ -155,9 +162,11 @@ async fn only_an_auditor_lists_the_scans_of_another_analyst_or_reads_their_resul
     for (reader, is_allowed) in [(analyst, false), (network.connect_auditor().await, true)] {
         let answer = network.session.query(SQL, &require_coverage(1.0)).await.unwrap();
         let contributions = &answer.statements()[0].round_scans()[0];
-        let round = contributions.results()[0].round();
-        let results = reader.fetch_round_results(round, contributions.scan(), &[OwnerId(0)]).await;
-        assert_eq!(results.unwrap().len(), usize::from(is_allowed));
+        let round = &contributions.find_entry(OwnerId(0)).unwrap().round;
+        let audited = AuditedRound { round: round.clone(), scans: Vec::new(), request: None };
+        let results =
+            reader.fetch_round_results(&audited, contributions.scan(), &[OwnerId(0)]).await;
+        assert_eq!(results.len(), usize::from(is_allowed));
         match reader.get_round(Some(round.id())).await {
             Err(QueryError::Denied(_)) => assert!(!is_allowed),
             result => assert!(is_allowed && result.is_ok()),

@@ -16,7 +16,7 @@ use super::proof_rule::{PROVE_ALL, PROVE_NONE, ProofRule};
 use super::scan_summary::ScanSummary;
 use super::{AnswerError, MissingProofs, RoundContributions, Statement};
 use crate::VerifiedState;
-use crate::fraud::Claim;
+use crate::fraud::LoggedCells;
 use crate::row_proof::{AppendedRows, VerifiedRowProof};
 
 const ACCEPTED: &str = "the same scan and contributions were accepted before";
@@ -96,18 +96,20 @@ impl AcceptedStatement {
             .collect()
     }
 
-    /// Returns what `owner` has committed to each of its scans, as evidence.
-    pub fn list_claims(&self, owner: OwnerId) -> Vec<Claim> {
-        let build_claim = |index: usize| {
-            let results = self.round_scans[index].results();
-            let result = results.iter().find(|result| result.owner() == owner)?;
-            Claim::from_result(result, &self.plan.row_scans[index].scan)
+    /// Returns what the log commits to for each scan of `owner`. A saved answer has nothing.
+    pub fn list_logged_cells(&self, owner: OwnerId) -> Vec<LoggedCells> {
+        let find_cells = |index: usize| {
+            let scan = &self.round_scans[index];
+            let (cells, entry) =
+                (self.find_contribution(index, owner)?.cells, scan.find_entry(owner)?);
+            let (scan, cells, entry) = (scan.scan().clone(), cells.clone(), entry.clone());
+            Some(LoggedCells { owner, scan, cells, entry })
         };
-        self.list_scan_indexes(owner).into_iter().filter_map(build_claim).collect()
+        self.list_scan_indexes(owner).into_iter().filter_map(find_cells).collect()
     }
 
     /// Returns the cells that `owner` has committed to each of its scans, unless one is missing.
-    pub(super) fn read_cells(&self, owner: OwnerId) -> Option<Vec<Cells>> {
+    pub fn read_cells(&self, owner: OwnerId) -> Option<Vec<Cells>> {
         let read_scan = |index| {
             self.find_contribution(index, owner)?;
             let groups = self.summarize_scan(index, &[owner]).groups.into_iter();

@@ -13,6 +13,7 @@ use super::{
     PROVE_ALL, PROVE_NONE, Participants, ReportedReason, StatementSummary, VerifiedAnswer,
 };
 use crate::VerifiedState;
+use crate::fraud::LoggedCells;
 use crate::row_proof::VerifiedRowProof;
 
 /// Contributions that owners have committed to, of which some may still need a row proof.
@@ -37,6 +38,11 @@ impl CommittedAnswer {
     /// Returns the contributions and the row proofs so far.
     pub fn statements(&self) -> &[AcceptedStatement] {
         &self.statements
+    }
+
+    /// Returns what the log commits to for `owner` in all statements.
+    pub fn list_logged_cells(&self, owner: OwnerId) -> Vec<LoggedCells> {
+        self.statements.iter().flat_map(|statement| statement.list_logged_cells(owner)).collect()
     }
 
     /// Selects the owners that need a row proof, from [`PROVE_ALL`] to [`PROVE_NONE`].
@@ -78,7 +84,7 @@ impl CommittedAnswer {
     /// showed them the scans.
     pub fn record_earlier_attempt(&mut self, earlier: &VerifiedState) {
         let count_retractions = |state: &VerifiedState, owner| {
-            Some(state.get_owner(owner)?.current_root()?.counters.retracted_count)
+            Some(state.get_owner(owner)?.current_summary()?.retracted_count)
         };
         let owners = self.statements.iter().flat_map(|other| &other.plan.selected_owners);
         self.retracting_owners.extend(owners.filter(|&&owner| {

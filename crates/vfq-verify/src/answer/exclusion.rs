@@ -77,6 +77,8 @@ pub enum ReportedReason {
     NoRowProof,
     /// The owner was excluded from another statement of the same group.
     OtherStatement,
+    /// The author of a saved answer has excluded the owner as [`ExclusionReason::CrossCheckFailed`].
+    CrossCheckFailed,
 }
 
 impl ExclusionReason {
@@ -118,7 +120,9 @@ impl fmt::Display for ExclusionReason {
             Self::CompactionPending => "compaction_pending",
             Self::MissingAttribute => "missing_attribute",
             Self::MissingView => "missing_view",
-            Self::CrossCheckFailed => "cross_check_failed",
+            Self::CrossCheckFailed | Self::Reported(ReportedReason::CrossCheckFailed) => {
+                "cross_check_failed"
+            }
             Self::Reported(ReportedReason::Offline) => "offline",
             Self::Reported(ReportedReason::Stalled) => "stalled",
             Self::Reported(ReportedReason::Declined) => "declined",

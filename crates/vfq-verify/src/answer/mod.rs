@@ -13,6 +13,7 @@ mod partial_proofs;
 mod participants;
 mod proof_rule;
 mod refinements;
+mod saved;
 mod scan_results;
 mod scan_summary;
 mod slots;
@@ -25,7 +26,8 @@ pub use coverage::{Coverage, CoveragePolicy, CoverageReport, CoverageScope, Owne
 pub use exclusion::{Exclusion, ExclusionReason, ReportedReason};
 pub use participants::{Participant, Participants};
 pub use proof_rule::{MAX_UNPROVED_RECORDS, PROVE_ALL, PROVE_NONE};
-pub use scan_results::{RoundContributions, SavedRoundScan, ScanResults};
+pub use saved::RowProofVerifier;
+pub use scan_results::{RoundContributions, ScanResults};
 pub use slots::{ContributionError, ScanContributions, Slots};
 pub use verified::{AnswerSummary, Assurance, Basis, Statement, StatementSummary, VerifiedAnswer};
 pub use verifier::{AnswerError, AnswerVerifier, MAX_SCANS, MAX_STATEMENTS, validate_request};

@@ -3,39 +3,25 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::round::ResultEvidence;
 use vfq_core::row_scan::{CellAccumulator, CellCodec, CellError, RowScan, RowScanError};
 use vfq_plan::BoundRowScan;
 
 use super::scan_summary::ScanSummary;
 use super::slots::Slots;
-use super::{ContributionError, ReportedReason, ScanContributions};
+use super::{ContributionError, ScanContributions};
 use crate::MAX_SCAN_GROUPS;
 use crate::VerifiedState;
 use crate::results::{BlockResult, LoggedEntry, ResultStatus};
-use crate::round::{SavedResults, SignedResult, VerifiedResult};
 
 /// What the targets of one row scan contributed to an answer.
 #[derive(Debug, Clone)]
 pub struct RoundContributions {
     scan: RowScan,
     cells: ScanContributions,
-    /// One for each owner with cells, by ascending owner id.
-    results: Vec<VerifiedResult>,
     /// The entry of each owner with cells, by ascending owner id. A saved answer has none.
     entries: Vec<(OwnerId, Arc<LoggedEntry>)>,
-}
-
-/// [`RoundContributions`] in the form in which they are saved.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SavedRoundScan {
-    /// The results, if there is any.
-    pub results: Option<SavedResults>,
-    /// The other targets, by ascending owner id.
-    pub failures: Vec<(OwnerId, ReportedReason)>,
 }
 
 impl RoundContributions {
@@ -49,32 +35,10 @@ impl RoundContributions {
         &self.cells
     }
 
-    /// Returns the results that hold those cells, by ascending owner id.
-    pub fn results(&self) -> &[VerifiedResult] {
-        &self.results
-    }
-
     /// Returns the entry that commits to the cells of `owner`.
     pub fn find_entry(&self, owner: OwnerId) -> Option<&Arc<LoggedEntry>> {
         let index = self.entries.binary_search_by_key(&owner, |&(owner, _)| owner).ok()?;
         Some(&self.entries[index].1)
-    }
-
-    /// Iterates over the entry of each owner with cells.
-    pub fn list_entries(&self) -> impl Iterator<Item = &LoggedEntry> {
-        self.entries.iter().map(|(_, entry)| &**entry)
-    }
-
-    /// Returns the signed claim of `owner`, if it has contributed.
-    pub fn get_evidence(&self, owner: OwnerId) -> Option<ResultEvidence> {
-        let index = self.results.binary_search_by_key(&owner, VerifiedResult::owner).ok()?;
-        self.results[index].to_evidence(&self.scan)
-    }
-
-    /// Returns what is needed to verify the contributions again.
-    pub fn to_saved(&self) -> SavedRoundScan {
-        let results = SavedResults::new(&self.results, &self.scan.compute_digest());
-        SavedRoundScan { results, failures: self.cells.failures.clone() }
     }
 }
 
@@ -83,7 +47,6 @@ pub struct ScanResults {
     bound: BoundRowScan,
     digest: Hash,
     state: VerifiedState,
-    results: Vec<VerifiedResult>,
     entries: Vec<(OwnerId, Arc<LoggedEntry>)>,
     codec: CellCodec,
     /// The sum of the cells in `slots` and in `unlogged_cells`.
@@ -111,7 +74,6 @@ impl ScanResults {
             max_cell_count: None,
             max_owner_count: 0,
             digest: bound.scan.compute_digest(),
-            results: Vec::new(),
             entries: Vec::with_capacity(bound.targets.len()),
             bound,
             codec,
@@ -131,27 +93,6 @@ impl ScanResults {
     /// Returns the digest of the scan.
     pub fn digest(&self) -> Hash {
         self.digest
-    }
-
-    /// Adds the cells that `result` has for the scan. It must be of the answer's round.
-    pub(super) fn add_result(&mut self, result: &VerifiedResult) -> Result<(), ContributionError> {
-        let cells = result.get_cells(&self.digest).map_err(ContributionError::Refused)?;
-        self.add_cells(result.owner(), cells)?;
-        self.results.push(result.clone());
-        Ok(())
-    }
-
-    /// Does most of the work of [`Self::add_result`] in advance. The owner stays missing.
-    pub(super) fn prepare_result(&mut self, result: &SignedResult) {
-        let owner = result.owner();
-        if let Some(partition) = self.slots.find_missing_partition(owner)
-            && self.unlogged_cells.get(owner.index()) == Some(&None)
-            && self.accumulator.group_count() <= MAX_SCAN_GROUPS
-            && let Ok(cells) = result.get_cells(&self.digest)
-            && self.accumulate_cells(owner, partition, &cells).is_ok()
-        {
-            self.unlogged_cells[owner.index()] = Some(cells);
-        }
     }
 
     /// Adds the cells of `result`, if they are authentic and logged.
@@ -188,7 +129,12 @@ impl ScanResults {
         }
     }
 
-    fn add_cells(&mut self, owner: OwnerId, cells: Bytes) -> Result<(), ContributionError> {
+    /// Adds the `cells` of `owner`, which the caller must authenticate.
+    pub(super) fn add_cells(
+        &mut self,
+        owner: OwnerId,
+        cells: Bytes,
+    ) -> Result<(), ContributionError> {
         if matches!(self.unlogged_cells.get(owner.index()), Some(Some(other)) if *other != cells) {
             self.rebuild_totals();
         }
@@ -225,15 +171,13 @@ impl ScanResults {
 
     pub(super) fn finish(mut self) -> (ScanSummary, RoundContributions) {
         self.discard_unlogged_cells();
-        self.results.sort_by_cached_key(VerifiedResult::owner);
-        self.results.retain(|result| self.slots.is_filled(result.owner()));
         // The stable sort merges the ascending runs of the entries.
         self.entries.sort_by_key(|&(owner, _)| owner);
         self.entries.retain(|&(owner, _)| self.slots.is_filled(owner));
         let groups = self.accumulator.list_groups().collect();
         let summary = ScanSummary { groups, max_owner_count: self.max_owner_count };
         let (scan, cells) = (self.bound.scan, self.slots.into_contributions());
-        (summary, RoundContributions { scan, cells, results: self.results, entries: self.entries })
+        (summary, RoundContributions { scan, cells, entries: self.entries })
     }
 
     /// Returns the number of `cells` of `owner`, or 0 if they do not decode.

@@ -29,6 +29,8 @@ pub enum ContributionError {
     NotLogged,
     #[error("the scan has several askers, and an earlier entry has the owner")]
     Repeated,
+    #[error("the scan would have too many groups")]
+    TooManyGroups,
 }
 
 /// What the targets of one scan contributed.
@@ -160,13 +162,6 @@ impl Slots {
         if let Some(Slot::Missing { reason, .. }) = self.0.get_mut(owner.index()) {
             *reason = reported;
         }
-    }
-
-    /// Records saved `failures`, and returns whether they are exactly the missing contributions.
-    pub(super) fn report_saved_failures(&mut self, failures: &[(OwnerId, ReportedReason)]) -> bool {
-        failures.iter().for_each(|&(owner, reason)| self.report_failure(owner, reason));
-        (self.list_failures().filter(|&(_, reason)| reason != ReportedReason::OtherStatement))
-            .eq(failures.iter().copied())
     }
 
     pub(super) fn into_contributions(self) -> ScanContributions {

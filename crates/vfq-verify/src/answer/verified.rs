@@ -52,7 +52,7 @@ pub enum Basis {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Assurance {
-    /// Each is signed and logged. Some have no row proof, or there is no contribution.
+    /// Each is authenticated and logged. Some have no row proof, or there is no contribution.
     Committed,
     /// Each also equals the statement's result on its owner's committed rows.
     Proved,
@@ -158,33 +158,12 @@ impl VerifiedAnswer {
         self.statements().iter().flat_map(AcceptedStatement::round_scans)
     }
 
-    /// Returns the excluded owners, each with the reason to give if the inputs imply no other.
-    pub fn list_saved_exclusions(&self) -> Vec<(OwnerId, ReportedReason)> {
-        let exclusions = self.summary.statements.iter().flat_map(|other| &other.owners.excluded);
-        let reasons = exclusions.map(|exclusion| match exclusion.reason {
-            ExclusionReason::Reported(reason @ ReportedReason::NoRowProof) => {
-                (exclusion.owner, reason)
-            }
-            _ => (exclusion.owner, ReportedReason::OtherStatement),
-        });
-        BTreeMap::from_iter(reasons).into_iter().collect()
-    }
-
-    /// Returns the `max_unproved_share` that the row proofs of [`Self::statements`] establish.
-    /// They do not include the partial proofs and those of earlier roots that the answer may rest on.
-    pub fn get_saved_share(&self) -> f64 {
-        let has_current_proofs = self.statements().iter().all(|statement| {
-            let mut owners = statement.appended_rows.keys().chain(statement.proved_parts.keys());
-            owners.all(|owner| statement.row_proofs.contains_key(owner))
-        });
-        if has_current_proofs { self.summary.max_unproved_share } else { PROVE_NONE }
-    }
-
-    /// Returns a copy to which row proofs can be added.
+    /// Returns a copy to which row proofs can be added. It keeps only the whole proofs of the
+    /// answer's own roots, and requires no other.
     pub fn to_committed(&self) -> CommittedAnswer {
         let mut committed = self.committed.clone();
         committed.discard_earlier_proofs();
-        CommittedAnswer { max_unproved_share: self.get_saved_share(), ..committed }
+        CommittedAnswer { max_unproved_share: PROVE_NONE, ..committed }
     }
 
     /// Returns whether every included owner of every statement has a row proof.
@@ -200,14 +179,11 @@ impl VerifiedAnswer {
         self.summary.state.checkpoint()
     }
 
-    /// Returns the answer's checkpoint and those that log its results, by ascending size. The later
-    /// ones extend the first, but could still begin a fork.
+    /// Returns the answer's checkpoint and those that log the results of an earlier format, by
+    /// ascending size. The later ones extend the first, but could still begin a fork.
     pub fn list_checkpoints(&self) -> Vec<&VerifiedCheckpoint> {
-        let results = self.list_round_scans().flat_map(RoundContributions::results);
-        let mut checkpoints = Vec::from_iter(results.map(|result| result.checkpoint()));
-        let entries = self.list_round_scans().flat_map(RoundContributions::list_entries);
-        checkpoints.extend(entries.map(|entry| &entry.checkpoint));
-        checkpoints.extend(self.legacy_checkpoints.iter().chain([self.checkpoint()]));
+        let mut checkpoints =
+            Vec::from_iter(self.legacy_checkpoints.iter().chain([self.checkpoint()]));
         checkpoints.sort_by_key(|checkpoint| (checkpoint.size(), checkpoint.root()));
         checkpoints.dedup_by_key(|checkpoint| checkpoint.root());
         checkpoints

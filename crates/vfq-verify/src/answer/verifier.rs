@@ -3,19 +3,18 @@
 use std::sync::Arc;
 
 use vfq_core::ids::OwnerId;
-use vfq_core::round::LogOrder;
 use vfq_core::row_scan::RowScanError;
 use vfq_plan::query::Query;
 use vfq_plan::{BoundPlan, EvaluationError, PlanError, bind_plan};
 
 use super::{
     AcceptedStatement, AnswerSummary, CommittedAnswer, ContributionError, CoveragePolicy,
-    ExclusionReason, PROVE_NONE, Participants, ReportedReason, SavedRoundScan, ScanResults, Slots,
-    Statement, VerifiedAnswer,
+    ExclusionReason, PROVE_NONE, Participants, ReportedReason, ScanResults, Slots, Statement,
+    VerifiedAnswer,
 };
+use crate::VerifiedState;
 use crate::results::BlockResult;
-use crate::round::{RoundError, SignedResult, VerifiedResult};
-use crate::{Trust, VerifiedState};
+use crate::row_proof::RowProofError;
 
 /// The most statements in one answer.
 pub const MAX_STATEMENTS: usize = 64;
@@ -48,8 +47,10 @@ pub enum AnswerError {
     LegacyAnswer,
     #[error(transparent)]
     RowScan(#[from] RowScanError),
-    #[error(transparent)]
-    Round(#[from] RoundError),
+    #[error("there are {actual} lists of row proofs, but {expected} statements")]
+    ProofListCount { expected: usize, actual: usize },
+    #[error("the row proof of owner {owner} is rejected: {error}")]
+    RowProof { owner: OwnerId, error: RowProofError },
     #[error("there are contributions to {actual} scans, but the plans have {expected} scans")]
     ScanCount { expected: usize, actual: usize },
     #[error("the contribution of owner {owner} is rejected: {error}")]
@@ -64,11 +65,11 @@ pub enum AnswerError {
 pub struct AnswerVerifier {
     state: VerifiedState,
     policy: CoveragePolicy,
-    statements: Vec<(Statement, BoundPlan)>,
+    pub(super) statements: Vec<(Statement, BoundPlan)>,
     /// With the exclusions that follow from the state, and those that a saved answer lists.
-    participants: Participants,
+    pub(super) participants: Participants,
     /// The scans of all statements, in order.
-    round_scans: Vec<ScanResults>,
+    pub(super) round_scans: Vec<ScanResults>,
 }
 
 /// Checks the parts of a request that do not depend on the registry state.
@@ -120,24 +121,6 @@ impl AnswerVerifier {
         self.round_scans.iter().map(ScanResults::slots)
     }
 
-    /// Adds the cells that `result` has for one of [`Self::round_scans`].
-    pub fn add_result(
-        &mut self,
-        scan_index: usize,
-        result: &VerifiedResult,
-    ) -> Result<(), ContributionError> {
-        if result.round().state().checkpoint().root() != self.state.checkpoint().root() {
-            return Err(ContributionError::OtherRound);
-        }
-        self.round_scans[scan_index].add_result(result)
-    }
-
-    /// Adds up the cells of `result` while its log proof is in transit, which shortens
-    /// [`Self::add_result`]. It has no effect on the answer.
-    pub fn prepare_result(&mut self, scan_index: usize, result: &SignedResult) {
-        self.round_scans[scan_index].prepare_result(result);
-    }
-
     /// Adds the cells of `result` to one of [`Self::round_scans`].
     pub fn add_block_result(
         &mut self,
@@ -161,32 +144,6 @@ impl AnswerVerifier {
         reason: ReportedReason,
     ) {
         self.round_scans[scan_index].slots.report_failure(owner, reason);
-    }
-
-    /// Adds the saved form of [`VerifiedAnswer::list_round_scans`]. Every result must be valid, and
-    /// every missing one must be listed.
-    pub fn add_saved_results(
-        &mut self,
-        trust: &Trust,
-        saved: Vec<SavedRoundScan>,
-    ) -> Result<(), AnswerError> {
-        let (expected, actual) = (self.round_scans.len(), saved.len());
-        if actual != expected {
-            return Err(AnswerError::ScanCount { expected, actual });
-        }
-        let mut order = LogOrder::default();
-        for (index, SavedRoundScan { results, failures }) in saved.into_iter().enumerate() {
-            let digest = self.round_scans[index].digest();
-            let results = results.map(|saved| saved.verify(trust, &self.state, digest, &mut order));
-            for result in results.transpose()?.unwrap_or_default() {
-                self.add_result(index, &result)
-                    .map_err(|error| AnswerError::Contribution { owner: result.owner(), error })?;
-            }
-            if !self.round_scans[index].slots.report_saved_failures(&failures) {
-                return Err(AnswerError::UnreportedExclusion(index));
-            }
-        }
-        Ok(())
     }
 
     /// Returns whether the contributions so far meet the threshold, or would if the missing ones
@@ -236,14 +193,6 @@ impl AnswerVerifier {
             max_unproved_share: PROVE_NONE,
             evaluations: Vec::new(),
             retracting_owners: Default::default(),
-        }
-    }
-
-    /// Adds the result of [`VerifiedAnswer::list_saved_exclusions`], before any contribution.
-    pub fn add_saved_exclusions(&mut self, exclusions: &[(OwnerId, ReportedReason)]) {
-        for &(owner, reason) in exclusions {
-            self.participants.exclude_owner(owner, ExclusionReason::Reported(reason));
-            self.round_scans.iter_mut().for_each(|scan| scan.slots.report_failure(owner, reason));
         }
     }
 

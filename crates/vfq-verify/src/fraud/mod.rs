@@ -15,9 +15,9 @@ use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::state::Catalog;
 
 pub use self::challenge::{AnswerEvidence, ChallengeEvidence, ChallengeTask, bound_reply_bytes};
-pub use self::claim::{Claim, VerifiedClaim};
+pub use self::claim::{Claim, LoggedCells, VerifiedClaim};
 pub use self::logged_root::LoggedRoot;
-use crate::round::RoundError;
+use crate::results::RoundError;
 use crate::row_proof::{RowProof, RowProofError};
 use crate::{SyncError, Trust};
 
@@ -56,7 +56,7 @@ pub enum EvidenceError {
     RootNotLogged(u64),
     #[error("no enrolled key of the owner signed version {0}")]
     InvalidSignature(u64),
-    #[error("the evidence combines different owner roots or scans")]
+    #[error("the evidence combines different owner roots or scans, or keys")]
     UnrelatedCells,
     #[error("the evidence does not match its write")]
     UnrelatedWrite,
@@ -83,7 +83,9 @@ impl FraudProof {
                 proof.verify(claim.context, scans, catalog.attributes())?.swap_remove(index)
             }
             Contradiction::Claim(other) => {
-                if (&other.root.signed.body, other.scan()) != (&self.claim.root.signed.body, scan) {
+                if (&other.root.signed.body, other.scan()) != (&self.claim.root.signed.body, scan)
+                    || other.get_key() != self.claim.get_key()
+                {
                     return Err(EvidenceError::UnrelatedCells);
                 }
                 other.verify(trust, catalog)?.cells

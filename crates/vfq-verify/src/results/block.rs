@@ -42,6 +42,8 @@ struct Item {
 pub struct LoggedEntry {
     /// The round.
     pub round: VerifiedRound,
+    /// The digest of the request for which the entry was received.
+    pub request: Hash,
     /// The entry.
     pub logged: LoggedBlocks,
     /// Its log index.

@@ -11,7 +11,6 @@ use vfq_core::merkle::{LogHasher, verify_consistency};
 use vfq_core::round::{CheckpointLink, EntryInclusion};
 
 use super::{RoundError, VerifiedRound};
-use crate::state::verify_extension;
 use crate::{SyncError, VerifiedCheckpoint};
 
 /// A round is open for fewer checkpoints than this.
@@ -63,7 +62,7 @@ impl EntryHistory {
         let checkpoint = checkpoint.map_err(SyncError::from)?;
         if let [link] = &links[..] {
             // A single link is also the evidence of a fork.
-            verify_extension(first, &checkpoint, Some(&link.prefix))?;
+            first.verify_extension(&checkpoint, &link.prefix)?;
         } else {
             verify_links(first, &checkpoint, links)?;
         }

@@ -13,7 +13,6 @@ use vfq_core::round::{EntryBlocks, EntryInclusion, LaneId, OwnerOpening, PairKey
 
 use super::{
     CheckedBlock, EntryHistory, LoggedEntry, OpenedResult, RoundError, ScanLocation, VerifiedRound,
-    verify_entry,
 };
 
 /// Verifies the blocks of one request in one lane.
@@ -145,14 +144,14 @@ impl CheckedBlocks {
         if index < self.lane.round.checkpoint_size() {
             return Err(RoundError::MissingEntry(index));
         }
-        verify_entry(
-            &checkpoint,
+        checkpoint.verify_entry(
             &Entry::ResultBlocks(logged.clone().into()),
             index,
             inclusion_proof,
         )?;
         let (round, logged) = (self.round.clone(), logged.clone());
-        let entry = Arc::new(LoggedEntry { round, logged, index, checkpoint });
+        let request = self.blocks[0].location().request;
+        let entry = Arc::new(LoggedEntry { round, request, logged, index, checkpoint });
         self.blocks.iter_mut().for_each(|block| block.entry = Some(entry.clone()));
         Ok(())
     }

@@ -11,7 +11,6 @@ mod lane;
 mod opening;
 mod round;
 
-use vfq_core::entry::Entry;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::merkle::MerkleError;
@@ -55,16 +54,4 @@ pub enum RoundError {
     OtherHistory(VerifiedCheckpoint),
     #[error(transparent)]
     History(#[from] SyncError),
-}
-
-fn verify_entry(
-    checkpoint: &VerifiedCheckpoint,
-    entry: &Entry,
-    index: u64,
-    proof: &[Hash],
-) -> Result<(), RoundError> {
-    match entry.to_leaves().as_slice() {
-        [leaf] if checkpoint.verify_leaf(leaf, index, proof).is_ok() => Ok(()),
-        _ => Err(RoundError::MissingEntry(index)),
-    }
 }

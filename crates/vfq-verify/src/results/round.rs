@@ -11,7 +11,7 @@ use vfq_core::round::{
     Asker, Lane, LaneId, Manifest, RoundId, RoundProof, RoundRequest, hash_encoded_scan,
 };
 
-use super::{RoundError, verify_entry};
+use super::RoundError;
 use crate::{Trust, VerifiedState};
 
 /// A round with the state at the checkpoint that closes it. Clones share their content.
@@ -35,6 +35,8 @@ pub struct ScanLocation {
     digest: Hash,
     owners: OwnerSet,
     is_shared: bool,
+    /// The digest of the request.
+    pub(super) request: Hash,
 }
 
 impl VerifiedRound {
@@ -48,7 +50,7 @@ impl VerifiedRound {
     ) -> Result<Self, RoundError> {
         let manifest_digest = manifest.compute_digest();
         let RoundId(index) = RoundId::from_checkpoint_size(state.checkpoint().size());
-        verify_entry(state.checkpoint(), &Entry::Round(manifest_digest), index, &entry_proof)?;
+        state.checkpoint().verify_entry(&Entry::Round(manifest_digest), index, &entry_proof)?;
         *routes = routes.update(state);
         let (trust, state, routes) = (trust.clone(), state.clone(), routes.clone());
         Ok(Self(Arc::new(RoundContent { trust, state, manifest, manifest_digest, routes })))
@@ -110,7 +112,14 @@ impl VerifiedRound {
             } else if is_shared && is_exclusive {
                 return Err(RoundError::SharedScan(digest));
             }
-            Ok(ScanLocation { lane, position, digest, owners: owners.clone(), is_shared })
+            Ok(ScanLocation {
+                lane,
+                position,
+                digest,
+                owners: owners.clone(),
+                is_shared,
+                request: asker.request,
+            })
         });
         locations.collect()
     }

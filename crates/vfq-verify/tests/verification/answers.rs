@@ -6,14 +6,14 @@ use vfq_core::keys::Signed;
 use vfq_core::root::RowCounters;
 use vfq_core::row_scan::CellCodec;
 use vfq_plan::{Plan, bind_plan};
-use vfq_replica::testing::{TestRegistry, derive_key};
+use vfq_replica::testing::{TestRegistry, TestRound, derive_key};
 use vfq_sql::parse_query;
+use vfq_verify::MAX_SCAN_GROUPS;
 use vfq_verify::answer::{
     AnswerError, AnswerVerifier, Assurance, ContributionError, CoveragePolicy, CoverageScope,
-    RoundContributions, Statement, VerifiedAnswer,
+    Statement, VerifiedAnswer,
 };
-use vfq_verify::round::VerifiedResult;
-use vfq_verify::{MAX_SCAN_GROUPS, Trust};
+use vfq_verify::results::{BlockResult, CheckedBlocks};
 
 use crate::{OWNER, SLOTS, verify_state};
 
@@ -30,20 +30,25 @@ fn commit_owners(ranges: &[Range<u64>]) -> TestRegistry {
 }
 
 /// Logs a round in which each owner counts one row of [`SQL`] for each key number in its range.
-fn run_round(registry: &mut TestRegistry, ranges: &[Range<u64>]) -> Vec<VerifiedResult> {
+fn run_round(registry: &mut TestRegistry, ranges: &[Range<u64>]) -> Vec<CheckedBlocks> {
     let query = parse_query(SQL, registry.state().catalog().attributes()).unwrap();
     let scan =
         bind_plan(&query, &Plan::OnDemand, registry.state()).unwrap().row_scans.remove(0).scan;
-    let (round, state) = (registry.open_scans([&scan]), verify_state(registry));
-    let codec = CellCodec::new(&scan, state.catalog().attributes()).unwrap();
-    let cells = (0..).map(OwnerId).zip(ranges).map(|(owner, range)| {
-        let mut bytes = Vec::new();
-        codec.encode_records(&Vec::from_iter(range.clone().flat_map(|key| [key, 1])), &mut bytes);
-        (owner, bytes)
-    });
-    let (saved, trust) =
-        (registry.log_cells(&round, &scan, cells), Trust::from_catalog(state.catalog()));
-    saved.verify(&trust, &state, scan.compute_digest(), &mut Default::default()).unwrap()
+    let mut round = TestRound::open(registry, [&scan]);
+    *registry = round.registry.clone();
+    let codec = CellCodec::new(&scan, registry.state().catalog().attributes()).unwrap();
+    round.log_cells(|_, owner| {
+        let (mut bytes, keys) = (Vec::new(), ranges[owner.index()].clone());
+        codec.encode_records(&Vec::from_iter(keys.flat_map(|key| [key, 1])), &mut bytes);
+        bytes
+    })
+}
+
+/// Returns the results for the first scan, by ascending owner.
+fn list_results(entries: &[CheckedBlocks]) -> Vec<BlockResult<'_>> {
+    let mut results = Vec::from_iter(entries.iter().flat_map(|it| it.blocks()[0].list_results()));
+    results.sort_by_key(|result| result.owner());
+    results
 }
 
 /// Publishes a root of [`OWNER`] that retracts `retracted_count` rows and has `page_count` pages.
@@ -82,23 +87,16 @@ fn excludes_the_owners_with_the_most_groups_in_any_order_of_arrival() {
     // Owner 1 exceeds the limit by itself. Owners 3 and 4 do so only together with a third owner.
     let ranges = [11..31, 30..GROUP_LIMIT + 31, 1..21, 30..half + 30, half + 30..GROUP_LIMIT + 30];
     let mut registry = commit_owners(&ranges);
-    let results = run_round(&mut registry, &ranges);
+    let entries = run_round(&mut registry, &ranges);
+    let results = list_results(&entries);
     for order in [[0, 1, 2, 3, 4], [4, 3, 2, 1, 0], [1, 3, 4, 0, 2]] {
         let mut verifier = create_verifier(&registry, 0.0);
-        order.iter().for_each(|&index| verifier.add_result(0, &results[index]).unwrap());
+        order.iter().for_each(|&index| verifier.add_block_result(0, results[index]).unwrap());
         assert_eq!(verifier.round_scans()[0].slots().list_missing().count(), 0, "{order:?}");
         let answer = verifier.finish().unwrap();
         assert_eq!(list_exclusions(&answer), [1, 3, 4].map(|id| format!("{id} too_many_groups")));
         let counts = answer.table().rows.iter().map(|row| row.record_counts[0]);
         assert_eq!(Vec::from_iter(counts), [[1; 10], [2; 10], [1; 10]].concat());
-
-        let mut offline_verifier = create_verifier(&registry, 0.0);
-        let scans = answer.list_round_scans().map(RoundContributions::to_saved).collect();
-        offline_verifier
-            .add_saved_results(&Trust::from_catalog(registry.state().catalog()), scans)
-            .unwrap();
-        let saved = offline_verifier.finish().unwrap();
-        assert_eq!((saved.table(), saved.excluded()), (answer.table(), answer.excluded()));
     }
 }
 
@@ -107,11 +105,12 @@ fn refuses_a_result_to_which_all_owners_add_too_many_groups() {
     let share = GROUP_LIMIT / 8;
     let ranges = Vec::from_iter((0..10).map(|index| index * share..(index + 1) * share));
     let mut registry = commit_owners(&ranges);
-    let results = run_round(&mut registry, &ranges);
+    let entries = run_round(&mut registry, &ranges);
+    let results = list_results(&entries);
     let mut verifier = create_verifier(&registry, 0.8);
-    results[..8].iter().for_each(|result| verifier.add_result(0, result).unwrap());
+    results[..8].iter().for_each(|&result| verifier.add_block_result(0, result).unwrap());
     assert!(verifier.is_coverage_met(|_| false), "a scan may have exactly MAX_SCAN_GROUPS groups");
-    results[8..].iter().for_each(|result| verifier.add_result(0, result).unwrap());
+    results[8..].iter().for_each(|&result| verifier.add_block_result(0, result).unwrap());
     assert!(!verifier.is_coverage_met(|_| true), "no retry can help");
     let error = verifier.finish().unwrap_err();
     assert!(matches!(error, AnswerError::Refused(_)));
@@ -133,9 +132,11 @@ fn counts_only_active_owners_and_leaves_revoked_ones_out_of_coverage() {
     }
     registry.advance_clock(11 * registry.state().catalog().limits().challenge_timeout_ms);
 
-    let results = run_round(&mut registry, &ranges);
+    let entries = run_round(&mut registry, &ranges);
+    let results = list_results(&entries);
     let mut verifier = create_verifier(&registry, 0.125);
-    let rejections = results.iter().filter(|result| verifier.add_result(0, result).is_err());
+    let rejections =
+        results.iter().filter(|&&result| verifier.add_block_result(0, result).is_err());
     assert_eq!(Vec::from_iter(rejections.map(|result| result.owner().0)), [1, 2, 3]);
     let answer = verifier.finish().unwrap();
     assert_eq!(list_exclusions(&answer), ["2 challenge_overdue", "3 no_root"]);
@@ -181,10 +182,11 @@ fn statement_that_selects_no_owner_is_not_labelled_as_proved() {
 fn bounds_cells_and_coverage_by_the_live_rows() {
     let mut registry = commit_owners(&[0..10, 0..14]);
     retract_rows(&mut registry, 4, 1);
-    let results = run_round(&mut registry, &[0..7, 0..14]);
+    let entries = run_round(&mut registry, &[0..7, 0..14]);
+    let results = list_results(&entries);
     let mut verifier = create_verifier(&registry, 0.0);
-    assert!(matches!(verifier.add_result(0, &results[0]), Err(ContributionError::Cells(_))));
-    verifier.add_result(0, &results[1]).unwrap();
+    assert!(matches!(verifier.add_block_result(0, results[0]), Err(ContributionError::Cells(_))));
+    verifier.add_block_result(0, results[1]).unwrap();
     let answer = verifier.finish().unwrap();
     assert_eq!((answer.excluded()[0].row_count, answer.coverage().rows), (6, 0.7));
 }
@@ -194,9 +196,10 @@ fn excludes_an_owner_whose_pending_retractions_make_its_row_proofs_too_large() {
     for (page_count, expected) in [(1 << 20, &[][..]), ((1 << 20) + 1, &["0 compaction_pending"])] {
         let mut registry = commit_owners(&[0..10, 0..14]);
         retract_rows(&mut registry, 4, page_count);
-        let results = run_round(&mut registry, &[0..6, 0..14]);
+        let entries = run_round(&mut registry, &[0..6, 0..14]);
+        let results = list_results(&entries);
         let mut verifier = create_verifier(&registry, 0.0);
-        results.iter().for_each(|result| drop(verifier.add_result(0, result)));
+        results.iter().for_each(|&result| drop(verifier.add_block_result(0, result)));
         assert_eq!(list_exclusions(&verifier.finish().unwrap()), expected);
     }
 }

@@ -2,7 +2,9 @@
 
 mod answers;
 mod checkpoints;
+mod entries;
 mod rounds;
+mod tags;
 mod updates;
 
 use vfq_core::hash::Hash;

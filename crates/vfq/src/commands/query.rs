@@ -32,7 +32,7 @@ pub struct QueryCommand {
     holders_only: bool,
     #[command(flatten)]
     output: AnswerOutput,
-    /// Save the answer with its proofs, which show each owner's cells. Implies --cross-check
+    /// Save the answer with each owner's cells and row proof. Implies --cross-check
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
     /// Require a row proof from every included owner, and exclude those that give none
@@ -84,14 +84,15 @@ impl QueryCommand {
         // This erases the progress line.
         drop(options);
         match result {
-            Ok(answer) if can_defer_proofs && !answer.is_proved() => {
+            Ok(answer) if self.save.is_some() && !answer.is_proved() => {
                 // The answer is printed while its checkpoint is fresh, and saved even if that fails.
                 let print_result =
                     self.output.print_reports(&build_reports(&answer, self.output.min_cell_count));
-                print_diagnostic(
-                    "note: owners append faster than they prove, so the answer is Committed until \
-                     it is saved with the remaining row proofs",
-                );
+                let cause =
+                    if can_defer_proofs { "owners append faster than they prove, so " } else { "" };
+                print_diagnostic(format!(
+                    "note: {cause}the answer is Committed until it is saved with the remaining row proofs"
+                ));
                 let certified = session.certify_answer(&answer, &self.build_options()?).await?;
                 if let Some(path) = &self.save {
                     certified.save(path)?;
@@ -145,7 +146,10 @@ impl QueryCommand {
         let is_progress_shown = is_check_requested || io::stderr().is_terminal();
         let show_progress = move |progress| display.show_progress(progress);
         Ok(QueryOptions {
-            can_defer_proofs: self.save.is_some() && !self.cross_check && !self.no_cross_check,
+            can_defer_proofs: self.save.is_some()
+                && !self.cross_check
+                && !self.no_cross_check
+                && self.max_unproved_share.is_none(),
             grace_period: Duration::from_millis(self.grace_period_ms.into()),
             on_progress: is_progress_shown.then(|| Arc::new(show_progress) as _),
             ..settings.to_options().map_err(Failure::usage)?

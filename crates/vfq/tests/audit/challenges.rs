@@ -108,7 +108,8 @@ async fn fraud_proof_above_the_write_limit_suspends_the_owner_only_if_it_is_vali
         ..proof.clone()
     };
     let mut other_subject = proof.to_subject();
-    other_subject.owner.0 = 1;
+    (other_subject.owner.0, other_subject.signing_key) =
+        (1, Some(derive_key("owner", 1).public_key()));
     for (subject, evidence) in [(consistent.to_subject(), &consistent), (other_subject, &proof)] {
         let (action, state) = (Action::ReportDetachedFraud(subject), network.session.state());
         let write = Write::sign_request(action, state.catalog(), &derive_key("analyst", 0));
@@ -331,7 +332,7 @@ async fn audit_reports_no_violation_of_a_challenged_owner_that_is_offline() {
 async fn short_timeout_challenges_no_owner_whose_link_has_failed() {
     let network = Network::start(2).await;
     let answer = query_unproved(&network.session, CODE_SQL).await;
-    network.prove_claim(&answer.statements()[0].list_claims(OWNER)[0]).await;
+    network.prove_claim(&network.list_claims(&answer).await[0]).await;
     network.owners[OWNER.index()].set_availability(Availability::Stalled);
     // A loaded coordinator may read the last bytes late.
     tokio::time::sleep(vfq_protocol::limits::PING_TIMEOUT).await;
@@ -344,7 +345,7 @@ async fn short_timeout_challenges_no_owner_whose_link_has_failed() {
 async fn owner_whose_link_fails_silently_before_its_row_proof_is_not_challenged() {
     let network = Network::start(2).await;
     let answer = query_unproved(&network.session, CODE_SQL).await;
-    let (state, claims) = (&answer.summary().state, answer.statements()[0].list_claims(OWNER));
+    let (state, claims) = (&answer.summary().state, network.list_claims(&answer).await);
     network.owners[0].set_availability(Availability::Stalled);
     // A loaded coordinator may read the last bytes late.
     tokio::time::sleep(vfq_protocol::limits::PING_TIMEOUT).await;

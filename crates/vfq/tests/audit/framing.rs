@@ -7,7 +7,7 @@ use vfq_client::{Finding, QueryError};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{Action, EvidenceSubject, OwnerEnrollment, Write};
 use vfq_core::ids::OwnerId;
-use vfq_core::keys::Signed;
+use vfq_core::keys::{SecretKey, Signed};
 use vfq_core::round::ResultLeaf;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::state::OwnerStatus;
@@ -15,7 +15,7 @@ use vfq_owner::Availability;
 use vfq_replica::Rejection;
 use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{Claim, Contradiction, EvidenceError, FraudProof};
-use vfq_verify::round::RoundError;
+use vfq_verify::results::RoundError;
 
 use crate::network::{CODE_SQL, GROUPED_SQL, Network, OWNER, wait_for};
 use crate::owners::Forger;
@@ -116,18 +116,38 @@ async fn holder_of_a_replaced_key_can_forge_neither_a_result_nor_a_root() {
         .await
         .unwrap();
 
-    let mut forged = claim.clone();
-    let logged = &mut forged.logged;
-    let (result, mut root) = (&mut logged.result.clone(), logged.result.root.body);
-    (result.cells, result.position, result.scan_count, result.path) =
-        (Vec::new(), 0, 1, Vec::new());
-    root.tree_root = ResultLeaf::Cells(result.salt, &[])
-        .compute_hash(&result.scan.compute_digest(), &root.owner_root);
-    result.root = Signed::sign(root, id, &key);
-    assert_eq!(result.verify(id, &key.public_key()), Ok(()));
-    logged.result = result.clone();
-    let error = get_rejection(&network, &forged, &contradiction).await;
-    assert!(matches!(error, EvidenceError::Result(RoundError::NotLogged(_))), "{error}");
+    let forge_result = |key: &SecretKey| {
+        let mut forged = claim.clone();
+        let (mut root, result) = (forged.result.root.body, &mut forged.result);
+        (result.cells, result.position, result.scan_count, result.path) =
+            (Vec::new(), 0, 1, Vec::new());
+        root.tree_root = ResultLeaf::Cells(result.salt, &[])
+            .compute_hash(&result.scan.compute_digest(), &root.owner_root);
+        result.root = Signed::sign(root, id, key);
+        forged
+    };
+    let error =
+        get_rejection(&network, &forge_result(&derive_key("analyst", 0)), &contradiction).await;
+    assert_eq!(error, EvidenceError::Result(RoundError::InvalidSignature(OWNER)));
+    // Only the state at admission shows that the key has been replaced.
+    let (session, proof) = (
+        &network.session,
+        FraudProof { claim: forge_result(&key), contradiction: contradiction.clone() },
+    );
+    proof.verify(session.trust(), session.state().catalog()).unwrap();
+    let keyless_subject = EvidenceSubject { signing_key: None, ..proof.to_subject() };
+    let keyless = Action::ReportFraud { subject: keyless_subject, evidence: encode(&proof).into() };
+    let result = session.submit_action(keyless).await;
+    assert!(
+        matches!(result, Err(QueryError::Rejected(Rejection::InvalidEvidence(_)))),
+        "{result:?}"
+    );
+    for result in [session.report_fraud(&proof).await, session.challenge_claim(proof.claim).await] {
+        assert!(
+            matches!(result, Err(QueryError::Rejected(Rejection::Unauthorized(_)))),
+            "{result:?}"
+        );
+    }
 
     let mut forged = claim;
     forged.root.signed.body.row_count += 1;
@@ -173,12 +193,12 @@ async fn no_altered_byte_changes_the_cells_of_a_claim() {
     for sql in [CODE_SQL, GROUPED_SQL] {
         let (claim, state) = (network.get_claim(sql).await, network.session.state());
         let verify_claim = |claim: &Claim| claim.verify(network.session.trust(), state.catalog());
-        let (bytes, expected) = (encode(&claim.logged), verify_claim(&claim).unwrap());
+        let (bytes, expected) = (encode(&claim.result), verify_claim(&claim).unwrap());
         for index in 0..bytes.len() {
             let mut altered = bytes.clone();
             altered[index] ^= 1 << (index % 8);
-            let Ok(logged) = decode(&altered) else { continue };
-            let altered = Claim { logged, root: claim.root.clone() };
+            let Ok(result) = decode(&altered) else { continue };
+            let altered = Claim { result, root: claim.root.clone() };
             let is_changed = verify_claim(&altered).is_ok_and(|actual| actual != expected);
             assert!(!is_changed || altered.scan() != claim.scan(), "byte {index} for {sql}");
         }

@@ -238,9 +238,12 @@ impl Network {
 
     /// Returns the claim of `OWNER` about the only scan of `sql`.
     pub async fn get_claim(&self, sql: &str) -> Claim {
-        query_unproved(&self.session, sql).await.to_committed().statements()[0]
-            .list_claims(OWNER)
-            .remove(0)
+        self.list_claims(&query_unproved(&self.session, sql).await).await.remove(0)
+    }
+
+    /// Returns the claims of `OWNER` in the recent `answer`.
+    pub async fn list_claims(&self, answer: &Answer) -> Vec<Claim> {
+        self.session.fetch_claims(&answer.to_committed().list_logged_cells(OWNER)).await
     }
 
     /// Returns the owner's row proof for the root and the scan of `claim`.

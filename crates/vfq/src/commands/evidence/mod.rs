@@ -81,7 +81,7 @@ pub fn describe_fraud(
     let finding = Finding {
         scan: proof.claim.scan(),
         version: proof.claim.root.signed.body.version,
-        source: format!("round {}", proof.claim.logged.result.root.body.lane.round),
+        source: format!("round {}", proof.claim.result.root.body.lane.round),
         has_row_proof: matches!(proof.contradiction, Contradiction::RowProof(..)),
     };
     Ok(finding.describe(catalog, proof.verify(trust, catalog)?.cells()))

@@ -1,18 +1,21 @@
-//! The rule that decides which contributions need a row proof.
+//! A plain second implementation of "When a row proof is required" in trust-model.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vfq_sql::model::{Aggregate, Evaluation, GroupKey, OwnerId};
+use vfq_sql::model::{Aggregate, Evaluation, GroupKey, GroupTotals, OwnerId};
+use vfq_verify::answer::CommittedAnswer;
+
+use crate::network::NETWORK;
 
 /// An owner can add this many records to a cell without a row proof.
 const EXEMPT_RECORDS: f64 = 25.0;
 
 /// What the included owners add to a group of a scan, or to a cell of several groups.
-pub type Parts<'a> = Vec<(OwnerId, &'a Aggregate)>;
-pub type Groups<'a> = BTreeMap<GroupKey, Parts<'a>>;
+type Parts<'a> = Vec<(OwnerId, &'a Aggregate)>;
+type Groups<'a> = BTreeMap<GroupKey, Parts<'a>>;
 
 /// Returns the owners that need a row proof. `row_counts` and `scans` cover the included owners.
-pub fn list_required_owners(
+fn list_required_owners(
     share: f64,
     row_counts: &BTreeMap<OwnerId, u64>,
     scans: &[Groups],
@@ -102,4 +105,67 @@ fn merge_groups<'a>(groups: &Groups<'a>, cell_indexes: &[Option<usize>]) -> Vec<
         cells.entry(index).or_default().extend(parts);
     }
     cells.into_values().collect()
+}
+
+/// Applies the rule to the only statement of `answer`.
+fn apply_rule(answer: &CommittedAnswer, share: f64) -> BTreeSet<OwnerId> {
+    let (statement, summaries) = (&answer.statements()[0], answer.state().owner_summaries());
+    let plan = statement.plan();
+    let included = plan.selected_owners.iter().filter(|&&id| answer.get_exclusion(id).is_none());
+    let cells = BTreeMap::from_iter(included.map(|&id| (id, statement.read_cells(id).unwrap())));
+    let mut scans = vec![Groups::new(); plan.row_scans.len()];
+    for (&owner, cells) in &cells {
+        for (index, cells) in statement.list_scan_indexes(owner).into_iter().zip(cells) {
+            let targets = &plan.row_scans[index].targets;
+            let &(_, partition) = targets.iter().find(|target| target.0 == owner).unwrap();
+            for (values, totals) in cells {
+                let key = GroupKey { partition, values: values.clone() };
+                scans[index].entry(key).or_default().push((owner, totals));
+            }
+        }
+    }
+    let add_parts = |parts: &Parts| {
+        parts[1..].iter().fold(parts[0].1.clone(), |sum, part| sum.checked_add(part.1).unwrap())
+    };
+    let add_groups = |groups: &Groups| -> GroupTotals {
+        groups.iter().map(|(key, parts)| (key.clone(), add_parts(parts))).collect()
+    };
+    let get_absolute_sum = |scan: usize, key: &GroupKey, measure: usize| {
+        scans[scan][key].iter().map(|(_, part)| part.measures[measure].sum.unsigned_abs()).sum()
+    };
+    let evaluation =
+        plan.evaluate(&Vec::from_iter(scans.iter().map(add_groups)), &get_absolute_sum);
+    let row_counts = cells.keys().map(|&id| (id, summaries[id.index()].row_count)).collect();
+    list_required_owners(share, &row_counts, &scans, &evaluation)
+}
+
+#[test]
+fn rule_for_row_proofs_names_the_same_owners() {
+    let mut proved_counts = Vec::new();
+    for (share, outputs, clauses) in [
+        (0.14, "COUNT(*)", ""),
+        (0.19, "COUNT(*)", ""),
+        (0.2, "sex, payer, COUNT(*)", "GROUP BY 1, 2"),
+        (0.24, "sex, payer, COUNT(*)", "GROUP BY 1, 2 ORDER BY 3 LIMIT 9"),
+        (0.25, "owner_id, payer, SUM(dispense_amount)", "GROUP BY 1, 2"),
+        (0.25, "owner_id, payer, SUM(dispense_amount)", "GROUP BY 1, 2 LIMIT 999"),
+        (0.6, "age, SUM(dispense_amount)", "GROUP BY 1"),
+        (0.3, "sex, MAX(dispense_amount), MIN(age)", "GROUP BY 1"),
+        (0.9, "COUNT(*)", "AND age = 7"),
+        (0.3, "sex, MAX(age), SUM(dispense_amount)", "GROUP BY 1"),
+        (0.3, "owner_id, MAX(age), SUM(dispense_amount)", "GROUP BY 1"),
+        (0.2, "owner_id, sex, COUNT(*)", "GROUP BY 1, 2 HAVING COUNT(*) <= 150"),
+    ] {
+        let sql = format!("SELECT {outputs} FROM records WHERE owner_id > 0 {clauses}");
+        let answer = NETWORK.collect_committed(NETWORK.plan_statement(&sql));
+        let expected = apply_rule(&answer, share);
+        let missing = answer.require_proofs(share).unwrap().list_missing_proofs().unwrap();
+        assert_eq!(
+            BTreeSet::from_iter(missing.into_iter().flat_map(|it| it.owners)),
+            expected,
+            "{sql}"
+        );
+        proved_counts.push(expected.len());
+    }
+    assert_eq!(proved_counts, [4, 1, 2, 2, 2, 11, 3, 5, 0, 4, 0, 8]);
 }
