@@ -58,7 +58,7 @@ async fn connect_pair(listener: &mut Listener<()>, endpoint: &Endpoint) -> [Conn
 }
 
 fn build_chunk(size_bytes: usize) -> Response {
-    Response::CompressedLogProof((0..size_bytes).map(|index| (index % 251) as u8).collect())
+    Response::LogCopy((0..size_bytes).map(|index| (index % 251) as u8).collect())
 }
 
 /// Builds the request that [`send_chunk`] answers with `size_bytes` bytes.
@@ -75,8 +75,7 @@ async fn send_chunk(request: Request, _: Responder) -> Result<Response, RequestE
 
 async fn check_round_trip(link: &Link, size_bytes: usize) {
     match (link.call(build_request(size_bytes)).await.unwrap(), build_chunk(size_bytes)) {
-        (Response::CompressedLogProof(actual), Response::CompressedLogProof(expected))
-            if actual == expected => {}
+        (Response::LogCopy(actual), Response::LogCopy(expected)) if actual == expected => {}
         _ => panic!("the response of {size_bytes} bytes differs"),
     }
 }

@@ -5,8 +5,6 @@
 
 pub mod lane;
 pub mod limits;
-mod log_proof_compression;
-pub mod mac;
 pub mod old_rounds;
 pub mod proofs;
 pub mod rounds;
@@ -23,14 +21,10 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::merkle::{Frontier, LogHasher};
-use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{
-    Lane, LaneId, LogProof, ResultBlocks, Round, RoundId, RoundRequest, SubscriptionId,
-};
+use vfq_core::round::{Lane, ResultBlocks, Round, RoundId, RoundRequest, SubscriptionId};
 use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
 use vfq_replica::{Rejection, Replica};
 
-use crate::old_rounds::{CheckpointLink, ResultChunk, ResultsRequest, SubmittedRoot};
 use crate::rounds::{
     LaneUpdate, OpeningsRequest, OwnerOpening, RetryRequest, RoundProposal, RoundUpdate,
 };
@@ -135,24 +129,9 @@ pub enum Request {
         /// The size of the checkpoint whose state the caller holds, or 0.
         known_size: u64,
     },
-    /// To a coordinator. Yields [`Response::Results`] and [`Response::LogProof`] until every owner
-    /// has a logged result or a reason, and then [`Response::Done`].
-    GetResults(ResultsRequest),
     /// To the registry's leader: put these scans in a round. The result is [`Response::Done`],
     /// which does not promise that the round commits.
     QueueScans(Signed<RoundRequest>),
-    /// To the registry's leader: log these result roots. The result is
-    /// [`Response::InvalidOwners`], which does not promise that the others commit.
-    SubmitResultRoots(LaneId, Vec<SubmittedRoot>),
-    /// To the leader that proposed an entry. The result is [`Response::Multiproof`].
-    ProveResultRoots {
-        /// The entry's round.
-        round: RoundId,
-        /// The entry's root.
-        root: Hash,
-        /// Some of the entry's owners.
-        owners: OwnerSet,
-    },
     /// An encoded `vfq_registry::log_copy::CopyRequest`. The result is [`Response::LogCopy`].
     LogCopy(Bytes),
     /// To a coordinator. Yields [`Response::Done`], and then [`Response::Lane`] for each of the
@@ -225,29 +204,14 @@ pub enum Response {
     RowProofCommand(TaskId, TaskCommand),
     /// A round and its checkpoint.
     Round(Box<RoundUpdate>),
-    /// A round without blocks and its checkpoint.
-    OldRound(Box<old_rounds::RoundUpdate>),
     /// To a subscription: blocks, a log proof or a status.
     Lane(LaneUpdate),
     /// The openings that the coordinator retains.
     Openings(Vec<OwnerOpening>),
     /// A round that the leader has proposed.
     Proposal(RoundProposal),
-    /// The scans of a round without blocks.
-    OldRoundContent(Arc<vfq_core::round::old::Round>),
-    /// The outcomes of some owners in one lane.
-    Results(Vec<ResultChunk>),
-    /// The proof that some earlier results of the request are logged.
-    /// It has the links between the round's checkpoints that this request has not yet received.
-    LogProof(LogProof, Vec<CheckpointLink>),
     /// The scans of a round whose entry is in the next [`Self::Entries`].
     RoundContent(Arc<Round>),
-    /// The owners whose result roots do not match the round or their keys.
-    InvalidOwners(OwnerSet),
-    /// The leaves of some owners in an entry's tree, and then their siblings.
-    Multiproof(Vec<Hash>),
-    /// The result of [`Self::compress_log_proof`].
-    CompressedLogProof(Bytes),
     /// An encoded `vfq_registry::log_copy::CopyResponse`.
     LogCopy(Bytes),
 }

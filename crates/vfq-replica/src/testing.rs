@@ -20,8 +20,7 @@ use vfq_core::merkle::{
     LogHasher, MerkleWindow, TreeHasher, UniformTree, compute_root, prove_consistency,
 };
 use vfq_core::root::{LegacyViews, OwnerRoot, RowCommitment, VIEW_SLOT_COUNT};
-use vfq_core::round::old::{Round, RoundProof};
-use vfq_core::round::{EntryProof, ResultRoots, RoundId};
+use vfq_core::round::ResultRoots;
 use vfq_core::schema::{Attribute, MAX_ROW_COUNT};
 use vfq_core::sync::{
     Nonce, NonceBatch, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope,
@@ -287,23 +286,12 @@ impl TestRegistry {
         }
     }
 
-    /// Logs and seals `round`.
-    pub fn open_round(&mut self, round: &Round) -> (RoundId, RoundProof) {
-        let (id, manifest) = (RoundId(self.log.size()), round.to_manifest());
-        let leaves = self.state.open_round(manifest.compute_digest());
-        self.append_leaves(&leaves.expect("the format version has rounds"));
-        self.seal(Vec::new());
-        let entry_proof = self.log.prove_inclusion(id.0, id.checkpoint_size());
-        (id, RoundProof { manifest, entry_proof: entry_proof.expect("the log holds every leaf") })
-    }
-
-    /// Logs and seals `entry`.
-    pub fn log_result_roots(&mut self, entry: ResultRoots) -> Result<EntryProof, Rejection> {
-        let (index, leaves) = (self.log.size(), self.state.admit_result_roots(&entry)?);
+    /// Logs and seals an `entry` of network format 2 or 3.
+    pub fn log_result_roots(&mut self, entry: ResultRoots) -> Result<(), Rejection> {
+        let leaves = self.state.admit_result_roots(&entry)?;
         self.append_leaves(&leaves);
-        let checkpoint = self.seal(Vec::new()).checkpoint.signed.clone();
-        Ok(EntryProof::build(&self.log, checkpoint, index, entry)
-            .expect("the log holds every leaf"))
+        self.seal(Vec::new());
+        Ok(())
     }
 
     /// Appends a seal 100 ms after the last one, and signs the checkpoint.

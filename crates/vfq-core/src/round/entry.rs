@@ -34,6 +34,17 @@ pub struct LoggedBlocks {
     pub repeated_owners: OwnerSet,
 }
 
+/// The entry of network formats 2 and 3: the only result root of each of `owners` in `lane`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultRoots {
+    /// The round and the lane.
+    pub lane: LaneId,
+    /// The owners. None of them is in another entry of the lane.
+    pub owners: OwnerSet,
+    /// The root of the tree of their result roots' digests, which `vfq-legacy` verifies.
+    pub root: Hash,
+}
+
 impl Signable for ResultBlocks {
     const DOMAIN: &'static str = "vfq/result-blocks/v1";
 }

@@ -5,9 +5,7 @@
 mod block;
 mod delivery;
 mod entry;
-mod logged;
 mod manifest;
-pub mod old;
 mod result;
 mod tag;
 
@@ -18,8 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::block::{Block, BlockBody, ScanResult, compute_context};
 pub use self::delivery::{CheckpointLink, EntryBlocks, EntryInclusion, OwnerOpening, TaggedBlock};
-pub use self::entry::{LoggedBlocks, ResultBlocks};
-pub use self::logged::{EntryProof, LeafIndexes, LogOrder, LogProof, ResultRoots};
+pub use self::entry::{LoggedBlocks, ResultBlocks, ResultRoots};
 pub use self::manifest::{Asker, Manifest, ManifestScan, Round, RoundProof, RoundScan};
 pub use self::result::{
     Assignment, Opening, Refusal, ResultEvidence, ResultLeaf, ResultRoot, Salt,
@@ -32,7 +29,7 @@ use crate::keys::Signable;
 use crate::owner_set::OwnerSet;
 use crate::sync::Nonce;
 
-/// The time on the registry clock for which a round admits result roots.
+/// The time on the registry clock for which a round admits entries.
 pub const ROUND_LIFETIME_MS: u64 = 10_000;
 /// The time on the registry clock for which a [`RoundRequest`] is valid.
 pub const ROUND_REQUEST_LIFETIME_MS: u64 = 30_000;

@@ -35,8 +35,8 @@ pub struct ResultRoot {
 
 /// The scans that an owner was asked to evaluate.
 ///
-/// The signature binds it, and the leader checks it against the round. So a coordinator that omits
-/// or replaces a scan obtains no signature that could occupy the owner's position in the log.
+/// The signature binds it, so whoever holds the round can tell that a coordinator has omitted or
+/// replaced a scan.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Assignment {
     /// The number of scans in the lane.
@@ -181,12 +181,6 @@ impl<'a> Opening<'a> {
         let (siblings, []) = remainder.as_chunks() else { return None };
         let siblings = siblings.iter().copied().map(Hash).collect();
         Some(Self { signature: Signature::from_bytes(*signature), leaves, siblings })
-    }
-
-    /// Decodes only the leaf with `index` of the opening in `bytes`.
-    pub fn decode_leaf(bytes: &'a [u8], index: usize) -> Option<ResultLeaf<'a>> {
-        let mut decoder = postcard::Deserializer::from_bytes(bytes.get(Self::SIGNATURE_BYTES..)?);
-        std::iter::from_fn(|| ResultLeaf::deserialize(&mut decoder).ok()).nth(index)
     }
 
     /// Appends the encoding to `buffer`. It has no lengths, which the positions determine.

@@ -8,7 +8,6 @@ use crate::merkle::{
     Blake3Hasher, LogHasher, MerkleWindow, NodeReader, compute_root, prove_consistency,
     prove_inclusion,
 };
-use crate::round::{EntryProof, ResultRoots};
 
 /// The nonces that one coordinator submits to one seal, as a Merkle tree.
 #[derive(Debug, Clone)]
@@ -53,21 +52,6 @@ impl Receipt {
             .map(|leaf_index| prove_inclusion(log, leaf_index, checkpoint.body.size))
             .collect::<Result<_, _>>()?;
         Ok(Self { checkpoint, index, proofs })
-    }
-}
-
-impl EntryProof {
-    /// Proves the `entry` at `index` against `checkpoint`.
-    pub fn build<R: NodeReader<Hasher = LogHasher>>(
-        log: &R,
-        checkpoint: SignedCheckpoint,
-        index: u64,
-        entry: ResultRoots,
-    ) -> Result<Self, R::Error> {
-        let size = checkpoint.body.size;
-        let inclusion_proof = prove_inclusion(log, index, size)?;
-        let prefix_proof = PrefixProof::build(log, entry.lane.round.checkpoint_size(), size)?;
-        Ok(Self { entry, index, checkpoint, inclusion_proof, prefix_proof })
     }
 }
 

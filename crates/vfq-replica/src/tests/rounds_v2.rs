@@ -5,8 +5,7 @@ use vfq_core::entry::Entry;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::round::old::Round;
-use vfq_core::round::{Lane, LaneId, ROUND_LIFETIME_MS, ResultRoots, RoundId};
+use vfq_core::round::{Lane, LaneId, ROUND_LIFETIME_MS, ResultRoots, Round, RoundId};
 
 use crate::testing::TestRegistry;
 use crate::{Rejection, Replica};
@@ -19,7 +18,7 @@ fn build_entry(round: RoundId, lane: Lane, owners: &[u32]) -> ResultRoots {
 #[test]
 fn admits_one_result_root_for_each_owner_round_and_lane() {
     let mut registry = TestRegistry::with_format_version(4, FormatVersion::V3);
-    let [round, next_round] = [(); 2].map(|()| registry.open_round(&Round::default()).0);
+    let [round, next_round] = [(); 2].map(|()| registry.log_round(&Round::default()).0);
     for (round, lane) in [(round, Lane::Fast), (round, Lane::Slow), (next_round, Lane::Fast)] {
         registry.log_result_roots(build_entry(round, lane, &[0, 2])).unwrap();
     }
@@ -36,7 +35,7 @@ fn admits_one_result_root_for_each_owner_round_and_lane() {
 #[test]
 fn rejects_result_roots_of_an_unknown_or_expired_round_and_of_unknown_owners() {
     let mut registry = TestRegistry::with_format_version(4, FormatVersion::V3);
-    let (round, _) = registry.open_round(&Round::default());
+    let (round, _) = registry.log_round(&Round::default());
     let unknown_round = RoundId(round.0 + 1);
     let result = registry.log_result_roots(build_entry(unknown_round, Lane::Fast, &[0]));
     assert_eq!(result, Err(Rejection::RoundNotOpen(unknown_round)));
