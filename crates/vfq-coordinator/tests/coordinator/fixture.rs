@@ -28,7 +28,7 @@ use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::Trust;
 
-use crate::mock_owner::build_reply;
+use crate::mock_owner::MockOwner;
 
 pub const REGISTRY_SIZE: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -106,10 +106,20 @@ impl Network {
 
     /// Logs a round in which both analysts ask every owner for `scan`.
     pub fn open_round(&self, scan: &[u8]) -> Query {
+        self.open_scans(&[scan.to_vec()])
+    }
+
+    /// Like [`Self::open_round`]. Only the second analyst asks for the scans after the first.
+    pub fn open_scans(&self, scans: &[Vec<u8>]) -> Query {
         let (subscription, request) = (SubscriptionId(rand::random()), Hash(rand::random()));
-        let askers = [0, 1].map(|id| Asker { analyst: MemberId(id), subscription, request }).into();
-        let scans = vec![RoundScan { scan: scan.to_vec().into(), owners: OwnerSet::all(), askers }];
-        let content = Arc::new(Round { lanes: [scans, Vec::new()] });
+        let askers = [0, 1].map(|id| Asker { analyst: MemberId(id), subscription, request });
+        let build_scan = |(index, scan): (usize, &Vec<u8>)| {
+            let askers = askers[index.min(1)..].into();
+            RoundScan { scan: scan.clone().into(), owners: OwnerSet::all(), askers }
+        };
+        let content = Arc::new(Round {
+            lanes: [scans.iter().enumerate().map(build_scan).collect(), Vec::new()],
+        });
         let MockRegistry { log, rounds, .. } = &mut *self.registry.lock();
         // Each seal advances the registry clock, by which earlier rounds would expire.
         log.timestamp_ms -= SEAL_INTERVAL.as_millis() as u64;
@@ -185,7 +195,8 @@ impl Host {
         get_cells: impl Fn(&[u8]) -> Vec<u8> + Send + Sync + 'static,
     ) -> Link {
         let state = RegistryState::clone(self.registry.lock().log.state());
-        let prover = MockProver { owner, state, get_cells };
+        let prover =
+            MockProver { owner: MockOwner::new(OwnerId(owner), "owner"), state, get_cells };
         let options = LinkOptions { prover: Some(Arc::new(prover)), shape: None };
         let link = Link::new(self.endpoint.clone(), derive_key("owner", owner), options);
         link.set_serving(true);
@@ -216,7 +227,7 @@ pub fn label_cells(label: u32) -> impl Fn(&[u8]) -> Vec<u8> {
 }
 
 struct MockProver<F> {
-    owner: u32,
+    owner: MockOwner,
     state: RegistryState,
     get_cells: F,
 }
@@ -228,8 +239,7 @@ impl<F: Fn(&[u8]) -> Vec<u8> + Send + Sync> Prover for MockProver<F> {
         _: Instant,
         reply: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
-        let signer = (OwnerId(self.owner), &derive_key("owner", self.owner));
-        *reply = build_reply(&self.state, signer, &request.task, None, &self.get_cells);
+        *reply = self.owner.build_reply(&self.state, &request.task, None, &self.get_cells);
         Ok(())
     }
 }

@@ -28,7 +28,7 @@ use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::results::{EntryHistory, LaneVerifier, ResultStatus, VerifiedRound};
 use vfq_verify::{Trust, VerifiedState};
 
-use crate::mock_owner::build_reply;
+use crate::mock_owner::MockOwner;
 
 pub const ROUND_TRIP_MS: u64 = 40;
 pub const COMMIT_MS: u64 = 10;
@@ -334,15 +334,9 @@ impl Simulation {
         let SentRequest { owner, coordinator, version, .. } = request;
         let (model, state) = (self.owners[owner.index()], self.registry.state());
         let task: LaneTask<'_> = decode(&request.task).unwrap();
-        let build_reply = |role, limited_analyst| {
+        let build_reply = |role, limited_analyst| -> Bytes {
             let get_cells = |_: &[u8]| vec![7; model.cell_bytes];
-            Bytes::from(build_reply(
-                state,
-                (owner, &derive_key(role, owner.0)),
-                &task,
-                limited_analyst,
-                get_cells,
-            ))
+            MockOwner::new(owner, role).build_reply(state, &task, limited_analyst, get_cells).into()
         };
         let outcome = match model.fault {
             Some(OwnerFault::Stall) => return self.stalled_requests.push(request.clone()),
