@@ -29,9 +29,6 @@ use crate::subscription::serve_subscription;
 /// The wait for the mirror to reach a receipt, after which another node is followed.
 const RECEIPT_DELAY_LIMIT: Duration = Duration::from_millis(300);
 
-/// A retry is charged for no more owners than a coordinator typically has.
-const MAX_CHARGED_OWNERS: usize = 2_000;
-
 type RequestResult = Result<Response, RequestError>;
 
 impl Backend {
@@ -197,9 +194,6 @@ impl PeerHandler {
             }
             (Request::RetryOwners(retry), Principal::Analyst(analyst)) => {
                 self.require_recent_checkpoint().await?;
-                let request_count =
-                    retry.owners.len().min(MAX_CHARGED_OWNERS) / RECORDS_PER_REQUEST;
-                peer.account.charge_requests(request_count as u32, Instant::now());
                 timeout(SYNC_TIMEOUT, backend.retry_owners(analyst, retry))
                     .await
                     .map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))??;

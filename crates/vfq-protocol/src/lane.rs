@@ -254,9 +254,9 @@ impl LanePlan {
         mut visit: impl FnMut(ScanItem<'a>),
     ) -> Option<Signature> {
         let mut bytes = &reply.bytes[..];
-        let signature = take_value(&mut bytes)?;
+        let signature = Signature::from_bytes(take_array(&mut bytes)?);
         for position in reply.scans.positions.iter().map(|&position| position as usize) {
-            let (leaf, tag_count): (ResultLeaf, usize) = take_value(&mut bytes)?;
+            let (leaf, tag_count) = (take_leaf(&mut bytes)?, take_value::<usize>(&mut bytes)?);
             if leaf == ResultLeaf::Absent || tag_count != self.scans()[position].askers.len() {
                 return None;
             }
@@ -327,11 +327,21 @@ fn take_value<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     Some(value)
 }
 
-/// Like [`take_value`], without a bounds check for each byte.
+/// Like [`take_value`], which would check the bounds of each byte.
+fn take_array<const LENGTH: usize>(bytes: &mut &[u8]) -> Option<[u8; LENGTH]> {
+    bytes.split_off(..LENGTH)?.try_into().ok()
+}
+
+fn take_leaf<'a>(bytes: &mut &'a [u8]) -> Option<ResultLeaf<'a>> {
+    let [0, cells_leaf @ ..] = *bytes else { return take_value(bytes) };
+    *bytes = cells_leaf;
+    Some(ResultLeaf::Cells(take_array(bytes)?, take_value(bytes)?))
+}
+
 fn take_tag(bytes: &mut &[u8]) -> Option<Option<ResultTag>> {
     match bytes.split_off_first()? {
         0 => Some(None),
-        1 => Some(Some(ResultTag(bytes.split_off(..size_of::<ResultTag>())?.try_into().ok()?))),
+        1 => Some(Some(ResultTag(take_array(bytes)?))),
         _ => None,
     }
 }

@@ -1,4 +1,4 @@
-//! The clock of the lane machine.
+//! The clock of the lane machine, and the age of checkpoints.
 
 use std::time::{Duration, Instant};
 
@@ -28,9 +28,47 @@ impl RunningClock {
     }
 }
 
+/// Tells a backlog of old checkpoints from a skew between this clock and the registry's.
+#[derive(Default)]
+pub struct FeedDelay {
+    /// The least recent difference between the two clocks, and the running time of its last update.
+    baseline: Option<(f64, Duration)>,
+}
+
+impl FeedDelay {
+    /// Returns the delay of a checkpoint with `seal_time` that arrives at `wall_time`. A lasting
+    /// delay becomes the baseline, at a quarter of the rate of `running_time`.
+    pub fn measure_delay(
+        &mut self,
+        seal_time: Duration,
+        wall_time: Duration,
+        running_time: Duration,
+    ) -> Duration {
+        let offset_s = wall_time.as_secs_f64() - seal_time.as_secs_f64();
+        let raise_baseline = |(baseline_s, time): (f64, Duration)| {
+            baseline_s + (running_time - time).as_secs_f64() / 4.0
+        };
+        let baseline_s = self.baseline.map_or(offset_s, raise_baseline).min(offset_s);
+        self.baseline = Some((baseline_s, running_time));
+        Duration::from_secs_f64(offset_s - baseline_s)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn checkpoints_are_delayed_after_a_pause_but_not_by_a_skew() {
+        let mut feed = FeedDelay::default();
+        let arrivals =
+            [[0, 500, 0], [4, 504, 4], [5, 525, 4], [24, 525, 4], [25, 533, 12], [65, 573, 52]];
+        let delays_s = arrivals.map(|times_s| {
+            let [seal_time, wall_time, running_time] = times_s.map(Duration::from_secs);
+            feed.measure_delay(seal_time, wall_time, running_time).as_secs()
+        });
+        assert_eq!(delays_s, [0, 0, 20, 1, 6, 0]);
+    }
 
     #[test]
     fn skips_a_pause_of_the_driver_or_of_a_shard() {

@@ -23,15 +23,15 @@ use vfq_protocol::rounds::LaneUpdate;
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::SealedReplica;
 
-use self::clock::RunningClock;
+use self::clock::{FeedDelay, RunningClock};
 use crate::backend::Backend;
 use crate::lanes::{Action, LaneMachine, RoundEntry, VerificationJob, VerifiedReplies};
-use crate::limits::{MAX_RESULT_MEMORY_BYTES, POLL_INTERVAL, SWEEP_INTERVAL};
+use crate::limits::{MAX_MIRROR_AGE, MAX_RESULT_MEMORY_BYTES, POLL_INTERVAL, SWEEP_INTERVAL};
 use crate::mirror::RoundEvents;
 use crate::owners::OwnerEvent;
 
-/// A round that seems older is sent to owners only on request, so that a coordinator that catches
-/// up does not flood them. A wrong wall clock therefore costs a retry and nothing else.
+/// An older round is sent to owners only on request, so that a coordinator that catches up does not
+/// flood them.
 const MAX_UNREQUESTED_ROUND_AGE: Duration = Duration::from_secs(3);
 /// The delay before the same node is asked for its proposals again.
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -62,6 +62,7 @@ pub struct Driver {
     pub now: Duration,
     pub subscriptions: FxHashMap<(MemberId, SubscriptionId), mpsc::UnboundedSender<LaneUpdate>>,
     backend: Arc<Backend>,
+    feed_delay: FeedDelay,
     queued_jobs: VecDeque<VerificationJob>,
     running_jobs: JoinSet<VerifiedReplies>,
     max_running_jobs: usize,
@@ -105,6 +106,7 @@ pub async fn run_lanes(
         now: Duration::ZERO,
         subscriptions: FxHashMap::default(),
         backend: backend.clone(),
+        feed_delay: FeedDelay::default(),
         queued_jobs: VecDeque::new(),
         running_jobs: JoinSet::new(),
         max_running_jobs: std::thread::available_parallelism().map_or(1, NonZero::get),
@@ -236,15 +238,13 @@ impl Driver {
         });
         gauge!("vfq_coordinator_retained_bytes").set(self.machine.get_memory_bytes() as f64);
         let seal_time = Duration::from_millis(sealed.checkpoint.seal.timestamp_ms);
-        let age = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(seal_time);
+        let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let age = self.feed_delay.measure_delay(seal_time, wall_time, self.now);
+        // A mirror that lags may have missed the revocation of a subscriber.
+        let is_recent =
+            age < MAX_UNREQUESTED_ROUND_AGE && self.backend.mirror.get_max_lag() <= MAX_MIRROR_AGE;
         let log = self.backend.mirror.lock_log();
-        self.machine.handle_checkpoint(
-            self.now,
-            &sealed,
-            entries,
-            &log,
-            age < MAX_UNREQUESTED_ROUND_AGE,
-        );
+        self.machine.handle_checkpoint(self.now, &sealed, entries, &log, is_recent);
     }
 
     #[cfg_attr(not(feature = "simulation"), expect(unused_mut))]

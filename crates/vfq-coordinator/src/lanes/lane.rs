@@ -186,11 +186,7 @@ impl LaneRun {
         owners: &OwnerSet,
         now: Duration,
     ) {
-        let scans = self.requests.plan.scans().iter().filter(|scan| scan.askers.contains(asker));
-        let asked = scans.fold(OwnerSet::default(), |asked, scan| asked.union(&scan.owners));
-        let slots = self.requests.basis.get_owners().iter().enumerate();
-        let named = slots.filter(|&(_, &owner)| owners.contains(owner) && asked.contains(owner));
-        let indexes = Vec::from_iter(named.map(|(index, _)| index));
+        let indexes = self.requests.find_slots(asker, owners);
         self.requests.ask_owners(context, indexes, false, now);
         self.advance_lane(context, now);
         self.replay_status(context, asker, now);
@@ -236,7 +232,7 @@ impl LaneRun {
     fn take_over_owners(&mut self, context: &mut Context, timers: &mut Timers, now: Duration) {
         let LaneRequests { start_time, basis, cost, slots, .. } = &self.requests;
         if self.takeover == Takeover::Blocked
-            && !self.requests.awaits_primary_owner
+            && self.requests.is_dispatch_answered()
             && self.entries.is_idle()
         {
             let delay =

@@ -50,7 +50,7 @@ pub use self::verification::{VerificationJob, VerifiedReplies};
 pub struct LaneMachine {
     context: Context,
     rounds: RetainedRounds,
-    /// The state at the latest checkpoint.
+    /// The state at the latest checkpoint, unless that was not recent.
     latest_state: Option<RegistryState>,
     routes: Routes,
     max_memory_bytes: usize,
@@ -177,7 +177,7 @@ impl LaneMachine {
         for id in new_rounds.into_iter().filter(|_| is_recent) {
             self.rounds.dispatch_round(&mut self.context, id, now);
         }
-        self.latest_state = Some(RegistryState::clone(&sealed.state));
+        self.latest_state = is_recent.then(|| RegistryState::clone(&sealed.state));
     }
 
     /// Submits every unlogged entry again, since a new leader has none of them.

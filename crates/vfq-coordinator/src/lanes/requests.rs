@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use vfq_core::ids::OwnerId;
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::LaneId;
+use vfq_core::round::{Asker, LaneId};
 use vfq_protocol::lane::{LanePlan, OwnerScans};
 use vfq_protocol::proofs::MissingReason;
 
@@ -34,6 +34,8 @@ pub struct LaneRequests {
     pub awaited_count: usize,
     /// Whether one of those is from the lane's dispatch.
     pub awaits_primary_owner: bool,
+    /// The unanswered requests of the dispatch at the last review, overdue or not.
+    unanswered_dispatch_count: usize,
     /// The longest time that a timely reply to the dispatch has taken.
     peer_reply_time: Option<Duration>,
     /// Whether [`Self::list_delays`] may have changed.
@@ -110,6 +112,7 @@ impl LaneRequests {
             sent_count: 0,
             awaited_count: 0,
             awaits_primary_owner: false,
+            unanswered_dispatch_count: 0,
             peer_reply_time: None,
             has_status_change: true,
         }
@@ -237,6 +240,30 @@ impl LaneRequests {
         is_congestion(self.awaited_count, self.sent_count)
     }
 
+    /// Returns whether the dispatch has its replies, apart from a few overdue ones.
+    pub fn is_dispatch_answered(&self) -> bool {
+        !self.awaits_primary_owner
+            && !is_congestion(self.unanswered_dispatch_count, self.sent_count)
+    }
+
+    /// Returns the indexes of those of `owners` that a scan of `asker` asks.
+    pub fn find_slots(&self, asker: &Asker, owners: &OwnerSet) -> Vec<usize> {
+        let is_own =
+            Vec::from_iter(self.plan.scans().iter().map(|scan| scan.askers.contains(asker)));
+        let has_own_scan = |scans: &Option<Arc<OwnerScans>>| {
+            scans
+                .iter()
+                .flat_map(|scans| &scans.positions)
+                .any(|&position| is_own[position as usize])
+        };
+        let is_asked = Vec::from_iter(self.assignments.iter().map(has_own_scan));
+        let is_named = |&index: &usize| {
+            is_asked[self.slots[index].assignment_index as usize]
+                && owners.contains(self.basis.get_owners()[index])
+        };
+        (0..self.slots.len()).filter(is_named).collect()
+    }
+
     pub fn has_pending_request(&self) -> bool {
         !self.pending.is_empty()
     }
@@ -254,8 +281,10 @@ impl LaneRequests {
                 usize::from(queue.is_some_and(|queue| queue.overdue_time.is_none()));
             is_pending
         });
-        let is_congested = self.is_congested();
-        (self.awaited_count, self.awaits_primary_owner) = (0, false);
+        // Overdue owners are compared with each other, so that they extend no other's timeout.
+        let congestions = [self.is_congested(), is_congestion(pending.len(), self.sent_count)];
+        (self.awaited_count, self.unanswered_dispatch_count) = (0, 0);
+        self.awaits_primary_owner = false;
         pending.retain_mut(|request| {
             let index = request.slot_index as usize;
             let Stage::Asked { is_dispatch, is_awaited: was_awaited } = self.slots[index].stage
@@ -265,6 +294,7 @@ impl LaneRequests {
             let queue = context.links.get_queue(request.connection, lane);
             let queue = queue.expect("a disconnection ends its requests");
             if request.overdue_time.is_none() {
+                let is_congested = congestions[usize::from(queue.overdue_time.is_some())];
                 let timeout = self.compute_timeout(request, queue, is_dispatch, is_congested);
                 let is_overdue =
                     timers.check_deadline(Timer::Reply, request.send_time + timeout, now);
@@ -288,6 +318,7 @@ impl LaneRequests {
             if is_stalled {
                 self.fail_owner(context, index, MissingReason::Stalled);
             }
+            self.unanswered_dispatch_count += usize::from(is_dispatch && !is_stalled);
             !is_stalled
         });
         pending.shrink_to(2 * pending.len());

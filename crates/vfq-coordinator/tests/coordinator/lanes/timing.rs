@@ -166,6 +166,21 @@ fn owners_that_are_slow_together_are_neither_listed_nor_asked_twice() {
 }
 
 #[test]
+fn owners_that_are_overdue_together_are_not_asked_twice() {
+    let (mut simulation, _) = start_network();
+    simulation.owners.iter_mut().for_each(|owner| owner.reply_ms = 2_200);
+    let queries = [(); 10].map(|()| simulation.run_query(200));
+    simulation.run_for(5_000);
+    assert_eq!(simulation.requests.len(), 10 * 64);
+    for query in &queries {
+        assert_eq!(
+            simulation.verify_delivery(query, 0, 0).list_valid_owners(),
+            simulation.get_primary_owners(0)
+        );
+    }
+}
+
+#[test]
 fn secondary_asks_the_owners_of_a_dead_primary_after_100_ms_and_then_at_once_until_it_returns() {
     let (mut simulation, _) = start_network();
     simulation.dead_coordinator = Some(0);
@@ -241,6 +256,8 @@ fn round_that_is_not_recent_is_sent_only_to_the_owners_of_a_retry() {
     let (mut simulation, owner) = start_network();
     simulation.is_recent = false;
     let query = simulation.run_query(1_000);
+    simulation
+        .propose_query(&simulation.build_query(&[("next".into(), OwnerSet::all())]), Vec::new());
     assert!(simulation.requests.is_empty());
     for _ in 0..2 {
         let now = simulation.now();
