@@ -377,7 +377,7 @@ impl Synchronizer {
         let sealed_after = self.clock.now();
         let nonce = Nonce(rand::random());
         let known_size = known.map_or(0, |known| known.checkpoint().size());
-        let request = SyncRequest { scope: SyncScope::Full, known_size, nonce: Some(nonce) };
+        let request = SyncRequest { scope: SyncScope::Summary, known_size, nonce: Some(nonce) };
         let (update, size_bytes) = link.sync(request).await?;
 
         let _guard = verification_lock.lock().await;

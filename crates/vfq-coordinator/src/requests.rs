@@ -7,7 +7,7 @@ use futures::FutureExt;
 use tokio::time::timeout;
 use vfq_core::ids::MemberId;
 use vfq_core::round::RoundProof;
-use vfq_core::state::{Principal, RecordsDelta};
+use vfq_core::state::Principal;
 use vfq_core::sync::{NonceProof, PrefixProof, StateUpdate, SyncScope};
 use vfq_net::Responder;
 use vfq_protocol::rounds::RoundUpdate;
@@ -23,7 +23,7 @@ use crate::driver::OpenRound;
 use crate::fault::Interception;
 use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, SYNC_TIMEOUT};
 use crate::request_metrics::RequestTimer;
-use crate::row_proofs::ConnectionActivity;
+use crate::row_proofs::{ConnectionActivity, RootSource};
 use crate::subscription::serve_subscription;
 
 /// The wait for the mirror to reach a receipt, after which another node is followed.
@@ -211,10 +211,11 @@ impl PeerHandler {
                 self.require_recent_checkpoint().await?;
                 let alter = |response| backend.apply_fault_hook(response);
                 let state = &backend.mirror.wait_for_size(0).await.state;
+                let roots = RootSource::new(state, &backend.registry);
                 let redial_check = backend.owners.create_redial_check();
                 backend
                     .row_proofs
-                    .collect_proofs(analyst, request, state, &redial_check, &responder, &alter)
+                    .collect_proofs(analyst, request, roots, &redial_check, &responder, &alter)
                     .await?;
                 Response::Done
             }
@@ -273,7 +274,7 @@ impl PeerHandler {
         let (Some(sealed), Some(entry_proof)) = (&round.sealed, entry_proof) else {
             return Err(RequestError::Unavailable(format!("round {} has no checkpoint", round.id)));
         };
-        let update = self.build_update(sealed, SyncScope::Full, known_size, None).await?;
+        let update = self.build_update(sealed, SyncScope::Summary, known_size, None).await?;
         let proof = RoundProof { manifest: round.manifest.clone(), entry_proof };
         Ok(Box::new(RoundUpdate { update, proof, scans: Vec::new() }))
     }
@@ -300,10 +301,11 @@ impl PeerHandler {
         let update = sealed
             .build_update(scope, prefix_proof, nonce_proof)
             .ok_or_else(|| RequestError::Invalid(format!("{scope:?} is not enrolled")))?;
-        if let RecordsDelta::Full { members, owners, roots } = &update.delta.records {
-            let request_count = (members.len() + owners.len() + roots.len()) / RECORDS_PER_REQUEST;
-            self.peer.account.charge_requests(request_count as u32, Instant::now());
-        }
+        let records = &update.delta.records;
+        let record_count = records.members().len() + records.list_owners().len();
+        self.peer
+            .account
+            .charge_requests((record_count / RECORDS_PER_REQUEST) as u32, Instant::now());
         Ok(update)
     }
 }

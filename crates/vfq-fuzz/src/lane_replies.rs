@@ -14,6 +14,7 @@ use vfq_protocol::lane::{LanePlan, OwnerReply};
 use vfq_protocol::rounds::{ReplyHeader, ScanReply};
 
 use crate::Target;
+use crate::fixture::FIXTURE;
 
 pub const LANE_REPLY: Target =
     Target { name: "lane_reply", build_seeds: build_replies, check_input: check_reply };
@@ -67,11 +68,20 @@ fn check_reply(input: &[u8]) -> Option<()> {
             assert_eq!(actual, (0, result_count * size_of::<ResultTag>(), 1 - result_count));
         }
         for position in entry.withheld_positions {
-            assert!(PLAN.open_reply(&replies[0], position, Some(asker.analyst)).is_none());
+            assert!(
+                PLAN.open_reply(
+                    FIXTURE.registry.state(),
+                    &replies[0],
+                    position,
+                    Some(asker.analyst)
+                )
+                .is_none()
+            );
         }
     }
     for position in 0..2 {
-        let opened = PLAN.open_reply(&replies[0], position, None).unwrap();
+        let opened =
+            PLAN.open_reply(FIXTURE.registry.state(), &replies[0], position, None).unwrap();
         assert_eq!(Opening::decode(&opened.opening, 1).unwrap().siblings.len(), 1);
     }
     Some(())

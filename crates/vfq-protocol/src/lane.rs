@@ -217,6 +217,7 @@ impl LanePlan {
     /// ask the owner, or the owner has withheld its tag from `reader`, which is `None` for an auditor.
     pub fn open_reply(
         &self,
+        state: &vfq_core::state::RegistryState,
         reply: &OwnerReply,
         position: u32,
         reader: Option<MemberId>,
@@ -240,7 +241,8 @@ impl LanePlan {
         let mut opening = Vec::new();
         Opening { signature, leaves, siblings }.encode(&mut opening);
         let assignment = reply.scans.assignment;
-        Some(OwnerOpening { owner: reply.owner, assignment, opening: opening.into() })
+        let root = state.get_owner(reply.owner)?.root.clone()?.into();
+        Some(OwnerOpening { owner: reply.owner, assignment, opening: opening.into(), root })
     }
 
     fn get_scan_digest(&self, position: usize) -> Hash {

@@ -9,10 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{decode, encode};
-use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::ids::MemberId;
 use vfq_core::keys::Signed;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
+use vfq_core::state::RootId;
 
 use crate::proofs::MissingReason;
 
@@ -31,10 +32,10 @@ pub const MAX_PROVED_CELLS_BYTES: usize = 64 << 20;
 /// An analyst's request for one row proof from each of several owners.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowProofRequest {
-    /// An encoded list of [`RowScan`]s. The signed root of a single target may follow.
+    /// An encoded list of [`RowScan`]s.
     pub scans: Bytes,
-    /// Distinct owners, each with the version of its root to prove against.
-    pub targets: Vec<(OwnerId, u64)>,
+    /// Distinct owners, each with the root to prove against.
+    pub targets: Vec<RootId>,
     /// Selects the owners' queue.
     pub priority: Priority,
 }
@@ -55,8 +56,8 @@ pub enum Priority {
 pub enum RowProofOutcome {
     /// The owner works on the proof. Repeats every [`HEARTBEAT_INTERVAL`] until a final outcome.
     Accepted,
-    /// The owner's reply. Final.
-    Proof(ProvedCells),
+    /// The owner's reply, and the root that the target names. Final.
+    Proof(ProvedCells, Box<Signed<OwnerRoot>>),
     /// There will be no proof through this coordinator. Final.
     Missing(MissingReason),
     /// This analyst has too many unfinished tasks at the owner, and should ask again later. Final.
@@ -89,7 +90,7 @@ pub struct RowProofTask {
     pub version: u64,
     /// Selects the queue.
     pub priority: Priority,
-    /// [`RowProofRequest::scans`], not yet validated.
+    /// [`RowProofRequest::scans`], not yet validated, or the result of [`append_root`].
     pub scans: Bytes,
     /// The most bytes in the first [`TaskReport::Part`], which needs no [`TaskCommand::SendPart`].
     pub first_part_bytes: u32,
@@ -134,18 +135,17 @@ impl From<MissingReason> for TaskReport {
 
 impl RowProofRequest {
     /// Asks each of `targets` for one proof of all of `scans`.
-    pub fn new(scans: &[RowScan], targets: Vec<(OwnerId, u64)>, priority: Priority) -> Self {
+    pub fn new(scans: &[RowScan], targets: Vec<RootId>, priority: Priority) -> Self {
         Self { scans: encode(scans).into(), targets, priority }
-    }
-
-    /// Asks the owner of `root` for a proof against it, even if its backup predates that version.
-    pub fn with_root(scans: &[RowScan], root: &Signed<OwnerRoot>, priority: Priority) -> Self {
-        let targets = vec![(root.body.owner, root.body.version)];
-        Self { scans: encode(&(scans, root)).into(), targets, priority }
     }
 }
 
-/// Decodes [`RowProofRequest::scans`].
+/// Adds `root` to the encoded `scans`, for an owner whose backup predates that version.
+pub fn append_root(scans: &[u8], root: &Signed<OwnerRoot>) -> Bytes {
+    [scans, &encode(root)].concat().into()
+}
+
+/// Decodes [`RowProofTask::scans`].
 pub fn decode_scans(bytes: &[u8]) -> Option<(Vec<RowScan>, Option<Signed<OwnerRoot>>)> {
     let result = decode(bytes).map(|scans| (scans, None));
     result.or_else(|_| decode(bytes).map(|(scans, root)| (scans, Some(root)))).ok()

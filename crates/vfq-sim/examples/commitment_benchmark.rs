@@ -11,6 +11,7 @@ use vfq_core::base_schema::{DIAGNOSIS_CODE, DISPENSE_AMOUNT};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
+use vfq_core::state::RootId;
 use vfq_core::value_set::ValueSet;
 use vfq_files::read_secret_key;
 use vfq_net::{Link, LinkOptions};
@@ -85,7 +86,7 @@ async fn measure_proofs(name: &str, link: &Link, version: u64) -> Result<()> {
         let (start_time, filter) =
             (Instant::now(), Predicate::In(DIAGNOSIS_CODE, ValueSet::with_prefix("E1")));
         let outcome = request_proof(link, version, Priority::DefaultRule, filter).await?;
-        ensure!(matches!(outcome, RowProofOutcome::Proof(_)), "the outcome is {outcome:?}");
+        ensure!(matches!(outcome, RowProofOutcome::Proof(..)), "the outcome is {outcome:?}");
         latencies.push(start_time.elapsed());
     }
     print_latencies(name, latencies);
@@ -112,7 +113,7 @@ async fn request_proof(
     let scans = [RowScan { filter, groups: Vec::new(), measures: Vec::new() }];
     let mut responses = link.send_request(Request::ProveRows(RowProofRequest::new(
         &scans,
-        vec![(OWNER, version)],
+        vec![RootId { owner: OWNER, version, log_index: 0 }],
         priority,
     )));
     loop {

@@ -108,7 +108,7 @@ fn main() -> Result<()> {
 
     let mut classes = BTreeMap::<&str, (usize, Figures)>::new();
     for (round_index, lines) in lines.chunks(arguments.round_size).enumerate() {
-        let update = registry.build_update(SyncScope::Full, sessions[0].state.tree_size());
+        let update = registry.build_update(SyncScope::Summary, sessions[0].state.tree_size());
         for Session { trust, state, .. } in &mut sessions {
             *state = VerifiedState::advance(trust, Some(state), &decode(&encode(&update))?)?;
         }
@@ -213,7 +213,7 @@ fn run_round(
     let (blocks, entries): (Vec<_>, Vec<_>) = entries.unzip();
     let messages = blocks.iter().zip(round.clone().log_entries(entries));
     Ok(Messages {
-        update: encode(&round.registry.build_update(SyncScope::Full, known_size)),
+        update: encode(&round.registry.build_update(SyncScope::Summary, known_size)),
         entries: messages.map(|(blocks, inclusion)| [encode(blocks), encode(&inclusion)]).collect(),
         round: round.proof,
         request: round.request,
@@ -224,7 +224,7 @@ fn run_round(
 impl Session {
     fn new(registry: &TestRegistry) -> Result<Self> {
         let trust = Trust::from_catalog(registry.state().catalog());
-        let update = decode(&encode(&registry.build_update(SyncScope::Full, 0)))?;
+        let update = decode(&encode(&registry.build_update(SyncScope::Summary, 0)))?;
         let state = VerifiedState::advance(&trust, None, &update)?;
         Ok(Self { trust, state, routes: Routes::default() })
     }

@@ -141,6 +141,7 @@ impl DishonestCoordinator {
                 checkpoint.signatures.iter_mut().for_each(|entry| entry.signature = signature);
             }
             (Some(HideRootUpdates), RecordsDelta::Full { roots, .. }) => roots.clear(),
+            (Some(HideRootUpdates), RecordsDelta::Summary { roots, .. }) => roots.clear(),
             _ => *recorded = update.clone(),
         }
     }
@@ -286,10 +287,10 @@ fn substitute_scans(task: &mut Vec<u8>) {
 
 fn alter_row_proof(behavior: CoordinatorBehavior, outcome: &mut RowProofOutcome) {
     match (behavior, &mut *outcome) {
-        (CoordinatorBehavior::WithholdRowProofs, RowProofOutcome::Proof(_)) => {
+        (CoordinatorBehavior::WithholdRowProofs, RowProofOutcome::Proof(..)) => {
             *outcome = RowProofOutcome::Accepted;
         }
-        (CoordinatorBehavior::AlterRowProofs, RowProofOutcome::Proof(reply)) => {
+        (CoordinatorBehavior::AlterRowProofs, RowProofOutcome::Proof(reply, _)) => {
             let mut proof = reply.proof.to_vec();
             proof[reply.proof.len() / 2] ^= 1;
             reply.proof = proof.into();

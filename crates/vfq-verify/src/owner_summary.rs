@@ -32,7 +32,7 @@ impl OwnerSummary {
             row_count: record.row_count()
                 + (record.get_confirmed_row_count() - record.count_appended_rows()),
             root_row_count: record.row_count(),
-            is_compaction_pending: record.current_root().is_some_and(is_compaction_pending),
+            is_compaction_pending: record.current_summary().is_some_and(is_compaction_pending),
             root_digest,
         }
     }

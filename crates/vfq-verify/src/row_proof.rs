@@ -344,7 +344,7 @@ mod tests {
             let trust = crate::Trust::from_catalog(registry.state().catalog());
             let root = registry.state().get_owner(owner).unwrap().root.clone().unwrap().into();
             registry.seal(Vec::new());
-            let update = registry.build_update(vfq_core::sync::SyncScope::Full, 0);
+            let update = registry.build_update(vfq_core::sync::SyncScope::Summary, 0);
             let state = VerifiedState::advance(&trust, None, &update).unwrap();
             let (earlier, _) = decode_input(&state, input.clone(), root).unwrap();
 

@@ -8,7 +8,10 @@ use futures::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered,
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, interval, sleep_until};
 use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
+use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
+use vfq_core::state::OwnerRecord;
 use vfq_net::{LinkError, ResponseStream};
 use vfq_protocol::row_proofs::{Priority, RowProofOutcome, RowProofRequest};
 use vfq_protocol::{Request, Response};
@@ -16,7 +19,7 @@ use vfq_row_proof::{RootSize, bound_proving_cost_us};
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::MissingProofs;
 use vfq_verify::row_proof::{
-    RowProof, RowProofError, RowProofInput, VerifiedRowProof, verify_row_proofs,
+    RowProof, RowProofError, RowProofInput, VerifiedRowProof, verify_received_proofs,
 };
 
 use super::machine::{DeliveryId, ProofAction, ProofMachine, TaskFailure, TaskKey};
@@ -58,7 +61,7 @@ pub(crate) struct ProofFetch {
     scans: Vec<Arc<[RowScan]>>,
     replies: SelectAll<Abortable<BoxStream<'static, Reply>>>,
     requests: BTreeMap<usize, AbortHandle>,
-    unverified: BTreeMap<DeliveryId, RowProofInput>,
+    unverified: BTreeMap<DeliveryId, (RowProofInput, Arc<Signed<OwnerRoot>>)>,
     pub start_time: Instant,
 }
 
@@ -160,9 +163,8 @@ impl ProofFetch {
     fn perform_action(&mut self, action: ProofAction) -> Option<Vec<DeliveryId>> {
         match action {
             ProofAction::SendRequest { id, coordinator, scan_index, owners } => {
-                let summaries = self.state.owner_summaries();
-                let targets =
-                    owners.iter().map(|&id| (id, summaries[id.index()].version)).collect();
+                let records = owners.iter().filter_map(|&owner| self.state.get_owner(owner));
+                let targets = records.map(OwnerRecord::get_root_id).collect();
                 let request = RowProofRequest::new(&self.scans[scan_index], targets, self.priority);
                 let link = &self.table.peers[coordinator].link;
                 let responses = link.send_request(Request::ProveRows(request));
@@ -185,13 +187,13 @@ impl ProofFetch {
             }
         };
         let delivery = self.machine.handle_outcome(read_clock(), id, owner, &outcome);
-        if let (Some(delivery @ ((index, _), _)), RowProofOutcome::Proof(reply)) =
+        if let (Some(delivery @ ((index, _), _)), RowProofOutcome::Proof(reply, root)) =
             (delivery, outcome)
         {
             let proof = RowProof { cells: reply.cells, argument: reply.proof };
             stats.answer_bytes += proof.size_bytes() as u64;
             let input = RowProofInput { owner, scans: self.scans[index].clone(), proof };
-            self.unverified.insert(delivery, input);
+            self.unverified.insert(delivery, (input, root.into()));
         }
     }
 
@@ -203,11 +205,11 @@ impl ProofFetch {
     ) -> impl Future<Output = (Vec<Verdict>, Duration)> + use<> {
         let inputs = batch.iter().map(|id| self.unverified.remove(id).expect("the proof was kept"));
         let (inputs, state) = (Vec::from_iter(inputs), self.state.clone());
-        let size_bytes: usize = inputs.iter().map(|input| input.proof.size_bytes()).sum();
+        let size_bytes: usize = inputs.iter().map(|(input, _)| input.proof.size_bytes()).sum();
         let thread_count = max_thread_count.min(size_bytes / MIN_THREAD_PROOF_BYTES);
         let verification = run_blocking(move || {
             measure_in_pool(thread_count, |task_count| {
-                verify_row_proofs(&state, inputs.clone(), task_count)
+                verify_received_proofs(&state, inputs.clone(), task_count)
             })
         });
         verification.map(|(results, cpu_time)| (batch.into_iter().zip(results).collect(), cpu_time))

@@ -65,7 +65,7 @@ impl MockRound {
             (content.lanes[0][0].askers[0].request, RegistryState::clone(registry.state()));
         let lane = LaneId { round: id, lane: Lane::Fast };
         let plan = LanePlan::new(lane, Arc::new(content), &proof.manifest).unwrap();
-        let update = registry.build_update(SyncScope::Full, known_size);
+        let update = registry.build_update(SyncScope::Summary, known_size);
         let mut round = Self {
             request,
             update: RoundUpdate { update, proof, scans: Vec::new() },
@@ -198,7 +198,9 @@ impl MockRound {
         let owners =
             self.logged_owners[coordinator].iter().filter(|&&owner| request.owners.contains(owner));
         owners
-            .filter_map(|owner| self.plan.open_reply(&self.replies[owner], request.position, None))
+            .filter_map(|owner| {
+                self.plan.open_reply(&self.state, &self.replies[owner], request.position, None)
+            })
             .collect()
     }
 }

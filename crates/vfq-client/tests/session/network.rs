@@ -23,6 +23,7 @@ use vfq_core::keys::{Signable, Signed};
 use vfq_core::root::RowCommitment;
 use vfq_core::round::{RoundRequest, SubscriptionId};
 use vfq_core::row_scan::CellCodec;
+use vfq_core::state::RootId;
 use vfq_core::sync::PrefixProof;
 use vfq_core::value::Value;
 use vfq_files::{write_secret_key, write_toml};
@@ -87,7 +88,7 @@ impl Clock for ManualClock {
 pub struct MockOwner {
     pub is_offline: bool,
     /// Whether it gives a row proof only for a request that includes the root.
-    pub has_lost_versions: bool,
+    pub roots: BTreeMap<u64, vfq_core::keys::Signed<vfq_core::root::OwnerRoot>>,
     /// What both coordinators report in place of a row proof.
     pub row_proof_outcome: Option<RowProofOutcome>,
     /// The rows from which a dishonest owner computes its results.
@@ -111,7 +112,7 @@ pub struct Backend {
     /// Runs once, when the next request for row proofs arrives.
     pub before_next_row_proof: Option<BackendHook>,
     /// The coordinator and the roots of the one hedge that does not run that hook again.
-    expected_hedge: Option<(u32, Vec<(OwnerId, u64)>)>,
+    expected_hedge: Option<(u32, Vec<RootId>)>,
     /// Runs once, when the next request for a state update arrives.
     pub before_next_sync: Option<Box<dyn FnOnce() + Send>>,
     /// Runs once, when the next state update has been built.
@@ -234,6 +235,8 @@ impl Backend {
         mock.segments.insert(root.version, (build_root_context(network, &root).unwrap(), segment));
         let write = self.registry.sign_usable_root(root, proof, &derive_key("owner", owner));
         self.registry.submit(&write).unwrap();
+        let root = self.registry.state().get_owner(id).unwrap().root.clone().unwrap();
+        self.owners[id.index()].roots.insert(root.body.version, root);
     }
 
     /// Returns the round of `request`. A new one is served by each coordinator that accepts requests.
@@ -296,7 +299,7 @@ impl Backend {
         &self,
         behavior: Behavior,
         request: &RowProofRequest,
-        (owner, version): (OwnerId, u64),
+        RootId { owner, version, .. }: RootId,
     ) -> RowProofOutcome {
         let mock = &self.owners[owner.index() ^ usize::from(behavior == Behavior::SwapsProofs)];
         if behavior == Behavior::ClaimsLate {
@@ -307,10 +310,7 @@ impl Backend {
             return RowProofOutcome::Missing(MissingReason::Offline);
         }
         let ((context, segment), schema) = (&mock.segments[&version], build_base_schema());
-        let (scans, root) = decode_scans(&request.scans).unwrap();
-        if mock.has_lost_versions && root.is_none() {
-            return RowProofOutcome::Missing(MissingReason::UnknownVersion);
-        }
+        let (scans, _) = decode_scans(&request.scans).unwrap();
         let layout = &Layout { segments: vec![segment.summary.clone()] };
         let mut proved =
             prove_scans(context, &schema, CommittedRows { layout, sources: &[segment] }, &scans)
@@ -319,7 +319,8 @@ impl Backend {
         let encode_cells =
             |(scan, cells)| CellCodec::new(scan, &schema).unwrap().encode_cells(cells).into();
         let cells = scans.iter().zip(&proved.cells).map(encode_cells).collect();
-        RowProofOutcome::Proof(ProvedCells { cells, proof: proved.proof.into() })
+        let root = mock.roots[&version].clone().into();
+        RowProofOutcome::Proof(ProvedCells { cells, proof: proved.proof.into() }, root)
     }
 }
 
@@ -407,7 +408,7 @@ fn handle_request(
                 let outcome = backend.prove_rows(behavior, &request, target);
                 is_finished &=
                     !matches!(outcome, RowProofOutcome::Accepted | RowProofOutcome::Backlogged);
-                responder.send(Response::RowProof(target.0, outcome));
+                responder.send(Response::RowProof(target.owner, outcome));
             }
             is_finished.then_some(Ok(Response::Done))
         }

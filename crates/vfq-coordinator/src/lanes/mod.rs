@@ -325,7 +325,8 @@ impl LaneMachine {
             return Err(RequestError::Forbidden);
         }
         let replies = lane.entries.entries.iter().map(|entry| entry.replies.clone()).collect();
-        Ok(OpeningsJob { plan, replies, request, reader })
+        let state = vfq_core::state::RegistryState::clone(&lane.requests.basis.state);
+        Ok(OpeningsJob { plan, state, replies, request, reader })
     }
 
     /// Returns `None` unless `state` enrolls this coordinator.

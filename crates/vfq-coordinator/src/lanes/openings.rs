@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use vfq_core::ids::MemberId;
+use vfq_core::state::RegistryState;
 use vfq_protocol::RequestError;
 use vfq_protocol::lane::{LanePlan, OwnerReply};
 use vfq_protocol::rounds::{MAX_OPENINGS_BYTES, OpeningsRequest, OwnerOpening};
@@ -10,6 +11,8 @@ use vfq_protocol::rounds::{MAX_OPENINGS_BYTES, OpeningsRequest, OwnerOpening};
 /// An authorized request for openings, with the replies of its lane.
 pub struct OpeningsJob {
     pub(super) plan: Arc<LanePlan>,
+    /// The state at the round's checkpoint.
+    pub(super) state: RegistryState,
     pub(super) replies: Vec<Arc<[OwnerReply]>>,
     pub(super) request: OpeningsRequest,
     /// `None` for an auditor.
@@ -26,7 +29,8 @@ impl OpeningsJob {
     pub fn build_openings(&self) -> Result<Vec<OwnerOpening>, RequestError> {
         let (mut openings, mut size_bytes) = (Vec::new(), 0);
         for reply in self.list_replies() {
-            let opening = self.plan.open_reply(reply, self.request.position, self.reader);
+            let opening =
+                self.plan.open_reply(&self.state, reply, self.request.position, self.reader);
             size_bytes += opening.as_ref().map_or(0, |opening| opening.opening.len());
             if size_bytes > MAX_OPENINGS_BYTES {
                 let reason = format!("the openings exceed {MAX_OPENINGS_BYTES} bytes");

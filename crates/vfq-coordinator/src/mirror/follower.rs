@@ -139,6 +139,7 @@ async fn follow_node(
         match (responses.receive_response().await?, &mut replay) {
             (Response::Snapshot { checkpoint, state, frontier }, replay) => {
                 check_history(mirror, link, trust, &checkpoint.signed).await?;
+                trust.verify_root_signatures(&state)?;
                 let replay = replay.insert(start_replica(*state, &frontier));
                 replay.publish_checkpoint(*checkpoint, &frontier, (Vec::new(), &[]), Vec::new())?;
             }

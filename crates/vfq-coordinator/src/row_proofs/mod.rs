@@ -5,6 +5,7 @@
 //! bounds the time for which an owner can keep analysts waiting.
 
 mod deadlines;
+mod roots;
 mod subscription;
 mod task_timer;
 
@@ -21,17 +22,20 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 use vfq_core::encoding::decode;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::state::{MAX_ENROLLMENTS, OwnerRecord, RegistryState};
+use vfq_core::keys::Signed;
+use vfq_core::root::OwnerRoot;
+use vfq_core::state::{MAX_ENROLLMENTS, OwnerRecord, RootId};
 use vfq_net::Responder;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::{
     HEARTBEAT_INTERVAL, MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, PART_BYTES, Priority,
-    RowProofOutcome, RowProofRequest, RowProofTask, TaskReport, decode_scans,
+    RowProofOutcome, RowProofRequest, RowProofTask, TaskReport, append_root, decode_scans,
 };
 use vfq_protocol::{RequestError, Response};
 use vfq_row_proof::{RootSize, bound_proving_cost_us};
 
 use self::deadlines::OwnerAccount;
+pub use self::roots::RootSource;
 pub use self::subscription::ConnectionActivity;
 use self::subscription::Subscriptions;
 use self::task_timer::{RequestProgress, TaskTimer, compute_proving_time};
@@ -83,7 +87,7 @@ impl RowProofRelay {
         &self,
         analyst: MemberId,
         request: RowProofRequest,
-        state: &RegistryState,
+        roots: RootSource<'_>,
         redial_check: &RedialCheck,
         responder: &Responder,
         alter_response: &(dyn Fn(Response) -> Response + Sync),
@@ -100,22 +104,27 @@ impl RowProofRelay {
         };
         // An owner refuses malformed scans at once.
         let (decoded_scans, _) = decode_scans(&scans).unwrap_or_default();
-        let relays = targets.into_iter().map(|(owner, version)| {
-            let task =
-                RowProofTask { analyst, version, priority, scans: scans.clone(), first_part_bytes };
-            let root = state.get_owner(owner).and_then(OwnerRecord::current_root);
+        let (roots, state, scans) = (&roots, roots.state, &scans);
+        let relays = targets.into_iter().map(|target @ RootId { owner, version, .. }| {
+            let latest = state.get_owner(owner).and_then(OwnerRecord::current_summary);
             let cost = Duration::from_micros(bound_proving_cost_us(
                 state.catalog().attributes(),
                 &decoded_scans,
-                root.map(RootSize::from).unwrap_or_default(),
+                latest.map(RootSize::from).unwrap_or_default(),
             ));
             async move {
-                if state.get_owner(owner).is_none() {
-                    let outcome = RowProofOutcome::Missing(MissingReason::Offline);
-                    return delivery.send_outcome(owner, outcome);
-                }
+                let root = match roots.find_root(target).await {
+                    Ok(root) => root,
+                    Err(outcome) => return delivery.send_outcome(owner, outcome),
+                };
+                let is_replaced = latest.is_some_and(|latest| latest.version > version);
+                let scans = match priority {
+                    Priority::Save if is_replaced => append_root(scans, &root),
+                    _ => scans.clone(),
+                };
+                let task = RowProofTask { analyst, version, priority, scans, first_part_bytes };
                 let subscribe_time = self.subscriptions.get_subscribe_time(owner);
-                let outcome = match self.run_timed_task(owner, task, cost, delivery).await {
+                let outcome = match self.run_timed_task(&root, task, cost, delivery).await {
                     Ok(outcome) => outcome,
                     // The client repeats the request after this outcome.
                     Err(reason) if redial_check.is_pending_since(owner, reason, subscribe_time) => {
@@ -152,20 +161,21 @@ impl RowProofRelay {
         Ok(())
     }
 
-    /// Returns the final outcome of `task`, which is `Stalled` if `owner` withholds row proofs.
+    /// Returns the final outcome of `task`, which is `Stalled` if the owner withholds row proofs.
     async fn run_timed_task(
         &self,
-        owner: OwnerId,
+        root: &Signed<OwnerRoot>,
         task: RowProofTask,
         estimated_cost: Duration,
         delivery: &Delivery<'_>,
     ) -> Result<RowProofOutcome, MissingReason> {
+        let owner = root.body.owner;
         let account = self.owner_accounts.lock().entry((owner, task.priority)).or_default().clone();
         let Some(timer) = TaskTimer::new(account, task.analyst) else {
             return Ok(RowProofOutcome::Busy);
         };
         let Some(proving_time) = compute_proving_time(task.priority, estimated_cost) else {
-            return self.run_task(owner, &task, &timer, delivery).await;
+            return self.run_task(root, &task, &timer, delivery).await;
         };
         let get_shared_time = || self.compute_shared_time(owner, task.priority, estimated_cost);
         let refusal =
@@ -173,8 +183,8 @@ impl RowProofRelay {
         tokio::select! {
             biased;
             () = refusal => Err(MissingReason::Stalled),
-            result = self.run_task(owner, &task, &timer, delivery) => {
-                if let Ok(RowProofOutcome::Proof(_)) = result {
+            result = self.run_task(root, &task, &timer, delivery) => {
+                if let Ok(RowProofOutcome::Proof(..)) = result {
                     timer.record_proof();
                     delivery.progress.record_proof();
                 }
@@ -195,12 +205,12 @@ impl RowProofRelay {
 
     async fn run_task(
         &self,
-        owner: OwnerId,
+        root: &Signed<OwnerRoot>,
         task: &RowProofTask,
         timer: &TaskTimer,
         delivery: &Delivery<'_>,
     ) -> Result<RowProofOutcome, MissingReason> {
-        let is_interactive = task.priority == Priority::DefaultRule;
+        let (owner, is_interactive) = (root.body.owner, task.priority == Priority::DefaultRule);
         let start_task = || self.subscriptions.start_task(owner, task.clone());
         let mut task = start_task()?;
         let (mut reply, mut window_share) = (Vec::new(), None);
@@ -228,7 +238,8 @@ impl RowProofRelay {
                 return Err(MissingReason::TooLarge);
             }
             if remaining_bytes == 0 {
-                return decode(&reply).map(RowProofOutcome::Proof).or(Err(MissingReason::Stalled));
+                let proved = decode(&reply).or(Err(MissingReason::Stalled))?;
+                return Ok(RowProofOutcome::Proof(proved, root.clone().into()));
             }
             if window_share.is_none() {
                 window_share = Some(delivery.reserve_window(owner, remaining_bytes).await);
@@ -271,7 +282,9 @@ fn check_request(
         format!("the scans have {} bytes, the limit is {MAX_PROVED_SCAN_BYTES}", scans.len())
     } else if targets.len() > MAX_ENROLLMENTS as usize {
         format!("target count {} exceeds the limit of {MAX_ENROLLMENTS}", targets.len())
-    } else if targets.iter().map(|(owner, _)| owner).collect::<HashSet<_>>().len() < targets.len() {
+    } else if targets.iter().map(|target| target.owner).collect::<HashSet<_>>().len()
+        < targets.len()
+    {
         "an owner occurs twice in the targets".to_owned()
     } else {
         return Ok(());
@@ -312,7 +325,8 @@ mod tests {
     fn each_analyst_has_its_own_rate_which_falls_with_the_target_count() {
         let (relay, now) = (RowProofRelay::default(), Instant::now());
         let count_admitted = |analyst, target_count, now| {
-            let targets = (0..target_count).map(|owner| (OwnerId(owner), 1)).collect();
+            let build_target = |owner| RootId { owner: OwnerId(owner), version: 1, log_index: 9 };
+            let targets = (0..target_count).map(build_target).collect();
             let request = RowProofRequest::new(&[], targets, Priority::Save);
             std::iter::from_fn(|| relay.charge_request(MemberId(analyst), &request, now).ok())
                 .count()

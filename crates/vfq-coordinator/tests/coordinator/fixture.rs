@@ -25,6 +25,7 @@ use vfq_net::{
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{LaneEvent, LaneRequest, LaneStatus, OwnerDelay, RetryRequest};
 use vfq_protocol::{Request, RequestError, Response};
+use vfq_registry::log_copy::{CopyRequest, CopyResponse};
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::Trust;
 
@@ -51,6 +52,9 @@ pub struct MockRegistry {
     pub faults: [Option<NodeFault>; REGISTRY_SIZE],
     /// The index of the node that each `Follow` request went to, in order.
     pub followed_indexes: Vec<usize>,
+    /// The roots that the nodes read from the log, by log index.
+    pub replaced_roots:
+        std::collections::BTreeMap<u64, vfq_core::keys::Signed<vfq_core::root::OwnerRoot>>,
     nonce_roots: Vec<Hash>,
     /// The content of each round, with the index of its entry.
     rounds: Vec<(usize, Arc<Round>)>,
@@ -76,6 +80,7 @@ impl Network {
             leader_index: 1,
             faults: [None; REGISTRY_SIZE],
             followed_indexes: Vec::new(),
+            replaced_roots: Default::default(),
             nonce_roots: Vec::new(),
             rounds: Vec::new(),
         }));
@@ -363,6 +368,13 @@ async fn handle_request(
             registry.log.timestamp_ms -= SEAL_INTERVAL.as_millis() as u64;
             registry.log.log_blocks(entry).map_err(RequestError::Rejected)?;
             Ok(Response::Done)
+        }
+        Request::LogCopy(bytes)
+            if let Ok(CopyRequest::ReadRoot(index)) = CopyRequest::decode(&bytes) =>
+        {
+            let root = registry.replaced_roots.get(&index).cloned();
+            let error = RequestError::Invalid(format!("the mock cannot read log index {index}"));
+            Ok(CopyResponse::Root(Some(root.ok_or(error)?.into())).into())
         }
         Request::SealNonces(root) => {
             registry.nonce_roots.push(root);

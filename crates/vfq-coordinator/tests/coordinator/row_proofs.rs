@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tokio::task::JoinSet;
 use vfq_core::encoding::encode;
 use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::state::RootId;
 use vfq_net::{Link, LinkError, LinkOptions, LinkShape, ResponseStream};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::{
@@ -63,12 +64,17 @@ fn build_last_part() -> TaskReport {
     TaskReport::Part { bytes, remaining_bytes: 0 }
 }
 
+/// A coordinator reads the log index only if the root has been replaced.
+fn name_first_root(owner: u32) -> RootId {
+    RootId { owner: OwnerId(owner), version: 1, log_index: 0 }
+}
+
 fn request_proofs(link: &Link, owners: &[u32]) -> ResponseStream {
     request_with_priority(link, owners, Priority::Save)
 }
 
 fn request_with_priority(link: &Link, owners: &[u32], priority: Priority) -> ResponseStream {
-    let targets = owners.iter().map(|&owner| (OwnerId(owner), 7)).collect();
+    let targets = owners.iter().map(|&owner| name_first_root(owner)).collect();
     link.send_request(Request::ProveRows(RowProofRequest::new(&[], targets, priority)))
 }
 
@@ -81,13 +87,13 @@ async fn receive_outcome(outcomes: &mut ResponseStream) -> (u32, RowProofOutcome
 
 #[tokio::test]
 async fn assembles_parts_and_reports_absent_and_silent_owners() {
-    let (_network, host, coordinator) = start_network(3).await;
+    let (network, host, coordinator) = start_network(3).await;
     wait_until(|| coordinator.is_warmed_up()).await;
     let (mut owner, silent_owner) =
         (MockOwner::connect(&host, 0).await, MockOwner::connect(&host, 1).await);
     let mut outcomes = request_proofs(&host.connect("analyst", 1), &[0, 1, 2]);
     let (id, TaskCommand::Start(task)) = owner.receive_command().await else { panic!("no task") };
-    assert_eq!((task.analyst, task.version, task.priority), (MemberId(1), 7, Priority::Save));
+    assert_eq!((task.analyst, task.version, task.priority), (MemberId(1), 1, Priority::Save));
     silent_owner.send_report(id, TaskReport::Missing(MissingReason::Declined)).await;
 
     let expected =
@@ -109,8 +115,50 @@ async fn assembles_parts_and_reports_absent_and_silent_owners() {
     actual.sort_by_key(|(owner, _)| *owner);
     let [stalled, offline] =
         [MissingReason::Stalled, MissingReason::Offline].map(RowProofOutcome::Missing);
-    assert_eq!(actual, [(0, RowProofOutcome::Proof(expected)), (1, stalled), (2, offline)]);
+    let root = network.registry.lock().log.state().get_owner(OwnerId(0)).unwrap().root.clone();
+    assert_eq!(
+        actual,
+        [(0, RowProofOutcome::Proof(expected, root.unwrap().into())), (1, stalled), (2, offline)]
+    );
     assert!(matches!(outcomes.receive_response().await, Ok(Response::Done)));
+}
+
+#[tokio::test]
+async fn reads_a_replaced_root_from_the_log_for_the_analyst_and_the_owner() {
+    let (network, host, _coordinator) = start_network(1).await;
+    let (target, root, known_size) = {
+        let mut registry = network.registry.lock();
+        let record = registry.log.state().get_owner(OwnerId(0)).unwrap().clone();
+        let (target, root) = (record.get_root_id(), record.root.unwrap());
+        registry.replaced_roots.insert(target.log_index, root.clone());
+        registry.log.publish_root(OwnerId(0), 2, Default::default()).unwrap();
+        (target, root, registry.log.state().tree_size())
+    };
+    let (mut owner, link) = (MockOwner::connect(&host, 0).await, host.connect("analyst", 0));
+    let scope = vfq_core::sync::SyncScope::Summary;
+    link.sync(vfq_protocol::SyncRequest { scope, known_size, nonce: None }).await.unwrap();
+    let request_proof = |target| {
+        link.send_request(Request::ProveRows(RowProofRequest::new(
+            &[],
+            vec![target],
+            Priority::Save,
+        )))
+    };
+    let mut outcomes = request_proof(target);
+    let (id, TaskCommand::Start(task)) = owner.receive_command().await else { panic!("no task") };
+    let expected = Some((Vec::new(), Some(root.clone())));
+    assert_eq!(vfq_protocol::row_proofs::decode_scans(&task.scans), expected);
+    owner.send_report(id, build_last_part()).await;
+    let outcome = receive_outcome(&mut outcomes).await.1;
+    assert!(matches!(outcome, RowProofOutcome::Proof(_, actual) if *actual == root));
+
+    // A failure of the registry does not count against the owner.
+    for (target, expected) in [
+        (RootId { version: 7, ..target }, RowProofOutcome::Missing(MissingReason::UnknownVersion)),
+        (RootId { log_index: 0, ..target }, RowProofOutcome::Busy),
+    ] {
+        assert_eq!(receive_outcome(&mut request_proof(target)).await.1, expected);
+    }
 }
 
 #[tokio::test]
@@ -130,7 +178,7 @@ async fn waits_for_a_part_whose_bytes_arrive_slowly() {
     loop {
         match receive_outcome(&mut outcomes).await.1 {
             RowProofOutcome::Accepted => {}
-            RowProofOutcome::Proof(_) => return,
+            RowProofOutcome::Proof(..) => return,
             outcome => panic!("unexpected outcome {outcome:?}"),
         }
     }
@@ -233,7 +281,7 @@ async fn assert_slow_owners_are_refused(priority: Priority, proof_heartbeat_coun
             recovered.send_report(id, build_last_part()).await;
         };
         let (outcome, ()) = tokio::join!(request_proof(), send_proof);
-        assert!(matches!(outcome, RowProofOutcome::Proof(_)), "owner {index}: {outcome:?}");
+        assert!(matches!(outcome, RowProofOutcome::Proof(..)), "owner {index}: {outcome:?}");
     };
     futures::future::join_all((0..).zip(behaviors).map(check_owner)).await;
 }
@@ -242,7 +290,7 @@ async fn assert_slow_owners_are_refused(priority: Priority, proof_heartbeat_coun
 async fn relays_the_largest_scans_that_a_round_accepts() {
     let (_network, host, coordinator) = start_network(1).await;
     wait_until(|| coordinator.is_warmed_up()).await;
-    let (scans, targets) = (vec![0; 2 << 20].into(), vec![(OwnerId(0), 7)]);
+    let (scans, targets) = (vec![0; 2 << 20].into(), vec![name_first_root(0)]);
     let request = RowProofRequest { scans, targets, priority: Priority::DefaultRule };
     let mut outcomes = host.connect("analyst", 0).send_request(Request::ProveRows(request));
     // No owner is connected.

@@ -8,6 +8,8 @@ use crate::assignment::OwnerIndexes;
 use crate::checkpoint::SignedCheckpoint;
 use crate::hash::Hash;
 use crate::ids::OwnerId;
+use crate::keys::Signed;
+use crate::root::OwnerRoot;
 use crate::sync::PrefixProof;
 
 /// The blocks of one entry that one request has asked for.
@@ -71,4 +73,6 @@ pub struct OwnerOpening {
     pub assignment: Hash,
     /// The encoded [`Opening`](super::Opening) of the scan's leaf.
     pub opening: Bytes,
+    /// The owner's root at the round's checkpoint, which an analyst's state omits.
+    pub root: Box<Signed<OwnerRoot>>,
 }

@@ -16,7 +16,7 @@ use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
 use vfq_core::value_set::ValueSet;
 use vfq_owner::{OwnerHandle, OwnerOptions, audit_owner};
 use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::row_proofs::{Priority, ProvedCells, RowProofRequest, RowProofTask, TaskReport};
+use vfq_protocol::row_proofs::{Priority, ProvedCells, RowProofTask, TaskReport, append_root};
 use vfq_row_proof::{ScanClaim, verify_scans};
 use vfq_rows::RowBatch;
 use vfq_verify::build_root_context;
@@ -82,9 +82,9 @@ impl Network {
         scans: &[RowScan],
         root: &Signed<OwnerRoot>,
     ) -> Result<Vec<Bytes>, TaskReport> {
-        let RowProofRequest { scans, targets, priority } =
-            RowProofRequest::with_root(scans, root, Priority::Save);
-        let (analyst, version) = (ANALYST, targets[0].1);
+        let (scans, priority) =
+            (append_root(&vfq_core::encoding::encode(scans), root), Priority::Save);
+        let (analyst, version) = (ANALYST, root.body.version);
         let task = RowProofTask { analyst, version, priority, scans, first_part_bytes: 1_000 };
         Ok(await_with_timeout(self.coordinators.run_row_proof_task(task)).await?.cells)
     }

@@ -77,7 +77,7 @@ impl TestRound {
         let (proof, trust) =
             (registry.log_round(&content).1, Trust::from_catalog(registry.state().catalog()));
         let state =
-            VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Full, 0));
+            VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Summary, 0));
         let state = state.expect("the registry is honest");
         let round = VerifiedRound::verify(&trust, &state, proof.clone(), &mut Default::default());
         let keys = state.owners().map(|record| Some(PairKey(hash_value("test", &record.id()).0)));

@@ -74,7 +74,8 @@ impl Arguments {
             for _ in 0..self.appends {
                 version = cluster.owners.append_rows(owner).await?.update.root.body.version;
             }
-            anyhow::Ok((owner, version))
+            // The root stays the latest one, so no coordinator reads its log index.
+            anyhow::Ok(vfq_core::state::RootId { owner, version, log_index: 0 })
         };
         let targets = try_join_all((0..owners.len() as u32).map(|id| append_rows(OwnerId(id))));
         let targets = BTreeMap::from_iter(owners.into_iter().zip(targets.await?));
@@ -139,7 +140,7 @@ async fn time_proof(
     loop {
         match responses.receive_response().await? {
             Response::RowProof(_, RowProofOutcome::Accepted | RowProofOutcome::Backlogged) => {}
-            Response::RowProof(_, RowProofOutcome::Proof(proof)) => {
+            Response::RowProof(_, RowProofOutcome::Proof(proof, _)) => {
                 let size_kb = count_encoded_bytes(&proof) as u128 / 1_000;
                 return Ok([send_time.elapsed().as_millis(), size_kb]);
             }

@@ -194,9 +194,8 @@ fn record_answer(sql: String, answer: &Answer) -> RecordedAnswer {
     RecordedAnswer {
         sql,
         rows_json: serde_json::to_string(&answer.table().rows).expect("cells serialize to JSON"),
-        included: answer
-            .included()
-            .map(|root| (root.owner, root.row_count, root.counters.retracted_count))
+        included: (answer.summary().statements[0].owners.included.iter().zip(answer.included()))
+            .map(|(&owner, root)| (owner, root.row_count, root.retracted_count))
             .collect(),
     }
 }

@@ -72,7 +72,7 @@ async fn a_group_has_one_checkpoint_and_one_owner_set_across_lanes() {
     assert_eq!(Vec::from_iter(lanes), [Lane::Fast, Lane::Fast, Lane::Slow]);
     assert_eq!(list_exclusions(&answer), ["1 offline"]);
     assert!(answer.summary().statements.iter().all(|other| other.owners.included.len() == 2));
-    assert_eq!(answer.included().next(), Some(&appended.update.root.body));
+    assert_eq!(answer.included().next(), Some((&appended.update.root.body).into()));
     let row_count: u64 = answer.included().map(|root| root.row_count).sum();
     assert_eq!(answer.table().rows[0].cells[0].to_string(), row_count.to_string());
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::{CellAccumulator, CellCodec, Cells, RowScan};
-use vfq_core::scan::GroupKey;
 use vfq_core::state::OwnerRecord;
 use vfq_plan::table::ResultTable;
 use vfq_plan::{BoundPlan, Evaluation, EvaluationError};
@@ -126,13 +125,9 @@ impl AcceptedStatement {
                 .map(|index| self.summarize_scan(index, included))
                 .collect()
         });
-        let get_absolute_sum = |scan_index: usize, key: &GroupKey, measure_index: usize| {
-            summaries[scan_index].groups[key].magnitudes[measure_index].total_absolute_sum
-        };
-        let Evaluation { table, cell_indexes, extreme_indexes } = self.plan.evaluate(
-            &Vec::from_iter(summaries.iter().map(ScanSummary::to_totals)),
-            &get_absolute_sum,
-        );
+        let groups = Vec::from_iter(summaries.iter().map(|summary| &summary.groups));
+        let Evaluation { table, cell_indexes, extreme_indexes } =
+            self.plan.evaluate_summaries(&groups);
         let needs_refinement = matches!(table, Err(EvaluationError::NeedsRefinement(_)));
         let has_overflow = matches!(table, Err(EvaluationError::Overflow));
         let table = table

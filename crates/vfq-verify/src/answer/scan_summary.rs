@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use vfq_core::row_scan::{Cells, GroupSummary, MeasureMagnitude};
-use vfq_core::scan::{GroupKey, GroupTotals};
+use vfq_core::scan::GroupKey;
 
 /// What some owners have contributed to one scan.
 #[derive(Debug, Clone)]
@@ -32,9 +32,5 @@ impl ScanSummary {
     /// Returns the total count of all groups.
     pub fn count_records(&self) -> u64 {
         self.groups.values().map(|group| group.total.count).sum()
-    }
-
-    pub fn to_totals(&self) -> GroupTotals {
-        self.groups.iter().map(|(key, group)| (key.clone(), group.total.clone())).collect()
     }
 }

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::root::OwnerRoot;
-use vfq_core::state::OwnerRecord;
+use vfq_core::state::{OwnerRecord, RootSummary};
 use vfq_plan::Plan;
 use vfq_plan::query::Query;
 use vfq_plan::table::ResultTable;
@@ -205,7 +204,7 @@ impl VerifiedAnswer {
     }
 
     /// Iterates over the roots of the included owners, by ascending owner id.
-    pub fn included(&self) -> impl Iterator<Item = &OwnerRoot> {
+    pub fn included(&self) -> impl Iterator<Item = RootSummary> {
         self.summary.list_included_roots(&self.summary.statements[0])
     }
 
@@ -248,9 +247,9 @@ impl AnswerSummary {
     pub fn list_included_roots(
         &self,
         statement: &StatementSummary,
-    ) -> impl Iterator<Item = &OwnerRoot> {
+    ) -> impl Iterator<Item = RootSummary> {
         let owners = statement.owners.included.iter();
-        owners.filter_map(|&owner| self.state.get_owner(owner)?.current_root())
+        owners.filter_map(|&owner| self.state.get_owner(owner)?.current_summary())
     }
 
     /// Returns the first statement whose coverage is below the threshold.

@@ -59,7 +59,8 @@ impl LoggedCells {
 impl Claim {
     /// Returns what `opened` claims for `scan`, unless it has no cells for it.
     pub fn from_result(opened: &OpenedResult, scan: &RowScan) -> Option<Self> {
-        let root = LoggedRoot::from_state(opened.round().state(), opened.owner())?;
+        let state = opened.round().state().with_roots([opened.owner_root()]).ok()?;
+        let root = LoggedRoot::from_state(&state, opened.owner())?;
         Some(Self { root, result: opened.to_evidence(scan)?.into() })
     }
 

@@ -5,6 +5,7 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{Blake3Hasher, compute_root_from_inclusion};
+use vfq_core::root::OwnerRoot;
 use vfq_core::round::{
     Opening, OwnerOpening, Refusal, ResultEvidence, ResultLeaf, ResultRoot, Salt, ScanResult,
 };
@@ -16,6 +17,7 @@ use super::{RoundError, VerifiedRound};
 #[derive(Debug, Clone)]
 pub struct OpenedResult {
     round: VerifiedRound,
+    owner_root: Box<Signed<OwnerRoot>>,
     root: Signed<ResultRoot>,
     scan: Hash,
     position: u32,
@@ -29,7 +31,7 @@ impl OpenedResult {
     pub fn verify(
         round: &VerifiedRound,
         digest: &Hash,
-        &OwnerOpening { owner, assignment, ref opening }: &OwnerOpening,
+        &OwnerOpening { owner, assignment, ref opening, root: ref signed_root }: &OwnerOpening,
     ) -> Result<Self, RoundError> {
         let (state, malformed) = (round.state(), || RoundError::MalformedOpening(owner));
         let (lane, position) = round.find_scan(digest)?;
@@ -52,13 +54,30 @@ impl OpenedResult {
         let body = ResultRoot { owner, lane, owner_root, assignment, tree_root };
         let (root, key) = (Signed { body, signature }, &record.enrollment.body.public_key);
         root.verify(state.network(), key).map_err(|_| RoundError::InvalidSignature(owner))?;
+        if signed_root.body.owner != owner || state.verify_root(signed_root).is_err() {
+            return Err(malformed());
+        }
         let (round, scan, path) = (round.clone(), *digest, siblings.to_vec());
-        Ok(Self { round, root, scan, position, salt, result, path })
+        Ok(Self {
+            round,
+            owner_root: signed_root.clone(),
+            root,
+            scan,
+            position,
+            salt,
+            result,
+            path,
+        })
     }
 
     /// Returns the owner.
     pub fn owner(&self) -> OwnerId {
         self.root.body.owner
+    }
+
+    /// Returns the owner's root at the round's checkpoint.
+    pub fn owner_root(&self) -> &Signed<OwnerRoot> {
+        &self.owner_root
     }
 
     /// Returns the round.

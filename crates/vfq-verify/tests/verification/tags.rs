@@ -35,7 +35,8 @@ fn build_opening(
     let mut opening = Vec::new();
     Opening { signature, leaves: [leaf][..].into(), siblings: [Hash::ZERO][..].into() }
         .encode(&mut opening);
-    OwnerOpening { owner: OWNER, assignment: Hash::ZERO, opening: opening.into() }
+    let root = round.registry.state().get_owner(OWNER).unwrap().root.clone().unwrap().into();
+    OwnerOpening { owner: OWNER, assignment: Hash::ZERO, opening: opening.into(), root }
 }
 
 #[test]
@@ -152,6 +153,9 @@ fn only_a_valid_opening_of_the_logged_result_replaces_a_tag() {
         build_opening(&round, leaf, 0, |root| root.owner_root = Hash::ZERO),
         OwnerOpening { owner: OwnerId(99), ..valid.clone() },
     ];
+    invalid.push_mut(valid.clone()).root.signature = derive_key("registry", 0).sign_bytes(b"root");
+    *invalid.push_mut(valid.clone()).root =
+        round.registry.state().get_owner(OwnerId(1)).unwrap().root.clone().unwrap();
     for index in 0..valid.opening.len() {
         let mut altered = valid.opening.to_vec();
         altered[index] ^= 1;

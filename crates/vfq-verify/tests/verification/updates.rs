@@ -1,3 +1,5 @@
+mod summaries;
+
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role, RootUpdate, Write};
 use vfq_core::ids::{MemberId, OwnerId};
@@ -125,7 +127,7 @@ fn rejects_every_altered_byte_without_reporting_fork() {
         vfq_core::schema::Attribute::new("smoker", vfq_core::schema::ValueType::Boolean);
     registry.announce_attribute(OwnerId(1), attribute).unwrap();
     registry.publish_root(OWNER, 11, SLOTS).unwrap();
-    for scope in [SyncScope::Full, owner_scope] {
+    for scope in [SyncScope::Full, SyncScope::Summary, owner_scope] {
         let advance_state = |update: &StateUpdate| match scope {
             SyncScope::Full | SyncScope::Summary => {
                 VerifiedState::advance(&trust, Some(&known), update).map(drop)

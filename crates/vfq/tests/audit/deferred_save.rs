@@ -27,7 +27,7 @@ struct Versions {
 impl FaultHook for DelayedProofs {
     fn intercept_request(&self, request: &mut Request) -> Interception {
         let Request::ProveRows(request) = request else { return Interception::Forward };
-        let (owner, version) = request.targets[0];
+        let vfq_core::state::RootId { owner, version, .. } = request.targets[0];
         let is_delayed = self.0.send_if_modified(|versions| {
             let is_delayed = request.priority == Priority::Save && version >= versions.min_delayed;
             versions.delayed = versions.delayed.max(is_delayed.then_some(version));

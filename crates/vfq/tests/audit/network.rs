@@ -255,7 +255,7 @@ impl Network {
     pub async fn prove_scans(&self, claim: &Claim, scans: &[RowScan]) -> RowProof {
         let link =
             Link::new(self.endpoints[0].clone(), derive_key("analyst", 1), Default::default());
-        let targets = vec![(claim.owner(), claim.root.signed.body.version)];
+        let targets = vec![claim.root.record_proof.record().get_root_id()];
         let request = RowProofRequest::new(scans, targets, Priority::Save);
         let fetch = async {
             loop {
@@ -263,7 +263,7 @@ impl Network {
                 while let Response::RowProof(_, outcome) =
                     responses.receive_response().await.unwrap()
                 {
-                    if let RowProofOutcome::Proof(reply) = outcome {
+                    if let RowProofOutcome::Proof(reply, _) = outcome {
                         return RowProof { cells: reply.cells, argument: reply.proof };
                     }
                 }

@@ -63,11 +63,8 @@ async fn one_statement_of_a_group_is_saved_without_the_others_but_with_their_exc
 }
 
 #[tokio::test]
-async fn full_proof_sends_the_root_to_each_owner_that_has_lost_its_version() {
+async fn full_proof_excludes_an_owner_that_has_lost_its_version() {
     let network = MockNetwork::start();
-    for owner in [1, 2, 3] {
-        network.lock().owners[owner].has_lost_versions = true;
-    }
     network.lock().owners[4].row_proof_outcome =
         Some(RowProofOutcome::Missing(MissingReason::UnknownVersion));
     let session = network.connect().await;

@@ -58,6 +58,10 @@ impl EvidenceCommand {
 /// Writes `proof` to a file in `directory`, and describes the outcome.
 pub fn save_fraud_evidence(directory: &Path, proof: &FraudProof, state: &VerifiedState) -> String {
     let root = &proof.claim.root.signed.body;
+    let state = match state.with_roots([&proof.claim.root.signed]) {
+        Ok(state) => state,
+        Err(error) => return format!("cannot save the evidence: {error}"),
+    };
     let update = state
         .sealed()
         .build_update(SyncScope::Owner(root.owner), None, None)
