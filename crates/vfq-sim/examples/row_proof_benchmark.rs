@@ -65,6 +65,9 @@ struct Options {
     /// Retract one row in this many before the scans, and compact after them.
     #[arg(long)]
     retraction_interval: Option<u64>,
+    /// Minimize the size of proofs, as for a saved answer, instead of their time.
+    #[arg(long)]
+    compact: bool,
     /// Selects a supported instruction set. 0 is the fastest.
     #[arg(long, default_value_t = 0)]
     simd: usize,
@@ -166,7 +169,7 @@ fn measure_statements(
     println!("| Scan | Prove, ms | Its CPU, ms | kB | Verify, ms | CPU in a batch, ms |");
     if let Some(path) = &options.workload {
         let statements = sample_statements(path, options.samples, &mut rng)?;
-        let mut samples = version.measure_scans(statements, options.batch_size)?;
+        let mut samples = version.measure_scans(statements, options)?;
         for percentile in [10, 50, 75, 90, 99] {
             print_percentile(&format!("Workload, p{percentile}"), &mut samples, percentile);
         }
@@ -197,7 +200,7 @@ fn measure_statements(
             let name = format!("{filter_name}, {shape_name}");
             if name.contains(&options.scans) {
                 let statements = filters.iter().map(|filter| vec![create_scan(filter)]).collect();
-                let mut samples = version.measure_scans(statements, options.batch_size)?;
+                let mut samples = version.measure_scans(statements, options)?;
                 print_percentile(&name, &mut samples, 50);
             }
         }
@@ -415,11 +418,23 @@ impl Version {
     fn measure_scans(
         &self,
         statements: Vec<Vec<RowScan>>,
-        batch_size: usize,
+        &Options { batch_size, compact, .. }: &Options,
     ) -> anyhow::Result<Vec<Sample>> {
         let (context, schema, mut samples) = (self.get_context(), build_base_schema(), Vec::new());
+        let objective = if compact { Objective::Size } else { Objective::Time };
         for scans in &statements {
-            let prove = || self.with_rows(|rows| prove_scans(&context, &schema, rows, scans));
+            let prove = || {
+                self.with_rows(|rows| {
+                    rows.prove_scans_with_limits(
+                        &context,
+                        &schema,
+                        scans,
+                        objective,
+                        || false,
+                        drop,
+                    )
+                })
+            };
             let ((proved, prove_ms), cpu_ms) = measure_cpu_ms(|| measure_latency_ms(prove));
             let ProvedCells { cells, proof } = &proved?;
             let claim = ScanClaim { context, scans, cells, proof };
