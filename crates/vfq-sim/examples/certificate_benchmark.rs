@@ -26,6 +26,9 @@ use vfq_sim::workload::{
 };
 use vfq_sql::parse_query;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const NETWORK: NetworkId = NetworkId(Hash::ZERO);
 const OWNER: OwnerId = OwnerId(0);
 const OWNER_COUNT: u32 = 4_000;

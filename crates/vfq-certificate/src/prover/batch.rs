@@ -72,17 +72,58 @@ impl Batch {
             let order = if values.is_empty() { &[] } else { order };
             order.par_iter().with_min_len(1 << 14).map(|&row| values[row as usize]).collect()
         }
-        let (mut next_indexes, mut order) = (offsets.to_vec(), vec![0; self.row_count]);
-        for (row, &piece) in self.pieces[dimension].iter().enumerate() {
-            order[next_indexes[piece as usize]] = row as u32;
-            next_indexes[piece as usize] += 1;
-        }
+        let order = self.list_sorted_rows(dimension, offsets);
         Self {
             pieces: self.pieces.iter().map(|pieces| gather(pieces, &order)).collect(),
             keys: self.keys.iter().map(|keys| gather(keys, &order)).collect(),
             weights: self.weights.as_ref().map(|weights| gather(weights, &order)),
             ..*self
         }
+    }
+
+    /// Returns one row for each pair of a piece of `indexed` and a piece of `dimension` without its
+    /// low `shift` bits, stably sorted by the first. Its weight is that of the pair's rows times
+    /// `measure`. The result has no other column.
+    pub fn merge_rows(
+        &self,
+        plan: &Plan,
+        (indexed, measure): (usize, usize),
+        (dimension, shift): (usize, u32),
+    ) -> Self {
+        let offsets = self.list_offsets(indexed, plan.dimensions[indexed].piece_count);
+        let order = self.list_sorted_rows(indexed, &offsets);
+        let [count_weight, key_weight] = plan.measure_weights;
+        let (mut pieces, mut weights) = (vec![Vec::new(); self.pieces.len()], Vec::new());
+        // For each point, 1 plus the index of its last merged row.
+        let mut ends = vec![0; (plan.dimensions[dimension].piece_count >> shift) as usize + 1];
+        for (piece, rows) in (0..).zip(offsets.windows(2)) {
+            let start = weights.len();
+            for row in order[rows[0]..rows[1]].iter().map(|&row| row as usize) {
+                let mut weight = self.weights.as_ref().map_or(ONE, |weights| weights[row]);
+                if let Some(key @ 1..) = measure.checked_sub(1).map(|index| self.keys[index][row]) {
+                    weight += weight * (count_weight + key_weight * Scalar::from(key));
+                }
+                let end = &mut ends[(self.pieces[dimension][row] >> shift) as usize];
+                if *end > start {
+                    weights[*end - 1] += weight;
+                } else {
+                    pieces[indexed].push(piece);
+                    pieces[dimension].push(self.pieces[dimension][row]);
+                    weights.push(weight);
+                    *end = weights.len();
+                }
+            }
+        }
+        Self { row_count: weights.len(), pieces, keys: Vec::new(), weights: Some(weights), ..*self }
+    }
+
+    fn list_sorted_rows(&self, dimension: usize, offsets: &[usize]) -> Vec<u32> {
+        let (mut next_indexes, mut order) = (offsets.to_vec(), vec![0; self.row_count]);
+        for (row, &piece) in self.pieces[dimension].iter().enumerate() {
+            order[next_indexes[piece as usize]] = row as u32;
+            next_indexes[piece as usize] += 1;
+        }
+        order
     }
 
     /// Multiplies the weights by those of `digits` that they lack.

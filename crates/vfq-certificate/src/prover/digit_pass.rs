@@ -3,6 +3,7 @@
 //! A *block* has the indexes that differ only in the digit. Within a block, any function is a sum of
 //! unit steps, so the sums of all terms fit one matrix with a row for each position of a step.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rayon::prelude::*;
@@ -10,9 +11,17 @@ use vfq_row_proof::row_sum::{ONE, Scalar, ZERO};
 
 use super::Result;
 use super::batch::BatchReader;
-use super::jobs::{Job, Steps, find_support, merge_steps, sum_functions, visit_projections};
+use super::jobs::{
+    Job, Projection, Steps, find_support, merge_steps, sum_functions, visit_projections,
+};
 use super::joint_pass::{Pair, add_vectors};
 use super::kernel::{Kernel, Selection};
+use crate::plan::{CONSTANT, Term};
+
+/// The fewest jobs that repay merging the rows that they cannot tell apart.
+const MIN_MERGED_JOB_COUNT: usize = 4;
+
+type JobGroups<'a> = BTreeMap<(usize, usize), Vec<Job<'a>>>;
 
 pub struct Digit {
     pub dimension: usize,
@@ -49,10 +58,11 @@ impl Digit {
         for index in (1..suffix_sums.len()).rev() {
             suffix_sums[index - 1] = suffix_sums[index - 1] + suffix_sums[index];
         }
+        let (groups, other_jobs) = group_jobs(jobs, &others);
         let mut matrix = vec![ZERO; size * size];
         reader.visit_batches(true, |reader, batch| {
             let is_sorted = reader.date_dimension == Some(dimension) && shift == 0;
-            visit_projections(reader, batch, jobs, others.clone(), |projection, jobs| {
+            let mut add_jobs = |projection: &Projection, jobs: &[Job], is_merged: bool| {
                 let points = Vec::from_iter(
                     projection.batch.pieces[dimension].iter().map(|piece| piece >> shift),
                 );
@@ -67,10 +77,12 @@ impl Digit {
                         let Range { start, end } = find_support(&steps);
                         let blocks = start - start % size as u32..end.next_multiple_of(size as u32);
                         let window = is_sorted.then_some((dimension, blocks));
+                        let measure = if is_merged { 0 } else { job[0].measure };
+                        let term = &Term { measure, ..job[0].clone() };
                         let selection =
-                            Selection { window, ..Selection::new(&job[0], others.clone()) };
+                            Selection { window, ..Selection::new(term, others.clone()) };
                         kernel.add_rows(projection, &points, &selection);
-                        add_blocks(&mut kernel, point_count, job[0].measure, &steps, &mut matrix);
+                        add_blocks(&mut kernel, point_count, measure, &steps, &mut matrix);
                     }
                     matrix
                 };
@@ -80,6 +92,15 @@ impl Digit {
                 {
                     matrix = add_vectors(sums, std::mem::take(&mut matrix));
                 }
+            };
+            for (&(indexed, measure), jobs) in &groups {
+                reader.limits.check_cancellation()?;
+                let batch = &batch.merge_rows(plan, (indexed, measure), (dimension, shift));
+                let offsets = &batch.list_offsets(indexed, plan.dimensions[indexed].piece_count);
+                add_jobs(&Projection { batch, index: Some((indexed, offsets)) }, jobs, true);
+            }
+            visit_projections(reader, batch, &other_jobs, others.clone(), |projection, jobs| {
+                add_jobs(projection, jobs, false)
             })
         })?;
         let create_step =
@@ -90,6 +111,22 @@ impl Digit {
             .map(|(start, sums)| [create_step(start), sums.to_vec()])
             .collect())
     }
+}
+
+/// Groups the `jobs` that read exactly one of `dimensions`, by that and by their measure. Also
+/// returns the other jobs, and those of small groups.
+fn group_jobs<'a>(jobs: &[Job<'a>], dimensions: &Range<usize>) -> (JobGroups<'a>, Vec<Job<'a>>) {
+    let (mut groups, mut others) = (JobGroups::new(), Vec::new());
+    for &job in jobs {
+        let mut read = dimensions.clone().filter(|&other| job[0].functions[other] != CONSTANT);
+        match (read.next(), read.next()) {
+            (Some(indexed), None) => groups.entry((indexed, job[0].measure)).or_default().push(job),
+            _ => others.push(job),
+        }
+    }
+    let small_groups = groups.extract_if(.., |_, jobs| jobs.len() < MIN_MERGED_JOB_COUNT);
+    others.extend(small_groups.flat_map(|(_, jobs)| jobs));
+    (groups, others)
 }
 
 /// Takes the sums of `kernel`, and adds each block's to the rows of `matrix`, times `steps`.

@@ -24,6 +24,17 @@ pub struct Projection<'a> {
     pub index: Option<(usize, &'a [usize])>,
 }
 
+impl Projection<'_> {
+    /// Returns the number of rows that the index leaves for `term`.
+    pub fn count_rows(&self, plan: &Plan, term: &Term) -> usize {
+        let Some((dimension, offsets)) = self.index else { return self.batch.row_count };
+        let function = &plan.dimensions[dimension].functions[term.functions[dimension] as usize];
+        let count =
+            |range: &Range<u32>| offsets[range.end as usize] - offsets[range.start as usize];
+        function.ranges.iter().map(count).sum()
+    }
+}
+
 /// Sorts `terms`, and returns the jobs whose terms differ only in `merged_dimension`.
 pub fn list_jobs(terms: &mut [Term], merged_dimension: Option<usize>) -> Vec<Job<'_>> {
     let compare = |left: &Term, right: &Term| {

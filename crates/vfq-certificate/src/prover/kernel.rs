@@ -81,6 +81,15 @@ impl PieceTable {
         }
     }
 
+    /// Returns each value times each of `other`, or nothing if those are over `max_count`.
+    fn tabulate_products(&self, other: &Self, max_count: usize) -> Vec<Scalar> {
+        if self.values.len() * other.values.len() > max_count {
+            return Vec::new();
+        }
+        let multiply = |&left: &Scalar| other.values.iter().map(move |right| left * right);
+        self.values.iter().flat_map(multiply).collect()
+    }
+
     #[inline(always)]
     fn get_value(&self, piece: u32) -> &Scalar {
         &self.values[self.value_indexes[piece as usize] as usize]
@@ -97,9 +106,10 @@ impl PointSums {
     ) {
         let weights = &mut self.weights[..];
         let Some(keys) = keys else {
-            return rows.for_each(|row| {
-                weights[points[row] as usize].add_scalar(get_weight(row).borrow())
-            });
+            for row in rows {
+                weights[points[row] as usize].add_scalar(get_weight(row).borrow());
+            }
+            return;
         };
         for row in rows {
             let (point, weight) = (points[row] as usize, get_weight(row));
@@ -165,16 +175,34 @@ impl<'a> Kernel<'a> {
         let conditions = SmallVec::<[_; 4]>::from_iter(conditions.iter().map(get_table));
         let factors = SmallVec::<[_; 4]>::from_iter(factors.iter().map(get_table));
 
+        let products = match factors[..] {
+            [(left, _), (right, _)] if batch.weights.is_none() && scale.is_none() => {
+                left.tabulate_products(right, projection.count_rows(plan, term) / 4)
+            }
+            _ => Vec::new(),
+        };
+
         macro_rules! add_weighted_rows {
             ($rows:expr) => {
                 match (&factors[..], batch.weights.as_deref(), scale) {
+                    (&[(left, left_pieces), (right, right_pieces)], ..) if !products.is_empty() => {
+                        let (products, width) = (&products[..], right.values.len());
+                        let (left, right) = (&left.value_indexes[..], &right.value_indexes[..]);
+                        sums.add_rows($rows, columns, move |row| {
+                            let start = left[left_pieces[row] as usize] as usize * width;
+                            &products[start + right[right_pieces[row] as usize] as usize]
+                        })
+                    }
                     ([], None, _) => {
                         let scale = scale.unwrap_or(ONE);
                         sums.add_rows($rows, columns, |_| &scale)
                     }
                     ([], Some(weights), None) => sums.add_rows($rows, columns, |row| &weights[row]),
                     (&[(table, pieces)], None, None) => {
-                        sums.add_rows($rows, columns, |row| table.get_value(pieces[row]))
+                        let (indexes, values) = (&table.value_indexes[..], &table.values[..]);
+                        sums.add_rows($rows, columns, move |row| {
+                            &values[indexes[pieces[row] as usize] as usize]
+                        })
                     }
                     (&[(table, pieces)], Some(weights), None) => {
                         sums.add_rows($rows, columns, |row| {
@@ -194,19 +222,21 @@ impl<'a> Kernel<'a> {
             let Some(((first_table, first_pieces), others)) = conditions.split_first() else {
                 return add_weighted_rows!(rows);
             };
+            let (selected_rows, first_indexes) =
+                (&mut selected_rows[..], &first_table.value_indexes[..]);
             for start in rows.clone().step_by(BLOCK_ROW_COUNT) {
                 let mut count = 0;
-                for row in start..rows.end.min(start + BLOCK_ROW_COUNT) {
-                    selected_rows[count] = row as u32;
-                    count +=
-                        usize::from(first_table.value_indexes[first_pieces[row] as usize] != 0);
+                let pieces = &first_pieces[start..rows.end.min(start + BLOCK_ROW_COUNT)];
+                for (row, &piece) in (start as u32..).zip(pieces) {
+                    selected_rows[count] = row;
+                    count += usize::from(first_indexes[piece as usize] != 0);
                 }
-                for (table, pieces) in others {
+                for &(table, pieces) in others {
+                    let indexes = &table.value_indexes[..];
                     for index in 0..std::mem::take(&mut count) {
                         let row = selected_rows[index];
                         selected_rows[count] = row;
-                        count +=
-                            usize::from(table.value_indexes[pieces[row as usize] as usize] != 0);
+                        count += usize::from(indexes[pieces[row as usize] as usize] != 0);
                     }
                 }
                 add_weighted_rows!(selected_rows[..count].iter().map(|&row| row as usize));

@@ -1,6 +1,6 @@
 //! Sums of scalars that are reduced once, after all additions.
 
-use ark_ff::{BigInt, MontFp};
+use ark_ff::{BigInt, MontFp, PrimeField};
 use vfq_row_proof::row_sum::Scalar;
 
 const TWO_TO_252: Scalar =
@@ -42,11 +42,13 @@ impl WideSum {
         *self = Self::default();
         let low = Scalar::new_unchecked(BigInt([a, b, c, d % (1 << 60)]));
         let high = [d >> 60 | e << 4, e >> 60 | f << 4, f >> 60, 0];
-        Some(if high == [0; 4] {
-            low
-        } else {
-            low + Scalar::new_unchecked(BigInt(high)) * TWO_TO_252
-        })
+        let [high, 0, 0, 0] = high else {
+            return Some(low + Scalar::new_unchecked(BigInt(high)) * TWO_TO_252);
+        };
+        // The modulus is 2^252 plus its two low words.
+        let (first, carry) = high.carrying_mul(Scalar::MODULUS.0[0], 0);
+        let (second, third) = high.carrying_mul(Scalar::MODULUS.0[1], carry);
+        Some(low - Scalar::new_unchecked(BigInt([first, second, third, 0])))
     }
 }
 

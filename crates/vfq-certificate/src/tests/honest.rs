@@ -4,7 +4,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, PAYER, SERVICE_DATE, SEX, build_base_schema};
+use vfq_core::base_schema::{
+    AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, PAYER, SERVICE_DATE, SEX, build_base_schema,
+};
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -101,6 +103,30 @@ fn counts_by_date_without_codes_certify() {
     period.assert_certifies(&Vec::from_iter(
         (1..8).map(evaluate_scan).chain([period.evaluate_scan(&scan, 0)]),
     ));
+}
+
+/// Scans that differ in one code share merged rows, and those that differ only in their dates share
+/// a table of products.
+#[test]
+fn scans_of_equal_shape_certify() {
+    let mut sampler = Sampler::new(3, build_base_schema());
+    let rows = sampler.sample_rows(3_000, 0);
+    let period = Period::new(&sampler.schema, &rows, &[2_500, 3_000], &[9]);
+    let group = |attribute, level| RowGrouping { attribute, partition: Partition::Level(level) };
+    let evaluate_scan = |index: usize| {
+        let dates = ValueSet::range((index as i64).into(), Some((index as i64 * 300).into()));
+        let prefix = ValueSet::with_prefix(["A", "B", "C", "D", "E"][index % 5]);
+        let mut scan = count_rows(Predicate::In(SERVICE_DATE, dates));
+        if index % 50 == 1 {
+            scan.groups = vec![group(DISPENSE_AMOUNT, Level::Bucket(50_000_000))];
+        } else {
+            scan.filter = Predicate::and([scan.filter, Predicate::In(DIAGNOSIS_CODE, prefix)]);
+            scan.groups.extend([SEX, PAYER].get(index % 3).map(|&id| group(id, Level::Exact)));
+            scan.measures.extend(index.is_multiple_of(2).then_some(DISPENSE_AMOUNT));
+        }
+        period.evaluate_scan(&scan, index % 2)
+    };
+    period.assert_certifies(&Vec::from_iter((1..200).map(evaluate_scan)));
 }
 
 #[test]
