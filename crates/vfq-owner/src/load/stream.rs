@@ -26,6 +26,7 @@ pub(crate) struct LoadStream {
     context: Arc<Context>,
     rules: Arc<LoadRules>,
     input: Arc<LoadInput>,
+    preparation: JoinHandle<Result<(), OwnerError>>,
     record_count: u64,
     pending_batches: VecDeque<JoinHandle<Result<(), OwnerError>>>,
 }
@@ -48,10 +49,17 @@ impl LoadStream {
         });
         let schema =
             LoadSchema { attributes: rules.list_definitions(), has_released_loads: job.await? };
+        let input = Arc::new(input);
+        let job_input = input.clone();
+        let job = context.run_job(Queue::Foreground, move |context| {
+            Ok(job_input
+                .prepare_comparison(context.access_rows(|store| store.create_snapshot()))?)
+        });
         let stream = Self {
+            preparation: context.spawn_to_completion(job),
             context: context.clone(),
             rules: rules.into(),
-            input: input.into(),
+            input,
             record_count: 0,
             pending_batches: VecDeque::new(),
         };
@@ -91,6 +99,8 @@ impl LoadStream {
     /// Compares the input with the store, after any other load. Storing it starts its publication.
     pub async fn commit(mut self, request: CommitRequest) -> Result<LoadOutcome, OwnerError> {
         self.wait_for_batches(0).await?;
+        // After an error the commit reads the rows itself, and reports any that remains.
+        drop((&mut self.preparation).await);
         let input =
             Arc::into_inner(self.input).expect("each job drops its reference before it ends");
         run_load(&self.context, move |host| {

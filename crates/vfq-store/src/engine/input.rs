@@ -13,8 +13,9 @@ use vfq_files::FileError;
 use vfq_rows::RowBatch;
 
 use super::bitmap::Bitmap;
+use super::replacement::ReplacementHashes;
 use super::rules::check_declaration;
-use super::scan::{SelectableRows, SelectionVisitor};
+use super::scan::{SelectableRows, SelectionVisitor, index_hashes};
 use super::spill::{Chunk, Scratch, Spill};
 use crate::declaration::{Declaration, LoadBatch, LoadMode, NO_VERSION};
 use crate::error::StoreError;
@@ -24,7 +25,7 @@ use crate::format::column_codec::{decode_column, encode_column};
 use crate::format::key_entry::KeyEntry;
 use crate::refusal::Refusal;
 use crate::row_log::RowHasher;
-use crate::stored_rows::Attributes;
+use crate::stored_rows::{Attributes, StoredRows};
 
 /// An odd number. Multiplying by it is a bijection that mixes every bit into the high ones.
 const MIXER: u128 = 0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645;
@@ -39,6 +40,7 @@ pub struct LoadInput {
     key_salt: u128,
     values: Scratch,
     keys: Spill<KeyEntry>,
+    hashes: Option<ReplacementHashes>,
     blocks: Mutex<Vec<InputBlock>>,
 }
 
@@ -62,6 +64,7 @@ pub struct Input {
     pub rows: Bitmap,
     pub digest: InputDigest,
     pub blocks: Vec<InputBlock>,
+    pub hashes: Option<ReplacementHashes>,
     values: Scratch,
 }
 
@@ -77,6 +80,7 @@ impl LoadInput {
         check_declaration(&declaration)?;
         let salt = hash_value("vfq/key-columns/v1", &declaration.key_columns);
         Ok(Self {
+            hashes: ReplacementHashes::new(&declaration, directory),
             declaration,
             attributes,
             hasher,
@@ -109,9 +113,17 @@ impl LoadInput {
         })
     }
 
+    /// Does the part of the comparison with `stored` that needs no input. It can run while batches are
+    /// added. The commit ignores the result if the store has changed by then.
+    pub fn prepare_comparison(&self, stored: StoredRows) -> Result<(), StoreError> {
+        let Some(hashes) = &self.hashes else { return Ok(()) };
+        hashes.hash_rows(stored, &self.declaration, &self.hasher, &self.directory)
+    }
+
     /// Returns the disk space that the input takes.
     pub fn get_file_length(&self) -> u64 {
-        self.values.get_file_length() + self.keys.get_file_length()
+        let hash_length = self.hashes.as_ref().map_or(0, |hashes| hashes.records.get_file_length());
+        self.values.get_file_length() + self.keys.get_file_length() + hash_length
     }
 
     /// `rows` are those of `batch` at `offsets`.
@@ -155,6 +167,12 @@ impl LoadInput {
             }
         }
         self.keys.add_values(&entries)?;
+        if let Some(hashes) = &self.hashes {
+            let first_index = (first_record + offsets.start as u64) as u32;
+            let mut values = index_hashes(&value_hashes, first_index..=u32::MAX);
+            values.retain(|&value| deletions.binary_search(&(value as u32 - first_index)).is_err());
+            hashes.records.add_values(&values)?;
+        }
         let mut columns = Vec::new();
         for (&id, column) in rows.columns.iter().filter(|_| digest.row_count > 0) {
             if let Some(bytes) = encode_column(column) {
@@ -169,7 +187,9 @@ impl LoadInput {
 
     /// Returns the input and its key entries.
     pub(super) fn finish(self) -> (Input, Spill<KeyEntry>) {
-        let Self { declaration, attributes, hasher, directory, values, keys, blocks, .. } = self;
+        let Self {
+            declaration, attributes, hasher, directory, values, keys, hashes, blocks, ..
+        } = self;
         let mut blocks = blocks.into_inner();
         blocks.sort_by_key(|block| block.records.start);
         let record_count = blocks.last().map_or(0, |block| block.records.end);
@@ -194,6 +214,7 @@ impl LoadInput {
             rows,
             digest,
             blocks,
+            hashes,
             values,
         };
         (input, keys)

@@ -13,6 +13,7 @@ mod history;
 mod input;
 mod key_join;
 mod planning;
+mod replacement;
 mod rules;
 mod scan;
 mod spill;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
+use vfq_files::FileError;
 
 use super::bitmap::Bitmap;
 use super::history::{History, KeyChain};
@@ -10,7 +11,7 @@ use super::input::Input;
 use super::key_join::{KeyCounts, KeyJoin};
 use super::scan::{DateCounts, SelectableRows, match_values};
 use super::spill::Spill;
-use crate::declaration::LoadMode;
+use crate::declaration::{Declaration, LoadMode};
 use crate::error::StoreError;
 use crate::format::key_entry::KeyEntry;
 use crate::outcome::{DateChange, Plan};
@@ -46,21 +47,26 @@ impl<'a> SourceState<'a> {
         Ok(Self { history, key_chain: history.build_key_chain(&loads), loads, rows, dates })
     }
 
+    /// Returns the rows that a `replace` replaces, or none in another mode.
+    pub fn select_range(&self, declaration: &Declaration) -> Result<Bitmap, FileError> {
+        let dates = self.dates.keys().copied().filter(|&date| declaration.range.contains(date));
+        let dates =
+            BTreeSet::from_iter(dates.filter(|_| declaration.mode == Some(LoadMode::Replace)));
+        match dates.len() {
+            0 => Ok(self.rows.create_empty()),
+            date_count if date_count == self.dates.len() => Ok(self.rows.clone()),
+            _ => self.history.stored.select_dates(&self.rows, &dates),
+        }
+    }
+
     pub fn compute_changes(
         &self,
         input: &Input,
         input_entries: Spill<KeyEntry>,
     ) -> Result<Changes, StoreError> {
         let (declaration, stored) = (&input.declaration, &self.history.stored);
-        let dates = self.dates.keys().copied().filter(|&date| declaration.range.contains(date));
-        let dates =
-            BTreeSet::from_iter(dates.filter(|_| declaration.mode == Some(LoadMode::Replace)));
-        let removed_rows = self.rows.create_empty();
-        let range_rows = match dates.len() {
-            0 => self.rows.create_empty(),
-            date_count if date_count == self.dates.len() => self.rows.clone(),
-            _ => stored.select_dates(&self.rows, &dates)?,
-        };
+        let (removed_rows, range_rows) =
+            (self.rows.create_empty(), self.select_range(declaration)?);
         let added_records = match declaration.has_key() {
             true => Bitmap::new(input.record_count),
             false => input.rows.clone(),
@@ -83,17 +89,25 @@ impl<'a> SourceState<'a> {
 
         let record_count = if declaration.has_key() { input.record_count as usize } else { 0 };
         let adopted_rows = Mutex::new(vec![0; record_count]);
-        let (rows, records) = ((stored, &removed_rows), (input, &added_records));
-        match_values(&input.hasher, &input.directory, rows, records, |pairs| {
-            for &(row, record) in pairs {
-                removed_rows.remove(row);
-                added_records.remove(record);
+        let difference =
+            input.hashes.as_ref().map(|hashes| hashes.find_difference(self, &input.rows));
+        let (removed_rows, added_records) = match difference.transpose()?.flatten() {
+            Some(difference) => difference,
+            None => {
+                let (rows, records) = ((stored, &removed_rows), (input, &added_records));
+                match_values(&input.hasher, &input.directory, rows, records, |pairs| {
+                    for &(row, record) in pairs {
+                        removed_rows.remove(row);
+                        added_records.remove(record);
+                    }
+                    if record_count > 0 {
+                        let mut adopted_rows = adopted_rows.lock();
+                        pairs.iter().for_each(|&(row, record)| adopted_rows[record as usize] = row);
+                    }
+                })?;
+                (removed_rows, added_records)
             }
-            if record_count > 0 {
-                let mut adopted_rows = adopted_rows.lock();
-                pairs.iter().for_each(|&(row, record)| adopted_rows[record as usize] = row);
-            }
-        })?;
+        };
         Ok(Changes {
             added_dates: input.count_dates(&added_records)?,
             retracted_rows: removed_rows,

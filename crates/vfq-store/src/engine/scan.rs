@@ -22,6 +22,14 @@ pub type SelectionVisitor<'a> = &'a (dyn Fn(&[u32], &RowBatch) -> Result<(), Fil
 /// The number of rows of each date that has any. `None` stands for the undated rows.
 pub type DateCounts = BTreeMap<Option<i64>, u64>;
 
+/// The indexes of the rows and the records of one partition.
+#[derive(Default)]
+pub struct ValueJoin {
+    pub pairs: Vec<(u32, u32)>,
+    pub unpaired_rows: Vec<u32>,
+    pub unpaired_records: Vec<u32>,
+}
+
 pub trait SelectableRows: Sync {
     /// Passes the rows in `selection` to `visit`, in parallel. Other blocks are not read.
     fn visit_selection(
@@ -143,41 +151,56 @@ pub fn match_values(
     if record_count == 0 || rows.count_members() == 0 {
         return Ok(());
     }
-    // A value is 96 bits of hash, and the index.
-    let hash_rows = |indexes: &[u32], batch: &RowBatch| {
-        let hashes = hasher.hash_values(batch).into_iter().zip(indexes);
-        Vec::from_iter(hashes.map(|(hash, &index)| hash >> 32 << 32 | u128::from(index)))
-    };
     let (record_values, row_values) = (Spill::new(directory), Spill::new(directory));
     // The filter pays only if it drops most rows.
     let filter = (record_count < rows.count_members() / 4).then(|| PrefixFilter::new(record_count));
     input.visit_selection(records, None, &|indexes, batch| {
-        let values = hash_rows(indexes, batch);
+        let values = index_hashes(&hasher.hash_values(batch), indexes.iter().copied());
         filter
             .iter()
             .for_each(|filter| values.iter().for_each(|value| filter.insert(value.get_prefix())));
         record_values.add_values(&values)
     })?;
     stored.visit_selection(rows, None, &|indexes, batch| {
-        let mut values = hash_rows(indexes, batch);
+        let mut values = index_hashes(&hasher.hash_values(batch), indexes.iter().copied());
         filter
             .iter()
             .for_each(|filter| values.retain(|value| filter.may_contain(value.get_prefix())));
         row_values.add_values(&values)
     })?;
+    join_values(&row_values, &record_values, |join| visit(&join.pairs))
+}
+
+/// Returns the values that [`join_values`] compares: 96 bits of each hash, and its index.
+pub fn index_hashes(hashes: &[u128], indexes: impl Iterator<Item = u32>) -> Vec<u128> {
+    hashes.iter().zip(indexes).map(|(hash, index)| hash >> 32 << 32 | u128::from(index)).collect()
+}
+
+/// Passes the result of each partition to `visit`. See [`match_values`].
+pub fn join_values(
+    row_values: &Spill<u128>,
+    record_values: &Spill<u128>,
+    visit: impl Fn(ValueJoin) + Sync,
+) -> Result<(), FileError> {
     let value_count = row_values.count_values() + record_values.count_values();
     iterate_partitions(value_count).try_for_each(|partition| {
         let (mut rows, mut records) =
             (row_values.read_sorted(partition)?, record_values.read_sorted(partition)?);
-        let mut pairs = Vec::new();
-        while let (Some(&row), Some(&record)) = (rows.last(), records.last()) {
-            if row >> 32 == record >> 32 {
-                pairs.push((row as u32, record as u32));
+        let mut join = ValueJoin::default();
+        while !rows.is_empty() || !records.is_empty() {
+            let hash = rows.last().max(records.last()).map(|value| value >> 32);
+            let [row, record] = [&mut rows, &mut records].map(|values| {
+                values.pop_if(|value| Some(*value >> 32) == hash).map(|value| value as u32)
+            });
+            match row.zip(record) {
+                Some(pair) => join.pairs.push(pair),
+                None => {
+                    join.unpaired_rows.extend(row);
+                    join.unpaired_records.extend(record);
+                }
             }
-            rows.pop_if(|_| row >> 32 >= record >> 32);
-            records.pop_if(|_| record >> 32 >= row >> 32);
         }
-        visit(&pairs);
+        visit(join);
         Ok(())
     })
 }

@@ -159,6 +159,10 @@ impl Site {
     ) -> Result<LoadOutcome, StoreError> {
         let input =
             LoadInput::new(declaration.clone(), Vec::new(), self.hasher, self.directory.path())?;
+        // Both comparisons must give the same result.
+        if batches.len() % 2 == 1 {
+            input.prepare_comparison(self.get_snapshot())?;
+        }
         let mut first_record = 0;
         for batch in batches {
             input.add_batch(first_record, batch)?;

@@ -202,3 +202,17 @@ fn versions_change_their_kind_only_in_a_replace() {
     let refusal = site.refuse_batch(&declare(Upsert, 5), &mixed);
     assert!(matches!(refusal, Refusal::IncomparableVersions { .. }), "{refusal}");
 }
+
+#[test]
+fn replace_sees_a_load_that_was_stored_while_its_input_arrived() {
+    let (mut site, rows) = (Site::new(), build_rows(0..6, 40));
+    site.store_batch(&declare(Replace, false, 1), &build_keyless(&rows[..3]));
+    let (batch, directory) = (build_keyless(&rows), site.directory.path().to_owned());
+    let input =
+        LoadInput::new(declare(Replace, false, 3), Vec::new(), site.hasher, &directory).unwrap();
+    input.prepare_comparison(site.get_snapshot()).unwrap();
+    input.add_batch(0, &batch).unwrap();
+    site.store_batch(&declare(Append, false, 2), &build_keyless(&rows[3..5]));
+    site.run_load(|| commit_load(&site, input, &build_request(&batch))).unwrap();
+    assert_eq!(site.list_rows(), rows);
+}
