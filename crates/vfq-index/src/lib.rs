@@ -12,6 +12,7 @@ mod simd;
 use std::ops::Range;
 use std::sync::Arc;
 
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::row_scan::{CellCodec, RowScan, RowScanError};
 use vfq_core::schema::Attribute;
 use vfq_rows::RowBatch;
@@ -20,6 +21,7 @@ pub use self::evaluation::Scratch;
 use self::segment::Segment;
 use self::segment::staging::StagedRows;
 pub use self::simd::Simd;
+use self::simd::prefetch_slice;
 
 /// The most rows of one segment. It bounds the memory of a build and the time of a merge.
 const MAX_SEGMENT_ROWS: u64 = 6_500_000;
@@ -157,6 +159,18 @@ impl RowIndex {
         let retracted =
             merge_segments(parts.iter().filter_map(|part| part.retracted.clone()).collect());
         Ok(Self { parts, retracted, end_row: self.end_row })
+    }
+
+    /// Starts to load what nearly every scan reads first. Call it once before a series of scans.
+    ///
+    /// Those reads depend on each other, so a scan would wait for one cache miss at a time.
+    pub fn prefetch(&self) {
+        let segments =
+            self.parts.iter().map(|part| &*part.segment).chain(self.retracted.as_deref());
+        segments.clone().for_each(|segment| prefetch_slice(std::slice::from_ref(segment)));
+        segments.clone().for_each(Segment::prefetch_tables);
+        let columns = segments.flat_map(|segment| &segment.columns[..BASE_ATTRIBUTE_COUNT]);
+        columns.for_each(|column| column.dictionary.prefetch_upper_levels());
     }
 
     /// Appends the encoded cells of `scan` to `output`, unless they exceed `max_result_bytes` or

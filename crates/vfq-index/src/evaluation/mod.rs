@@ -27,6 +27,7 @@ use self::program::Buffers;
 use self::totals::Totals;
 use crate::EvaluationError;
 use crate::segment::Segment;
+use crate::segment::dictionary::TextLimits;
 use crate::simd::Simd;
 
 /// A scratch releases buffers with more entries than this before its next scan.
@@ -84,9 +85,11 @@ impl Scratch {
         let terms = (segments.map(|segment| (segment, false)))
             .chain(retracted.map(|segment| (segment, true)));
         for filter in list_disjoint_filters(scan).iter() {
+            let mut limits = TextLimits::default();
             for (segment, is_retracted) in terms.clone() {
                 check_deadline(buffers.deadline)?;
-                let Some(mut plan) = Plan::new(*simd, segment, filter, scan, codec) else {
+                let Some(mut plan) = Plan::new(*simd, segment, filter, &mut limits, scan, codec)
+                else {
                     continue;
                 };
                 totals.start(&plan, max_interim_count);

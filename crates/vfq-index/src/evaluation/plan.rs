@@ -17,7 +17,7 @@ use super::program::{Buffers, Program};
 use super::runs::RunLists;
 use super::totals::Totals;
 use crate::EvaluationError;
-use crate::segment::dictionary::Dictionary;
+use crate::segment::dictionary::{Dictionary, TextLimits};
 use crate::segment::projection::Projection;
 use crate::segment::{DATE_COLUMN, Segment};
 use crate::simd::Simd;
@@ -51,14 +51,15 @@ pub struct Plan<'a> {
 
 impl<'a> Plan<'a> {
     /// Plans `scan` with `filter` in place of its own. Returns `None` if no row can match.
-    pub fn new(
+    pub fn new<'f>(
         simd: Simd,
         segment: &'a Segment,
-        filter: &Predicate<AttributeId>,
+        filter: &'f Predicate<AttributeId>,
+        limits: &mut TextLimits<'f>,
         scan: &RowScan,
         codec: &CellCodec,
     ) -> Option<Self> {
-        let conjuncts = match Condition::new(simd, segment, filter) {
+        let conjuncts = match Condition::new(simd, segment, filter, limits) {
             Err(is_true) => is_true.then(Vec::new)?,
             Ok(Condition::And(conjuncts)) => conjuncts,
             Ok(condition) => vec![condition],

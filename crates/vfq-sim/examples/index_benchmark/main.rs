@@ -231,6 +231,7 @@ fn time_statements(
         output.clear();
         results.clear();
         for index in indexes {
+            index.prefetch();
             for bytes in &encoded_scans {
                 let (start, offset) = (read_thread_cpu_time(), output.len());
                 index.evaluate(&decode(bytes)?, schema, usize::MAX, &mut scratch, &mut output)?;
