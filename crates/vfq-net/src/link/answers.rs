@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, Shared};
 use tokio::task::JoinHandle;
 use tokio::time::timeout_at;
+use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::round::Lane;
 
 use super::Prover;
@@ -21,6 +22,9 @@ const MAX_UNSENT_OUTCOME_BYTES: usize = 512 << 10;
 
 /// A coordinator stops sending to an owner long before this much waits for evaluation.
 const MAX_QUEUE_BYTES: usize = 64 << 20;
+
+/// Most replies fit in this without a reallocation.
+const INITIAL_REPLY_BYTES: usize = 2 << 10;
 
 /// A larger reply to a lane is sent in parts of this size.
 const REPLY_PART_BYTES: usize = 32 << 10;
@@ -156,8 +160,9 @@ fn answer_first_request(
 ) -> Result<LaneAnswer, FrameError> {
     let (request, remainder) =
         postcard::take_from_bytes(batch).map_err(|error| FrameError::Malformed(error.into()))?;
-    let (mut reply, mut outcome) = (Vec::new(), Vec::new());
+    let mut reply = Vec::with_capacity(INITIAL_REPLY_BYTES);
     let result = prover.evaluate_lane(&request, deadline, &mut reply);
+    let mut outcome = Vec::with_capacity(count_encoded_bytes(&build_outcome(result, &reply)));
     append_item(&mut outcome, &build_outcome(result, &reply));
     Ok(LaneAnswer {
         outcome: outcome.into(),

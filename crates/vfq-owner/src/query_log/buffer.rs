@@ -21,6 +21,8 @@ use crate::workers::Queue;
 
 /// While the disk is this far behind, requests are counted instead of logged.
 const MAX_BUFFER_BYTES: usize = 16 << 20;
+/// A larger buffer of entries is not reused.
+const MAX_REUSED_BYTES: usize = 8 << 10;
 /// The usual size of an entry without its scan, at most.
 const ENTRY_OVERHEAD_BYTES: usize = 20;
 /// A write is slow if it exceeds `query_log_timeout` divided by this. The threshold is lower than
@@ -185,7 +187,7 @@ pub(super) fn flush_buffer(context: &Context) -> bool {
     let mut writer = buffer.writer.lock();
     let mut state = buffer.state.lock();
     if state.written_count < state.pushed_count {
-        let (pending, pushed_count) = (std::mem::take(&mut state.pending), state.pushed_count);
+        let (mut pending, pushed_count) = (std::mem::take(&mut state.pending), state.pushed_count);
         drop(state);
         let start_time = Instant::now();
         writer.write_entries(context, &pending);
@@ -193,6 +195,11 @@ pub(super) fn flush_buffer(context: &Context) -> bool {
         state = buffer.state.lock();
         state.is_disk_slow = write_time > state.write_timeout / SLOW_WRITE_DIVISOR;
         state.written_count = pushed_count;
+        // Freeing another thread's allocation for each lane would slow that thread's allocator.
+        if state.pending.entries.is_empty() && pending.entries.capacity() <= MAX_REUSED_BYTES {
+            pending.entries.clear();
+            state.pending.entries = pending.entries;
+        }
     }
     state.is_flush_scheduled = state.written_count < state.pushed_count;
     state.is_flush_scheduled
