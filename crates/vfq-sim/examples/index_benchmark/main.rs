@@ -22,7 +22,7 @@ use vfq_core::schema::Attribute;
 use vfq_core::state::RegistryState;
 use vfq_index::{BatchVisitor, RowIndex, Scratch, Simd};
 use vfq_plan::{Plan, bind_plan};
-use vfq_protocol::old_rounds::compress_scan;
+use vfq_protocol::rounds::compress_scan;
 use vfq_replica::testing::TestRegistry;
 use vfq_rows::{RowBatch, RowSource};
 use vfq_sim::data::{Dataset, DatasetConfig, OwnerData};
