@@ -22,7 +22,7 @@ use vfq_core::schema::Attribute;
 use vfq_core::state::RegistryState;
 use vfq_index::{BatchVisitor, RowIndex, Scratch, Simd};
 use vfq_plan::{Plan, bind_plan};
-use vfq_protocol::old_rounds::compress_scan;
+use vfq_protocol::rounds::compress_scan;
 use vfq_replica::testing::TestRegistry;
 use vfq_rows::{RowBatch, RowSource};
 use vfq_sim::data::{Dataset, DatasetConfig, OwnerData};
@@ -231,6 +231,7 @@ fn time_statements(
         output.clear();
         results.clear();
         for index in indexes {
+            index.prefetch();
             for bytes in &encoded_scans {
                 let (start, offset) = (read_thread_cpu_time(), output.len());
                 index.evaluate(&decode(bytes)?, schema, usize::MAX, &mut scratch, &mut output)?;
