@@ -203,7 +203,7 @@ impl LaneResults {
                 let result = entry.blocks.blocks()[lane_index].find_result(owner)?;
                 answer.round_scans()[index].slots().is_missing(owner).then_some((index, result))
             }));
-            match assess_results(&entry, &results) {
+            match assess_results(now, &entry, &results) {
                 Ok(()) if entry.is_logged => {
                     results.iter().for_each(|&(index, result)| add_result(answer, index, result));
                     self.reports.record_result(now, entry.coordinator, owner);
@@ -231,11 +231,12 @@ impl LaneResults {
 
 /// Fails unless all of one owner's `results` in `entry` count once that is logged.
 fn assess_results(
+    now: Instant,
     entry: &ReceivedEntry,
     results: &[(usize, BlockResult<'_>)],
 ) -> Result<(), Report> {
     results.iter().try_for_each(|(_, result)| match result.status() {
-        _ if result.is_repeated() => Err(Report::Repeated),
+        _ if result.is_repeated() => Err(Report::Repeated { since: now }),
         ResultStatus::Cells | ResultStatus::Refused(_) => Ok(()),
         ResultStatus::Withheld(refusal) => Err(Report::Unusable(convert_reason(refusal.into()))),
         ResultStatus::InvalidTag if entry.openings.is_empty() => {

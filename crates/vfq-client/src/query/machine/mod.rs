@@ -81,8 +81,8 @@ pub struct QueryMachine {
     repeat_count: usize,
     down_coordinators: BTreeSet<PublicKey>,
     timer: NextTimer,
-    /// No decision is taken before this time.
-    catch_up_end: Option<Instant>,
+    /// The time of a timer that was handled late, and the time to which it is postponed.
+    catch_up: Option<(Instant, Instant)>,
     actions: VecDeque<Action>,
 }
 
@@ -116,7 +116,7 @@ impl QueryMachine {
             repeat_count: 0,
             down_coordinators: BTreeSet::new(),
             timer: NextTimer::default(),
-            catch_up_end: None,
+            catch_up: None,
             actions: VecDeque::new(),
         }
     }
@@ -175,8 +175,8 @@ impl QueryMachine {
         if let Phase::Joining(joining) = &mut self.phase
             && let Some(index) = joining.requests.iter().position(|other| other.0 == *digest)
         {
-            // The request's round may have no checkpoint, and the leader lists a request once.
-            let is_uncertain = matches!(error, QueryError::Unavailable(_));
+            // The request's round may be uncommitted or unusable, and the leader lists a request once.
+            let is_uncertain = !matches!(error, QueryError::Overloaded(_));
             joining.can_reuse_request &= !(is_uncertain && index + 1 == joining.requests.len());
             joining.join.record_error(now, coordinator, error);
         }
@@ -248,47 +248,49 @@ impl QueryMachine {
 
     /// Takes the decisions that are due at `now`, and returns the next action.
     pub fn poll_action(&mut self, now: Instant) -> Option<Action> {
-        if self.actions.is_empty() && !self.is_catching_up(now) {
-            self.advance(now);
+        if self.actions.is_empty() {
+            // A timer is postponed once, so a client that is always late still makes progress.
+            if let Some((time, timer)) = std::mem::take(&mut self.timer).0
+                && timer != Timer::CatchUp
+                && now > time + MAX_TIMER_LAG
+            {
+                self.catch_up = Some((time, now + (now - time).min(MAX_CATCH_UP_TIME)));
+            }
+            self.catch_up.take_if(|(_, end)| *end <= now);
+            self.advance(now, self.catch_up.map_or(now, |(time, _)| time - MAX_TIMER_LAG));
+            if let Some((_, end)) = self.catch_up {
+                self.timer = NextTimer(Some((end, Timer::CatchUp)));
+            }
         }
         self.actions.pop_front()
     }
 
-    /// A timer is postponed once, so a client that is always late still makes progress.
-    fn is_catching_up(&mut self, now: Instant) -> bool {
-        if let Some((time, timer)) = self.timer.0
-            && timer != Timer::CatchUp
-            && now > time + MAX_TIMER_LAG
-        {
-            self.catch_up_end = Some(now + (now - time).min(MAX_CATCH_UP_TIME));
-        }
-        self.timer = NextTimer::default();
-        self.catch_up_end.is_some_and(|end| self.timer.wait_until(now, end, Timer::CatchUp))
-    }
-
-    fn advance(&mut self, now: Instant) {
+    /// Takes the decisions of the current phase. No timer after `timer_now` has expired.
+    fn advance(&mut self, now: Instant, timer_now: Instant) {
         let result = match &mut self.phase {
             &mut Phase::Waiting(time) => {
                 if !self.timer.wait_until(now, time, Timer::Repeat) {
+                    self.catch_up = None;
                     self.start_join(now);
-                    self.advance(now);
+                    self.advance(now, now);
                 }
                 Ok(())
             }
+            Phase::Joining(_) if timer_now < now => Ok(()),
             Phase::Joining(joining) => match joining.join.poll_coordinator(now, &mut self.timer) {
                 Ok(Some(coordinator)) => self.send_request(now, coordinator),
                 result => result.map(drop),
             },
             Phase::Collecting(attempt) => {
                 if let Some(failures) =
-                    attempt.poll_failures(now, &mut self.timer, &mut self.actions)
+                    attempt.poll_failures(timer_now, &mut self.timer, &mut self.actions)
                     && let Phase::Collecting(attempt) =
                         std::mem::replace(&mut self.phase, Phase::Finished)
                 {
                     let outcome = attempt.conclude(now, failures, &mut self.actions);
                     self.handle_outcome(now, outcome);
-                    self.timer = NextTimer::default();
-                    self.advance(now);
+                    (self.timer, self.catch_up) = Default::default();
+                    self.advance(now, now);
                 }
                 Ok(())
             }

@@ -29,7 +29,7 @@ pub(super) enum Report {
     /// An entry has no result with a valid tag or opening.
     Unusable(ReportedReason),
     /// A logged entry has a result for a shared scan, but an earlier entry has the owner too.
-    Repeated,
+    Repeated { since: Instant },
 }
 
 /// The reason that a round ends without the result of an owner.
@@ -258,7 +258,7 @@ impl LaneReports {
             evaluating_count += usize::from(target.reports.iter().any(is_evaluating));
         }
         self.late_count = self.late_count.max(late_count);
-        if 2 * evaluating_count > self.target_count.max(2) {
+        if 2 * evaluating_count > self.target_count {
             self.mark_evaluations_as_costly();
         }
         for (owner, target) in self.list_targets() {
@@ -343,9 +343,15 @@ impl LaneReports {
         {
             return Some(Failure::Shared);
         }
-        let is_repeated = target.reports.contains(&Report::Repeated);
-        let is_reported =
-            is_repeated || target.reports.iter().any(|report| report.find_reason().is_some());
+        if let Some(&Report::Repeated { since }) =
+            target.reports.iter().find(|report| matches!(report, Report::Repeated { .. }))
+        {
+            // The first entry was logged earlier, so an honest coordinator has already sent it.
+            let transfer_ends = ranks.filter_map(|(.., coordinator)| coordinator.transfer_end);
+            let end = transfer_ends.fold(since + MIN_RETRY_DELAY, Instant::max);
+            return (!timer.wait_until(now, end, Timer::FirstEntry)).then_some(Failure::Shared);
+        }
+        let is_reported = target.reports.iter().any(|report| report.find_reason().is_some());
         let is_costly = target.is_costly.contains(&true);
         let deadline = self.get_progress_deadline();
         let mut is_awaited = false;
@@ -360,14 +366,12 @@ impl LaneReports {
                 Report::None | Report::Late { .. } | Report::Delivered { .. } => {
                     (deadline, Timer::Progress)
                 }
-                Report::Missing(_) | Report::Unusable(_) | Report::Repeated => continue,
+                Report::Missing(_) | Report::Unusable(_) | Report::Repeated { .. } => continue,
             };
             is_awaited |= timer.wait_until(now, time.min(deadline), name);
         }
         if is_awaited {
             return None;
-        } else if is_repeated {
-            return Some(Failure::Shared);
         }
 
         let reasons = ranks.clone().map(|(_, report, _)| report.find_reason());
@@ -436,7 +440,7 @@ impl Report {
             Self::Missing(reason) | Self::Unusable(reason) => {
                 Some(reason).filter(|reason| !reason.is_coordinator_failure())
             }
-            Self::None | Self::Delivered { .. } | Self::Repeated => None,
+            Self::None | Self::Delivered { .. } | Self::Repeated { .. } => None,
         }
     }
 }

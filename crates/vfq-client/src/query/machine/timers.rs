@@ -68,6 +68,8 @@ pub enum Timer {
     Retry,
     /// Invalid tags remain without their openings.
     Opening,
+    /// The first entry with an owner's shared result is given up.
+    FirstEntry,
     /// One coordinator's report suffices, because the other one is silent.
     Silence,
     /// Results count as lost with their coordinators.

@@ -7,7 +7,7 @@ use vfq_client::machine::Timer;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{LaneEvent, LaneStatus, OwnerDelay};
 
-use super::harness::{Harness, OFFLINE, get_key};
+use super::harness::{Harness, OFFLINE, OWNER_COUNT, get_key};
 
 const COSTLY: OwnerDelay = OwnerDelay::Evaluating { is_costly: true };
 
@@ -123,13 +123,9 @@ fn killed_coordinator_is_replaced_at_once() {
     let (mut harness, owner) = Harness::join(0.5);
     harness.set_down(0, true);
     let (coordinator, retry) = harness.retries.remove(0);
-    assert_eq!(
-        (coordinator, Vec::from_iter(retry.owners.iter())),
-        (1, harness.round().list_primary_owners(0))
-    );
+    assert_eq!((coordinator, retry.owners.len()), (1, OWNER_COUNT as usize));
     harness.send_status(1, &[(owner, OFFLINE)]);
     harness.deliver_owners(1, &Vec::from_iter(retry.owners.iter().filter(|&other| other != owner)));
-    harness.deliver_primaries(1, &[]);
     assert_eq!(
         (harness.take_exclusions(), harness.get_elapsed_ms()),
         (Ok(vec![(owner, "offline".into())]), 0)
@@ -187,7 +183,8 @@ fn failed_retry_is_sent_again() {
     harness.machine.handle_retry_error(harness.now, &get_key(1), &retry);
     harness.deliver_primaries(1, &[]);
     assert_eq!(harness.fire_timer(), (Timer::Retry, 200));
-    assert_eq!(harness.retries, [(1, retry)]);
+    let expected = [(1, harness.round().list_primary_owners(0))];
+    assert_eq!(harness.serve_retries(), expected);
 }
 
 #[test]

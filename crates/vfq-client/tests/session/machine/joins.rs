@@ -18,11 +18,13 @@ fn silent_coordinator_delays_a_request_by_200_ms_and_owners_evaluate_it_once() {
 }
 
 #[test]
-fn request_whose_round_may_not_have_committed_is_signed_again() {
-    let mut harness = Harness::start(1.0);
-    let first = harness.joins[0].clone();
-    harness.fail_join(QueryError::Unavailable("the leader has changed".into()));
-    assert!(harness.joins[0].0 != first.0 && harness.joins[0].1.nonce != first.1.nonce);
+fn request_whose_round_may_be_uncommitted_or_unusable_is_signed_again() {
+    for build_error in [QueryError::Unavailable, QueryError::Denied] {
+        let mut harness = Harness::start(1.0);
+        let first = harness.joins[0].clone();
+        harness.fail_join(build_error("no round".into()));
+        assert!(harness.joins[0].0 != first.0 && harness.joins[0].1.nonce != first.1.nonce);
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use vfq_client::ErrorKind;
 use vfq_client::machine::Timer;
 use vfq_core::hash::Hash;
 use vfq_core::round::{Refusal, ResultLeaf, ResultTag};
-use vfq_protocol::rounds::{EntryBlocks, LaneEvent, ScanReply};
+use vfq_protocol::rounds::{EntryBlocks, LaneEvent, OwnerDelay, ScanReply};
 
 use super::harness::{Harness, OFFLINE};
 
@@ -150,19 +150,24 @@ fn askers_of_a_shared_scan_count_only_the_first_logged_result() {
 
 #[test]
 fn coordinator_that_spoils_a_shared_result_adds_one_exclusive_round() {
-    let faults: [fn(&mut Harness, _); 4] = [
+    let faults: [fn(&mut Harness, _); 5] = [
         |harness, owner| harness.replace_reply(owner, 10, invalidate_tag),
         |harness, owner| harness.replace_reply(owner, 10, withhold_result),
         // The owner limits only this asker.
         |harness, owner| harness.replace_reply(owner, 10, |item| item.tags[0] = None),
         // The first entry is never delivered.
         |harness, owner| drop(harness.log_entry(1, &[owner])),
+        // Its coordinator claims to be waiting for the owner.
+        |harness, owner| {
+            harness.log_entry(1, &[owner]);
+            harness.send_status(1, &[(owner, OwnerDelay::Evaluating { is_costly: true })]);
+        },
     ];
     for inject_fault in faults {
         let (mut harness, owner) = Harness::join_shared();
         inject_fault(&mut harness, owner);
         harness.deliver_all_except(&[]);
-        assert!(harness.wait_for_decision() <= 1_200 && harness.joins[0].1.is_exclusive);
+        assert!(harness.wait_for_decision() <= 500 && harness.joins[0].1.is_exclusive);
         harness.open_round(|_| ());
         harness.deliver_all_except(&[]);
         assert_eq!(harness.take_exclusions(), Ok(vec![]));
