@@ -38,12 +38,15 @@ pub(super) struct Contributions {
     pub _renewal: Option<AbortOnDropHandle<()>>,
 }
 
-/// A round, with the state that it is known to extend.
-struct JoinedRound {
-    round: VerifiedRound,
+struct SentRequest<'a> {
+    _registration: Registration<'a>,
+    /// The session's state at the first attempt. A later one can have passed the request's round.
     known: VerifiedState,
-    pair_keys: PairKeys,
+    /// A time on the session's clock that precedes the request's round.
+    sealed_after: Duration,
 }
+
+type JoinedRound = (VerifiedRound, PairKeys);
 
 enum Reply {
     Openings(OpeningsRequest, Vec<OwnerOpening>),
@@ -57,8 +60,8 @@ struct Driver<'a> {
     machine: QueryMachine,
     stats: &'a mut AnswerStats,
     sender: NoticeSender,
-    /// By digest, each request's route and a time on the session's clock that precedes its round.
-    requests: HashMap<Hash, (Registration<'a>, Duration)>,
+    /// By digest.
+    requests: HashMap<Hash, SentRequest<'a>>,
     join_start: Option<Instant>,
     joins: Calls<'a, (PublicKey, Hash, Result<JoinedRound, QueryError>)>,
     calls: Calls<'a, (PublicKey, Reply)>,
@@ -179,16 +182,21 @@ impl Driver<'_> {
         match action {
             Action::Join { coordinator, digest, request } => {
                 self.join_start.get_or_insert_with(Instant::now);
-                self.requests.entry(digest).or_insert_with(|| {
+                let sent = self.requests.entry(digest).or_insert_with(|| {
                     let registration =
                         session.subscriptions().register_request(digest, self.sender.clone());
-                    (registration, synchronizer.read_clock())
+                    SentRequest {
+                        _registration: registration,
+                        known: session.state(),
+                        sealed_after: synchronizer.read_clock(),
+                    }
                 });
+                let known = sent.known.clone();
                 let join = async move {
-                    let (round, known) =
-                        session.request_round(find_link(coordinator)?, request).await?;
+                    let round =
+                        session.request_round(find_link(coordinator)?, request, &known).await?;
                     let pair_keys = session.pair_keys().get_keys(round.state()).await;
-                    Ok(JoinedRound { round, known, pair_keys })
+                    Ok((round, pair_keys))
                 };
                 self.joins.push(join.map(move |result| (coordinator, digest, result)).boxed());
             }
@@ -280,9 +288,10 @@ impl Driver<'_> {
     ) -> Result<(), QueryError> {
         self.session.synchronizer().check_history()?;
         match result {
-            Ok(JoinedRound { round, known, pair_keys }) => {
-                let (state, sealed_after) = (round.state().clone(), self.requests[digest].1);
-                self.received = Some((Snapshot { state, sealed_after }, known));
+            Ok((round, pair_keys)) => {
+                let SentRequest { ref known, sealed_after, .. } = self.requests[digest];
+                let state = round.state().clone();
+                self.received = Some((Snapshot { state, sealed_after }, known.clone()));
                 self.call_machine(|machine, now| {
                     machine.handle_round(now, coordinator, digest, round, pair_keys)
                 });

@@ -45,36 +45,34 @@ impl Session {
             };
             let sealed_after = synchronizer.read_clock();
             let signed = Signed::sign(request.clone(), state.network(), self.key());
-            let (round, known) = self.request_round(link, signed).await?;
+            let round = self.request_round(link, signed, &state).await?;
             round.locate_scans(&request).map_err(report_invalid_round)?;
-            Ok((round, known, sealed_after, request.compute_digest(state.network())))
+            Ok((round, sealed_after, request.compute_digest(state.network())))
         };
         let total = synchronizer.timeout;
         let timeouts = Timeouts { hedge_delay: total / 8, total, is_exhaustive: false };
         let table = synchronizer.coordinators.get_table();
-        let (round, known, sealed_after, request) =
+        let (round, sealed_after, request) =
             ask_any_coordinator(&table, "no round", timeouts, attempt).await?;
         let snapshot = Snapshot { state: round.state().clone(), sealed_after };
-        synchronizer.adopt_snapshot(&snapshot, Some(&known)).await?;
+        synchronizer.adopt_snapshot(&snapshot, Some(&state)).await?;
         Ok((round, request))
     }
 
-    /// Returns the round that `link` reports for `request`, and the state that it extends.
+    /// Returns the round that `link` reports for `request`. `known` must precede its signing.
     pub(crate) async fn request_round(
         &self,
         link: Link,
         request: Signed<RoundRequest>,
-    ) -> Result<(VerifiedRound, VerifiedState), QueryError> {
-        let known = self.state();
+        known: &VerifiedState,
+    ) -> Result<VerifiedRound, QueryError> {
         let mut responses =
             link.send_request(Request::JoinRound { request, known_size: known.tree_size() });
         let response = responses.receive_response().await.map_err(|error| match error {
             LinkError::Request(RequestError::Overloaded(reason)) => QueryError::Overloaded(reason),
             error => error.into(),
         })?;
-        let (round, _) =
-            self.verify_round(Some(&known), response, responses.received_bytes()).await?;
-        Ok((round, known))
+        Ok(self.verify_round(Some(known), response, responses.received_bytes()).await?.0)
     }
 
     /// Verifies a [`Response::Round`] that continues from `known`. Its scans are not verified.
