@@ -17,7 +17,7 @@ use vfq_protocol::RequestError;
 
 use super::fair_queue::FairQueue;
 use super::round_builder::RoundBuilder;
-use super::window::{Window, WindowLimits};
+use super::window::{MAX_ROUND_DURATION, Window, WindowLimits};
 use crate::rounds::AuthenticatedRequest;
 
 /// The limits of each lane, in microseconds of an average owner's processor and link.
@@ -40,7 +40,6 @@ static LANE_LIMITS: [LaneLimits; Lane::ALL.len()] = [
     },
 ];
 pub(super) const MIN_ROUND_DURATION: Duration = Duration::from_millis(25);
-pub(super) const MAX_ROUND_DURATION: Duration = Duration::from_millis(100);
 /// Rounds become longer by the time for which fast lanes queue, less this normal variation.
 const QUEUEING_TOLERANCE: Duration = Duration::from_millis(10);
 /// Each lane may take this fraction of an asked owner's time.
@@ -131,7 +130,7 @@ impl RoundQueue {
             self.interval_end = now + OVERLOAD_INTERVAL;
         }
         for lane in &mut self.lanes {
-            lane.window.expire_lanes(now);
+            lane.window.tick(now);
             for (request, _) in lane.requests.remove_items(|&(_, deadline)| deadline <= now) {
                 let reason = "the owners are too far behind with earlier rounds";
                 let refusal = Err(RequestError::Overloaded(reason.into()));

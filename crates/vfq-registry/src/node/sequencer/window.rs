@@ -1,8 +1,8 @@
 //! The cost that a lane may have in flight, adapted to what the network serves.
 //!
-//! Costs are estimates in microseconds of an average owner. By Little's law, a lane that starts
-//! with a load in flight and finishes after some latency proves a throughput of their ratio. The
-//! window is the highest such throughput times the latency that the lane may have.
+//! Costs are estimates in microseconds of an average owner. Each finished lane proves a throughput:
+//! the cost in flight at its start, divided by the time in which the network has served that. The
+//! window is the highest such throughput times the latency that a lane may have.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,8 +16,15 @@ const MIN_SIZE_US: f64 = 10.0;
 const ENTRY_TIMEOUT: Duration = Duration::from_millis(500);
 /// A lane for a minority of the owners leaves the window after this time. They may all be offline.
 const NARROW_LANE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The weight of one lane in the mean queueing time.
-const SAMPLE_WEIGHT: f64 = 0.25;
+/// The weight of one lane in the mean queueing time, if it is above the mean and if it is below.
+/// With equal weights, the length of rounds oscillates when their fixed cost saturates the owners.
+const RISE_WEIGHT: f64 = 1.0 / 2.0;
+const FALL_WEIGHT: f64 = 1.0 / 6.0;
+/// A backlog keeps three lanes in flight. If their fixed cost alone exceeded the queueing time, the
+/// window would shrink without effect. So that time is at least twice the base latency, up to this.
+const MAX_QUEUEING_TIME: Duration = Duration::from_millis(600);
+/// No queueing time lengthens a round beyond this.
+pub(super) const MAX_ROUND_DURATION: Duration = Duration::from_millis(100);
 
 pub(super) struct WindowLimits {
     pub initial_size_us: f64,
@@ -34,6 +41,7 @@ pub(super) struct Window {
     base_latency: Option<Duration>,
     latest_latency: Duration,
     latest_start: Duration,
+    latest_end: Duration,
     /// The mean time by which recent lanes have exceeded `base_latency`.
     queueing_time: Duration,
 }
@@ -57,6 +65,8 @@ struct UnfinishedLane {
     /// The size of the window at `start_time`, and its cost in flight with this lane.
     window_us: f64,
     total_cost_us: u64,
+    /// When the network began to serve that cost.
+    service_start: Duration,
     /// Whether one request was then the whole load.
     is_alone: bool,
 }
@@ -70,6 +80,7 @@ impl Window {
             base_latency: None,
             latest_latency: Duration::ZERO,
             latest_start: Duration::ZERO,
+            latest_end: Duration::ZERO,
             queueing_time: Duration::ZERO,
         }
     }
@@ -97,7 +108,7 @@ impl Window {
             (self.get_size_us(), self.get_size_us().saturating_sub(self.sum_costs()));
         // Each round has a fixed cost, so a backlog is served in few large ones. A round of the
         // whole window would leave each stage idle while it is in another.
-        if free_us >= queued_us.min(size_us / 3).max(1) {
+        if free_us >= queued_us.min(size_us / 3).max(1) && !self.has_queued_lane(now) {
             return Some(free_us.min(size_us / 2));
         }
         self.is_probe_due(now).then_some(0)
@@ -116,6 +127,10 @@ impl Window {
             latest_entry_time: None,
             window_us: self.size_us,
             total_cost_us: self.sum_costs() + load.costs_us.values().sum::<u64>(),
+            service_start: self
+                .lanes
+                .front()
+                .map_or(now, |lane| lane.start_time.max(self.latest_end)),
             is_alone: self.lanes.is_empty() && load.request_count == 1,
             load,
         });
@@ -127,11 +142,14 @@ impl Window {
         self.lanes[index].latest_entry_time = Some(now);
         // One coordinator of two has about half of the owners, and the other may be dead.
         if 5 * logged_count >= 2 * self.lanes[index].load.asked_count {
-            self.finish_lane(index, now);
+            self.finish_lane(index, now, Duration::ZERO);
         }
     }
 
-    pub fn expire_lanes(&mut self, now: Duration) {
+    pub fn tick(&mut self, now: Duration) {
+        if self.lanes.is_empty() {
+            self.queueing_time = self.queueing_time.mul_f64(1.0 - RISE_WEIGHT);
+        }
         self.lanes.retain(|lane| {
             let lifetime = Duration::from_millis(ROUND_LIFETIME_MS);
             now < lane.start_time + if lane.load.is_broad { lifetime } else { NARROW_LANE_TIMEOUT }
@@ -139,15 +157,25 @@ impl Window {
         while let Some((index, time)) = self.lanes.iter().enumerate().find_map(|(index, lane)| {
             Some((index, lane.latest_entry_time.filter(|&time| time + ENTRY_TIMEOUT <= now)?))
         }) {
-            self.finish_lane(index, time);
+            self.finish_lane(index, time, ENTRY_TIMEOUT);
         }
+    }
+
+    /// Returns whether a late lane has another behind it, so that a further one would only wait.
+    fn has_queued_lane(&self, now: Duration) -> bool {
+        let mut lanes =
+            self.lanes.iter().filter(|lane| lane.load.is_broad && lane.latest_entry_time.is_none());
+        let is_late =
+            |(lane, base): (&UnfinishedLane, _)| now > lane.start_time + base + MAX_ROUND_DURATION;
+        lanes.next().zip(self.base_latency).is_some_and(is_late) && lanes.next().is_some()
     }
 
     fn sum_costs(&self) -> u64 {
         self.lanes.iter().flat_map(|lane| lane.load.costs_us.values()).sum()
     }
 
-    fn finish_lane(&mut self, index: usize, end_time: Duration) {
+    /// The lane has stayed in the window for `idle_time` after `end_time`.
+    fn finish_lane(&mut self, index: usize, end_time: Duration, idle_time: Duration) {
         let lane = self.lanes.remove(index).expect("index is in range");
         if !lane.load.is_broad {
             return;
@@ -160,14 +188,20 @@ impl Window {
             base => base.map_or(latency, |base| base.min(latency)),
         };
         (self.base_latency, self.latest_latency) = (Some(base_latency), latency);
-        let sample = (latency - base_latency).min(self.limits.queueing_time);
-        self.queueing_time =
-            self.queueing_time.mul_f64(1.0 - SAMPLE_WEIGHT) + sample.mul_f64(SAMPLE_WEIGHT);
-        let factor = (base_latency + self.limits.queueing_time).div_duration_f64(latency);
+        let sample = (latency - base_latency).min(MAX_ROUND_DURATION);
+        let weight = if sample > self.queueing_time { RISE_WEIGHT } else { FALL_WEIGHT };
+        self.queueing_time = self.queueing_time.mul_f64(1.0 - weight) + sample.mul_f64(weight);
+        self.latest_end = end_time;
+        let max_latency =
+            base_latency + (2 * base_latency).clamp(self.limits.queueing_time, MAX_QUEUEING_TIME);
+        let service_time = latency + (lane.start_time - lane.service_start);
         // Lanes that one fault has delayed scale the same size, so their effects do not multiply.
-        let size_us = match factor < 1.0 {
-            true => self.size_us.min(factor * lane.window_us),
-            false => self.size_us.max(factor * lane.total_cost_us as f64),
+        let size_us = match latency > max_latency {
+            true => self.size_us.min(max_latency.div_duration_f64(latency) * lane.window_us),
+            false => self.size_us.max(
+                (max_latency + idle_time).div_duration_f64(service_time)
+                    * lane.total_cost_us as f64,
+            ),
         };
         self.size_us = size_us.clamp(MIN_SIZE_US, self.limits.max_size_us);
     }
