@@ -30,6 +30,8 @@ mod simulation;
 mod state_machine;
 mod status;
 mod storage;
+#[cfg(feature = "simulation")]
+pub mod virtual_node;
 
 pub use archive::cold_storage::move_to_cold_storage;
 pub use config::{RegistryConfig, read_genesis_file, write_genesis_file};

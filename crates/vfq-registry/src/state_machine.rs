@@ -13,11 +13,13 @@ use vfq_core::entry::{Genesis, MAX_NONCE_ROOTS};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, Signed};
+use vfq_core::round::RoundId;
 use vfq_core::sync::{Nonce, SealedCheckpoint};
+use vfq_protocol::Response;
 use vfq_replica::{Applied, Rejection, Replica, SealedReplica};
 
 use crate::archive::blocks::BlockStore;
-use crate::archive::{Archive, ArchiveHead};
+use crate::archive::{Archive, ArchiveError, ArchiveHead, split_bundle};
 pub(crate) use crate::batch::Batch;
 use crate::batch::apply_writes;
 use crate::rounds::RecentRounds;
@@ -87,6 +89,24 @@ impl SealedLog {
 
     pub fn get_size(&self) -> u64 {
         self.sealed.checkpoint.size()
+    }
+
+    /// Returns the responses of a feed that has reached `known_size`, which is below this size.
+    pub fn read_feed(
+        &self,
+        known_size: u64,
+        needs_rounds: bool,
+    ) -> Result<Vec<Response>, ArchiveError> {
+        let bundle = self.archive.read_bundle(known_size..self.get_size())?;
+        let rounds = self.rounds.list_from(RoundId(known_size)).filter(|_| needs_rounds);
+        let entries = Response::Entries {
+            leaves: split_bundle(&bundle).map(<[u8]>::to_vec).collect(),
+            checkpoint: Box::new(self.get_checkpoint().clone()),
+        };
+        Ok(rounds
+            .map(|(_, round)| Response::RoundContent(round.clone()))
+            .chain([entries])
+            .collect())
     }
 }
 

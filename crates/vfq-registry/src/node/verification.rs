@@ -70,6 +70,8 @@ pub(crate) fn verify_entries(
             if is_new && is_logged {
                 let steward_key = state.catalog().steward_key();
                 write.queue_signature(&mut signatures, state.network(), steward_key);
+                #[cfg(feature = "simulation")]
+                let previous = previous.filter(|_| !crate::virtual_node::SKIPS_EVIDENCE.get());
                 previous.map_or(Ok(()), |previous| verify_evidence(&previous, &write))?;
             }
         }

@@ -14,7 +14,6 @@ use tokio::task::{JoinError, JoinSet};
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, SecretKey};
-use vfq_core::round::RoundId;
 use vfq_core::state::Principal;
 use vfq_core::sync::PrefixProof;
 use vfq_net::{Connection, Listener, Refusal, Responder, serve_requests};
@@ -25,7 +24,6 @@ use super::authentication::Authenticator;
 use super::driver::{DriverHandle, Input};
 use super::log_copy::CopyService;
 use super::rounds::RoundService;
-use crate::archive::split_bundle;
 use crate::archive::tile_reader::TileReader;
 use crate::state_machine::SealedLog;
 
@@ -248,16 +246,9 @@ async fn send_feed(
     });
     while responder.unsent_bytes() < MAX_FEED_LAG_BYTES {
         if log.get_size() > sent_size {
-            let bundle = log.archive.read_bundle(sent_size..log.get_size())?;
-            if needs_rounds {
-                for (_, round) in log.rounds.list_from(RoundId(sent_size)) {
-                    responder.send(Response::RoundContent(round.clone()));
-                }
-            }
-            responder.send(Response::Entries {
-                leaves: split_bundle(&bundle).map(<[u8]>::to_vec).collect(),
-                checkpoint: Box::new(log.get_checkpoint().clone()),
-            });
+            log.read_feed(sent_size, needs_rounds)?
+                .into_iter()
+                .for_each(|item| responder.send(item));
             sent_size = log.get_size();
         } else if log.get_size() < sent_size && log.get_checkpoint().epoch_number() > 0 {
             // The reader may follow a history that this epoch has abandoned.

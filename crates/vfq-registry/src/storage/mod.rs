@@ -4,7 +4,8 @@ pub(crate) mod directory;
 #[cfg(feature = "simulation")]
 pub(crate) mod fault;
 pub(crate) mod mark;
-#[cfg(any(test, feature = "fuzzing"))]
+#[cfg(any(test, feature = "fuzzing", feature = "simulation"))]
+#[cfg_attr(not(any(test, feature = "fuzzing")), allow(dead_code))]
 pub(crate) mod memory_disk;
 pub(crate) mod raft_log;
 pub(crate) mod usage_marker;

@@ -1,0 +1,116 @@
+//! A deterministic simulation of the whole query path, in virtual time.
+//!
+//! It runs the real registry nodes, lane machines, lane evaluation, query machines and proof
+//! machines. Their drivers, the transport and row proofs are models.
+//!
+//! `VFQ_SIMULATION_SEEDS=START..END` selects the seeds. A failure prints its seed, and running
+//! that seed again reproduces it exactly. `VFQ_SIMULATION_TRACE_MS=START..END` prints its messages.
+
+mod checker;
+mod client;
+mod coordinator;
+mod excuses;
+mod faults;
+mod fixture;
+mod measurements;
+mod mirror;
+mod network;
+mod owner;
+mod reachability;
+mod registry;
+mod registry_calls;
+mod scenario;
+mod trace;
+mod world;
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use strum::VariantArray;
+
+use self::checker::{QueryRecord, Rule};
+use self::scenario::run_seed;
+use self::world::SeededBug;
+
+const DEFAULT_SEEDS: Range<u64> = 0..256;
+
+fn read_seeds() -> Range<u64> {
+    read_range("VFQ_SIMULATION_SEEDS", DEFAULT_SEEDS)
+}
+
+fn read_range(variable: &str, default: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var(variable) else { return default };
+    let (start, end) = text.split_once("..").unwrap_or_else(|| panic!("{variable} is START..END"));
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+/// Runs `run` for each seed on all cores. The row scan uses Rayon's pool, so this does not.
+fn map_seeds<T: Send>(seeds: Range<u64>, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
+    let next_seed = AtomicU64::new(seeds.start);
+    let run_thread = || {
+        let own_seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
+        Vec::from_iter(own_seeds.take_while(|&seed| seed < seeds.end).map(|seed| (seed, run(seed))))
+    };
+    let mut results = std::thread::scope(|scope| {
+        let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = Vec::from_iter((0..thread_count).map(|_| scope.spawn(run_thread)));
+        Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
+    });
+    results.sort_by_key(|result| result.0);
+    results.into_iter().map(|result| result.1).collect()
+}
+
+#[test]
+fn keeps_every_promise_under_random_faults() {
+    let results = map_seeds(read_seeds(), |seed| match catch_unwind(|| run_seed(seed, None)) {
+        Ok((world, Ok(()))) => Ok(world.checker.queries),
+        Ok((_, Err(violation))) => {
+            Err(format!("seed {seed}: {:?}: {}", violation.rule, violation.message))
+        }
+        Err(_) => Err(format!("seed {seed}: panic")),
+    });
+    let failures =
+        Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err().cloned()));
+    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+
+    let queries = Vec::from_iter(results.into_iter().flatten().flatten());
+    let count_queries =
+        |is_match: fn(&QueryRecord) -> bool| queries.iter().filter(|it| is_match(it)).count();
+    let answered_count = count_queries(|query| query.is_answered);
+    let retried_count = count_queries(|query| query.retry_count > 0);
+    let repeated_count = count_queries(|query| query.round_count > 1);
+    println!(
+        "{} queries: {answered_count} answered, {retried_count} retried, {repeated_count} repeated",
+        queries.len()
+    );
+    if read_seeds().count() >= DEFAULT_SEEDS.count() {
+        assert!(10 * answered_count > 9 * queries.len() && retried_count.min(repeated_count) > 0);
+    }
+}
+
+#[test]
+fn equal_seeds_give_equal_traces() {
+    let compute_digests = || map_seeds(0..8, |seed| run_seed(seed, None).0.compute_trace_digest());
+    let mut digests = compute_digests();
+    assert_eq!(digests, compute_digests());
+    digests.dedup();
+    assert_eq!(digests.len(), 8);
+}
+
+#[test]
+fn finds_each_seeded_bug() {
+    for &bug in SeededBug::VARIANTS {
+        let expected: &[_] = match bug {
+            SeededBug::EvaluateLatestRows => &[Rule::RowScan],
+            SeededBug::TrustOneStatus => &[Rule::Exclusion],
+            SeededBug::ReplayAtRetry => &[Rule::Repetition],
+            SeededBug::SubmitOnce => &[Rule::Availability, Rule::Latency],
+            SeededBug::ForgetReconnections => &[Rule::Exclusion, Rule::Repetition],
+        };
+        let is_found =
+            |&seed: &u64| run_seed(seed, Some(bug)).1.is_err_and(|it| expected.contains(&it.rule));
+        let seed = DEFAULT_SEEDS.into_iter().find(is_found);
+        println!("seed {} finds {bug:?}", seed.unwrap_or_else(|| panic!("no seed finds {bug:?}")));
+    }
+}
