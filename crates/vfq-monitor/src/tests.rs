@@ -1,11 +1,12 @@
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::{Action, Seal, Write};
+use vfq_core::entry::{Action, Entry, Seal, Write};
 use vfq_core::hash::Hash;
-use vfq_core::ids::OwnerId;
+use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{LogHasher, MerkleWindow, NodeReader, TreeHasher};
-use vfq_replica::Rejection;
+use vfq_core::round::{Lane, LaneId, Round};
 use vfq_replica::testing::{TestRegistry, derive_key};
+use vfq_replica::{Rejection, ReplayError};
 
 use super::*;
 
@@ -238,4 +239,27 @@ fn faulty_source_neither_implicates_registry_nor_changes_monitor() {
         assert_eq!(monitor.checkpoint().unwrap().size(), 2);
     }
     assert_eq!(check_single_source(&mut monitor, &source), Ok(14));
+}
+
+#[test]
+fn reports_a_forged_entry_of_a_coordinator_and_a_hidden_repeated_owner() {
+    let (mut registry, mut monitor) = start_monitor();
+    let lane = LaneId { round: registry.log_round(&Round::default()).0, lane: Lane::Fast };
+    let [first, second] =
+        [2, 3].map(|id| registry.sign_blocks(lane, MemberId(id), [OwnerId(0)], Hash::ZERO));
+    registry.log_blocks(first).unwrap();
+    let (_, valid) = registry.clone().log_blocks(second).unwrap();
+    let (mut forged, mut hiding) = (valid.clone(), valid);
+    forged.entry.body.root = Hash([1; 32]);
+    hiding.repeated_owners = Default::default();
+    check_single_source(&mut monitor, &MemorySource::new(&registry)).unwrap();
+    for (logged, error) in [
+        (forged, Rejection::InvalidSignature.into()),
+        (hiding, ReplayError::RepeatedOwnersMismatch(lane.round)),
+    ] {
+        let leaves = Entry::ResultBlocks(logged.into()).to_leaves();
+        let source = MemorySource::with_extra_leaves(&registry, leaves);
+        let expected = Violation::InvalidLeaf { index: registry.log().size(), error };
+        assert_eq!(check_single_source(&mut monitor, &source), Err(expected.into()));
+    }
 }

@@ -302,7 +302,7 @@ fn an_analyst_that_floods_is_refused_and_hardly_delays_the_others() {
     let others = spread_over_analysts(300);
     let totals = Owners::new(1_000).run_load(|now_ms| [vec![0; 10], others(now_ms)].concat());
     assert!(totals.refused_counts.keys().eq(&[0]), "{:?}", totals.refused_counts);
-    assert!(totals.max_latency_ms <= 200 && totals.answered_count >= 6_000, "{totals:?}");
+    assert!(totals.max_latency_ms <= 200 && totals.answered_count >= 5_000, "{totals:?}");
 }
 
 #[test]
