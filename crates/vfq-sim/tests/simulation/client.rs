@@ -52,7 +52,8 @@ pub struct Client {
 }
 
 enum Query {
-    Collecting(Box<QueryMachine>, BTreeSet<Hash>),
+    /// With the state that the session had when it first sent each request, by digest.
+    Collecting(Box<QueryMachine>, BTreeMap<Hash, VerifiedState>),
     /// With the validity of each received proof.
     Proving(Box<ProofMachine>, BTreeMap<DeliveryId, bool>),
 }
@@ -88,8 +89,8 @@ impl Client {
         for (index, time) in self.links.clone() {
             if time.is_some_and(|time| time <= now) {
                 let digests = self.queries.values().flat_map(|query| match query {
-                    Query::Collecting(_, digests) => digests.clone(),
-                    Query::Proving(..) => BTreeSet::new(),
+                    Query::Collecting(_, digests) => digests.keys().copied().collect(),
+                    Query::Proving(..) => Vec::new(),
                 });
                 let request = Request::Subscribe {
                     id: Default::default(),
@@ -144,7 +145,7 @@ impl Client {
             machine.handle_connection(key, !self.subscribed.contains(&index));
         }
         let index = context.checker.start_query(self.index, sql, min_coverage, context.network.now);
-        self.queries.insert(index, Query::Collecting(machine.into(), BTreeSet::new()));
+        self.queries.insert(index, Query::Collecting(machine.into(), BTreeMap::new()));
     }
 
     fn start_call(
@@ -273,7 +274,7 @@ impl Client {
             && matches!(update.event, LaneEvent::Status(_));
         for (&index, query) in &mut self.queries {
             if let Query::Collecting(machine, digests) = query
-                && digests.contains(&update.request)
+                && digests.contains_key(&update.request)
             {
                 context.checker.record_received_update(
                     index,
@@ -297,8 +298,7 @@ impl Client {
         {
             match action {
                 Action::Join { coordinator, digest, request } => {
-                    digests.insert(digest);
-                    let known = self.state.clone().unwrap();
+                    let known = digests.entry(digest).or_insert(self.state.clone().unwrap()).clone();
                     let request = Request::JoinRound { request, known_size: known.tree_size() };
                     self.start_call(
                         find_index(coordinator),
