@@ -12,6 +12,7 @@ use vfq_client::{QueryError, QueryOptions};
 use vfq_core::assignment::Routes;
 use vfq_core::hash::Hash;
 use vfq_core::keys::PublicKey;
+use vfq_core::state::RootId;
 use vfq_net::LinkError;
 use vfq_protocol::rounds::{LaneEvent, LaneUpdate, OpeningsRequest, RetryRequest, RoundUpdate};
 use vfq_protocol::row_proofs::{Priority, RowProofOutcome, RowProofRequest};
@@ -247,7 +248,7 @@ impl Client {
                     return machine.handle_request_end(now, request_id, result.is_none());
                 };
                 let is_valid =
-                    matches!(outcome, RowProofOutcome::Proof(it) if it.proof == VALID_PROOF);
+                    matches!(outcome, RowProofOutcome::Proof(it, _) if it.proof == VALID_PROOF);
                 verdicts.extend(
                     machine.handle_outcome(now, request_id, *owner, outcome).zip(Some(is_valid)),
                 );
@@ -298,7 +299,8 @@ impl Client {
         {
             match action {
                 Action::Join { coordinator, digest, request } => {
-                    let known = digests.entry(digest).or_insert(self.state.clone().unwrap()).clone();
+                    let known =
+                        digests.entry(digest).or_insert(self.state.clone().unwrap()).clone();
                     let request = Request::JoinRound { request, known_size: known.tree_size() };
                     self.start_call(
                         find_index(coordinator),
@@ -360,7 +362,10 @@ impl Client {
             machine.handle_timeout(now);
             match machine.poll_action() {
                 Some(ProofAction::SendRequest { id, coordinator, owners, .. }) => {
-                    let targets = owners.into_iter().map(|owner| (owner, 0)).collect();
+                    let targets = owners
+                        .into_iter()
+                        .map(|owner| RootId { owner, version: 0, log_index: 0 })
+                        .collect();
                     let request = Request::ProveRows(RowProofRequest::new(
                         &[],
                         targets,

@@ -326,7 +326,7 @@ impl Coordinator {
                 );
             }
             Request::ProveRows(request) => {
-                for (owner, _) in request.targets {
+                for owner in request.targets.iter().map(|target| target.owner) {
                     self.proof_tasks.insert((owner.index(), key.1), (key.0, now));
                     context.send_message(Party::Owner(owner.index()), Message::ProofRequest(key.1));
                 }

@@ -141,7 +141,14 @@ impl Owner {
         for (_, index, id) in self.proofs.extract_if(.., |proof| proof.0 <= now) {
             let is_false = behavior == Some(OwnerBehavior::AnswerFromFalseRows);
             let proof = Bytes::from_static(if is_false { b"false" } else { VALID_PROOF });
-            let outcome = RowProofOutcome::Proof(ProvedCells { cells: Vec::new(), proof });
+            let Write::UpdateRoot(update) = &context.fixture.owners[self.index].versions[0].write
+            else {
+                unreachable!("each version has a root")
+            };
+            let outcome = RowProofOutcome::Proof(
+                ProvedCells { cells: Vec::new(), proof },
+                update.root.clone().into(),
+            );
             context.send_message(Party::Coordinator(index), Message::ProofOutcome(id, outcome));
         }
         if self.ping_time <= now {
