@@ -1,6 +1,6 @@
 //! Connects a [`QueryMachine`] to the session's links, history and clock.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture, join_all, try_join_all};
@@ -18,7 +18,7 @@ use vfq_verify::VerifiedState;
 use vfq_verify::answer::AnswerVerifier;
 use vfq_verify::results::VerifiedRound;
 
-use super::machine::{Action, Analyst, PairKeys, QueryMachine, QueryPlan};
+use super::machine::{Action, Analyst, MIN_SILENCE_TIMEOUT, PairKeys, QueryMachine, QueryPlan};
 use super::subscriptions::{Notice, NoticeSender, Registration};
 use crate::clock::measure_cpu_time;
 use crate::synchronizer::Snapshot;
@@ -70,8 +70,8 @@ struct Driver<'a> {
     /// The round that the machine has last received, and the state that it extends.
     received: Option<(Snapshot, VerifiedState)>,
     adopted: Vec<Snapshot>,
-    /// The coordinators that have sent an update.
-    active_coordinators: BTreeSet<PublicKey>,
+    /// When each coordinator got its first retry.
+    retry_times: HashMap<PublicKey, Instant>,
 }
 
 impl Session {
@@ -96,7 +96,7 @@ impl Session {
             machine.handle_connection(&coordinator, true);
         }
         let (sender, notices) = mpsc::unbounded_channel();
-        let (requests, joins, calls, history_checks, received, adopted, active_coordinators) =
+        let (requests, joins, calls, history_checks, received, adopted, retry_times) =
             Default::default();
         let session = self;
         let driver = Driver {
@@ -111,7 +111,7 @@ impl Session {
             history_checks,
             received,
             adopted,
-            active_coordinators,
+            retry_times,
         };
         driver.run(notices).await
     }
@@ -179,6 +179,9 @@ impl Driver<'_> {
             let link = synchronizer.coordinators.get_table().find_link(&coordinator).cloned();
             link.ok_or_else(|| QueryError::Unavailable("the coordinator is revoked".into()))
         };
+        if let Action::Retry { coordinator, .. } = &action {
+            self.retry_times.entry(*coordinator).or_insert_with(Instant::now);
+        }
         match action {
             Action::Join { coordinator, digest, request } => {
                 self.join_start.get_or_insert_with(Instant::now);
@@ -265,9 +268,13 @@ impl Driver<'_> {
             QueryError::Fork { evidence, .. } => self.session.synchronizer().stop_session(evidence),
             error => error,
         })?;
-        // Row proofs and syncs should not start at a coordinator that may be paused.
         for peer in self.session.synchronizer().coordinators.get_table().get_enrolled_peers() {
-            if !self.active_coordinators.contains(&peer.link.endpoint().public_key) {
+            let coordinator = peer.link.endpoint().public_key;
+            if let Some(time) = self.retry_times.get(&coordinator)
+                && time.elapsed() >= MIN_SILENCE_TIMEOUT
+                && !peer.link.is_receiving()
+                && self.session.subscriptions().record_silence(coordinator, time.into_std())
+            {
                 peer.demote();
             }
         }
@@ -316,7 +323,6 @@ impl Driver<'_> {
     fn handle_notice(&mut self, (coordinator, notice): (PublicKey, Notice)) {
         match notice {
             Notice::Update(update, size_bytes) => {
-                self.active_coordinators.insert(coordinator);
                 self.stats.answer_bytes += size_bytes as u64;
                 self.call_machine(|machine, now| machine.handle_update(now, &coordinator, update));
             }

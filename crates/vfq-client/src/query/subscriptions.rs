@@ -23,7 +23,7 @@ const RESUBSCRIBE_INTERVAL: Duration = Duration::from_millis(200);
 pub(super) enum Notice {
     /// An update with its size on the wire in bytes.
     Update(LaneUpdate, usize),
-    /// Whether the subscription has ended and is not yet renewed.
+    /// Whether the subscription has ended or fallen silent, and has sent nothing since.
     Down(bool),
 }
 
@@ -44,6 +44,8 @@ struct RouterState {
     /// By the digest of the request.
     queries: HashMap<Hash, NoticeSender>,
     down_coordinators: Vec<PublicKey>,
+    /// When each coordinator last sent an update.
+    update_times: HashMap<PublicKey, Instant>,
     /// The round and the arrival time of each coordinator's last blocks.
     last_blocks: HashMap<PublicKey, (RoundId, Instant)>,
 }
@@ -86,9 +88,20 @@ impl Subscriptions {
         Registration(&self.router, digest)
     }
 
-    /// Returns the coordinators whose subscriptions have ended and are not yet renewed.
+    /// Returns the coordinators whose subscriptions have ended or fallen silent.
     pub(super) fn list_down_coordinators(&self) -> Vec<PublicKey> {
         self.router.state.lock().down_coordinators.clone()
+    }
+
+    /// Treats `coordinator` as down until its next update, so that only one query waits for it.
+    /// Returns `false` instead if it has sent an update `since` then.
+    pub(super) fn record_silence(&self, coordinator: PublicKey, since: Instant) -> bool {
+        let mut state = self.router.state.lock();
+        let is_silent = state.update_times.get(&coordinator).is_none_or(|&time| time < since);
+        if is_silent {
+            state.set_down(coordinator, true);
+        }
+        is_silent
     }
 
     /// Returns when `coordinator` last sent blocks, if the updates for `round` may follow them.
@@ -116,10 +129,10 @@ impl Router {
                 earlier_bytes += size_bytes;
                 match response {
                     Response::Lane(update) => self.route_update(coordinator, update, size_bytes),
-                    _ => self.set_down(coordinator, false),
+                    _ => self.state.lock().set_down(coordinator, false),
                 }
             }
-            self.set_down(coordinator, true);
+            self.state.lock().set_down(coordinator, true);
             tokio::time::sleep_until(start + RESUBSCRIBE_INTERVAL).await;
             link.wait_until_connected().await;
         }
@@ -127,6 +140,8 @@ impl Router {
 
     fn route_update(&self, coordinator: PublicKey, update: LaneUpdate, size_bytes: usize) {
         let mut state = self.state.lock();
+        state.set_down(coordinator, false);
+        state.update_times.insert(coordinator, Instant::now());
         if let LaneEvent::Blocks(_) = update.event {
             state.last_blocks.insert(coordinator, (update.lane.round, Instant::now()));
         }
@@ -134,15 +149,16 @@ impl Router {
             let _ = sender.send((coordinator, Notice::Update(update, size_bytes)));
         }
     }
+}
 
-    fn set_down(&self, coordinator: PublicKey, is_down: bool) {
-        let mut state = self.state.lock();
-        if state.down_coordinators.contains(&coordinator) == is_down {
+impl RouterState {
+    fn set_down(&mut self, coordinator: PublicKey, is_down: bool) {
+        if self.down_coordinators.contains(&coordinator) == is_down {
             return;
         }
-        state.down_coordinators.retain(|other| *other != coordinator);
-        state.down_coordinators.extend(is_down.then_some(coordinator));
-        for sender in state.queries.values() {
+        self.down_coordinators.retain(|other| *other != coordinator);
+        self.down_coordinators.extend(is_down.then_some(coordinator));
+        for sender in self.queries.values() {
             let _ = sender.send((coordinator, Notice::Down(is_down)));
         }
     }
@@ -151,5 +167,30 @@ impl Router {
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
         self.0.state.lock().queries.remove(&self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::round::{Lane, LaneId};
+
+    use super::*;
+
+    #[test]
+    fn silent_coordinator_is_down_for_every_query_until_its_next_update() {
+        let (subscriptions, coordinator) = (Subscriptions::default(), PublicKey([1; 32]));
+        let (sender, mut notices) = tokio::sync::mpsc::unbounded_channel();
+        let (_registration, start) =
+            (subscriptions.register_request(Hash::ZERO, sender), Instant::now());
+        assert!(subscriptions.record_silence(coordinator, start));
+        assert_eq!(subscriptions.list_down_coordinators(), [coordinator]);
+
+        let lane = LaneId { round: RoundId(0), lane: Lane::Fast };
+        let event = LaneEvent::Status(Default::default());
+        let update = LaneUpdate { request: Hash([1; 32]), lane, event };
+        subscriptions.router.route_update(coordinator, update, 0);
+        assert!(!subscriptions.record_silence(coordinator, start));
+        let changes = std::iter::from_fn(|| notices.try_recv().ok());
+        assert!(changes.map(|(_, notice)| matches!(notice, Notice::Down(true))).eq([true, false]));
     }
 }

@@ -27,6 +27,7 @@ use vfq_verify::{VerifiedCheckpoint, VerifiedState};
 
 use self::attempt::{Attempt, Outcome};
 use self::join::Join;
+pub(super) use self::timers::MIN_SILENCE_TIMEOUT;
 use self::timers::{MAX_CATCH_UP_TIME, MAX_TIMER_LAG, NextTimer, REPEAT_DELAYS};
 pub use self::timers::{MAX_CHECKPOINT_AGE, Timer};
 pub use super::planning::{QueryPlan, RefinedPlans};

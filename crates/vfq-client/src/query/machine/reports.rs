@@ -308,6 +308,12 @@ impl LaneReports {
                         _ if other.is_down => return now,
                         Report::Unusable(_) => return now,
                         Report::Delivered { since } => since + LOG_PROOF_TIMEOUT,
+                        // A coordinator that runs sends its first status before any blocks.
+                        Report::Late { .. } | Report::Missing(_)
+                            if !self.coordinators[index].has_sent_update =>
+                        {
+                            self.median_time.unwrap_or(lane_time)
+                        }
                         _ => lane_time,
                     };
                     time.max(other.transfer_end.unwrap_or(time))

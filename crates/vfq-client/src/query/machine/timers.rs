@@ -30,7 +30,7 @@ pub(super) const OPENING_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The least such time for a coordinator that has sent nothing for the lane. It gets twice the time
 /// that the others took, so a paused one costs queries little.
-pub(super) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+pub(crate) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The age until which a lane waits for a coordinator that is down, if no other can supply a result.
 /// With the repeats, that exceeds the longest delay before a link reconnects.
 pub(super) const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);

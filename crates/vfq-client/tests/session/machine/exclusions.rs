@@ -133,17 +133,14 @@ fn killed_coordinator_is_replaced_at_once() {
 }
 
 #[test]
-fn paused_coordinator_delays_an_answer_with_an_offline_owner_by_half_a_second() {
+fn paused_coordinator_delays_an_answer_with_an_offline_owner_by_300_ms() {
     let (mut harness, owner) = Harness::join(0.5);
     harness.send_status(1, &[(owner, OFFLINE)]);
     harness.deliver_primaries(1, &[]);
     let mut others = harness.round().list_primary_owners(0);
     others.retain(|&other| other != owner);
     harness.deliver_owners(1, &others);
-    assert_eq!(
-        [harness.fire_timer(), harness.fire_timer()],
-        [(Timer::Retry, 200), (Timer::Silence, 500)]
-    );
+    assert_eq!(harness.fire_timer(), (Timer::Silence, 300));
     assert_eq!(harness.take_exclusions(), Ok(vec![(owner, "offline".into())]));
 }
 
