@@ -100,6 +100,7 @@ impl Context {
             upload_limit: UploadLimit::new(config.limits.upload_bytes_per_second),
             analyst_limit: AnalystLimit::new(config.limits.analyst_scans_per_minute),
             lease: Default::default(),
+            authorized_coordinator: Default::default(),
             pair_keys: Default::default(),
             recent_lanes: Default::default(),
             workers: workers.clone(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures::future::BoxFuture;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use vfq_core::keys::PublicKey;
@@ -51,6 +51,8 @@ pub struct LinkProver {
     pub disclosure: DisclosurePolicy,
     pub upload_limit: UploadLimit,
     pub analyst_limit: AnalystLimit,
+    /// The coordinator that was last authorized, with the size of the checkpoint that lists it.
+    pub authorized_coordinator: Mutex<Option<(PublicKey, u64)>>,
     pub pair_keys: PairKeys,
     pub recent_lanes: RecentLanes,
     pub workers: Arc<WorkerPool>,
@@ -62,10 +64,17 @@ impl LinkProver {
     pub fn authorize_coordinator(&self, coordinator_key: PublicKey) -> Result<(), MissingReason> {
         // A state is installed before it renews the lease, so the lease must be read first.
         self.lease.require_validity()?;
-        let is_enrolled = self.state.borrow().as_ref().is_some_and(|state| {
-            state.catalog().coordinators().any(|enrolled| enrolled.public_key == coordinator_key)
-        });
-        is_enrolled.then_some(()).ok_or(MissingReason::Offline)
+        let state = self.state.borrow();
+        let state = state.as_ref().ok_or(MissingReason::Offline)?;
+        let authorization = Some((coordinator_key, state.checkpoint().size()));
+        let mut last_authorization = self.authorized_coordinator.lock();
+        // Reading the catalog's table misses the cache several times.
+        if *last_authorization != authorization {
+            let mut keys = state.catalog().coordinators().map(|enrolled| enrolled.public_key);
+            keys.find(|key| *key == coordinator_key).ok_or(MissingReason::Offline)?;
+            *last_authorization = authorization;
+        }
+        Ok(())
     }
 }
 

@@ -156,6 +156,7 @@ async fn lists_an_owner_whose_reply_or_cells_are_invalid() {
     network.cluster.owners.append_rows(OWNER).await.unwrap();
     for (behavior, expected) in [
         (AlterReplies, "3 invalid_proof"),
+        (AlterSignatures, "3 invalid_proof"),
         (TruncateReplies, "3 invalid_proof"),
         (OversizeReplies, "3 proof_too_large"),
         (AnswerFromOlderVersion, "3 invalid_proof"),
@@ -164,6 +165,17 @@ async fn lists_an_owner_whose_reply_or_cells_are_invalid() {
     ] {
         network.faults.owner.set_behavior(Some(behavior));
         assert_eq!(network.query_exclusions(0.5).await, Ok(vec![expected.into()]), "{behavior:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn opening_of_the_true_cells_replaces_an_owners_invalid_tag() {
+    let (network, options) = (FaultyNetwork::start().await, crate::skip_row_proofs(1.0));
+    let expected = network.session.query(crate::SQL, &options).await.unwrap();
+    for behavior in [OwnerBehavior::AlterTags, OwnerBehavior::TagOtherCells] {
+        network.faults.owner.set_behavior(Some(behavior));
+        let answer = network.session.query(crate::SQL, &options).await.unwrap();
+        assert_eq!(answer.table(), expected.table(), "{behavior:?}");
     }
 }
 
