@@ -211,6 +211,18 @@ fn build_report(
         let name = state.catalog().attributes()[id.index()].name.clone();
         (name, owners.count_predating_rows(state, id))
     });
+    let mut warnings = warnings::list_code_warnings(&statement.query, state.catalog().attributes());
+    let retracting = summary
+        .retracting_owners
+        .iter()
+        .filter(|owner| owners.included.binary_search(owner).is_ok());
+    let retracting_ids = Vec::from_iter(retracting.map(|owner| owner.0));
+    if !retracting_ids.is_empty() {
+        warnings.push(format!(
+            "included owners retracted rows after an earlier attempt had shown them the statement: {}",
+            summary::format_ids(&retracting_ids)
+        ));
+    }
     Report {
         sql: statement.statement.sql.clone(),
         min_coverage: summary.policy.min_coverage,
@@ -241,7 +253,7 @@ fn build_report(
         reset_since: None,
         is_grouped_by_owner: statement.query.find_owner_key().is_some(),
         has_outer_select: !statement.query.outer_selects.is_empty(),
-        warnings: warnings::list_code_warnings(&statement.query, state.catalog().attributes()),
+        warnings,
         stats: StatsReport {
             answer_bytes: stats.answer_bytes,
             verify_ms: stats.verify_cpu_time.as_micros() as f64 / 1e3,

@@ -32,7 +32,7 @@ pub(super) struct Contributions {
     pub verifier: AnswerVerifier,
     /// The state of the answer.
     pub snapshot: Snapshot,
-    /// The state of the first round, in which owners saw the scans.
+    /// The latest state at which no owner had seen the scans.
     pub first_state: VerifiedState,
     /// Makes coordinators retain the round's openings until it is dropped.
     pub _renewal: Option<AbortOnDropHandle<()>>,
@@ -278,7 +278,11 @@ impl Driver<'_> {
                 peer.demote();
             }
         }
-        let first_state = self.adopted[0].state.clone();
+        // A request whose round never arrived may still have shown owners the scans.
+        let known_states = self.requests.values().map(|request| &request.known);
+        let earlier = known_states.filter(|_| self.requests.len() > self.adopted.len());
+        let first_state = earlier.min_by_key(|state| state.tree_size());
+        let first_state = first_state.unwrap_or(&self.adopted[0].state).clone();
         let snapshot = self.adopted.pop().expect("an answer has a round");
         let round = RoundId::from_checkpoint_size(snapshot.state.tree_size());
         let renewal =

@@ -48,6 +48,24 @@ async fn repeats_a_round_whose_results_arrive_after_the_age_limit() {
 }
 
 #[tokio::test]
+async fn warns_of_an_owner_that_retracts_rows_between_attempts_but_not_before_the_first() {
+    let network = MockNetwork::start();
+    let session = network.connect().await;
+    network.lock().retract_row(4);
+    network.lock().before_next_proof = Some(|backend| {
+        backend.clock.advance(2 * MAX_CHECKPOINT_AGE);
+        backend.retract_row(5);
+        backend.set_rows(6, 1_000);
+    });
+    let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
+    let warnings = vfq_report::build_reports(&answer, None).remove(0).warnings;
+    assert!(
+        matches!(&warnings[..], [warning] if warning.ends_with("statement: 5")),
+        "{warnings:?}"
+    );
+}
+
+#[tokio::test]
 async fn repeats_the_expired_rounds_of_a_large_batch() {
     let network = MockNetwork::start();
     let (session, options) = (network.connect().await, require_coverage(1.0));
@@ -55,8 +73,7 @@ async fn repeats_the_expired_rounds_of_a_large_batch() {
         backend.clock.advance(MAX_CHECKPOINT_AGE + Duration::from_millis(1));
         backend.set_rows(5, 1_000);
     });
-    // A session refuses more than 256 fetches at once.
-    let query_count = (6 * std::thread::available_parallelism().unwrap().get() + 12).min(256);
+    let query_count = 256;
     let queries = (0..query_count).map(|_| session.query(COUNT_ALL, &options));
     for answer in futures::future::try_join_all(queries).await.unwrap() {
         assert_eq!(get_counts(&answer), [count_rows_except(&[5]) + 1_000]);

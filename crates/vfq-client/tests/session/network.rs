@@ -222,6 +222,19 @@ impl Backend {
         self.publish_root(owner);
     }
 
+    /// Publishes a root of `owner` that retracts its last row, and for which it has no row proof.
+    pub fn retract_row(&mut self, owner: u32) {
+        let row_count = self.owners[owner as usize].rows.row_count as u64;
+        let (mut root, proof) =
+            self.registry.build_root(OwnerId(owner), row_count, Default::default());
+        root.row_count -= 1;
+        (root.counters.retracted_count, root.counters.page_count) = (1, 1);
+        root.retraction_segment_row_counts = [1].into();
+        let write = self.registry.sign_usable_root(root, proof, &derive_key("owner", owner));
+        self.registry.submit(&write).unwrap();
+        self.owners[owner as usize].rows = build_rows(row_count - 1, CODES);
+    }
+
     pub fn publish_root(&mut self, owner: u32) {
         let mock = &mut self.owners[owner as usize];
         let row_count = mock.rows.row_count as u64;
