@@ -52,7 +52,7 @@ pub enum ClientMessage {
 pub enum OwnerMessage {
     /// States whether this connection answers lanes. It does not until it says so.
     SetServing(bool),
-    /// A batch of final [`Outcome`](crate::proofs::Outcome) items for the oldest unanswered
+    /// A batch of [`Outcome`](crate::proofs::Outcome) items for the oldest unanswered
     /// requests of one lane, in order.
     LaneOutcomes(Lane, Bytes),
     /// Leading bytes of the lane's next [`Self::LaneOutcomes`]. Other messages pass between parts.

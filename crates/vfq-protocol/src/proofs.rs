@@ -1,50 +1,19 @@
-//! The messages of the fan-out: batches to owners, and their outcomes.
+//! Batches of requests to owners, and of their outcomes.
 //!
 //! A batch is a concatenation of encoded items. It is built in one buffer and read without
 //! allocation, since a coordinator handles about a million items a second.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{DecodeError, serialize_bytes};
-use vfq_core::ids::OwnerId;
 use vfq_core::round::Refusal;
 
-/// An owner that a lane asks.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProofTarget {
-    /// The owner.
-    pub owner: OwnerId,
-    /// The version of the owner's root at the round's checkpoint.
-    pub version: u64,
-}
-
-impl ProofTarget {
-    /// Asks for the result of `owner` at `version`.
-    pub fn new(owner: OwnerId, version: u64) -> Self {
-        Self { owner, version }
-    }
-}
-
-/// What a coordinator or an owner reports for one lane. Nothing in it is verified.
+/// An owner's answer to one request for a lane. Nothing in it is verified.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome<'a> {
-    /// The owner's reply, or an opening of it. Final.
+    /// The owner's reply.
     Proof(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
-    /// There will be no proof through this coordinator. Final.
+    /// The reason that there is none.
     Missing(MissingReason),
-    /// The reply is overdue by the owner's own round-trip times. A final outcome follows.
-    Late,
-    /// The reply to a lane is overdue, and the owner reports progress. A final outcome follows.
-    Evaluating {
-        /// Whether the estimated cost of this lane, or of one before it in the owner's queue,
-        /// explains the delay.
-        is_costly: bool,
-    },
-    /// [`Self::Missing`] from a coordinator that reaches no owner, so that the cause may be its own
-    /// links. Final.
-    Unconfirmed(MissingReason),
-    /// [`Self::Late`] from such a coordinator. A final outcome follows.
-    UnconfirmedLate,
 }
 
 /// The reported reason that an owner supplies no proof.
@@ -70,9 +39,9 @@ pub enum MissingReason {
     BandwidthLimit,
     /// The analyst has exceeded the owner's rate limit.
     RateLimit,
-    /// The owner's result is malformed or wrongly signed, or the log holds another.
+    /// The owner's result is malformed, wrongly signed, or larger than any rows explain.
     InvalidResult,
-    /// The coordinator cannot deliver a logged result in this round. A later round may succeed.
+    /// The coordinator has no result, and the cause may be its own. A later round may succeed.
     NotInRound,
 }
 
@@ -86,28 +55,6 @@ impl From<Refusal> for MissingReason {
             Refusal::RateLimit => Self::RateLimit,
             Refusal::NotAsked => Self::NotInRound,
         }
-    }
-}
-
-/// The outcomes for some owners in one lane.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProofChunk(
-    /// A batch of `(OwnerId, Outcome)` items. [`Bytes::slice_ref`] shares a proof without a copy.
-    pub Bytes,
-);
-
-impl ProofChunk {
-    /// Decodes the items. The iterator ends after the first error.
-    pub fn iter(&self) -> impl Iterator<Item = Result<(OwnerId, Outcome<'_>), DecodeError>> {
-        decode_items(&self.0)
-    }
-}
-
-impl<'a> FromIterator<(OwnerId, Outcome<'a>)> for ProofChunk {
-    fn from_iter<I: IntoIterator<Item = (OwnerId, Outcome<'a>)>>(items: I) -> Self {
-        let mut batch = Vec::new();
-        items.into_iter().for_each(|item| append_item(&mut batch, &item));
-        Self(batch.into())
     }
 }
 
@@ -134,18 +81,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn chunk_has_a_stable_encoding_and_ends_at_the_first_error() {
-        let items = [
-            (OwnerId(1), Outcome::Late),
-            (OwnerId(2), Outcome::Missing(MissingReason::Stalled)),
-            (OwnerId(300), Outcome::Proof(b"abc")),
-        ];
-        let chunk = ProofChunk::from_iter(items);
-        assert_eq!(&chunk.0[..], b"\x01\x02\x02\x01\x01\xac\x02\x00\x03abc");
-        assert_eq!(chunk.iter().collect::<Vec<_>>(), items.map(Ok));
+    fn batch_has_a_stable_encoding_and_ends_at_the_first_error() {
+        let items = [Outcome::Missing(MissingReason::Stalled), Outcome::Proof(b"abc")];
+        let mut batch = Vec::new();
+        items.iter().for_each(|item| append_item(&mut batch, item));
+        assert_eq!(batch, b"\x01\x01\x00\x03abc");
+        assert_eq!(Vec::from_iter(decode_items(&batch)), items.map(Ok));
 
-        let truncated = ProofChunk(chunk.0.slice(..chunk.0.len() - 1));
-        let validity: Vec<bool> = truncated.iter().map(|item| item.is_ok()).collect();
-        assert_eq!(validity, [true, true, false]);
+        let truncated = decode_items::<Outcome<'_>>(&batch[..batch.len() - 1]);
+        assert_eq!(Vec::from_iter(truncated.map(|item| item.is_ok())), [true, false]);
     }
 }

@@ -134,7 +134,6 @@ impl ReplyReader {
                 }
                 Outcome::Proof(reply) => Ok(batch.copy_reply(reply)),
                 Outcome::Missing(reason) => Err(reason),
-                _ => return Err(FrameError::ProtocolViolation("an owner's outcome must be final")),
             };
             reader.unanswered_count = (reader.unanswered_count.checked_sub(1))
                 .ok_or(FrameError::ProtocolViolation("the outcome answers no request"))?;
