@@ -5,7 +5,6 @@
 
 pub mod lane;
 pub mod limits;
-pub mod old_rounds;
 pub mod proofs;
 pub mod rounds;
 pub mod row_proofs;

@@ -1,3 +1,0 @@
-//! Only for the index benchmark.
-
-pub use crate::rounds::compress_scan;
