@@ -189,10 +189,8 @@ impl LanePlan {
         }
         let owners = || replies.iter().map(|reply| reply.owner);
         let all_owners = OwnerSet::from_iter(owners());
-        let build_block = |(position, (mut body, withheld_reasons, tags)): (
-            u32,
-            (BlockBody, _, Vec<Option<Vec<u8>>>),
-        )| {
+        let (mut blocks, mut digests) = (Vec::new(), Vec::new());
+        for (position, (mut body, withheld_reasons, tags)) in (0u32..).zip(parts) {
             let salt = blake3::keyed_hash(&salt_seed.0, &position.to_le_bytes());
             let salt = *salt.as_bytes().first_chunk().expect("a salt is shorter than a hash");
             body.0.shrink_to_fit();
@@ -206,9 +204,9 @@ impl LanePlan {
                 }
             };
             let tags = tags.into_iter().map(|tags| tags.map(Bytes::from)).collect();
-            (SharedBlock { block, withheld_reasons, tags }, digest)
-        };
-        let (blocks, digests) = (0..).zip(parts).map(build_block).unzip();
+            blocks.push(SharedBlock { block, withheld_reasons, tags });
+            digests.push(digest);
+        }
         let tree = self.layout.build_tree(digests).expect("each position has a digest");
         EntryContent { blocks, tree }
     }

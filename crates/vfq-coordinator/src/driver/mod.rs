@@ -161,8 +161,10 @@ pub async fn follow_proposals(backend: Arc<Backend>) {
         let proposals = async {
             let mut responses = link.send_request(Request::FollowProposals);
             while let Ok(Response::Proposal(proposal)) = responses.receive_response().await {
-                let call =
-                    |driver: &mut Driver| Ok(driver.machine.handle_proposal(driver.now, proposal));
+                let call = |driver: &mut Driver| {
+                    driver.machine.handle_proposal(driver.now, proposal);
+                    Ok(())
+                };
                 let _ = backend.lanes.call_driver(call).await;
             }
             sleep(PROPOSAL_RETRY_DELAY).await;
@@ -283,9 +285,10 @@ impl Driver {
                     self.submit_entry(entry.body.root, Request::SubmitBlocks(entry));
                 }
                 Action::SendUpdate(analyst, id, update) => {
-                    // Sending fails if the subscription has just ended.
-                    let _ =
-                        self.subscriptions.get(&(analyst, id)).map(|sender| sender.send(update));
+                    if let Some(sender) = self.subscriptions.get(&(analyst, id)) {
+                        // Sending fails if the subscription has just ended.
+                        let _ = sender.send(update);
+                    }
                 }
             }
         }

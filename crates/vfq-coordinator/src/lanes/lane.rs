@@ -31,8 +31,13 @@ pub struct LaneRun {
     takeover: Takeover,
     /// Whether each coordinator has logged an entry of the lane.
     has_logged: Vec<bool>,
-    /// The latest status, whether it said that the coordinator is isolated, and when it was sent.
-    status: Option<(Vec<(OwnerId, Delay)>, bool, Duration)>,
+    status: Option<SentStatus>,
+}
+
+struct SentStatus {
+    delays: Vec<(OwnerId, Delay)>,
+    is_isolated: bool,
+    time: Duration,
 }
 
 /// When the lane asks its secondary owners.
@@ -271,7 +276,7 @@ impl LaneRun {
     }
 
     fn send_due_status(&mut self, context: &mut Context, timers: &mut Timers, now: Duration) {
-        let get_send_time = |lane: &Self| lane.status.as_ref().map(|(_, _, time)| *time);
+        let get_send_time = |lane: &Self| lane.status.as_ref().map(|sent| sent.time);
         if self.requests.has_status_change
             && get_send_time(self).is_none_or(|time| {
                 timers.check_deadline(Timer::Status, time + MIN_STATUS_INTERVAL, now)
@@ -301,10 +306,14 @@ impl LaneRun {
         }
         let (delays, is_isolated) =
             (self.requests.list_delays(context, now), context.reachability.is_isolated);
-        if self.status.as_ref().is_none_or(|sent| (&sent.0, sent.1) != (&delays, is_isolated)) {
+        if self
+            .status
+            .as_ref()
+            .is_none_or(|sent| (&sent.delays, sent.is_isolated) != (&delays, is_isolated))
+        {
             let status = build_status(&delays, is_isolated, now);
             self.askers.iter().for_each(|asker| self.send_event(context, asker, status.clone()));
-            self.status = Some((delays, is_isolated, now));
+            self.status = Some(SentStatus { delays, is_isolated, time: now });
         }
     }
 
