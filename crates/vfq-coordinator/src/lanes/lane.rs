@@ -255,7 +255,7 @@ impl LaneRun {
         let (mut indexes, mut is_finished) = (Vec::new(), true);
         let primaries = basis.routes.get_coordinators().iter().zip(&self.has_logged);
         for ((count, missing), (primary, &has_logged)) in shares.into_iter().zip(primaries) {
-            if missing.is_empty() || (has_logged && !is_congestion(missing.len(), count)) {
+            if count == 0 || (has_logged && !is_congestion(missing.len(), count)) {
                 indexes.extend(missing);
             } else if timers.check_deadline(Timer::Takeover, deadline, now) {
                 if !has_logged {
