@@ -7,34 +7,15 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use vfq_core::assignment::{COORDINATORS_PER_OWNER, Routes};
 use vfq_core::ids::OwnerId;
-use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::rounds::{LaneStatus, OwnerDelay};
 use vfq_verify::answer::ReportedReason;
 
-use super::timers::*;
-
-/// What one coordinator has sent about an owner that has no counted result.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Report {
-    #[default]
-    None,
-    /// The status lists the owner as overdue or evaluating since this time.
-    Late { since: Instant, is_evaluating: bool },
-    /// The status lists the owner as missing.
-    Missing(ReportedReason),
-    /// Blocks that arrived at this time await their log proof.
-    Delivered { since: Instant },
-    /// An entry has no result with a valid tag or opening.
-    Unusable(ReportedReason),
-    /// A logged entry has a result for a shared scan, but an earlier entry has the owner too.
-    Repeated { since: Instant },
-}
+use super::{Coordinator, LaneReports, Report, Target, list_ranks};
+use crate::query::machine::timers::*;
 
 /// The reason that a round ends without the result of an owner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Failure {
+pub(in crate::query::machine) enum Failure {
     /// The owner has failed, according to its coordinators or its own tag.
     Owner(ReportedReason),
     /// The coordinators or the leader have failed, so the owner must not be excluded for it.
@@ -45,60 +26,9 @@ pub(super) enum Failure {
     Shared,
 }
 
-/// The reports of all coordinators for one lane of one request.
-pub(super) struct LaneReports {
-    start: Instant,
-    is_shared: bool,
-    grace_period: Duration,
-    routes: Routes,
-    /// Indexed like [`Routes::get_coordinators`].
-    coordinators: Vec<Coordinator>,
-    /// Indexed by owner id. It has a value while a result is missing.
-    targets: Vec<Option<Target>>,
-    /// Includes every owner with a value in `targets`, ascending.
-    missing_owners: Vec<OwnerId>,
-    target_count: usize,
-    /// When half of the coordinators with primary targets had delivered a result.
-    median_time: Option<Instant>,
-    last_progress: Instant,
-    /// When a result of an owner that was listed as late was last counted.
-    last_late_result: Option<Instant>,
-    /// The most owners that have been late at once.
-    late_count: usize,
-}
-
-#[derive(Clone, Default)]
-struct Target {
-    /// By rank in the owner's route.
-    reports: [Report; COORDINATORS_PER_OWNER],
-    is_retried: [bool; COORDINATORS_PER_OWNER],
-    /// Whether the coordinator has reported progress on a costly lane.
-    is_costly: [bool; COORDINATORS_PER_OWNER],
-    was_late: bool,
-    /// Whether a result with a valid tag has arrived, so that the owner has done its part.
-    is_authentic: bool,
-}
-
-#[derive(Clone, Default)]
-struct Coordinator {
-    is_primary: bool,
-    has_sent_update: bool,
-    has_delivered: bool,
-    is_down: bool,
-    is_isolated: bool,
-    /// The owners of its last status.
-    listed_owners: Vec<OwnerId>,
-    /// When it last sent an update for the lane, or was asked for one.
-    last_contact: Option<Instant>,
-    /// Until this time, its updates may be queued behind other bytes.
-    transfer_end: Option<Instant>,
-    /// It gets no retry before this time.
-    error_end: Option<Instant>,
-}
-
 /// The result of [`LaneReports::assess`].
 #[derive(Debug, Default, PartialEq, Eq)]
-pub(super) struct Assessment {
+pub(in crate::query::machine) struct Assessment {
     /// The owners to ask, by coordinator.
     pub retries: BTreeMap<usize, Vec<OwnerId>>,
     /// The owners that are not awaited, provided that coverage is met.
@@ -110,140 +40,6 @@ pub(super) struct Assessment {
 }
 
 impl LaneReports {
-    /// Expects a result of each of `owners`, which must be ascending and have routes.
-    pub fn new(
-        now: Instant,
-        routes: &Routes,
-        owners: Vec<OwnerId>,
-        is_shared: bool,
-        grace_period: Duration,
-    ) -> Self {
-        let mut coordinators = vec![Coordinator::default(); routes.get_coordinators().len()];
-        let mut targets = vec![None; owners.last().map_or(0, |owner| owner.index() + 1)];
-        for &owner in &owners {
-            targets[owner.index()] = Some(Target::default());
-            list_ranks(routes, owner).take(1).for_each(|(_, index)| {
-                coordinators[index].is_primary = true;
-            });
-        }
-        Self {
-            start: now,
-            is_shared,
-            grace_period,
-            routes: routes.clone(),
-            coordinators,
-            targets,
-            target_count: owners.len(),
-            missing_owners: owners,
-            median_time: None,
-            last_progress: now,
-            last_late_result: None,
-            late_count: 0,
-        }
-    }
-
-    /// Returns whether the lane lacks the result of `owner`.
-    pub fn is_missing(&self, owner: OwnerId) -> bool {
-        matches!(self.targets.get(owner.index()), Some(Some(_)))
-    }
-
-    /// Returns whether the result of `owner` is missing, and in no earlier entry of `coordinator`.
-    pub fn expects_entry(&mut self, coordinator: usize, owner: OwnerId) -> bool {
-        self.find_target(coordinator, owner).is_some_and(|(target, rank)| {
-            matches!(target.reports[rank], Report::None | Report::Late { .. } | Report::Missing(_))
-        })
-    }
-
-    /// Records that the result of `owner` is final. An entry of `coordinator` has it.
-    pub fn record_result(&mut self, now: Instant, coordinator: usize, owner: OwnerId) {
-        let Some(target) = self.targets.get_mut(owner.index()).and_then(Option::take) else {
-            return;
-        };
-        self.last_progress = now;
-        if target.was_late {
-            self.last_late_result = Some(now);
-        }
-        if !std::mem::replace(&mut self.coordinators[coordinator].has_delivered, true) {
-            let primaries = self.coordinators.iter().filter(|other| other.is_primary);
-            let delivered_count = primaries.clone().filter(|other| other.has_delivered).count();
-            if 2 * delivered_count >= primaries.count() {
-                self.median_time.get_or_insert(now);
-            }
-        }
-    }
-
-    /// Records what an entry of `coordinator` has for `owner`.
-    pub fn record_report(&mut self, coordinator: usize, owner: OwnerId, report: Report) {
-        if let Some((target, rank)) = self.find_target(coordinator, owner) {
-            target.reports[rank] = report;
-        }
-    }
-
-    /// Records that all results of `owner` have arrived with valid tags.
-    pub fn record_valid_tags(&mut self, owner: OwnerId) {
-        if let Some(Some(target)) = self.targets.get_mut(owner.index()) {
-            target.is_authentic = true;
-        }
-    }
-
-    /// Replaces the earlier status of `coordinator`.
-    pub fn record_status(&mut self, now: Instant, coordinator: usize, status: &LaneStatus) {
-        let mut earlier_reports = BTreeMap::new();
-        for owner in std::mem::take(&mut self.coordinators[coordinator].listed_owners) {
-            if let Some((target, rank)) = self.find_target(coordinator, owner)
-                && let Report::Late { .. } | Report::Missing(_) = target.reports[rank]
-            {
-                earlier_reports.insert(owner, std::mem::take(&mut target.reports[rank]));
-            }
-        }
-        self.coordinators[coordinator].is_isolated = status.is_isolated;
-        for &(owner, delay) in &status.unavailable_owners {
-            let Some((target, rank)) = self.find_target(coordinator, owner) else { continue };
-            if target.reports[rank] != Report::None {
-                continue;
-            }
-            target.reports[rank] = match (delay, earlier_reports.get(&owner)) {
-                (OwnerDelay::Missing(reason), _) => Report::Missing(convert_reason(reason)),
-                (OwnerDelay::Overdue { overdue_ms }, _) => {
-                    let overdue_time = Duration::from_millis(overdue_ms.into());
-                    let since = now.checked_sub(overdue_time).unwrap_or(now);
-                    Report::Late { since, is_evaluating: false }
-                }
-                (OwnerDelay::Evaluating { is_costly }, earlier) => {
-                    target.is_costly[rank] |= is_costly;
-                    let since =
-                        if let Some(&Report::Late { since, .. }) = earlier { since } else { now };
-                    Report::Late { since, is_evaluating: true }
-                }
-            };
-            target.was_late |= matches!(target.reports[rank], Report::Late { .. });
-            self.coordinators[coordinator].listed_owners.push(owner);
-        }
-    }
-
-    /// Records that `coordinator` has sent an update for the lane.
-    pub fn record_update(&mut self, now: Instant, coordinator: usize) {
-        let coordinator = &mut self.coordinators[coordinator];
-        (coordinator.has_sent_update, coordinator.last_contact) = (true, Some(now));
-    }
-
-    /// Records that bytes of `coordinator` which precede the lane's updates arrived at `time`.
-    pub fn record_transfer(&mut self, time: Instant, coordinator: usize) {
-        let end = (time + TRANSFER_TIMEOUT).min(self.start + MAX_TRANSFER_TIME);
-        let transfer_end = &mut self.coordinators[coordinator].transfer_end;
-        *transfer_end = Some(end).max(*transfer_end);
-    }
-
-    /// Sets whether nothing more is expected of `coordinator`.
-    pub fn set_down(&mut self, coordinator: usize, is_down: bool) {
-        self.coordinators[coordinator].is_down = is_down;
-    }
-
-    /// Records that `coordinator` has failed a retry, which is therefore repeated.
-    pub fn record_retry_error(&mut self, now: Instant, coordinator: usize) {
-        self.coordinators[coordinator].error_end = Some(now + ERROR_DELAY);
-    }
-
     /// Returns the retries that are due, which count as sent, and the fate of each missing owner.
     pub fn assess(&mut self, now: Instant, timer: &mut NextTimer) -> Assessment {
         self.missing_owners.retain(|owner| self.targets[owner.index()].is_some());
@@ -431,11 +227,6 @@ impl LaneReports {
         let find_target = |&owner: &OwnerId| Some((owner, self.targets[owner.index()].as_ref()?));
         self.missing_owners.iter().filter_map(find_target)
     }
-
-    fn find_target(&mut self, coordinator: usize, owner: OwnerId) -> Option<(&mut Target, usize)> {
-        let (rank, _) = list_ranks(&self.routes, owner).find(|&(_, index)| index == coordinator)?;
-        Some((self.targets.get_mut(owner.index())?.as_mut()?, rank))
-    }
 }
 
 impl Report {
@@ -447,33 +238,6 @@ impl Report {
                 Some(reason).filter(|reason| !reason.is_coordinator_failure())
             }
             Self::None | Self::Delivered { .. } | Self::Repeated { .. } => None,
-        }
-    }
-}
-
-/// Iterates over the rank and the index of each distinct coordinator of `owner`.
-fn list_ranks(
-    routes: &Routes,
-    owner: OwnerId,
-) -> impl Iterator<Item = (usize, usize)> + Clone + use<> {
-    routes.get_route(owner).into_iter().flat_map(|route| {
-        route.into_iter().enumerate().filter(move |(rank, index)| !route[..*rank].contains(index))
-    })
-}
-
-pub(super) fn convert_reason(reason: MissingReason) -> ReportedReason {
-    match reason {
-        MissingReason::Offline => ReportedReason::Offline,
-        MissingReason::Stalled => ReportedReason::Stalled,
-        MissingReason::Declined => ReportedReason::Declined,
-        MissingReason::BandwidthLimit => ReportedReason::BandwidthLimit,
-        MissingReason::RateLimit => ReportedReason::RateLimit,
-        MissingReason::InvalidResult => ReportedReason::InvalidProof,
-        MissingReason::NotInRound => ReportedReason::Unreachable,
-        MissingReason::DataLost => ReportedReason::DataLost,
-        MissingReason::TooLarge => ReportedReason::ProofTooLarge,
-        MissingReason::UnknownVersion | MissingReason::MissingView | MissingReason::InvalidScan => {
-            ReportedReason::OwnerError
         }
     }
 }
