@@ -138,7 +138,12 @@ fn build_version(
     let [rows, retractions] =
         ListKind::ALL.map(|list| CommittedRows { layout: &layouts[list], sources: &sources[list] });
     let lists = Lists { rows, retractions };
-    let proved = prove_scans(&context, &build_base_schema(), lists, &build_scans()).unwrap();
+    // The versions' row counts have both parities, so the seeds have both forms.
+    let objective = [Objective::Size, Objective::Time][row_count as usize % 2];
+    let (schema, scans) = (build_base_schema(), build_scans());
+    let proved =
+        lists.prove_scans_with_limits(&context, &schema, &scans, objective, || false, drop);
+    let proved = proved.unwrap();
     Version { root, transition, context, proved }
 }
 

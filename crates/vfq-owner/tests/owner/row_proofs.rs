@@ -117,6 +117,19 @@ async fn merged_commitment_proves_old_versions_and_is_reproduced_from_the_rows_a
 }
 
 #[tokio::test]
+async fn proof_for_a_saved_answer_is_compact_even_after_an_equal_request_of_a_query() {
+    let network = Network::start();
+    let _owner = network.start_loaded_owner(&[generate_batch(100)]).await;
+    let (version, scans) = (network.get_root().version, [build_scan(SEX, Predicate::TRUE)]);
+    let fast = network.request_row_proof(ANALYST, version, &scans).await.unwrap();
+    let (analyst, priority, scans) = (ANALYST, Priority::Save, encode(&scans[..]).into());
+    let task = RowProofTask { analyst, version, priority, scans, first_part_bytes: 1_000 };
+    let compact = await_with_timeout(network.coordinators.run_row_proof_task(task)).await.unwrap();
+    assert_eq!(compact.cells, fast.cells);
+    assert!(2 * compact.proof.len() < fast.proof.len());
+}
+
+#[tokio::test]
 async fn owner_that_runs_only_for_each_load_merges_and_deletes_replaced_files() {
     let network = Network::start();
     let batches: Vec<_> = (0..6).map(|index| generate_batch(LARGE_ROW_COUNT + index)).collect();

@@ -41,6 +41,16 @@ pub fn verify_merge(
 }
 
 #[test]
+fn rejects_the_version_of_a_fast_scan_proof() {
+    let (owner, rows) = (load_base_rows(&RowBatch::default()), build_rows(AGE, AGES));
+    let (next, mut proof) = owner.append_rows(&rows, 4);
+    assert_eq!(owner.verify_transition(&next.get_state(), &proof), Ok(()));
+    proof[0] = generators::ProofVersion::V2Fast as u8;
+    let expected = Err(Malformed("only a scan proof has a fast form"));
+    assert_eq!(owner.verify_transition(&next.get_state(), &proof), expected);
+}
+
+#[test]
 fn rejects_an_append_that_does_not_extend_the_old_layout() {
     let rows = build_rows(AGE, AGES);
     let owner = load_base_rows(&rows.slice(0..2));
