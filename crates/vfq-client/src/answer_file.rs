@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{PublicKey, Signable, Signed};
-use vfq_core::state::Principal;
+use vfq_core::state::{DeltaError, Principal, RecordsDelta};
 use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat, write_atomically};
 use vfq_sql::parse_query;
@@ -148,6 +148,9 @@ impl SavedAnswer {
         verify_proofs: RowProofVerifier,
     ) -> Result<(VerifiedAnswer, MemberId), QueryError> {
         let Self { author, state, policy, statements, exclusions, row_proofs } = self;
+        if !matches!(state.delta.records, RecordsDelta::Summary { .. }) {
+            return Err(report_invalid(DeltaError::WrongScope));
+        }
         if state.prefix_proof.is_some() || state.nonce_proof.is_some() {
             return Err(report_invalid("the state has a prefix_proof or a nonce_proof"));
         }

@@ -135,9 +135,11 @@ impl Network {
             proofs.collect()
         });
         let others = (0..OWNER_COUNT).map(OwnerId).filter(|id| !owners.contains(id));
+        let roots =
+            owners.iter().filter_map(|&id| self.registry.state().get_owner(id)?.root.as_ref());
         SavedAnswer {
             author: derive_key("analyst", 0).public_key(),
-            state: committed.state().to_update(),
+            state: committed.state().with_roots(roots).unwrap().to_update(),
             policy: POLICY,
             statements,
             exclusions: others.map(|id| (id, ReportedReason::Offline)).collect(),
