@@ -13,7 +13,7 @@ use vfq_verify::answer::{
     AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, MissingProofs, PROVE_ALL, Statement,
 };
 use vfq_verify::build_root_context;
-use vfq_verify::row_proof::{RowProof, RowProofInput, verify_row_proofs};
+use vfq_verify::row_proof::{RowProof, RowProofInput, verify_received_proofs};
 
 use crate::Target;
 use crate::fixture::{FIXTURE, Fixture};
@@ -69,9 +69,9 @@ fn add_row_proofs(answer: &Answer) -> Answer {
     let (state, schema) = (&answer.summary().state, FIXTURE.state.catalog().attributes());
     for MissingProofs { scans, owners } in committed.list_missing_proofs().unwrap() {
         for owner in owners {
-            let root = state.get_owner(owner).unwrap().current_root().unwrap();
+            let root = FIXTURE.registry.state().get_owner(owner).unwrap().root.clone().unwrap();
             let (context, segment) = (
-                build_root_context(state.network(), root).unwrap(),
+                build_root_context(state.network(), &root.body).unwrap(),
                 &FIXTURE.segments[owner.index()],
             );
             let layout = &Layout { segments: vec![segment.summary.clone()] };
@@ -83,7 +83,8 @@ fn add_row_proofs(answer: &Answer) -> Answer {
             );
             let proof = RowProof::new(&scans, schema, proved.unwrap());
             let input = RowProofInput { owner, scans: scans.clone(), proof };
-            committed.add_row_proof(&verify_row_proofs(state, vec![input], 1).remove(0).unwrap());
+            let mut results = verify_received_proofs(state, vec![(input, root.into())], 1);
+            committed.add_row_proof(&results.remove(0).unwrap());
         }
     }
     Answer::new(committed.finish().unwrap(), AnswerStats::default(), &derive_key("analyst", 0))

@@ -109,7 +109,8 @@ fn check_leaf(input: &[u8]) -> Option<()> {
 
 fn build_updates() -> Vec<Vec<u8>> {
     let known_size = FIXTURE.first_state.tree_size();
-    [(SyncScope::Full, 0), (SyncScope::Full, known_size), (SyncScope::Owner(OWNER), 0)]
+    let (full, summary, owner) = (SyncScope::Full, SyncScope::Summary, SyncScope::Owner(OWNER));
+    [(full, 0), (full, known_size), (summary, 0), (summary, known_size), (owner, 0)]
         .map(|(scope, size)| encode(&FIXTURE.registry.build_update(scope, size)))
         .into()
 }
@@ -129,7 +130,10 @@ fn check_update(input: &[u8]) -> Option<()> {
         "a fork is reported for the honest registry"
     );
     let state = result.ok()?;
-    assert_eq!(state.delta_since(0), expected.delta_since(0));
+    assert_eq!(state.summary_delta_since(0), expected.summary_delta_since(0));
+    for (actual, expected) in state.owners().zip(expected.owners()) {
+        assert!(actual.root.is_none() || actual == expected);
+    }
     assert!(state.verify_nonce(&Nonce([1; 32]), update.nonce_proof.as_ref()).is_err());
     Some(())
 }
