@@ -33,6 +33,8 @@ const MAX_SMALL_SEGMENT_ROWS: u64 = 131_072;
 const MIN_REBUILD_RETRACTIONS: usize = 4_096;
 /// and at least one in this many. So a correction of 1% of the rows needs no second copy of the index.
 const ROWS_PER_REBUILD_RETRACTION: usize = 64;
+/// With one row in this many retracted, a segment is rebuilt however many others are.
+const ROWS_PER_URGENT_RETRACTION: usize = 8;
 /// The most cells of a result. It bounds the memory of an evaluation, and no analyst accepts more.
 pub const MAX_RESULT_CELLS: usize = 1 << 20;
 /// A cell takes at least one bit.
@@ -133,20 +135,26 @@ impl RowIndex {
         if row_indexes.first().is_none_or(|&first_row| first_row >= self.end_row) {
             return Ok(self.clone());
         }
-        let mut parts = Vec::with_capacity(self.parts.len());
-        for part in &self.parts {
-            let [start, end] = [part.rows.start, part.rows.end]
-                .map(|bound| row_indexes.partition_point(|&row| row < bound));
-            let retracted_count = count_rows(&part.retracted) + (end - start);
+        let locate_rows = |part: &Part| {
+            [part.rows.start, part.rows.end]
+                .map(|bound| row_indexes.partition_point(|&row| row < bound))
+        };
+        let counts = Vec::from_iter(self.parts.iter().map(|part| {
+            let [start, end] = locate_rows(part);
+            (part.segment.row_count, count_rows(&part.retracted) + (end - start))
+        }));
+        let (rebuilt_indexes, mut parts) = (select_rebuilt_parts(&counts), Vec::new());
+        for (index, (part, (_, retracted_count))) in self.parts.iter().zip(counts).enumerate() {
+            let [start, end] = locate_rows(part);
             let (rows, mut staged) = (part.rows.clone(), StagedRows::new());
-            if start == end {
-                parts.push(part.clone());
-            } else if should_rebuild(&part.segment, retracted_count) {
+            if rebuilt_indexes.contains(&index) {
                 read_live_rows(rows.clone(), &mut |batch| staged.add_rows(batch))?;
                 let expected_count = part.segment.row_count - retracted_count;
                 assert_eq!(staged.row_count, expected_count, "read_live_rows passed other rows");
                 let segment = build_segment(staged);
                 parts.extend(segment.map(|segment| Part { rows, segment, retracted: None }));
+            } else if start == end {
+                parts.push(part.clone());
             } else {
                 read_rows(&row_indexes[start..end], &mut |batch| staged.add_rows(batch))?;
                 part.retracted
@@ -209,8 +217,23 @@ fn should_merge(last: &Segment, staged: &StagedRows) -> bool {
     old_count <= max_small_count.max(4 * new_count) && old_count + new_count <= MAX_SEGMENT_ROWS
 }
 
-fn should_rebuild(segment: &Segment, retracted_count: usize) -> bool {
-    retracted_count >= MIN_REBUILD_RETRACTIONS.max(segment.row_count / ROWS_PER_REBUILD_RETRACTION)
+/// Takes the rows and the retractions of each part, and returns the indexes of those to rebuild.
+///
+/// The previous version keeps the old segments for a while. So the parts with the most retractions go
+/// first, and after [`MAX_SEGMENT_ROWS`] the others wait for a later retraction.
+fn select_rebuilt_parts(counts: &[(usize, usize)]) -> Vec<usize> {
+    let mut indexes = Vec::from_iter(0..counts.len());
+    indexes.sort_by_key(|&index| std::cmp::Reverse(counts[index].1));
+    let mut rebuilt_count = 0;
+    indexes.retain(|&index| {
+        let (row_count, retracted_count) = counts[index];
+        let has_room = rebuilt_count + row_count <= MAX_SEGMENT_ROWS as usize;
+        let ratio = if has_room { ROWS_PER_REBUILD_RETRACTION } else { ROWS_PER_URGENT_RETRACTION };
+        let is_rebuilt = retracted_count >= MIN_REBUILD_RETRACTIONS.max(row_count / ratio);
+        rebuilt_count += if is_rebuilt { row_count } else { 0 };
+        is_rebuilt
+    });
+    indexes
 }
 
 fn count_rows(segment: &Option<Arc<Segment>>) -> usize {
@@ -229,4 +252,21 @@ fn merge_segments(mut segments: Vec<Arc<Segment>>) -> Option<Arc<Segment>> {
     let mut staged = StagedRows::new();
     segments.iter().for_each(|segment| segment.read_rows(&mut |batch| staged.add_rows(batch)));
     build_segment(staged)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nightly_corrections_of_eight_full_segments_rebuild_one_at_a_time() {
+        let mut counts = [(6_250_000, 0); 8];
+        for night in 0..40 {
+            counts.iter_mut().for_each(|(_, retracted_count)| *retracted_count += 62_500);
+            let indexes = select_rebuilt_parts(&counts);
+            assert_eq!(indexes.len(), usize::from(night > 0), "night {night}");
+            indexes.into_iter().for_each(|index| counts[index].1 = 0);
+        }
+        assert_eq!(select_rebuilt_parts(&[(6_250_000, 800_000); 3]), [0, 1, 2]);
+    }
 }
