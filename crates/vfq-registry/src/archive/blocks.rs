@@ -92,6 +92,8 @@ pub(crate) struct BlockStore {
     stored_missing_blocks: Mutex<Option<BlockSet>>,
     /// The blocks in cold storage. They are read only for HTTP clients, and never repaired.
     cold_blocks: Mutex<BlockSet>,
+    /// Whether the store keeps nothing, so that a failed read is no damage.
+    is_discarding: bool,
 }
 
 impl BlockStore {
@@ -104,12 +106,14 @@ impl BlockStore {
             missing_blocks: Mutex::default(),
             stored_missing_blocks: Mutex::new(Some(BlockSet::default())),
             cold_blocks: Mutex::default(),
+            is_discarding: false,
         }
     }
 
     /// Creates a store that keeps nothing, for a replay that needs only the archive's head.
     pub fn new_discarding() -> Self {
-        Self::new(Directory { disk: std::sync::Arc::new(NullDisk), path: Default::default() })
+        let directory = Directory { disk: std::sync::Arc::new(NullDisk), path: Default::default() };
+        Self { is_discarding: true, ..Self::new(directory) }
     }
 
     /// Returns another store on the same disk, which also reads unconfirmed blocks.
@@ -172,7 +176,7 @@ impl BlockStore {
     /// Reads a block that must exist. One that is missing or fails its checksum is queued for
     /// repair.
     pub fn read_block(&self, id: BlockId) -> Result<Vec<u8>, ArchiveError> {
-        let is_missing = self.missing_blocks.lock().contains(id);
+        let is_missing = self.is_discarding || self.missing_blocks.lock().contains(id);
         if !is_missing
             && let Ok(mut record) =
                 self.directory.read_at(&id.get_file_name(), id.get_file_offset(), RECORD_SIZE_BYTES)
