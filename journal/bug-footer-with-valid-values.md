@@ -7,4 +7,4 @@
   What marks this example also occurs in records: an identifier with a new prefix, and a last number that equals the count of
   earlier rows, as a column of row numbers from 0 always has. A trailer that leaves a column empty, has a label or holds a column's sum
   is refused already.
-- **Test:** `known_issue_refuses_a_footer_with_valid_values`.
+- **Test:** `footer_with_valid_values_is_a_record_unless_it_is_declared`.

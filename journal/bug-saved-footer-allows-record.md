@@ -12,3 +12,5 @@
 - **Open:** A last record is still omitted if it has a wrong number of fields, or has both an empty field and an identifier without
   a digit. Real trailers such as `TRL,2026-03-05,,12` have exactly those shapes, so refusing them would refuse files that load
   rightly (`known_issue_saved_footer_omits_no_record_that_resembles_a_trailer`).
+- **Later:** A saved `footer_lines` no longer omits a valid row with a date or a code, and `--save-mapping` writes a pattern for such a trailer.
+  A last row without any date or code is still omitted. No program can tell it from `TRL,,,3`, and undeclared it would be refused as a footer.

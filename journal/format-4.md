@@ -51,3 +51,9 @@ erased rows again, so its first root starts with `retracted_count = purged_count
 An owner that has erased rows cannot prove a root that holds them. The state does not know when a root was replaced, and a list of
 such times would grow with every root. Instead, the age limit of one day applies to a claim's checkpoint, and only if the owner has
 compacted since that root. Every other root can be challenged at any age, as before.
+
+## Retractions after a reset
+
+An owner with announced attributes needs one root for each attribute's first row after a reset, so only its first root was exempt from the quota.
+The record now keeps the voided `retracted_count`, up to which neither bucket applies. That ends with the first root that has every attribute, so
+an owner cannot save it for later without visibly lacking one. Roots also gained [`load_history`](rowless-loads.md).

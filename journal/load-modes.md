@@ -114,3 +114,28 @@ disagreed. The model was wrong: it let a repeated deletion renew a tombstone tha
 With 8 parser threads, a keyed re-export of 50 million rows peaked at 1,848 MB in both processes together (owner 1,580, command 295;
 development build, one run). Repeated re-exports of 5 million rows raised the owner's peak from 990 to 1,477 MB, so the margin at 50
 million is unconfirmed. `MIMALLOC_PURGE_DELAY=100` saved 240 MB there, but its cost to queries is unmeasured.
+
+## Versions of two kinds
+
+An integer version lost against every stored timestamp. The kind is now the lowest bit of each part, so the join refuses to compare two kinds at
+no cost in space. Recording the kind for the source would have needed the whole input first, since the reader infers it from each field. A `replace`
+changes the kind. The tombstones that it leaves keep the old one, so a key that no load has changed since the last `replace` yields to either kind.
+
+## Identities
+
+The hash of a file outlived erasure, and an opt-out file with one key can be guessed. It is now keyed, like the keys. Loads of earlier releases keep
+their unkeyed hashes, because later records name them by those.
+
+## Rows that are equal by chance
+
+With only a date and a diagnosis, 400 rows a night and 40% late records, `max_equal_share` refused 13 of 15 nights. Subtracting the expected
+matches was rejected on paper: the fewer distinct rows a feed has, the more of a real repeat that would hide. Instead the guard estimates the new rows
+from those that have *no* match, divided by the share of stored rows that are unique. A pure repeat has no unmatched row, so it counts in full in any feed.
+In a test with 200 distinct values, none of 15 nights is refused, and each export that repeats 40% is. A feed in which every possible row occurs is still
+refused. One whose rows come in equal pairs looks less diverse than it is, so a repeat that is mixed with many late records can pass.
+
+## Hashing during the input
+
+A keyless `replace` hashed its input twice, and read the stored rows only at the commit. Both sides are now hashed while the input arrives, and the
+commit marks the unpaired rows instead of clearing 10 million paired ones. The owner's CPU time for 5M rows fell from 8.5–9.0 s to 7.5–8.0 s, three runs
+each, without link-time optimization. The load average was 70 to 100, so the wall times show nothing.

@@ -74,3 +74,11 @@ The two verifiers also name the same owners for three further statements: by own
 | `rejects_padding_that_counts_as_a_row` | As strict. The added row keeps the bound on counts from answering first |
 | The merge forgeries | As strict: they commit to a total of zero, so the argument must reject them. Another owner and dropped column groups no longer reached the argument, and now do |
 | `row_proofs_are_divided_into_parts_at_the_same_width` | As strict. The widths moved because its owner now has marks |
+
+## Purged rows at the end of a segment
+
+Decoy rows depended on a gap in the segment's range, and a purged first or last row leaves none. Extending ranges over adjacent purged rows, or
+up to the last purged one, changes a segment that is appended between two parts. A flag for each segment would have to travel in roots, histories
+and challenges. Instead, every sorted segment has decoy rows once `purged_count` is above 0. So an owner's first compaction replaces all its sorted
+segments, its last part gets a version without loads, and it is planned again if a load has appended a sorted segment meanwhile. An owner that appends
+16,384 rows more often than it can compact therefore delays its first compaction.
