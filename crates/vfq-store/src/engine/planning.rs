@@ -31,7 +31,7 @@ pub struct SourceState<'a> {
 pub struct Changes {
     pub retracted_rows: Bitmap,
     pub added_records: Bitmap,
-    /// For each record that takes over a stored row, the index of that row. Empty without a key.
+    /// For each record that takes over a stored row, the index of that row. Empty if none does.
     pub adopted_rows: Vec<u32>,
     pub changed_entries: Spill<KeyEntry>,
     pub added_dates: DateCounts,
@@ -87,8 +87,7 @@ impl<'a> SourceState<'a> {
         };
         let key_counts = join.run(input_entries, &self.key_chain.loads)?;
 
-        let record_count = if declaration.has_key() { input.record_count as usize } else { 0 };
-        let adopted_rows = Mutex::new(vec![0; record_count]);
+        let adopted_rows = Mutex::new(Vec::new());
         let difference =
             input.hashes.as_ref().map(|hashes| hashes.find_difference(self, &input.rows));
         let (removed_rows, added_records) = match difference.transpose()?.flatten() {
@@ -100,8 +99,9 @@ impl<'a> SourceState<'a> {
                         removed_rows.remove(row);
                         added_records.remove(record);
                     }
-                    if record_count > 0 {
+                    if declaration.has_key() && !pairs.is_empty() {
                         let mut adopted_rows = adopted_rows.lock();
+                        adopted_rows.resize(input.record_count as usize, 0);
                         pairs.iter().for_each(|&(row, record)| adopted_rows[record as usize] = row);
                     }
                 })?;
