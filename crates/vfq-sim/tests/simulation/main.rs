@@ -26,11 +26,15 @@ mod world;
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use strum::VariantArray;
 
 use self::checker::{QueryRecord, Rule};
-use self::scenario::run_seed;
+use self::faults::Fault;
+use self::fixture::Fixture;
+use self::network::{Event, Party};
+use self::scenario::{START_TIME, run_seed, start_world};
 use self::world::SeededBug;
 
 const DEFAULT_SEEDS: Range<u64> = 0..256;
@@ -87,6 +91,21 @@ fn keeps_every_promise_under_random_faults() {
     if read_seeds().count() >= DEFAULT_SEEDS.count() {
         assert!(10 * answered_count > 9 * queries.len() && retried_count.min(repeated_count) > 0);
     }
+}
+
+#[test]
+fn a_crashed_coordinator_soon_adds_no_latency() {
+    let fixture = Box::leak(Fixture::new(20, 4).into());
+    let mut world = start_world(fixture, 0, Duration::from_millis(20));
+    let (interval, crash) = (Duration::from_millis(200), Fault::Crash(Party::Coordinator(0)));
+    for index in 0..20 {
+        world.network.schedule_event(START_TIME + interval * index, Event::Query(0, 0));
+    }
+    world.network.schedule_event(START_TIME + interval, Event::Fault(crash, interval * 20));
+    world.run_until(START_TIME + interval * 20).unwrap();
+    let get_latency = |query: &QueryRecord| query.collection_end.unwrap() - query.start_time;
+    let [before, after] = [0, 19].map(|index| get_latency(&world.checker.queries[index]));
+    assert!(after < before.mul_f64(1.2), "{before:?} before the crash, and {after:?} after it");
 }
 
 #[test]

@@ -8,9 +8,10 @@ use rand::seq::IndexedRandom;
 
 use crate::checker::Violation;
 use crate::excuses::RECOVERY_TIME;
-use crate::faults::Fault;
+use crate::faults::{Behavior, Fault};
 use crate::fixture::{CLIENT_COUNT, Fixture};
-use crate::network::Event;
+use crate::network::{Event, Party};
+use crate::owner::OwnerBehavior;
 use crate::world::{SeededBug, World};
 
 /// By this time, every root is logged and every coordinator has warmed up.
@@ -78,8 +79,26 @@ pub fn run_seed(seed: u64, bug: Option<SeededBug>) -> (World, Result<(), Violati
             schedule_burst(&mut world, fixture, query_time);
         }
     }
-    let result = world.run_until(time + Duration::from_millis(200));
+    schedule_equivocation(&mut world, fixture, time + Duration::from_secs(1));
+    let result = world.run_until(time + Duration::from_secs(2));
     (world, result)
+}
+
+/// Lets an owner give its coordinators different results of a shared scan, while one asker has lost
+/// its link to the primary. Independent random faults almost never combine these.
+fn schedule_equivocation(world: &mut World, fixture: &Fixture, time: Duration) {
+    let network = &mut world.network;
+    let owner = network.rng.random_range(0..fixture.owners.len());
+    let primary = Party::Coordinator(fixture.list_coordinators(owner)[0]);
+    let lie = Fault::Lie(Party::Owner(owner), Behavior::Owner(OwnerBehavior::Equivocate));
+    for fault in [lie, Fault::Reset(primary, Party::Client(0))] {
+        network.schedule_event(time, Event::Fault(fault, Duration::from_secs(1)));
+    }
+    // The first request has a round of its own.
+    let statement_index = network.rng.random_range(0..STATEMENTS.len());
+    for client in (0..CLIENT_COUNT).cycle().take(2 * CLIENT_COUNT) {
+        network.schedule_event(time, Event::Query(client, statement_index));
+    }
 }
 
 /// Schedules a few queries that often share a scan, and sometimes an append that races with them.
