@@ -16,7 +16,7 @@ Nodes skip the evidence in writes, and a row proof is valid if it equals a const
 Signatures, tags, blocks, log proofs and the row index are real, and the dishonest coordinator is the one that clusters use. No
 processor time is charged, so overload is left to [the leader's model](round-admission.md).
 
-A seed has three episodes of one to three overlapping faults on the path to one owner, and about 47 queries. It takes about 0.5 s of
+A seed has three episodes of one to three overlapping faults on the path to one owner, and about 50 queries. It takes about 0.5 s of
 CPU in the test profile on a shared machine, a third of it for curve arithmetic.
 
 ## What it found
@@ -33,4 +33,17 @@ apart and without that lie, 1,200 seeds passed. No seed has given a wrong answer
 
 ## That it can fail
 
-`finds_each_seeded_bug` puts five bugs into parties that the checker takes to be correct.
+`finds_each_seeded_bug` puts five bugs into parties that the checker takes to be correct. Six rules of the product were also
+disabled in turn:
+
+| Disabled rule | Failing seeds of 256 |
+| --- | --- |
+| The client checks tags | 19 by the row scan, and 13 by an exclusion |
+| A repeated owner's shared result does not count | 0 at first. 197 once each seed ended with an owner that equivocates while one asker lacks its primary |
+| The coordinator compares proposed and committed versions | 5 |
+| The client waits for both coordinators | 92 |
+| A retry asks no owner that has replied | 166 |
+| The leader shares no exclusive scan | 2 |
+
+One seeded bug was dropped: a coordinator that submits each entry once. No seed finds it, probably because the search for a leader and
+the secondary's takeover cover the loss. It had seemed to be found, but that seed had failed for the first bug above.

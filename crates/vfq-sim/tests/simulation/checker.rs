@@ -24,6 +24,9 @@ use crate::network::Party;
 const NORMAL_TIMEOUT: Duration = Duration::from_millis(200);
 /// With faults it may take this long, counted from the end of each owner's fault and each outage.
 const FAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// With one fault of a coordinator or a node, its contributions may take this long. That is less
+/// than the client's last timeout, which hides a lost message.
+const SINGLE_FAULT_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
@@ -222,6 +225,13 @@ impl Checker {
     ) -> Vec<OwnerId> {
         self.queries[index].collection_end = Some(now);
         let excuses = self.list_excuses(index, now);
+        if let [FaultRecord { fault, .. }] = excuses.faults[..]
+            && matches!(fault.list_parties()[0], Party::Coordinator(_) | Party::Node(_))
+            && !excuses.has_outage()
+            && now > self.queries[index].start_time + SINGLE_FAULT_TIMEOUT
+        {
+            self.report_violation(index, now, Rule::Latency, "one fault delays it".into());
+        }
         let verifier = match result {
             Ok(verifier) => verifier,
             Err(error) => {

@@ -442,11 +442,13 @@ impl Coordinator {
                     if is_repeat {
                         self.registry.report_lag();
                     }
-                    let submits_once = context.bug == Some(SeededBug::SubmitOnce);
-                    if self
-                        .submissions
-                        .get(&root)
-                        .is_none_or(|&id| !submits_once && !self.registry.is_pending(id))
+                    let has_bug = context.bug == Some(SeededBug::IgnoreFailover)
+                        && self.registry.leader_index != 0;
+                    if !has_bug
+                        && self
+                            .submissions
+                            .get(&root)
+                            .is_none_or(|&id| !self.registry.is_pending(id))
                     {
                         self.submissions
                             .insert(root, self.registry.start_call(request, context.get_time()));

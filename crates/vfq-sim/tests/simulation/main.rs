@@ -124,12 +124,18 @@ fn finds_each_seeded_bug() {
             SeededBug::EvaluateLatestRows => &[Rule::RowScan],
             SeededBug::TrustOneStatus => &[Rule::Exclusion],
             SeededBug::ReplayAtRetry => &[Rule::Repetition],
-            SeededBug::SubmitOnce => &[Rule::Availability, Rule::Latency],
+            SeededBug::IgnoreFailover => &[Rule::Availability, Rule::Latency],
             SeededBug::ForgetReconnections => &[Rule::Exclusion, Rule::Repetition],
         };
-        let is_found =
-            |&seed: &u64| run_seed(seed, Some(bug)).1.is_err_and(|it| expected.contains(&it.rule));
-        let seed = DEFAULT_SEEDS.into_iter().find(is_found);
-        println!("seed {} finds {bug:?}", seed.unwrap_or_else(|| panic!("no seed finds {bug:?}")));
+        let found_count = AtomicU64::new(0);
+        map_seeds(DEFAULT_SEEDS, |seed| {
+            if found_count.load(Ordering::Relaxed) == 0
+                && run_seed(seed, Some(bug)).1.is_err_and(|it| expected.contains(&it.rule))
+            {
+                println!("seed {seed} finds {bug:?}");
+                found_count.fetch_add(1, Ordering::Relaxed);
+            }
+        });
+        assert!(found_count.into_inner() > 0, "no seed finds {bug:?}");
     }
 }

@@ -29,8 +29,8 @@ pub enum SeededBug {
     TrustOneStatus,
     /// A coordinator replays a request's blocks with each retry.
     ReplayAtRetry,
-    /// A coordinator submits each entry once.
-    SubmitOnce,
+    /// A coordinator submits entries only while node 0 leads.
+    IgnoreFailover,
     /// A coordinator never tells its machine that an owner has reconnected.
     ForgetReconnections,
 }
