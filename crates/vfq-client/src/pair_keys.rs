@@ -1,9 +1,9 @@
 //! The keys with which a session checks the owners' tags.
 //!
-//! Deriving one takes 84 µs, so each is derived once and kept in a file that only the analyst can
+//! Deriving one takes a scalar multiplication, so each is derived once and kept in a file that only the analyst can
 //! read. A key is found by both public keys, since an identifier survives a key replacement.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,8 +18,8 @@ use crate::blocking::run_blocking;
 use crate::clock::measure_in_pool;
 
 const PAIR_KEYS_FORMAT: FileFormat = FileFormat { magic: b"vfq-pair-keys\n", version: 1 };
-/// Starting a thread costs about as much as deriving one key.
-const MIN_KEYS_PER_THREAD: usize = 32;
+/// Keys are cheaper in a batch, and this many outweigh the start of a thread.
+const KEYS_PER_TASK: usize = 128;
 
 /// The key shared with each owner, by owner id. An owner with an invalid public key has none.
 pub type PairKeys = Arc<[Option<PairKey>]>;
@@ -71,21 +71,24 @@ impl Table {
         if self.owner_keys == owner_keys {
             return;
         }
-        let known = BTreeMap::from_iter(self.owner_keys.iter().zip(self.pair_keys.iter()));
-        let missing_count = owner_keys.iter().filter(|key| !known.contains_key(key)).count();
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let find_key = |owner_key: &PublicKey| {
-            known.get(owner_key).map_or_else(|| PairKey::derive(own_key, owner_key), |key| **key)
-        };
-        let (pair_keys, _) = measure_in_pool(
-            core_count.min(missing_count / MIN_KEYS_PER_THREAD),
-            |count| match count {
-                1 => owner_keys.iter().map(find_key).collect(),
-                _ => owner_keys.par_iter().map(find_key).collect::<Vec<_>>(),
-            },
+        let mut known = HashMap::<_, _>::from_iter(
+            self.owner_keys.iter().copied().zip(self.pair_keys.iter().copied()),
         );
-        *self = Self { own_key: public_key, owner_keys, pair_keys: pair_keys.into() };
-        if let Some(path) = path.filter(|_| missing_count > 0)
+        let missing =
+            Vec::from_iter(owner_keys.iter().copied().filter(|key| !known.contains_key(key)));
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let derive_keys = |thread_count| match thread_count {
+            1 => PairKey::derive_many(own_key, &missing),
+            _ => (missing.par_chunks(KEYS_PER_TASK))
+                .flat_map_iter(|keys| PairKey::derive_many(own_key, keys))
+                .collect(),
+        };
+        let (derived, _) =
+            measure_in_pool(core_count.min(missing.len() / KEYS_PER_TASK), derive_keys);
+        known.extend(missing.iter().copied().zip(derived));
+        let pair_keys = owner_keys.iter().map(|key| known[key]).collect();
+        *self = Self { own_key: public_key, owner_keys, pair_keys };
+        if let Some(path) = path.filter(|_| !missing.is_empty())
             && let Err(error) = PAIR_KEYS_FORMAT.write(path, self)
         {
             tracing::warn!("cannot store the pair keys: {error}");
@@ -119,7 +122,7 @@ mod tests {
     fn keys_follow_both_public_keys_and_survive_a_damaged_file() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("keys");
-        let many_owners = Vec::from_iter(0..100);
+        let many_owners = Vec::from_iter(0..300);
         for (analyst, owners) in
             [(0, &[0, 1][..]), (0, &[0, 7, 1]), (1, &[0, 7, 1]), (1, &many_owners)]
         {
