@@ -104,7 +104,8 @@ fn unlogged_cells_never_count_and_a_retry_names_only_the_missing_owners() {
     let [blocks, _] = harness.log_entry(0, &[owner]);
     harness.send_event(0, blocks);
     harness.replace_reply(owner, 10, |_| ());
-    assert_eq!(harness.fire_timer(), (Timer::Retry, 1_000));
+    harness.advance_time(999);
+    assert_eq!((harness.retries.len(), harness.fire_timer()), (0, (Timer::Retry, 1_000)));
     assert_eq!(harness.serve_retries(), [(1, vec![owner])]);
     assert_eq!(harness.take_exclusions(), Ok(vec![]));
 }

@@ -43,6 +43,9 @@ impl LaneReports {
     /// Returns the retries that are due, which count as sent, and the fate of each missing owner.
     pub fn assess(&mut self, now: Instant, timer: &mut NextTimer) -> Assessment {
         self.missing_owners.retain(|owner| self.targets[owner.index()].is_some());
+        if self.is_plainly_waiting(now, timer) {
+            return Assessment { is_waiting: true, ..Default::default() };
+        }
         let mut assessment =
             Assessment { retries: self.take_retries(now, timer), ..Default::default() };
         let (mut late_count, mut evaluating_count) = (0, 0);
@@ -53,7 +56,6 @@ impl LaneReports {
             late_count += usize::from(target.reports.iter().any(is_late));
             evaluating_count += usize::from(target.reports.iter().any(is_evaluating));
         }
-        self.late_count = self.late_count.max(late_count);
         if 2 * evaluating_count > self.target_count {
             self.mark_evaluations_as_costly();
         }
@@ -65,6 +67,36 @@ impl LaneReports {
         }
         assessment.uncovered_deadline = (late_count > 0).then(|| self.get_progress_deadline());
         assessment
+    }
+
+    /// Returns whether no retry can be due yet, while an owner that nobody has listed is awaited.
+    /// That holds after most updates, and saves the passes over all missing owners.
+    fn is_plainly_waiting(&self, now: Instant, timer: &mut NextTimer) -> bool {
+        let mut coordinators = self.coordinators.iter();
+        if self.has_bad_result
+            || coordinators.clone().any(|other| other.is_down || other.error_end.is_some())
+        {
+            return false;
+        }
+        let retry_time = match self.median_time {
+            Some(median) if coordinators.any(|other| !other.has_sent_update) => median,
+            _ => self.compute_retry_time(),
+        };
+        let is_unlisted = |target: &Target| {
+            target
+                .reports
+                .iter()
+                .all(|report| matches!(report, Report::None | Report::Delivered { .. }))
+        };
+        self.list_targets().any(|(_, target)| is_unlisted(target))
+            && timer.wait_until(now, retry_time.min(self.start + LOG_PROOF_TIMEOUT), Timer::Retry)
+    }
+
+    /// Returns when a coordinator that has not delivered its owners counts as behind.
+    fn compute_retry_time(&self) -> Instant {
+        self.median_time.map_or(self.start + MAX_RETRY_DELAY, |median| {
+            median + (median - self.start).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
+        })
     }
 
     /// When most owners are still evaluating, the lane is costlier than its estimate.
@@ -88,9 +120,7 @@ impl LaneReports {
                 .is_some()
         };
         let is_repeated = Vec::from_iter(self.coordinators.iter_mut().map(is_due));
-        let lane_time = self.median_time.map_or(self.start + MAX_RETRY_DELAY, |median| {
-            median + (median - self.start).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
-        });
+        let lane_time = self.compute_retry_time();
         let mut retries = BTreeMap::<_, Vec<_>>::new();
         for &owner in &self.missing_owners {
             let target = self.targets[owner.index()].as_mut().expect("assess has pruned the list");

@@ -49,8 +49,10 @@ pub(super) struct LaneReports {
     last_progress: Instant,
     /// When a result of an owner that was listed as late was last counted.
     last_late_result: Option<Instant>,
-    /// The most owners that have been late at once.
+    /// The number of owners that have been listed as late.
     late_count: usize,
+    /// Whether an entry has had an unusable or repeated result.
+    has_bad_result: bool,
 }
 
 #[derive(Clone, Default)]
@@ -112,6 +114,7 @@ impl LaneReports {
             last_progress: now,
             last_late_result: None,
             late_count: 0,
+            has_bad_result: false,
         }
     }
 
@@ -149,6 +152,7 @@ impl LaneReports {
     pub fn record_report(&mut self, coordinator: usize, owner: OwnerId, report: Report) {
         if let Some((target, rank)) = self.find_target(coordinator, owner) {
             target.reports[rank] = report;
+            self.has_bad_result |= !matches!(report, Report::Delivered { .. });
         }
     }
 
@@ -189,7 +193,9 @@ impl LaneReports {
                     Report::Late { since, is_evaluating: true }
                 }
             };
-            target.was_late |= matches!(target.reports[rank], Report::Late { .. });
+            let is_late = matches!(target.reports[rank], Report::Late { .. });
+            self.late_count +=
+                usize::from(is_late && !std::mem::replace(&mut target.was_late, true));
             self.coordinators[coordinator].listed_owners.push(owner);
         }
     }
