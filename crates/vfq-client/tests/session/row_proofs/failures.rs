@@ -91,3 +91,15 @@ async fn backlog_refuses_the_queries_of_any_session() {
         assert_eq!(result.unwrap_err().to_string(), error.to_string());
     }
 }
+
+/// The batch exceeds the queries that a session may have at one owner.
+#[tokio::test]
+async fn batch_that_needs_the_proofs_of_one_owner_waits_for_them() {
+    let network = MockNetwork::start();
+    let (session, sql) = (network.connect().await, format!("{COUNT_ALL} WHERE owner_id = 1"));
+    let options = require_share(SHARE);
+    let queries = (0..40).map(|_| session.query(&sql, &options));
+    for answer in futures::future::try_join_all(queries).await.unwrap() {
+        assert_eq!((get_counts(&answer), list_proved(&answer)), (vec![get_row_count(1)], vec![1]));
+    }
+}

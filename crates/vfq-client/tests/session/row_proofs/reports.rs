@@ -104,3 +104,22 @@ async fn check_challenges_an_offline_owner_only_the_second_time() {
         assert_eq!(network.lock().challenge_count > 0, expected);
     }
 }
+
+/// The coordinators in `indexes` refuse every request after that for the row proof.
+#[tokio::test]
+async fn liar_is_excluded_without_an_opening_and_suspended_with_that_of_either_coordinator() {
+    for indexes in [&[0][..], &[1], &[0, 1]] {
+        let network = start_with_false_value(DIAGNOSIS_CODE, "A00.0".into(), 40);
+        let session = network.connect().await;
+        network.lock().before_next_row_proof = Some(Box::new(move |backend| {
+            indexes.iter().for_each(|&index| backend.behaviors[index] = Behavior::Overloaded);
+        }));
+        let answer = session.query(COUNT_CHOLERA, &require_share(SHARE)).await.unwrap();
+        assert_eq!(list_exclusions(&answer), ["7 cross_check_failed"]);
+        // The next query would submit a fraud proof that has no receipt.
+        network.lock().behaviors = [Behavior::Honest; 2];
+        session.query(COUNT_ALL, &require_coverage(0.9)).await.unwrap();
+        session.wait_for_stored_reports().await;
+        assert_eq!(is_suspended(&network, 7), indexes.len() == 1, "{indexes:?}");
+    }
+}
