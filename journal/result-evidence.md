@@ -10,13 +10,20 @@ An analyst checked a signature and two Merkle paths for each of 4,000 owners. Th
 Each owner now tags its result for the analyst, and the log commits to one digest for each coordinator and scan.
 `query_benchmark` makes the client's calls on one thread, with 4,000 owners and 32 coordinators:
 
-MEASUREMENTS
+| Mean CPU time in ms, 150 statements of seed 4177 | Plan and bind | Authentication | Cells | Log proofs | Finish | Total |
+| --- | --- | --- | --- | --- | --- | --- |
+| Signatures, from [the earlier entry](analyst-cpu.md) | 1.2 | 54.0 | 5.0 | 4.2 | 1.3 | 65.7 |
+| Tags and blocks, two runs | 1.7, 1.9 | 3.5, 3.6 | 7.8, 8.1 | 1.6 | 2.4, 2.8 | 16.9, 17.9 |
+
+An answer has 0.29 MB. The second row is from the `quick` profile, without link-time optimization, on 32 cores at a load average
+above 200. The code for cells and for finishing was the same as in the first row and took 1.6 to 2 times as long, so the row overstates.
+Tags and cells took 11.3 ms there against a goal of 7, which remains to be measured with a release build on an idle machine.
 
 A block's results are ranges of its body, so no owner costs an allocation. Cells are added up while the log proof is in transit, and
 the sum is rebuilt if another entry's result is counted instead.
 
-Every rule has a test with the party that it stops (`vfq-verify/tests/verification`). One test was wrong at first: flipping bits of
-a logged block only showed that its digest changes. The coordinator has to log what it has altered, so that only the tag can object.
+Every rule has a test with the party that it stops (`vfq-verify/tests/verification`). In the tests of tags, the coordinator
+logs what it has altered. Otherwise the block's digest would reject the change, whether or not the tag does.
 
 ## One history
 
