@@ -72,7 +72,7 @@ pub struct State {
     pub inclusion_proof: Vec<Hash>,
     no_prefix_proof: Zero,
     pub catalog: Catalog,
-    summary_scope: Two,
+    summary_scope: SummaryScope,
     pub members: Table<(Signed<MemberEnrollment>, u64)>,
     pub owners: Table<Owner>,
     no_root_changes: Zero,
@@ -87,7 +87,7 @@ enum Zero {
 
 /// The byte 2.
 #[derive(Serialize, Deserialize)]
-enum Two {
+enum SummaryScope {
     #[serde(deserialize_with = "refuse_variant")]
     Zero(()),
     #[serde(deserialize_with = "refuse_variant")]

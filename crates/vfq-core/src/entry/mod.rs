@@ -38,6 +38,7 @@ const ENCODING_CAPACITY: usize = 2048;
 
 /// One step in the history of the registry state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "an entry is decoded, applied and dropped")]
 pub enum Entry {
     /// The first entry.
     Genesis(Box<Signed<Genesis>>),
