@@ -139,3 +139,18 @@ refused. One whose rows come in equal pairs looks less diverse than it is, so a 
 A keyless `replace` hashed its input twice, and read the stored rows only at the commit. Both sides are now hashed while the input arrives, and the
 commit marks the unpaired rows instead of clearing 10 million paired ones. The owner's CPU time for 5M rows fell from 8.5–9.0 s to 7.5–8.0 s, three runs
 each, without link-time optimization. The load average was 70 to 100, so the wall times show nothing.
+
+## Memory in successive re-exports
+
+These are keyed `replace` loads of 50M rows, 2 s apart, on 32 shared cores, one run each. They change the same 1% back and forth.
+
+| The owner's peak, MB | Load 1 | 2 | 3 | 4 | 8 | The command |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 1,041 | 1,555 | 2,216 | 2,089 | | 279 |
+| One full index segment rebuilt for each version | 1,026 | 1,476 | 2,252 | 2,221 | 2,646 | 283 |
+| Also `MIMALLOC_ALLOW_THP=0 MIMALLOC_PURGE_DELAY=100` | 938 | 1,222 | 1,642 | 1,524 | | 204 |
+
+The guess that load 3 rebuilt the whole index was wrong: it retracts only the rows of load 2. The limit on rebuilds stays, because two different
+1% corrections make every segment due at once, but its gain is not measured. Neither is that of allocating the 200 MB table of adopted rows only
+on demand. About a quarter of the peak is freed memory in huge pages. The allocator's defaults stay until their worth to queries is measured, so
+the target of 2 GB holds for one re-export, and is missed from the second on.
