@@ -34,7 +34,8 @@ These come from the model in `round_tests.rs`: the real queue, owners that share
 | 486 | 130 ms | 582 ms | 246; the others are refused on arrival |
 
 A queue counts as excess load only after it has not shrunk for 0.5 to 1 s, because the backlog of an election must not be refused. The
-requests of that first second therefore wait, and are answered.
+requests of that first second therefore wait. At twice the capacity they are answered. A cluster of 300 owners on four oversubscribed
+cores got a step to 1,500 queries/s, over ten times its capacity: 9,912 were refused on arrival, but 1,244 only after 4 s in the queue.
 
 ## What failed
 

@@ -237,8 +237,8 @@ impl Checker {
             Err(error) => {
                 let is_unavailable =
                     matches!(error, QueryError::Unavailable(_) | QueryError::Overloaded(_));
-                if !excuses.has_outage()
-                    && !(is_unavailable && self.needs_faulty_owners(index, &excuses))
+                if !(excuses.has_outage()
+                    || is_unavailable && self.needs_faulty_owners(index, &excuses))
                 {
                     self.report_violation(index, now, Rule::Availability, error.to_string());
                 }
