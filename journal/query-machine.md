@@ -36,3 +36,20 @@ retries, the exclusions and the next timer from that table alone. No timer is st
   that has ignored a retry as down until its next update.
 - **Treating one `invalid_proof` report as a lost result** would have let a dishonest owner fail every query while a coordinator is
   down. An old test caught that during the port.
+
+## Cost
+
+Measured on 1,000 owners of 20,000 to 60,000 rows, 4 coordinators and 66 realistic statements, without link-time optimization.
+Other builds oversubscribed the machine two to six times, so these CPU times are upper bounds, and latencies say little.
+
+| | Mean CPU time of an answer, two alternating runs |
+| --- | --- |
+| Every update reassesses every missing owner | 9.8 and 8.7 ms |
+| No pass while an unlisted owner is awaited and no retry can be due | 6.3 and 6.2 ms |
+| The same without row proofs, which 9% of the answers need | 4.0 ms (one run) |
+
+The two builds also differ by ten minutes of other changes. The guess was that tags would dominate, but the profile gave the
+reassessment 12.5% of the samples and all handling of updates 10.6%. Sync adds 1.5 ms and 10 kB, and results take 20 to 30 kB.
+Scaled linearly to 4,000 owners, that is still above the target of 10 ms. Evaluating the table (11%) and row proofs are next.
+
+`vfq query` took 40 ms of CPU with stored keys, and 160 ms in a new session. It syncs its checkpoint files 14 times on the way.
