@@ -12,7 +12,7 @@ mod key_mapping;
 mod merging;
 mod outer_select;
 mod owner_classes;
-mod parallel;
+pub mod parallel;
 pub mod query;
 mod result_group;
 mod subquery;

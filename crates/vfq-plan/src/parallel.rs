@@ -10,7 +10,7 @@ const MIN_THREAD_ITEM_COUNT: usize = 32_768;
 const MAX_THREAD_COUNT: usize = 8;
 
 /// Returns `convert` of each of `items`, in order.
-pub(super) fn map_items<'a, T: Sync, U: Send>(
+pub fn map_items<'a, T: Sync, U: Send>(
     items: &'a [T],
     convert: impl Fn(&'a T) -> U + Sync,
 ) -> Vec<U> {
@@ -22,8 +22,23 @@ pub(super) fn map_items<'a, T: Sync, U: Send>(
     results.into_iter().map(|result| result.expect("every chunk has been converted")).collect()
 }
 
+/// Like [`map_items`], for a few `tasks` that have `item_count` items in all.
+pub fn map_tasks<T: Send, U: Send>(
+    tasks: Vec<T>,
+    item_count: usize,
+    convert: impl Fn(T) -> U + Sync,
+) -> Vec<U> {
+    let thread_count = item_count.div_ceil(compute_chunk_size(item_count)).max(1);
+    let mut slots = Vec::from_iter(tasks.into_iter().map(|task| (Some(task), None)));
+    let chunk_size = slots.len().div_ceil(thread_count).max(1);
+    run_tasks(slots.chunks_mut(chunk_size), |slots| {
+        slots.iter_mut().for_each(|(task, result)| *result = task.take().map(&convert));
+    });
+    slots.into_iter().map(|(_, result)| result.expect("every task has been converted")).collect()
+}
+
 /// A stable sort.
-pub(super) fn sort_items<T: Send>(items: &mut [T], compare: impl Fn(&T, &T) -> Ordering + Sync) {
+pub fn sort_items<T: Send>(items: &mut [T], compare: impl Fn(&T, &T) -> Ordering + Sync) {
     let chunk_size = compute_chunk_size(items.len());
     if chunk_size < items.len() {
         run_tasks(items.chunks_mut(chunk_size), |chunk| chunk.sort_by(&compare));
@@ -65,6 +80,7 @@ mod tests {
             let mut expected = Vec::from_iter(indexes.iter().map(add_key));
             let mut actual = map_items(&indexes, add_key);
             assert_eq!(actual, expected);
+            assert_eq!(map_tasks(vec![1, 2, 3, 4], item_count, |task| task * 2), [2, 4, 6, 8]);
             expected.sort();
             sort_items(&mut actual, |left, right| left.0.cmp(&right.0));
             assert_eq!(actual, expected);

@@ -71,10 +71,10 @@ impl Session {
             let Contributions { verifier, snapshot, first_state, _renewal } =
                 self.fetch_contributions(sqls, &refined_plans, options, &mut stats).await?;
             let earliest_state = earliest_state.get_or_insert(first_state);
+            let initial_cpu_time = stats.verify_cpu_time;
             let committed =
                 measure_cpu_time(&mut stats.verify_cpu_time, || verifier.into_committed());
             stats.committed_after = start.elapsed();
-            let initial_cpu_time = stats.verify_cpu_time;
             let committed = committed.require_proofs(row_proofs.get_max_unproved_share());
             let mut committed = committed.map_err(QueryError::InvalidRequest)?;
             committed.allow_partial_proofs();

@@ -113,14 +113,17 @@ impl CellAccumulator {
 
     /// Iterates over the groups that have a row, in the order of their first cells.
     pub fn list_groups(&self) -> impl Iterator<Item = (GroupKey, GroupSummary)> {
+        (0..self.keys.len()).map(|index| self.get_group(index))
+    }
+
+    /// Returns the group at `index` of [`Self::group_keys`].
+    pub fn get_group(&self, index: usize) -> (GroupKey, GroupSummary) {
         let measure_count = self.codec.measure_bounds.len();
-        self.keys.iter().enumerate().map(move |(index, key)| {
-            let (measures, magnitudes) =
-                self.measures[index * measure_count..][..measure_count].iter().copied().unzip();
-            let [count, max_count] = self.counts[index];
-            let total = Aggregate { count, measures };
-            (key.clone(), GroupSummary { total, max_count, magnitudes })
-        })
+        let (measures, magnitudes) =
+            self.measures[index * measure_count..][..measure_count].iter().copied().unzip();
+        let [count, max_count] = self.counts[index];
+        let total = Aggregate { count, measures };
+        (self.keys[index].clone(), GroupSummary { total, max_count, magnitudes })
     }
 
     /// Returns the totals so far.

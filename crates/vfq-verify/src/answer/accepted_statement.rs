@@ -300,10 +300,8 @@ impl AcceptedStatement {
         let counts = inputs.map(|Contribution { row_count, partition, cells }| {
             accumulator.add_cells(partition, cells, row_count).expect(ACCEPTED)
         });
-        ScanSummary {
-            max_owner_count: counts.max().unwrap_or(0),
-            groups: accumulator.list_groups().collect(),
-        }
+        let max_owner_count = counts.max().unwrap_or(0);
+        ScanSummary::new(&accumulator, max_owner_count)
     }
 
     fn create_accumulator(&self, scan_index: usize) -> CellAccumulator {

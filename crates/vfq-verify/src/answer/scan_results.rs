@@ -169,13 +169,16 @@ impl ScanResults {
         Ok(())
     }
 
+    pub(super) fn count_groups(&self) -> usize {
+        self.accumulator.group_count()
+    }
+
     pub(super) fn finish(mut self) -> (ScanSummary, RoundContributions) {
         self.discard_unlogged_cells();
         // The stable sort merges the ascending runs of the entries.
         self.entries.sort_by_key(|&(owner, _)| owner);
         self.entries.retain(|&(owner, _)| self.slots.is_filled(owner));
-        let groups = self.accumulator.list_groups().collect();
-        let summary = ScanSummary { groups, max_owner_count: self.max_owner_count };
+        let summary = ScanSummary::new(&self.accumulator, self.max_owner_count);
         let (scan, cells) = (self.bound.scan, self.slots.into_contributions());
         (summary, RoundContributions { scan, cells, entries: self.entries })
     }

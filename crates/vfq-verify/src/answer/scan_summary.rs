@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use vfq_core::row_scan::{Cells, GroupSummary, MeasureMagnitude};
+use vfq_core::row_scan::{CellAccumulator, Cells, GroupSummary, MeasureMagnitude};
 use vfq_core::scan::GroupKey;
+use vfq_plan::parallel::{map_items, sort_items};
 
 /// What some owners have contributed to one scan.
 #[derive(Debug, Clone)]
@@ -14,6 +15,16 @@ pub(super) struct ScanSummary {
 }
 
 impl ScanSummary {
+    /// Summarizes the cells in `accumulator`.
+    pub fn new(accumulator: &CellAccumulator, max_owner_count: u64) -> Self {
+        // Sorting indexes moves less memory, and the keys are then allocated in the order of use.
+        let keys = accumulator.group_keys();
+        let mut indexes = Vec::from_iter(0..keys.len());
+        sort_items(&mut indexes, |&left, &right| keys[left].cmp(&keys[right]));
+        let groups = map_items(&indexes, |&index| accumulator.get_group(index));
+        Self { groups: groups.into_iter().collect(), max_owner_count }
+    }
+
     /// Summarizes the valid `cells` of one owner in `partition`.
     pub fn from_cells(partition: u32, cells: &Cells) -> Self {
         let groups = cells.iter().map(|(values, total)| {

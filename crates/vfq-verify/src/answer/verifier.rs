@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScanError;
+use vfq_plan::parallel::map_tasks;
 use vfq_plan::query::Query;
 use vfq_plan::{BoundPlan, EvaluationError, PlanError, bind_plan};
 
@@ -168,10 +169,12 @@ impl AnswerVerifier {
         // An excluded owner has rarely contributed, so adding up again is better than subtracting.
         let are_totals_valid =
             self.list_slots().all(|slots| !excluded.iter().any(|&owner| slots.is_filled(owner)));
-        let mut round_scans = self.round_scans.into_iter();
+        let group_count = self.round_scans.iter().map(ScanResults::count_groups).sum();
+        let mut round_scans =
+            map_tasks(self.round_scans, group_count, ScanResults::finish).into_iter();
         let accept_statement = |(statement, plan): (Statement, BoundPlan)| {
             let results = round_scans.by_ref().take(plan.row_scans.len());
-            let (summaries, round_scans) = results.map(ScanResults::finish).unzip();
+            let (summaries, round_scans) = results.unzip();
             AcceptedStatement {
                 state: self.state.clone(),
                 summaries: are_totals_valid.then_some(summaries),
