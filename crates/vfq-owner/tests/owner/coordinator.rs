@@ -400,6 +400,5 @@ fn convert_outcome(outcome: Outcome) -> ScanResult {
     match outcome {
         Outcome::Proof(reply) => Ok(reply.to_vec()),
         Outcome::Missing(reason) => Err(reason),
-        outcome => panic!("only a coordinator reports {outcome:?}"),
     }
 }

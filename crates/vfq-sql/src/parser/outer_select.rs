@@ -78,7 +78,7 @@ fn translate_selects(
             if !["*".to_owned(), format!("{table_name}.*")].contains(&item.to_string()) {
                 return Err(Diagnostic::unsupported(item, "* without a modifier"));
             }
-            items.extend((0..input_names.len()).map(|index| Item::Input(index)));
+            items.extend((0..input_names.len()).map(Item::Input));
             continue;
         }
         let (syntax, alias) = parse_item(item, tokens, &names)?;
