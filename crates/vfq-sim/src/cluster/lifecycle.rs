@@ -1,10 +1,12 @@
 //! Brings a cluster's processes up, and waits until they serve.
 
+use std::collections::BTreeSet;
 use std::net::TcpStream;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use vfq_admin::{NETWORK_FILE, Network, PartyRole};
 use vfq_core::ids::OwnerId;
 use vfq_owner::ControlClient;
 
@@ -32,10 +34,18 @@ impl ClusterDirectory {
         let all = self.processes().iter();
         let selected: Vec<_> =
             all.clone().filter(|process| process.host.as_deref() == host).collect();
-        let hosts: std::collections::BTreeSet<_> =
-            all.filter_map(|process| process.host.as_ref()).collect();
+        let hosts: BTreeSet<_> = all.filter_map(|process| process.host.as_ref()).collect();
         ensure!(!selected.is_empty(), "--host must name one of the cluster's hosts: {hosts:?}");
         Ok(selected)
+    }
+
+    /// Returns the owners that the steward has revoked, according to the cluster's network file.
+    pub(crate) fn read_revoked_owners(&self) -> anyhow::Result<BTreeSet<OwnerId>> {
+        let membership = Network::read(&self.path.join(NETWORK_FILE))?.membership;
+        let revoked = membership.iter().filter(|enrollment| {
+            enrollment.is_revoked && matches!(enrollment.party.role, PartyRole::Owner { .. })
+        });
+        Ok(revoked.map(|enrollment| OwnerId(enrollment.id)).collect())
     }
 
     /// Starts those of `processes` that are not running.
@@ -109,6 +119,7 @@ impl ClusterDirectory {
             ProcessKind::Coordinator { address } => TcpStream::connect(address).is_ok(),
             ProcessKind::StandaloneOwner { owner } => {
                 self.is_owner_serving(*owner).unwrap_or(false)
+                    || self.read_revoked_owners().is_ok_and(|owners| owners.contains(owner))
             }
             ProcessKind::Auditor => true,
             ProcessKind::OwnerHost { .. } => {

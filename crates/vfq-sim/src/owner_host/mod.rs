@@ -7,6 +7,7 @@ mod outages;
 mod report;
 mod simulated_owner;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +48,8 @@ const STEADY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub struct OwnerHost {
     /// By ascending identifier, without gaps.
     owners: Arc<[Arc<SimulatedOwner>]>,
+    /// The owners that no coordinator admits, so the host does not wait for them.
+    revoked_owners: BTreeSet<OwnerId>,
     settings: ClusterSettings,
     load_tasks: JoinSet<()>,
     _stop_runtimes: DropGuard,
@@ -98,7 +101,8 @@ impl OwnerHost {
         }
         let owners = try_join_all(starts).await?.into_iter().collect::<Result<_, _>>()?;
         let settings = directory.settings().clone();
-        Ok(Self { owners, settings, load_tasks: JoinSet::new(), _stop_runtimes })
+        let revoked_owners = directory.read_revoked_owners()?;
+        Ok(Self { owners, revoked_owners, settings, load_tasks: JoinSet::new(), _stop_runtimes })
     }
 
     /// Opens, closes or stalls the connections of `owner`. Panics if the host lacks it.
@@ -173,14 +177,15 @@ impl OwnerHost {
             directory.reload()?;
             let (load, start_ms) = directory.get_load();
             let statuses: Vec<Status> =
-                self.owners.iter().map(|owner| owner.handle.get_status()).collect();
+                self.list_enrolled_owners().map(|owner| owner.handle.get_status()).collect();
             report.ready_owner_count = statuses.iter().filter(|status| has_started(status)).count();
             report.row_loss_count =
                 statuses.iter().filter(|status| status.row_loss.is_some()).count();
             if applied_load != Some((load, start_ms)) {
                 // An owner that has lost rows needs the load, which appends them again.
                 let started_count = report.ready_owner_count + report.row_loss_count;
-                if applied_load.is_some() || started_count == self.owners.len() {
+                if applied_load.is_some() || started_count == statuses.len() {
+                    self.revoked_owners = directory.read_revoked_owners()?;
                     self.apply_load(load, start_ms);
                     applied_load = Some((load, start_ms));
                 }
@@ -257,8 +262,12 @@ impl OwnerHost {
         });
     }
 
+    fn list_enrolled_owners(&self) -> impl Iterator<Item = &Arc<SimulatedOwner>> {
+        self.owners.iter().filter(|owner| !self.revoked_owners.contains(&owner.id))
+    }
+
     fn is_connected(&self) -> bool {
-        self.owners.iter().filter(|owner| owner.is_online()).all(|owner| {
+        self.list_enrolled_owners().filter(|owner| owner.is_online()).all(|owner| {
             let status = owner.handle.get_status();
             status.row_loss.is_some()
                 || is_serving(&status)

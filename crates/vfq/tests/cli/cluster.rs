@@ -34,6 +34,23 @@ fn auditor_suspends_an_owner_with_one_false_row() {
 }
 
 #[test]
+fn resumes_a_cluster_with_revoked_owners() {
+    let cluster = TestCluster::start("--owners 3 --no-audit");
+    cluster.run_cluster_command("add-owner standalone").assert_success();
+    let revoke = "steward revoke --config DIR/steward.toml owners/1 standalone";
+    cluster.run_command(revoke).assert_success();
+    let expected = cluster.query_rows(COUNT_SQL);
+    cluster.run_cluster_command("down").assert_success();
+    cluster.run_cluster_command("up").assert_success();
+    assert_eq!(cluster.query_rows(COUNT_SQL), expected);
+
+    cluster.run_command("steward revoke --config DIR/steward.toml owners/2").assert_success();
+    cluster.run_cluster_command("up --wan").assert_success();
+    let answer = cluster.run_query(&[], "SELECT owner_id FROM records GROUP BY 1").parse_json();
+    assert_eq!(answer["rows"], json!([[0]]));
+}
+
+#[test]
 fn restarts_killed_processes() {
     let cluster = TestCluster::start("--owners 4 --registry-nodes 3");
     let expected = cluster.query_rows(COUNT_SQL);
