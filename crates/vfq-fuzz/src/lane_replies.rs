@@ -60,7 +60,7 @@ fn check_reply(input: &[u8]) -> Option<()> {
     PLAN.compute_root_digests(NetworkId(Hash::ZERO), &replies, |_| usize::MAX)[0]?;
     let content = PLAN.build_entry(&replies, &Hash::ZERO);
     for asker in &PLAN.scans()[0].askers {
-        let entry = content.select_blocks(&PLAN, &asker.request, Default::default()).unwrap();
+        let entry = content.select_blocks(&PLAN, asker, Default::default()).unwrap();
         for tagged in entry.blocks {
             let mut body = &tagged.block.body[..];
             let result_count = usize::from(Block::take_result(&mut body).unwrap().is_some());

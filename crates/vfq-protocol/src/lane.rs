@@ -15,12 +15,12 @@ use vfq_core::keys::{PublicKey, Signable, Signature};
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{
-    Block, BlockBody, LaneId, Manifest, Opening, Refusal, ResultLeaf, ResultRoot, ResultTag, Round,
-    RoundScan, ScanResult, compute_context,
+    Asker, Block, BlockBody, LaneId, MAX_REQUEST_BYTES, Manifest, Opening, Refusal, ResultLeaf,
+    ResultRoot, ResultTag, Round, RoundScan, ScanResult, compute_context,
 };
 
 use crate::rounds::{
-    AssignedScan, EntryBlocks, LaneTask, OwnerOpening, TaggedBlock, compress_scan,
+    AssignedScan, EntryBlocks, LaneTask, MAX_LANE_SCANS, OwnerOpening, TaggedBlock, compress_scan,
 };
 
 /// One lane of a round. It has at least one scan.
@@ -81,9 +81,16 @@ struct ScanItem<'a> {
 }
 
 impl LanePlan {
-    /// Returns `None` if the lane has no scan. `manifest` must be that of `content`.
+    /// Returns `None` if the lane has no scan, or exceeds a limit. Only a dishonest leader does that,
+    /// and honest owners could give no valid reply. `manifest` must be that of `content`.
     pub fn new(id: LaneId, content: Arc<Round>, manifest: &Manifest) -> Option<Self> {
         let scans = &content.lanes[id.lane.index()];
+        let asker_count: usize = scans.iter().map(|scan| scan.askers.len()).sum();
+        if asker_count > MAX_LANE_SCANS as usize
+            || scans.iter().any(|it| it.askers.is_empty() || it.scan.len() > MAX_REQUEST_BYTES)
+        {
+            return None;
+        }
         Some(Self {
             id,
             layout: MultiproofLayout::complete(scans.len().try_into().ok()?)?,
@@ -274,17 +281,17 @@ impl EntryContent {
         self.tree.root()
     }
 
-    /// Returns what the asker with the digest `request` receives of this entry of `plan` and
-    /// `owners`, or `None` if it has asked none of those owners.
+    /// Returns what `asker` receives of this entry of `plan` and `owners`, or `None` if it has asked
+    /// none of those owners. A leader can give two askers one request digest.
     pub fn select_blocks(
         &self,
         plan: &LanePlan,
-        request: &Hash,
+        asker: &Asker,
         owners: OwnerIndexes,
     ) -> Option<EntryBlocks> {
         let (mut blocks, mut withheld_positions, mut has_result) = (Vec::new(), Vec::new(), false);
         for ((position, scan), shared) in (0..).zip(plan.scans()).zip(&self.blocks) {
-            let Some(index) = scan.askers.iter().position(|asker| asker.request == *request) else {
+            let Some(index) = scan.askers.iter().position(|other| other == asker) else {
                 continue;
             };
             has_result |= !shared.block.body.is_empty();

@@ -53,7 +53,9 @@ impl From<Refusal> for MissingReason {
             Refusal::TooLarge => Self::TooLarge,
             Refusal::BandwidthLimit => Self::BandwidthLimit,
             Refusal::RateLimit => Self::RateLimit,
-            Refusal::NotAsked => Self::NotInRound,
+            // No honest owner sends this. `NotInRound` would let it block answers, since clients
+            // exclude no owner for that reason.
+            Refusal::NotAsked => Self::InvalidResult,
         }
     }
 }

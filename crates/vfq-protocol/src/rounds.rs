@@ -18,7 +18,7 @@ use crate::limits::MAX_PROOF_BYTES;
 use crate::proofs::MissingReason;
 pub use crate::scan_compression::{compress_scan, expand_scan};
 
-/// The most scans in one lane of a round.
+/// The most scans in one lane of a round. Each has a tag for each asker, and counts once for each.
 pub const MAX_LANE_SCANS: u32 = 4_096;
 /// The most bytes that one scan adds to a reply or an opening, besides its cells.
 pub const MAX_LEAF_OVERHEAD_BYTES: usize = 64;

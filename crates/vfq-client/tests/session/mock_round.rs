@@ -141,7 +141,8 @@ impl MockRound {
         let content = self.plan.build_entry(&replies, &Hash([coordinator as u8; 32]));
         let (lane, id) = (self.plan.id(), self.routes.get_coordinators()[coordinator].id);
         let entry = registry.sign_blocks(lane, id, owners.iter().copied(), content.root());
-        let blocks = content.select_blocks(&self.plan, &self.request, entry.body.owners.clone());
+        let asker = &self.plan.scans()[0].askers[0];
+        let blocks = content.select_blocks(&self.plan, asker, entry.body.owners.clone());
         let (index, logged) = registry.log_blocks(entry).unwrap();
         self.logged_owners[coordinator].extend(owners);
 

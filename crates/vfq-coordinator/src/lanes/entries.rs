@@ -200,6 +200,6 @@ impl OwnEntry {
     /// Returns the blocks for `asker`, unless it has asked none of the entry's owners.
     pub fn select_blocks(&self, plan: &LanePlan, asker: &Asker) -> Option<LaneEvent> {
         let owners = self.signed.body.owners.clone();
-        self.content.select_blocks(plan, &asker.request, owners).map(LaneEvent::Blocks)
+        self.content.select_blocks(plan, asker, owners).map(LaneEvent::Blocks)
     }
 }

@@ -111,3 +111,17 @@ fn refuses_a_heading_that_equals_a_field() {
     assert_eq!(load_values("ward,age\nA,\nA,40\nB,\nB,5\nC,7\n", "").unwrap().len(), 5);
     assert_eq!(load_values("name,age\nAnn,\nBob,40\nEve,\nKim,5\n", "").unwrap().len(), 4);
 }
+
+#[test]
+fn loads_records_with_a_key_that_resemble_subtotals_or_a_header() {
+    let format_fill = |key| format!("{key},{}\n", if key % 4 == 1 { ",90" } else { "S1,30" });
+    let input = format!("key,store,days_supply\n{}", String::from_iter((0..12).map(format_fill)));
+    assert_error(&input, &["may be a subtotal", "--id-column"]);
+    assert_eq!(load_values(input, "--id-column key").unwrap().len(), 12);
+    let input = format!("{HEADER}Ward 1,,,46\n{}", format_group(4));
+    assert!(load_values(input, "--id-column claim").unwrap_err().contains("may be a subtotal"));
+
+    let visits = String::from_iter((1..12).map(|key| format!("{key},2025-03-01,Ada,40\n")));
+    let input = format!("key,service_date,provider,age\n0,,,40\n{visits}");
+    assert_eq!(load_values(input, "").unwrap().len(), 12);
+}

@@ -126,3 +126,18 @@ async fn asker_above_its_rate_limit_gets_no_tag_and_the_signed_root_stays() {
     assert_eq!(decode_item(&reply), ScanReply { leaf, tags: [None][..].into() });
     assert_eq!(reply[..Opening::SIGNATURE_BYTES], shared_reply[..Opening::SIGNATURE_BYTES]);
 }
+
+/// An owner receives no signed request, so it cannot tell which scans an analyst has asked for.
+#[tokio::test]
+#[should_panic(expected = "known issue: a forged task uses up an analyst's rate limit")]
+async fn known_issue_forged_task_uses_up_no_limit_of_an_owner() {
+    let mut network = Network::start();
+    network.config.limits.analyst_scans_per_minute = Some(1);
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    network.request_cells(network.get_root().version).await.unwrap();
+    let forged_manifest = Hash([2; 32]);
+    request_reply(&network, forged_manifest, &group_by(&[SEX]), &[(2, 1)]).await;
+    let reply = request_reply(&network, MANIFEST, &group_by(&[AGE]), &[(2, 1)]).await;
+    let has_tag = decode_item(&reply).tags[0].is_some();
+    assert!(has_tag, "known issue: a forged task uses up an analyst's rate limit");
+}

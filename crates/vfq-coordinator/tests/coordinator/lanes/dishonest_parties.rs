@@ -1,13 +1,18 @@
 //! The rules that protect a lane from dishonest leaders, owners and analysts.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{Refusal, RoundId, hash_encoded_scan};
+use vfq_core::round::{MAX_REQUEST_BYTES, Refusal, RoundId, hash_encoded_scan};
 use vfq_protocol::RequestError;
 use vfq_protocol::proofs::MissingReason::{Declined, InvalidResult, NotInRound};
 use vfq_protocol::rounds::OwnerDelay::Missing;
-use vfq_protocol::rounds::{OpeningsRequest, RetryRequest, RoundProposal};
+use vfq_protocol::rounds::{
+    LaneEvent, MAX_LANE_SCANS, OpeningsRequest, RetryRequest, RoundProposal,
+};
 use vfq_verify::results::{OpenedResult, ResultStatus};
 
 use super::simulation::{OwnerFault, Simulation, encode_count_scan};
@@ -205,5 +210,50 @@ fn owner_that_replies_ever_later_delays_an_entry_by_less_than_300_ms() {
         let start_ms = simulation.now_ms;
         let query = simulation.run_query(1_200);
         assert!(simulation.verify_delivery(&query, 0, 0).entries[0].0 - start_ms < 300);
+    }
+}
+
+#[test]
+fn leader_cannot_send_an_analyst_the_results_of_another_by_repeating_a_request_digest() {
+    let mut simulation = Simulation::new(16);
+    let mut query = simulation
+        .build_query(&[("first".into(), OwnerSet::all()), ("second".into(), OwnerSet::all())]);
+    // Owners log and charge the first scan to analyst 0 alone.
+    Arc::make_mut(&mut query.content).lanes[0][0].askers[0].request = query.digests[1];
+    simulation.commit_query(&mut query);
+    simulation.run_for(100);
+    let mut received = BTreeSet::new();
+    for (_, _, analyst, update) in &simulation.updates {
+        if let LaneEvent::Blocks(entry) = &update.event {
+            received.extend(entry.blocks.iter().map(|block| (analyst.0, block.position)));
+        }
+    }
+    assert_eq!(received, [(0, 0), (1, 1)].into());
+}
+
+/// An honest owner's reply to such a lane is invalid or too large, which would exclude the owner.
+#[test]
+fn leader_excludes_no_owner_with_a_lane_above_the_limits() {
+    let max_count = MAX_LANE_SCANS as usize;
+    for (scan_bytes, asker_count, is_served) in [
+        (MAX_REQUEST_BYTES, max_count - 1, true),
+        (MAX_REQUEST_BYTES + 1, 1, false),
+        (1, max_count, false),
+        (1, 0, false),
+    ] {
+        let mut simulation = Simulation::new(16);
+        let target = OwnerSet::from_iter([OwnerId(3)]);
+        let mut query = simulation
+            .build_query(&[("scan".into(), OwnerSet::all()), (vec![1; scan_bytes].into(), target)]);
+        let askers = &mut Arc::make_mut(&mut query.content).lanes[0][1].askers;
+        askers.resize(asker_count, askers[0]);
+        simulation.propose_query(&query, Vec::new());
+        simulation.commit_query(&mut query);
+        simulation.run_for(1_000);
+        let deliveries = [0, 1].map(|index| simulation.verify_delivery(&query, 0, index));
+        let delays = Vec::from_iter(deliveries.iter().flat_map(|delivery| &delivery.delays));
+        let valid_count: usize = deliveries.iter().map(|it| it.list_valid_owners().len()).sum();
+        let expected_count = if is_served { 16 } else { 0 };
+        assert_eq!((delays, valid_count), (vec![], expected_count), "{scan_bytes}, {asker_count}");
     }
 }

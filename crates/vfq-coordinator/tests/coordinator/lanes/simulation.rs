@@ -58,6 +58,7 @@ pub struct SentRequest {
     pub coordinator: usize,
     pub owner: OwnerId,
     pub version: u64,
+    connection: ConnectionId,
     task: Bytes,
 }
 
@@ -350,12 +351,7 @@ impl Simulation {
             None => Ok(build_reply("owner", None)),
         };
         let now = self.now();
-        self.machines[coordinator].handle_outcome(
-            now,
-            get_connection(owner),
-            task.lane.lane,
-            outcome,
-        );
+        self.machines[coordinator].handle_outcome(now, request.connection, task.lane.lane, outcome);
     }
 
     fn execute_actions(&mut self) {
@@ -367,12 +363,13 @@ impl Simulation {
             } {
                 match action {
                     Action::SendLane { task, targets, .. } => {
-                        for (ConnectionId { owner, .. }, version) in targets {
+                        for (connection @ ConnectionId { owner, .. }, version) in targets {
                             let request = SentRequest {
                                 time_ms,
                                 coordinator,
                                 owner,
                                 version,
+                                connection,
                                 task: task.clone(),
                             };
                             self.requests.push(request.clone());

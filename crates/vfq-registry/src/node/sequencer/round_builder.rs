@@ -14,6 +14,8 @@ pub(super) struct RoundBuilder {
     pub round: Round,
     pub loads: [LaneLoad; Lane::ALL.len()],
     positions: BTreeMap<Bytes, ScanPosition>,
+    /// The number of askers, summed over the scans.
+    asker_count: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -26,7 +28,7 @@ struct ScanPosition {
 impl RoundBuilder {
     /// Returns whether each scan of `request` is new, or has equal owners and no exclusive asker.
     pub fn can_add(&self, request: &AuthenticatedRequest) -> bool {
-        self.positions.len() + request.scans.len() <= MAX_LANE_SCANS as usize
+        self.asker_count + request.scans.len() <= MAX_LANE_SCANS as usize
             && request.scans.iter().all(|scan| {
                 self.positions.get(&scan.scan).is_none_or(|known| {
                     !(known.is_exclusive || request.is_exclusive)
@@ -36,6 +38,7 @@ impl RoundBuilder {
     }
 
     pub fn add_request(&mut self, request: &AuthenticatedRequest) {
+        self.asker_count += request.scans.len();
         let mut is_lane_used = [false; Lane::ALL.len()];
         for scan in &request.scans {
             let known = *self.positions.entry(scan.scan.clone()).or_insert_with(|| {

@@ -9,9 +9,11 @@ use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Asker, Lane, LaneId, Round, RoundId};
+use vfq_protocol::rounds::MAX_LANE_SCANS;
 use vfq_replica::Replica;
 use vfq_replica::testing::TestRegistry;
 
+use super::round_builder::RoundBuilder;
 use super::round_queue::{MIN_ROUND_DURATION, RoundQueue};
 use super::window::MAX_ROUND_DURATION;
 use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
@@ -390,4 +392,15 @@ fn one_analysts_costly_batch_waits_as_long_as_its_client() {
     let outcomes = run_slow_burst(&[(0, 1_000_000); 24], 300);
     assert!(outcomes[..19].iter().all(|outcome| matches!(outcome, Some(Ok(_)))), "{outcomes:?}");
     assert!(outcomes.iter().all(Option::is_some), "{outcomes:?}");
+}
+
+#[test]
+fn shared_scans_count_against_the_size_of_a_lane_for_each_asker() {
+    let mut builder = RoundBuilder::default();
+    let request = build_request(0, 0, Lane::Fast, COST_US);
+    for _ in 0..MAX_LANE_SCANS {
+        assert!(builder.can_add(&request));
+        builder.add_request(&request);
+    }
+    assert!(!builder.can_add(&request));
 }

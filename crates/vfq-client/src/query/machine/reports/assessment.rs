@@ -200,7 +200,9 @@ impl LaneReports {
                 }
                 Report::Missing(_) | Report::Unusable(_) | Report::Repeated { .. } => continue,
             };
-            is_awaited |= timer.wait_until(now, time.min(deadline), name);
+            let others = ranks.clone().filter(|other| other.0 != rank);
+            let limit = others.filter_map(|(_, report, other)| self.limit_wait(report, other));
+            is_awaited |= timer.wait_until(now, limit.fold(time.min(deadline), Instant::min), name);
         }
         if is_awaited {
             return None;
@@ -225,6 +227,16 @@ impl LaneReports {
             }
             None => Failure::Lost,
         })
+    }
+
+    /// Returns until when an owner is awaited elsewhere, if the `report` of `reporter` is final. The
+    /// awaited coordinator cannot postpone that, and `reporter` cannot shorten its time after a retry.
+    fn limit_wait(&self, report: Report, reporter: &Coordinator) -> Option<Instant> {
+        matches!(report, Report::Missing(_) | Report::Unusable(_)).then_some(())?;
+        report.find_reason()?;
+        let retry_time = self.compute_retry_time().max(reporter.transfer_end.unwrap_or(self.start));
+        let end = retry_time + PROGRESS_TIMEOUT.max(self.grace_period);
+        Some(end.max(self.start + MAX_REPORTED_WAIT))
     }
 
     /// Returns when `coordinator`, which has been retried, counts as silent.
