@@ -132,7 +132,12 @@ With only a date and a diagnosis, 400 rows a night and 40% late records, `max_eq
 matches was rejected on paper: the fewer distinct rows a feed has, the more of a real repeat that would hide. Instead the guard estimates the new rows
 from those that have *no* match, divided by the share of stored rows that are unique. A pure repeat has no unmatched row, so it counts in full in any feed.
 In a test with 200 distinct values, none of 15 nights is refused, and each export that repeats 40% is. A feed in which every possible row occurs is still
-refused. One whose rows come in equal pairs looks less diverse than it is, so a repeat that is mixed with many late records can pass.
+refused.
+
+The first version had no limit on that quotient, and gave wrong counts with exit code 0. A corrected row has no match either, and where few stored rows are
+unique it stood for hundreds of new ones. On a running owner, a re-export with regenerated keys doubled 2,001 rows in equal pairs (2 corrected), and 3,000 rows
+of nine diagnoses (2% corrected). Now an unmatched row implies at most 3 new ones, so a complete re-export is refused unless a quarter of it has changed.
+The test with 200 values still passes. Feeds with even fewer values need a greater `max_equal_share`, which is the safe failure.
 
 ## Hashing during the input
 

@@ -21,6 +21,9 @@ const MIN_GUARDED_DATE_ROWS: u64 = 20;
 const MAX_DATE_LOST_SHARE: f64 = 0.5;
 /// This many added rows may equal stored ones, whatever their share.
 const MAX_UNGUARDED_EQUAL_ROWS: u64 = 20;
+/// The most new rows that one added row without a match implies. A corrected row has no match
+/// either, so without this limit a few corrections would hide a repeat where few rows are unique.
+const MAX_NEW_ROWS_PER_UNMATCHED_ROW: u64 = 3;
 
 pub fn list_violations(
     source: &SourceState,
@@ -174,7 +177,8 @@ fn estimate_repeats(
     // Only new rows lack a match, and they do so with the probability that a stored row is unique.
     let unmatched_count = comparable_count - equal_count;
     let new_count = (unmatched_count * rows.count_members()).checked_div(unique_count);
-    Ok(comparable_count.saturating_sub(new_count.unwrap_or(unmatched_count)))
+    let max_new_count = unmatched_count * MAX_NEW_ROWS_PER_UNMATCHED_ROW;
+    Ok(comparable_count.saturating_sub(new_count.unwrap_or(unmatched_count).min(max_new_count)))
 }
 
 /// Returns how many added records on `dates` can be paired with equal ones of `rows`.

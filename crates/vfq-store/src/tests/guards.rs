@@ -181,3 +181,21 @@ fn rows_that_are_equal_by_chance_are_not_taken_for_repeats() {
         assert_eq!(plan.violations, [Violation::EqualRows { equal_count: 160, added_count: 400 }]);
     }
 }
+
+/// Every row but one occurs `copy_count` times, so an unmatched row looks like many new ones.
+#[test]
+fn corrected_rows_do_not_hide_a_repeat_of_rows_that_are_not_unique() {
+    let build_row = |amount: i64| {
+        let values = [(SERVICE_DATE, FIRST_DATE), (DISPENSE_AMOUNT, amount)];
+        testing::Row::from(values.map(|(id, value)| (id, value.into())))
+    };
+    for (copy_count, corrected_count) in [(2, 1), (2, 200), (50, 20)] {
+        let (mut site, append) = (Site::new(), declare(Append, false, 1));
+        let mut rows = Vec::from_iter((0..=1_000).map(|index| build_row(index / copy_count)));
+        site.store_batch(&append, &build_keyless(&rows));
+        rows[..corrected_count].fill(build_row(9_999));
+        let equal_count = 1_001 - corrected_count as u64;
+        let plan = plan_batch(&site, &append, build_keyless(&rows));
+        assert_eq!(plan.violations, [Violation::EqualRows { equal_count, added_count: 1_001 }]);
+    }
+}
