@@ -95,6 +95,8 @@ mod tests {
         // Day 4 is a Monday.
         assert!(!check_scan(Partition::Week, exact(), select(SERVICE_DATE, 3, 5)));
         assert!(check_scan(Partition::Week, exact(), select(SERVICE_DATE, 4, 6)));
+        assert!(check_scan(Partition::SundayWeek, exact(), select(SERVICE_DATE, 3, 5)));
+        assert!(!check_scan(Partition::SundayWeek, exact(), select(SERVICE_DATE, 2, 6)));
     }
 
     #[test]

@@ -239,7 +239,7 @@ fn estimate_group_count(grouping: &RowGrouping, schema: &[Attribute]) -> f64 {
     let estimate = |level| estimate_key_count(Dimension::new(grouping.attribute, level), schema);
     match &grouping.partition {
         Partition::Level(level) => estimate(*level),
-        Partition::Week => estimate(Level::Exact) / 7.0,
+        Partition::Week | Partition::SundayWeek => estimate(Level::Exact) / 7.0,
         Partition::Classes(classes) => {
             classes.classes.iter().max().map_or(1.0, |&class| f64::from(class) + 1.0)
         }

@@ -68,6 +68,9 @@ impl ColumnGrouping {
             (Partition::Week, Value::Integer(week)) => {
                 ScalarFunction::TruncateToWeek.evaluate(&(week * 7).into())
             }
+            (Partition::SundayWeek, Value::Integer(week)) => {
+                ScalarFunction::TruncateToSunday.evaluate(&(week * 7).into())
+            }
             (Partition::Classes(_), Value::Integer(class)) => {
                 self.class_starts.get(*class as usize).cloned().unwrap_or(Value::Null)
             }
@@ -147,7 +150,7 @@ fn find_common_refinement(left: Partition, right: Partition) -> Partition {
     match (&left, &right) {
         (Partition::Level(fine), Partition::Level(coarse)) if fine.refines(*coarse) => left,
         (Partition::Level(coarse), Partition::Level(fine)) if fine.refines(*coarse) => right,
-        (Partition::Week, Partition::Week) => left,
+        _ if left == right => left,
         _ => EXACT,
     }
 }

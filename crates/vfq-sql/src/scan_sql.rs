@@ -44,6 +44,7 @@ fn describe_grouping(
     match partition {
         Partition::Level(level) => describe_dimension(Dimension::new(*id, *level), schema),
         Partition::Week => format!("DATE_TRUNC('week', {})", attribute.name),
+        Partition::SundayWeek => format!("DATE_TRUNC('week', {} + 1)::DATE - 1", attribute.name),
         Partition::Classes(Classes { boundaries, classes }) => {
             let starts = [&Value::Null].into_iter().chain(boundaries);
             let cases = starts.zip(classes).enumerate().map(|(index, (start, class))| {

@@ -18,6 +18,8 @@ pub enum Partition {
     Week,
     /// The key is the class of the value, and is never NULL.
     Classes(Classes),
+    /// The key counts weeks from Sunday, 1969-12-28. NULL maps to NULL.
+    SundayWeek,
 }
 
 /// Assigns a class to each range of values. NULL is below every other value.
@@ -34,7 +36,7 @@ impl Partition {
     pub fn is_valid_for(&self, value_type: &ValueType) -> bool {
         match self {
             Self::Level(level) => level.is_valid_for(value_type),
-            Self::Week => *value_type == ValueType::Date,
+            Self::Week | Self::SundayWeek => *value_type == ValueType::Date,
             Self::Classes(Classes { boundaries, classes }) => {
                 classes.len() == boundaries.len() + 1
                     && boundaries.is_sorted_by(|left, right| left < right)
@@ -48,7 +50,8 @@ impl Partition {
         match (self, raw) {
             (Self::Level(level), _) => level.apply(raw),
             (Self::Week, Value::Integer(day)) => find_week(*day).into(),
-            (Self::Week, _) => Value::Null,
+            (Self::SundayWeek, Value::Integer(day)) => find_week(day + 1).into(),
+            (Self::Week | Self::SundayWeek, _) => Value::Null,
             (Self::Classes(Classes { boundaries, classes }), _) => {
                 i64::from(classes[boundaries.partition_point(|boundary| boundary <= raw)]).into()
             }
@@ -62,7 +65,10 @@ impl Partition {
             (Self::Week, Domain::Integers { min, max }) => {
                 Domain::Integers { min: find_week(min), max: find_week(max) }
             }
-            (Self::Week, domain) => domain,
+            (Self::SundayWeek, Domain::Integers { min, max }) => {
+                Domain::Integers { min: find_week(min + 1), max: find_week(max + 1) }
+            }
+            (Self::Week | Self::SundayWeek, domain) => domain,
             (Self::Classes(Classes { classes, .. }), _) => {
                 Domain::Integers { min: 0, max: classes.iter().copied().max().unwrap_or(0).into() }
             }

@@ -128,7 +128,8 @@ impl Generator {
                 0 => Partition::Level(Level::Prefix(self.choose(&[1, 2, 3, 5, 7, 8, 9]))),
                 1 => Partition::Level(Level::Bucket(width)),
                 2 => Partition::Level(Level::Logarithmic(width)),
-                3 => Partition::Week,
+                3 if width % 2 == 0 => Partition::Week,
+                3 => Partition::SundayWeek,
                 4 => {
                     let boundaries = self.generate_boundaries(attribute);
                     let classes = 0..=boundaries.len() as u32;

@@ -58,6 +58,7 @@ impl LoggedQuery {
             match &group.partition {
                 Partition::Level(_) => None,
                 Partition::Week => Some(format!("the week of {name}")),
+                Partition::SundayWeek => Some(format!("the week from Sunday of {name}")),
                 Partition::Classes(classes) => {
                     let class_count = BTreeSet::from_iter(&classes.classes).len();
                     Some(format!("{class_count} classes of {name}"))

@@ -88,11 +88,12 @@ impl Scalar {
             TruncateToWeek | Extract(DatePart::IsoYear | DatePart::IsoWeek) => {
                 return Partition::Week;
             }
+            TruncateToSunday => return Partition::SundayWeek,
             Truncate(level) if level.is_valid_for(self.column.get_type(schema)) => level,
             Extract(DatePart::Year) => Level::Year,
             Extract(DatePart::Quarter) => Level::Quarter,
             Extract(DatePart::Month) => Level::Month,
-            Truncate(_) | TruncateToSunday | Extract(_) => Level::Exact,
+            Truncate(_) | Extract(_) => Level::Exact,
         })
     }
 }

@@ -172,6 +172,9 @@ fn find_group_range(partition: &Partition, group: &Value) -> [Value; 2] {
         (Partition::Level(level), &Value::Integer(key)) => {
             [key, key + 1].map(|key| level.find_start(&key.into()))
         }
+        (Partition::SundayWeek, &Value::Integer(week)) => {
+            [week, week + 1].map(|week| (7 * week - 4).into())
+        }
         (_, &Value::Integer(week)) => [week, week + 1].map(|week| (7 * week - 3).into()),
         (&Partition::Level(Level::Prefix(length)), Value::Text(text))
             if text.len() == length.into() =>

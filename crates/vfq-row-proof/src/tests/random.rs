@@ -189,7 +189,11 @@ impl Sampler {
             Level::Logarithmic(width),
         ];
         (levels.map(Partition::Level).into_iter())
-            .chain([Partition::Week, Partition::Classes(Classes { boundaries, classes })])
+            .chain([
+                Partition::Week,
+                Partition::SundayWeek,
+                Partition::Classes(Classes { boundaries, classes }),
+            ])
             .filter(|partition| partition.is_valid_for(&self.schema[attribute.index()].value_type))
             .choose(&mut self.rng)
             .unwrap()

@@ -94,6 +94,9 @@ fn list_values(partition: &Partition, key: &Value) -> ValueSet {
         (Partition::Week, &Value::Integer(week)) => {
             ValueSet::range((7 * week - 3).into(), Some((7 * week + 4).into()))
         }
+        (Partition::SundayWeek, &Value::Integer(week)) => {
+            ValueSet::range((7 * week - 4).into(), Some((7 * week + 3).into()))
+        }
         (&Partition::Level(Level::Prefix(length)), Value::Text(prefix))
             if prefix.len() == usize::from(length) =>
         {
@@ -119,7 +122,7 @@ mod tests {
         let date_partitions = [Level::Exact, Level::Month, Level::Quarter, Level::Year]
             .map(Partition::Level)
             .into_iter()
-            .chain([Partition::Week, Partition::Classes(classes)]);
+            .chain([Partition::Week, Partition::SundayWeek, Partition::Classes(classes)]);
         let code_partitions = [Level::Exact, Level::Prefix(1), Level::Prefix(3)];
         let cases = (date_partitions.map(|partition| (partition, &days)))
             .chain(code_partitions.map(|level| (Partition::Level(level), &codes)));

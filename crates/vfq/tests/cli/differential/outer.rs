@@ -25,6 +25,8 @@ const ANALYSES: &[&str] = &[
      FROM weekly w GROUP BY owner_id) SELECT sites.*, cv - AVG(cv) OVER () AS excess FROM sites ORDER BY 1",
     "SELECT DATE_TRUNC('week', service_date + INTERVAL 1 DAY) - INTERVAL 1 DAY AS week, COUNT(*) FROM records
      WHERE week >= '2026-03-03' GROUP BY 1 ORDER BY 1",
+    "SELECT DATE_TRUNC('week', service_date + 1)::DATE - 1 AS week, COUNT(*), MEDIAN(age) FROM records
+     GROUP BY 1 ORDER BY 1",
     "SELECT Band, N FROM (SELECT CASE WHEN age < 18 THEN 'Child' ELSE 'Adult' END AS band, COUNT(*) AS n
      FROM records GROUP BY 1) WHERE band = 'Child'",
     "SELECT COUNT(*), SUM(n), MAX(n), 1 AS one FROM (SELECT sex, COUNT(*) AS n FROM records GROUP BY 1) WHERE n < 0",
