@@ -81,4 +81,5 @@ Decoy rows depended on a gap in the segment's range, and a purged first or last 
 up to the last purged one, changes a segment that is appended between two parts. A flag for each segment would have to travel in roots, histories
 and challenges. Instead, every sorted segment has decoy rows once `purged_count` is above 0. So an owner's first compaction replaces all its sorted
 segments, its last part gets a version without loads, and it is planned again if a load has appended a sorted segment meanwhile. An owner that appends
-16,384 rows more often than it can compact therefore delays its first compaction.
+16,384 rows more often than it can compact therefore never finished: with 700,000 rows, 60 successive loads of 17,000 left all 100,000 retractions pending,
+and they were purged 3 s after the last. So once the compaction has been planned again, further large loads wait for it, for one compaction in an owner's life.

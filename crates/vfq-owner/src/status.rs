@@ -84,6 +84,11 @@ pub enum WaitReason {
          published once it has refilled, or the steward has raised it with SetRetractionQuota"
     )]
     RetractionQuota { row_count: u64, available_count: u64 },
+    #[error(
+        "a large load has restarted the owner's first compaction, so the stored loads are \
+         published after it"
+    )]
+    FirstCompaction,
 }
 
 /// The files of a watched directory that are not loaded.

@@ -139,7 +139,13 @@ impl Publisher {
             self.rewrites.start_job(&self.context, state.catalog(), root, &rows);
         }
         let (max_row_count, attribute_count) = pending.find_limits();
-        let (position, wait_reason) = select_position(&rows, max_row_count, &self.base, state);
+        let (position, mut wait_reason) = select_position(&rows, max_row_count, &self.base, state);
+        let mut content = Content { position, attribute_count };
+        if let Some(root) = &self.base.root
+            && self.rewrites.delays_rows(root, position.appended_count)
+        {
+            (content, wait_reason) = (Content::from_root(root), Some(WaitReason::FirstCompaction));
+        }
         self.context.set_wait_reason(wait_reason);
         self.sync_time = match wait_reason {
             Some(WaitReason::RetractionRate { delay_ms }) => {
@@ -147,7 +153,6 @@ impl Publisher {
             }
             _ => lacks_retractions(state, &self.base).then(Instant::now),
         };
-        let content = Content { position, attribute_count };
         let published = self.head.as_ref().and_then(Head::get_publication);
         if published.is_some_and(|published| Content::from_root(published.root()) == content)
             && !self.rewrites.needs_version()
@@ -217,12 +222,11 @@ impl Publisher {
             self.rewrites.restart_job();
             self.rewrites.start_job(&self.context, state.catalog(), root, rows);
         }
-        let mut part = self.rewrites.take_part().await?;
-        if let Some(root) = &self.base.root {
-            part.take_if(|part| part.omits_segment(root));
-            if part.as_ref().is_some_and(|part| part.starts_purging(root)) {
-                content = Content::from_root(root);
-            }
+        let part = self.rewrites.take_part(self.base.root.as_ref()).await?;
+        if let Some(root) = &self.base.root
+            && part.as_ref().is_some_and(|part| part.starts_purging(root))
+        {
+            content = Content::from_root(root);
         }
         if let Some(root) = &self.base.root
             && excess_count > part.as_ref().map_or(0, PreparedPart::count_saved_segments)

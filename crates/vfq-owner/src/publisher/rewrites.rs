@@ -61,6 +61,8 @@ pub struct RewriteSchedule {
     /// The versions that may still pass `job`. It starts at 0, because a process that publishes
     /// only one version would otherwise never merge.
     remaining_version_count: u32,
+    /// Whether the first compaction is repeated, because a load has appended a sorted segment.
+    is_repeating_first_compaction: bool,
 }
 
 impl RewriteSchedule {
@@ -124,8 +126,20 @@ impl RewriteSchedule {
         self.remaining_version_count = 0;
     }
 
-    /// Returns the part for the next version, if one is ready or the version must wait for it.
-    pub async fn take_part(&mut self) -> Result<Option<PreparedPart>, OwnerError> {
+    /// Returns whether the rows up to `appended_count` must wait for the first compaction of `root`.
+    /// They would invalidate its plan once more, so frequent large loads could prevent every erasure.
+    pub fn delays_rows(&mut self, root: &OwnerRoot, appended_count: u64) -> bool {
+        self.is_repeating_first_compaction &=
+            root.counters.purged_count == 0 && (self.job.is_some() || self.needs_version());
+        self.is_repeating_first_compaction
+            && appended_count >= root.count_appended_rows() + MIN_SORTED_ROW_COUNT
+    }
+
+    /// Returns the part for the version after `root`, if one is ready or the version must wait for it.
+    pub async fn take_part(
+        &mut self,
+        root: Option<&OwnerRoot>,
+    ) -> Result<Option<PreparedPart>, OwnerError> {
         if self.job.is_some() && self.remaining_version_count > 0 {
             self.remaining_version_count -= 1;
             return Ok(None);
@@ -136,6 +150,10 @@ impl RewriteSchedule {
         }
         let Some(part) = self.part.take() else { return Ok(None) };
         (self.unfinished, self.last_job_key) = ((!part.is_last).then(|| part.sealed.clone()), None);
+        if root.is_some_and(|root| part.omits_segment(root)) {
+            self.is_repeating_first_compaction = true;
+            return Ok(None);
+        }
         Ok(Some(part))
     }
 }
@@ -149,7 +167,7 @@ impl PreparedPart {
 
     /// Returns whether the part would leave a sorted segment of `root` without decoy rows, because a
     /// load has appended that since the plan.
-    pub fn omits_segment(&self, root: &OwnerRoot) -> bool {
+    fn omits_segment(&self, root: &OwnerRoot) -> bool {
         let is_sorted = |&row_count: &u64| row_count >= MIN_SORTED_ROW_COUNT;
         let logged = root.row_commitment.iter().flat_map(|rows| rows.segment_row_counts.iter());
         let replaced = self.sealed.rewrite.replaced.iter().map(|segment| segment.row_count);

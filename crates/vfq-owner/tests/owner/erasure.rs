@@ -258,3 +258,20 @@ async fn first_compaction_gives_every_sorted_segment_decoy_rows() {
     let report = vfq_owner::audit_owner(network.config.clone(), None).await.unwrap();
     assert_eq!(report.findings, []);
 }
+
+/// Each load appends a sorted segment, which the plan of the compaction in progress lacks.
+#[tokio::test]
+async fn first_compaction_ends_despite_successive_large_loads() {
+    // At most 32 versions pass each of a merge and the first attempt.
+    const MAX_LOAD_COUNT: usize = 80;
+    let network = Network::start();
+    network.set_quota(1 << 20);
+    let (owner, mut model) = start_model(&network, 200_000).await;
+    model.retract(&owner, 10_000..130_000).await.unwrap();
+    let has_purged = || network.get_root().counters.purged_count > 0;
+    for _ in (0..MAX_LOAD_COUNT).take_while(|_| !has_purged()) {
+        model.load(&owner, generate_batch(17_000), []).await.unwrap();
+    }
+    assert_eq!(network.get_root().counters.purged_count, 120_000);
+    network.assert_live_rows(&model).await;
+}
