@@ -151,6 +151,7 @@ fn rule_for_row_proofs_names_the_same_owners() {
         (0.25, "owner_id, payer, SUM(dispense_amount)", "GROUP BY 1, 2 LIMIT 999"),
         (0.6, "age, SUM(dispense_amount)", "GROUP BY 1"),
         (0.3, "sex, MAX(dispense_amount), MIN(age)", "GROUP BY 1"),
+        (0.6, "age, COUNT(drug_code), SUM(days_supply), SUM(dispense_amount)", "GROUP BY 1"),
         (0.9, "COUNT(*)", "AND age = 7"),
         (0.3, "sex, MAX(age), SUM(dispense_amount)", "GROUP BY 1"),
         (0.3, "owner_id, MAX(age), SUM(dispense_amount)", "GROUP BY 1"),
@@ -167,5 +168,5 @@ fn rule_for_row_proofs_names_the_same_owners() {
         );
         proved_counts.push(expected.len());
     }
-    assert_eq!(proved_counts, [4, 1, 2, 2, 2, 11, 3, 5, 0, 4, 0, 8]);
+    assert_eq!(proved_counts, [4, 1, 2, 2, 2, 11, 3, 5, 3, 0, 4, 0, 8]);
 }

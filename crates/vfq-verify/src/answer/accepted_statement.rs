@@ -7,6 +7,7 @@ use bytes::Bytes;
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::{CellAccumulator, CellCodec, Cells, RowScan};
 use vfq_core::state::OwnerRecord;
+use vfq_plan::parallel::map_tasks;
 use vfq_plan::table::ResultTable;
 use vfq_plan::{BoundPlan, Evaluation, EvaluationError};
 
@@ -173,8 +174,7 @@ impl AcceptedStatement {
                 });
                 if rule.may_require_proof(summary) {
                     let others = included.iter().copied().filter(|owner| !required.contains(owner));
-                    let others = self.list_candidates(index, rule, summary, others);
-                    self.find_large_contributions(index, rule, &others, &mut required);
+                    required.extend(self.find_large_contributions(index, rule, summary, others));
                 }
             }
         }
@@ -198,7 +198,10 @@ impl AcceptedStatement {
             is_allowed
                 .then(|| PartialClaim::new(contributions, self.state.catalog().attributes()))?
         };
-        (table, required.into_iter().map(|owner| (owner, find_part(owner))).collect())
+        let group_count = summaries.iter().map(|summary| summary.groups.len()).sum();
+        let parts =
+            map_tasks(Vec::from_iter(required), group_count, |owner| (owner, find_part(owner)));
+        (table, parts.into_iter().collect())
     }
 
     /// Returns those of the `required` proofs that the statement lacks.
@@ -253,44 +256,22 @@ impl AcceptedStatement {
         Some(ScanSummary::from_cells(partition, &appended.cells[position]))
     }
 
-    /// Drops most of `owners` that `rule` does not name, in one pass over their results. Bisecting
-    /// all owners would build hundreds of summaries, each with every group.
-    fn list_candidates(
+    /// Returns those of `owners` that `rule` names, in one pass over their results.
+    fn find_large_contributions(
         &self,
         scan_index: usize,
         rule: &ProofRule,
         summary: &ScanSummary,
         owners: impl Iterator<Item = OwnerId>,
     ) -> Vec<OwnerId> {
-        let (mut accumulator, mut thresholds) = (self.create_accumulator(scan_index), Vec::new());
-        let thresholds_by_key = rule.list_count_thresholds(summary);
-        let is_candidate = |&owner: &OwnerId| {
+        let mut accumulator = self.create_accumulator(scan_index);
+        let mut has_large_cell = rule.create_owner_check(summary);
+        let is_large = |&owner: &OwnerId| {
             let Some(input) = self.find_contribution(scan_index, owner) else { return false };
             let total_count = accumulator.add_cells(input.partition, input.cells, input.row_count);
-            let new_keys = accumulator.group_keys()[thresholds.len()..].iter();
-            thresholds.extend(new_keys.map(|key| *thresholds_by_key.get(key).unwrap_or(&u64::MAX)));
-            rule.is_large_total(total_count.expect(ACCEPTED))
-                || accumulator.list_last_counts().any(|(group, count)| count >= thresholds[group])
+            rule.is_large_total(total_count.expect(ACCEPTED)) || has_large_cell(&accumulator)
         };
-        owners.filter(is_candidate).collect()
-    }
-
-    /// Adds those of `owners` to `required` that `rule` names. A summary does not tell which owner
-    /// is the largest, so this bisects.
-    fn find_large_contributions(
-        &self,
-        scan_index: usize,
-        rule: &ProofRule,
-        owners: &[OwnerId],
-        required: &mut BTreeSet<OwnerId>,
-    ) {
-        for half in owners.chunks(owners.len().div_ceil(2).max(1)) {
-            match half {
-                _ if !rule.may_require_proof(&self.summarize_scan(scan_index, half)) => {}
-                [_] => required.extend(half),
-                _ => self.find_large_contributions(scan_index, rule, half, required),
-            }
-        }
+        owners.filter(is_large).collect()
     }
 
     /// Reads the contributions of `owners` to one scan again.

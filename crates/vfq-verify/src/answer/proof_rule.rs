@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
-use vfq_core::row_scan::GroupSummary;
+use vfq_core::row_scan::{CellAccumulator, GroupSummary};
 use vfq_core::scan::GroupKey;
 
 use super::scan_summary::ScanSummary;
@@ -26,7 +26,7 @@ pub(super) struct ProofRule<'a> {
     /// The deciding cell of each group that has one.
     cell_indexes: BTreeMap<&'a GroupKey, usize>,
     /// The totals of all included owners in each deciding cell.
-    cells: BTreeMap<usize, Magnitudes>,
+    cells: Vec<Magnitudes>,
     /// The sum of `cells`.
     returned_total: Magnitudes,
     /// The count of all groups, deciding or not.
@@ -34,7 +34,7 @@ pub(super) struct ProofRule<'a> {
 }
 
 /// A count, and for each measure a count of values and an absolute sum.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Magnitudes {
     count: f64,
     measures: SmallVec<[(f64, f64); 2]>,
@@ -47,15 +47,22 @@ impl<'a> ProofRule<'a> {
         cell_indexes: &[Option<usize>],
         max_unproved_share: f64,
     ) -> Self {
+        // A scan can have few of a statement's cells, so the rule numbers only those.
+        let mut used_indexes = Vec::from_iter(cell_indexes.iter().flatten().copied());
+        used_indexes.sort_unstable();
+        used_indexes.dedup();
         let (mut cells, mut returned_total) =
-            (BTreeMap::<_, Magnitudes>::new(), Magnitudes::default());
+            (vec![Magnitudes::default(); used_indexes.len()], Magnitudes::default());
         let returned = summary.groups.iter().zip(cell_indexes);
-        let returned = returned.filter_map(|((key, group), &index)| Some((key, group, index?)));
-        for (_, group, index) in returned.clone() {
-            returned_total.add_totals(group);
-            cells.entry(index).or_default().add_totals(group);
+        let returned = Vec::from_iter(returned.filter_map(|((key, group), &index)| {
+            Some((key, group, used_indexes.binary_search(&index?).ok()?))
+        }));
+        for &(_, group, index) in &returned {
+            let totals = Magnitudes::from_totals(group);
+            returned_total.add(&totals);
+            cells[index].add(&totals);
         }
-        let cell_indexes = returned.map(|(key, _, index)| (key, index)).collect();
+        let cell_indexes = returned.into_iter().map(|(key, _, index)| (key, index)).collect();
         Self {
             max_unproved_share,
             max_unproved_records: MAX_UNPROVED_RECORDS,
@@ -90,23 +97,50 @@ impl<'a> ProofRule<'a> {
         self.is_large(total_count as f64, self.total_count as f64, 1.0)
     }
 
-    /// Returns some groups, each with a count. An owner in `summary` that reaches none of those
-    /// counts needs no proof for any cell.
-    pub fn list_count_thresholds(&self, summary: &ScanSummary) -> BTreeMap<&GroupKey, u64> {
-        let cells = self.list_large_cells(summary).into_iter().map(|index| (index, Vec::new()));
-        let mut keys_by_cell = BTreeMap::from_iter(cells);
-        for (&key, index) in &self.cell_indexes {
-            keys_by_cell.entry(*index).and_modify(|keys| keys.push(key));
+    /// Returns a function that tells whether one of the owners in `summary` needs a proof for a cell.
+    /// Each call must pass the same accumulator, to which that owner's cells were added last.
+    pub fn create_owner_check(
+        &self,
+        summary: &ScanSummary,
+    ) -> impl FnMut(&CellAccumulator) -> bool {
+        let thresholds_by_cell = self.list_count_thresholds(summary);
+        // The deciding cell and the threshold of each group of the accumulator.
+        let (mut cell_indexes, mut thresholds) = (Vec::new(), Vec::new());
+        move |accumulator| {
+            for key in &accumulator.group_keys()[cell_indexes.len()..] {
+                let index = *cell_indexes.push_mut(self.cell_indexes.get(key).copied());
+                thresholds.push(index.map_or(u64::MAX, |index| thresholds_by_cell[index]));
+            }
+            if accumulator.list_last_counts().all(|(group, count)| count < thresholds[group]) {
+                return false;
+            }
+            let measure_count = self.returned_total.measures.len();
+            let groups = accumulator.list_last_counts().enumerate();
+            let groups = groups.filter_map(|(position, (group, count))| {
+                let measures = &accumulator.get_last_measures()[position * measure_count..];
+                let measures = (measures[..measure_count].iter())
+                    .map(|&(value_count, sum)| (value_count, sum.unsigned_abs().into()));
+                Some((cell_indexes[group]?, Magnitudes::new(count, measures)))
+            });
+            !self.select_large_cells(groups.collect()).is_empty()
         }
+    }
+
+    /// Returns a count for each cell. An owner in `summary` that reaches it in no group of the cell
+    /// needs no proof for that cell.
+    fn list_count_thresholds(&self, summary: &ScanSummary) -> Vec<u64> {
+        let mut group_counts = vec![0; self.cells.len()];
+        self.cell_indexes.values().for_each(|&index| group_counts[index] += 1);
         let share_of_total = self.max_unproved_share / (1.0 + self.max_unproved_share);
-        let thresholds = keys_by_cell.into_iter().flat_map(|(index, keys)| {
-            let Magnitudes { count, measures } = &self.cells[&index];
+        let mut thresholds = vec![u64::MAX; self.cells.len()];
+        for index in self.list_large_cells(summary) {
+            let Magnitudes { count, measures } = &self.cells[index];
             let max_count = self.max_unproved_records.max((count * share_of_total) as u64);
             // One record can make a sum large.
-            let threshold = if measures.is_empty() { max_count / keys.len() as u64 } else { 1 };
-            keys.into_iter().map(move |key| (key, threshold))
-        });
-        thresholds.collect()
+            thresholds[index] =
+                if measures.is_empty() { max_count / group_counts[index] } else { 1 };
+        }
+        thresholds
     }
 
     /// Returns the groups of one owner's `summary` that add to a cell for which it needs a proof.
@@ -120,21 +154,30 @@ impl<'a> ProofRule<'a> {
 
     /// Returns the ascending indexes of the cells for which an owner in `summary` may need a proof.
     fn list_large_cells(&self, summary: &ScanSummary) -> Vec<usize> {
-        let mut maxima = BTreeMap::<_, Magnitudes>::new();
-        for (key, group) in &summary.groups {
-            if let Some(&index) = self.cell_indexes.get(key) {
-                maxima.entry(index).or_default().add_maxima(group);
+        let groups = summary.groups.iter().filter_map(|(key, group)| {
+            Some((*self.cell_indexes.get(key)?, Magnitudes::from_maxima(group)))
+        });
+        self.select_large_cells(groups.collect())
+    }
+
+    /// Like [`Self::list_large_cells`], for the `maxima` of some groups, each with its cell's index.
+    fn select_large_cells(&self, mut maxima: Vec<(usize, Magnitudes)>) -> Vec<usize> {
+        maxima.sort_by_key(|&(index, _)| index);
+        maxima.dedup_by(|(index, group), (cell_index, cell)| {
+            if index == cell_index {
+                cell.add(group);
             }
-        }
+            index == cell_index
+        });
         // A lie must not raise the worth of a record, so the mean omits the owner's own sums.
         let compute_mean = |(index, &(value_count, sum)): (usize, &(f64, f64))| {
-            let own_sum: f64 = maxima.values().map(|cell| cell.measures[index].1).sum();
+            let own_sum: f64 = maxima.iter().map(|(_, cell)| cell.measures[index].1).sum();
             (sum - own_sum) / value_count.max(1.0)
         };
         let scan_means =
             Vec::from_iter(self.returned_total.measures.iter().enumerate().map(compute_mean));
-        let is_large_in_cell = |&(index, own): &(&usize, &Magnitudes)| {
-            let cell = &self.cells[index];
+        let is_large_in_cell = |(index, own): &&(usize, Magnitudes)| {
+            let cell = &self.cells[*index];
             let mut measures = own.measures.iter().zip(&cell.measures).zip(&scan_means);
             self.is_large(own.count, cell.count, 1.0)
                 || measures.any(|((&(own_count, own_sum), &(value_count, sum)), &scan_mean)| {
@@ -142,7 +185,7 @@ impl<'a> ProofRule<'a> {
                     self.is_large(own_count, value_count, 1.0) || self.is_large(own_sum, sum, mean)
                 })
         };
-        maxima.iter().filter(is_large_in_cell).map(|(&index, _)| index).collect()
+        maxima.iter().filter(is_large_in_cell).map(|&(index, _)| index).collect()
     }
 
     fn is_large(&self, own: f64, total: f64, record_value: f64) -> bool {
@@ -152,26 +195,31 @@ impl<'a> ProofRule<'a> {
 }
 
 impl Magnitudes {
-    fn add_totals(&mut self, group: &GroupSummary) {
+    fn new(count: u64, measures: impl Iterator<Item = (u64, u128)>) -> Self {
+        let measures = measures.map(|(value_count, sum)| (value_count as f64, sum as f64));
+        Self { count: count as f64, measures: measures.collect() }
+    }
+
+    fn from_totals(group: &GroupSummary) -> Self {
         let measures = group.total.measures.iter().zip(&group.magnitudes);
         let measures =
             measures.map(|(total, sums)| (total.non_null_count, sums.total_absolute_sum));
-        self.add(group.total.count, measures);
+        Self::new(group.total.count, measures)
     }
 
-    /// Adds upper bounds for any one of the owners in `group`.
-    fn add_maxima(&mut self, group: &GroupSummary) {
+    /// Returns upper bounds for any one of the owners in `group`.
+    fn from_maxima(group: &GroupSummary) -> Self {
         let measures = group.total.measures.iter().zip(&group.magnitudes).map(|(total, sums)| {
             (total.non_null_count.min(group.max_count), sums.max_absolute_sum.into())
         });
-        self.add(group.max_count, measures);
+        Self::new(group.max_count, measures)
     }
 
-    fn add(&mut self, count: u64, measures: impl ExactSizeIterator<Item = (u64, u128)>) {
-        self.count += count as f64;
-        self.measures.resize(measures.len(), (0.0, 0.0));
-        for (total, (value_count, sum)) in self.measures.iter_mut().zip(measures) {
-            *total = (total.0 + value_count as f64, total.1 + sum as f64);
+    fn add(&mut self, other: &Self) {
+        self.count += other.count;
+        self.measures.resize(other.measures.len(), (0.0, 0.0));
+        for (total, (value_count, sum)) in self.measures.iter_mut().zip(&other.measures) {
+            *total = (total.0 + value_count, total.1 + sum);
         }
     }
 }
