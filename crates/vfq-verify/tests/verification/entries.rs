@@ -1,13 +1,18 @@
 //! Entries and log proofs from dishonest owners, coordinators and registries.
 
+use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::round::*;
-use vfq_replica::testing::TestRound;
-use vfq_verify::SyncError;
-use vfq_verify::answer::ContributionError;
-use vfq_verify::results::{CheckedBlocks, EntryHistory, ResultStatus, RoundError};
+use vfq_plan::Plan;
+use vfq_replica::testing::{TestRound, derive_key};
+use vfq_verify::answer::{
+    AnswerVerifier, ContributionError, CoveragePolicy, CoverageScope, Statement,
+};
+use vfq_verify::results::{CheckedBlocks, EntryHistory, ResultStatus, RoundError, VerifiedRound};
+use vfq_verify::{SyncError, Trust};
 
 use crate::rounds::*;
 use crate::{OWNER, SLOTS};
@@ -237,4 +242,49 @@ fn fork_after_the_round_leaves_two_tips() {
         assert_eq!(history.list_checkpoints().count(), 3);
         assert_eq!(history.list_tips().len(), 1 + usize::from(is_forked));
     }
+}
+
+/// Both sets have the same keys, so the signatures of the checkpoint stay valid.
+#[test]
+fn rejects_an_entry_that_a_replaced_key_set_has_logged() {
+    let mut registry = build_registry();
+    let replaced = registry.state().catalog().key_set().clone();
+    let mut key_set = replaced.body.clone();
+    key_set.sequence += 1;
+    let key_set = Signed::sign(key_set, registry.state().network(), &derive_key("steward", 0));
+    registry.submit(&Write::InstallKeySet(key_set)).unwrap();
+    let mut round = TestRound::open(&registry, [&build_scan(0)]);
+    // A client has learned of the new set only from the round's checkpoint.
+    let trust = Trust::from_catalog(build_registry().state().catalog());
+    let (state, proof) = (round.round.state(), round.proof.clone());
+    round.round = VerifiedRound::verify(&trust, state, proof, &mut Default::default()).unwrap();
+    let entry = check_counts(&round, &[OWNER]).1;
+    // The first inclusion has one link, and the second has two.
+    for mut inclusion in [(); 2].map(|()| round.log_entry(entry.clone())) {
+        assert_eq!(verify_inclusion(&round, &inclusion), Ok(()));
+        inclusion.checkpoint.key_set = replaced.clone();
+        let expected = SyncError::ReplacedKeySet { sequence: 0, known_sequence: 1 };
+        assert_eq!(verify_inclusion(&round, &inclusion), Err(expected.into()));
+    }
+}
+
+#[test]
+fn counts_an_owner_in_no_scan_if_it_is_missing_from_one() {
+    let mut round = open_round(|_| (), |_| ());
+    let statement = Statement::new("SELECT COUNT(*) FROM records WHERE age = 2", Plan::OnDemand);
+    let state = round.round.state().clone();
+    let query = vfq_sql::parse_query(&statement.sql, state.catalog().attributes()).unwrap();
+    let policy = CoveragePolicy { min_coverage: 0.0, scope: CoverageScope::All };
+    let mut answer = AnswerVerifier::new(&state, policy, vec![(statement, query); 2]).unwrap();
+    let block = build_counts(&round, &OWNERS, 4);
+    let checked = deliver_block(&mut round, 0, &OWNERS, block).unwrap();
+    assert_eq!(add_results(&mut answer, &checked), []);
+    for result in checked.blocks()[0].list_results().skip(1) {
+        answer.add_block_result(1, result).unwrap();
+    }
+    let answer = answer.finish().unwrap();
+    for statement in &answer.summary().statements {
+        assert_eq!(statement.owners.included, OWNERS[1..]);
+    }
+    assert_eq!(answer.table().rows[0].cells[0].to_string(), "8");
 }

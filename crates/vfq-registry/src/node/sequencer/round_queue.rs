@@ -87,7 +87,7 @@ struct LaneQueue {
     /// A request waits in the slowest lane that it uses, at most until the given time.
     requests: FairQueue<(AuthenticatedRequest, Duration)>,
     window: Window,
-    /// Whether requests may wait for only one window.
+    /// Whether requests may wait for only half a window, which is the largest round.
     is_overloaded: bool,
     /// The least length of `requests` in the previous interval and in this one.
     min_lengths: [usize; 2],
@@ -168,7 +168,7 @@ impl RoundQueue {
         // An analyst's own batch may always wait behind itself, since that delays nobody else.
         let (own_wait_us, other_wait_us) = lane.requests.compute_waits(analyst, cost_us);
         if own_wait_us + other_wait_us >= limits.burst_capacity_us
-            || (lane.is_overloaded && other_wait_us >= lane.window.get_size_us())
+            || (lane.is_overloaded && other_wait_us >= lane.window.get_size_us() / 2)
         {
             lane.has_refused_in_interval |= other_wait_us > own_wait_us;
             let reason = "the analyst's share of the next rounds is full";

@@ -262,7 +262,8 @@ fn keeps_goodput_and_bounds_the_wait_at_twice_any_capacity() {
     {
         let totals = owners.run_load(spread_over_analysts(2 * capacity));
         assert!(totals.answered_count >= 95 * capacity / 10, "{totals:?} at {capacity}");
-        assert!(totals.max_latency_ms <= 600, "{} ms at {capacity}", totals.max_latency_ms);
+        let max_latency_ms = (400_000 / capacity).min(500);
+        assert!(totals.max_latency_ms <= max_latency_ms, "{totals:?} at {capacity}");
     }
 }
 
