@@ -83,6 +83,9 @@ impl CommittedAnswer {
     /// Lists the selected owners that have retracted rows since `earlier`, at which an attempt
     /// showed them the scans.
     pub fn record_earlier_attempt(&mut self, earlier: &VerifiedState) {
+        if earlier.tree_size() == self.state.tree_size() {
+            return;
+        }
         let count_retractions = |state: &VerifiedState, owner| {
             Some(state.get_owner(owner)?.current_summary()?.retracted_count)
         };
