@@ -7,7 +7,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::OwnerId;
 use vfq_core::schema::Attribute;
-use vfq_core::state::OwnerRecord;
+use vfq_core::state::{OwnerRecord, RootSummary};
 use vfq_files::FileFormat;
 
 use crate::oracle::{OwnerRows, check_answer};
@@ -67,8 +67,8 @@ pub struct AnswerCosts {
 pub(super) struct RecordedAnswer {
     pub sql: String,
     pub rows_json: String,
-    /// Each included owner with the `row_count` and the `retracted_count` of its root.
-    pub included: Vec<(OwnerId, u64, u64)>,
+    /// Each included owner with the summary of its root.
+    pub included: Vec<(OwnerId, RootSummary)>,
 }
 
 impl RunRecord {
@@ -98,12 +98,10 @@ impl RunRecord {
         let Some((schema, records)) = &self.registry else { return Ok(()) };
         let records = BTreeMap::from_iter(records.iter().map(|record| (record.id(), record)));
         for answer in &self.answers {
-            let owners = answer.included.iter().map(|&(owner, row_count, retracted_count)| {
+            let owners = answer.included.iter().map(|&(owner, summary)| {
                 let mut record = OwnerRecord::clone(
                     records.get(&owner).context("an included owner has no record")?,
                 );
-                let latest = record.latest_summary().context("an included owner has no root")?;
-                let summary = vfq_core::state::RootSummary { row_count, retracted_count, ..latest };
                 (record.root, record.omitted_root) = (None, Some(summary));
                 open_rows(&record)
             });

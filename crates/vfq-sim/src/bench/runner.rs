@@ -195,7 +195,7 @@ fn record_answer(sql: String, answer: &Answer) -> RecordedAnswer {
         sql,
         rows_json: serde_json::to_string(&answer.table().rows).expect("cells serialize to JSON"),
         included: (answer.summary().statements[0].owners.included.iter().zip(answer.included()))
-            .map(|(&owner, root)| (owner, root.row_count, root.retracted_count))
+            .map(|(&owner, root)| (owner, root))
             .collect(),
     }
 }
