@@ -13,8 +13,9 @@ use vfq_protocol::proofs::MissingReason;
 
 use super::admission::Ticket;
 
-/// The memory for the results of finished jobs, apart from the latest.
-const MAX_CACHED_BYTES: usize = 1 << 20;
+/// The memory for the results of finished jobs, apart from the latest. It holds about 100 small
+/// proofs, so that a retry through the other coordinator seldom proves again.
+const MAX_CACHED_BYTES: usize = 4 << 20;
 
 /// An encoded `ProvedCells`, or the reason that there is none.
 pub type JobResult = Result<Bytes, MissingReason>;
