@@ -25,4 +25,4 @@ outer `SELECT`, whose inputs are the largest parts of the output that have no wi
 - Welford's update gave 2.0000000000000004 for the variance of 1, 3, 3, 5. Two passes give 2.
 - Requiring row proofs for every inner row of a table by owner is the rule that once made the network collapse. So the result is marked as
   resting on owners' own claims instead.
-- Owners' weeks start on Monday, so weeks from Sunday are computed from days. That costs up to seven times the cells, and counts as days for disclosure.
+- Owners' weeks start on Monday, so weeks from Sunday were first computed from days. Those count as single days for disclosure, which refused a median age by week. Owners now have a partition for them.
