@@ -89,7 +89,7 @@ fn get_root_size(record: &OwnerRecord) -> RootSize {
 }
 
 fn build_total_scan(filter: Predicate<AttributeId>) -> RowScan {
-    RowScan { filter, groups: Vec::new(), measures: vec![DISPENSE_AMOUNT] }
+    RowScan { filter, groups: Vec::new(), measures: vec![DISPENSE_AMOUNT], patients: None }
 }
 
 /// Groups all rows by `attribute`, at the finest level that has few enough cells.
@@ -109,6 +109,7 @@ fn build_distribution_scan(
         filter: Predicate::TRUE,
         groups: Vec::from_iter(group),
         measures: Vec::from_iter(value_type.numeric_scale().map(|_| attribute)),
+        patients: None,
     }
 }
 

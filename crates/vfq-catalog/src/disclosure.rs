@@ -48,7 +48,7 @@ pub fn to_row_scan(definition: &ViewDefinition) -> RowScan {
         partition: Partition::Level(dimension.level),
     });
     let (filter, measures) = (definition.filter.clone(), definition.measures.clone());
-    RowScan { filter, groups: groups.collect(), measures }
+    RowScan { filter, groups: groups.collect(), measures, patients: None }
 }
 
 #[cfg(test)]
@@ -77,7 +77,8 @@ mod tests {
         let check_scan = |date: Partition, age: Partition, filter| {
             let groups = [(SERVICE_DATE, date), (AGE, age)]
                 .map(|(attribute, partition)| RowGrouping { attribute, partition });
-            let scan = RowScan { filter, groups: groups.into(), measures: Vec::new() };
+            let scan =
+                RowScan { filter, groups: groups.into(), measures: Vec::new(), patients: None };
             check_scan(DisclosureLimit::default(), &scan, &build_base_schema()).is_ok()
         };
         let exact = || Partition::Level(Level::Exact);

@@ -255,7 +255,7 @@ mod tests {
     #[test]
     fn estimates_a_full_scan_for_filters_that_no_order_serves() {
         let estimate_us = |filter| {
-            let scan = RowScan { filter, groups: Vec::new(), measures: Vec::new() };
+            let scan = RowScan { filter, groups: Vec::new(), measures: Vec::new(), patients: None };
             estimate_scan_cost(&scan, &build_base_schema(), 3_000_000).evaluation_us
         };
         let equals = |attribute, value: Value| Predicate::In(attribute, ValueSet::single(value));

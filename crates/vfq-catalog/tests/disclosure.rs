@@ -60,7 +60,12 @@ fn generate_scan(random: &mut impl Rng) -> RowScan {
             };
             Some(RowGrouping { attribute, partition })
         });
-    RowScan { groups: groups.collect(), filter: generate_filter(4, random), measures: Vec::new() }
+    RowScan {
+        groups: groups.collect(),
+        filter: generate_filter(4, random),
+        measures: Vec::new(),
+        patients: None,
+    }
 }
 
 /// Returns the terms of the disjunctive normal form of `filter`.
@@ -143,6 +148,7 @@ fn exponentially_many_alternatives_are_refused_only_if_they_could_narrow() {
             filter: Predicate::And(exclusions.collect()),
             groups: Vec::new(),
             measures: Vec::new(),
+            patients: None,
         }
     };
     assert!(narrows_to(&exclude_periods(1), &build_base_schema(), SINGLE_DAY));
@@ -161,7 +167,7 @@ fn a_weekday_filter_with_further_conditions_is_not_narrow() {
     });
     for conditions in [vec![female.clone(); 100], vec![Predicate::Or(periods.collect())]] {
         let filter = Predicate::And([vec![weekdays.clone()], conditions].concat());
-        let scan = RowScan { filter, groups: Vec::new(), measures: Vec::new() };
+        let scan = RowScan { filter, groups: Vec::new(), measures: Vec::new(), patients: None };
         assert!(!narrows_to(&scan, &build_base_schema(), SINGLE_DAY));
     }
 }
@@ -182,7 +188,7 @@ fn last_age_band_counts_as_a_single_age_beside_a_single_day() {
         let groups = [(SERVICE_DATE, date_level), (AGE, Level::Bucket(band_width))].map(
             |(attribute, level)| RowGrouping { attribute, partition: Partition::Level(level) },
         );
-        let scan = RowScan { filter, groups: groups.into(), measures: Vec::new() };
+        let scan = RowScan { filter, groups: groups.into(), measures: Vec::new(), patients: None };
         let actual = narrows_to(&scan, &build_base_schema(), SINGLE_DAY | SINGLE_AGE);
         assert_eq!(actual, expected, "{scan:?}");
     }
@@ -194,7 +200,7 @@ fn last_age_band_counts_as_a_single_age() {
     for (filter, expected) in [(Predicate::TRUE, true), (below_110, false)] {
         let groups =
             vec![RowGrouping { attribute: AGE, partition: Partition::Level(Level::Bucket(10)) }];
-        let scan = RowScan { filter, groups, measures: Vec::new() };
+        let scan = RowScan { filter, groups, measures: Vec::new(), patients: None };
         assert_eq!(narrows_to(&scan, &build_base_schema(), SINGLE_AGE), expected);
     }
 }

@@ -22,7 +22,8 @@ fn estimates_tables_by_sex_within_half_of_their_measured_size() {
             attribute,
             partition: Partition::Level(level),
         });
-        let scan = RowScan { filter: Predicate::TRUE, groups: groups.collect(), measures };
+        let scan =
+            RowScan { filter: Predicate::TRUE, groups: groups.collect(), measures, patients: None };
         let bytes = estimate_scan_cost(&scan, &build_base_schema(), 1_000_000).result_bytes;
         assert!(bytes.abs_diff(measured_bytes) < measured_bytes / 2, "{bytes} bytes for {scan:?}");
     }

@@ -25,7 +25,7 @@ pub fn is_covered(scan: &RowScan) -> bool {
 
 /// Returns disjoint conjunctions whose union is the filter, or `None` if `scan` is not covered.
 pub fn expand_filter(scan: &RowScan) -> Option<Vec<Conjunction>> {
-    if scan.attributes().len() > MAX_COLUMN_COUNT {
+    if scan.patients.is_some() || scan.attributes().len() > MAX_COLUMN_COUNT {
         return None;
     }
     restrict_conjunctions(vec![Conjunction::new()], &scan.filter, true, &mut { MAX_VISIT_COUNT })

@@ -57,7 +57,12 @@ static PERIOD: LazyLock<Period> = LazyLock::new(|| {
     let layouts = segments.map(|segment| Layout { segments: vec![segment.summary.clone()] });
     let (row_count, commitment) = (layouts.row_count(), layouts.compute_commitment());
 
-    let scan = RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: vec![AGE] };
+    let scan = RowScan {
+        filter: Predicate::TRUE,
+        groups: Vec::new(),
+        measures: vec![AGE],
+        patients: None,
+    };
     let (codec, mut cells) = (CellCodec::new(&scan, &schema).unwrap(), Cells::new());
     data.scan_rows(2..9, None, &mut |rows| rows.add_to_cells(&scan, &mut cells)).unwrap();
     let true_cells = codec.encode_cells(&cells);

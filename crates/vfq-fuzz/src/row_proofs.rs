@@ -148,7 +148,7 @@ fn build_version(
 }
 
 fn build_scans() -> [RowScan; 1] {
-    [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: vec![AGE] }]
+    [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: vec![AGE], patients: None }]
 }
 
 fn list_summaries(segments: &[&SealedSegment]) -> Vec<SegmentSummary> {

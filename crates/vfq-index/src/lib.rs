@@ -195,6 +195,9 @@ impl RowIndex {
         output: &mut Vec<u8>,
     ) -> Result<(), EvaluationError> {
         let codec = CellCodec::new(scan, schema)?;
+        if scan.patients.is_some() {
+            return Err(RowScanError::InvalidPatientKey.into());
+        }
         let max_cell_count =
             max_result_bytes.saturating_mul(MAX_CELLS_PER_BYTE).min(MAX_RESULT_CELLS);
         let (added, subtracted) =

@@ -94,7 +94,7 @@ mod tests {
             (SEX, Level::Exact, select_range(AGE, 50), [true, false, true, true]),
         ] {
             let groups = vec![RowGrouping { attribute, partition: Partition::Level(level) }];
-            let scan = RowScan { groups, measures: vec![DISPENSE_AMOUNT], filter };
+            let scan = RowScan { groups, measures: vec![DISPENSE_AMOUNT], filter, patients: None };
             assert_eq!(policies.map(|policy| is_allowed(policy, &scan)), expected, "{scan:?}");
         }
     }
@@ -106,6 +106,7 @@ mod tests {
             groups: vec![RowGrouping { attribute: SERVICE_DATE, partition }],
             measures: vec![AGE],
             filter: Predicate::In(AGE, ValueSet::range(40.into(), Some(42.into()))),
+            patients: None,
         };
         for allow_single_age in [false, true] {
             let policy = DisclosurePolicy { allow_single_age, ..DisclosurePolicy::default() };

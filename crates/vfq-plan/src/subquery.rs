@@ -108,7 +108,12 @@ impl Subquery {
     pub fn build_row_scan(&self) -> RowScan {
         let measures =
             if let Quantity::Measure(id) = self.quantity { vec![id] } else { Vec::new() };
-        RowScan { filter: self.filter.clone(), groups: self.groups.clone(), measures }
+        RowScan {
+            filter: self.filter.clone(),
+            groups: self.groups.clone(),
+            measures,
+            patients: None,
+        }
     }
 }
 

@@ -146,7 +146,7 @@ impl From<&ValueType> for CellType {
     fn from(value_type: &ValueType) -> Self {
         match *value_type {
             ValueType::Category { .. } | ValueType::Code { .. } => Self::Text,
-            ValueType::Integer { .. } => Self::Integer,
+            ValueType::Integer { .. } | ValueType::PatientKey => Self::Integer,
             ValueType::Decimal { scale, .. } => Self::Decimal { scale },
             ValueType::Date => Self::Date,
             ValueType::Boolean => Self::Boolean,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::AttributeId;
-use vfq_core::schema::{Attribute, find_attribute};
+use vfq_core::schema::{Attribute, ValueType, find_attribute};
 use vfq_core::state::Catalog;
 
 use crate::Rejection;
@@ -46,6 +46,10 @@ pub(crate) fn adopt_attribute(
         }
         return Ok(id);
     }
+    if attribute.value_type == ValueType::PatientKey && catalog.format_version() < FormatVersion::V4
+    {
+        return Err(Rejection::Malformed("a patient key needs format version 4".into()));
+    }
     let is_v1 = catalog.format_version() == FormatVersion::V1;
     let max_count = if is_v1 { V1_MAX_ATTRIBUTES } else { MAX_ATTRIBUTES };
     check_limit("attribute_count", catalog.attributes().len() as u64 + 1, max_count)?;
@@ -66,6 +70,10 @@ pub(crate) fn retire_attributes(
             }
             Some(attribute) if id.index() < BASE_ATTRIBUTE_COUNT => {
                 return Err(Rejection::BaseAttribute(attribute.name.clone()));
+            }
+            // A second patient key would share the slot of the first in every row commitment.
+            Some(attribute) if attribute.value_type == ValueType::PatientKey => {
+                return Err(Rejection::Malformed("the patient key cannot be retired".into()));
             }
             Some(_) => {}
         }

@@ -67,6 +67,7 @@ impl<'a> ScanPlan<'a> {
         listed_groups: Option<BTreeSet<u32>>,
     ) -> Result<Self> {
         scans.iter().try_for_each(|scan| scan.validate(schema))?;
+        require(scans.iter().all(|scan| scan.patients.is_none()), "a scan counts patients")?;
         require(
             count_nodes(scans) <= MAX_NODE_COUNT,
             "the scans have over 65,536 conditions and operators",

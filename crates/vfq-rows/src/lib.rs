@@ -1,5 +1,7 @@
 //! Rows in columnar batches, as ingest produces them and view builders consume them.
 
+mod patients;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::iter::repeat_n;
@@ -9,6 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vfq_core::aggregate::Aggregate;
 use vfq_core::ids::AttributeId;
+use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::schema::{Attribute, Domain, ValueType};
 use vfq_core::value::Value;
@@ -19,7 +22,7 @@ pub const NULL_INTEGER: i64 = i64::MIN;
 /// The values of one attribute in consecutive rows.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Column {
-    /// Integers, decimals, dates or booleans, with [`NULL_INTEGER`] for NULL.
+    /// Integers, decimals, dates, booleans or patient keys, with [`NULL_INTEGER`] for NULL.
     Integers(Vec<i64>),
     /// Categories or codes.
     Texts {
@@ -174,11 +177,14 @@ impl Column {
 
 impl RowBatch {
     /// Adds the rows that match `scan`, which must be valid, to `cells`, one row at a time. This
-    /// defines the result of a row scan.
+    /// defines the result of a row scan. For a patient scan, the batch must have all of an owner's rows.
     pub fn add_to_cells(&self, scan: &RowScan, cells: &mut Cells) {
+        if let Some(patients) = &scan.patients {
+            return self.add_patients(scan, patients, cells);
+        }
         for row_index in 0..self.row_count {
             let get_value = |attribute| self.get_value(attribute, row_index);
-            if !scan.filter.evaluate(&|attribute, set| set.contains(&get_value(attribute))) {
+            if !self.matches_filter(&scan.filter, row_index) {
                 continue;
             }
             let key = scan.groups.iter().map(|key| key.partition.apply(&get_value(key.attribute)));
@@ -192,6 +198,10 @@ impl RowBatch {
                 }
             }
         }
+    }
+
+    fn matches_filter(&self, filter: &Predicate<AttributeId>, row_index: usize) -> bool {
+        filter.evaluate(&|attribute, set| set.contains(&self.get_value(attribute, row_index)))
     }
 
     /// Returns the value of `attribute` at `row_index`, which must be below `row_count`.

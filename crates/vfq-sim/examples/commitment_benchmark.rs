@@ -110,7 +110,7 @@ async fn request_proof(
 ) -> Result<RowProofOutcome> {
     let amounts = ValueSet::range(rand::random_range(-1_000_000..0).into(), None);
     let filter = Predicate::and([filter, Predicate::In(DISPENSE_AMOUNT, amounts)]);
-    let scans = [RowScan { filter, groups: Vec::new(), measures: Vec::new() }];
+    let scans = [RowScan { filter, groups: Vec::new(), measures: Vec::new(), patients: None }];
     let mut responses = link.send_request(Request::ProveRows(RowProofRequest::new(
         &scans,
         vec![RootId { owner: OWNER, version, log_index: 0 }],

@@ -196,6 +196,7 @@ fn measure_statements(
                 filter: Predicate::and([filter.clone(), window.clone()]),
                 groups: groups.clone(),
                 measures: measures.clone(),
+                patients: None,
             };
             let name = format!("{filter_name}, {shape_name}");
             if name.contains(&options.scans) {

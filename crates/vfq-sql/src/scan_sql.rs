@@ -17,7 +17,7 @@ pub fn describe_view(definition: &ViewDefinition, schema: &[Attribute]) -> Strin
 
 /// Returns the statement whose result is the cells of `scan`, which must be valid for `schema`.
 pub fn describe_scan(
-    RowScan { filter, groups, measures }: &RowScan,
+    RowScan { filter, groups, measures, .. }: &RowScan,
     schema: &[Attribute],
 ) -> String {
     let keys = groups.iter().map(|grouping| describe_grouping(grouping, schema));

@@ -317,7 +317,8 @@ mod tests {
     fn decodes_at_most_max_scan_groups_cells() {
         let partition = Partition::Level(Level::Exact);
         let groups = vec![RowGrouping { attribute: DISPENSE_AMOUNT, partition }];
-        let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
+        let scan =
+            RowScan { filter: Predicate::TRUE, groups, measures: Vec::new(), patients: None };
         let count_decoded_cells = |cell_count: usize| {
             let records = Vec::from_iter((0..cell_count as u64).flat_map(|key| [key, 1]));
             let (schema, mut bytes) = (build_base_schema(), Vec::new());
@@ -333,7 +334,12 @@ mod tests {
     #[test]
     fn earlier_proof_carries_over_appends_but_not_retractions() {
         let (owner, view_slots) = (OwnerId(0), Default::default());
-        let scan = RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() };
+        let scan = RowScan {
+            filter: Predicate::TRUE,
+            groups: Vec::new(),
+            measures: Vec::new(),
+            patients: None,
+        };
         let cells = Cells::from([(Vec::new(), Aggregate { count: 10, ..Aggregate::zero(0) })]);
         let proved = ProvedCells { cells: vec![cells.clone()], proof: Vec::new() };
         let proof = RowProof::new(std::slice::from_ref(&scan), &build_base_schema(), proved);

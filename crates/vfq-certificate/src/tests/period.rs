@@ -166,5 +166,5 @@ pub fn build_rows(attribute: AttributeId, values: impl IntoIterator<Item = i64>)
 }
 
 pub fn count_rows(filter: Predicate<AttributeId>) -> RowScan {
-    RowScan { filter, groups: Vec::new(), measures: Vec::new() }
+    RowScan { filter, groups: Vec::new(), measures: Vec::new(), patients: None }
 }

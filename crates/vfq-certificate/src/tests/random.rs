@@ -85,7 +85,7 @@ impl Sampler {
         let (groups, mut measures) = (groups.collect(), self.sample_attributes(&[0, 0, 3, 16]));
         measures.retain(|id| self.schema[id.index()].value_type.numeric_scale().is_some());
         measures.truncate(4);
-        Some(RowScan { filter, groups, measures })
+        Some(RowScan { filter, groups, measures, patients: None })
             .filter(is_covered)
             .unwrap_or_else(|| self.sample_scan())
     }

@@ -44,6 +44,8 @@ pub struct CellCodec {
     key_layout: KeyLayout,
     /// The least and the greatest value of each measure.
     pub(super) measure_bounds: SmallVec<[[i64; 2]; 2]>,
+    /// Whether each cell has at least one non-NULL value, as the cells of a patient scan do.
+    counts_patients: bool,
     max_cell_count: usize,
 }
 
@@ -64,11 +66,18 @@ impl CellCodec {
     pub fn new(scan: &RowScan, schema: &[Attribute]) -> Result<Self, RowScanError> {
         scan.validate(schema)?;
         let bounds = scan.measures.iter().map(|id| match schema[id.index()].value_type.domain() {
+            _ if scan.patients.is_some() => [0, 0],
             Domain::Integers { min, max } => [min, max],
             _ => unreachable!("RowScan::validate accepts only numeric measures"),
         });
-        let key_layout = KeyLayout::new(&scan.groups, schema);
-        Ok(Self { key_layout, measure_bounds: bounds.collect(), max_cell_count: usize::MAX })
+        let key_layout = KeyLayout::new(scan, schema);
+        let counts_patients = scan.patients.is_some();
+        Ok(Self {
+            key_layout,
+            measure_bounds: bounds.collect(),
+            counts_patients,
+            max_cell_count: usize::MAX,
+        })
     }
 
     /// Makes decoding fail beyond `max_cell_count` cells. A cell can take only one bit.
@@ -239,6 +248,9 @@ pub(super) fn decode_columns(
         for (&count, totals) in counts.iter().zip(measures.chunks_exact_mut(measure_count)) {
             totals[index] = read_measure(&mut reader, &mut predictors, count, bounds)?;
         }
+    }
+    if codec.counts_patients && measures.iter().any(|&(patient_count, _)| patient_count == 0) {
+        return Err(CellError::InvalidMeasure);
     }
     reader.is_finished().then_some(total_count as u64).ok_or(CellError::Malformed)
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use smallvec::{SmallVec, smallvec};
 
-use super::{Partition, RowGrouping};
+use super::{Partition, RowGrouping, RowScan};
 use crate::schema::{Attribute, Domain};
 use crate::value::Value;
 
@@ -49,24 +49,29 @@ impl Digit {
 }
 
 impl KeyLayout {
-    /// `groupings` must be valid for `schema`.
-    pub(super) fn new(groupings: &[RowGrouping], schema: &[Attribute]) -> Self {
+    /// `scan` must be valid for `schema`.
+    pub(super) fn new(scan: &RowScan, schema: &[Attribute]) -> Self {
         let mut layout = Self { groups: Vec::new(), digits: Vec::new(), word_limits: smallvec![1] };
-        for RowGrouping { attribute, partition } in groupings {
-            let domain = partition.apply_domain(schema[attribute.index()].value_type.domain());
-            let first_index = layout.digits.len();
-            match &domain {
-                Domain::Integers { min, max } => layout.push_digit(max.abs_diff(*min) + 2),
-                Domain::Enumerated(values) => layout.push_digit(values.len() as u64 + 1),
-                Domain::Texts { max_length } => {
-                    (0..*max_length).for_each(|_| layout.push_digit(256))
-                }
-            }
-            let is_nullable = !matches!(partition, Partition::Classes(_));
-            let digit_indexes = first_index..layout.digits.len();
-            layout.groups.push(GroupLayout { domain, is_nullable, digit_indexes });
+        layout.push_groups(&scan.groups, schema);
+        if let Some(patients) = scan.patients.as_ref().filter(|it| !it.groups.is_empty()) {
+            layout.push_groups(&patients.groups, &patients.build_subquery_schema(schema));
         }
         layout
+    }
+
+    fn push_groups(&mut self, groupings: &[RowGrouping], schema: &[Attribute]) {
+        for RowGrouping { attribute, partition } in groupings {
+            let domain = partition.apply_domain(schema[attribute.index()].value_type.domain());
+            let first_index = self.digits.len();
+            match &domain {
+                Domain::Integers { min, max } => self.push_digit(max.abs_diff(*min) + 2),
+                Domain::Enumerated(values) => self.push_digit(values.len() as u64 + 1),
+                Domain::Texts { max_length } => (0..*max_length).for_each(|_| self.push_digit(256)),
+            }
+            let is_nullable = !matches!(partition, Partition::Classes(_));
+            let digit_indexes = first_index..self.digits.len();
+            self.groups.push(GroupLayout { domain, is_nullable, digit_indexes });
+        }
     }
 
     /// Returns the number of words of a key.

@@ -20,8 +20,12 @@ fn create_codec(groups: &[(AttributeId, Partition)], measures: &[AttributeId]) -
     ));
     let groups =
         groups.iter().cloned().map(|(attribute, partition)| RowGrouping { attribute, partition });
-    let scan =
-        RowScan { filter: Predicate::TRUE, groups: groups.collect(), measures: measures.into() };
+    let scan = RowScan {
+        filter: Predicate::TRUE,
+        groups: groups.collect(),
+        measures: measures.into(),
+        patients: None,
+    };
     CellCodec::new(&scan, &schema).unwrap()
 }
 

@@ -21,6 +21,10 @@ pub const MAX_SCALE: u8 = 9;
 pub const MAX_CATEGORY_VALUES: usize = 256;
 /// The longest attribute name or unit, in bytes.
 pub const MAX_NAME_BYTES: usize = 63;
+/// The name of the attribute of [`ValueType::PatientKey`].
+pub const PATIENT_KEY_NAME: &str = "patient_id";
+/// The greatest patient key. The least is 1.
+pub const MAX_PATIENT_KEY: i64 = (1 << 48) - 1;
 /// Column names that come from the registry and cannot name an attribute.
 pub const OWNER_COLUMN_NAMES: [&str; 3] = ["owner_id", "owner_kind", "owner_region"];
 
@@ -78,6 +82,11 @@ pub enum ValueType {
     Date,
     /// False (0) or true (1).
     Boolean,
+    /// A pseudonym from 1 to [`MAX_PATIENT_KEY`], which only patient scans read.
+    ///
+    /// A schema has at most one such attribute. It is called [`PATIENT_KEY_NAME`], and never retires.
+    /// An attribute of that name and another type is an ordinary one.
+    PatientKey,
 }
 
 /// The spelling rules of a code attribute.
@@ -127,6 +136,12 @@ pub fn find_attribute(schema: &[Attribute], name: &str) -> Option<AttributeId> {
     index.try_into().ok().map(AttributeId)
 }
 
+/// Returns the identifier of the attribute of [`ValueType::PatientKey`].
+pub fn find_patient_key(schema: &[Attribute]) -> Option<AttributeId> {
+    let index = schema.iter().position(|it| it.value_type == ValueType::PatientKey)?;
+    index.try_into().ok().map(AttributeId)
+}
+
 impl Attribute {
     /// Creates an attribute without a unit.
     pub fn new(name: &str, value_type: ValueType) -> Self {
@@ -161,6 +176,10 @@ impl Attribute {
             ))
         } else if OWNER_COLUMN_NAMES.contains(&self.name.as_str()) {
             Some("the name is reserved for a registry column".to_owned())
+        } else if self.value_type == ValueType::PatientKey
+            && (self.name != PATIENT_KEY_NAME || !self.unit.is_empty())
+        {
+            Some(format!("a patient key has the name {PATIENT_KEY_NAME} and no unit"))
         } else if !self.unit.is_empty() && !is_valid_text(&self.unit, MAX_NAME_BYTES) {
             Some(format!("a unit has at most {MAX_NAME_BYTES} bytes and no control characters"))
         } else {
@@ -182,6 +201,7 @@ impl ValueType {
             }
             Self::Date => Domain::Integers { min: MIN_DATE, max: MAX_DATE },
             Self::Boolean => Domain::Integers { min: 0, max: 1 },
+            Self::PatientKey => Domain::Integers { min: 1, max: MAX_PATIENT_KEY },
         }
     }
 
@@ -342,6 +362,7 @@ impl fmt::Display for ValueType {
             }
             Self::Date => write!(formatter, "date {}", format_range(MIN_DATE, MAX_DATE)),
             Self::Boolean => write!(formatter, "boolean"),
+            Self::PatientKey => write!(formatter, "patient key"),
         }
     }
 }

@@ -103,7 +103,7 @@ impl Generator {
         let mut measures = self.choose_attributes(&[0, 0, 4, 20]);
         measures.retain(|id| self.schema[id.index()].value_type.numeric_scale().is_some());
         measures.drain(..measures.len().saturating_sub(4));
-        RowScan { filter, groups, measures }
+        RowScan { filter, groups, measures, patients: None }
     }
 
     fn generate_filter(&mut self, depth: usize) -> Predicate<AttributeId> {

@@ -85,7 +85,7 @@ impl Fixture {
 
 fn group_by(attribute: AttributeId, level: Level) -> RowScan {
     let groups = vec![RowGrouping { attribute, partition: Partition::Level(level) }];
-    RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() }
+    RowScan { filter: Predicate::TRUE, groups, measures: Vec::new(), patients: None }
 }
 
 /// Iterates over `count` seeds, times the value of `VFQ_TEST_SEED_FACTOR`.
@@ -222,7 +222,12 @@ fn scan_after_a_timeout_has_none_of_its_rows() {
     let mut fixture = Fixture::new(1);
     fixture.append_rows(500_000, 1);
     let groups = vec![RowGrouping { attribute: SEX, partition: Partition::Level(Level::Exact) }];
-    let scan = RowScan { filter: Predicate::TRUE, groups, measures: vec![DISPENSE_AMOUNT] };
+    let scan = RowScan {
+        filter: Predicate::TRUE,
+        groups,
+        measures: vec![DISPENSE_AMOUNT],
+        patients: None,
+    };
     let mut scratch = Scratch::default();
     let mut evaluate_within = |timeout| {
         let (schema, mut output) = (&fixture.generator.schema, Vec::new());

@@ -82,7 +82,7 @@ fn restate_row_scan(
     groups.chain(&mut scan.measures).for_each(|id| *id = map_attribute(*id));
     let schema = Vec::from_iter(attributes.values().cloned());
     scan.validate(&schema).ok()?;
-    let RowScan { filter, groups, measures } = scan;
+    let RowScan { filter, groups, measures, .. } = scan;
     let dimensions = groups.into_iter().filter_map(|group| match group.partition {
         Partition::Level(level) => Some(Dimension::new(group.attribute, level)),
         _ => None,

@@ -54,7 +54,7 @@ async fn answers_a_challenge_whose_upload_takes_longer_than_the_first_timeout() 
     );
     let filter = Predicate::in_set(DIAGNOSIS_CODE, codes);
     *network.coordinators.evidence_delay.lock() = Duration::from_secs(8);
-    let scan = RowScan { filter, groups: Vec::new(), measures: Vec::new() };
+    let scan = RowScan { filter, groups: Vec::new(), measures: Vec::new(), patients: None };
     network.log_challenge(&root, scan, &Cells::new());
     wait_until(|| network.get_record().challenges.list_open().count() == 0).await;
 }

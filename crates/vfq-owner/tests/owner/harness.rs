@@ -212,7 +212,12 @@ pub fn group_by(attributes: &[AttributeId]) -> RowScan {
     let partition = Partition::Level(Level::Exact);
     let groups =
         attributes.iter().map(|&attribute| RowGrouping { attribute, partition: partition.clone() });
-    RowScan { filter: Predicate::TRUE, groups: groups.collect(), measures: vec![DISPENSE_AMOUNT] }
+    RowScan {
+        filter: Predicate::TRUE,
+        groups: groups.collect(),
+        measures: vec![DISPENSE_AMOUNT],
+        patients: None,
+    }
 }
 
 /// Returns batches of different sizes: batch `n` has `100 * (n + 1)` rows.

@@ -159,7 +159,12 @@ async fn answers_nothing_after_ten_seconds_without_a_fresh_checkpoint() {
         network.coordinators.request_result(version, &scan).await.err(),
         Some(MissingReason::Offline)
     );
-    let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+    let scans = [RowScan {
+        filter: Predicate::TRUE,
+        groups: Vec::new(),
+        measures: Vec::new(),
+        patients: None,
+    }];
     assert!(network.request_row_proof(ANALYST, version, &scans).await.is_err());
 
     network.coordinators.update_registry(|registry| registry.node_keys = node_keys);
@@ -177,7 +182,12 @@ async fn request_proofs_before_a_renewal(
         network.coordinators.update_registry(|registry| std::mem::take(&mut registry.node_keys));
     tokio::time::sleep(Duration::from_secs(10)).await;
     let scan = encode(&group_by(&[]));
-    let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+    let scans = [RowScan {
+        filter: Predicate::TRUE,
+        groups: Vec::new(),
+        measures: Vec::new(),
+        patients: None,
+    }];
     let start_time = Instant::now();
     let add_delay = |failure: Option<_>| failure.map(|report| (report, start_time.elapsed()));
     let (round_failure, row_failure, ()) = tokio::join!(
@@ -271,7 +281,12 @@ async fn gives_row_proofs_again_after_reports_that_get_no_acknowledgment() {
     let network = Network::start();
     let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
     let version = network.get_root().version;
-    let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+    let scans = [RowScan {
+        filter: Predicate::TRUE,
+        groups: Vec::new(),
+        measures: Vec::new(),
+        patients: None,
+    }];
     let request_proof = |version| network.request_row_proof(ANALYST, version, &scans);
 
     // One batch of statuses, and a part in each upload slot.

@@ -113,7 +113,12 @@ async fn query_is_logged_before_it_is_answered_and_the_wait_blocks_no_runtime_th
         await_with_timeout(owner.wait_until_ready()).await.unwrap();
         load_batch(&owner, &generate_batch(100)).await.unwrap();
         let version = network.get_root().version;
-        let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+        let scans = [RowScan {
+            filter: Predicate::TRUE,
+            groups: Vec::new(),
+            measures: Vec::new(),
+            patients: None,
+        }];
         let send_request = async || match is_row_proof {
             true => drop(network.request_row_proof(ANALYST, version, &scans).await.unwrap()),
             false => drop(network.request_cells(version).await.unwrap()),

@@ -32,7 +32,7 @@ const SEGMENT_FILE_NAME: &str = "segment-0-20000";
 
 fn build_scan(attribute: AttributeId, filter: Predicate<AttributeId>) -> RowScan {
     let groups = vec![RowGrouping { attribute, partition: Partition::Level(Level::Exact) }];
-    RowScan { filter, groups, measures: vec![DISPENSE_AMOUNT] }
+    RowScan { filter, groups, measures: vec![DISPENSE_AMOUNT], patients: None }
 }
 
 fn select_ages_from(min_age: i64) -> Predicate<AttributeId> {

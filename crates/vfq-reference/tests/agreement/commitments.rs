@@ -63,7 +63,8 @@ fn generate_cells(random: &mut impl Rng) -> (RowScan, Cells) {
     let groups =
         attributes.map(|attribute| RowGrouping { attribute, partition: partition() }).collect();
     let measures = [DISPENSE_AMOUNT, AGE].into_iter().filter(|_| random.random_bool(0.3)).collect();
-    let (scan, mut cells) = (RowScan { filter: Predicate::TRUE, groups, measures }, Cells::new());
+    let (scan, mut cells) =
+        (RowScan { filter: Predicate::TRUE, groups, measures, patients: None }, Cells::new());
     let (spread, max_count) = (1 << random.random_range(0..8), 1 << random.random_range(0..24));
     for _ in 0..random.random_range(1..60) {
         let values = scan.groups.iter().map(|group| {

@@ -62,7 +62,8 @@ fn invalid_key_fails_exactly_the_scans_that_read_its_column() {
             let condition = Predicate::In(column, sampler.sample_set(column));
             // The result does not depend on the condition, but the key must still be valid.
             let filter = Predicate::Or(vec![condition, Predicate::TRUE]);
-            let scans = [RowScan { filter, groups: Vec::new(), measures: Vec::new() }];
+            let scans =
+                [RowScan { filter, groups: Vec::new(), measures: Vec::new(), patients: None }];
             result_counts[usize::from(column == attribute)] += 1;
             if column == attribute {
                 owner.assert_rejected(&scans, |_| {});
@@ -151,6 +152,7 @@ fn words_outside_their_range_stand_only_for_their_weighted_sum() {
         filter: Predicate::In(ANNOUNCED, ValueSet::range(start.into(), Some(end.into()))),
         groups: Vec::new(),
         measures: Vec::new(),
+        patients: None,
     };
     owner.assert_proves(&rows, &[count_range("A", "B")]);
     // The prover compares word by word, and so claims that the key is in this range.
@@ -166,8 +168,12 @@ fn rejects_a_group_under_a_name_that_no_row_can_have() {
     for level in [Level::Exact, Level::Prefix(3), Level::Prefix(5)] {
         let grouping =
             RowGrouping { attribute: DIAGNOSIS_CODE, partition: Partition::Level(level) };
-        let scans =
-            [RowScan { filter: Predicate::TRUE, groups: vec![grouping], measures: Vec::new() }];
+        let scans = [RowScan {
+            filter: Predicate::TRUE,
+            groups: vec![grouping],
+            measures: Vec::new(),
+            patients: None,
+        }];
         for name in ["", "A0", "A01\0", "A01\x1f", "A00\x7f", "A00\u{a0}", "A00~~~~~~"] {
             owner.assert_rejected(&scans, move |secret| {
                 if let Secret::Cells([cells]) = secret {

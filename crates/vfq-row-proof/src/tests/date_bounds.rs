@@ -125,7 +125,12 @@ fn omits_a_subtree_exactly_if_the_filter_selects_no_date_in_its_bounds() {
         ]
     });
     for filter in filters.flat_map(|filter| [filter.complement(), filter]) {
-        let scans = [RowScan { filter: filter.clone(), groups: Vec::new(), measures: Vec::new() }];
+        let scans = [RowScan {
+            filter: filter.clone(),
+            groups: Vec::new(),
+            measures: Vec::new(),
+            patients: None,
+        }];
         let is_selected = |key| {
             filter.evaluate(&|attribute, set| {
                 set.contains(&decode_date(if attribute == SERVICE_DATE { key } else { 0 }))

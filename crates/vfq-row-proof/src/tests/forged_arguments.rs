@@ -95,7 +95,12 @@ fn rejects_every_kind_of_false_cell() {
         .extend(build_rows(DISPENSE_AMOUNT, [Value::from(-5), 7.into(), Value::Null]).columns);
     let groups =
         vec![RowGrouping { attribute: SERVICE_DATE, partition: Partition::Level(Level::Exact) }];
-    let scan = RowScan { filter: Predicate::TRUE, groups, measures: vec![DISPENSE_AMOUNT] };
+    let scan = RowScan {
+        filter: Predicate::TRUE,
+        groups,
+        measures: vec![DISPENSE_AMOUNT],
+        patients: None,
+    };
     let changes: [fn(&mut [Cells]); 8] = [
         |cells| cells[0].first_entry().unwrap().get_mut().count -= 1,
         |cells| cells[0].first_entry().unwrap().get_mut().measures[0].sum += 1,

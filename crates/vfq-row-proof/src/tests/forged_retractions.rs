@@ -120,7 +120,12 @@ fn rejects_a_match_of_rows_that_differ_in_any_slot_of_any_column_group() {
     let mut sampler = Sampler::new(0, build_wide_schema()[..11].to_vec());
     let rows = sampler.sample_rows(8);
     let base = Owner::load(&sampler.schema, &rows);
-    let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+    let scans = [RowScan {
+        filter: Predicate::TRUE,
+        groups: Vec::new(),
+        measures: Vec::new(),
+        patients: None,
+    }];
     for changed_slot in (0..20).map(Some).chain([None]) {
         let mut slots = 0..;
         let change_word = move |secret: Secret| {
@@ -150,7 +155,12 @@ fn rejects_a_match_of_rows_that_differ_in_any_slot_of_any_column_group() {
 fn rejects_a_true_count_above_row_count() {
     let owner = load_ages(&[9, 9], &[1, 1]);
     assert_eq!(verify_count(&owner, &count_value(AGE, 9), |_| {}), Err(ExcessiveCount));
-    let total = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+    let total = [RowScan {
+        filter: Predicate::TRUE,
+        groups: Vec::new(),
+        measures: Vec::new(),
+        patients: None,
+    }];
     owner.assert_rejected(&total, set_marks([&[], &[]]));
     owner.assert_rejected(&total, set_marks([&[CANCELLED; 2], &[MATCHED; 2]]));
 }

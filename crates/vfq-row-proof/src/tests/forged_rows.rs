@@ -32,6 +32,7 @@ fn rejects_scans_of_a_key_outside_its_domain() {
                     filter: Predicate::TRUE,
                     groups: Vec::new(),
                     measures: vec![attribute],
+                    patients: None,
                 }],
                 _ => count_value(attribute, Value::Null),
             };
@@ -50,7 +51,12 @@ fn rejects_a_sum_that_includes_padding() {
         }
     };
     let owner = run_malicious_prover(fill_padding, || load_base_rows(&build_rows(AGE, [1, 2])));
-    let scan = RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: vec![AGE] };
+    let scan = RowScan {
+        filter: Predicate::TRUE,
+        groups: Vec::new(),
+        measures: vec![AGE],
+        patients: None,
+    };
     owner.assert_rejected(&[scan], fill_padding);
 }
 

@@ -100,6 +100,7 @@ fn proves_20_000_literals_and_a_cell_for_each_row() {
             partition: Partition::Level(Level::Exact),
         }],
         measures: vec![DISPENSE_AMOUNT],
+        patients: None,
     };
     assert_eq!(load_base_rows(&rows).assert_proves(&rows, &[scan]).cells[0].len(), 15_000);
 }
@@ -138,7 +139,7 @@ fn proves_distinct_texts_of_the_greatest_length() {
         Column::from_values(&schema[10].value_type, texts.map(|text| text.as_str().into()));
     let rows = RowBatch { row_count: 8_201, columns: [(attribute, column)].into() };
     let groups = vec![RowGrouping { attribute, partition: Partition::Level(Level::Exact) }];
-    let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
+    let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new(), patients: None };
     Owner::load(&schema, &rows).assert_proves(&rows, &[scan]);
 }
 
@@ -152,7 +153,7 @@ fn divides_a_part_whose_bounds_multiply_the_intervals() {
     rows.columns.extend(build_codes(DIAGNOSIS_CODE, 1_000).columns);
     let groups =
         vec![RowGrouping { attribute: DRUG_CODE, partition: Partition::Level(Level::Exact) }];
-    let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
+    let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new(), patients: None };
     let proved = load_base_rows(&rows).assert_proves(&rows, &[scan]);
     assert!(scan_proof::ScanProof::decode(&proved.proof).unwrap().arguments.len() > 1);
 }
@@ -195,7 +196,7 @@ fn two_arguments_for_one_claim_share_no_element() {
 fn charges_for_operators_without_conditions_and_refuses_too_many() {
     let create_scans = |count| {
         let filter = Predicate::Or(vec![Predicate::TRUE; count]);
-        [RowScan { filter, groups: Vec::new(), measures: Vec::new() }]
+        [RowScan { filter, groups: Vec::new(), measures: Vec::new(), patients: None }]
     };
     let [small, large] =
         [1, 10_000].map(|count| estimate_proving_cost_us(&create_scans(count), 1 << 20));
@@ -233,6 +234,7 @@ fn steps_of_a_scan_do_not_grow_with_the_groups_of_another() {
             filter: Predicate::Or(vec![filter]),
             groups: groups.clone(),
             measures: Vec::new(),
+            patients: None,
         },
     );
     let rows = build_rows(DISPENSE_AMOUNT, 0..200);

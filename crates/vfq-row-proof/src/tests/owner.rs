@@ -299,5 +299,5 @@ pub fn load_base_rows(rows: &RowBatch) -> Owner {
 /// Returns the scan that counts the rows whose `attribute` is `value`.
 pub fn count_value(attribute: AttributeId, value: impl Into<Value>) -> [RowScan; 1] {
     let filter = Predicate::In(attribute, ValueSet::single(value.into()));
-    [RowScan { filter, groups: Vec::new(), measures: Vec::new() }]
+    [RowScan { filter, groups: Vec::new(), measures: Vec::new(), patients: None }]
 }

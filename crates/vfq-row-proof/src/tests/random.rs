@@ -99,7 +99,7 @@ impl Sampler {
         let mut measures = self.sample_attributes(&[0, 3, 16]);
         measures.retain(|id| self.schema[id.index()].value_type.numeric_scale().is_some());
         measures.truncate(4);
-        RowScan { filter, groups, measures }
+        RowScan { filter, groups, measures, patients: None }
     }
 
     pub fn sample_set(&mut self, attribute: AttributeId) -> ValueSet {

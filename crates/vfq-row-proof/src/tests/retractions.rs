@@ -38,7 +38,12 @@ fn proves_random_scans_of_the_live_rows() {
 #[test]
 fn proves_that_no_row_is_left() {
     let rows = build_rows(AGE, [1, 1, 2]);
-    let scan = RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() };
+    let scan = RowScan {
+        filter: Predicate::TRUE,
+        groups: Vec::new(),
+        measures: Vec::new(),
+        patients: None,
+    };
     load_base_rows(&rows).retract_rows(&rows).assert_proves(&Default::default(), &[scan]);
 }
 
@@ -93,7 +98,7 @@ fn matches_rows_across_parts() {
     let filter = Predicate::In(AGE, sampler.sample_set(AGE));
     let scans = [
         count_value(AGE, 110)[0].clone(),
-        RowScan { filter, groups: Vec::new(), measures: vec![AGE] },
+        RowScan { filter, groups: Vec::new(), measures: vec![AGE], patients: None },
     ];
     let proved = owner.assert_proves(&rows.slice(0..1_090_000), &scans);
     assert!(ScanProof::decode(&proved.proof).unwrap().arguments.len() > 1);

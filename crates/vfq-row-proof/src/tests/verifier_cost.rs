@@ -65,7 +65,7 @@ fn stops_reading_costly_parts_after_an_invalid_one() {
     let (schema, proof) = (build_base_schema(), build_proof((0..512).map(build_tree).collect()));
     let partition = Partition::Level(Level::Exact);
     let groups = vec![RowGrouping { attribute: DIAGNOSIS_CODE, partition }];
-    let scans = [RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() }];
+    let scans = [RowScan { filter: Predicate::TRUE, groups, measures: Vec::new(), patients: None }];
     let create_cell = |index| {
         let key = vec![format!("A00.{index:04}").as_str().into()];
         (key, Aggregate { count: 1, ..Aggregate::zero(0) })
@@ -99,7 +99,12 @@ fn stops_reading_parts_of_many_column_groups_after_an_invalid_one() {
     let mut proof = build_proof(vec![build_overlapping_tree(63, 0, 0..1)]);
     (proof.trees.retractions, proof.marks) = (vec![retractions], vec![[0; 32]; 64]);
     let (schema, cells) = (build_base_schema(), [Cells::new()]);
-    let scans = [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }];
+    let scans = [RowScan {
+        filter: Predicate::TRUE,
+        groups: Vec::new(),
+        measures: Vec::new(),
+        patients: None,
+    }];
     let plan = ScanPlan::new(&schema, &scans, proof.list_groups()).unwrap();
     let (layouts, _) = proof.open_trees(&plan).unwrap();
     let context = RootContext {

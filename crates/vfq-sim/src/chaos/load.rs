@@ -101,7 +101,12 @@ mod tests {
     #[should_panic(expected = "known issue: the row proofs of the load exceed five cores")]
     fn known_issue_load_of_twelve_owners_fits_five_cores() {
         let (owner_count, queries_per_second, row_count) = (12, 2 * 10, 1_000);
-        let scan = RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() };
+        let scan = RowScan {
+            filter: Predicate::TRUE,
+            groups: Vec::new(),
+            measures: Vec::new(),
+            patients: None,
+        };
         let cost_us = estimate_proving_cost_us(&[scan], row_count);
         let core_count = (cost_us * owner_count * queries_per_second) as f64 / 1e6;
         assert!(

@@ -74,7 +74,7 @@ pub async fn query_until_timely(
 fn build_amount_codec() -> CellCodec {
     let groups =
         vec![RowGrouping { attribute: DISPENSE_AMOUNT, partition: Partition::Level(Level::Exact) }];
-    let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
+    let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new(), patients: None };
     CellCodec::new(&scan, &build_base_schema()).unwrap()
 }
 

@@ -99,7 +99,12 @@ async fn a_coordinator_cannot_ask_in_the_name_of_an_analyst() {
     let Some(Principal::Analyst(analyst)) = state.find_principal(&key.public_key()) else {
         panic!("the key belongs to no analyst")
     };
-    let scan = RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() };
+    let scan = RowScan {
+        filter: Predicate::TRUE,
+        groups: Vec::new(),
+        measures: Vec::new(),
+        patients: None,
+    };
     let request = RoundRequest {
         analyst,
         nonce: Nonce([0; 32]),

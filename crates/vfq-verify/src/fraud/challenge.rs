@@ -285,7 +285,12 @@ mod tests {
             commitment: RowCommitment { hash, segment_row_counts },
             counters: RowCounters::default(),
             retraction_segment_row_counts: [].into(),
-            scan: RowScan { filter: Predicate::TRUE, groups, measures: vec![DISPENSE_AMOUNT, AGE] },
+            scan: RowScan {
+                filter: Predicate::TRUE,
+                groups,
+                measures: vec![DISPENSE_AMOUNT, AGE],
+                patients: None,
+            },
         }
     }
 

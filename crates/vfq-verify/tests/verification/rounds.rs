@@ -25,7 +25,7 @@ pub const OWNERS: [OwnerId; 3] = [OwnerId(0), OwnerId(1), OwnerId(2)];
 
 pub fn build_scan(index: i64) -> RowScan {
     let filter = Predicate::In(AGE, ValueSet::single((index + 2).into()));
-    RowScan { filter, groups: Vec::new(), measures: Vec::new() }
+    RowScan { filter, groups: Vec::new(), measures: Vec::new(), patients: None }
 }
 
 pub fn encode_count(count: u64) -> Vec<u8> {

@@ -114,7 +114,13 @@ pub fn get_connection(owner: OwnerId) -> ConnectionId {
 
 /// Returns a valid scan, whose result has one cell.
 pub fn encode_count_scan() -> Bytes {
-    encode(&RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: Vec::new() }).into()
+    encode(&RowScan {
+        filter: Predicate::TRUE,
+        groups: Vec::new(),
+        measures: Vec::new(),
+        patients: None,
+    })
+    .into()
 }
 
 impl Simulation {

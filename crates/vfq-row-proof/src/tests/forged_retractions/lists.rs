@@ -46,7 +46,7 @@ fn match_all(mut row_chunk_count: usize) -> impl FnMut(Secret) {
 }
 
 fn count_rows(filter: Predicate<AttributeId>) -> RowScan {
-    RowScan { filter, groups: Vec::new(), measures: Vec::new() }
+    RowScan { filter, groups: Vec::new(), measures: Vec::new(), patients: None }
 }
 
 /// Returns the values of [`BOUNDED_ATTRIBUTES`] in a row. Each bit of `null_bits` makes one NULL.
