@@ -184,3 +184,108 @@ impl PatientScan {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::aggregate::{Aggregate, MeasureTotal};
+    use crate::base_schema::{AGE, SEX, build_base_schema};
+    use crate::encoding::{decode, encode};
+    use crate::level::Level;
+    use crate::row_scan::{CellCodec, CellError, Cells, Partition};
+    use crate::schema::PATIENT_KEY_NAME;
+    use crate::value_set::ValueSet;
+
+    const KEY: AttributeId = AttributeId(9);
+
+    fn build_schema() -> Vec<Attribute> {
+        let text = Attribute::new("text", ValueType::Category { values: None });
+        [build_base_schema(), vec![Attribute::new(PATIENT_KEY_NAME, ValueType::PatientKey), text]]
+            .concat()
+    }
+
+    fn group_by(attribute: AttributeId) -> Vec<RowGrouping> {
+        vec![RowGrouping { attribute, partition: Partition::Level(Level::Exact) }]
+    }
+
+    /// Returns a histogram of rows per patient, after `change`.
+    fn build_scan(change: impl FnOnce(&mut RowScan, &mut PatientScan)) -> RowScan {
+        let aggregate = PatientAggregate::Count;
+        let subqueries = vec![PatientSubquery { filter: Predicate::TRUE, window: None, aggregate }];
+        let groups = group_by(AttributeId(0));
+        let mut patients = PatientScan { subqueries, groups, ..PatientScan::default() };
+        let mut scan = RowScan::new(Predicate::TRUE, Vec::new(), vec![KEY]);
+        change(&mut scan, &mut patients);
+        RowScan { patients: Some(patients.into()), ..scan }
+    }
+
+    #[test]
+    fn only_a_patient_scan_has_a_longer_encoding() {
+        let scan = build_scan(|_, _| ());
+        assert_eq!(decode(&encode(&scan)), Ok(scan.clone()));
+        let ordinary = RowScan { patients: None, ..scan };
+        assert_eq!(encode(&ordinary), [1, 0, 0, 1, 9]);
+        assert_eq!(decode(&encode(&ordinary)), Ok(ordinary));
+    }
+
+    #[test]
+    fn rejects_every_other_use_of_the_key() {
+        let filter = || Predicate::In(KEY, ValueSet::single(7.into()));
+        for scan in [
+            RowScan::new(filter(), Vec::new(), Vec::new()),
+            RowScan::new(Predicate::TRUE, group_by(KEY), Vec::new()),
+            RowScan::new(Predicate::TRUE, Vec::new(), vec![KEY]),
+            build_scan(|scan, _| scan.filter = filter()),
+            build_scan(|scan, _| scan.groups = group_by(KEY)),
+            build_scan(|scan, _| scan.measures = vec![AGE]),
+            build_scan(|scan, _| scan.measures = vec![AGE, KEY]),
+            build_scan(|scan, _| (scan.groups, scan.measures) = (group_by(KEY), Vec::new())),
+            build_scan(|_, patients| patients.subqueries[0].filter = filter()),
+            build_scan(|_, patients| patients.index_filter = Some(filter())),
+            build_scan(|_, it| it.subqueries[0].aggregate = PatientAggregate::Sum(KEY)),
+            build_scan(|_, it| it.subqueries[0].aggregate = PatientAggregate::CountDistinct(KEY)),
+        ] {
+            assert_eq!(scan.validate(&build_schema()), Err(RowScanError::InvalidPatientKey));
+        }
+    }
+
+    #[test]
+    fn rejects_invalid_subqueries_windows_and_cohorts() {
+        use PatientAggregate::{CountDistinct, Sum};
+        use RowScanError::{InvalidCohort, InvalidSubqueries, InvalidWindows};
+        fn set_window(patients: &mut PatientScan, first_day: i64, last_day: i64) {
+            patients.index_filter = Some(Predicate::TRUE);
+            patients.window = Some(Window { first_day, last_day });
+        }
+        let cases: [(fn(&mut PatientScan), _); _] = [
+            (|it| set_window(it, -MAX_WINDOW_DAYS, MAX_WINDOW_DAYS), Ok(())),
+            (|it| set_window(it, 1, 0), Err(InvalidWindows)),
+            (|it| set_window(it, 0, MAX_WINDOW_DAYS + 1), Err(InvalidWindows)),
+            (|it| it.index_filter = Some(Predicate::TRUE), Err(InvalidWindows)),
+            (|it| it.window = Some(Window { first_day: 0, last_day: 0 }), Err(InvalidWindows)),
+            (|it| it.subqueries = vec![it.subqueries[0].clone(); 9], Err(InvalidSubqueries)),
+            (|it| it.subqueries[0].aggregate = Sum(SEX), Err(InvalidSubqueries)),
+            (
+                |it| it.subqueries[0].aggregate = CountDistinct(AttributeId(10)),
+                Err(InvalidSubqueries),
+            ),
+            (|it| it.subqueries[0].aggregate = Sum(AGE), Err(InvalidCohort)),
+            (|it| it.cohort = Predicate::In(AttributeId(1), ValueSet::all()), Err(InvalidCohort)),
+            (|it| it.groups = group_by(AttributeId(1)), Err(InvalidCohort)),
+        ];
+        for (change, expected) in cases {
+            assert_eq!(build_scan(|_, it| change(it)).validate(&build_schema()), expected);
+        }
+    }
+
+    #[test]
+    fn a_cell_has_at_least_one_patient_and_no_sum() {
+        let codec = CellCodec::new(&build_scan(|_, _| ()), &build_schema()).unwrap();
+        for (non_null_count, sum, is_valid) in [(2, 0, true), (0, 0, false), (2, 1, false)] {
+            let measures = [MeasureTotal { non_null_count, sum }][..].into();
+            let cells = Cells::from([(vec![3.into()], Aggregate { count: 6, measures })]);
+            let decoded = codec.decode_cells(&codec.encode_cells(&cells), 6);
+            assert_eq!(decoded, is_valid.then_some(cells).ok_or(CellError::InvalidMeasure));
+        }
+    }
+}
