@@ -5,6 +5,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use toml_edit::DocumentMut;
+use vfq_certifier::CertifierConfig;
 use vfq_client::ClientConfig;
 use vfq_coordinator::CoordinatorConfig;
 use vfq_core::ids::OwnerId;
@@ -79,6 +80,19 @@ impl Network {
         CoordinatorConfig {
             metrics_listen_address: get_metrics_address(address),
             ..CoordinatorConfig::new(KEY_FILE.into(), TRUST_FILE.into(), listen_address, nodes)
+        }
+    }
+
+    /// Returns the configuration of the certifier that others reach at `address`.
+    pub fn build_certifier_config(&self, address: &str) -> CertifierConfig {
+        CertifierConfig {
+            secret_key_file: KEY_FILE.into(),
+            trust_file: TRUST_FILE.into(),
+            data_directory: DATA_DIRECTORY.into(),
+            listen_address: get_listen_address(address),
+            metrics_listen_address: get_metrics_address(address),
+            registry_nodes: self.membership.list_registry_nodes(),
+            ..CertifierConfig::default()
         }
     }
 

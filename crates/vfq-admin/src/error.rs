@@ -150,7 +150,7 @@ pub enum Problem {
     UnterminatedQuote,
     #[error("the row has {actual} fields, but the header has {expected}")]
     FieldCount { expected: usize, actual: usize },
-    #[error("role {0:?} must be registry, coordinator, owner, analyst or auditor")]
+    #[error("role {0:?} must be registry, coordinator, certifier, owner, analyst or auditor")]
     UnknownRole(String),
     #[error("status {0:?} must be enrolled, active, revoked or empty")]
     UnknownStatus(String),

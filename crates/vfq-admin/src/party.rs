@@ -17,7 +17,7 @@ const PEER_PORT_OFFSET: u16 = 1;
 pub(crate) const METRICS_PORT_OFFSET: u16 = 2;
 const MAX_PORT: u16 = u16::MAX - METRICS_PORT_OFFSET;
 
-/// A registry node, coordinator, owner or analyst.
+/// A registry node, coordinator, certifier, owner or analyst.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Party {
     /// Identifies the party across key rotations. Case is ignored.
@@ -56,6 +56,11 @@ pub enum PartyRole {
     Analyst,
     /// An analyst that may also sample other analysts' scans.
     Auditor,
+    /// A certifier.
+    Certifier {
+        /// The `host:port` that coordinators and the other certifiers dial.
+        address: String,
+    },
 }
 
 impl Party {
@@ -112,6 +117,7 @@ impl PartyRole {
             Self::Owner { .. } => "owner",
             Self::Analyst => "analyst",
             Self::Auditor => "auditor",
+            Self::Certifier { .. } => "certifier",
         }
     }
 
@@ -119,7 +125,7 @@ impl PartyRole {
     pub(crate) fn get_addresses(&self) -> [Option<&str>; 2] {
         match self {
             Self::Registry { address, peer_address } => [Some(address), Some(peer_address)],
-            Self::Coordinator { address } => [Some(address), None],
+            Self::Coordinator { address } | Self::Certifier { address } => [Some(address), None],
             Self::Owner { .. } | Self::Analyst | Self::Auditor => [None; 2],
         }
     }

@@ -190,6 +190,10 @@ impl PartyDirectory<'_> {
                 let build = |network: &Network| network.build_coordinator_config(address);
                 update_config_file(&path, previous, next, build)
             }
+            PartyRole::Certifier { address } => {
+                let build = |network: &Network| network.build_certifier_config(address);
+                update_config_file(&path, previous, next, build)
+            }
             PartyRole::Owner { .. } => {
                 // A new secret would invalidate the committed rows, so a lost one must be noticed.
                 if previous.is_none() && !path.exists() {

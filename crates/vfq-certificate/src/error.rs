@@ -18,6 +18,8 @@ pub enum ScanError {
 pub enum StatementError {
     #[error("version {version} exceeds the period's {appended_count} appended segments")]
     UnknownVersion { version: usize, appended_count: usize },
+    #[error("a result is at the owner root {0}, which is not in the span")]
+    UnknownRoot(Hash),
     #[error("the cells of result {result_digest} are invalid: {source}")]
     InvalidCells { result_digest: Hash, source: CellError },
 }

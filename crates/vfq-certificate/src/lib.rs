@@ -29,6 +29,7 @@ mod plan;
 #[cfg(feature = "prover")]
 mod prover;
 mod scan;
+mod span;
 mod statement;
 mod sumcheck;
 #[cfg(test)]
@@ -44,4 +45,5 @@ pub use self::error::{ScanError, StatementError, VerifyError};
 #[cfg(feature = "prover")]
 pub use self::prover::{PeriodSegments, ProverLimits, prove_statement};
 pub use self::scan::{PreparedScan, ScanPreparer};
+pub use self::span::{ScanCache, SpanRows};
 pub use self::statement::{ScanResult, Statement};

@@ -3,6 +3,7 @@
 
 pub mod aggregate;
 pub mod assignment;
+pub mod attestation;
 pub mod base_schema;
 pub mod batch_hash;
 pub mod checkpoint;

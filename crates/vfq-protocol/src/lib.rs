@@ -3,6 +3,7 @@
 //! Each frame holds one message. Requests are multiplexed by id. A request receives any number of
 //! partial responses and then one final result.
 
+pub mod certification;
 pub mod lane;
 pub mod limits;
 pub mod proofs;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use vfq_core::attestation::AttestationProofs;
 use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::entry::{MemberEnrollment, Write};
 use vfq_core::hash::Hash;
@@ -24,6 +26,9 @@ use vfq_core::round::{Lane, ResultBlocks, Round, RoundId, RoundRequest, Subscrip
 use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
 use vfq_replica::{Rejection, Replica};
 
+use crate::certification::{
+    AttestationRequest, CertifierRequest, CertifierResponse, RelayedRequest,
+};
 use crate::rounds::{
     LaneUpdate, OpeningsRequest, OwnerOpening, RetryRequest, RoundProposal, RoundUpdate,
 };
@@ -155,6 +160,12 @@ pub enum Request {
     /// To the registry's leader: log this entry. The result is [`Response::Done`], which does not
     /// promise that it commits.
     SubmitBlocks(Signed<ResultBlocks>),
+    /// To a certifier.
+    Certifier(CertifierRequest),
+    /// From an owner to either of its coordinators. The result is that of the certifier.
+    RelayToCertifier(Box<RelayedRequest>),
+    /// To a coordinator or any registry node. The result is [`Response::Attestations`].
+    GetAttestations(AttestationRequest),
 }
 
 /// Asks for the changes of the registry's state since a checkpoint.
@@ -213,6 +224,10 @@ pub enum Response {
     RoundContent(Arc<Round>),
     /// An encoded `vfq_registry::log_copy::CopyResponse`.
     LogCopy(Bytes),
+    /// The result of a certifier.
+    Certifier(CertifierResponse),
+    /// Logged attestations with their proofs.
+    Attestations(Box<AttestationProofs>),
 }
 
 /// A server's reason for not completing a request. It carries no proof, so a caller that must not

@@ -174,6 +174,7 @@ pub enum Role {
     Analyst,
     Coordinator { address: String },
     Auditor,
+    Certifier { address: String },
 }
 
 #[derive(Serialize, Deserialize, Clone)]

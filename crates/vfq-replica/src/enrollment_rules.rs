@@ -85,8 +85,7 @@ impl Replica {
             previous.map(|previous| previous.sequence),
         )?;
         check_text("name", &body.name, MAX_TEXT_BYTES)?;
-        if previous.is_some_and(|previous| previous.address().is_some() != body.address().is_some())
-        {
+        if previous.is_some_and(|previous| previous.to_principal() != body.to_principal()) {
             return Err(Rejection::Malformed(format!(
                 "member {} cannot change its role",
                 body.member
@@ -96,15 +95,14 @@ impl Replica {
         if body.role == Role::Auditor {
             require_rounds(self)?;
         }
-        if let Some(address) = body.address() {
+        if body.certifier_address().is_some() && !self.has_result_blocks() {
+            return Err(Rejection::RoundsUnsupported);
+        }
+        if let Some(address) = body.address().or(body.certifier_address()) {
             check_text("address", address, MAX_ADDRESS_BYTES)?;
         }
         if let Some(replaced) = previous.filter(|old| old.name == body.name || old.is_revoked) {
-            let holder = match body.address() {
-                Some(_) => Principal::Coordinator(body.member),
-                None => Principal::Analyst(body.member),
-            };
-            self.record_key_change(holder, replaced.public_key, body.public_key);
+            self.record_key_change(body.to_principal(), replaced.public_key, body.public_key);
         }
         self.state.set_member(enrollment.clone());
         Ok(Admission::New)

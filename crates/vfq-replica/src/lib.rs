@@ -152,6 +152,7 @@ impl Replica {
             Write::AnnounceAttribute(announcement) => self.announce_attribute(&announcement.body),
             Write::AnswerChallengeV1(answer) => self.answer_challenge_v1(&answer.body),
             Write::AnswerChallenge(answer) => self.answer_challenge(&answer.body),
+            Write::Attest(attestation) => Err(Rejection::Unauthorized(attestation.body.public_key)),
             Write::Request(request) => self.apply_request(&request.body),
         }?;
         let (index, leaf_count) = (self.tree_size(), leaves.len() as u64);

@@ -121,6 +121,7 @@ impl Replica {
             &Action::SetRetractionQuota { owner, row_count } => {
                 self.set_retraction_quota(owner, row_count)?
             }
+            Action::WaivePeriod { .. } => return Err(Rejection::Unauthorized(author)),
             Action::ListReplacedKeys(keys) => self.list_replaced_keys(keys),
             Action::ChallengeV1 { owner, view, keys } => {
                 self.challenge_owner_v1(*owner, *view, keys)?
@@ -148,7 +149,9 @@ fn get_required_version(action: &Action) -> Option<FormatVersion> {
         Action::ReportDetachedFraud(_) | Action::RestoreAttribute(..) | Action::RestoreOwner(_) => {
             Some(FormatVersion::V3)
         }
-        Action::SetRetractionQuota { .. } | Action::ListReplacedKeys(_) => Some(FormatVersion::V4),
+        Action::SetRetractionQuota { .. }
+        | Action::ListReplacedKeys(_)
+        | Action::WaivePeriod { .. } => Some(FormatVersion::V4),
         _ => None,
     }
 }
@@ -163,6 +166,7 @@ fn requires_steward(action: &Action) -> bool {
         | Action::RestoreOwner(_)
         | Action::SetRetractionQuota { .. }
         | Action::ListReplacedKeys(_)
+        | Action::WaivePeriod { .. }
         | Action::Upgrade(_) => true,
         Action::DeclareView { .. }
         | Action::RenewView(_)

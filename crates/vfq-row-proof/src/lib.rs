@@ -60,4 +60,6 @@ pub use self::prover::{
 };
 pub use self::rewrite::{ProvedPart, Rewrite};
 pub use self::scan_proof::{ProvedCells, ScanClaim, verify_scan_batch, verify_scans};
-pub use self::transition::{Change, MAX_TRANSITION_PROOF_BYTES, verify_transition};
+pub use self::transition::{
+    Change, MAX_TRANSITION_PROOF_BYTES, list_appended_segments, verify_transition,
+};

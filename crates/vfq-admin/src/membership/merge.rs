@@ -30,7 +30,9 @@ impl Membership {
             let id = match holder {
                 Principal::Steward => continue,
                 Principal::RegistryNode(index) => (Table::RegistryNodes, index.into()),
-                Principal::Analyst(id) | Principal::Coordinator(id) => (Table::Members, id.0),
+                Principal::Analyst(id) | Principal::Coordinator(id) | Principal::Certifier(id) => {
+                    (Table::Members, id.0)
+                }
                 Principal::Owner(id) => (Table::Owners, id.0),
             };
             if let Some(known) = self.enrollments.get(&id) {
@@ -67,6 +69,7 @@ impl Membership {
             Some(match party.role {
                 PartyRole::Registry { .. } => Principal::RegistryNode(*id as u8),
                 PartyRole::Coordinator { .. } => Principal::Coordinator(MemberId(*id)),
+                PartyRole::Certifier { .. } => Principal::Certifier(MemberId(*id)),
                 PartyRole::Analyst | PartyRole::Auditor => Principal::Analyst(MemberId(*id)),
                 PartyRole::Owner { .. } => Principal::Owner(OwnerId(*id)),
             })

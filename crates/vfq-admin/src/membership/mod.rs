@@ -90,7 +90,9 @@ impl Membership {
 
     /// Returns where each coordinator that is not revoked listens.
     pub fn list_coordinators(&self) -> Vec<Endpoint> {
-        self.iter().filter(|party| !party.is_registry_node()).filter_map(get_endpoint).collect()
+        let is_coordinator =
+            |known: &&Enrollment| matches!(known.party.role, PartyRole::Coordinator { .. });
+        self.iter().filter(is_coordinator).filter_map(get_endpoint).collect()
     }
 
     /// Returns where each registry node listens for clients, by node index.
@@ -132,6 +134,7 @@ impl Enrollment {
         let role = match role {
             PartyRole::Registry { .. } => return None,
             PartyRole::Coordinator { address } => Role::Coordinator { address },
+            PartyRole::Certifier { address } => Role::Certifier { address },
             PartyRole::Analyst => Role::Analyst,
             PartyRole::Auditor => Role::Auditor,
             PartyRole::Owner { kind, region, max_rows } => {
@@ -151,6 +154,7 @@ impl From<MemberEnrollment> for Enrollment {
     fn from(logged: MemberEnrollment) -> Self {
         let MemberEnrollment { member, sequence, public_key, name, role, is_revoked } = logged;
         let role = match role {
+            Role::Certifier { address } => PartyRole::Certifier { address },
             Role::Analyst => PartyRole::Analyst,
             Role::Auditor => PartyRole::Auditor,
             Role::Coordinator { address } => PartyRole::Coordinator { address },
@@ -172,9 +176,10 @@ impl From<&PartyRole> for Table {
     fn from(role: &PartyRole) -> Self {
         match role {
             PartyRole::Registry { .. } => Self::RegistryNodes,
-            PartyRole::Coordinator { .. } | PartyRole::Analyst | PartyRole::Auditor => {
-                Self::Members
-            }
+            PartyRole::Coordinator { .. }
+            | PartyRole::Certifier { .. }
+            | PartyRole::Analyst
+            | PartyRole::Auditor => Self::Members,
             PartyRole::Owner { .. } => Self::Owners,
         }
     }

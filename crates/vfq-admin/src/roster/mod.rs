@@ -179,6 +179,7 @@ impl Header {
         let role = match &*normalize_word(role) {
             "registry" | "registrynode" => PartyRole::new_registry(&address, peer_address)?,
             "coordinator" => PartyRole::Coordinator { address },
+            "certifier" => PartyRole::Certifier { address },
             "owner" | "dataowner" => PartyRole::Owner {
                 kind,
                 region,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{MemberId, OwnerId};
 use crate::keys::{PublicKey, Signable};
+use crate::state::Principal;
 
 /// Admits a data owner.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +31,7 @@ pub struct OwnerEnrollment {
     pub is_revoked: bool,
 }
 
-/// Admits an analyst or a coordinator.
+/// Admits an analyst, a coordinator or a certifier.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberEnrollment {
     /// The member. A new member takes the lowest unused identifier.
@@ -41,7 +42,7 @@ pub struct MemberEnrollment {
     pub public_key: PublicKey,
     /// A name for people to read.
     pub name: String,
-    /// The role. An analyst cannot become a coordinator, nor the reverse.
+    /// The role. It can change only between analyst and auditor.
     pub role: Role,
     /// Whether the member has left the network.
     pub is_revoked: bool,
@@ -59,6 +60,11 @@ pub enum Role {
     },
     /// An analyst that may also sample the scans and results of the others. It needs format version 2.
     Auditor,
+    /// Verifies owners' certificates, and sees all scans and cells. It needs format version 4.
+    Certifier {
+        /// The `host:port` that coordinators and other certifiers dial.
+        address: String,
+    },
 }
 
 impl OwnerEnrollment {
@@ -84,8 +90,25 @@ impl MemberEnrollment {
     /// Returns the address if the member is a coordinator.
     pub fn address(&self) -> Option<&str> {
         match &self.role {
-            Role::Analyst | Role::Auditor => None,
             Role::Coordinator { address } => Some(address),
+            _ => None,
+        }
+    }
+
+    /// Returns the address if the member is a certifier.
+    pub fn certifier_address(&self) -> Option<&str> {
+        match &self.role {
+            Role::Certifier { address } => Some(address),
+            _ => None,
+        }
+    }
+
+    /// Returns what the member's key authorizes, unless it is revoked.
+    pub fn to_principal(&self) -> Principal {
+        match self.role {
+            Role::Analyst | Role::Auditor => Principal::Analyst(self.member),
+            Role::Coordinator { .. } => Principal::Coordinator(self.member),
+            Role::Certifier { .. } => Principal::Certifier(self.member),
         }
     }
 }

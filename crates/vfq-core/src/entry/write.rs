@@ -10,6 +10,7 @@ use super::{
     ChallengeAnswer, ChallengeAnswerV1, ChallengeRequest, Entry, EvidenceSubject, MemberEnrollment,
     OwnerEnrollment, OwnerRestoration,
 };
+use crate::attestation::{Attestation, PeriodNumber};
 use crate::checkpoint::RegistryKeySet;
 use crate::format_version::{Extended, Extensible, FormatVersion};
 use crate::hash::Hash;
@@ -17,6 +18,7 @@ use crate::ids::{AttributeId, NetworkId, OwnerId, ViewId};
 use crate::keys::{
     PublicKey, SecretKey, Signable, Signature, SignatureBatch, SignatureError, Signed,
 };
+use crate::owner_set::OwnerSet;
 use crate::root::{OwnerRoot, RowCounters};
 use crate::schema::Attribute;
 use crate::state::{Catalog, OwnerRecord, StandingView};
@@ -42,6 +44,8 @@ pub enum Write {
     Request(Signed<Request>),
     /// An owner has proved a challenged claim.
     AnswerChallenge(Signed<ChallengeAnswer>),
+    /// From format version 4 on: a certifier has verified certificates.
+    Attest(Box<Signed<Attestation>>),
 }
 
 /// An owner's next root.
@@ -169,6 +173,14 @@ pub enum Action {
     /// Steward only, from format version 4 on: adds keys that were replaced before format version 3
     /// to the registry's list, each with its former holder.
     ListReplacedKeys(Vec<(PublicKey, crate::state::Principal)>),
+    /// Steward only, from format version 4 on: frees owners from certifying the periods up to
+    /// `last_period`, which may be in the future. It replaces their earlier waivers of future periods.
+    WaivePeriod {
+        /// The owners.
+        owners: OwnerSet,
+        /// The last waived period.
+        last_period: PeriodNumber,
+    },
 }
 
 impl Write {
@@ -292,6 +304,7 @@ impl Write {
             Self::AnswerChallenge(signed) => {
                 (split_signed(signed, network), signed.body.public_key)
             }
+            Self::Attest(signed) => (split_signed(signed, network), signed.body.public_key),
             Self::Request(signed) => (split_signed(signed, network), signed.body.author),
         }
     }

@@ -30,6 +30,7 @@ pub struct Catalog {
     /// The renewal time and the cross-check status of the view in the same row. It is a separate
     /// table so that a change does not send the definition to every session again.
     renewal_table: Table<(u64, CrossCheckStatus)>,
+    /// The coordinators and the certifiers.
     coordinator_table: Table<Signed<MemberEnrollment>>,
     /// The content of `attribute_table`.
     attributes: Arc<Vec<Attribute>>,
@@ -89,7 +90,7 @@ pub struct ViewRecord {
     row_index: u32,
 }
 
-/// A coordinator that has not been revoked.
+/// A coordinator or a certifier that has not been revoked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Coordinator<'a> {
     /// The identifier.
@@ -108,7 +109,7 @@ pub struct CatalogDelta {
     attributes: Vec<Row<Attribute>>,
     views: Vec<Row<Option<StoredView>>>,
     renewals: Vec<Row<(u64, CrossCheckStatus)>>,
-    /// The changed enrollments of coordinators.
+    /// The changed enrollments of coordinators and certifiers.
     pub coordinators: Vec<Row<Signed<MemberEnrollment>>>,
 }
 
@@ -244,8 +245,20 @@ impl Catalog {
 
     /// Iterates over the coordinators that have not been revoked, by ascending identifier.
     pub fn coordinators(&self) -> impl Iterator<Item = Coordinator<'_>> + Clone {
-        self.coordinator_table.iter().filter_map(|Signed { body, .. }| {
-            let address = body.address().filter(|_| !body.is_revoked)?;
+        self.list_servers(MemberEnrollment::address)
+    }
+
+    /// Iterates over the certifiers that have not been revoked, by ascending identifier.
+    pub fn certifiers(&self) -> impl Iterator<Item = Coordinator<'_>> + Clone {
+        self.list_servers(MemberEnrollment::certifier_address)
+    }
+
+    fn list_servers(
+        &self,
+        get_address: fn(&MemberEnrollment) -> Option<&str>,
+    ) -> impl Iterator<Item = Coordinator<'_>> + Clone {
+        self.coordinator_table.iter().filter_map(move |Signed { body, .. }| {
+            let address = get_address(body).filter(|_| !body.is_revoked)?;
             Some(Coordinator { member: body.member, address, public_key: body.public_key })
         })
     }

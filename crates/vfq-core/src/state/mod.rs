@@ -166,11 +166,10 @@ impl RegistryState {
             Some(&KeyHolder::Owner(id)) => {
                 (!self.get_owner(id)?.enrollment.body.is_revoked).then_some(Principal::Owner(id))
             }
-            Some(&KeyHolder::Member(id)) => match &self.get_member(id)?.enrollment.body {
-                enrollment if enrollment.is_revoked => None,
-                enrollment if enrollment.address().is_some() => Some(Principal::Coordinator(id)),
-                _ => Some(Principal::Analyst(id)),
-            },
+            Some(&KeyHolder::Member(id)) => {
+                let enrollment = &self.get_member(id)?.enrollment.body;
+                (!enrollment.is_revoked).then(|| enrollment.to_principal())
+            }
             None if public_key == self.catalog.steward_key() => Some(Principal::Steward),
             None => self.catalog.key_set().body.find_key(public_key).map(Principal::RegistryNode),
         }
@@ -217,7 +216,7 @@ impl RegistryState {
     /// Adds the record of `enrollment`, or replaces the one with its identifier.
     pub fn set_member(&mut self, enrollment: Signed<MemberEnrollment>) {
         let (id, enrollment_index) = (enrollment.body.member, self.tree_size());
-        if enrollment.body.address().is_some() {
+        if enrollment.body.address().or(enrollment.body.certifier_address()).is_some() {
             self.catalog.set_coordinator(enrollment.clone());
         }
         self.index_key(KeyHolder::Member(id), enrollment.body.public_key);

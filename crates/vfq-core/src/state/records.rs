@@ -26,6 +26,8 @@ pub enum Principal {
     Coordinator(MemberId),
     /// An owner, which may be suspended.
     Owner(OwnerId),
+    /// A certifier.
+    Certifier(MemberId),
 }
 
 /// An analyst or a coordinator.

@@ -52,7 +52,8 @@ async fn fetch_analysts(context: &Context) -> Option<Vec<(MemberId, PublicKey)>>
     };
     let Ok(Response::Members(enrollments)) = response else { return None };
     let members = enrollments.iter().map(|signed| &signed.body).take(MAX_ENROLLMENTS as usize);
-    let analysts = members
-        .filter(|member| !member.is_revoked && !matches!(member.role, Role::Coordinator { .. }));
+    let analysts = members.filter(|member| {
+        !member.is_revoked && matches!(member.role, Role::Analyst | Role::Auditor)
+    });
     Some(analysts.map(|member| (member.member, member.public_key)).collect())
 }

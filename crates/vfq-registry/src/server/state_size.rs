@@ -42,7 +42,10 @@ pub(super) fn get_size_limit(state: &Replica, write: &Write) -> Option<usize> {
         Write::EnrollMember(signed) => (signed.body.sequence == 0).then_some(RECORD_LIMIT_BYTES),
         Write::UpdateRoot(update) => (count_encoded_bytes(&update.root) > RESERVED_ROOT_BYTES)
             .then_some(LARGE_ROOT_LIMIT_BYTES),
-        Write::InstallKeySet(_) | Write::AnswerChallenge(_) | Write::AnswerChallengeV1(_) => None,
+        Write::InstallKeySet(_)
+        | Write::Attest(_)
+        | Write::AnswerChallenge(_)
+        | Write::AnswerChallengeV1(_) => None,
         Write::Request(request) => match request.body.action {
             Action::DeclareView { .. } => Some(DEFINITION_LIMIT_BYTES),
             Action::DeclareStandingView(_) | Action::Challenge(_) | Action::ChallengeV1 { .. } => {

@@ -300,7 +300,9 @@ fn print_membership(membership: &Membership, format: Format) -> CommandResult {
 /// Returns the columns of a roster, and the shorter ones of a table.
 fn describe_enrollment(Enrollment { party, id, is_revoked, .. }: &Enrollment) -> Value {
     let details = match &party.role {
-        PartyRole::Registry { address, .. } | PartyRole::Coordinator { address } => address.clone(),
+        PartyRole::Registry { address, .. }
+        | PartyRole::Coordinator { address }
+        | PartyRole::Certifier { address } => address.clone(),
         PartyRole::Owner { kind, region, max_rows } => {
             format!("{kind}, {region}, at most {} rows", max_rows.unwrap_or_default())
         }

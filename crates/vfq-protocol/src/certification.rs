@@ -1,0 +1,219 @@
+//! The messages of certifiers. `docs/certifiers.md` gives their sequence.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vfq_core::attestation::PeriodNumber;
+use vfq_core::encoding::decode;
+use vfq_core::hash::{Hash, hash_value};
+use vfq_core::ids::{MemberId, NetworkId, OwnerId};
+use vfq_core::keys::{PublicKey, Signable, Signed};
+use vfq_core::merkle::MultiproofLayout;
+use vfq_core::root::OwnerRoot;
+use vfq_core::round::{ResultBlocks, ResultLeaf, ResultRoot, Round, RoundId, hash_encoded_scan};
+
+use crate::rounds::MAX_LANE_SCANS;
+
+/// The size of [`CertifierResponse::Replies`] at which a certifier adds no further reply.
+pub const REPLY_PAGE_BYTES: usize = 4 << 20;
+/// The most digests in [`OwnerOperation::GetReplies`].
+pub const MAX_REQUESTED_REPLIES: usize = 4_096;
+/// The most rounds, and the most tree sizes, in an [`AttestationRequest`].
+pub const MAX_ATTESTED_ROUNDS: usize = 256;
+
+/// An operation that a certifier performs.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum CertifierRequest {
+    /// From a coordinator, before it submits these entries. The result is `Response::Done`.
+    Feed(Vec<EntryReplies>),
+    /// From one of the owner's coordinators.
+    Owner(Box<Signed<OwnerRequest>>),
+    /// From another certifier, in an encoding of `vfq-certifier`.
+    Peer(Bytes),
+}
+
+/// All that rebuilds one entry.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct EntryReplies {
+    /// The entry.
+    pub entry: ResultBlocks,
+    /// The scans of its round.
+    pub round: Arc<Round>,
+    /// The secret from which the blocks' salts derive.
+    pub salt_seed: Hash,
+    /// The reply of each of the entry's owners, ascending.
+    pub replies: Vec<Bytes>,
+}
+
+/// An owner's request to one of its certifiers. Repeating it is harmless.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerRequest {
+    /// The owner, whose current key signs the request.
+    pub owner: OwnerId,
+    /// What to do.
+    pub operation: OwnerOperation,
+}
+
+/// The content of an [`OwnerRequest`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OwnerOperation {
+    /// The result is [`CertifierResponse::Status`].
+    GetStatus,
+    /// The result is [`CertifierResponse::Listing`].
+    GetListing(PeriodNumber),
+    /// The result is [`CertifierResponse::Replies`], for the first of these listed digests.
+    GetReplies(PeriodNumber, Vec<Hash>),
+    /// The result is `Response::Done` once the certifier has stored the certificates. It verifies
+    /// them later, and its status lists the period again if they fail or are lost.
+    Upload {
+        /// The period.
+        period: PeriodNumber,
+        /// The result of [`Listing::compute_content_digest`].
+        listing: Hash,
+        /// One for each of [`Listing::spans`].
+        certificates: Vec<Bytes>,
+    },
+}
+
+/// A certifier's response. Coordinators relay it, so the owner must check each signature.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum CertifierResponse {
+    /// The periods that an owner must prove.
+    Status(Signed<CertifierStatus>),
+    /// What it must prove for one of them.
+    Listing(Signed<Listing>),
+    /// At least one reply, in the order of the request.
+    Replies(Vec<SignedReply>),
+    /// To another certifier, in an encoding of `vfq-certifier`.
+    Peer(Bytes),
+}
+
+/// One certifier's view of an owner's obligations.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertifierStatus {
+    /// The owner.
+    pub owner: OwnerId,
+    /// The closed periods for which this certifier awaits an upload, ascending.
+    pub due_periods: Vec<PeriodNumber>,
+    /// According to the log, no round before this index needs a further certificate of the owner.
+    /// The owner can release those rounds' rows once three certifiers say so.
+    pub settled_index: u64,
+}
+
+/// The results that one certifier requires an owner to prove for one period.
+///
+/// Certifiers that have rebuilt the same entries have equal listings, so one proof serves all.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// The owner.
+    pub owner: OwnerId,
+    /// The period.
+    pub period: PeriodNumber,
+    /// Each span has one statement and one certificate.
+    pub spans: Vec<Span>,
+}
+
+/// Roots of consecutive versions, of which only the first may retract or clear rows, and the
+/// replies at those roots. The first and the last root have a reply.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// The roots, ascending.
+    pub roots: Vec<Signed<OwnerRoot>>,
+    /// The result of [`compute_reply_digest`] for each reply, ascending.
+    pub replies: Vec<Hash>,
+}
+
+/// An owner's reply to one lane, with all that its signature covers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedReply {
+    /// The result root, which names the owner's root.
+    pub root: Signed<ResultRoot>,
+    /// The number of scans in the lane.
+    pub scan_count: u32,
+    /// One for each scan that asked the owner, by ascending position.
+    pub items: Vec<ReplyItem>,
+}
+
+/// One result of a [`SignedReply`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplyItem {
+    /// The index of the leaf.
+    pub position: u32,
+    /// An encoded [`RowScan`](vfq_core::row_scan::RowScan), not compressed.
+    pub scan: Bytes,
+    /// An encoded [`ResultLeaf`].
+    pub leaf: Bytes,
+}
+
+/// Asks for the logged attestations whose `log_range` has one of `rounds`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttestationRequest {
+    /// The rounds.
+    pub rounds: Vec<RoundId>,
+    /// The sizes of the caller's checkpoints, which the response must extend.
+    pub known_sizes: Vec<u64>,
+}
+
+/// Identifies the reply with `root` that has cells at `positions`, ascending. A coordinator can
+/// replace cells with their hash, so one signed root can belong to several replies.
+pub fn compute_reply_digest(root: &ResultRoot, positions: &[u32]) -> Hash {
+    hash_value("vfq/certified-reply/v1", &(root, positions))
+}
+
+impl Listing {
+    /// Returns a digest that is equal for the listings of different certifiers.
+    pub fn compute_content_digest(&self) -> Hash {
+        hash_value("vfq/listing-content/v1", self)
+    }
+}
+
+impl SignedReply {
+    /// Iterates over the position, the encoded scan and the cells of each result that has cells.
+    pub fn list_cells(&self) -> impl Iterator<Item = (u32, &Bytes, &[u8])> {
+        self.items.iter().filter_map(|item| match decode(&item.leaf) {
+            Ok(ResultLeaf::Cells(_, cells)) => Some((item.position, &item.scan, cells)),
+            _ => None,
+        })
+    }
+
+    /// Returns the digest by which a [`Span`] lists the reply.
+    pub fn compute_digest(&self) -> Hash {
+        let positions = Vec::from_iter(self.list_cells().map(|(position, ..)| position));
+        compute_reply_digest(&self.root.body, &positions)
+    }
+
+    /// Returns whether the holder of `key` has signed these items.
+    pub fn is_signed_by(&self, network: NetworkId, key: &PublicKey) -> bool {
+        self.compute_tree_root() == Some(self.root.body.tree_root)
+            && self.root.verify(network, key).is_ok()
+    }
+
+    fn compute_tree_root(&self) -> Option<Hash> {
+        let is_ascending = self.items.is_sorted_by(|left, right| left.position < right.position);
+        let scan_count =
+            Some(self.scan_count).filter(|&it| is_ascending && it <= MAX_LANE_SCANS)?;
+        let mut hashes = vec![Hash::ZERO; scan_count as usize];
+        for ReplyItem { position, scan, leaf } in &self.items {
+            let leaf: ResultLeaf = decode(leaf).ok()?;
+            *hashes.get_mut(*position as usize)? =
+                leaf.compute_hash(&hash_encoded_scan(scan), &self.root.body.owner_root);
+        }
+        Some(MultiproofLayout::complete(scan_count)?.build_tree(hashes).ok()?.root())
+    }
+}
+
+impl Signable for OwnerRequest {
+    const DOMAIN: &'static str = "vfq/certifier-request/v1";
+}
+
+impl Signable for CertifierStatus {
+    const DOMAIN: &'static str = "vfq/certifier-status/v1";
+}
+
+impl Signable for Listing {
+    const DOMAIN: &'static str = "vfq/listing/v1";
+}
+
+/// An [`OwnerRequest`] with the certifier to which a coordinator relays it.
+pub type RelayedRequest = (MemberId, Signed<OwnerRequest>);
