@@ -6,6 +6,7 @@
 
 mod calendar;
 mod evaluation;
+mod patient_numbers;
 mod segment;
 mod simd;
 
@@ -18,6 +19,7 @@ use vfq_core::schema::Attribute;
 use vfq_rows::RowBatch;
 
 pub use self::evaluation::Scratch;
+use self::patient_numbers::PatientNumbers;
 use self::segment::Segment;
 use self::segment::staging::StagedRows;
 pub use self::simd::Simd;
@@ -52,6 +54,8 @@ pub struct RowIndex {
     retracted: Option<Arc<Segment>>,
     /// The row index after the last indexed row, whether or not that is live.
     end_row: u64,
+    /// Every segment holds these in place of patient keys.
+    patients: PatientNumbers,
 }
 
 /// The index of a range of rows.
@@ -89,25 +93,28 @@ impl RowIndex {
     pub fn size_bytes(&self) -> usize {
         let segments =
             self.parts.iter().flat_map(|part| [&part.segment].into_iter().chain(&part.retracted));
-        segments.chain(&self.retracted).map(|segment| segment.size_bytes()).sum()
+        let sizes = segments.chain(&self.retracted).map(|segment| segment.size_bytes());
+        self.patients.size_bytes() + sizes.sum::<usize>()
     }
 
     /// Returns the index that also has the live rows before the row index `end_row`.
     ///
-    /// `read_live_rows` passes the live rows of a range to its visitor, valid and with every column.
-    /// It is called only for rows that `self` lacks. Large builds use the current Rayon pool.
+    /// `read_live_rows` passes the live rows of a range to its visitor, valid for `schema` and with every
+    /// column. It is called only for rows that `self` lacks. Large builds use the current Rayon pool.
     pub fn extend<E>(
         &self,
+        schema: &[Attribute],
         end_row: u64,
         read_live_rows: impl Fn(Range<u64>, BatchVisitor) -> Result<(), E>,
     ) -> Result<Self, E> {
         let (mut parts, mut first_row) = (self.parts.clone(), self.end_row);
+        let patients = self.patients.select_schema(schema);
         assert!(first_row <= end_row, "end_row {end_row} is below {first_row} indexed rows");
         while let remaining_count @ 1.. = end_row - first_row {
             let added_count = remaining_count.div_ceil(remaining_count.div_ceil(MAX_SEGMENT_ROWS));
             let (mut rows, mut staged) = (first_row..first_row + added_count, StagedRows::new());
             first_row = rows.end;
-            read_live_rows(rows.clone(), &mut |batch| staged.add_rows(batch))?;
+            read_live_rows(rows.clone(), &mut |batch| patients.stage_rows(batch, &mut staged))?;
             assert!(staged.row_count as u64 <= added_count, "read_live_rows passed other rows");
             let mut retracted = Vec::new();
             while let Some(last) = parts.pop_if(|last| should_merge(&last.segment, &staged)) {
@@ -118,7 +125,7 @@ impl RowIndex {
             let retracted = merge_segments(retracted);
             parts.extend(build_segment(staged).map(|segment| Part { rows, segment, retracted }));
         }
-        Ok(Self { parts, retracted: self.retracted.clone(), end_row })
+        Ok(Self { parts, retracted: self.retracted.clone(), end_row, patients })
     }
 
     /// Returns the index without the live rows `row_indexes`, which must be ascending. Indexes
@@ -135,6 +142,7 @@ impl RowIndex {
         if row_indexes.first().is_none_or(|&first_row| first_row >= self.end_row) {
             return Ok(self.clone());
         }
+        let patients = self.patients.clone();
         let locate_rows = |part: &Part| {
             [part.rows.start, part.rows.end]
                 .map(|bound| row_indexes.partition_point(|&row| row < bound))
@@ -148,7 +156,7 @@ impl RowIndex {
             let [start, end] = locate_rows(part);
             let (rows, mut staged) = (part.rows.clone(), StagedRows::new());
             if rebuilt_indexes.contains(&index) {
-                read_live_rows(rows.clone(), &mut |batch| staged.add_rows(batch))?;
+                read_live_rows(rows.clone(), &mut |batch| patients.stage_rows(batch, &mut staged))?;
                 let expected_count = part.segment.row_count - retracted_count;
                 assert_eq!(staged.row_count, expected_count, "read_live_rows passed other rows");
                 let segment = build_segment(staged);
@@ -156,7 +164,9 @@ impl RowIndex {
             } else if start == end {
                 parts.push(part.clone());
             } else {
-                read_rows(&row_indexes[start..end], &mut |batch| staged.add_rows(batch))?;
+                read_rows(&row_indexes[start..end], &mut |batch| {
+                    patients.stage_rows(batch, &mut staged)
+                })?;
                 part.retracted
                     .iter()
                     .for_each(|earlier| earlier.read_rows(&mut |batch| staged.add_rows(batch)));
@@ -166,7 +176,7 @@ impl RowIndex {
         }
         let retracted =
             merge_segments(parts.iter().filter_map(|part| part.retracted.clone()).collect());
-        Ok(Self { parts, retracted, end_row: self.end_row })
+        Ok(Self { parts, retracted, end_row: self.end_row, patients })
     }
 
     /// Starts to load what nearly every scan reads first. Call it once before a series of scans.
@@ -195,14 +205,17 @@ impl RowIndex {
         output: &mut Vec<u8>,
     ) -> Result<(), EvaluationError> {
         let codec = CellCodec::new(scan, schema)?;
-        if scan.patients.is_some() {
-            return Err(RowScanError::InvalidPatientKey.into());
-        }
         let max_cell_count =
             max_result_bytes.saturating_mul(MAX_CELLS_PER_BYTE).min(MAX_RESULT_CELLS);
         let (added, subtracted) =
             (self.parts.iter().map(|part| &*part.segment), self.retracted.as_deref());
-        let records = scratch.compute_records(added, subtracted, scan, &codec, max_cell_count)?;
+        let records = match scan.patients.as_deref() {
+            None => scratch.compute_records(added, subtracted, scan, &codec, max_cell_count)?,
+            Some(patients) => {
+                let (scan, codec) = ((scan, patients), (schema, &codec));
+                scratch.compute_patient_records(added, subtracted, scan, codec, max_cell_count)?
+            }
+        };
         let start = output.len();
         codec.encode_records(records, output);
         if output.len() - start > max_result_bytes {

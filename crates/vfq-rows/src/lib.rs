@@ -1,6 +1,8 @@
 //! Rows in columnar batches, as ingest produces them and view builders consume them.
 
 mod patients;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;

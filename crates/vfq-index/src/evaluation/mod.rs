@@ -2,7 +2,7 @@
 //!
 //! For one segment, `condition` and `axis` translate the filter and the groups to ranks. `access`
 //! selects a projection, and `runs` lists the runs of rows that can match. `program` reads those in
-//! batches, and `totals` adds them up.
+//! batches, and `totals` adds them up. A patient scan lists them instead: see `patients`.
 
 mod access;
 mod axis;
@@ -10,6 +10,8 @@ mod batch;
 mod condition;
 mod cube_counts;
 mod disjunction;
+mod patient_rows;
+mod patients;
 mod plan;
 mod program;
 mod runs;
@@ -22,6 +24,7 @@ use std::time::Instant;
 use vfq_core::row_scan::{CellCodec, RowScan};
 
 use self::disjunction::list_disjoint_filters;
+use self::patients::PatientBuffers;
 use self::plan::Plan;
 use self::program::Buffers;
 use self::totals::Totals;
@@ -40,6 +43,7 @@ pub struct Scratch {
     buffers: Box<Buffers>,
     runs: runs::RunLists,
     totals: Totals,
+    patients: Box<PatientBuffers>,
     /// The records so far, those of the current segment, and the target of their merge.
     records: [Vec<u64>; 3],
     /// Whether the last evaluation ended early, which leaves its rows in `totals`.
@@ -57,6 +61,17 @@ impl Scratch {
         self.buffers.deadline = deadline.into();
     }
 
+    /// Releases large buffers, and the state of an evaluation that ended early.
+    fn start_evaluation(&mut self) {
+        let lengths = self.records.iter().map(Vec::capacity).chain([self.totals.capacity()]);
+        if self.is_incomplete || lengths.max() > Some(MAX_RETAINED_LENGTH) {
+            let deadline = self.buffers.deadline;
+            *self = Self::new(self.simd);
+            self.buffers.deadline = deadline;
+        }
+        self.is_incomplete = true;
+    }
+
     /// Returns the records of the valid `scan`, by ascending key, for the rows of `segments` less
     /// those of `retracted`, which must be among them.
     pub(crate) fn compute_records<'a>(
@@ -67,15 +82,16 @@ impl Scratch {
         codec: &CellCodec,
         max_cell_count: usize,
     ) -> Result<&[u64], EvaluationError> {
-        let lengths = self.records.iter().map(Vec::capacity).chain([self.totals.capacity()]);
-        if self.is_incomplete || lengths.max() > Some(MAX_RETAINED_LENGTH) {
-            let deadline = self.buffers.deadline;
-            *self = Self::new(self.simd);
-            self.buffers.deadline = deadline;
-        }
-        let Self { simd, buffers, runs, totals, records: [records, added, merged], is_incomplete } =
-            self;
-        *is_incomplete = true;
+        self.start_evaluation();
+        let Self {
+            simd,
+            buffers,
+            runs,
+            totals,
+            records: [records, added, merged],
+            is_incomplete,
+            ..
+        } = self;
         records.clear();
         let exceeds = |records: &[u64], cell_count: usize| {
             records.len() > cell_count.saturating_mul(codec.record_length())
@@ -88,7 +104,8 @@ impl Scratch {
             let mut limits = TextLimits::default();
             for (segment, is_retracted) in terms.clone() {
                 check_deadline(buffers.deadline)?;
-                let Some(mut plan) = Plan::new(*simd, segment, filter, &mut limits, scan, codec)
+                let Some(mut plan) =
+                    Plan::new(*simd, segment, filter, &mut limits, scan, codec, true)
                 else {
                     continue;
                 };

@@ -58,6 +58,7 @@ impl<'a> Plan<'a> {
         limits: &mut TextLimits<'f>,
         scan: &RowScan,
         codec: &CellCodec,
+        allows_subtraction: bool,
     ) -> Option<Self> {
         let conjuncts = match Condition::new(simd, segment, filter, limits) {
             Err(is_true) => is_true.then(Vec::new)?,
@@ -93,8 +94,9 @@ impl<'a> Plan<'a> {
         let (cell_count, [min_limit, max_limit]) =
             (counts.fold(1, usize::saturating_mul), DENSE_CELL_LIMITS);
         let subtraction_limit = segment.row_count / MIN_SUBTRACTION_ROWS_PER_CELL;
-        (plan.projection, plan.subtraction) =
-            plan.select_access(cell_count <= subtraction_limit.clamp(min_limit, max_limit));
+        (plan.projection, plan.subtraction) = plan.select_access(
+            allows_subtraction && cell_count <= subtraction_limit.clamp(min_limit, max_limit),
+        );
         if cell_count <= min_limit
             || plan.subtraction.is_some()
             || cell_count <= max_limit.min(DENSE_CELLS_PER_ROW * plan.count_rows(plan.projection))

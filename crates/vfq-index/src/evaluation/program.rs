@@ -1,5 +1,7 @@
 //! The work that remains for each row of a run: tests, positions and sums, a column at a time.
 
+mod matches;
+
 use std::cell::Cell;
 use std::ops::Range;
 use std::time::Instant;
@@ -7,6 +9,7 @@ use std::time::Instant;
 use smallvec::SmallVec;
 use vfq_core::view::MAX_DIMENSIONS;
 
+pub use self::matches::Matches;
 use super::axis::{Axis, Piece, Positions, Quotient};
 use super::batch::{Batch, BatchReader, ColumnBuffers, Lanes, Selection};
 use super::check_deadline;
@@ -139,6 +142,19 @@ impl<'a> Program<'a> {
                 totals.add_count(cell_offset, range.len() as u32);
             }
         }
+        self.visit_batches(runs, buffers, |lengths, buffers| {
+            self.add_batch(lengths, buffers, totals)
+        })
+    }
+
+    /// Fills the batch of `buffers` with successive rows of `runs`, and calls `visit` for each.
+    #[inline(always)]
+    fn visit_batches(
+        &self,
+        runs: &mut RunLists,
+        buffers: &mut Buffers,
+        mut visit: impl FnMut(Lengths, &mut Buffers) -> Result<(), EvaluationError>,
+    ) -> Result<(), EvaluationError> {
         let run_lists = [&mut runs.dated[..], &mut runs.undated[..]];
         let mut batch_count = 0;
         for (mut runs, lengths) in run_lists.into_iter().zip(self.lengths) {
@@ -149,9 +165,9 @@ impl<'a> Program<'a> {
                 }
                 buffers.batch.take_runs(&mut runs);
                 for &column in &self.columns[..lengths.column_count] {
-                    plan.projection.prefetch_spans(column, &buffers.batch.spans);
+                    self.plan.projection.prefetch_spans(column, &buffers.batch.spans);
                 }
-                self.add_batch(lengths, buffers, totals)?;
+                visit(lengths, buffers)?;
             }
         }
         Ok(())
@@ -172,10 +188,7 @@ impl<'a> Program<'a> {
         let (Buffers { batch, columns, cells, keys, .. }, plan) = (buffers, self.plan);
         let (batch, simd) = (&*batch, plan.simd);
         let mut reader = BatchReader::new(simd, plan.projection, batch, columns);
-        let mut selection = batch.selection;
-        for test in self.tests[..test_count].iter().rev() {
-            test.restrict_selection(simd, &mut reader, &mut cells.lanes, &mut selection);
-        }
+        let mut selection = self.select_lanes(test_count, &mut reader, cells);
         if selection.is_empty() {
             return Ok(());
         }
@@ -188,26 +201,66 @@ impl<'a> Program<'a> {
             if selection.is_empty() {
                 return Ok(());
             }
-            fill_cell_offsets(simd, &batch.runs, &mut cells.lanes);
-            for axis in &self.axes[..axis_count] {
-                axis.add_positions(simd, &mut reader, axis.stride, &mut cells.lanes.0);
-            }
-            cells.compress_lanes(simd, batch, &selection);
+            self.locate_cells(axis_count, &mut reader, &selection, cells);
         } else {
-            keys.clear();
-            for axis in &self.axes {
-                cells.lanes.0[..batch.block_count].fill([0; _]);
-                axis.add_positions(simd, &mut reader, 1, &mut cells.lanes.0);
-                let positions = cells.compress_lanes(simd, batch, &selection);
-                keys.resize(positions.len(), [0; _]);
-                keys.iter_mut()
-                    .zip(positions)
-                    .for_each(|(key, position)| key[axis.group_index] = *position);
-            }
+            self.list_keys(&mut reader, &selection, cells, keys);
             totals.number_cells(keys, cells.get_selected_mut())?;
         }
         totals.add_rows(plan, &mut reader, &selection, cells);
         Ok(())
+    }
+
+    /// Returns the lanes of the batch that pass the first `test_count` tests.
+    #[inline(always)]
+    fn select_lanes(
+        &self,
+        test_count: usize,
+        reader: &mut BatchReader,
+        cells: &mut CellBuffers,
+    ) -> Selection {
+        let mut selection = reader.batch.selection;
+        for test in self.tests[..test_count].iter().rev() {
+            test.restrict_selection(self.plan.simd, reader, &mut cells.lanes, &mut selection);
+        }
+        selection
+    }
+
+    /// Keeps the cell index of each selected lane in `cells`. The plan must be dense.
+    #[inline(always)]
+    fn locate_cells(
+        &self,
+        axis_count: usize,
+        reader: &mut BatchReader,
+        selection: &Selection,
+        cells: &mut CellBuffers,
+    ) {
+        let (batch, simd) = (reader.batch, self.plan.simd);
+        fill_cell_offsets(simd, &batch.runs, &mut cells.lanes);
+        for axis in &self.axes[..axis_count] {
+            axis.add_positions(simd, reader, axis.stride, &mut cells.lanes.0);
+        }
+        cells.compress_lanes(simd, batch, selection);
+    }
+
+    /// Replaces `keys` with the positions of each selected lane. The plan must not be dense.
+    fn list_keys(
+        &self,
+        reader: &mut BatchReader,
+        selection: &Selection,
+        cells: &mut CellBuffers,
+        keys: &mut Vec<[u32; MAX_DIMENSIONS]>,
+    ) {
+        let (batch, simd) = (reader.batch, self.plan.simd);
+        keys.clear();
+        for axis in &self.axes {
+            cells.lanes.0[..batch.block_count].fill([0; _]);
+            axis.add_positions(simd, reader, 1, &mut cells.lanes.0);
+            let positions = cells.compress_lanes(simd, batch, selection);
+            keys.resize(positions.len(), [0; _]);
+            keys.iter_mut()
+                .zip(positions)
+                .for_each(|(key, position)| key[axis.group_index] = *position);
+        }
     }
 
     /// Moves lanes from `selection` to `totals`, one combination of positions on `axes` at a time,

@@ -1,6 +1,7 @@
 //! Compares the index with `RowScan::add_rows`, with every supported instruction set.
 
 mod generator;
+mod patients;
 mod retractions;
 
 use std::convert::Infallible;
@@ -41,11 +42,12 @@ impl Fixture {
         let sizes = (0..batch_count).map(|index| (row_count + index) / batch_count);
         let batches = Vec::from_iter(sizes.map(|size| self.generator.generate_rows(size)));
         let expected_rows = self.index.row_count()..self.index.row_count() + row_count as u64;
-        let Ok(index) = self.index.extend(expected_rows.end, |rows, visit| {
-            assert_eq!(rows, expected_rows);
-            batches.iter().for_each(visit);
-            Ok::<_, Infallible>(())
-        });
+        let Ok(index) =
+            self.index.extend(&self.generator.schema, expected_rows.end, |rows, visit| {
+                assert_eq!(rows, expected_rows);
+                batches.iter().for_each(visit);
+                Ok::<_, Infallible>(())
+            });
         self.index = index;
         self.batches.extend(batches);
     }
@@ -196,7 +198,7 @@ fn rejects_a_scan_outside_the_schema() {
 #[test]
 fn spans_several_segments_and_limits_the_cells() {
     let (row_count, value_count) = (6_600_000, MAX_RESULT_CELLS as u64 + 1);
-    let Ok(index) = RowIndex::default().extend(row_count, |rows, visit| {
+    let Ok(index) = RowIndex::default().extend(&[], row_count, |rows, visit| {
         assert!(rows.end - rows.start < row_count);
         let amounts = Vec::from_iter(rows.map(|row| (row / 6).min(value_count - 1) as i64));
         visit(&RowBatch {

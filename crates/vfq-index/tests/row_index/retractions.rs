@@ -10,21 +10,21 @@ use vfq_index::BatchVisitor;
 use super::*;
 
 /// A fixture whose `batches` are the live rows of `rows`.
-struct History {
-    fixture: Fixture,
+pub struct History {
+    pub fixture: Fixture,
     /// One batch for each appended row.
     rows: Vec<RowBatch>,
     live_rows: BTreeSet<u64>,
 }
 
 impl History {
-    fn new(seed: u64) -> Self {
+    pub fn new(seed: u64) -> Self {
         Self { fixture: Fixture::new(seed), rows: Vec::new(), live_rows: BTreeSet::new() }
     }
 
     /// Appends rows, and retracts random ones from `first_row` on, which can be among the appended.
     /// Returns the number of earlier rows that were indexed again.
-    fn apply_update(
+    pub fn apply_update(
         &mut self,
         appended_count: usize,
         first_row: u64,
@@ -49,7 +49,8 @@ impl History {
             read_rows(&Vec::from_iter(self.live_rows.range(rows).copied()), visit)
         };
         let Ok(index) = self.fixture.index.retract(&retracted, read_rows, read_live_rows);
-        let Ok(index) = index.extend(self.rows.len() as u64, read_live_rows);
+        let Ok(index) =
+            index.extend(&self.fixture.generator.schema, self.rows.len() as u64, read_live_rows);
         assert_eq!(index.row_count(), self.live_rows.len() as u64);
         self.fixture.index = index;
         self.fixture.batches =
@@ -92,7 +93,7 @@ fn rebuilds_a_large_segment_only_once_a_64th_is_retracted() {
         Ok(())
     };
     let index =
-        RowIndex::default().extend(640_000, |rows, visit| read_rows(rows.end, visit)).unwrap();
+        RowIndex::default().extend(&[], 640_000, |rows, visit| read_rows(rows.end, visit)).unwrap();
     let retract = |count| {
         let read_retracted =
             |rows: &[u64], visit: BatchVisitor| read_rows(rows.len() as u64, visit);
