@@ -11,7 +11,7 @@ use vfq_core::base_schema::{
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
+use vfq_core::row_scan::{Partition, PatientAggregate, PatientScan, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
@@ -45,6 +45,11 @@ const GROUPING_ROW_NS: f64 = 0.25;
 const MEASURE_ROW_NS: f64 = 0.6;
 const RARE_CODE_ROW_NS: f64 = 1.2;
 const HASHED_ROW_NS: f64 = 90.0;
+/// In a patient scan: for each selected row, and for each row of the owner in each subquery.
+const PATIENT_ROW_NS: f64 = 4.0;
+const SUBQUERY_ROW_NS: f64 = 0.003;
+/// The number of distinct counts in a histogram over patients.
+const HISTOGRAM_KEY_COUNT: f64 = 40.0;
 
 /// With more conditions inside disjunctions, an owner does not divide a filter into conjunctions.
 pub const MAX_SPLIT_CONDITIONS: usize = 4;
@@ -70,6 +75,33 @@ pub fn counts_population(scan: &RowScan) -> bool {
 
 /// Estimates the cost at an owner with `row_count` rows. The scan must be valid for `schema`.
 pub fn estimate_scan_cost(scan: &RowScan, schema: &[Attribute], row_count: u64) -> ScanCost {
+    let mut cost = estimate_pass_cost(scan, schema, row_count);
+    for pass in scan.patients.iter().flat_map(|patients| list_passes(scan, patients)) {
+        cost.evaluation_us += estimate_pass_cost(&pass, schema, row_count).evaluation_us
+            + (SUBQUERY_ROW_NS * row_count as f64 / 1e3) as u64;
+    }
+    cost
+}
+
+/// Returns a patient scan that costs as much as each of the subqueries and the index date of `scan`.
+fn list_passes(scan: &RowScan, patients: &PatientScan) -> impl Iterator<Item = RowScan> {
+    let aggregates = patients.subqueries.iter().map(|subquery| subquery.aggregate);
+    let passes = patients.list_filters().zip(aggregates.chain([PatientAggregate::Count]));
+    passes.map(|(filter, aggregate)| {
+        let mut pass = RowScan::new(filter.clone(), Vec::new(), scan.measures.clone());
+        match aggregate {
+            PatientAggregate::Count => {}
+            PatientAggregate::Sum(attribute) => pass.measures.push(attribute),
+            PatientAggregate::CountDistinct(attribute) => pass
+                .groups
+                .push(RowGrouping { attribute, partition: Partition::Level(Level::Exact) }),
+        }
+        RowScan { patients: Some(Default::default()), ..pass }
+    })
+}
+
+/// Estimates the cost of the filter and the groups of `scan`, without any subqueries.
+fn estimate_pass_cost(scan: &RowScan, schema: &[Attribute], row_count: u64) -> ScanCost {
     let (mut key_count, mut code_count, mut boundary_count) = (1.0, 0.0, 0);
     scan.filter.visit_sets(&mut |_, set| boundary_count += set.boundaries().len());
     for grouping @ &RowGrouping { attribute, ref partition } in &scan.groups {
@@ -83,6 +115,8 @@ pub fn estimate_scan_cost(scan: &RowScan, schema: &[Attribute], row_count: u64) 
             boundary_count += classes.boundaries.len();
         }
     }
+    let histogram_count = scan.patients.as_ref().map(|patients| patients.groups.len() as i32);
+    key_count *= HISTOGRAM_KEY_COUNT.powi(histogram_count.unwrap_or(0));
     let other_conditions = scan.filter.conjuncts().iter().filter(|conjunct| {
         !matches!(conjunct, Predicate::In(SERVICE_DATE | DIAGNOSIS_CODE | DRUG_CODE, _))
     });
@@ -97,6 +131,9 @@ pub fn estimate_scan_cost(scan: &RowScan, schema: &[Attribute], row_count: u64) 
         + GROUPED_CODE_NS * code_count
         + estimate_row_ns(scan) * row_count as f64
         + HASHED_ROW_NS * selected_row_count * f64::from(key_count > MAX_DENSE_KEYS as f64)
+        + PATIENT_ROW_NS
+            * selected_row_count
+            * histogram_count.map_or(0.0, |count| (1 + count).into())
         + CELL_NS * cell_count;
     // The keys of dense cells take almost no bits.
     let cell_bytes = 2.0 - 0.8 * cell_count / key_count;
@@ -190,7 +227,9 @@ fn uses_cube(scan: &RowScan) -> bool {
 /// Estimates the share of rows that the conditions of `scan` on dates and codes leave. A row proof
 /// opens about those.
 pub fn estimate_sorted_share(scan: &RowScan) -> f64 {
-    estimate_share(&scan.filter, &[SERVICE_DATE]) * estimate_share(&scan.filter, &CODE_ATTRIBUTES)
+    let estimate =
+        |filter| estimate_share(filter, &[SERVICE_DATE]) * estimate_share(filter, &CODE_ATTRIBUTES);
+    scan.list_filters().map(estimate).sum::<f64>().min(1.0)
 }
 
 /// Estimates the share of rows that the conditions on `attributes` leave.

@@ -24,7 +24,7 @@ const STATEMENTS: [&str; 3] = [
 ];
 
 static INDEX: LazyLock<RowIndex> = LazyLock::new(|| {
-    let Ok(index) = RowIndex::default().extend(FIXTURE.root.row_count, |_, visit| {
+    let Ok(index) = RowIndex::default().extend(get_schema(), FIXTURE.root.row_count, |_, visit| {
         visit(&FIXTURE.rows);
         Ok::<_, Infallible>(())
     });

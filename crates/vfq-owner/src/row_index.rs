@@ -6,6 +6,7 @@
 use std::cell::LazyCell;
 use std::ops::Range;
 
+use vfq_core::schema::Attribute;
 use vfq_index::{BatchVisitor, RowIndex};
 use vfq_store::{Position, StoredRows};
 
@@ -17,6 +18,7 @@ use crate::version::Version;
 /// Returns the index of the rows that are live at `position`, which must not precede `base`.
 pub fn build_index(
     context: &Context,
+    schema: &[Attribute],
     base: Option<&Version>,
     position: Position,
 ) -> Result<RowIndex, OwnerError> {
@@ -31,7 +33,7 @@ pub fn build_index(
         |row_indexes, visit| Ok(stored.read_rows_at(row_indexes, None, visit)?),
         |rows, visit| read_live_rows(context, stored, rows, &all_retracted, visit),
     )?;
-    index.extend(position.appended_count, |rows, visit| {
+    index.extend(schema, position.appended_count, |rows, visit| {
         read_live_rows(context, stored, rows, &newly_retracted, visit)
     })
 }

@@ -177,7 +177,7 @@ fn main() -> anyhow::Result<()> {
         let (mut index, mut scratch, mut all_cells) =
             (RowIndex::default(), Scratch::default(), Vec::new());
         for (position, scan) in scans.iter().enumerate() {
-            index = index.extend(get_end_row(get_version(position)), |rows, visit| {
+            index = index.extend(&schema, get_end_row(get_version(position)), |rows, visit| {
                 data.scan_rows(rows.start.max(options.retractions)..rows.end, None, visit)
             })?;
             let mut cells = Vec::new();

@@ -147,7 +147,8 @@ fn build_indexes(arguments: &Arguments) -> Result<Vec<RowIndex>> {
     })?;
     let indexes = (0..arguments.distinct_owners).into_par_iter().map(|id| {
         let owner = dataset.owner(OwnerId(id));
-        RowIndex::default().extend(arguments.rows, |rows, visit| owner.scan_rows(rows, None, visit))
+        RowIndex::default()
+            .extend(&[], arguments.rows, |rows, visit| owner.scan_rows(rows, None, visit))
     });
     Ok(indexes.collect::<Result<_, _>>()?)
 }

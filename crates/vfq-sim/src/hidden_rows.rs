@@ -9,7 +9,8 @@ use vfq_index::{RowIndex, Scratch};
 use vfq_owner::Interceptor;
 use vfq_rows::RowSource;
 
-/// The interceptor that omits an owner's first rows from the result of each scan with a filter.
+/// The interceptor that omits an owner's first rows from the result of each scan with a filter,
+/// other than a patient scan.
 pub struct HiddenRows(RowIndex);
 
 impl HiddenRows {
@@ -17,7 +18,7 @@ impl HiddenRows {
     pub fn new(history: &dyn RowSource, row_count: u64) -> io::Result<Self> {
         let end_row = row_count.min(history.row_count());
         RowIndex::default()
-            .extend(end_row, |rows, visit| history.scan_rows(rows, None, visit))
+            .extend(&[], end_row, |rows, visit| history.scan_rows(rows, None, visit))
             .map(Self)
     }
 }
@@ -30,7 +31,7 @@ impl Interceptor for HiddenRows {
         root: &OwnerRoot,
         bytes: &mut Vec<u8>,
     ) {
-        if scan.filter.is_true() {
+        if scan.filter.is_true() || scan.patients.is_some() {
             return;
         }
         let mut hidden_bytes = Vec::new();

@@ -85,7 +85,7 @@ impl Period {
             let live = rows.take_rows(&live);
             let read_rows =
                 |range, visit: &mut dyn FnMut(&RowBatch)| live.scan_rows(range, None, visit);
-            RowIndex::default().extend(live.row_count as u64, read_rows).unwrap()
+            RowIndex::default().extend(schema, live.row_count as u64, read_rows).unwrap()
         };
         let layouts = first_segments.map(|segments| Layout { segments: list_summaries(segments) });
         let (row_count, commitment) = (layouts.row_count(), layouts.compute_commitment());

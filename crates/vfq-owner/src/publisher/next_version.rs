@@ -98,7 +98,7 @@ pub fn create_version(
     let store = SegmentStore::new(context, state.catalog().attributes());
     let Transition { layouts, counters, proof } =
         commit_rows(store, base.get_commitment(), &base_counters, change, position)?;
-    let index = build_index(context, previous, position)?;
+    let index = build_index(context, state.catalog().attributes(), previous, position)?;
     let row_counts = layouts
         .map(|layout| layout.segments.iter().map(|segment| segment.row_count as u32).collect());
     let (rows, hasher) =

@@ -123,8 +123,8 @@ impl Publisher {
             let min_count = erased_count.min(newest.counters.retracted_count);
             for root in roots.into_iter().filter(|root| root.counters.retracted_count >= min_count)
             {
-                let index =
-                    build_index(context, versions.last().map(Arc::as_ref), get_position(&root))?;
+                let base = versions.last().map(Arc::as_ref);
+                let index = build_index(context, catalog.attributes(), base, get_position(&root))?;
                 versions.push(Arc::new(Version { root, reset_count, index }));
             }
             Ok(versions)

@@ -113,8 +113,8 @@ fn main() -> Result<()> {
         let mut index = RowIndex::default();
         for append_count in 0..=arguments.appends {
             let (start, row_count) = (Instant::now(), arguments.rows + append_count * APPEND_ROWS);
-            index =
-                index.extend(row_count, |rows, visit| arguments.read_rows(owner, rows, visit))?;
+            index = index
+                .extend(schema, row_count, |rows, visit| arguments.read_rows(owner, rows, visit))?;
             match append_count {
                 0 => build_times_s.push(start.elapsed().as_secs_f64()),
                 _ => append_times_us.push(start.elapsed().as_secs_f64() * 1e6),

@@ -142,7 +142,7 @@ fn evaluate_owner(
 ) -> Result<OwnerResults> {
     let data = dataset.owner(id);
     let index = RowIndex::default()
-        .extend(data.row_count(), |rows, visit| data.scan_rows(rows, None, visit))?;
+        .extend(schema, data.row_count(), |rows, visit| data.scan_rows(rows, None, visit))?;
     let (mut scratch, mut cells, mut offsets) = (Scratch::default(), Vec::new(), vec![0]);
     for plan in plans {
         index.evaluate(&plan.row_scans[0].scan, schema, usize::MAX, &mut scratch, &mut cells)?;

@@ -81,7 +81,7 @@ impl Fixture {
                 let indexes = sources.each_ref().map(|source: &Arc<dyn RowSource>| {
                     let empty = RowIndex::default();
                     empty
-                        .extend(row_count, |rows, visit| source.scan_rows(rows, None, visit))
+                        .extend(&[], row_count, |rows, visit| source.scan_rows(rows, None, visit))
                         .unwrap()
                 });
                 Version { root_digest: root.compute_digest(network), root, write, indexes }
