@@ -10,3 +10,27 @@ There, every role also waits for the same cores, so no latency can be assigned t
 
 The roofline gives the smallest cluster: owners need about 100 cores and 108 GB of disk, analysts 10 cores, and coordinators 8. At under 60% of each machine, and
 with the tunnels' share, that is 24 machines of 8 cores for owners, 8 of 4 for coordinators, 5 of 2 for the registry and 4 of 8 for analysts: 266 cores.
+
+## First runs
+
+Commit `f5a54fa9`, without certifiers, on AMD EPYC VMs with AVX-512, with 70 appends a second, 1.5% of owners down and the simulated WAN. Each row is one run of 25 to 50 s
+after 10 s of warm-up. No answer was compared with a row scan. Times are those of the answered queries. The owners were ready after 76 to 138 s.
+
+| Workload | Sent | Refused as overload | p50 | p99 | Joining, p50 | With row proofs | Proofs add, p50 and p90 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Seed 9101, with a burst | 16,046 | 5.2% | 549 ms | 1,912 ms | 135 ms | 4.1% | 420, 927 ms |
+| Seed 9102 | 14,115 | 2.2% | About 410 ms | Over 1,458 ms | 118 ms | 3.5% | 448, 1,092 ms |
+| Its first 35 s, without row proofs | 7,070 | 15.5% | 591 ms | 1,495 ms | 158 ms | None | |
+| A tenth of those | 707 | None | 321 ms | 1,375 ms | 90 ms | 2.5% | 450, 1,534 ms |
+
+An answer had 0.31 MB and took 19 ms of the analyst's CPU. The registry and the coordinators used 5.8 cores, and the owners 60. No machine was over 47% busy.
+
+**The latency follows the worst VM, not the load.** In each run some VMs lost 35 to 60% of their time to their hosts, and which ones changed between runs. At a tenth of the
+rate, the p50 of two seconds went from 164 to 850 ms while one coordinator and two owner machines lost 40 to 60%. Row proofs were the first guess, and the third run refutes it.
+No thread of a lane waited for a lock or a disk in 1% of its samples.
+
+The runs show three faults of the product:
+
+1. A slow machine with 4% of the owners delays every coordinator's first entry. The leader takes that for queueing and shrinks its window, although less load does not shorten it.
+2. A slow coordinator is replaced too late.
+3. Even on quiet machines, row proofs would break the p99. Statements on a few owners are 2.3% of the traffic, and 96% of them need proofs. Page faults are a large part of the provers' time.
