@@ -65,7 +65,8 @@ impl Auditor {
         audited: AuditedRound,
     ) -> Result<Option<AuditReport>, QueryError> {
         let AuditedRound { round, scans, .. } = &audited;
-        let records = round.state().owners().filter(|record| record.active_summary().is_some());
+        let records =
+            round.root_state().owners().filter(|record| record.active_summary().is_some());
         let active_owners = Vec::from_iter(records.map(OwnerRecord::id));
         let list_active = |asked: &OwnerSet| {
             Vec::from_iter(active_owners.iter().copied().filter(|&owner| asked.contains(owner)))
@@ -109,7 +110,7 @@ impl Auditor {
         if !self.throttle.try_reserve_sample_proof(cost) {
             return Ok(None);
         }
-        let report = self.audit_claims(round.state(), &[claim], 0, cost).await?;
+        let report = self.audit_claims(round.root_state(), &[claim], 0, cost).await?;
         self.throttle.record_sample_download(report.downloaded_bytes);
         Ok(Some(report))
     }

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::ids::{MemberId, OwnerId, PinId};
 use vfq_core::keys::{PublicKey, Signable, Signed};
-use vfq_core::state::{DeltaError, Principal, RecordsDelta};
+use vfq_core::state::{DeltaError, Principal, RecordsDelta, StateDelta};
 use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat, write_atomically};
 use vfq_sql::parse_query;
@@ -47,6 +47,8 @@ pub struct SavedAnswer {
     pub exclusions: BTreeMap<OwnerId, ReportedReason>,
     /// For each statement, the cells and the row proof of each included owner.
     pub row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
+    /// The pin of a historical answer and its state, which then has the signed roots.
+    pub pin: Option<(PinId, StateDelta)>,
 }
 
 impl Signable for SavedAnswer {
@@ -112,13 +114,15 @@ impl SavedAnswer {
     fn new(answer: &VerifiedAnswer, author: PublicKey) -> Option<Self> {
         let (summary, proofs) = (answer.summary(), answer.list_saved_proofs()?);
         let state = summary.state.with_roots(proofs.iter().flatten().map(|proof| proof.root()));
+        let state = state.expect("each proof is of a root in the state");
         let row_proofs = proofs.iter().map(|proofs| {
             let inputs = proofs.iter().map(|proof| proof.input());
             inputs.map(|input| (input.owner, input.proof.clone())).collect()
         });
         Some(Self {
             author,
-            state: state.expect("each proof is of a root in the state").to_update(),
+            state: state.to_update(),
+            pin: state.to_saved_pin(),
             policy: summary.policy,
             statements: summary.statements.iter().map(|other| other.statement.clone()).collect(),
             exclusions: answer.list_saved_exclusions(),
@@ -147,7 +151,7 @@ impl SavedAnswer {
         trust: &Trust,
         verify_proofs: RowProofVerifier,
     ) -> Result<(VerifiedAnswer, MemberId), QueryError> {
-        let Self { author, state, policy, statements, exclusions, row_proofs } = self;
+        let Self { author, state, policy, statements, exclusions, row_proofs, pin } = self;
         if !matches!(state.delta.records, RecordsDelta::Summary { .. }) {
             return Err(report_invalid(DeltaError::WrongScope));
         }
@@ -159,6 +163,7 @@ impl SavedAnswer {
         let Some(Principal::Analyst(author)) = state.find_principal(&author) else {
             return Err(report_invalid(format!("the signing key {author} belongs to no analyst")));
         };
+        let state = state.select_saved_pin(trust, pin.as_ref()).map_err(report_invalid)?;
         let parse_statement = |statement: Statement| {
             let query = parse_query(&statement.sql, state.catalog().attributes());
             query.map(|query| (statement, query)).map_err(report_invalid)

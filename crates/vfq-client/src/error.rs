@@ -1,6 +1,6 @@
 //! The errors of a session.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use vfq_files::FileError;
 use vfq_replica::Rejection;
 use vfq_sql::{PlanningError, SqlError};
 use vfq_verify::ForkEvidence;
-use vfq_verify::answer::{AnswerError, AnswerSummary, ExclusionReason};
+use vfq_verify::answer::{AnswerError, AnswerSummary, ExclusionReason, ReportedReason};
 
 use crate::AnswerStats;
 
@@ -42,6 +42,8 @@ pub enum QueryError {
     )]
     ProofsPending { owners: BTreeSet<OwnerId>, timeout: Duration },
     #[error(transparent)]
+    Pin(#[from] PinError),
+    #[error(transparent)]
     Input(FileError),
     #[error(transparent)]
     File(#[from] FileError),
@@ -70,6 +72,31 @@ pub enum QueryError {
     Rejected(Rejection),
     #[error("the registry has forked, so the session has stopped: {evidence}{}", describe_path(.path))]
     Fork { evidence: Box<ForkEvidence>, path: Option<PathBuf> },
+}
+
+/// The reason that a query at a pin has no answer. It never leaves out an owner instead.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum PinError {
+    #[error("there is no pin {0:?}; `vfq pin list` shows the pins")]
+    Unknown(String),
+    #[error("pin {0:?} has expired, or the steward has removed it")]
+    Removed(String),
+    #[error("a query can name its owners only at a pin")]
+    OwnersWithoutPin,
+    #[error(
+        "an answer at a pin needs all of its owners, and these did not answer within {timeout:?}: {}",
+        describe_reasons(.owners)
+    )]
+    Pending { owners: BTreeMap<OwnerId, ReportedReason>, timeout: Duration },
+    #[error(
+        "an answer at a pin needs all of its owners, and the disclosure limits of these forbid the \
+         statement: {}; use coarser groups, or exclude them with a condition on owner_id",
+        describe_owners(.0)
+    )]
+    Declined(BTreeSet<OwnerId>),
+    #[error("refused: the pin cannot include these owners of the earlier answer: {}", describe_reasons(.0))]
+    OwnersChanged(BTreeMap<OwnerId, ExclusionReason>),
 }
 
 /// What a caller can do about a [`QueryError`]. Each kind has its own exit code.
@@ -110,7 +137,10 @@ impl QueryError {
             | Self::ProofLimit(_)
             | Self::SizeLimit(_)
             | Self::Input(_) => ErrorKind::Usage,
-            Self::Refused { .. } => ErrorKind::Refused,
+            Self::Pin(PinError::Pending { .. }) => ErrorKind::Unavailable,
+            Self::Refused { .. }
+            | Self::Pin(PinError::Declined(_) | PinError::OwnersChanged(_)) => ErrorKind::Refused,
+            Self::Pin(_) => ErrorKind::Usage,
             Self::InvalidAnswer(_)
             | Self::UntrustedNetwork(_)
             | Self::NewEpoch(_)
@@ -142,9 +172,14 @@ fn describe_unproved(owners: &[(OwnerId, ExclusionReason)]) -> String {
     Vec::from_iter(descriptions).join(", ")
 }
 
-fn describe_owners(owners: &BTreeSet<OwnerId>) -> String {
-    let listed = Vec::from_iter(owners.iter().take(MAX_LISTED_OWNERS).map(OwnerId::to_string));
-    match owners.len() - listed.len() {
+fn describe_reasons(owners: &BTreeMap<OwnerId, impl Copy + Into<ExclusionReason>>) -> String {
+    describe_owners(owners.iter().map(|(owner, &reason)| format!("{owner} ({})", reason.into())))
+}
+
+fn describe_owners(owners: impl IntoIterator<Item: ToString>) -> String {
+    let mut owners = owners.into_iter().map(|owner| owner.to_string());
+    let listed = Vec::from_iter(owners.by_ref().take(MAX_LISTED_OWNERS));
+    match owners.count() {
         0 => listed.join(", "),
         other_count => format!("{} and {other_count} more", listed.join(", ")),
     }

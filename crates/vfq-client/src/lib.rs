@@ -26,7 +26,7 @@ pub use answer_file::{ANSWER_FORMAT, SavedAnswer, verify_answer_file, verify_sav
 pub use checks::Finding;
 pub use clock::{Clock, DualClock};
 pub use config::ClientConfig;
-pub use error::{ErrorKind, QueryError};
+pub use error::{ErrorKind, PinError, QueryError};
 pub use query::{DEFAULT_MAX_UNPROVED_SHARE, MAX_CHECKPOINT_AGE, Progress, QueryOptions, machine};
 pub use rounds::AuditedRound;
 pub use row_proofs::machine as proof_machine;

@@ -23,7 +23,7 @@ use crate::clock::{Clock, DualClock};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::pair_keys::PairKeyCache;
-use crate::query::{ConcurrencyLimit, Subscriptions};
+use crate::query::{ConcurrencyLimit, PinnedStates, Subscriptions};
 use crate::row_proofs::{ProofTimes, ProofWindow};
 use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
 use crate::{Answer, ClientConfig, QueryError};
@@ -86,6 +86,7 @@ struct Shared {
     concurrency_limit: ConcurrencyLimit,
     subscriptions: Subscriptions,
     pair_keys: PairKeyCache,
+    pinned_states: PinnedStates,
     _background_sync: Option<AbortOnDropHandle<()>>,
 }
 
@@ -134,6 +135,7 @@ impl Session {
             proof_window: ProofWindow::default(),
             concurrency_limit: ConcurrencyLimit::default(),
             subscriptions: Subscriptions::default(),
+            pinned_states: PinnedStates::default(),
             _background_sync: background_sync,
         })))
     }
@@ -241,6 +243,10 @@ impl Session {
 
     pub(crate) fn pair_keys(&self) -> &PairKeyCache {
         &self.0.pair_keys
+    }
+
+    pub(crate) fn pinned_states(&self) -> &PinnedStates {
+        &self.0.pinned_states
     }
 
     pub(crate) fn row_proof_times(&self) -> &ProofTimes {

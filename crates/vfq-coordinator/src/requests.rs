@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use tokio::time::timeout;
-use vfq_core::ids::MemberId;
+use vfq_core::ids::{MemberId, PinId};
 use vfq_core::round::RoundProof;
-use vfq_core::state::Principal;
+use vfq_core::state::{Principal, StateDelta};
 use vfq_core::sync::{NonceProof, PrefixProof, StateUpdate, SyncScope};
 use vfq_net::Responder;
 use vfq_protocol::rounds::RoundUpdate;
@@ -150,6 +150,12 @@ impl PeerHandler {
             {
                 return Err(RequestError::Forbidden);
             }
+            (Request::GetPinnedState(_, scope), Principal::Owner(owner))
+                if scope != SyncScope::Owner(owner) =>
+            {
+                return Err(RequestError::Forbidden);
+            }
+            (Request::GetPinnedState(pin, scope), _) => self.get_pinned_state(pin, scope)?,
             (Request::Sync(request), _) => self.sync_state(request).await?,
             (Request::ProveConsistency { old_size, new_size }, _) => {
                 Response::Consistency(backend.prove_consistency(old_size, new_size).await?)
@@ -249,6 +255,24 @@ impl PeerHandler {
         Response::Members(enrollments)
     }
 
+    fn get_pinned_state(&self, pin: PinId, scope: SyncScope) -> RequestResult {
+        let latest = self.backend.mirror.get_latest();
+        let state = latest.as_ref().and_then(|sealed| sealed.state.select_root_state(Some(pin)));
+        let delta = state.and_then(|state| scope.build_delta(state, 0)).ok_or_else(|| {
+            RequestError::Unavailable(format!(
+                "the coordinator has no {scope:?} state of pin {pin}"
+            ))
+        })?;
+        self.charge_records(&delta);
+        Ok(Response::PinnedState(delta.into()))
+    }
+
+    fn charge_records(&self, StateDelta { records, .. }: &StateDelta) {
+        let request_count =
+            (records.members().len() + records.list_owners().len()) / RECORDS_PER_REQUEST;
+        self.peer.account.charge_requests(request_count as u32, Instant::now());
+    }
+
     async fn sync_state(&self, request: SyncRequest) -> RequestResult {
         let SyncRequest { scope, known_size, nonce } = request;
         let checkpoint = async {
@@ -301,11 +325,7 @@ impl PeerHandler {
         let update = sealed
             .build_update(scope, prefix_proof, nonce_proof)
             .ok_or_else(|| RequestError::Invalid(format!("{scope:?} is not enrolled")))?;
-        let records = &update.delta.records;
-        let record_count = records.members().len() + records.list_owners().len();
-        self.peer
-            .account
-            .charge_requests((record_count / RECORDS_PER_REQUEST) as u32, Instant::now());
+        self.charge_records(&update.delta);
         Ok(update)
     }
 }

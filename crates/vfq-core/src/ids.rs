@@ -47,3 +47,7 @@ define_id! {
     /// A view, numbered from 0 in order of declaration. Identifiers are never reused.
     ViewId(u32)
 }
+define_id! {
+    /// A pin, numbered from 0 in order of creation. Identifiers are never reused.
+    PinId(u32)
+}

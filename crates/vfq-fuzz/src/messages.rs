@@ -107,7 +107,7 @@ fn build_server_messages() -> Vec<Vec<u8>> {
         request: Hash::ZERO,
     }];
     let scans = vec![RoundScan { scan: "scan".into(), owners: OwnerSet::all(), askers }];
-    let content = Round { lanes: [scans, Vec::new()] }.into();
+    let content = Round { pin: None, lanes: [scans, Vec::new()] }.into();
     let responses = [
         Response::State(registry.build_update(SyncScope::Owner(OWNER), 2).into()),
         Response::Receipt(registry.clone().submit(&build_writes()[0]).unwrap().into()),
@@ -139,7 +139,7 @@ fn build_server_messages() -> Vec<Vec<u8>> {
     ];
     let askers = [(MemberId(0), PublicKey([1; 32]))][..].into();
     let scans = vec![AssignedScan { position: 1, scan: b"scan", askers }];
-    let task = LaneTask { lane: LANE, manifest: Hash::ZERO, scan_count: 2, scans };
+    let task = LaneTask { pin: None, lane: LANE, manifest: Hash::ZERO, scan_count: 2, scans };
     let rejection = RequestError::Rejected(Rejection::Malformed("reason".into()));
     let others = [
         ServerMessage::LaneRequests(Lane::Fast, encode(&LaneRequest { version: 1, task }).into()),

@@ -323,6 +323,7 @@ async fn connect_prover(prover: Arc<dyn Prover>) -> (Link, FrameReader, FrameWri
 
 fn build_lane_request(lane: Lane, reply_bytes: u64) -> ServerMessage {
     let task = LaneTask {
+        pin: None,
         lane: LaneId { round: RoundId(0), lane },
         manifest: vfq_core::hash::Hash::ZERO,
         scan_count: 0,

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use vfq_core::assignment::OwnerIndexes;
 use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
-use vfq_core::ids::{MemberId, NetworkId, OwnerId};
+use vfq_core::ids::{MemberId, NetworkId, OwnerId, PinId};
 use vfq_core::keys::{PublicKey, Signable, Signature};
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
@@ -111,6 +111,11 @@ impl LanePlan {
         self.manifest_digest
     }
 
+    /// Returns the pin of the round.
+    pub fn pin(&self) -> Option<PinId> {
+        self.content.pin
+    }
+
     /// Returns the scans, by position.
     pub fn scans(&self) -> &[RoundScan] {
         &self.content.lanes[self.id.lane.index()]
@@ -135,7 +140,8 @@ impl LanePlan {
             AssignedScan { position, scan: &self.compressed_scans[position as usize], askers }
         });
         let (lane, manifest, scan_count) = (self.id, self.manifest_digest, self.layout.tree_size());
-        encode(&LaneTask { lane, manifest, scan_count, scans: scans.collect() }).into()
+        let pin = self.pin();
+        encode(&LaneTask { lane, manifest, pin, scan_count, scans: scans.collect() }).into()
     }
 
     /// Returns for each of `replies` its signature and the digest of the [`ResultRoot`] that it must

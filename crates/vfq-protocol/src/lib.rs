@@ -19,10 +19,11 @@ use vfq_core::attestation::AttestationProofs;
 use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::entry::{MemberEnrollment, Write};
 use vfq_core::hash::Hash;
-use vfq_core::ids::OwnerId;
+use vfq_core::ids::{OwnerId, PinId};
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::merkle::{Frontier, LogHasher};
 use vfq_core::round::{Lane, ResultBlocks, Round, RoundId, RoundRequest, SubscriptionId};
+use vfq_core::state::StateDelta;
 use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
 use vfq_replica::{Rejection, Replica};
 
@@ -166,6 +167,8 @@ pub enum Request {
     RelayToCertifier(Box<RelayedRequest>),
     /// To a coordinator or any registry node. The result is [`Response::Attestations`].
     GetAttestations(AttestationRequest),
+    /// To a coordinator. The result is [`Response::PinnedState`].
+    GetPinnedState(PinId, SyncScope),
 }
 
 /// Asks for the changes of the registry's state since a checkpoint.
@@ -228,6 +231,8 @@ pub enum Response {
     Certifier(CertifierResponse),
     /// Logged attestations with their proofs.
     Attestations(Box<AttestationProofs>),
+    /// The whole state of a pin, in the requested scope.
+    PinnedState(Box<StateDelta>),
 }
 
 /// A server's reason for not completing a request. It carries no proof, so a caller that must not

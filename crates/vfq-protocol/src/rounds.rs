@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vfq_core::encoding::serialize_bytes;
 use vfq_core::hash::Hash;
-use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::ids::{MemberId, OwnerId, PinId};
 use vfq_core::keys::{PublicKey, Signature};
 use vfq_core::owner_set::OwnerSet;
 pub use vfq_core::round::{CheckpointLink, EntryBlocks, EntryInclusion, OwnerOpening, TaggedBlock};
@@ -60,7 +60,7 @@ pub struct RoundUpdate {
 /// One item of a coordinator's batch for one lane. The owner answers each lane's items in order.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneRequest<'a> {
-    /// The version of the owner's root at the round's checkpoint.
+    /// The version of the owner's root at the round's checkpoint, or at its pin.
     pub version: u64,
     /// What to evaluate. Many owners receive the same bytes.
     #[serde(borrow)]
@@ -74,6 +74,8 @@ pub struct LaneTask<'a> {
     pub lane: LaneId,
     /// The digest of the round's manifest.
     pub manifest: Hash,
+    /// The pin of the round.
+    pub pin: Option<PinId>,
     /// The number of scans in the lane, at most [`MAX_LANE_SCANS`].
     pub scan_count: u32,
     /// The scans, by strictly ascending position.

@@ -8,7 +8,9 @@ use vfq_sql::model::*;
 use crate::binding::{Statement, bind_statement};
 use crate::cells::{MAX_SCAN_GROUPS, decode_cells};
 use crate::checkpoint::Trust;
-use crate::format::{RootStatus, RootSummary, RowProof, SavedAnswer, decode_file};
+use crate::format::{
+    Pin, ReportedReason, RootStatus, RootSummary, RowProof, SavedAnswer, decode_file,
+};
 use crate::row_proof::verify_row_proof;
 use crate::state::Registry;
 
@@ -55,6 +57,9 @@ pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     let registry = &Registry::verify(&saved.state, trust)?;
     let author = registry.find_analyst(saved.author).context("the author is not an analyst")?;
 
+    let pinned = saved.pin.as_ref().map(|pin| registry.verify_pin(pin)).transpose()?;
+    let (current, registry) = (registry, pinned.as_ref().map_or(registry, |(_, state)| state));
+
     // Step 2.
     let count = saved.statements.len();
     ensure!((1..=MAX_STATEMENTS).contains(&count), "the answer has {count} statements");
@@ -65,7 +70,10 @@ pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     ensure!(scan_count <= MAX_SCANS, "over {MAX_SCANS} scans");
 
     let mut verifier = Verifier { saved, registry, statements, excluded: BTreeMap::new() };
-    verifier.exclude_owners();
+    if let Some((pin, _)) = &pinned {
+        verifier.apply_pin_events(pin, current);
+    }
+    verifier.exclude_owners()?;
     let statements = (0..count).map(|index| verifier.compute_result(index));
     let checkpoint = (saved.state.checkpoint.size, saved.state.checkpoint.root);
     Ok(Answer { author, checkpoint, statements: statements.collect::<Result<_>>()? })
@@ -81,7 +89,26 @@ struct Verifier<'a> {
 
 impl Verifier<'_> {
     /// Step 3.
-    fn exclude_owners(&mut self) {
+    fn apply_pin_events(&mut self, pin: &Pin, current: &Registry) {
+        for ((id, _, pinned), (.., record)) in
+            self.registry.state.owners.iter().zip(&current.state.owners)
+        {
+            let reset_count = pinned.reset_count.get_value();
+            let reasons = [
+                ("suspended", record.suspensions.iter().any(|other| other.1 == reset_count)),
+                ("revoked", record.enrollment.body.is_revoked),
+                ("reset", record.reset_count.get_value() != reset_count),
+                ("data_lost", pin.dropped_owners.contains(id)),
+                ("challenge_overdue", record.has_overdue_challenge()),
+            ];
+            if let Some((reason, _)) = reasons.into_iter().find(|&(_, applies)| applies) {
+                self.excluded.insert(OwnerId(*id), reason);
+            }
+        }
+    }
+
+    /// Step 3, after any events since the pin.
+    fn exclude_owners(&mut self) -> Result<()> {
         for (id, _, record) in &self.registry.state.owners {
             let owner = OwnerId(*id);
             let reasons = [
@@ -93,12 +120,21 @@ impl Verifier<'_> {
                 ("missing_attribute", self.lacks_attribute(owner)),
             ];
             if let Some((reason, _)) = reasons.into_iter().find(|&(_, applies)| applies) {
-                self.excluded.insert(owner, reason);
+                self.excluded.entry(owner).or_insert(reason);
             }
         }
         for (&owner, &reason) in &self.saved.exclusions {
+            let is_enrolled = (self.registry.state.owners.get(owner.index()))
+                .is_some_and(|row| !row.2.enrollment.body.is_revoked);
+            let is_allowed = self.saved.pin.is_none()
+                || matches!(reason, ReportedReason::NotRequested | ReportedReason::OtherStatement);
+            ensure!(
+                is_allowed || !is_enrolled || self.excluded.contains_key(&owner),
+                "no logged event excludes owner {owner}"
+            );
             self.excluded.entry(owner).or_insert(reason.into());
         }
+        Ok(())
     }
 
     /// Returns the root that gives `owner` its rows and attributes in the denominators of coverage.

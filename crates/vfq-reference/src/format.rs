@@ -1,6 +1,6 @@
 //! The structures of a saved answer. Their fields are in the order of their encoding.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::marker::PhantomData;
 
@@ -32,6 +32,8 @@ pub struct SavedAnswer {
     pub statements: Vec<(String, Plan)>,
     pub exclusions: BTreeMap<OwnerId, ReportedReason>,
     pub row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
+    /// The identifier and the state of the pin.
+    pub pin: Option<(u32, Records)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +64,7 @@ pub enum ReportedReason {
     NoRowProof,
     OtherStatement,
     CrossCheckFailed,
+    NotRequested,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,12 +74,17 @@ pub struct State {
     pub seal: (Hash, Vec<Hash>, u64),
     pub inclusion_proof: Vec<Hash>,
     no_prefix_proof: Zero,
+    pub records: Records,
+    no_nonce_proof: Zero,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Records {
     pub catalog: Catalog,
     summary_scope: SummaryScope,
     pub members: Table<(Signed<MemberEnrollment>, u64)>,
     pub owners: Table<Owner>,
     no_root_changes: Zero,
-    no_nonce_proof: Zero,
 }
 
 /// The byte 0.
@@ -127,13 +135,24 @@ pub struct Catalog {
     pub tree_size: VersionedNumber,
     pub clock_ms: u64,
     pub timestamp_ms: u64,
-    pub view_count: u32,
+    /// The extension is the byte 1 and the pins.
+    pub view_count: Flagged<(bool, Table<Pin>)>,
     /// The origin, the steward's key, the key set and the limits.
     pub settings: Table<(String, Key, Signed<KeySet>, Limits)>,
     pub attributes: Table<Attribute>,
     pub views: Table<Option<View>>,
     pub renewals: Table<(u64, CrossCheckStatus)>,
     pub coordinators: Table<Signed<MemberEnrollment>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Pin {
+    pub name: String,
+    expires_at_ms: u64,
+    /// The size, the timestamp and the root of the pinned state.
+    pub seal: Option<(u64, u64, Hash)>,
+    pub is_removed: bool,
+    pub dropped_owners: BTreeSet<u32>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -19,17 +19,35 @@ const MAX_ROW_COUNT: u64 = 900_000_000;
 /// A registry state that a quorum has sealed.
 pub struct Registry<'a> {
     pub trust: &'a Trust,
-    pub state: &'a State,
+    pub state: &'a Records,
     pub schema: Arc<Vec<Attribute>>,
 }
 
 impl<'a> Registry<'a> {
     pub fn verify(state: &'a State, trust: &'a Trust) -> Result<Self> {
-        let State { checkpoint, seal, inclusion_proof, catalog, members, owners, .. } = state;
+        let State { checkpoint, seal, inclusion_proof, records, .. } = state;
         checkpoint.verify(trust)?;
         checkpoint.verify_inclusion(checkpoint.size - 1, (1u8, seal), inclusion_proof)?;
-        ensure!(compute_state_root(state, trust.network())? == seal.0, "wrong state root");
-        catalog.verify(&checkpoint.key_set, trust)?;
+        let registry = Self::verify_records(records, seal.0, trust)?;
+        let (_, _, (_, _, key_set, _)) = &records.catalog.settings[0];
+        ensure!(encode(key_set) == encode(&checkpoint.key_set), "the key set is not current");
+        Ok(registry)
+    }
+
+    /// Returns the record of the active pin `id`, and its `state`.
+    pub fn verify_pin(&self, (id, state): &'a (u32, Records)) -> Result<(&'a Pin, Self)> {
+        let pin = self.state.catalog.get_pins().and_then(|pins| pins.get(*id as usize));
+        let Some((_, _, pin @ Pin { seal: Some((_, _, root)), is_removed: false, .. })) = pin
+        else {
+            bail!("pin {id} is not active");
+        };
+        Ok((pin, Self::verify_records(state, *root, self.trust)?))
+    }
+
+    fn verify_records(state: &'a Records, root: Hash, trust: &'a Trust) -> Result<Self> {
+        let Records { catalog, members, owners, .. } = state;
+        ensure!(compute_state_root(state, trust.network())? == root, "wrong state root");
+        catalog.verify(trust)?;
         for (id, _, (enrollment, _)) in members {
             enrollment.verify(MEMBER_DOMAIN, trust.network(), trust.steward_key)?;
             ensure!(enrollment.body.member == *id, "member {id} has another's enrollment");
@@ -67,13 +85,17 @@ impl<'a> Registry<'a> {
 }
 
 impl Catalog {
-    fn verify(&self, checkpoint_key_set: &Signed<KeySet>, trust: &Trust) -> Result<()> {
+    fn get_pins(&self) -> Option<&Table<Pin>> {
+        let Extensible::Extended(_, (_, pins)) = &self.view_count else { return None };
+        Some(pins)
+    }
+
+    fn verify(&self, trust: &Trust) -> Result<()> {
         self.tree_size.get_number()?;
-        let [(_, _, (origin, steward_key, key_set, _))] = &self.settings[..] else {
+        let [(_, _, (origin, steward_key, ..))] = &self.settings[..] else {
             bail!("the settings have {} rows, expected 1", self.settings.len());
         };
         ensure!(*origin == trust.origin && *steward_key == trust.steward_key, "wrong network");
-        ensure!(encode(key_set) == encode(checkpoint_key_set), "the key set is not current");
         for enrollment in list_records(&self.coordinators) {
             enrollment.verify(MEMBER_DOMAIN, trust.network(), trust.steward_key)?;
         }
@@ -218,10 +240,17 @@ pub fn list_records<T>(table: &Table<T>) -> impl Iterator<Item = &T> + Clone {
 }
 
 fn compute_state_root(
-    State { catalog, members, owners, .. }: &State,
+    Records { catalog, members, owners, .. }: &Records,
     network: Hash,
 ) -> Result<Hash> {
-    let counters = (&catalog.tree_size, catalog.clock_ms, catalog.timestamp_ms, catalog.view_count);
+    let view_count = match &catalog.view_count {
+        Extensible::Plain(count) => Extensible::Plain(count),
+        Extensible::Extended(count, (true, pins)) => {
+            Extensible::Extended(count, (true, hash_table(pins)?))
+        }
+        Extensible::Extended(..) => bail!("the table of pins is not announced"),
+    };
+    let counters = (&catalog.tree_size, catalog.clock_ms, catalog.timestamp_ms, view_count);
     let tables = [
         hash_table(&catalog.settings)?,
         hash_table(&catalog.attributes)?,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use vfq_catalog::disclosure::check_scan;
 use vfq_catalog::scan_cost::{ScanCost, estimate_scan_cost};
 use vfq_core::encoding::decode;
-use vfq_core::ids::OwnerId;
+use vfq_core::ids::{OwnerId, PinId};
 use vfq_core::keys::{PublicKey, Signable, Signed};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{
@@ -44,6 +44,7 @@ pub(crate) struct RecentRounds(Arc<VecDeque<(RoundId, Arc<Round>)>>);
 pub(crate) struct AuthenticatedRequest {
     pub asker: Asker,
     pub is_exclusive: bool,
+    pub pin: Option<PinId>,
     pub scans: Vec<ClassifiedScan>,
 }
 
@@ -103,7 +104,7 @@ pub(crate) fn authenticate_request(
         return Err(Rejection::RoundsUnsupported);
     }
     let digest = request.body.compute_digest(state.network());
-    let RoundRequest { analyst, issued_at_ms, subscription, is_exclusive, scans, .. } =
+    let RoundRequest { analyst, issued_at_ms, subscription, is_exclusive, pin, scans, .. } =
         request.body;
     let member = state.get_member(analyst).ok_or(Rejection::InvalidSignature)?;
     let key = member.enrollment.body.public_key;
@@ -115,6 +116,7 @@ pub(crate) fn authenticate_request(
     if clock_ms.abs_diff(issued_at_ms) >= ROUND_REQUEST_LIFETIME_MS {
         return Err(Rejection::RequestExpired { issued_at_ms, clock_ms });
     }
+    pin.map(|pin| state.require_pin(pin)).transpose()?;
     let size_bytes: usize = scans.iter().map(|(scan, _)| scan.len()).sum();
     if !(1..=MAX_REQUEST_SCANS).contains(&scans.len()) || size_bytes > MAX_REQUEST_BYTES {
         return Err(Rejection::Malformed(format!(
@@ -131,8 +133,10 @@ pub(crate) fn authenticate_request(
             Some(_) => return Err(reject_scan("the request has it with two sets of owners")),
         }
     }
+    // The fast lane stays free for current queries.
+    classified.iter_mut().filter(|_| pin.is_some()).for_each(|scan| scan.lane = Lane::Slow);
     let asker = Asker { analyst, subscription, request: digest };
-    Ok(AuthenticatedRequest { asker, is_exclusive, scans: classified })
+    Ok(AuthenticatedRequest { asker, is_exclusive, pin, scans: classified })
 }
 
 fn classify_scan(

@@ -5,10 +5,11 @@ use serde::{Deserialize, Serialize};
 use vfq_catalog::disclosure::DisclosureError;
 use vfq_core::entry::LeafError;
 use vfq_core::hash::Hash;
-use vfq_core::ids::{MemberId, OwnerId, ViewId};
+use vfq_core::ids::{MemberId, OwnerId, PinId, ViewId};
 use vfq_core::keys::PublicKey;
 use vfq_core::round::RoundId;
 use vfq_core::schema::Attribute;
+use vfq_core::state::MAX_PIN_NAME_BYTES;
 
 /// The reason that the registry does not admit a write.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -84,6 +85,17 @@ pub enum Rejection {
         "coordinator {coordinator} has an entry in this lane of round {round} since the last seal"
     )]
     SecondBlocksInSeal { coordinator: MemberId, round: RoundId },
+    #[error(
+        "the name of a pin has 1 to {MAX_PIN_NAME_BYTES} ASCII letters, digits, '-', '_' and '.', \
+         and starts with a letter or a digit"
+    )]
+    InvalidPinName,
+    #[error("a pin has had the name {0:?}, and names are never reused")]
+    PinNameInUse(String),
+    #[error("pin {0} is unknown, has expired or has been removed")]
+    InactivePin(PinId),
+    #[error("owner {owner} has already dropped pin {pin}")]
+    PinDropped { pin: PinId, owner: OwnerId },
 }
 
 impl Rejection {

@@ -14,6 +14,7 @@ mod enrollment_rules;
 mod error;
 mod legacy;
 mod owner_rules;
+mod pin_rules;
 mod replaced_keys;
 mod request_rules;
 mod retraction_rules;
@@ -197,6 +198,8 @@ impl Replica {
             expire_views(self.state.catalog_mut());
             self.expire_challenges();
         }
+        self.expire_pins();
+        self.state.seal_pins();
         self.state.catalog_mut().counters_mut().tree_size += 1;
     }
 

@@ -64,6 +64,7 @@ impl Replica {
             Some(Principal::Analyst(_)) if !requires_steward(action) => {
                 self.check_quota(recent, is_new_view)?
             }
+            Some(Principal::Owner(_)) if matches!(action, Action::DropPin(_)) => {}
             _ => return Err(Rejection::Unauthorized(author)),
         }
         self.apply_action(author, action)?;
@@ -122,6 +123,12 @@ impl Replica {
                 self.set_retraction_quota(owner, row_count)?
             }
             Action::WaivePeriod { .. } => return Err(Rejection::Unauthorized(author)),
+            Action::CreatePin { name, lifetime_ms } => self.create_pin(name, *lifetime_ms)?,
+            Action::RemovePin(id) => self.remove_pin(*id)?,
+            Action::DropPin(id) => match self.find_principal(&author) {
+                Some(Principal::Owner(owner)) => self.drop_pin(*id, owner)?,
+                _ => return Err(Rejection::Unauthorized(author)),
+            },
             Action::ListReplacedKeys(keys) => self.list_replaced_keys(keys),
             Action::ChallengeV1 { owner, view, keys } => {
                 self.challenge_owner_v1(*owner, *view, keys)?
@@ -151,7 +158,8 @@ fn get_required_version(action: &Action) -> Option<FormatVersion> {
         }
         Action::SetRetractionQuota { .. }
         | Action::ListReplacedKeys(_)
-        | Action::WaivePeriod { .. } => Some(FormatVersion::V4),
+        | Action::WaivePeriod { .. }
+        | Action::CreatePin { .. } => Some(FormatVersion::V4),
         _ => None,
     }
 }
@@ -167,8 +175,11 @@ fn requires_steward(action: &Action) -> bool {
         | Action::SetRetractionQuota { .. }
         | Action::ListReplacedKeys(_)
         | Action::WaivePeriod { .. }
+        | Action::CreatePin { .. }
+        | Action::RemovePin(_)
         | Action::Upgrade(_) => true,
         Action::DeclareView { .. }
+        | Action::DropPin(_)
         | Action::RenewView(_)
         | Action::ReportCrossCheck { .. }
         | Action::ChallengeV1 { .. }

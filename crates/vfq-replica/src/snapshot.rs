@@ -27,11 +27,16 @@ impl Replica {
 }
 
 /// A snapshot for a registry node: the whole state, with the recent requests and, from format
-/// version 2 on, the open rounds. Version 3 adds the replaced keys.
+/// version 2 on, the open rounds. Version 3 adds the replaced keys, and the first pin adds the
+/// pinned states.
 impl Serialize for Replica {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let common = (self.delta_since(0), &self.recent_requests);
         match require_rounds(self) {
+            Ok(()) if self.catalog().list_pins().next().is_some() => {
+                let pins = self.list_pinned_deltas();
+                (common, &self.open_rounds, &self.replaced_keys, pins).serialize(serializer)
+            }
             Ok(()) if self.has_result_blocks() => {
                 (common, &self.open_rounds, &self.replaced_keys).serialize(serializer)
             }
@@ -46,7 +51,7 @@ impl Serialize for Replica {
 
 impl<'de> Deserialize<'de> for Replica {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(3, SnapshotVisitor)
+        deserializer.deserialize_tuple(4, SnapshotVisitor)
     }
 }
 
@@ -71,6 +76,10 @@ impl<'de> Visitor<'de> for SnapshotVisitor {
         }
         if replica.has_replaced_key_list() {
             replica.replaced_keys = read_field(&mut fields)?;
+        }
+        if replica.catalog().list_pins().next().is_some() {
+            let deltas: Vec<_> = read_field(&mut fields)?;
+            replica.state.apply_pinned_deltas(&deltas).map_err(A::Error::custom)?;
         }
         Ok(replica)
     }

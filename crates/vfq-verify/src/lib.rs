@@ -39,6 +39,7 @@ mod checkpoint;
 mod fork;
 pub mod fraud;
 mod owner_summary;
+mod pin;
 mod records;
 pub mod results;
 mod root_context;
@@ -51,6 +52,7 @@ pub use checkpoint::{
 };
 pub use fork::{ForkError, ForkEvidence};
 pub use owner_summary::OwnerSummary;
+pub use pin::{PinnedState, verify_pinned_record};
 pub use root_context::build_root_context;
 pub use state::{SyncError, VerifiedOwnerState, VerifiedState, verify_sealed_state};
 pub use trust::Trust;

@@ -20,11 +20,18 @@ pub(crate) struct RecordVerifier {
 
 impl Trust {
     /// Verifies the part of a received `state` that its root does not cover: the signatures of the
-    /// owners' roots, from format version 4 on.
+    /// owners' roots, pinned ones included, from format version 4 on.
     pub fn verify_root_signatures(&self, state: &RegistryState) -> Result<(), SyncError> {
         let mut verifier = RecordVerifier::new(self);
-        for record in state.owners().filter(|record| record.commits_to_summary) {
-            verifier.add_root(record, state.get_root_digest(record.id()));
+        let mut previous: Option<&RegistryState> = None;
+        for state in state.list_pinned_states().chain([state]) {
+            for record in state.owners().filter(|record| record.commits_to_summary) {
+                let known = previous.and_then(|known| known.get_owner(record.id()));
+                if known.is_none_or(|known| known.root != record.root) {
+                    verifier.add_root(record, state.get_root_digest(record.id()));
+                }
+            }
+            previous = Some(state);
         }
         verifier.verify_signatures()
     }

@@ -9,23 +9,28 @@ use std::sync::Arc;
 
 use vfq_core::entry::Seal;
 use vfq_core::hash::Hash;
-use vfq_core::ids::OwnerId;
+use vfq_core::ids::{OwnerId, PinId};
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::merkle::{Blake3Hasher, compute_root_from_inclusion};
 use vfq_core::root::OwnerRoot;
-use vfq_core::state::{Catalog, DeltaError, OwnerState, RegistryState};
+use vfq_core::state::{Catalog, DeltaError, OwnerState, Pin, RegistryState, StateDelta};
 use vfq_core::sync::{Nonce, NonceProof, PrefixProof, SealedCheckpoint, SealedState, StateUpdate};
 
 use crate::records::RecordVerifier;
 use crate::row_proof::RootError;
-use crate::{CheckpointError, ForkError, ForkEvidence, OwnerSummary, Trust, VerifiedCheckpoint};
+use crate::{
+    CheckpointError, ForkError, ForkEvidence, OwnerSummary, PinnedState, Trust, VerifiedCheckpoint,
+};
 
 /// The whole registry state at a verified checkpoint. Clones share their content.
+///
+/// After [`Self::select_pin`], it has the catalog and the records of a pin, and keeps its checkpoint.
 #[derive(Debug, Clone)]
 pub struct VerifiedState {
     checkpoint: VerifiedCheckpoint,
     sealed: Arc<SealedState>,
     owner_summaries: Arc<Vec<OwnerSummary>>,
+    pinned: Option<PinnedState>,
 }
 
 /// The catalog and one owner's record at a verified checkpoint. Clones share their content.
@@ -69,6 +74,8 @@ pub enum SyncError {
     TooManyRows { owner: OwnerId, row_count: u64, max_rows: u64 },
     #[error("the seal does not include the nonce")]
     MissingNonce,
+    #[error("pin {0} is not active at the checkpoint")]
+    InactivePin(PinId),
 }
 
 impl VerifiedState {
@@ -98,9 +105,62 @@ impl VerifiedState {
         Self::apply_update(trust, None, update)
     }
 
+    /// Returns the state of `pinned` under this checkpoint, at which that pin must be active.
+    pub fn select_pin(&self, pinned: &PinnedState) -> Result<Self, SyncError> {
+        match pinned.is_active(self.current_catalog()) {
+            true => Ok(Self { pinned: Some(pinned.clone()), ..self.clone() }),
+            false => Err(SyncError::InactivePin(pinned.id())),
+        }
+    }
+
+    /// Returns the state that the checkpoint seals, without any selected pin.
+    pub fn to_current(&self) -> Self {
+        Self { pinned: None, ..self.clone() }
+    }
+
+    /// Returns the catalog that the checkpoint seals, even if a pin is selected.
+    pub fn current_catalog(&self) -> &Catalog {
+        self.sealed.state.catalog()
+    }
+
+    /// Returns the selected pin's state, and its record at the checkpoint.
+    pub fn get_pin(&self) -> Option<(&PinnedState, &Pin)> {
+        let pinned = self.pinned.as_ref()?;
+        Some((pinned, self.current_catalog().get_pin(pinned.id())?))
+    }
+
+    /// Returns whether every owner has the same root in `other`, by their pins or their checkpoints.
+    pub fn has_same_roots(&self, other: &Self) -> bool {
+        match (&self.pinned, &other.pinned) {
+            (None, None) => self.checkpoint.root() == other.checkpoint.root(),
+            (Some(left), Some(right)) => (left.id(), left.seal()) == (right.id(), right.seal()),
+            _ => false,
+        }
+    }
+
+    /// Returns what [`Self::select_saved_pin`] needs besides [`Self::to_update`].
+    pub fn to_saved_pin(&self) -> Option<(PinId, StateDelta)> {
+        self.pinned.as_ref().map(|pinned| (pinned.id(), pinned.state.to_delta()))
+    }
+
+    /// Verifies and selects the `pin` of a saved answer, if that has one.
+    pub fn select_saved_pin(
+        self,
+        trust: &Trust,
+        pin: Option<&(PinId, StateDelta)>,
+    ) -> Result<Self, SyncError> {
+        let Some((id, delta)) = pin else { return Ok(self) };
+        let pinned = PinnedState::verify(trust, self.current_catalog(), *id, delta)?;
+        // A file has only one encoding.
+        if pinned.state.to_delta() != *delta {
+            return Err(DeltaError::WrongScope.into());
+        }
+        self.select_pin(&pinned)
+    }
+
     /// Returns an update from which [`Self::advance`] builds this state without a previous one.
     pub fn to_update(&self) -> StateUpdate {
-        let (checkpoint, delta) = (self.sealed.checkpoint.clone(), self.to_delta());
+        let (checkpoint, delta) = (self.sealed.checkpoint.clone(), self.sealed.state.to_delta());
         StateUpdate { checkpoint, prefix_proof: None, delta, nonce_proof: None }
     }
 
@@ -109,12 +169,16 @@ impl VerifiedState {
         &self,
         roots: impl IntoIterator<Item = &'a Signed<OwnerRoot>>,
     ) -> Result<Self, RootError> {
-        let mut sealed = SealedState::clone(&self.sealed);
+        let mut copy = self.clone();
+        let state = match &mut copy.pinned {
+            Some(pinned) => Arc::make_mut(&mut pinned.state),
+            None => &mut Arc::make_mut(&mut copy.sealed).state,
+        };
         for root in roots {
             self.verify_root(root)?;
-            sealed.state.insert_root(root).expect("the root matches its record");
+            state.insert_root(root).expect("the root matches its record");
         }
-        Ok(Self { sealed: Arc::new(sealed), ..self.clone() })
+        Ok(copy)
     }
 
     /// Verifies that `root` is the latest root of its owner, and that the owner signed it.
@@ -142,17 +206,17 @@ impl VerifiedState {
         &self.sealed.checkpoint.seal
     }
 
-    /// Returns the state.
+    /// Returns the state, which is that of any selected pin.
     pub fn state(&self) -> &RegistryState {
-        &self.sealed.state
+        self.pinned.as_ref().map_or(&self.sealed.state, |pinned| &pinned.state)
     }
 
     /// Returns a summary of each owner, indexed by owner id.
     pub fn owner_summaries(&self) -> &[OwnerSummary] {
-        &self.owner_summaries
+        self.pinned.as_ref().map_or(&self.owner_summaries, |pinned| &pinned.owner_summaries)
     }
 
-    /// Returns the state with the proof that the checkpoint seals it.
+    /// Returns the state that the checkpoint seals, with the proof of that.
     pub fn sealed(&self) -> &SealedState {
         &self.sealed
     }
@@ -183,6 +247,7 @@ impl VerifiedState {
             checkpoint,
             sealed: Arc::new(SealedState { checkpoint: update.checkpoint.clone(), state }),
             owner_summaries: Arc::new(summaries),
+            pinned: None,
         })
     }
 }

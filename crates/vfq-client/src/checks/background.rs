@@ -153,7 +153,7 @@ fn draw_delay(mean_delay: Duration) -> Duration {
 
 /// Returns the delay between the check of `cells` and the next one.
 fn draw_delay_after(cells: &LoggedCells, interval: Duration) -> Duration {
-    let record = cells.entry.round.state().get_owner(cells.owner);
+    let record = cells.entry.round.root_state().get_owner(cells.owner);
     let root = record.and_then(OwnerRecord::current_summary).expect("the owner has contributed");
     let cost = Duration::from_micros(estimate_proving_cost_us(from_ref(&cells.scan), root));
     draw_delay((cost * CHECK_COST_FACTOR).max(interval))

@@ -165,8 +165,9 @@ impl Session {
         state: &VerifiedState,
         claims: &'a [Claim],
     ) -> Vec<(&'a Claim, VerifiedClaim)> {
-        let verify_claim =
-            |claim: &'a Claim| Some((claim, claim.verify(self.trust(), state.catalog()).ok()?));
+        let verify_claim = |claim: &'a Claim| {
+            Some((claim, claim.verify(self.trust(), state.current_catalog()).ok()?))
+        };
         claims.iter().filter_map(verify_claim).collect()
     }
 }

@@ -34,8 +34,8 @@ pub(super) struct Contributions {
     pub snapshot: Snapshot,
     /// The latest state at which no owner had seen the scans.
     pub first_state: VerifiedState,
-    /// Makes coordinators retain the round's openings until it is dropped.
-    pub _renewal: Option<AbortOnDropHandle<()>>,
+    /// Each makes coordinators retain a round's openings until it is dropped.
+    pub renewals: Vec<AbortOnDropHandle<()>>,
 }
 
 struct SentRequest<'a> {
@@ -287,7 +287,7 @@ impl Driver<'_> {
         let round = RoundId::from_checkpoint_size(snapshot.state.tree_size());
         let renewal =
             AbortOnDropHandle::new(tokio::spawn(self.session.clone().renew_openings(round)));
-        Ok(Contributions { verifier, snapshot, first_state, _renewal: Some(renewal) })
+        Ok(Contributions { verifier, snapshot, first_state, renewals: vec![renewal] })
     }
 
     /// Fails if the session must stop. Any other error concerns only `coordinator`.

@@ -5,6 +5,7 @@ mod concurrency;
 mod driver;
 pub mod machine;
 mod options;
+mod pinned;
 mod planning;
 mod size_limits;
 mod subscriptions;
@@ -20,13 +21,14 @@ pub(crate) use self::concurrency::ConcurrencyLimit;
 use self::driver::Contributions;
 pub use self::machine::MAX_CHECKPOINT_AGE;
 pub use self::options::{DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryOptions};
+pub(crate) use self::pinned::{PendingOwners, PinnedStates};
 pub(crate) use self::planning::require_current_format;
 use self::planning::{QueryPlan, RefinedPlans, parse_statement};
 use self::size_limits::check_evaluation_time;
 pub(crate) use self::subscriptions::Subscriptions;
 use crate::clock::measure_cpu_time;
 use crate::row_proofs::RowProofs;
-use crate::{Answer, AnswerStats, QueryError, Session};
+use crate::{Answer, AnswerStats, PinError, QueryError, Session};
 
 /// Only this many refinements can remove boundaries, so that a search ends even while rows change.
 const MAX_PRUNING_REFINEMENTS: usize = 12;
@@ -47,10 +49,14 @@ impl Session {
         self.require_analyst()?;
         validate_request(options.get_policy(), statements.len())
             .map_err(QueryError::InvalidRequest)?;
+        if options.owners.is_some() && options.pin.is_none() {
+            return Err(PinError::OwnersWithoutPin.into());
+        }
         let last_progress = Mutex::default();
         let mut row_proofs = RowProofs::new(self, options, &last_progress);
         let query = self.run_query(statements, options, &mut row_proofs);
-        let result = options.run_with_timeout(&last_progress, query).await.flatten();
+        let result = options.run_with_timeout(&last_progress, query).await;
+        let result = result.map_err(|error| row_proofs.name_pending_owners(error)).flatten();
         if result.is_err() {
             row_proofs.finish_reports().await;
         }
@@ -68,8 +74,15 @@ impl Session {
         let mut refinement_counts = BTreeMap::<String, usize>::new();
         let mut earliest_state = None;
         loop {
-            let Contributions { verifier, snapshot, first_state, _renewal } =
-                self.fetch_contributions(sqls, &refined_plans, options, &mut stats).await?;
+            let (plans, pending) = (&refined_plans, &row_proofs.pending_owners);
+            let contributions = match options.pin.as_deref().map(|name| (name, pending)) {
+                Some(pin) => {
+                    self.fetch_pinned_contributions(pin, sqls, plans, options, &mut stats).await
+                }
+                None => self.fetch_contributions(sqls, plans, options, &mut stats).await,
+            };
+            let Contributions { verifier, mut snapshot, first_state, renewals: _renewals } =
+                contributions?;
             let earliest_state = earliest_state.get_or_insert(first_state);
             let initial_cpu_time = stats.verify_cpu_time;
             let committed =
@@ -86,6 +99,12 @@ impl Session {
             let result = row_proofs.complete_answer(&mut committed, &mut stats).await?;
             if let Err(AnswerError::MissingRowProof(_)) = result {
                 continue;
+            }
+            if let Some(name) = &options.pin {
+                let Some(fresh) = self.refresh_pinned_answer(name, &mut committed).await? else {
+                    continue;
+                };
+                snapshot = fresh;
             }
             let mut refinements = committed.list_refinements();
             let result = result
@@ -159,7 +178,7 @@ impl Session {
             // Another process of the session may have answered at the stored checkpoint.
             if snapshot.state.tree_size() >= synchronizer.read_stored_size().await? {
                 let first_state = snapshot.state.clone();
-                return Ok(Contributions { verifier, snapshot, first_state, _renewal: None });
+                return Ok(Contributions { verifier, snapshot, first_state, renewals: Vec::new() });
             }
             synchronizer.sync().await?;
         }

@@ -1,11 +1,13 @@
 //! An analyst's choices for one query.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::timeout;
+use vfq_core::ids::OwnerId;
 use vfq_sql::Dialect;
 use vfq_verify::answer::{CoveragePolicy, CoverageScope};
 
@@ -34,20 +36,33 @@ pub struct QueryOptions {
     pub grace_period: Duration,
     /// The meaning of the statements. A saved answer is always read in the default dialect.
     pub dialect: Dialect,
-    /// Called while the query waits for row proofs.
+    /// The name of the pin at which to answer. The query then waits for each of its owners.
+    pub pin: Option<String>,
+    /// With a pin, the only owners to include. The query fails if it cannot include one of them.
+    pub owners: Option<BTreeSet<OwnerId>>,
+    /// Called while the query waits for row proofs, or for the owners of its pin.
     pub on_progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,
 }
 
-/// The row proofs that a query is waiting for.
+/// The row proofs, or the owners of its pin, that a query is waiting for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Progress {
     /// The number that have been verified or given up.
     pub finished_count: usize,
     /// The number that were requested.
     pub proof_count: usize,
+    subject: &'static str,
 }
 
 impl Progress {
+    pub(crate) fn for_proofs(finished_count: usize, proof_count: usize) -> Self {
+        Self { finished_count, proof_count, subject: "row proofs" }
+    }
+
+    pub(crate) fn for_results(finished_count: usize, owner_count: usize) -> Self {
+        Self { finished_count, proof_count: owner_count, subject: "the owners of the pin" }
+    }
+
     /// Returns the part of the work that is done.
     pub fn compute_fraction(self) -> f64 {
         self.finished_count as f64 / self.proof_count as f64
@@ -56,7 +71,8 @@ impl Progress {
 
 impl fmt::Display for Progress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Waiting for row proofs: {} of {}", self.finished_count, self.proof_count)
+        let Self { finished_count, proof_count, subject } = self;
+        write!(formatter, "Waiting for {subject}: {finished_count} of {proof_count}")
     }
 }
 
@@ -70,6 +86,8 @@ impl Default for QueryOptions {
             timeout: Duration::from_secs(120),
             grace_period: Duration::from_millis(50),
             dialect: Dialect::default(),
+            pin: None,
+            owners: None,
             on_progress: None,
         }
     }
@@ -88,7 +106,7 @@ impl QueryOptions {
     ) -> Result<T, QueryError> {
         timeout(self.timeout, operation).await.map_err(|_| {
             let subject = match *last_progress.lock() {
-                Some(Progress { finished_count, proof_count }) => {
+                Some(Progress { finished_count, proof_count, .. }) => {
                     format!("{} of {proof_count} row proofs", proof_count - finished_count)
                 }
                 None => "the coordinators and the owners".to_owned(),

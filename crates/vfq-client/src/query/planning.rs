@@ -6,6 +6,7 @@ use bytes::Bytes;
 use vfq_catalog::scan_cost::estimate_scan_cost;
 use vfq_core::encoding::encode;
 use vfq_core::format_version::FormatVersion;
+use vfq_core::ids::PinId;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::state::OwnerStatus;
 use vfq_plan::query::Query;
@@ -26,6 +27,7 @@ const RESULT_OVERHEAD_BYTES: u64 = 10;
 pub type RefinedPlans = BTreeMap<String, (Query, Plan)>;
 
 /// The statements of one query, planned at one state.
+#[derive(Clone)]
 pub struct QueryPlan {
     sqls: Vec<String>,
     refined_plans: RefinedPlans,
@@ -35,6 +37,8 @@ pub struct QueryPlan {
     pub(super) scans: Vec<(Bytes, OwnerSet)>,
     /// The estimated size of all results.
     pub(super) result_bytes: u64,
+    /// The state of the query's pin, and the owners to ask in this round.
+    pinned: Option<(VerifiedState, OwnerSet)>,
 }
 
 impl QueryPlan {
@@ -53,7 +57,28 @@ impl QueryPlan {
         let (scans, result_bytes) =
             (list_scans(&verifier, state), estimate_result_bytes(&verifier, state));
         check_round_request_size(&scans)?;
-        Ok((Self { sqls, refined_plans, options, statements, scans, result_bytes }, verifier))
+        let pinned = state.get_pin().map(|_| (state.clone(), OwnerSet::all()));
+        Ok((
+            Self { sqls, refined_plans, options, statements, scans, result_bytes, pinned },
+            verifier,
+        ))
+    }
+
+    /// Returns the plan of a round at the pin that asks only `owners`, of the targets in `verifier`.
+    pub(super) fn restrict_owners(&self, verifier: &AnswerVerifier, owners: OwnerSet) -> Self {
+        let (state, _) = self.pinned.clone().expect("only a query at a pin has several parts");
+        let mut scans = list_scans(verifier, &state);
+        for (_, asked) in &mut scans {
+            *asked = owners.iter().filter(|&owner| asked.contains(owner)).collect();
+        }
+        scans.retain(|(_, asked)| !asked.is_empty());
+        let result_bytes = self.result_bytes * owners.len() as u64 / state.owners().len() as u64;
+        Self { scans, result_bytes, pinned: Some((state, owners)), ..self.clone() }
+    }
+
+    /// Returns the pin that requests name.
+    pub(super) fn get_pin(&self) -> Option<PinId> {
+        Some(self.pinned.as_ref()?.0.get_pin()?.0.id())
     }
 
     /// Plans the same statements at another state.
@@ -67,6 +92,13 @@ impl QueryPlan {
     /// Returns the verifier for the `state` of a round. Returns `None` if the scans do not suffice
     /// there, because attributes or owners have changed.
     pub(super) fn bind(&self, state: &VerifiedState) -> Option<AnswerVerifier> {
+        if let Some((state, owners)) = &self.pinned {
+            let verifier =
+                AnswerVerifier::new(state, self.options.get_policy(), self.statements.clone());
+            let mut verifier = verifier.expect("the plan was made at this state");
+            verifier.restrict_owners(|owner| owners.contains(owner));
+            return Some(verifier);
+        }
         let has_same_queries = self.sqls.iter().zip(&self.statements).all(|(sql, (_, query))| {
             parse_statement(sql, self.options.dialect, state).is_ok_and(|parsed| parsed == *query)
         });

@@ -86,8 +86,8 @@ fn examine_results(
     round: &VerifiedRound,
     owner: OwnerId,
 ) -> Option<SizeFailure> {
-    let schema = round.state().catalog().attributes();
-    let row_count = round.state().owner_summaries()[owner.index()].row_count;
+    let schema = round.root_state().catalog().attributes();
+    let row_count = round.root_state().owner_summaries()[owner.index()].row_count;
     let (mut total_bytes, mut can_be_displaced) = (0, false);
     for results in verifier.round_scans() {
         let bound = results.bound();

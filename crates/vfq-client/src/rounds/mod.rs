@@ -36,6 +36,7 @@ impl Session {
         };
         let attempt = async |link: Link| {
             let request = RoundRequest {
+                pin: None,
                 analyst,
                 nonce: Nonce(rand::random()),
                 issued_at_ms: state.catalog().clock_ms(),
@@ -86,7 +87,10 @@ impl Session {
             return Err(LinkError::UnexpectedResponse.into());
         };
         let RoundUpdate { update, proof, scans } = *response;
-        let state = self.synchronizer().verify_update(known, update, size_bytes, None).await?;
+        let mut state = self.synchronizer().verify_update(known, update, size_bytes, None).await?;
+        if let Some(pin) = proof.manifest.pin {
+            state = self.select_pin(&state, pin).await?;
+        }
         let round = VerifiedRound::verify(self.trust(), &state, proof, &mut self.routes().lock());
         Ok((round.map_err(report_invalid_round)?, scans))
     }

@@ -56,7 +56,7 @@ impl Session {
             return Ok(answer.clone());
         }
         self.require_analyst()?;
-        let author = answer.summary().state.find_principal(&self.key().public_key());
+        let author = answer.summary().state.to_current().find_principal(&self.key().public_key());
         if !matches!(author, Some(Principal::Analyst(_))) {
             return Err(QueryError::Denied(
                 "the session's key was not enrolled at the answer's checkpoint; run the query again".into(),
@@ -131,7 +131,7 @@ impl Certification<'_> {
         let finished_count = AtomicUsize::new(proof_count - list_owners(missing).count());
         let report_progress = |_| {
             let finished_count = finished_count.load(Ordering::Relaxed);
-            let progress = Progress { finished_count, proof_count };
+            let progress = Progress::for_proofs(finished_count, proof_count);
             options.on_progress.iter().for_each(|on_progress| on_progress(progress));
         };
         let fetch = ProofFetch::new(session, state, missing, Priority::Save);

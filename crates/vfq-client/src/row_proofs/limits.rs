@@ -33,7 +33,7 @@ pub(super) async fn check_proof_limits(
     owner: OwnerId,
     scans: &[RowScan],
 ) -> Result<(), QueryError> {
-    let (catalog, trust) = (answer.state().catalog(), reports.session.trust());
+    let (catalog, trust) = (answer.state().current_catalog(), reports.session.trust());
     let claims = reports.fetch_claims(answer.list_logged_cells(owner)).await;
     let Some(root) = claims.first().map(|claim| &claim.root.signed.body) else { return Ok(()) };
     let Some(commitment) = &root.row_commitment else { return Ok(()) };

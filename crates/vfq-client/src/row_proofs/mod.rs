@@ -4,6 +4,7 @@ mod certification;
 mod fetch;
 mod limits;
 pub mod machine;
+mod pinned;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ pub(crate) use self::window::ProofWindow;
 use self::window::Reservation;
 use crate::checks::{PendingProofs, QueryReports};
 use crate::clock::measure_cpu_time;
+use crate::query::PendingOwners;
 use crate::{AnswerStats, DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryError, QueryOptions, Session};
 
 /// A query that has waited longer to ask for proofs first moves to a new checkpoint, which costs
@@ -65,6 +67,7 @@ pub(crate) struct RowProofs<'a> {
     has_deferred_proofs: bool,
     /// Lasts through all attempts.
     reservation: Option<Reservation>,
+    pub pending_owners: PendingOwners,
 }
 
 impl<'a> RowProofs<'a> {
@@ -86,6 +89,7 @@ impl<'a> RowProofs<'a> {
             min_requested_count: None,
             has_deferred_proofs: false,
             reservation: None,
+            pending_owners: PendingOwners::default(),
         }
     }
 
@@ -190,7 +194,7 @@ impl<'a> RowProofs<'a> {
             self.requested_count += proof_count;
             let report_progress = |finished_count| {
                 let progress =
-                    *last_progress.lock().insert(Progress { finished_count, proof_count });
+                    *last_progress.lock().insert(Progress::for_proofs(finished_count, proof_count));
                 options.on_progress.iter().for_each(|on_progress| on_progress(progress));
             };
             let fetch = ProofFetch::new(session, &state, &missing, priority);
@@ -215,7 +219,13 @@ impl<'a> RowProofs<'a> {
             failures.retain(|&(index, owner), failure| {
                 !(failure.is_refusal() && answer.require_whole_proof(owner, &missing[index].scans))
             });
-            self.handle_failures(answer, &missing, failures).await?;
+            if state.get_pin().is_none() {
+                self.handle_failures(answer, &missing, failures).await?;
+            } else if let Some(owner) =
+                self.wait_for_pinned_owners(answer, &missing, failures).await?
+            {
+                return Ok(Err(AnswerError::MissingRowProof(owner)));
+            }
         }
     }
 

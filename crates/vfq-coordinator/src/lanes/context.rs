@@ -54,6 +54,8 @@ pub struct Reachability {
 pub struct RoundBasis {
     /// The state at the round's seal, or an earlier one if the round is only proposed.
     pub state: RegistryState,
+    /// The state that fixes the owners' roots: that of the round's pin, or else `state`.
+    pub root_state: RegistryState,
     /// The versions that, according to the leader, replace those of `state`.
     pub proposed_versions: Option<BTreeMap<OwnerId, u64>>,
     pub routes: Routes,
@@ -106,7 +108,7 @@ impl RoundBasis {
 
     /// Returns the version and the row count of `owner`, unless no answer can include it.
     pub fn get_root(&self, owner: OwnerId) -> Option<(u64, u64)> {
-        let record = self.state.get_owner(owner)?;
+        let record = self.root_state.get_owner(owner)?;
         let proposed = self.proposed_versions.as_ref().and_then(|versions| versions.get(&owner));
         let version = proposed.copied().or_else(|| Some(record.active_root()?.version))?;
         Some((version, record.row_count()))

@@ -92,7 +92,8 @@ impl LaneEntries {
         while unverified.len() > 0 {
             let prepare_reply = |(index, bytes): (usize, Bytes)| {
                 let (owner, scans) = (owners[index], requests.get_scans(index).clone());
-                let found = state.get_owner(owner).zip(state.get_root_digest(owner));
+                let found =
+                    state.get_owner(owner).zip(requests.basis.root_state.get_root_digest(owner));
                 let (record, owner_root) = found.expect("an asked owner has a root");
                 let signer = *context.get_signer(owner, &record.enrollment.body.public_key);
                 (OwnerReply { owner, owner_root, scans, bytes }, signer)

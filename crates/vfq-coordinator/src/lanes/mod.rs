@@ -131,7 +131,8 @@ impl LaneMachine {
         {
             return;
         }
-        if let Some(basis) = self.create_basis(state, Some(versions.into_iter().collect())) {
+        let versions = versions.into_iter().filter(|_| content.pin.is_none()).collect();
+        if let Some(basis) = self.create_basis(state, &content, Some(versions)) {
             let manifest = content.to_manifest();
             self.rounds.insert_round(&mut self.context, (id, content, &manifest), basis, now);
             self.rounds.dispatch_round(&mut self.context, id, now);
@@ -152,7 +153,7 @@ impl LaneMachine {
         for entry in entries {
             match entry {
                 RoundEntry::Round { id, content, manifest, state } => {
-                    let Some(basis) = self.create_basis(*state, None) else { continue };
+                    let Some(basis) = self.create_basis(*state, &content, None) else { continue };
                     self.rounds.insert_round(
                         &mut self.context,
                         (id, content, &manifest),
@@ -325,21 +326,23 @@ impl LaneMachine {
             return Err(RequestError::Forbidden);
         }
         let replies = lane.entries.entries.iter().map(|entry| entry.replies.clone()).collect();
-        let state = vfq_core::state::RegistryState::clone(&lane.requests.basis.state);
+        let state = lane.requests.basis.root_state.clone();
         Ok(OpeningsJob { plan, state, replies, request, reader })
     }
 
-    /// Returns `None` unless `state` enrolls this coordinator.
+    /// Returns `None` unless `state` enrolls this coordinator, and has the pin of `content`.
     fn create_basis(
         &mut self,
         state: RegistryState,
+        content: &Round,
         proposed_versions: Option<BTreeMap<OwnerId, u64>>,
     ) -> Option<Arc<RoundBasis>> {
         self.routes = self.routes.update(&state);
         let (routes, own_key) = (self.routes.clone(), self.context.key.public_key());
         let own_index =
             routes.get_coordinators().iter().position(|other| other.public_key == own_key)?;
-        Some(Arc::new(RoundBasis { state, proposed_versions, routes, own_index }))
+        let root_state = state.select_root_state(content.pin)?.clone();
+        Some(Arc::new(RoundBasis { state, root_state, proposed_versions, routes, own_index }))
     }
 
     /// Wakes the lanes that list the owner of `connection`, because its state is about to change.

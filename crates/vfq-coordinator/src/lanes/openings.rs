@@ -11,7 +11,7 @@ use vfq_protocol::rounds::{MAX_OPENINGS_BYTES, OpeningsRequest, OwnerOpening};
 /// An authorized request for openings, with the replies of its lane.
 pub struct OpeningsJob {
     pub(super) plan: Arc<LanePlan>,
-    /// The state at the round's checkpoint.
+    /// The state that fixes the owners' roots.
     pub(super) state: RegistryState,
     pub(super) replies: Vec<Arc<[OwnerReply]>>,
     pub(super) request: OpeningsRequest,

@@ -104,7 +104,7 @@ impl LaneRequests {
         Self {
             slots: classes.into_iter().map(create_slot).collect(),
             assignments,
-            cost: LaneCost::estimate(&plan, &basis.state),
+            cost: LaneCost::estimate(&plan, &basis.root_state),
             plan,
             basis,
             start_time: now,
@@ -141,7 +141,7 @@ impl LaneRequests {
                 (slot.stage, slot.attempt_count) = (Stage::Unasked, 0);
             }
         }
-        (self.cost, self.basis) = (LaneCost::estimate(&self.plan, &basis.state), basis);
+        (self.cost, self.basis) = (LaneCost::estimate(&self.plan, &basis.root_state), basis);
     }
 
     /// Asks the owners with `slot_indexes`, except those that are pending or have replied.

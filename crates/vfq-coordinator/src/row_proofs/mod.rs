@@ -107,10 +107,14 @@ impl RowProofRelay {
         let (roots, state, scans) = (&roots, roots.state, &scans);
         let relays = targets.into_iter().map(|target @ RootId { owner, version, .. }| {
             let latest = state.get_owner(owner).and_then(OwnerRecord::current_summary);
+            // A pinned root can be much larger than the latest.
+            let pinned =
+                state.list_pinned_states().filter_map(|it| it.get_owner(owner)?.current_summary());
+            let summary = pinned.chain(latest).find(|root| root.version == version).or(latest);
             let cost = Duration::from_micros(bound_proving_cost_us(
                 state.catalog().attributes(),
                 &decoded_scans,
-                latest.map(RootSize::from).unwrap_or_default(),
+                summary.map(RootSize::from).unwrap_or_default(),
             ));
             async move {
                 let root = match roots.find_root(target).await {

@@ -14,7 +14,7 @@ use vfq_registry::log_copy::{CopyRequest, CopyResponse};
 /// The most log entries that one request reads from the registry at once.
 const MAX_CONCURRENT_READ_COUNT: usize = 8;
 
-/// The roots of one request: the latest ones from the state, and replaced ones from the log.
+/// The roots of one request: the latest and the pinned ones from the state, and others from the log.
 pub struct RootSource<'a> {
     pub(super) state: &'a RegistryState,
     registry: &'a RegistryClient,
@@ -33,7 +33,10 @@ impl<'a> RootSource<'a> {
     ) -> Result<Box<Signed<OwnerRoot>>, RowProofOutcome> {
         let record = self.state.get_owner(id.owner);
         let record = record.ok_or(RowProofOutcome::Missing(MissingReason::Offline))?;
-        let root = if record.get_root_id().version == id.version {
+        let pinned = self.state.list_pinned_states().filter_map(|state| state.get_owner(id.owner));
+        let mut records = [record].into_iter().chain(pinned);
+        let record = records.find(|record| record.get_root_id().version == id.version);
+        let root = if let Some(record) = record {
             record.root.clone().map(Box::new)
         } else {
             // A failure of the registry must not count against the owner.

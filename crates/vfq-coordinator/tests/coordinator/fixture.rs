@@ -123,6 +123,7 @@ impl Network {
             RoundScan { scan: scan.clone().into(), owners: OwnerSet::all(), askers }
         };
         let content = Arc::new(Round {
+            pin: None,
             lanes: [scans.iter().enumerate().map(build_scan).collect(), Vec::new()],
         });
         let MockRegistry { log, rounds, .. } = &mut *self.registry.lock();

@@ -14,7 +14,7 @@ use crate::attestation::{Attestation, PeriodNumber};
 use crate::checkpoint::RegistryKeySet;
 use crate::format_version::{Extended, Extensible, FormatVersion};
 use crate::hash::Hash;
-use crate::ids::{AttributeId, NetworkId, OwnerId, ViewId};
+use crate::ids::{AttributeId, NetworkId, OwnerId, PinId, ViewId};
 use crate::keys::{
     PublicKey, SecretKey, Signable, Signature, SignatureBatch, SignatureError, Signed,
 };
@@ -93,7 +93,7 @@ pub struct Announcement {
 /// for which the registry must remember it to detect a replay.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
-    /// The key of an analyst or of the steward.
+    /// The key of an analyst or of the steward, or for [`Action::DropPin`] of an owner.
     pub author: PublicKey,
     /// The registry clock in the latest state that the author has seen.
     pub issued_at_ms: u64,
@@ -181,6 +181,17 @@ pub enum Action {
         /// The last waived period.
         last_period: PeriodNumber,
     },
+    /// Steward only, from format version 4 on: pins the state of the next seal.
+    CreatePin {
+        /// A name that no pin has had.
+        name: String,
+        /// The time on the registry clock after which the pin expires.
+        lifetime_ms: u64,
+    },
+    /// Steward only: ends a pin before its expiry.
+    RemovePin(PinId),
+    /// Owner only: the author leaves every later answer at the pin, and may erase its rows.
+    DropPin(PinId),
 }
 
 impl Write {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Assignment, Lane, SubscriptionId, hash_encoded_scan};
 use crate::hash::{Hash, hash_value};
-use crate::ids::{MemberId, OwnerId};
+use crate::ids::{MemberId, OwnerId, PinId};
 use crate::owner_set::OwnerSet;
 
 /// The scans of a round. Registry nodes and coordinators hold it briefly; the log does not.
@@ -13,6 +13,8 @@ use crate::owner_set::OwnerSet;
 pub struct Round {
     /// The scans of each lane, by position. No scan occurs twice.
     pub lanes: [Vec<RoundScan>; Lane::ALL.len()],
+    /// The pin that every request of the round names.
+    pub pin: Option<PinId>,
 }
 
 /// One scan of a [`Round`].
@@ -45,6 +47,8 @@ pub struct Asker {
 pub struct Manifest {
     /// The scans of each lane, by position.
     pub lanes: [Vec<ManifestScan>; Lane::ALL.len()],
+    /// The pin whose state fixes the owners' roots, instead of that of the round's checkpoint.
+    pub pin: Option<PinId>,
 }
 
 /// One scan of a [`Manifest`].
@@ -72,7 +76,8 @@ impl Round {
             scan: hash_encoded_scan(&scan.scan),
             askers: scan.askers.iter().map(|asker| asker.compute_digest(&scan.owners)).collect(),
         };
-        Manifest { lanes: self.lanes.each_ref().map(|scans| scans.iter().map(hash_scan).collect()) }
+        let lanes = self.lanes.each_ref().map(|scans| scans.iter().map(hash_scan).collect());
+        Manifest { lanes, pin: self.pin }
     }
 
     /// Iterates over the positions of the scans of `lane` that `owner` is to evaluate.
@@ -92,7 +97,10 @@ impl Asker {
 impl Manifest {
     /// Returns the content of the round's log entry.
     pub fn compute_digest(&self) -> Hash {
-        hash_value("vfq/round-manifest/v2", self)
+        match self.pin {
+            None => hash_value("vfq/round-manifest/v2", &self.lanes),
+            Some(pin) => hash_value("vfq/pinned-round-manifest/v1", &(&self.lanes, pin)),
+        }
     }
 
     /// Returns the position of the scan with `digest`, or `None` unless it has exactly one.

@@ -24,7 +24,7 @@ pub use self::result::{
 pub use self::tag::{PairKey, ResultTag, TagSubject};
 use crate::encoding::encode;
 use crate::hash::Hash;
-use crate::ids::MemberId;
+use crate::ids::{MemberId, PinId};
 use crate::keys::Signable;
 use crate::owner_set::OwnerSet;
 use crate::sync::Nonce;
@@ -79,6 +79,8 @@ pub struct RoundRequest {
     pub subscription: SubscriptionId,
     /// Whether no other request of the round may share one of the scans.
     pub is_exclusive: bool,
+    /// The pin at whose roots the owners evaluate the scans, instead of their current ones.
+    pub pin: Option<PinId>,
     /// Each encoded [`RowScan`](crate::row_scan::RowScan) with the owners that are to evaluate it.
     pub scans: Vec<(Bytes, OwnerSet)>,
 }

@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::DeltaError;
 use super::table::{Row, Table};
+use super::{DeltaError, Pin};
 use crate::checkpoint::{RegistryKeySet, compute_network_id};
 use crate::entry::{Limits, MemberEnrollment};
-use crate::format_version::{FormatVersion, Versioned};
+use crate::format_version::{Extended, Extensible, Flagged, FormatVersion, Versioned};
 use crate::hash::{Hash, hash_value};
-use crate::ids::{AttributeId, MemberId, NetworkId, ViewId};
+use crate::ids::{AttributeId, MemberId, NetworkId, PinId, ViewId};
 use crate::keys::{PublicKey, Signed};
 use crate::predicate::Predicate;
 use crate::schema::Attribute;
@@ -32,6 +32,7 @@ pub struct Catalog {
     renewal_table: Table<(u64, CrossCheckStatus)>,
     /// The coordinators and the certifiers.
     coordinator_table: Table<Signed<MemberEnrollment>>,
+    pin_table: Table<Pin>,
     /// The content of `attribute_table`.
     attributes: Arc<Vec<Attribute>>,
     /// The resolved content of `view_table` and `renewal_table`, by ascending identifier.
@@ -104,7 +105,8 @@ pub struct Coordinator<'a> {
 /// The rows of a [`Catalog`] that changed since some tree size.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogDelta {
-    counters: Counters,
+    /// The changed pins follow the counters, once the network has had a pin.
+    counters: Extended<Counters, Vec<Row<Pin>>>,
     settings: Vec<Row<Settings>>,
     attributes: Vec<Row<Attribute>>,
     views: Vec<Row<Option<StoredView>>>,
@@ -127,9 +129,11 @@ pub struct Counters {
     pub timestamp_ms: u64,
     /// The number of views ever declared.
     pub view_count: u32,
+    /// Whether the network has ever had a pin. Only then does the root cover the table of pins.
+    has_pins: bool,
 }
 
-type EncodedCounters = (Versioned<u64>, u64, u64, u32);
+type EncodedCounters = (Versioned<u64>, u64, u64, Flagged<bool>);
 
 /// The identity, keys and limits of a network.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -201,6 +205,22 @@ impl Catalog {
             .max(self.attribute_table.changed_at())
             .max(self.view_table.changed_at())
             .max(self.coordinator_table.changed_at())
+            .max(self.pin_table.changed_at())
+    }
+
+    /// Iterates over all pins, removed ones included, oldest first.
+    pub fn list_pins(&self) -> impl Iterator<Item = (PinId, &Pin)> + Clone {
+        (0..).map(PinId).zip(self.pin_table.iter())
+    }
+
+    /// Returns the pin `id`, even a removed one.
+    pub fn get_pin(&self, id: PinId) -> Option<&Pin> {
+        self.pin_table.get(id.0)
+    }
+
+    /// Returns the pin with `name`, even a removed one.
+    pub fn find_pin(&self, name: &str) -> Option<(PinId, &Pin)> {
+        self.list_pins().find(|(_, pin)| pin.name == name)
     }
 
     /// Returns the schema.
@@ -275,6 +295,7 @@ impl Catalog {
                 clock_ms: 0,
                 timestamp_ms: 0,
                 view_count: 0,
+                has_pins: false,
             },
             network: compute_network_id(&settings.origin, &settings.steward_key),
             settings: Table::default(),
@@ -282,6 +303,7 @@ impl Catalog {
             view_table: Table::default(),
             renewal_table: Table::default(),
             coordinator_table: Table::default(),
+            pin_table: Table::default(),
             attributes: Arc::default(),
             views: Arc::default(),
         };
@@ -298,12 +320,14 @@ impl Catalog {
             self.renewal_table.root(),
             self.coordinator_table.root(),
         ];
-        hash_value("vfq/catalog/v1", &(self.counters, table_roots))
+        let pin_root = self.counters.has_pins.then(|| self.pin_table.root());
+        hash_value("vfq/catalog/v1", &(Extended(self.counters, pin_root), table_roots))
     }
 
     pub(super) fn delta_since(&self, tree_size: u64) -> CatalogDelta {
+        let pins = self.counters.has_pins.then(|| self.pin_table.copy_changes(tree_size));
         CatalogDelta {
-            counters: self.counters,
+            counters: Extended(self.counters, pins),
             settings: self.settings.copy_changes(tree_size),
             attributes: self.attribute_table.copy_changes(tree_size),
             views: self.view_table.copy_changes(tree_size),
@@ -316,16 +340,21 @@ impl Catalog {
         previous: Option<&Self>,
         delta: &CatalogDelta,
     ) -> Result<Self, DeltaError> {
+        let Extended(counters, pins) = &delta.counters;
         let mut catalog = match previous {
             Some(previous) => previous.clone(),
             None => {
                 let [Row { index: 0, value: settings, .. }] = &delta.settings[..] else {
                     return Err(DeltaError::MissingSettings);
                 };
-                Self::new(delta.counters.format_version, settings.clone())
+                Self::new(counters.format_version, settings.clone())
             }
         };
-        catalog.counters = delta.counters;
+        catalog.counters = *counters;
+        match pins {
+            Some(pins) => catalog.pin_table.apply_changes(pins)?,
+            None => catalog.pin_table = Table::default(),
+        }
         catalog.settings.apply_changes(&delta.settings)?;
         catalog.attribute_table.apply_changes(&delta.attributes)?;
         let view_rows = catalog.share_filters(&delta.views);
@@ -419,6 +448,12 @@ impl Catalog {
         table.set(index as u32, self.counters.tree_size, enrollment);
     }
 
+    /// Replaces the record of the pin `id`, or adds it after the last one.
+    pub fn set_pin(&mut self, id: PinId, pin: Pin) {
+        self.counters.has_pins = true;
+        self.pin_table.set(id.0, self.counters.tree_size, pin);
+    }
+
     /// Adds `attribute`, and returns its identifier.
     pub fn push_attribute(&mut self, attribute: Attribute) -> AttributeId {
         let index = self.attribute_table.len();
@@ -496,17 +531,25 @@ impl Catalog {
     }
 }
 
+impl Extensible for Counters {
+    fn is_extended(&self) -> bool {
+        self.has_pins
+    }
+}
+
 impl From<Counters> for EncodedCounters {
     fn from(counters: Counters) -> Self {
         let tree_size = Versioned(counters.format_version, counters.tree_size);
-        (tree_size, counters.clock_ms, counters.timestamp_ms, counters.view_count)
+        let view_count = Flagged(counters.view_count, counters.has_pins);
+        (tree_size, counters.clock_ms, counters.timestamp_ms, view_count)
     }
 }
 
 impl From<EncodedCounters> for Counters {
     fn from(encoded: EncodedCounters) -> Self {
         let (Versioned(format_version, tree_size), clock_ms, timestamp_ms, view_count) = encoded;
-        Self { format_version, tree_size, clock_ms, timestamp_ms, view_count }
+        let Flagged(view_count, has_pins) = view_count;
+        Self { format_version, tree_size, clock_ms, timestamp_ms, view_count, has_pins }
     }
 }
 

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::format_version::FormatVersion;
 use crate::hash::Hash;
-use crate::ids::{MemberId, NetworkId, OwnerId, ViewId};
+use crate::ids::{MemberId, NetworkId, OwnerId, PinId, ViewId};
 use crate::keys::Signed;
 use crate::root::OwnerRoot;
 use crate::schema::AttributeError;
@@ -88,6 +88,8 @@ pub enum DeltaError {
     MissingSettings,
     #[error("the delta has another scope than the one requested")]
     WrongScope,
+    #[error("the state of pin {0} is missing, or differs from the logged one")]
+    WrongPinnedState(PinId),
     #[error(transparent)]
     InvalidAttribute(#[from] AttributeError),
     #[error(transparent)]

@@ -7,12 +7,13 @@ mod catalog;
 mod challenges;
 mod delta;
 mod owner_entry;
+mod pins;
 mod records;
 mod retraction_limits;
 mod root_summary;
 mod table;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 pub use catalog::{
@@ -25,6 +26,7 @@ pub use challenges::{
 };
 pub use delta::{DeltaError, OwnerState, RecordProof, RecordsDelta, StateDelta};
 pub use owner_entry::{RootChange, SummarizedRecord};
+pub use pins::{MAX_PIN_COUNT, MAX_PIN_DAYS, MAX_PIN_NAME_BYTES, Pin, PinSeal};
 pub use records::{
     AnnouncedAttribute, MemberRecord, NextRoot, OwnerRecord, OwnerStatus, Principal, RootState,
     Suspension,
@@ -40,7 +42,7 @@ use self::table::{RowProof, Table};
 use crate::entry::{MemberEnrollment, OwnerEnrollment, Role};
 use crate::format_version::FormatVersion;
 use crate::hash::{Hash, hash_value};
-use crate::ids::{MemberId, NetworkId, OwnerId};
+use crate::ids::{MemberId, NetworkId, OwnerId, PinId};
 use crate::keys::{PublicKey, Signed};
 use crate::root::OwnerRoot;
 
@@ -58,6 +60,8 @@ pub struct RegistryState {
     owner_columns: Arc<Vec<(CompactString, CompactString, bool)>>,
     /// The holder of the key in each current enrollment, revoked ones included.
     key_holders: Arc<HashMap<PublicKey, KeyHolder>>,
+    /// The state of each active pin. The state root covers them through the pins' records.
+    pinned_states: Arc<BTreeMap<PinId, RegistryState>>,
 }
 
 /// What a statement can depend on in an owner's enrollment.
@@ -186,6 +190,7 @@ impl RegistryState {
             owners: Table::default(),
             owner_columns: Arc::default(),
             key_holders: Arc::default(),
+            pinned_states: Arc::default(),
         }
     }
 

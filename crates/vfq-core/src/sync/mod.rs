@@ -113,12 +113,19 @@ impl<State: Borrow<RegistryState>> SealedState<State> {
         nonce_proof: Option<NonceProof>,
     ) -> Option<StateUpdate> {
         let known_size = prefix_proof.as_ref().map_or(0, |prefix| prefix.size);
-        let delta = match scope {
-            SyncScope::Full => self.state.borrow().delta_since(known_size),
-            SyncScope::Summary => self.state.borrow().summary_delta_since(known_size),
-            SyncScope::Owner(owner) => self.state.borrow().owner_delta_since(owner, known_size)?,
-        };
+        let delta = scope.build_delta(self.state.borrow(), known_size)?;
         Some(StateUpdate { checkpoint: self.checkpoint.clone(), prefix_proof, delta, nonce_proof })
+    }
+}
+
+impl SyncScope {
+    /// Returns the changes of `state` from `known_size` on, or `None` for an owner that it lacks.
+    pub fn build_delta(self, state: &RegistryState, known_size: u64) -> Option<StateDelta> {
+        match self {
+            Self::Full => Some(state.delta_since(known_size)),
+            Self::Summary => Some(state.summary_delta_since(known_size)),
+            Self::Owner(owner) => state.owner_delta_since(owner, known_size),
+        }
     }
 }
 

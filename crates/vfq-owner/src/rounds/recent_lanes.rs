@@ -137,7 +137,7 @@ mod tests {
     fn build_task(round: u64, manifest: u8, scan: &[u8]) -> LaneTask<'_> {
         let lane = LaneId { round: RoundId(round), lane: Lane::Fast };
         let scans = vec![AssignedScan { position: 0, scan, askers: Default::default() }];
-        LaneTask { lane, manifest: Hash([manifest; 32]), scan_count: 1, scans }
+        LaneTask { pin: None, lane, manifest: Hash([manifest; 32]), scan_count: 1, scans }
     }
 
     fn build_results(number: u8) -> Result<LaneResults, MissingReason> {

@@ -127,6 +127,7 @@ impl Coordinators {
         let askers = [(ANALYST, derive_key("analyst", 0).public_key())][..].into();
         let scan = &compress_scan(scan);
         let task = LaneTask {
+            pin: None,
             lane: LaneId { round, lane: Lane::Fast },
             manifest: hash_value("manifest", &round),
             scan_count: 1,

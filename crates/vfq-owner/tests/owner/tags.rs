@@ -31,6 +31,7 @@ async fn request_reply(
         (MemberId(analyst), derive_key("analyst", key_index).public_key())
     });
     let task = LaneTask {
+        pin: None,
         lane: LaneId { round: RoundId(1_000), lane: Lane::Fast },
         manifest,
         scan_count: POSITION + 1,

@@ -138,6 +138,7 @@ impl Network {
         let roots =
             owners.iter().filter_map(|&id| self.registry.state().get_owner(id)?.root.as_ref());
         SavedAnswer {
+            pin: committed.state().to_saved_pin(),
             author: derive_key("analyst", 0).public_key(),
             state: committed.state().with_roots(roots).unwrap().to_update(),
             policy: POLICY,

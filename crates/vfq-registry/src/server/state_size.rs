@@ -13,6 +13,8 @@ use vfq_core::state::MAX_ENROLLMENTS;
 use vfq_protocol::limits::MAX_SERVER_FRAME_BYTES;
 use vfq_replica::{Rejection, Replica};
 
+/// A pin adds at most the size of the state.
+const PIN_LIMIT_BYTES: usize = LARGE_ROOT_LIMIT_BYTES / 2;
 const DEFINITION_LIMIT_BYTES: usize = 64 << 20;
 const RECORD_LIMIT_BYTES: usize = 80 << 20;
 const LARGE_ROOT_LIMIT_BYTES: usize = 96 << 20;
@@ -47,6 +49,7 @@ pub(super) fn get_size_limit(state: &Replica, write: &Write) -> Option<usize> {
         | Write::AnswerChallenge(_)
         | Write::AnswerChallengeV1(_) => None,
         Write::Request(request) => match request.body.action {
+            Action::CreatePin { .. } => Some(PIN_LIMIT_BYTES),
             Action::DeclareView { .. } => Some(DEFINITION_LIMIT_BYTES),
             Action::DeclareStandingView(_) | Action::Challenge(_) | Action::ChallengeV1 { .. } => {
                 Some(RECORD_LIMIT_BYTES)

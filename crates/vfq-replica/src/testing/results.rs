@@ -56,6 +56,7 @@ impl TestRound {
         let scans = scans.into_iter().map(|scan| (encode(scan).into(), OwnerSet::all())).collect();
         let nonce = Nonce([1; 32]);
         let mut request = RoundRequest {
+            pin: None,
             analyst,
             nonce,
             issued_at_ms: 0,

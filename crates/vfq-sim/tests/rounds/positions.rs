@@ -106,6 +106,7 @@ async fn a_coordinator_cannot_ask_in_the_name_of_an_analyst() {
         patients: None,
     };
     let request = RoundRequest {
+        pin: None,
         analyst,
         nonce: Nonce([0; 32]),
         issued_at_ms: state.catalog().clock_ms(),

@@ -176,6 +176,9 @@ impl CommittedAnswer {
         if let Some(missing) = self.list_missing_proofs()?.first() {
             return Err(AnswerError::MissingRowProof(missing.owners[0]));
         }
+        if let Some((owner, _)) = self.find_unlogged_exclusion() {
+            return Err(AnswerError::UnloggedExclusion(owner));
+        }
         let tables =
             self.evaluations.drain(..).map(|(table, _)| table).collect::<Result<_, _>>()?;
         Ok(VerifiedAnswer {

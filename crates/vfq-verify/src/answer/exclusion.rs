@@ -25,6 +25,12 @@ pub enum ExclusionReason {
     Suspended,
     /// The owner has ignored a logged challenge.
     ChallengeOverdue,
+    /// The steward has revoked the owner since the answer's pin.
+    Revoked,
+    /// The steward has reset the owner since the answer's pin.
+    Reset,
+    /// The owner has logged `DropPin` for the answer's pin.
+    PinDropped,
     /// The owner has no logged root.
     NoRoot,
     /// The owner has not committed to its rows since the network's upgrade.
@@ -79,6 +85,8 @@ pub enum ReportedReason {
     OtherStatement,
     /// The author of a saved answer has excluded the owner as [`ExclusionReason::CrossCheckFailed`].
     CrossCheckFailed,
+    /// The analyst has asked for the owners of an earlier answer, which lacks this one.
+    NotRequested,
 }
 
 impl ExclusionReason {
@@ -109,12 +117,21 @@ impl ReportedReason {
     }
 }
 
+impl From<ReportedReason> for ExclusionReason {
+    fn from(reason: ReportedReason) -> Self {
+        Self::Reported(reason)
+    }
+}
+
 /// Shows the identifier that JSON output uses.
 impl fmt::Display for ExclusionReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(match self {
             Self::Suspended => "suspended",
             Self::ChallengeOverdue => "challenge_overdue",
+            Self::Revoked => "revoked",
+            Self::Reset => "reset",
+            Self::Reported(ReportedReason::NotRequested) => "not_requested",
             Self::NoRoot => "no_root",
             Self::NoRowCommitment => "no_row_commitment",
             Self::CompactionPending => "compaction_pending",
@@ -130,7 +147,7 @@ impl fmt::Display for ExclusionReason {
             Self::Reported(ReportedReason::NoRowProof) => "no_row_proof",
             Self::Reported(ReportedReason::OtherStatement) => "other_statement",
             Self::Reported(ReportedReason::RateLimit) => "rate_limit",
-            Self::Reported(ReportedReason::DataLost) => "data_lost",
+            Self::PinDropped | Self::Reported(ReportedReason::DataLost) => "data_lost",
             Self::Reported(ReportedReason::OwnerError) => "owner_error",
             Self::Reported(ReportedReason::ProofTooLarge) => "proof_too_large",
             Self::Reported(ReportedReason::TooManyGroups) => "too_many_groups",

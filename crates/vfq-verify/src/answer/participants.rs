@@ -19,7 +19,7 @@ pub struct Participant {
     pub row_count: u64,
     /// Whether the owner counts against coverage.
     pub is_in_scope: bool,
-    exclusion: Option<ExclusionReason>,
+    pub(super) exclusion: Option<ExclusionReason>,
 }
 
 impl Participants {
@@ -41,6 +41,9 @@ impl Participants {
                     }
                 }
             }
+        }
+        for (owner, reason) in super::list_pin_events(state) {
+            participants.get_mut(owner).into_iter().for_each(|it| it.exclusion = Some(reason));
         }
         participants
     }
@@ -99,7 +102,7 @@ impl Participants {
     }
 }
 
-fn assess_status(
+pub(super) fn assess_status(
     summary: &OwnerSummary,
     owner: OwnerId,
     state: &VerifiedState,

@@ -100,7 +100,7 @@ impl ScanResults {
         &mut self,
         result: BlockResult,
     ) -> Result<(), ContributionError> {
-        if !result.is_for(self.state.checkpoint(), &self.digest) {
+        if !result.is_for(&self.state, &self.digest) {
             return Err(ContributionError::OtherRound);
         }
         let entry = result.entry().ok_or(ContributionError::NotLogged)?;
@@ -167,6 +167,25 @@ impl ScanResults {
             self.rebuild_totals();
         }
         Ok(())
+    }
+
+    /// Expects cells only from the targets that satisfy `is_kept`. No cells may have been added.
+    pub(super) fn retain_targets(&mut self, is_kept: impl Fn(OwnerId) -> bool) {
+        self.bound.targets.retain(|&(owner, _)| is_kept(owner));
+        self.slots = Slots::new(self.state.owners().len(), &self.bound.targets);
+    }
+
+    /// Takes the results and the failures of `other` for the owners that are still missing.
+    pub(super) fn merge_results(&mut self, other: Self) {
+        assert!(self.digest == other.digest && self.state.has_same_roots(&other.state));
+        for (owner, entry) in other.entries {
+            if let Some((_, cells)) = other.slots.get_contribution(owner)
+                && self.add_cells(owner, cells.clone()).is_ok()
+            {
+                self.entries.push((owner, entry));
+            }
+        }
+        other.slots.list_failures().for_each(|(id, reason)| self.slots.report_failure(id, reason));
     }
 
     pub(super) fn count_groups(&self) -> usize {

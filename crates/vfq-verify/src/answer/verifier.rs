@@ -58,6 +58,8 @@ pub enum AnswerError {
     Contribution { owner: OwnerId, error: ContributionError },
     #[error("the failures listed for scan {0} do not match its missing proofs")]
     UnreportedExclusion(usize),
+    #[error("owner {0} is excluded from an answer at a pin without a logged event")]
+    UnloggedExclusion(OwnerId),
     #[error("{}", .0.describe_refusal())]
     Refused(Box<AnswerSummary>),
 }

@@ -59,7 +59,7 @@ impl LoggedCells {
 impl Claim {
     /// Returns what `opened` claims for `scan`, unless it has no cells for it.
     pub fn from_result(opened: &OpenedResult, scan: &RowScan) -> Option<Self> {
-        let state = opened.round().state().with_roots([opened.owner_root()]).ok()?;
+        let state = opened.round().root_state().with_roots([opened.owner_root()]).ok()?;
         let root = LoggedRoot::from_state(&state, opened.owner())?;
         Some(Self { root, result: opened.to_evidence(scan)?.into() })
     }
@@ -76,7 +76,7 @@ impl Claim {
 
     /// Verifies that the owner has made the claim. `catalog` must be verified.
     pub fn verify(&self, trust: &Trust, catalog: &Catalog) -> Result<VerifiedClaim, EvidenceError> {
-        self.root.verify(trust)?;
+        self.root.verify_with_pins(trust, catalog.list_pins().filter_map(|(_, pin)| pin.seal))?;
         let root = &self.root.signed.body;
         let context =
             build_root_context(trust.network(), root).ok_or(RowProofError::NoCommitment)?;

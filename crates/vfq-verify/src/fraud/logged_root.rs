@@ -5,7 +5,7 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::root::OwnerRoot;
-use vfq_core::state::{ChallengeStatusV1, OwnerRecord, RecordProof};
+use vfq_core::state::{ChallengeStatusV1, OwnerRecord, PinSeal, RecordProof};
 use vfq_core::sync::SealedCheckpoint;
 
 use super::EvidenceError;
@@ -19,7 +19,7 @@ use crate::{Trust, VerifiedState};
 pub struct LoggedRoot {
     /// The root: the record's current one, or the one that answered the record's challenge.
     pub signed: Signed<OwnerRoot>,
-    /// The owner's record in the state that `checkpoint` seals.
+    /// The owner's record in the state that `checkpoint` seals, or in that of a pin.
     pub record_proof: RecordProof,
     /// The root of the catalog in that state.
     pub catalog_root: Hash,
@@ -41,6 +41,15 @@ impl LoggedRoot {
 
     /// Verifies that the root was logged and that its owner signed it. Returns the owner's record.
     pub fn verify(&self, trust: &Trust) -> Result<&OwnerRecord, EvidenceError> {
+        self.verify_with_pins(trust, std::iter::empty())
+    }
+
+    /// Like [`Self::verify`], but the record may also be in one of the verified `pins`.
+    pub fn verify_with_pins(
+        &self,
+        trust: &Trust,
+        pins: impl Iterator<Item = PinSeal>,
+    ) -> Result<&OwnerRecord, EvidenceError> {
         verify_sealed_checkpoint(trust, &self.checkpoint)?;
         let (root, record, network) =
             (&self.signed.body, self.record_proof.record(), trust.network());
@@ -48,8 +57,9 @@ impl LoggedRoot {
             matches!(challenge.status, ChallengeStatusV1::Answered { root_digest, .. }
                 if root_digest == root.compute_digest(network))
         });
-        if self.record_proof.compute_state_root(&self.catalog_root, network)
-            != Ok(self.checkpoint.seal.state_root)
+        let state_root = self.record_proof.compute_state_root(&self.catalog_root, network);
+        let mut roots = pins.map(|pin| pin.state_root).chain([self.checkpoint.seal.state_root]);
+        if !roots.any(|root| state_root == Ok(root))
             || !(record.current_root() == Some(root) || answered_challenge)
             || record.commits_to_summary
                 && !answered_challenge

@@ -12,7 +12,7 @@ use vfq_core::round::{
 };
 
 use super::{OpenedResult, RoundError, ScanLocation, VerifiedRound};
-use crate::VerifiedCheckpoint;
+use crate::{VerifiedCheckpoint, VerifiedState};
 
 /// The results of one entry's owners for one scan.
 #[derive(Debug)]
@@ -93,9 +93,10 @@ impl CheckedBlock {
             };
             let tag;
             (tag, tags) = tags.split_first_chunk().ok_or_else(malformed)?;
-            let summary = &round.state().owner_summaries()[owner.index()];
+            let summary = round.root_state().owner_summaries().get(owner.index());
             let key = keys.get(owner.index()).and_then(Option::as_ref);
-            let is_authentic = key.zip(summary.root_digest).is_some_and(|(key, owner_root)| {
+            let is_authentic = key.zip(summary).is_some_and(|(key, summary)| {
+                let Some(owner_root) = summary.root_digest else { return false };
                 let (version, row_count) = (summary.version, summary.root_row_count);
                 let scan = location.digest();
                 let subject = TagSubject { context, scan, version, owner_root, row_count };
@@ -193,9 +194,9 @@ impl<'a> BlockResult<'a> {
         self.block.location.is_shared() && self.entry().is_some_and(is_listed)
     }
 
-    /// Returns whether the result is of the scan with `digest` at `checkpoint`.
-    pub(crate) fn is_for(self, checkpoint: &VerifiedCheckpoint, digest: &Hash) -> bool {
-        self.block.round.state().checkpoint().root() == checkpoint.root()
+    /// Returns whether the result is of the scan with `digest` at the roots of `state`.
+    pub(crate) fn is_for(self, state: &VerifiedState, digest: &Hash) -> bool {
+        self.block.round.root_state().has_same_roots(state)
             && self.block.location.digest() == *digest
     }
 

@@ -46,6 +46,8 @@ pub enum RoundError {
     InvalidSignature(OwnerId),
     #[error("the log entry has another lane, manifest, coordinator or set of owners")]
     WrongEntry,
+    #[error("the round names another pin than the selected one")]
+    WrongPin,
     #[error("the blocks differ from the logged ones: {0}")]
     NotLogged(#[from] MerkleError),
     #[error("the links do not lead from the round's checkpoint to the one of size {0}")]

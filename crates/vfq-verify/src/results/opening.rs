@@ -33,9 +33,9 @@ impl OpenedResult {
         digest: &Hash,
         &OwnerOpening { owner, assignment, ref opening, root: ref signed_root }: &OwnerOpening,
     ) -> Result<Self, RoundError> {
-        let (state, malformed) = (round.state(), || RoundError::MalformedOpening(owner));
+        let (state, malformed) = (round.root_state(), || RoundError::MalformedOpening(owner));
         let (lane, position) = round.find_scan(digest)?;
-        let record = state.get_owner(owner).ok_or_else(malformed)?;
+        let record = round.state().get_owner(owner).ok_or_else(malformed)?;
         let owner_root = state.get_root_digest(owner).ok_or_else(malformed)?;
         let Opening { signature, leaves, siblings } =
             Opening::decode(opening, 1).ok_or_else(malformed)?;
@@ -75,7 +75,7 @@ impl OpenedResult {
         self.root.body.owner
     }
 
-    /// Returns the owner's root at the round's checkpoint.
+    /// Returns the owner's root at the round's checkpoint, or at its pin.
     pub fn owner_root(&self) -> &Signed<OwnerRoot> {
         &self.owner_root
     }

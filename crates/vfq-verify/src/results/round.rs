@@ -22,6 +22,7 @@ pub struct VerifiedRound(Arc<RoundContent>);
 struct RoundContent {
     trust: Trust,
     state: VerifiedState,
+    root_state: VerifiedState,
     manifest: Manifest,
     manifest_digest: Hash,
     routes: Routes,
@@ -40,8 +41,8 @@ pub struct ScanLocation {
 }
 
 impl VerifiedRound {
-    /// Verifies that the checkpoint of `state` closes the round of `proof`. Passing the same
-    /// `routes` for each round only saves time.
+    /// Verifies that the checkpoint of `state` closes the round of `proof`. If that names a pin,
+    /// `state` must have selected it. Passing the same `routes` for each round only saves time.
     pub fn verify(
         trust: &Trust,
         state: &VerifiedState,
@@ -51,9 +52,20 @@ impl VerifiedRound {
         let manifest_digest = manifest.compute_digest();
         let RoundId(index) = RoundId::from_checkpoint_size(state.checkpoint().size());
         state.checkpoint().verify_entry(&Entry::Round(manifest_digest), index, &entry_proof)?;
-        *routes = routes.update(state);
-        let (trust, state, routes) = (trust.clone(), state.clone(), routes.clone());
-        Ok(Self(Arc::new(RoundContent { trust, state, manifest, manifest_digest, routes })))
+        if manifest.pin != state.get_pin().map(|(pinned, _)| pinned.id()) {
+            return Err(RoundError::WrongPin);
+        }
+        let (root_state, state) = (state.clone(), state.to_current());
+        *routes = routes.update(&state);
+        let (trust, routes) = (trust.clone(), routes.clone());
+        Ok(Self(Arc::new(RoundContent {
+            trust,
+            state,
+            root_state,
+            manifest,
+            manifest_digest,
+            routes,
+        })))
     }
 
     /// Returns the round's identifier.
@@ -61,7 +73,12 @@ impl VerifiedRound {
         RoundId::from_checkpoint_size(self.state().checkpoint().size())
     }
 
-    /// Returns the state, which fixes each owner's key and root.
+    /// Returns the state that fixes each owner's root: that of the round's pin, or [`Self::state`].
+    pub fn root_state(&self) -> &VerifiedState {
+        &self.0.root_state
+    }
+
+    /// Returns the state at the round's checkpoint, which fixes each owner's key.
     pub fn state(&self) -> &VerifiedState {
         &self.0.state
     }
@@ -107,7 +124,8 @@ impl VerifiedRound {
             let (lane, position) = self.find_scan(&digest)?;
             let askers = &self.0.manifest.lanes[lane.lane.index()][position as usize].askers;
             let is_shared = askers.len() > 1;
-            if !askers.contains(&asker.compute_digest(owners)) {
+            if !askers.contains(&asker.compute_digest(owners)) || request.pin != self.0.manifest.pin
+            {
                 return Err(RoundError::MissingRequest(digest));
             } else if is_shared && is_exclusive {
                 return Err(RoundError::SharedScan(digest));

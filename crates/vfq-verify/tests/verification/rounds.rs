@@ -155,7 +155,7 @@ fn hashes_match_the_vectors() {
         owners: owners.clone(),
         askers: vec![OTHER_ASKER],
     }];
-    let manifest = Round { lanes: [scans, Vec::new()] }.to_manifest();
+    let manifest = Round { pin: None, lanes: [scans, Vec::new()] }.to_manifest();
     let leaves = [
         ResultLeaf::Cells([3; 16], b"cells"),
         ResultLeaf::Refused([3; 16], Refusal::Declined),

@@ -213,7 +213,9 @@ impl Attempt {
             return Outcome::Shared;
         }
         // The cause may be another analyst's scans, or the owner may have paused meanwhile.
-        if let Some(owner) = find_owner(Failure::Evaluating) {
+        if self.round.root_state().get_pin().is_some() {
+            // The caller asks the missing owners again.
+        } else if let Some(owner) = find_owner(Failure::Evaluating) {
             let message = format!(
                 "owner {owner} did not evaluate the scans of the round in time; retry, use fewer \
                  groups or FILTER clauses, or add the condition owner_id <> {owner}"
@@ -251,6 +253,9 @@ impl Attempt {
             }
             Some(failure) => return Outcome::Final(Err(failure.error)),
             None => {}
+        }
+        if self.round.root_state().get_pin().is_some() {
+            return Outcome::Final(Ok(verifier.into()));
         }
         if let Some(owner) = lost_owner
             && verifier.is_coverage_met(ReportedReason::is_coordinator_failure)

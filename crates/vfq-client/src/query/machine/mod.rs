@@ -329,6 +329,7 @@ impl QueryMachine {
             };
             self.request_count += 1;
             let request = RoundRequest {
+                pin: self.plan.get_pin(),
                 analyst,
                 nonce: Nonce(hash_value("vfq/request-nonce/v1", &(seed, self.request_count)).0),
                 issued_at_ms: self.state.catalog().clock_ms(),

@@ -175,6 +175,7 @@ impl Simulation {
                 (Nonce(self.registry.log().root().0), SubscriptionId::default());
             let scans = vec![(scan.clone(), owners.clone())];
             let body = RoundRequest {
+                pin: None,
                 analyst,
                 nonce,
                 issued_at_ms: 0,

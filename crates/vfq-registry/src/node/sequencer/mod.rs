@@ -6,6 +6,7 @@ mod entry_tests;
 mod fair_queue;
 mod round_builder;
 mod round_queue;
+mod round_queues;
 #[cfg(test)]
 mod round_tests;
 mod window;
@@ -26,7 +27,8 @@ use vfq_protocol::rounds::RoundProposal;
 use vfq_replica::{Applied, Rejection, Replica};
 
 use self::entry_queue::EntryQueue;
-use self::round_queue::{ClosedRound, RoundQueue};
+use self::round_queue::ClosedRound;
+use self::round_queues::RoundQueues;
 use super::count_ticks;
 use crate::archive::tile_reader::TileReader;
 use crate::batch::{Batch, RoundEntries, apply_writes};
@@ -74,7 +76,7 @@ pub(super) struct Sequencer {
     /// The replies of each proposed batch, by Raft index.
     proposed_replies: BTreeMap<u64, Vec<WriteReply>>,
     unsigned_writes: VecDeque<UnsignedWrite>,
-    rounds: RoundQueue,
+    rounds: RoundQueues,
     entries: EntryQueue,
     /// The state after the leader's whole Raft log. Only a change of the leader invalidates it.
     proposed_state: Option<Replica>,
@@ -126,7 +128,7 @@ impl Sequencer {
 
     /// Returns the next time at which a batch can become due without an input or a tick.
     pub fn get_deadline(&self) -> Option<Duration> {
-        let deadlines = [self.rounds.get_deadline(), self.entries.get_deadline()];
+        let deadlines = [self.rounds.get_deadline(self.now), self.entries.get_deadline()];
         deadlines.into_iter().flatten().filter(|&deadline| deadline > self.now).min()
     }
 

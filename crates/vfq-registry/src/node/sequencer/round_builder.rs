@@ -26,9 +26,11 @@ struct ScanPosition {
 }
 
 impl RoundBuilder {
-    /// Returns whether each scan of `request` is new, or has equal owners and no exclusive asker.
+    /// Returns whether `request` names the round's pin, and each of its scans is new, or has equal
+    /// owners and no exclusive asker.
     pub fn can_add(&self, request: &AuthenticatedRequest) -> bool {
         self.asker_count + request.scans.len() <= MAX_LANE_SCANS as usize
+            && (self.asker_count == 0 || self.round.pin == request.pin)
             && request.scans.iter().all(|scan| {
                 self.positions.get(&scan.scan).is_none_or(|known| {
                     !(known.is_exclusive || request.is_exclusive)
@@ -39,6 +41,7 @@ impl RoundBuilder {
 
     pub fn add_request(&mut self, request: &AuthenticatedRequest) {
         self.asker_count += request.scans.len();
+        self.round.pin = request.pin;
         let mut is_lane_used = [false; Lane::ALL.len()];
         for scan in &request.scans {
             let known = *self.positions.entry(scan.scan.clone()).or_insert_with(|| {

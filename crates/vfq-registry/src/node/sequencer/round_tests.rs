@@ -161,6 +161,7 @@ pub(super) fn build_request(
     let request = hash_value("request", &(analyst, scan));
     let (scan, owners) = (encode(&scan).into(), OwnerSet::all());
     AuthenticatedRequest {
+        pin: None,
         asker: Asker { analyst: MemberId(analyst), subscription: Default::default(), request },
         is_exclusive: false,
         scans: vec![ClassifiedScan { scan, owners, lane, cost_us, mean_cost_us: cost_us }],

@@ -1,0 +1,88 @@
+//! The rules for answers at a pin: results of several rounds add up, and only a logged event or the
+//! analyst's own choice excludes an owner.
+
+use vfq_core::ids::OwnerId;
+
+use super::participants::assess_status;
+use super::{AnswerVerifier, CommittedAnswer, ExclusionReason, ReportedReason};
+use crate::VerifiedState;
+
+/// Returns the owners that an event between the pin of `state` and its checkpoint excludes.
+pub fn list_pin_events(state: &VerifiedState) -> Vec<(OwnerId, ExclusionReason)> {
+    use ExclusionReason::*;
+    let Some((_, pin)) = state.get_pin() else { return Vec::new() };
+    let current = state.to_current();
+    let events = state.owners().filter_map(|pinned| {
+        let (owner, record) = (pinned.id(), current.get_owner(pinned.id())?);
+        let reason = match assess_status(&current.owner_summaries()[owner.index()], owner, &current)
+        {
+            _ if record.find_suspension(pinned.reset_count).is_some() => Suspended,
+            None => Revoked,
+            _ if record.reset_count != pinned.reset_count => Reset,
+            _ if pin.dropped_owners.contains(&owner) => PinDropped,
+            // These concern only the current root.
+            Some(participant) => participant
+                .exclusion
+                .filter(|reason| !matches!(reason, NoRoot | NoRowCommitment | CompactionPending))?,
+        };
+        Some((owner, reason))
+    });
+    events.collect()
+}
+
+impl ReportedReason {
+    /// Returns whether an answer at a pin may exclude an owner for this reason.
+    fn is_allowed_at_pin(self) -> bool {
+        matches!(self, Self::NotRequested | Self::OtherStatement)
+    }
+}
+
+impl AnswerVerifier {
+    /// Excludes the owners that do not satisfy `is_requested`. No result may have been added.
+    pub fn restrict_owners(&mut self, is_requested: impl Fn(OwnerId) -> bool) {
+        let owners = self.statements.iter().flat_map(|(_, plan)| &plan.selected_owners);
+        for &owner in owners.filter(|&&owner| !is_requested(owner)) {
+            let reason = ExclusionReason::Reported(ReportedReason::NotRequested);
+            self.participants.exclude_owner(owner, reason);
+        }
+        self.round_scans.iter_mut().for_each(|scan| scan.retain_targets(&is_requested));
+    }
+
+    /// Iterates over the selected owners that are excluded whatever they send.
+    pub fn list_exclusions(&self) -> impl Iterator<Item = (OwnerId, ExclusionReason)> {
+        let owners = self.statements.iter().flat_map(|(_, plan)| &plan.selected_owners);
+        owners.filter_map(|&owner| Some((owner, self.participants.get_exclusion(owner)?)))
+    }
+
+    /// Adds the results of another round at the same pin, for the same statements.
+    pub fn merge_results(&mut self, other: Self) {
+        let scans = self.round_scans.iter_mut().zip(other.round_scans);
+        scans.for_each(|(scan, other)| scan.merge_results(other));
+    }
+}
+
+impl CommittedAnswer {
+    /// Returns an exclusion that would change the numbers of a pin, and that the log does not show.
+    pub fn find_unlogged_exclusion(&self) -> Option<(OwnerId, ExclusionReason)> {
+        self.state.get_pin()?;
+        self.participants.list_excluded().find_map(|owner| {
+            let reason = self.get_exclusion(owner)?;
+            let is_unlogged = match reason {
+                ExclusionReason::Reported(reported) => !reported.is_allowed_at_pin(),
+                _ => reason == ExclusionReason::CrossCheckFailed,
+            };
+            is_unlogged.then_some((owner, reason))
+        })
+    }
+
+    /// Moves an answer at a pin to the checkpoint of `state`. Returns `false`, and changes nothing,
+    /// if that has another pin or other events.
+    pub fn advance_checkpoint(&mut self, state: &VerifiedState) -> bool {
+        let is_same = self.state.has_same_roots(state)
+            && list_pin_events(&self.state) == list_pin_events(state);
+        if is_same {
+            self.state = state.clone();
+        }
+        is_same
+    }
+}
