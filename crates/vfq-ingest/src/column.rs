@@ -6,10 +6,12 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
+use vfq_core::schema::ValueType;
 use vfq_core::value::Value;
 use vfq_rows::{Column, NULL_INTEGER};
 
 use crate::date::find_time_of_day;
+use crate::error::redaction::REDACTED_TEXT;
 use crate::error::{FieldError, Position, ValueError};
 use crate::field::{EncodedFields, Field, FieldColumn, FieldDecoder, MAX_FIELD_SIZE_BYTES};
 use crate::mapping::MappedColumn;
@@ -151,11 +153,16 @@ impl ColumnReader {
         for ((result, field), (range, position)) in
             results.into_iter().zip(fields).zip(&*new_fields)
         {
+            let result = result.and_then(|parsed| {
+                field.iter().try_for_each(|field| self.parser.check_spelling(field, &parsed))?;
+                Ok(parsed)
+            });
             self.values.push(result.map_err(|cause| FieldError {
                 position: *position,
                 column: self.column.name.clone(),
                 attribute: self.column.attribute.name.clone(),
                 value: match field {
+                    _ if *self.parser.value_type() == ValueType::PatientKey => REDACTED_TEXT.into(),
                     Ok(field) => field.to_string(),
                     Err(_) => String::from_utf8_lossy(&new_bytes[range.clone()]).into_owned(),
                 },

@@ -21,6 +21,7 @@ mod notice;
 mod number;
 mod options;
 mod partition;
+mod patient_key;
 mod reader;
 mod record_key;
 mod subtotals;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use heck::ToSnakeCase;
 use vfq_core::ids::AttributeId;
-use vfq_core::schema::Attribute;
+use vfq_core::schema::{Attribute, ValueType};
 
 use crate::error::{ColumnError, IngestError};
 use crate::options::{IngestOptions, LoadMode, Setting};
@@ -75,11 +75,20 @@ impl Mapping {
                 columns.push(map_column(entry, &entry.1.name));
             }
         }
-        let is_key_list = options.mode == Some(LoadMode::Delete);
-        columns.retain(|_| !is_key_list);
+        if options.by_patient {
+            let is_key = |attribute: &Attribute| attribute.value_type == ValueType::PatientKey;
+            let key = attributes.iter().find(|entry| is_key(&entry.1));
+            let key = key.ok_or(IngestError::MissingOption {
+                option: "--by-patient",
+                required: "patient keys: run vfq owner announce patient_id, and load them",
+            })?;
+            let mapped = columns.into_iter().find(|column| is_key(&column.attribute));
+            columns = vec![mapped.unwrap_or_else(|| map_column(key, &key.1.name))];
+        }
+        columns.retain(|_| !options.lists_keys());
         Ok(Self {
             columns,
-            is_explicit: is_explicit || is_key_list,
+            is_explicit: is_explicit || options.mode == Some(LoadMode::Delete),
             required_attributes: options.required_attributes.clone(),
             keys: KeyReader::new(options, &partition, secret),
             partition,

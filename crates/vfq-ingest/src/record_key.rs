@@ -16,7 +16,7 @@ use crate::error::{IngestError, KeyError, Position};
 use crate::field::Field;
 use crate::mapping::normalize_name;
 use crate::number::is_scientific_integer;
-use crate::options::{IngestOptions, LoadMode};
+use crate::options::IngestOptions;
 use crate::partition::Partition;
 use crate::value::is_null_marker;
 
@@ -58,7 +58,7 @@ pub(crate) struct KeyReader {
     deletes_all_rows: bool,
     /// For each of `names`, the field of a row that lacks the column.
     default_fields: Vec<Vec<u8>>,
-    secret: KeySecret,
+    pub secret: KeySecret,
 }
 
 /// The conditions on one column.
@@ -95,7 +95,7 @@ impl KeyReader {
         names.sort_by_cached_key(|name| String::from_iter(normalize_name(name)));
         names.extend(options.version_columns.iter().cloned());
         let (first_rule_index, mut deletion_rules) = (names.len(), Vec::new());
-        let deletes_all_rows = options.mode == Some(LoadMode::Delete);
+        let deletes_all_rows = options.lists_keys();
         for condition in options.delete_if.iter().filter(|_| !deletes_all_rows) {
             let mut columns = names[first_rule_index..].iter();
             let index = columns.position(|name| *name == condition.column).unwrap_or_else(|| {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::ids::OwnerId;
+use vfq_core::ids::{AttributeId, OwnerId};
+use vfq_core::schema::Attribute;
 use vfq_files::disk::{Disk, LocalDisk};
 use vfq_files::{FileError, read_toml, resolve_path};
 use vfq_net::Endpoint;
@@ -52,6 +53,8 @@ pub struct OwnerOptions {
     /// Rows that precede the stored ones and are never written to disk. Every start on one data
     /// directory must supply the same rows.
     pub history: Option<Arc<dyn RowSource>>,
+    /// The announced attributes in which `history` has values. The owner announces them itself.
+    pub history_attributes: Vec<(AttributeId, Attribute)>,
     /// A simulated delay and rate limit, shared by the owner's connections.
     #[cfg(feature = "simulation")]
     pub link_shape: Option<vfq_net::LinkShape>,
@@ -132,6 +135,7 @@ impl Default for OwnerOptions {
     fn default() -> Self {
         Self {
             history: None,
+            history_attributes: Vec::new(),
             #[cfg(feature = "simulation")]
             link_shape: None,
             workers: None,

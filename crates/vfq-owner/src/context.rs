@@ -83,8 +83,11 @@ impl Context {
         let (directory, disk) = (&config.data_directory, &options.disk);
         create_private_directory(directory)?;
         let directory_lock = DirectoryLock::acquire(directory, options.control_socket)?;
-        let row_store =
+        let mut row_store =
             RowStore::open(disk.clone(), directory, options.history.clone(), identity.row_hasher)?;
+        for (id, definition) in options.history_attributes.clone() {
+            row_store.hold_history_attribute(id, definition)?;
+        }
         let handler = Arc::new(RequestHandler {
             served: RwLock::default(),
             query_buffer: (config.limits.query_log_bytes > 0).then(QueryBuffer::default),

@@ -18,6 +18,8 @@ pub struct DisclosurePolicy {
     pub allow_single_day: bool,
     /// Whether a scan may narrow to a single year of age.
     pub allow_single_age: bool,
+    /// Whether a scan may select or group patients by their other rows.
+    pub allow_cohorts: bool,
 }
 
 impl DisclosurePolicy {
@@ -54,6 +56,7 @@ impl Default for DisclosurePolicy {
             max_attributes: None,
             allow_single_day: true,
             allow_single_age: true,
+            allow_cohorts: false,
         }
     }
 }

@@ -66,6 +66,8 @@ pub struct Declaration {
     pub mode: Option<LoadMode>,
     /// The normalized names of the key's columns. Keys of different lists never match.
     pub key_columns: Vec<String>,
+    /// Whether a `delete` lists patients: each batch has one column, that of the patient key.
+    pub is_by_patient: bool,
     /// Whether several rows may have one key and version.
     pub has_multirow_keys: bool,
     /// Whether each record has a version.

@@ -27,7 +27,9 @@ pub use declaration::{
     CommitRequest, DateRange, Declaration, GuardLimits, LoadBatch, LoadMode, NO_VERSION,
     RecordVersion, VersionKind,
 };
-pub use engine::{LoadInput, StoreHost, commit_changes, commit_load, erase_retractions, undo_load};
+pub use engine::{
+    LoadInput, StoreHost, clear_rows, commit_changes, commit_load, erase_retractions, undo_load,
+};
 pub use error::{RowLoss, StoreError};
 pub use load::{ContentHasher, LoadId, StoredLoad};
 pub use load_history::LoadHistory;

@@ -12,6 +12,9 @@ use crate::load::{LoadId, StoredLoad};
 use crate::outcome::LoadSummary;
 use crate::position::Position;
 
+/// The name of a load that clears the store. That of a file is an absolute path.
+pub const CLEAR_NAME: &str = "all loads";
+
 /// What is kept in memory about a load.
 #[derive(Clone)]
 pub struct LoadEntry {
@@ -69,6 +72,18 @@ impl LoadEntry {
             LoadKind::Declared(declared) => Some(declared),
             _ => None,
         }
+    }
+
+    /// Whether the load has retracted every row, and reverted every earlier load.
+    pub fn is_clear(&self) -> bool {
+        matches!(self.header.kind, LoadKind::Undo { .. })
+            && self.header.name == CLEAR_NAME
+            && self.header.source == Source::Detached
+    }
+
+    /// Whether the load has deleted the rows of some patients in every source.
+    pub fn is_patient_deletion(&self) -> bool {
+        self.get_declaration().is_some() && self.header.source == Source::Detached
     }
 
     /// Whether the load only appends rows that have no key.

@@ -92,6 +92,11 @@ pub enum Refusal {
     UnknownLoad(u64),
     #[error("load {0} is an undo, or lost its rows; load the files again instead")]
     NotUndoable(u64),
+    #[error(
+        "clearing retracts all {row_count} rows and cannot be undone; to proceed, pass --confirm \
+         {row_count}"
+    )]
+    UnconfirmedClear { row_count: u64 },
     #[error("load {0} cannot be undone, because rows that it retracted have been erased")]
     ErasedRows(u64),
     #[error(

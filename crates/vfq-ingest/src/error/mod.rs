@@ -1,6 +1,6 @@
 //! Errors that name the line, the column and the cause.
 
-mod redaction;
+pub(crate) mod redaction;
 
 use std::fmt;
 
@@ -351,6 +351,13 @@ pub enum ValueError {
         "the code was written as a float or a decimal; export the column as text or as integers"
     )]
     CodeAsFloat,
+    #[error("a float has rounded the identifier; export the column as text or as integers")]
+    RoundedIdentifier,
+    #[error(
+        "an earlier identifier differs from it only in case, leading zeros or digit groups, which \
+         patient keys ignore; export one spelling for each person, or add a distinguishing prefix"
+    )]
+    SimilarIdentifiers,
     #[error("expected one valid string, number or boolean, not an array or an object")]
     NotScalar,
     #[error("expected a number such as -1234.5")]

@@ -3,7 +3,7 @@
 use super::{ColumnError, IngestError, ValueError};
 
 /// Replaces the text of a data file in a redacted error.
-const REDACTED_TEXT: &str = "<not logged>";
+pub(crate) const REDACTED_TEXT: &str = "<not logged>";
 
 impl IngestError {
     /// Removes the text that comes from the data file, for a log. A header can be a record too.

@@ -10,10 +10,11 @@ use jiff::{Timestamp, fmt::temporal::Pieces};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use vfq_core::hash::{Hash, hash_value};
+use vfq_core::schema::PATIENT_KEY_NAME;
 use vfq_core::value::encode_date;
 use vfq_store::{DateRange, Declaration, GuardLimits};
 
-use super::{IngestOptions, LoadMode, OptionError};
+use super::{IngestOptions, LoadMode, OptionError, Setting};
 use crate::date::lacks_digits;
 use crate::error::IngestError;
 use crate::mapping::normalize_name;
@@ -47,12 +48,38 @@ pub struct AsOf {
 }
 
 impl IngestOptions {
+    /// Whether each row is the key of a record to delete.
+    pub(crate) fn lists_keys(&self) -> bool {
+        self.mode == Some(LoadMode::Delete) && !self.by_patient
+    }
+
+    /// With `by_patient`, makes a single key column the column of the patient key.
+    pub fn map_patient_column(mut self) -> Self {
+        if self.by_patient && self.id_columns.len() == 1 {
+            self.mappings
+                .retain(|mapping| !mapping.attribute.eq_ignore_ascii_case(PATIENT_KEY_NAME));
+            let value = self.id_columns.remove(0);
+            self.mappings.push(Setting { attribute: PATIENT_KEY_NAME.into(), value });
+        }
+        self
+    }
+
     /// Rejects options that contradict each other.
     pub fn check_declaration(&self) -> Result<(), IngestError> {
-        if self.mode == Some(LoadMode::Delete) && self.id_columns.is_empty() {
+        if self.lists_keys() && self.id_columns.is_empty() {
             return Err(IngestError::MissingOption {
                 option: "--mode delete",
-                required: "--id-column",
+                required: "--id-column or --by-patient",
+            });
+        }
+        let is_patient_list = self.mode == Some(LoadMode::Delete)
+            && (self.id_columns.len(), self.version_columns.len(), self.delete_if.len())
+                == (0, 0, 0)
+            && (self.from, self.to, self.window_days, &self.source) == (None, None, None, &None);
+        if self.by_patient && !is_patient_list {
+            return Err(IngestError::MissingOption {
+                option: "--by-patient",
+                required: "--mode delete and one column, without a source, a range, a version or --delete-if",
             });
         }
         if self.version_columns.len() > MAX_VERSION_COLUMN_COUNT {
@@ -95,6 +122,7 @@ impl IngestOptions {
             source: self.source.clone().unwrap_or_default(),
             mode: self.mode.map(LoadMode::into),
             key_columns,
+            is_by_patient: self.by_patient,
             has_multirow_keys: self.multirow_keys,
             is_versioned: !self.version_columns.is_empty(),
             range: self.compute_range()?,

@@ -43,6 +43,10 @@ pub struct IngestOptions {
     #[arg(long = "id-column", value_name = "COLUMN", help_heading = LOAD_HEADING)]
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "deserialize_list")]
     pub id_columns: Vec<String>,
+    /// With --mode delete: the file lists patients, whose rows are deleted in every source
+    #[arg(long, help_heading = LOAD_HEADING)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub by_patient: bool,
     /// A key can have several rows, such as the lines of a claim, which change together
     #[arg(long, help_heading = LOAD_HEADING)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -278,6 +282,13 @@ impl IngestOptions {
         if self.mode == Some(LoadMode::Delete) && defaults.mode != self.mode {
             defaults.version_columns.clear();
         }
+        // A list of patients has only their column, and no range.
+        if self.by_patient && !defaults.by_patient {
+            (defaults.id_columns, defaults.delete_if) = Default::default();
+            (defaults.from, defaults.to, defaults.window_days, defaults.source) =
+                Default::default();
+            (defaults.multirow_keys, defaults.required_attributes) = Default::default();
+        }
         // A backfill states its own range.
         if self.from.is_some() || self.to.is_some() {
             defaults.window_days = None;
@@ -289,6 +300,7 @@ impl IngestOptions {
             mode: self.mode.or(defaults.mode),
             source: self.source.or(defaults.source),
             id_columns: override_list(defaults.id_columns, self.id_columns),
+            by_patient: self.by_patient || defaults.by_patient,
             multirow_keys: self.multirow_keys || defaults.multirow_keys,
             version_columns: override_list(defaults.version_columns, self.version_columns),
             delete_if: override_list(defaults.delete_if, self.delete_if),

@@ -7,7 +7,7 @@ use std::mem::take;
 
 use rayon::prelude::*;
 use vfq_core::ids::AttributeId;
-use vfq_core::schema::Attribute;
+use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::value::Value;
 use vfq_rows::{Column, RowBatch};
 use vfq_store::LoadBatch;
@@ -15,6 +15,7 @@ use vfq_store::LoadBatch;
 use crate::IngestOptions;
 use crate::column::ColumnReader;
 use crate::column_samples::ColumnSamples;
+use crate::error::redaction::REDACTED_TEXT;
 use crate::error::{IngestError, Position};
 use crate::field::Field;
 use crate::file_patterns::PatternChecker;
@@ -120,7 +121,8 @@ impl<'a> RowReader<'a> {
         let zone = options.find_time_zone()?;
         let create_reader = |(column, decoder): (MappedColumn, _)| {
             let parser = ValueParser::new(&column, options, zone.clone(), source.get_delimiter())
-                .with_zone_requirement(mapping.is_strict);
+                .with_zone_requirement(mapping.is_strict)
+                .with_key_secret(mapping.keys.secret);
             (column.clone(), ColumnReader::new(column, decoder, parser))
         };
         let (columns, column_readers): (Vec<_>, _) =
@@ -240,10 +242,13 @@ impl<'a> RowReader<'a> {
             }
             let mut parser =
                 ValueParser::new(column, &self.options, self.options.find_time_zone()?, None)
-                    .with_zone_requirement(self.mapping.is_strict);
+                    .with_zone_requirement(self.mapping.is_strict)
+                    .with_key_secret(self.mapping.keys.secret);
             parser.infer_notation([text].into_iter());
             let (default, conversion) =
                 parser.parse_field(&Field::Text(text.into())).map_err(|cause| {
+                    let is_key = attribute.value_type == ValueType::PatientKey;
+                    let text = if is_key { REDACTED_TEXT } else { text };
                     let (directory, attribute) = (format!("{name}={text}"), attribute.name.clone());
                     IngestError::InvalidPartition { directory, attribute, cause }
                 })?;

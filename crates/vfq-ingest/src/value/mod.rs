@@ -27,6 +27,8 @@ use crate::notation::Notation;
 use crate::notice::Conversion;
 use crate::number::{has_ambiguous_dash, interpret_number, parse_number};
 use crate::options::{Delimiter, IngestOptions, Rounding, SentinelDates, select_settings};
+use crate::patient_key::PatientHasher;
+use crate::record_key::KeySecret;
 use crate::time_zone::{
     convert_timestamp, get_local_date, has_time_after_midnight, is_utc_timestamp, may_be_time_range,
 };
@@ -57,6 +59,7 @@ pub(crate) struct ValueParser {
     notation: Option<Notation>,
     /// Whether a saved decimal separator is unusual for the delimiter, and no value has confirmed it.
     is_notation_doubtful: bool,
+    patient_hasher: Option<PatientHasher>,
 }
 
 impl ValueParser {
@@ -90,6 +93,7 @@ impl ValueParser {
                 ValueType::Date => options.date_order.map(Notation::from),
                 _ => options.decimal_separator.map(Notation::from),
             },
+            patient_hasher: None,
             is_notation_doubtful: options.is_separator_saved
                 && attribute.value_type.numeric_scale().is_some()
                 && options
@@ -114,6 +118,26 @@ impl ValueParser {
     /// Makes a timestamp in UTC invalid unless a zone is declared, if `requires_zone`.
     pub fn with_zone_requirement(self, requires_zone: bool) -> Self {
         Self { requires_zone: requires_zone && self.zone.is_none(), ..self }
+    }
+
+    /// Gives the parser of the patient key the owner's `secret`, without which no field is valid.
+    pub fn with_key_secret(self, secret: KeySecret) -> Self {
+        let is_key = self.value_type == ValueType::PatientKey;
+        Self { patient_hasher: is_key.then(|| PatientHasher::new(secret)), ..self }
+    }
+
+    /// Fails if the valid `field` is a patient identifier that the file also spells in another way.
+    pub fn check_spelling(
+        &mut self,
+        field: &Field<'_>,
+        parsed: &ParsedValue,
+    ) -> Result<(), ValueError> {
+        match (&mut self.patient_hasher, parsed) {
+            (Some(hasher), (Value::Integer(_), None)) => {
+                hasher.check_spelling(remove_formula(field.to_string().trim()))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn requires_zone(&self) -> bool {
@@ -196,6 +220,9 @@ impl ValueParser {
             {
                 Err(ValueError::CodeAsFloat)
             }
+            _ if self.patient_hasher.is_some() && field.is_rounded_integer() => {
+                Err(ValueError::RoundedIdentifier)
+            }
             (_, None) if field.is_rounded_integer() => Err(ValueError::CodeAsFloat),
             _ => self.parse_text(&field.to_string(), Some(Notation::American)),
         }
@@ -274,6 +301,7 @@ impl ValueParser {
             {
                 Err(ValueError::PossibleNullMarker)
             }
+            ValueType::PatientKey => Ok((Value::Null, Some(Conversion::NullMarker))),
             ValueType::Category { values: Some(_) } if result.is_ok() => result,
             _ if result.is_ok() => Ok((result?.0, Some(Conversion::MarkerAsText))),
             // A payer of `None` may be an uninsured patient rather than a missing value.
@@ -319,6 +347,10 @@ impl ValueParser {
                 let scale = self.value_type.numeric_scale().unwrap_or_default().into();
                 let (number, conversion) = parse_number(text, scale, notation, self.rounding)?;
                 Ok((self.check_domain(number)?, conversion))
+            }
+            ValueType::PatientKey => {
+                let outside_domain = ValueError::OutsideDomain(ValueType::PatientKey);
+                Ok((self.patient_hasher.as_ref().ok_or(outside_domain)?.compute_key(text)?, None))
             }
             ValueType::Boolean => Ok((i64::from(parse_boolean(text)?).into(), None)),
             ValueType::Code { system: CodeSystem::Plain, .. } if is_integer_as_float(text) => {

@@ -168,6 +168,11 @@ impl ControlClient {
         self.send_request(Request::UndoLoad { number, cascades }).await
     }
 
+    /// Retracts all rows and forgets all loads, provided that `expected_row_count` rows are live.
+    pub async fn clear_rows(&mut self, expected_row_count: u64) -> Result<UndoOutcome, OwnerError> {
+        self.send_request(Request::ClearRows { expected_row_count }).await
+    }
+
     /// Moves the loads with `numbers`, which must be appends without a key, to `source`.
     pub async fn assign_loads(
         &mut self,

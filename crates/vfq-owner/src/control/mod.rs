@@ -63,6 +63,9 @@ enum Request {
     },
     AcceptBackup,
     ReportFiles(FileReport),
+    ClearRows {
+        expected_row_count: u64,
+    },
 }
 
 /// A path to the socket that fits a socket address, which holds only about 100 bytes.

@@ -25,7 +25,7 @@ use crate::context::{Context, Progress};
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::handle::{announce_attribute, get_status};
-use crate::load::{LoadStream, change_store, undo_load, wait_until_published};
+use crate::load::{LoadStream, change_store, clear_rows, undo_load, wait_until_published};
 use crate::workers::Queue;
 
 /// Further clients wait in the socket's backlog.
@@ -164,6 +164,9 @@ async fn handle_request(
         }
         Request::UndoLoad { number, cascades } => {
             encode_success(undo_load(context, number, cascades).await?)
+        }
+        Request::ClearRows { expected_row_count } => {
+            encode_success(clear_rows(context, expected_row_count).await?)
         }
         Request::AssignLoads { numbers, source } => encode_success(
             change_store(context, move |store| store.assign_loads(&numbers, source)).await?,

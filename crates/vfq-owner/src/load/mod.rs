@@ -164,9 +164,23 @@ pub(crate) async fn undo_load(
     number: u64,
     cascades: bool,
 ) -> Result<UndoOutcome, OwnerError> {
+    revert_loads(context, move |host| vfq_store::undo_load(host, number, cascades)).await
+}
+
+/// See [`vfq_store::clear_rows`].
+pub(crate) async fn clear_rows(
+    context: &Arc<Context>,
+    expected_row_count: u64,
+) -> Result<UndoOutcome, OwnerError> {
+    revert_loads(context, move |host| vfq_store::clear_rows(host, expected_row_count)).await
+}
+
+async fn revert_loads(
+    context: &Arc<Context>,
+    revert: impl Fn(&Host) -> Result<UndoOutcome, StoreError> + Copy + Send + 'static,
+) -> Result<UndoOutcome, OwnerError> {
     loop {
-        match run_load(context, move |host| Ok(vfq_store::undo_load(host, number, cascades)?)).await
-        {
+        match run_load(context, move |host| Ok(revert(host)?)).await {
             Err(OwnerError::LoadInterrupted) => {}
             result => return result,
         }

@@ -55,11 +55,12 @@ impl PendingAttributes {
 
 impl Publisher {
     /// Stores the attributes of `state`, which must precede any root that commits to them. Fails
-    /// while `state` lacks one that stored rows hold, or that can be announced again.
+    /// while `state` lacks one that stored rows hold, or that can be announced again. Returns
+    /// false if a later state has the announcement of a history attribute.
     pub(super) async fn reconcile_attributes(
         &mut self,
         state: &VerifiedOwnerState,
-    ) -> Result<(), OwnerError> {
+    ) -> Result<bool, OwnerError> {
         let (context, schema) = (&self.context, state.catalog().attributes());
         let job_state = state.clone();
         let job = context.run_job(Queue::Disk, move |context| {
@@ -87,6 +88,12 @@ impl Publisher {
                 );
                 // The publisher repeats this call until the state has the announcement.
                 match context.coordinators.submit_write(&write).await {
+                    Ok(receipt) if !context.options.history_attributes.is_empty() => {
+                        let is_current =
+                            |state: &VerifiedOwnerState| state.checkpoint().size() > receipt.index;
+                        context.coordinators.wait_for_state(is_current).await;
+                        return Ok(false);
+                    }
                     Ok(_) => "the owner is announcing it again".to_owned(),
                     Err(error) => format!("the owner is announcing it again, but {error}"),
                 }
@@ -106,7 +113,7 @@ impl Publisher {
             };
             return Err(OwnerError::LostAttribute { name: definition.name, hint });
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Describes the attributes of `record` that the newest root lacks, with `rows` or later ones.

@@ -107,7 +107,9 @@ impl Publisher {
             self.discard_head();
             return Ok(None);
         };
-        self.reconcile_attributes(state).await?;
+        if !self.reconcile_attributes(state).await? {
+            return Ok(None);
+        }
         if self.head.is_none() {
             if !is_state_current {
                 // Only the state tells which attributes the logged root commits to.

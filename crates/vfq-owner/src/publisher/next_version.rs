@@ -148,6 +148,14 @@ fn commit_rows(
     position: Position,
 ) -> Result<Transition, OwnerError> {
     let old = base.map_or_else(|| Ok(Lists::default()), |base| store.read_layouts(&base))?;
+    // A version that retracts every row and appends none needs no retraction segments.
+    let logged_count = base_counters.purged_count + old.rows.row_count();
+    if position.count_live_rows() == 0
+        && position.appended_count == logged_count
+        && position.retracted_count > base_counters.retracted_count
+    {
+        return Ok(build_transition(&old, base_counters, Some(&Change::Clear), &Lists::default())?);
+    }
     let rows = select_rows(store.context, base_counters.purged_count);
     let seal_list = |list, plan_segments: fn(&Layout, u64) -> Vec<_>, end_count: u64| {
         let ranges: Vec<std::ops::Range<u64>> =

@@ -60,6 +60,7 @@ struct Demand {
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let dataset = Dataset::new(DatasetConfig {
+        has_patients: false,
         seed: arguments.seed,
         min_rows: arguments.min_rows,
         max_rows: arguments.max_rows,

@@ -104,13 +104,14 @@ impl Default for ClusterSettings {
 
 impl ClusterSettings {
     /// Returns settings that start quickly: 3 registry nodes, and owners of
-    /// 1,000 to 2,000 rows that retract none.
+    /// 1,000 to 2,000 rows that retract none and have no patients.
     pub fn for_tests(owner_count: u32) -> Self {
         let defaults = Self::default();
         let dataset = DatasetConfig {
             min_rows: 1_000,
             max_rows: 2_000,
             retraction_share: 0.0,
+            has_patients: false,
             ..defaults.dataset
         };
         Self { owner_count, registry_node_count: 3, analyst_count: 8, dataset, ..defaults }

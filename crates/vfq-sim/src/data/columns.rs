@@ -13,6 +13,7 @@
 //! | Amount | Price | Billing |
 //! | Patient | Two for age, sex, acuteness | Setting, income, payer |
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::hint::select_unpredictable as select;
 use std::ops::Range;
@@ -21,6 +22,12 @@ use vfq_rows::NULL_INTEGER;
 
 use super::draws::{Draw, combine_columns, generate_draws};
 use super::model::{DiagnosisProfile, Model, OwnerProfile};
+use super::patients::{RowPatients, Trait};
+
+// The shares, in 256ths, of the rows that have their patient's condition, drug and episode.
+const CONDITION_SHARE: u64 = 64;
+const REFILL_SHARE: u64 = 80;
+const EPISODE_SHARE: u64 = 128;
 
 const DAYS_SUPPLY: ByteDistribution =
     ByteDistribution::new([3, 5, 7, 10, 14, 28, 28, 30, 30, 30, 30, 30, 30, 60, 90, 90]);
@@ -48,6 +55,9 @@ pub(super) struct ColumnGenerator<'a> {
     profiles: Vec<DiagnosisProfile>,
     draws: [OnceCell<Vec<Draw>>; 5],
     drugs: OnceCell<Vec<u32>>,
+    pub patients: Option<RowPatients>,
+    /// The profile of the chronic condition of each row's patient.
+    patient_profiles: OnceCell<Vec<DiagnosisProfile>>,
 }
 
 #[derive(Clone, Copy)]
@@ -77,40 +87,50 @@ impl ByteDistribution {
 
 impl<'a> ColumnGenerator<'a> {
     pub fn new(model: &'a Model, owner: OwnerProfile, rows: Range<u64>) -> Self {
-        let draws = generate_draws(owner.row_seed, rows.clone(), Word::Diagnosis as u64);
-        let tables = if owner.is_specialty_clinic {
-            &model.category_tables
-        } else {
-            &model.diagnosis_tables
-        };
+        let mut draws = generate_draws(owner.row_seed, rows.clone(), Word::Diagnosis as u64);
+        let patients = owner.population.map(|all| all.assign_rows(owner.row_seed, rows.clone()));
+        if let Some(patients) = &patients {
+            draws = patients.share_draws(&draws, Trait::Condition, CONDITION_SHARE);
+        }
         let null_index = model.diagnoses.code_count() as u32;
-        let (specialty, all_codes) = (tables.by_prefix[owner.specialty_prefix], tables.all_codes);
-        let positions = combine_columns(&draws, &draws, move |draw, _| {
-            let [special, general] =
-                [specialty, all_codes].map(|table| table.select_position(draw));
-            select(draw.get_byte(4) < owner.specialty.into(), special, general)
-        });
-        let codes = tables.aliases.look_up_indexes(&positions);
+        let codes = select_diagnoses(model, owner, &draws);
         let diagnoses = combine_columns(&draws, &codes, move |draw, code| {
             select(draw.get_byte(5) < owner.has_diagnosis.into(), code, null_index)
         });
         let profiles = diagnoses.iter().map(|&index| model.profiles[index as usize]).collect();
-        let (draws, drugs) = Default::default();
-        Self { model, owner, rows, diagnoses, profiles, draws, drugs }
+        let (draws, drugs, patient_profiles) = Default::default();
+        Self { model, owner, rows, diagnoses, profiles, draws, drugs, patients, patient_profiles }
     }
 
     /// Rows that are appended are mostly from the last 32 days of the history.
     pub fn generate_dates(&self, is_appended: bool) -> Vec<i64> {
         let (first_date, day_count) = (self.model.first_date, self.model.day_count);
-        combine_columns(self.get_draws(Word::Date), &self.profiles, move |draw, profile| {
-            let (day, other_day) =
-                (draw.select_below(0, day_count), draw.select_below(2, day_count));
-            // Sometimes taking the later of two days makes the volume grow linearly over the years.
-            let day = select(draw.get_byte(4) < 80, day.max(other_day), day) as u16;
-            let winter_day = day - day % 365 * 3 / 4;
-            let day = select(draw.get_byte(5) < profile.winter(), winter_day, day);
-            let recent_day = day_count - 1 - draw.get_byte(7) as u16 % 32;
-            first_date + i64::from(select(is_appended & (draw.get_byte(6) >= 16), recent_day, day))
+        let dates =
+            combine_columns(self.get_draws(Word::Date), &self.profiles, move |draw, profile| {
+                let (day, other_day) =
+                    (draw.select_below(0, day_count), draw.select_below(2, day_count));
+                // Sometimes taking the later of two days makes the volume grow linearly over the years.
+                let day = select(draw.get_byte(4) < 80, day.max(other_day), day) as u16;
+                let winter_day = day - day % 365 * 3 / 4;
+                let day = select(draw.get_byte(5) < profile.winter(), winter_day, day);
+                let recent_day = day_count - 1 - draw.get_byte(7) as u16 % 32;
+                first_date
+                    + i64::from(select(is_appended & (draw.get_byte(6) >= 16), recent_day, day))
+            });
+        let Some(patients) = &self.patients else { return dates };
+        let last_day = i32::from(day_count) - 1;
+        // The rows of an episode are spread over 8 months, but an appended row stays recent.
+        let days = combine_columns(&dates, &patients.sharing, move |date, sharing| {
+            let is_spread =
+                !is_appended & (sharing.get_byte(Trait::Episode as u32) < EPISODE_SHARE);
+            let day =
+                (date - first_date) as i32 + select(is_spread, sharing.get_byte(3) as i32 - 128, 0);
+            last_day - (last_day - day.abs()).abs()
+        });
+        combine_columns(&days, &patients.generate_draws(Trait::Birth), move |day, birth| {
+            let first_day = select_birth_day(birth, day_count).max(0);
+            let scaled = first_day + ((day * (last_day - first_day)) >> 12);
+            first_date + i64::from(select(day < first_day, scaled, day))
         })
     }
 
@@ -165,19 +185,49 @@ impl<'a> ColumnGenerator<'a> {
         })
     }
 
-    pub fn generate_ages(&self) -> Vec<i64> {
-        let age_shift = self.owner.age_shift;
-        combine_columns(self.get_draws(Word::Patient), &self.profiles, move |draw, profile| {
+    /// A patient's age follows from a birth date.
+    pub fn generate_ages(&self, is_appended: bool) -> Vec<i64> {
+        let (age_shift, (draws, profiles)) = (self.owner.age_shift, self.get_persons());
+        let ages = combine_columns(&draws, profiles, move |draw, profile| {
             // The offset of 43 * 6 makes the division round down.
             let deviation = i64::from((258 + draw.get_byte(0) - draw.get_byte(1)) as u16 / 6) - 43;
             (profile.mean_age() as i64 + age_shift + deviation).abs().min(110)
+        });
+        if self.patients.is_none() {
+            return ages;
+        }
+        let (first_date, day_count) = (self.model.first_date, self.model.day_count);
+        let birth_dates = combine_columns(&draws, &ages, move |draw, middle_age| {
+            let (day, first_age) =
+                (select_birth_day(draw, day_count), (middle_age - 5).abs().min(99));
+            first_date + i64::from(day) - select(day < 0, first_age * 1_461 / 4, 0)
+        });
+        combine_columns(&self.generate_dates(is_appended), &birth_dates, |date, birth_date| {
+            i64::from((date - birth_date) as u32 * 4 / 1_461)
         })
     }
 
     pub fn generate_sexes(&self) -> Vec<u32> {
-        combine_columns(self.get_draws(Word::Patient), &self.profiles, |draw, profile| {
+        let (draws, profiles) = self.get_persons();
+        combine_columns(&draws, profiles, |draw, profile| {
             u32::from(draw.get_byte(2) >= profile.female()) + u32::from(draw.get_byte(2) == 0xff)
         })
+    }
+
+    /// Returns the word and the profile that decide each row's age and sex.
+    fn get_persons(&self) -> (Cow<'_, [Draw]>, &[DiagnosisProfile]) {
+        let Some(patients) = &self.patients else {
+            return (self.get_draws(Word::Patient).into(), &self.profiles);
+        };
+        let profiles = self.patient_profiles.get_or_init(|| {
+            let codes = select_diagnoses(
+                self.model,
+                self.owner,
+                &patients.generate_draws(Trait::Condition),
+            );
+            codes.iter().map(|&index| self.model.profiles[index as usize]).collect()
+        });
+        (patients.generate_draws(Trait::Birth).into(), profiles)
     }
 
     pub fn generate_settings(&self) -> Vec<u32> {
@@ -191,13 +241,22 @@ impl<'a> ColumnGenerator<'a> {
         })
     }
 
-    pub fn generate_payers(&self) -> Vec<u32> {
+    pub fn generate_payers(&self, is_appended: bool) -> Vec<u32> {
         let low_income = self.owner.low_income.into();
-        combine_columns(self.get_draws(Word::Patient), &self.generate_ages(), move |draw, age| {
-            let [senior, subsidized, insured] = [SENIOR_PAYERS, LOW_INCOME_PAYERS, INSURED_PAYERS]
-                .map(|payers| payers.choose(draw.get_byte(6)));
-            select(age >= 65, senior, select(draw.get_byte(5) < low_income, subsidized, insured))
-        })
+        combine_columns(
+            self.get_draws(Word::Patient),
+            &self.generate_ages(is_appended),
+            move |draw, age| {
+                let [senior, subsidized, insured] =
+                    [SENIOR_PAYERS, LOW_INCOME_PAYERS, INSURED_PAYERS]
+                        .map(|payers| payers.choose(draw.get_byte(6)));
+                select(
+                    age >= 65,
+                    senior,
+                    select(draw.get_byte(5) < low_income, subsidized, insured),
+                )
+            },
+        )
     }
 
     /// Returns the function that tells from a row's drug word whether the row has a drug.
@@ -207,7 +266,37 @@ impl<'a> ColumnGenerator<'a> {
     }
 
     fn get_draws(&self, word: Word) -> &[Draw] {
-        self.draws[word as usize]
-            .get_or_init(|| generate_draws(self.owner.row_seed, self.rows.clone(), word as u64))
+        self.draws[word as usize].get_or_init(|| {
+            let draws = generate_draws(self.owner.row_seed, self.rows.clone(), word as u64);
+            match (&self.patients, word) {
+                (Some(patients), Word::Date) => {
+                    patients.share_draws(&draws, Trait::Episode, EPISODE_SHARE)
+                }
+                (Some(patients), Word::Drug) => {
+                    patients.share_draws(&draws, Trait::Drug, REFILL_SHARE)
+                }
+                _ => draws,
+            }
+        })
     }
+}
+
+/// Returns the dictionary index of the diagnosis that each of `draws` selects.
+fn select_diagnoses(model: &Model, owner: OwnerProfile, draws: &[Draw]) -> Vec<u32> {
+    let tables =
+        if owner.is_specialty_clinic { &model.category_tables } else { &model.diagnosis_tables };
+    let (specialty, all_codes) = (tables.by_prefix[owner.specialty_prefix], tables.all_codes);
+    let positions = combine_columns(draws, draws, move |draw, _| {
+        let [special, general] = [specialty, all_codes].map(|table| table.select_position(draw));
+        select(draw.get_byte(4) < owner.specialty.into(), special, general)
+    });
+    tables.aliases.look_up_indexes(&positions)
+}
+
+/// Returns the day of the history on which one patient in 16 is born, and for the others a day of
+/// the year before it.
+#[inline]
+fn select_birth_day(birth: Draw, day_count: u16) -> i32 {
+    let [day, earlier_day] = [day_count - 32, 365].map(|limit| birth.select_below(4, limit) as i32);
+    select(birth.get_byte(3) < 16, day, -1 - earlier_day)
 }

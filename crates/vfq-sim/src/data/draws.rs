@@ -36,6 +36,31 @@ struct AliasSlot {
 }
 
 impl Draw {
+    /// Returns word `word_index` of item `index`, from the SplitMix64 stream with `seed`.
+    #[inline]
+    pub fn generate(seed: u64, index: u64, word_index: u64) -> Self {
+        Self::mix_state(compute_state(seed, index, word_index))
+    }
+
+    #[inline]
+    fn mix_state(state: u64) -> Self {
+        let word = (state ^ state >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        Self(word ^ word >> 31)
+    }
+
+    /// Takes bytes 5 to 7 from `other`.
+    #[inline]
+    pub fn replace_high_bytes(self, other: Self) -> Self {
+        Self(self.0 << 24 >> 24 | other.0 >> 40 << 40)
+    }
+
+    /// Returns the numbers below `limit` that the two halves select.
+    #[inline]
+    pub fn select_pair_below(self, limit: u32) -> [u32; 2] {
+        [self.0 & 0xffff_ffff, self.0 >> 32].map(|half| ((half * u64::from(limit)) >> 32) as u32)
+    }
+
     #[inline]
     pub fn get_byte(self, index: u32) -> u64 {
         self.0 >> (8 * index) & 0xff
@@ -90,16 +115,18 @@ impl AliasTables {
 /// Returns word `word_index` of each of `rows`, from the SplitMix64 stream with `seed`.
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
 pub(super) fn generate_draws(seed: u64, rows: Range<u64>, word_index: u64) -> Vec<Draw> {
-    let first_output = rows.start * WORDS_PER_ROW + word_index + 1;
-    let mut state = seed.wrapping_add(first_output.wrapping_mul(SPLITMIX_INCREMENT));
+    let mut state = compute_state(seed, rows.start, word_index);
     let mut draws = vec![Draw(0); (rows.end - rows.start) as usize];
     for draw in &mut draws {
-        let word = (state ^ state >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-        *draw = Draw(word ^ word >> 31);
+        *draw = Draw::mix_state(state);
         state = state.wrapping_add(WORDS_PER_ROW.wrapping_mul(SPLITMIX_INCREMENT));
     }
     draws
+}
+
+#[inline]
+fn compute_state(seed: u64, index: u64, word_index: u64) -> u64 {
+    seed.wrapping_add((index * WORDS_PER_ROW + word_index + 1).wrapping_mul(SPLITMIX_INCREMENT))
 }
 
 /// Applies `combine`, which should have no branch, to the pairs of two columns.

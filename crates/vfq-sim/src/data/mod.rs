@@ -7,6 +7,7 @@ mod codes;
 mod columns;
 mod draws;
 mod model;
+mod patients;
 mod row_distribution;
 
 use std::collections::BTreeSet;
@@ -20,23 +21,27 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use vfq_core::base_schema::{
-    AGE, CARE_SETTING, DAYS_SUPPLY, DIAGNOSIS_CODE, DISPENSE_AMOUNT, DRUG_CODE, PAYER,
-    SERVICE_DATE, SEX, build_base_schema,
+    AGE, BASE_ATTRIBUTE_COUNT, CARE_SETTING, DAYS_SUPPLY, DIAGNOSIS_CODE, DISPENSE_AMOUNT,
+    DRUG_CODE, PAYER, SERVICE_DATE, SEX, build_base_schema,
 };
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::schema::{Domain, MAX_ROW_COUNT};
+use vfq_core::schema::{Attribute, Domain, MAX_ROW_COUNT, PATIENT_KEY_NAME, ValueType};
 use vfq_core::value::Value;
 use vfq_rows::{Column, RowBatch, RowSource};
 
 pub use self::codes::CodeList;
 use self::columns::ColumnGenerator;
 use self::model::{Model, OwnerProfile};
+use self::patients::Population;
 pub use self::row_distribution::RowDistribution;
 
 /// The first year of the history.
 pub const FIRST_YEAR: i32 = 2017;
 /// The last year of the history.
 pub const LAST_YEAR: i32 = 2026;
+
+/// The identifier of the patient key in a dataset that has one. It is the first announcement.
+pub const PATIENT_ID: AttributeId = AttributeId(BASE_ATTRIBUTE_COUNT as u32);
 
 /// A batch and its random draws fit the second-level cache.
 const BATCH_ROW_COUNT: usize = 4_096;
@@ -62,6 +67,9 @@ pub struct DatasetConfig {
     /// The fraction of its appended rows that an owner later retracts.
     #[serde(default)]
     pub retraction_share: f64,
+    /// Whether rows have a patient key, and a patient's events are correlated.
+    #[serde(default)]
+    pub has_patients: bool,
 }
 
 /// The rows of any number of simulated owners. Clones share their tables.
@@ -69,7 +77,7 @@ pub struct DatasetConfig {
 pub struct Dataset {
     config: Arc<DatasetConfig>,
     model: Arc<Model>,
-    /// The dictionary of each base attribute. It is empty unless the attribute is text.
+    /// The dictionary of each attribute. It is empty unless the attribute is text.
     dictionaries: Arc<[Arc<[Value]>]>,
 }
 
@@ -80,6 +88,15 @@ pub struct OwnerData {
     profile: OwnerProfile,
     region_index: usize,
     history_row_count: u64,
+}
+
+impl DatasetConfig {
+    /// Returns the attributes in which the rows have values.
+    pub fn build_schema(&self) -> Vec<Attribute> {
+        let key =
+            self.has_patients.then(|| Attribute::new(PATIENT_KEY_NAME, ValueType::PatientKey));
+        build_base_schema().into_iter().chain(key).collect()
+    }
 }
 
 impl Dataset {
@@ -101,7 +118,7 @@ impl Dataset {
             (0.0..=1.0).contains(&share),
             "the retraction share {share} is not between 0 and 1"
         );
-        let schema = build_base_schema();
+        let schema = config.build_schema();
         let load_codes =
             |path: &Option<PathBuf>, id: AttributeId, generate: fn() -> CodeList| match path {
                 Some(path) => CodeList::read_file(path, &schema[id.index()].value_type),
@@ -156,6 +173,8 @@ impl Dataset {
         if !data.is_pharmacy() && rng.random_bool(self.config.specialty_fraction.unwrap_or(0.0)) {
             data.profile = self.model.specialize_clinic(data.profile, &mut rng);
         }
+        data.profile.population =
+            self.config.has_patients.then(|| Population::new(owner, data.history_row_count));
         data
     }
 }
@@ -205,11 +224,14 @@ impl OwnerData {
                 DRUG_CODE => create_texts(generator.get_drugs().clone()),
                 DISPENSE_AMOUNT => Column::Integers(generator.generate_amounts()),
                 DAYS_SUPPLY => Column::Integers(generator.generate_days_supply()),
-                AGE => Column::Integers(generator.generate_ages()),
+                AGE => Column::Integers(generator.generate_ages(is_appended)),
                 SEX => create_texts(generator.generate_sexes()),
                 CARE_SETTING => create_texts(generator.generate_settings()),
-                PAYER => create_texts(generator.generate_payers()),
-                _ => unreachable!("attribute {id} is not a base attribute"),
+                PAYER => create_texts(generator.generate_payers(is_appended)),
+                PATIENT_ID if let Some(patients) = &generator.patients => {
+                    Column::Integers(patients.generate_keys())
+                }
+                _ => unreachable!("the dataset lacks attribute {id}"),
             };
             (id, column)
         };
@@ -313,6 +335,46 @@ mod tests {
             }
         }
         assert!((10..35).contains(&changed_count), "{changed_count}");
+    }
+
+    #[test]
+    fn patients_have_about_30_rows_one_sex_one_birth_year_and_repeated_codes() {
+        let config = DatasetConfig {
+            min_rows: 30_000,
+            max_rows: 30_000,
+            has_patients: true,
+            ..Default::default()
+        };
+        let dataset = Dataset::new(config.clone()).unwrap();
+        let mut patients = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for owner in [0, 1].map(|id| dataset.owner(OwnerId(id))) {
+            let history = owner.generate_batch(0..30_000, None, false);
+            assert!(owner.generate_batch(300..700, None, false) == history.slice(300..700));
+            for batch in [history, owner.generate_appended_rows(30_000, 500)] {
+                assert_eq!(batch.validate(&config.build_schema()), Ok(()));
+                for index in 0..batch.row_count {
+                    let [key, date, age, sex, code] =
+                        [PATIENT_ID, SERVICE_DATE, AGE, SEX, DIAGNOSIS_CODE]
+                            .map(|id| batch.get_value(id, index));
+                    let date = date.as_integer().unwrap();
+                    assert!((17_167..20_819).contains(&date), "{date}");
+                    patients.entry(key).or_default().push((
+                        date - age.as_integer().unwrap() * 1_461 / 4,
+                        sex,
+                        code,
+                    ));
+                }
+            }
+        }
+        assert!((1_990..=2_000).contains(&patients.len()), "{}", patients.len());
+        let (mut code_count, mut distinct_count) = (0, 0);
+        for rows in patients.values() {
+            assert!(rows.iter().all(|row| row.1 == rows[0].1 && row.0.abs_diff(rows[0].0) <= 366));
+            let codes = Vec::from_iter(rows.iter().filter_map(|row| row.2.as_text()));
+            (code_count, distinct_count) =
+                (code_count + codes.len(), distinct_count + BTreeSet::from_iter(codes).len());
+        }
+        assert!(distinct_count * 10 < code_count * 8, "{distinct_count} of {code_count}");
     }
 
     #[test]

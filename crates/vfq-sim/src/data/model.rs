@@ -7,6 +7,7 @@ use rand_distr::LogNormal;
 use vfq_core::value::encode_date;
 
 use super::codes::{CodeList, CodeTables};
+use super::patients::Population;
 use super::{FIRST_YEAR, LAST_YEAR};
 
 /// A probability in 256ths: an event occurs if a random byte is below it.
@@ -43,6 +44,7 @@ pub(super) struct OwnerProfile {
     pub has_drug: Probability,
     pub low_income: Probability,
     pub age_shift: i64,
+    pub population: Option<Population>,
 }
 
 /// The parameters of one diagnosis category. They share a word, so that loops over them vectorize.
@@ -88,6 +90,7 @@ impl Model {
             has_drug: rng.random_range(if is_pharmacy { 250..=255 } else { 70..=150 }),
             low_income: rng.random_range(20..=140),
             age_shift: rng.random_range(-10..=10),
+            population: None,
         }
     }
 

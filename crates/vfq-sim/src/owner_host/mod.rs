@@ -32,6 +32,7 @@ pub use self::outages::{Outage, schedule_outages};
 pub(crate) use self::report::HostReport;
 use self::simulated_owner::SimulatedOwner;
 use crate::cluster::{ClusterDirectory, ClusterSettings, LoadSettings};
+use crate::data::PATIENT_ID;
 use crate::false_rows::FalseRows;
 use crate::hidden_rows::HiddenRows;
 use crate::hooks::Hooks;
@@ -72,14 +73,18 @@ impl OwnerHost {
             .map(|_| spawn_runtime(stop_runtimes.clone()))
             .collect::<Result<Vec<_>, _>>()?;
         let defaults = select_storage_options(directory, owner_ids.clone(), host_count)?;
+        let announced =
+            directory.settings().dataset.build_schema().get(PATIENT_ID.index()).cloned();
         let mut starts = Vec::new();
         for (id, runtime) in owner_ids.map(OwnerId).zip(runtimes.iter().cycle()) {
-            let config = directory.get_owner_config(id)?;
+            let mut config = directory.get_owner_config(id)?;
+            config.disclosure.allow_cohorts = true;
             let link_shape =
                 LinkShape::new(WAN_ROUND_TRIP_TIME, Some(WAN_UPLINK_BITS_PER_SECOND), None);
             link_shape.set_enabled(directory.get_load().0.is_wan);
             let mut options = OwnerOptions {
                 history: directory.get_history(id),
+                history_attributes: Vec::from_iter(announced.clone().map(|key| (PATIENT_ID, key))),
                 link_shape: Some(link_shape.clone()),
                 workers: Some(workers.clone()),
                 control_socket: false,

@@ -10,7 +10,6 @@ use rand_distr::Exp1;
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
-use vfq_core::base_schema::build_base_schema;
 use vfq_core::hash::hash_value;
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::schema::{Attribute, ValueType};
@@ -35,6 +34,7 @@ pub(super) struct SimulatedOwner {
     /// The runtime that drives the owner's connections.
     runtime: Handle,
     data: OwnerData,
+    schema: Vec<Attribute>,
     seed: u64,
     hooks: Arc<dyn Hooks>,
     is_online: AtomicBool,
@@ -57,6 +57,7 @@ impl SimulatedOwner {
             link_shape,
             runtime: Handle::current(),
             data: dataset.owner(id),
+            schema: dataset.config().build_schema(),
             seed: dataset.config().seed,
             hooks,
             is_online: AtomicBool::new(true),
@@ -130,7 +131,7 @@ impl SimulatedOwner {
         let mut batch =
             self.data.generate_appended_rows(first_row, (rows.end - first_row) as usize);
         // Like a loaded file, the batch lists only the codes that it uses. The owner validates each.
-        for (column, attribute) in batch.columns.values_mut().zip(build_base_schema()) {
+        for (column, attribute) in batch.columns.values_mut().zip(&self.schema) {
             let values = (0..batch.row_count).map(|row_index| column.get_value(row_index));
             *column = Column::from_values(&attribute.value_type, values);
         }

@@ -7,6 +7,7 @@ use super::StoreHost;
 use super::guards::list_violations;
 use super::history::History;
 use super::input::{Input, LoadInput};
+use super::patient_deletion::plan_patient_deletion;
 use super::planning::SourceState;
 use super::rules::{
     check_key_columns, check_order, check_undeclared_append, compute_identity, find_duplicate,
@@ -39,6 +40,9 @@ pub fn commit_load(
         request.input_id = request.input_id.apply_key(&input.hasher.derive_source_key());
     }
     let request = &request;
+    if declaration.is_by_patient {
+        return commit_patient_deletion(host, &history, &input, request);
+    }
     if let Some(index) = find_duplicate(&history, &input, request)? {
         // Only equal bytes reproduce a load: a label accepts its rows in any order.
         let load = history.get_load(index);
@@ -60,28 +64,13 @@ pub fn commit_load(
     let mut plan = source.describe_changes(&input, &changes)?;
     plan.violations = list_violations(&source, &input, &changes, &plan, request.is_labeled)?;
     plan.confirm_code = compute_confirm_code(id, &input, &plan, &retracted_rows);
-    let is_accepted = match &request.confirm_code {
-        Some(code) => code.eq_ignore_ascii_case(&plan.confirm_code),
-        None => plan.violations.is_empty(),
-    };
     // Other options may find rows in an input that has none with these.
     let has_identity = input.record_count > 0 || declaration.get_mode() != LoadMode::Append;
     let affects_later_loads =
         has_identity && (declaration.has_key() || declaration.get_mode() != LoadMode::Append);
     let writer = LoadWriter::new(host, plan.added_count, retracted_rows, affects_later_loads);
-    if request.is_dry_run || !is_accepted {
-        // Whoever reads the plan also learns what a confirmation would not overcome.
-        match writer {
-            Err(StoreError::Refused(Refusal::QuotaExceeded(rejection))) => {
-                plan.violations.push(Violation::QuotaExceeded(rejection));
-            }
-            writer => drop(writer?),
-        }
-        return Ok(if request.is_dry_run {
-            LoadOutcome::Planned(plan)
-        } else {
-            LoadOutcome::Refused(plan)
-        });
+    if !should_store(&plan, request) {
+        return report_plan(plan, request, writer.err());
     }
     let writer = writer?;
 
@@ -96,25 +85,85 @@ pub fn commit_load(
     writer.check_gap()?;
     write_added_records(&writer, &input, &changes.added_records)?;
     let (entry_count, entry_digest) = write_changed_entries(&writer, &changes)?;
-    let Declaration {
-        name, source: source_name, key_columns, is_versioned, range, as_of_us, ..
-    } = declaration.clone();
     let kind = LoadKind::Declared(DeclaredLoad {
-        mode: declaration.get_mode(),
-        key_columns,
+        base_digest: source.key_chain.digest,
+        entry_digest,
+        entry_count,
+        ..describe_input(&input, request)
+    });
+    let Declaration { name, source: source_name, .. } = declaration.clone();
+    let header =
+        LoadHeader { has_identity, ..LoadHeader::new(id, name, Source::Named(source_name), kind) };
+    Ok(LoadOutcome::Stored(writer.commit(header)?, plan))
+}
+
+/// A known list applies again if its patients have new rows, unless `request.skips_undone`.
+fn commit_patient_deletion(
+    host: &impl StoreHost,
+    history: &History,
+    input: &Input,
+    request: &CommitRequest,
+) -> Result<LoadOutcome, StoreError> {
+    let id = LoadId::derive(&("patients", compute_identity(&input.declaration, request)));
+    let (rows, mut plan) = plan_patient_deletion(history, input)?;
+    if let Some((index, is_undone)) = history.stored.loads.find_identity(id)
+        && (!is_undone && plan.retracted_count == 0
+            || request.skips_undone && Some(index) > history.find_last_clear())
+    {
+        return Ok(LoadOutcome::Duplicate(history.describe_load(index)));
+    }
+    let rows = rows.list_members();
+    plan.confirm_code = compute_confirm_code(id, input, &plan, &rows);
+    let writer = LoadWriter::new(host, 0, rows, false);
+    if !should_store(&plan, request) {
+        return report_plan(plan, request, writer.err());
+    }
+    let (writer, kind) = (writer?, LoadKind::Declared(describe_input(input, request)));
+    writer.check_gap()?;
+    let header = LoadHeader::new(id, input.declaration.name.clone(), Source::Detached, kind);
+    Ok(LoadOutcome::Stored(writer.commit(header)?, plan))
+}
+
+fn should_store(plan: &Plan, request: &CommitRequest) -> bool {
+    !request.is_dry_run
+        && match &request.confirm_code {
+            Some(code) => code.eq_ignore_ascii_case(&plan.confirm_code),
+            None => plan.violations.is_empty(),
+        }
+}
+
+/// Whoever reads a plan that is not stored also learns the `error` that no confirmation overcomes.
+fn report_plan(
+    mut plan: Plan,
+    request: &CommitRequest,
+    error: Option<StoreError>,
+) -> Result<LoadOutcome, StoreError> {
+    match error {
+        Some(StoreError::Refused(Refusal::QuotaExceeded(rejection))) => {
+            plan.violations.push(Violation::QuotaExceeded(rejection));
+        }
+        Some(error) => return Err(error),
+        None => {}
+    }
+    Ok(if request.is_dry_run { LoadOutcome::Planned(plan) } else { LoadOutcome::Refused(plan) })
+}
+
+/// Returns the record of a load that has no key entries.
+fn describe_input(input: &Input, request: &CommitRequest) -> DeclaredLoad {
+    let Declaration { ref key_columns, is_versioned, range, as_of_us, .. } = input.declaration;
+    DeclaredLoad {
+        mode: input.declaration.get_mode(),
+        key_columns: key_columns.clone(),
         is_versioned,
         range,
         as_of_us,
         input_id: request.input_id,
         input: input.digest,
         attributes: input.attributes.clone(),
-        base_digest: source.key_chain.digest,
-        entry_digest,
-        entry_count,
-    });
-    let header =
-        LoadHeader { has_identity, ..LoadHeader::new(id, name, Source::Named(source_name), kind) };
-    Ok(LoadOutcome::Stored(writer.commit(header)?, plan))
+        base_digest: 0,
+        entry_digest: 0,
+        entry_count: 0,
+    }
 }
 
 /// Appends a validated `batch` and retracts `retracted_rows`, unless a load has the identity `id`.

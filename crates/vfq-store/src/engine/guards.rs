@@ -15,7 +15,7 @@ use crate::declaration::LoadMode;
 use crate::outcome::{DateChange, Plan, Violation};
 
 /// A load may lose this many rows, whatever their share.
-const MAX_UNGUARDED_LOSS: u64 = 100;
+pub const MAX_UNGUARDED_LOSS: u64 = 100;
 /// A date with fewer rows may lose them all.
 const MIN_GUARDED_DATE_ROWS: u64 = 20;
 const MAX_DATE_LOST_SHARE: f64 = 0.5;

@@ -65,6 +65,19 @@ impl History {
         })
     }
 
+    /// Returns the index of the last load that has cleared the store.
+    pub fn find_last_clear(&self) -> Option<usize> {
+        self.stored.loads.get_chain().iter().rposition(|load| load.is_clear())
+    }
+
+    /// Returns the earlier loads that lose any of `rows`, with the number that each loses.
+    pub fn describe_losses(&self, rows: &Bitmap) -> Vec<(LoadSummary, u64)> {
+        let counts =
+            self.stored.loads.get_chain().iter().map(|load| rows.count_range(load.get_rows()));
+        let counts = counts.enumerate().filter(|&(_, row_count)| row_count > 0);
+        counts.map(|(index, row_count)| (self.describe_load(index), row_count)).collect()
+    }
+
     /// Returns the indexes of the active loads of `source`.
     pub fn list_source_loads(&self, source: Option<&str>) -> Vec<usize> {
         let loads =

@@ -135,7 +135,7 @@ impl LoadInput {
         offsets: Range<usize>,
     ) -> Result<(), StoreError> {
         let Declaration { mode, range, .. } = self.declaration;
-        let deletes_all = mode == Some(LoadMode::Delete);
+        let deletes_all = mode == Some(LoadMode::Delete) && !self.declaration.is_by_patient;
         let value_hashes = if deletes_all { Vec::new() } else { self.hasher.hash_values(rows) };
         let (mut digest, mut deletions) = (InputDigest::default(), Vec::new());
         let mut entries = Vec::with_capacity(batch.keys.len().min(rows.row_count));

@@ -129,11 +129,6 @@ impl<'a> SourceState<'a> {
                     .map(|counts| counts.get(&date).copied().unwrap_or(0));
             DateChange { date, stored_count, added_count, retracted_count }
         });
-        let loads = self.history.stored.loads.get_chain().iter().enumerate();
-        let earlier_loads = loads.filter_map(|(index, load)| {
-            let row_count = retracted_rows.count_range(load.get_rows());
-            (row_count > 0).then(|| (self.history.describe_load(index), row_count))
-        });
         let added_count = changes.added_records.count_members();
         let (kept_count, unmatched_deletion_count) = match input.declaration.has_key() {
             true => (key_counts.winning_row_count, key_counts.unmatched_deletion_count),
@@ -147,7 +142,7 @@ impl<'a> SourceState<'a> {
             superseded_count: key_counts.superseded_count,
             unmatched_deletion_count,
             dates: dates.collect(),
-            earlier_loads: earlier_loads.collect(),
+            earlier_loads: self.history.describe_losses(retracted_rows),
             ..Plan::default()
         })
     }

@@ -19,7 +19,11 @@ use crate::refusal::Refusal;
 pub fn check_declaration(declaration: &Declaration) -> Result<(), StoreError> {
     let Declaration { range, limits, .. } = declaration;
     let mode = declaration.get_mode();
-    let refusal = if !declaration.has_key() && matches!(mode, LoadMode::Upsert | LoadMode::Delete) {
+    let refusal = if declaration.is_by_patient {
+        let reason = "a list of patients needs the mode delete, and no key";
+        let is_valid = mode == LoadMode::Delete && !declaration.has_key();
+        return if is_valid { Ok(()) } else { Err(StoreError::InvalidInput(reason.into())) };
+    } else if !declaration.has_key() && matches!(mode, LoadMode::Upsert | LoadMode::Delete) {
         Refusal::MissingKey(mode)
     } else if !declaration.has_key() && (declaration.is_versioned || declaration.has_multirow_keys)
     {
@@ -79,7 +83,7 @@ pub fn find_duplicate(
                 && declared.map_or(load.header.id, |load| load.input_id) == request.input_id
                 && declared.is_none_or(has_time)
         });
-        if index.is_some() {
+        if index > history.find_last_clear() {
             return Ok(index);
         }
     }
@@ -87,7 +91,9 @@ pub fn find_duplicate(
         Some((index, false)) => {
             check_duplicate(history, input, request, index).map(|()| Some(index))
         }
-        Some((index, true)) => Ok(request.skips_undone.then_some(index)),
+        Some((index, true)) => {
+            Ok((request.skips_undone && Some(index) > history.find_last_clear()).then_some(index))
+        }
         None => Ok(None),
     }
 }

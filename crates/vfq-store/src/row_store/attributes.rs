@@ -106,6 +106,17 @@ impl RowStore {
         Ok(unlogged)
     }
 
+    /// Records that the history source has values in `id` from its first row.
+    pub fn hold_history_attribute(
+        &mut self,
+        id: AttributeId,
+        definition: Attribute,
+    ) -> Result<(), FileError> {
+        let held = HeldAttribute { definition, first_row_index: Some(0) };
+        let is_new = !self.index.attributes.contains_key(&id);
+        self.write_attributes(Vec::from_iter(is_new.then_some((id, Some(held)))))
+    }
+
     /// Removes the record of the attribute `id`, in which no stored row has a value.
     pub fn remove_attribute(&mut self, id: AttributeId) -> Result<(), FileError> {
         self.write_attributes(vec![(id, None)])

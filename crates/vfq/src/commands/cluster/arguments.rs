@@ -53,6 +53,9 @@ pub struct NetworkArguments {
     /// The fraction of their appended rows that owners retract, in batches [default: 0.03]
     #[arg(long, value_name = "FRACTION")]
     retraction_share: Option<f64>,
+    /// Give rows a patient_id, with about 30 correlated records for each patient [default: false]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    patients: Option<bool>,
     #[arg(long = "catalog", hide = true, value_parser = reject_view_flag)]
     _catalog: Option<String>,
     /// The network's quotas, as TOML
@@ -149,6 +152,7 @@ impl NetworkArguments {
         dataset.seed = self.seed.unwrap_or(dataset.seed);
         dataset.row_distribution = self.row_distribution.unwrap_or(dataset.row_distribution);
         dataset.retraction_share = self.retraction_share.unwrap_or(dataset.retraction_share);
+        dataset.has_patients = self.patients.unwrap_or(dataset.has_patients);
         dataset.specialty_fraction = self.specialty_clinics.or(dataset.specialty_fraction);
         (dataset.min_rows, dataset.max_rows) =
             self.rows.unwrap_or((dataset.min_rows, dataset.max_rows));

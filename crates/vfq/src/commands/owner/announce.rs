@@ -4,10 +4,13 @@ use std::io::{self, Write};
 
 use anyhow::{Context, ensure};
 use rust_decimal::Decimal;
-use vfq_core::schema::{Attribute, CodeSystem, MAX_MAGNITUDE, MAX_SCALE, ValueType};
+use vfq_core::schema::{
+    Attribute, CodeSystem, MAX_MAGNITUDE, MAX_SCALE, PATIENT_KEY_NAME, ValueType,
+};
 
 use super::{PublishArguments, classify_error, describe_publication};
 use crate::exit::{CommandResult, Failure};
+use crate::output::print_diagnostic;
 
 const DEFAULT_SCALE: u8 = 2;
 const DEFAULT_CODE_LENGTH: u8 = 32;
@@ -18,9 +21,9 @@ pub struct Arguments {
     pub(super) publish: PublishArguments,
     /// The SQL column name: lowercase letters, digits and underscores
     name: String,
-    /// The type of the values
+    /// The type of the values. The name patient_id needs none: it is always the patient key
     #[arg(long = "type", value_name = "TYPE")]
-    type_name: TypeName,
+    type_name: Option<TypeName>,
     /// The least integer or decimal [default: the lowest possible]
     #[arg(long, allow_negative_numbers = true, value_parser = Decimal::from_str_exact)]
     min: Option<Decimal>,
@@ -63,12 +66,7 @@ enum CodeSystemName {
 
 impl Arguments {
     pub async fn run(&self) -> CommandResult {
-        self.check_options().map_err(Failure::usage)?;
-        let attribute = Attribute {
-            name: self.name.clone(),
-            unit: self.unit.clone().unwrap_or_default(),
-            value_type: self.build_value_type().map_err(Failure::usage)?,
-        };
+        let attribute = self.build_attribute().map_err(Failure::usage)?;
         attribute.validate().map_err(Failure::usage)?;
         let operation = self.publish.control_owner(async |client| {
             let (_, publication) =
@@ -83,24 +81,41 @@ impl Arguments {
         operation.await
     }
 
+    /// As an ordinary attribute, `patient_id` would let analysts list each person's history.
+    fn build_attribute(&self) -> anyhow::Result<Attribute> {
+        if self.name == PATIENT_KEY_NAME {
+            if self.type_name.is_some() {
+                print_diagnostic(format_args!(
+                    "note: {PATIENT_KEY_NAME} is the patient key, which accepts any identifier, so \
+                     --type and its options do not apply"
+                ));
+            }
+            return Ok(Attribute::new(PATIENT_KEY_NAME, ValueType::PatientKey));
+        }
+        let type_name = self.type_name.context("--type is required, except for patient_id")?;
+        self.check_options(type_name)?;
+        let (name, unit) = (self.name.clone(), self.unit.clone().unwrap_or_default());
+        Ok(Attribute { name, unit, value_type: self.build_value_type(type_name)? })
+    }
+
     /// Definitions are immutable, so an option that would be ignored is an error.
-    fn check_options(&self) -> anyhow::Result<()> {
-        let is_numeric = matches!(self.type_name, TypeName::Integer | TypeName::Decimal);
+    fn check_options(&self, type_name: TypeName) -> anyhow::Result<()> {
+        let is_numeric = matches!(type_name, TypeName::Integer | TypeName::Decimal);
         for (option, is_present, is_applicable) in [
             ("--min", self.min.is_some(), is_numeric),
             ("--max", self.max.is_some(), is_numeric),
-            ("--scale", self.scale > Some(0), self.type_name == TypeName::Decimal),
-            ("--values", !self.values.is_empty(), self.type_name == TypeName::Category),
-            ("--code-system", self.code_system.is_some(), self.type_name == TypeName::Code),
-            ("--max-length", self.max_length.is_some(), self.type_name == TypeName::Code),
+            ("--scale", self.scale > Some(0), type_name == TypeName::Decimal),
+            ("--values", !self.values.is_empty(), type_name == TypeName::Category),
+            ("--code-system", self.code_system.is_some(), type_name == TypeName::Code),
+            ("--max-length", self.max_length.is_some(), type_name == TypeName::Code),
         ] {
             ensure!(is_applicable || !is_present, "{option} does not apply to this --type");
         }
         Ok(())
     }
 
-    fn build_value_type(&self) -> anyhow::Result<ValueType> {
-        Ok(match self.type_name {
+    fn build_value_type(&self, type_name: TypeName) -> anyhow::Result<ValueType> {
+        Ok(match type_name {
             TypeName::Category => {
                 let mut values: Vec<_> =
                     self.values.iter().map(|value| value.trim().into()).collect();

@@ -1,9 +1,9 @@
-//! The commands on stored loads: `vfq owner loads`, `undo`, `assign`, `discard` and `accept-backup`.
+//! The commands on stored loads: `vfq owner loads`, `undo`, `clear`, `assign`, `discard` and `accept-backup`.
 
 use std::io::{self, Write};
 
 use chrono::{DateTime, SecondsFormat};
-use vfq_store::{DiscardedLoads, LoadSummary, UndoOutcome};
+use vfq_store::{DiscardedLoads, LoadMode, LoadSummary, UndoOutcome};
 
 use super::publication::report_publication;
 use super::{ConfigArgument, PublishArguments, classify_error};
@@ -22,6 +22,15 @@ pub struct UndoArguments {
     cascade: bool,
     /// The number in the column `load` of `vfq owner loads`
     load: u64,
+}
+
+#[derive(clap::Args)]
+pub struct ClearArguments {
+    #[command(flatten)]
+    pub(super) publish: PublishArguments,
+    /// The number of live rows. Without it, the command prints that number and changes nothing
+    #[arg(long, value_name = "ROW_COUNT", default_value_t = 0, hide_default_value = true)]
+    confirm: u64,
 }
 
 #[derive(clap::Args)]
@@ -52,6 +61,7 @@ pub async fn print_loads(config: ConfigArgument) -> CommandResult {
         let (rows, retractions) = (&load.stored.rows, &load.stored.retractions);
         let state = match (load.is_undone, &load.source, load.mode) {
             (true, ..) => "undone",
+            (false, None, Some(LoadMode::Delete)) => "stored",
             (false, None, Some(_)) => "unassigned",
             _ => "stored",
         };
@@ -75,9 +85,12 @@ impl UndoArguments {
                 let flags =
                     format!("--mode {}{}", format_mode(later_load), as_of.unwrap_or_default());
                 let name = escape_for_terminal(name);
+                let is_by_patient =
+                    later_load.source.is_none() && later_load.mode == Some(LoadMode::Delete);
+                let scope = if is_by_patient { " --by-patient" } else { "" };
                 writeln!(
                     io::stdout(),
-                    "also undid load {number}; to keep it, load {name} again with {flags}"
+                    "also undid load {number}; to keep it, load {name} again with {flags}{scope}"
                 )?;
             }
             let (rows, retractions) = (&stored.rows, &stored.retractions);
@@ -90,6 +103,18 @@ impl UndoArguments {
                     rows.end - rows.start
                 ),
             };
+            report_publication(client, stored, &summary, false).await
+        });
+        operation.await
+    }
+}
+
+impl ClearArguments {
+    pub async fn run(&self) -> CommandResult {
+        let operation = self.publish.control_owner(async |client| {
+            let stored = client.clear_rows(self.confirm).await.map_err(classify_error)?.stored;
+            let row_count = stored.retractions.end - stored.retractions.start;
+            let summary = format!("cleared {row_count} rows; every file can be loaded again");
             report_publication(client, stored, &summary, false).await
         });
         operation.await

@@ -35,6 +35,8 @@ pub enum OwnerCommand {
     Loads(ConfigArgument),
     /// Revert a load: retract the rows that it added, and restore those that it retracted
     Undo(loads::UndoArguments),
+    /// Retract every row and forget every load, as before loading all files again with patient keys
+    Clear(loads::ClearArguments),
     /// Move loads without a key, such as those of earlier releases, to a source
     Assign(loads::AssignArguments),
     /// After a reset, publish restored rows although they predate a reset or retractions
@@ -89,6 +91,9 @@ impl OwnerCommand {
             Self::Watch(arguments) => block_on(arguments.run()),
             Self::Loads(config) => block_on(loads::print_loads(config)),
             Self::Undo(arguments) => {
+                arguments.publish.config.block_on_with_cpu_limit(arguments.run())
+            }
+            Self::Clear(arguments) => {
                 arguments.publish.config.block_on_with_cpu_limit(arguments.run())
             }
             Self::Assign(arguments) => {

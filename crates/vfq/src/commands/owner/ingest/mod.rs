@@ -74,8 +74,11 @@ struct Load<'a> {
 
 impl Arguments {
     pub async fn run(&self) -> CommandResult {
-        let reporter = Reporter { is_redacted: self.expected_version.is_some() };
-        let mut options = self.read_options()?;
+        let mut options = self.read_options()?.map_patient_column();
+        let reporter = Reporter {
+            is_redacted: self.expected_version.is_some(),
+            is_patient_list: options.by_patient,
+        };
         options.as_of = options.find_as_of(&self.data_files).map_err(Failure::usage)?;
         let mut declaration = options.declare_load().map_err(Failure::usage)?;
         let key_secret = read_fingerprint_key(&self.publish.config.read()?).map(KeySecret)?;
@@ -147,7 +150,7 @@ impl Load<'_> {
         };
         let outcome = client.commit_load(request).await.map_err(report_owner_error)?;
         if !matches!(outcome, LoadOutcome::Duplicate(_)) {
-            for notice in report.format_notices(reporter.is_redacted) {
+            for notice in report.format_notices(reporter.is_redacted || reporter.is_patient_list) {
                 print_diagnostic(format_args!("note: {notice}"));
             }
         }

@@ -22,11 +22,13 @@ const DATE_TEMPLATE: &[u8; 10] = b"0000-00-00";
 pub struct Reporter {
     /// Whether the messages go to a log, which must hold no value of a record.
     pub is_redacted: bool,
+    /// Whether any text of the input, such as a supposed header, can be a patient identifier.
+    pub is_patient_list: bool,
 }
 
 impl Reporter {
     pub fn report_input_error(self, mut error: InputError) -> Failure {
-        if self.is_redacted {
+        if self.is_redacted || self.is_patient_list {
             error.cause.redact_values();
         }
         Failure::usage(error)
