@@ -6,6 +6,7 @@ use tokio_util::task::TaskTracker;
 use vfq_net::RegistryClient;
 use vfq_protocol::Response;
 
+use crate::certifiers::CertifierLinks;
 use crate::driver::LaneHandle;
 use crate::mirror::{Copier, Mirror};
 use crate::nonces::NonceBatcher;
@@ -17,6 +18,7 @@ pub struct Backend {
     pub mirror: Arc<Mirror>,
     pub registry: RegistryClient,
     pub copier: Option<Arc<Copier>>,
+    pub certifiers: Arc<CertifierLinks>,
     pub nonces: NonceBatcher,
     pub owners: OwnerShards,
     pub lanes: LaneHandle,

@@ -6,6 +6,7 @@
 
 mod admission;
 mod backend;
+mod certifiers;
 mod config;
 mod connection;
 mod driver;
@@ -38,6 +39,7 @@ use vfq_verify::Trust;
 
 use crate::admission::Accounts;
 use crate::backend::Backend;
+use crate::certifiers::CertifierLinks;
 pub use crate::config::CoordinatorConfig;
 use crate::driver::LaneHandle;
 #[cfg(feature = "simulation")]
@@ -132,6 +134,8 @@ impl Coordinator {
         tasks.spawn(mirror::follow_key_set(mirror.clone(), registry.clone()));
         let (owners, owner_events) =
             OwnerShards::start(&config, &mirror, &mut tasks).map_err(CoordinatorError::Thread)?;
+        let certifiers = Arc::<CertifierLinks>::default();
+        tasks.spawn(certifiers.clone().follow_catalog(mirror.clone(), key.clone()));
         let (lanes, calls) = LaneHandle::new();
         let backend = Arc::new(Backend {
             owners,
@@ -140,6 +144,7 @@ impl Coordinator {
             mirror,
             registry,
             copier,
+            certifiers,
             row_proofs: row_proofs::RowProofRelay::default(),
             open_requests: TaskTracker::new(),
             #[cfg(feature = "simulation")]

@@ -29,6 +29,9 @@ use crate::subscription::serve_subscription;
 /// The wait for the mirror to reach a receipt, after which another node is followed.
 const RECEIPT_DELAY_LIMIT: Duration = Duration::from_millis(300);
 
+/// The requests that one for attestations counts as, since a registry node reads its archive.
+const ATTESTATION_REQUEST_COST: u32 = 20;
+
 type RequestResult = Result<Response, RequestError>;
 
 impl Backend {
@@ -224,6 +227,13 @@ impl PeerHandler {
                     .collect_proofs(analyst, request, roots, &redial_check, &responder, &alter)
                     .await?;
                 Response::Done
+            }
+            (Request::RelayToCertifier(request), Principal::Owner(owner)) => {
+                backend.certifiers.relay_request(owner, *request).await?
+            }
+            (request @ Request::GetAttestations(_), Principal::Analyst(_) | Principal::Steward) => {
+                peer.account.charge_requests(ATTESTATION_REQUEST_COST, Instant::now());
+                backend.registry.call(request).await?
             }
             (Request::ListMembers, _) => self.list_members(),
             _ => return Err(RequestError::Forbidden),

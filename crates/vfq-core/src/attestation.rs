@@ -12,7 +12,7 @@ use crate::hash::{Hash, hash_value};
 use crate::ids::{MemberId, OwnerId};
 use crate::keys::{PublicKey, Signable, Signed};
 use crate::owner_set::OwnerSet;
-use crate::round::RoundId;
+use crate::round::ResultBlocks;
 use crate::state::Catalog;
 use crate::sync::PrefixProof;
 
@@ -36,14 +36,14 @@ pub struct Attestation {
     pub public_key: PublicKey,
     /// The period.
     pub period: PeriodNumber,
-    /// The log indexes of the period. They include the entries of its rounds, but not all of blocks.
+    /// The log indexes of the period's rounds.
     pub log_range: Range<u64>,
     /// The size of a checkpoint at which no round of the period is open.
     pub checkpoint_size: u64,
     /// The root of that checkpoint. It confines the attestation to one history.
     pub checkpoint_root: Hash,
-    /// The log indexes of the rounds and entries that the certifier could not rebuild, ascending.
-    pub exceptions: Vec<Range<u64>>,
+    /// The entries that the certifier could not rebuild: those of each coordinator in a log range.
+    pub exceptions: Vec<(MemberId, Range<u64>)>,
     /// The owners.
     pub owners: OwnerSet,
 }
@@ -73,13 +73,12 @@ pub struct LoggedAttestation {
 }
 
 impl Attestation {
-    /// Returns whether the attestation applies to the blocks of `round` at `entry_index` in the log.
-    pub fn covers_entry(&self, round: RoundId, entry_index: u64) -> bool {
-        let is_excepted = |index| self.exceptions.iter().any(|range| range.contains(&index));
-        self.log_range.contains(&round.0)
-            && entry_index < self.checkpoint_size
-            && !is_excepted(round.0)
-            && !is_excepted(entry_index)
+    /// Returns whether the attestation applies to `entry`, which has the log index `index`.
+    pub fn covers_entry(&self, entry: &ResultBlocks, index: u64) -> bool {
+        let mut exceptions = self.exceptions.iter();
+        self.log_range.contains(&entry.lane.round.0)
+            && index < self.checkpoint_size
+            && !exceptions.any(|(id, range)| *id == entry.coordinator && range.contains(&index))
     }
 }
 

@@ -120,7 +120,8 @@ impl RegistryClient {
         };
         let hedge_delay = HEDGE_DELAY + evidence_time;
         let mut attempts = HedgedAttempts::new(hedge_delay, REQUEST_TIMEOUT + 2 * evidence_time);
-        let needs_leader = !matches!(request, Request::ProveConsistency { .. });
+        let needs_leader =
+            !matches!(request, Request::ProveConsistency { .. } | Request::GetAttestations(_));
         let mut successes = self.last_leader_index.subscribe();
         let mut selector = NodeSelector::new(node_count, *successes.borrow());
         let mut search_guard = None;

@@ -13,10 +13,16 @@ use vfq_core::merkle::MultiproofLayout;
 use vfq_core::root::OwnerRoot;
 use vfq_core::round::{ResultBlocks, ResultLeaf, ResultRoot, Round, RoundId, hash_encoded_scan};
 
+use vfq_core::sync::Nonce;
+
 use crate::rounds::MAX_LANE_SCANS;
 
 /// The size of [`CertifierResponse::Replies`] at which a certifier adds no further reply.
-pub const REPLY_PAGE_BYTES: usize = 4 << 20;
+pub const REPLY_PAGE_BYTES: usize = 256 << 10;
+/// The most bytes of one owner's encoded certificates for one period.
+pub const MAX_UPLOAD_BYTES: u32 = 256 << 20;
+/// The most [`CertifierStatus::due_periods`].
+pub const MAX_DUE_PERIODS: usize = 16;
 /// The most digests in [`OwnerOperation::GetReplies`].
 pub const MAX_REQUESTED_REPLIES: usize = 4_096;
 /// The most rounds, and the most tree sizes, in an [`AttestationRequest`].
@@ -59,20 +65,25 @@ pub struct OwnerRequest {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OwnerOperation {
     /// The result is [`CertifierResponse::Status`].
-    GetStatus,
+    GetStatus(Nonce),
     /// The result is [`CertifierResponse::Listing`].
     GetListing(PeriodNumber),
     /// The result is [`CertifierResponse::Replies`], for the first of these listed digests.
     GetReplies(PeriodNumber, Vec<Hash>),
-    /// The result is `Response::Done` once the certifier has stored the certificates. It verifies
-    /// them later, and its status lists the period again if they fail or are lost.
+    /// A part of the encoded `Vec<Bytes>` with one certificate for each of [`Listing::spans`]. The
+    /// result is `Response::Done`. The certifier verifies them after the last part, and its status
+    /// lists the period again if they fail or are lost.
     Upload {
         /// The period.
         period: PeriodNumber,
         /// The result of [`Listing::compute_content_digest`].
         listing: Hash,
-        /// One for each of [`Listing::spans`].
-        certificates: Vec<Bytes>,
+        /// The size of the earlier parts, which must have arrived. 0 starts again.
+        offset: u32,
+        /// The size of all parts, at most [`MAX_UPLOAD_BYTES`].
+        total_bytes: u32,
+        /// The content.
+        bytes: Bytes,
     },
 }
 
@@ -81,8 +92,8 @@ pub enum OwnerOperation {
 pub enum CertifierResponse {
     /// The periods that an owner must prove.
     Status(Signed<CertifierStatus>),
-    /// What it must prove for one of them.
-    Listing(Signed<Listing>),
+    /// What it must prove for one of them. The status has its digest.
+    Listing(Listing),
     /// At least one reply, in the order of the request.
     Replies(Vec<SignedReply>),
     /// To another certifier, in an encoding of `vfq-certifier`.
@@ -94,11 +105,11 @@ pub enum CertifierResponse {
 pub struct CertifierStatus {
     /// The owner.
     pub owner: OwnerId,
-    /// The closed periods for which this certifier awaits an upload, ascending.
-    pub due_periods: Vec<PeriodNumber>,
-    /// According to the log, no round before this index needs a further certificate of the owner.
-    /// The owner can release those rounds' rows once three certifiers say so.
-    pub settled_index: u64,
+    /// The nonce of the request, so that a coordinator cannot replay an old status.
+    pub nonce: Nonce,
+    /// The oldest closed periods for which this certifier awaits an upload, ascending, each with
+    /// the result of [`Listing::compute_content_digest`].
+    pub due_periods: Vec<(PeriodNumber, Hash)>,
 }
 
 /// The results that one certifier requires an owner to prove for one period.
@@ -161,6 +172,14 @@ pub fn compute_reply_digest(root: &ResultRoot, positions: &[u32]) -> Hash {
     hash_value("vfq/certified-reply/v1", &(root, positions))
 }
 
+impl EntryReplies {
+    /// Returns the approximate size of the scans and the replies.
+    pub fn estimate_bytes(&self) -> usize {
+        let scans = self.round.lanes.iter().flatten().map(|scan| &scan.scan);
+        scans.chain(&self.replies).map(|bytes| size_of::<Bytes>() + bytes.len()).sum()
+    }
+}
+
 impl Listing {
     /// Returns a digest that is equal for the listings of different certifiers.
     pub fn compute_content_digest(&self) -> Hash {
@@ -209,10 +228,6 @@ impl Signable for OwnerRequest {
 
 impl Signable for CertifierStatus {
     const DOMAIN: &'static str = "vfq/certifier-status/v1";
-}
-
-impl Signable for Listing {
-    const DOMAIN: &'static str = "vfq/listing/v1";
 }
 
 /// An [`OwnerRequest`] with the certifier to which a coordinator relays it.

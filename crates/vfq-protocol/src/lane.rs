@@ -116,6 +116,11 @@ impl LanePlan {
         self.content.pin
     }
 
+    /// Returns the round.
+    pub fn content(&self) -> &Arc<Round> {
+        &self.content
+    }
+
     /// Returns the scans, by position.
     pub fn scans(&self) -> &[RoundScan] {
         &self.content.lanes[self.id.lane.index()]
@@ -152,6 +157,17 @@ impl LanePlan {
         replies: &[OwnerReply],
         get_max_bytes: impl Fn(usize) -> usize,
     ) -> Vec<Option<(Signature, Hash)>> {
+        let (signatures, roots) = self.compute_roots(replies, get_max_bytes);
+        let digests = ResultRoot::compute_digests(roots.into_iter(), network);
+        signatures.into_iter().zip(digests).map(|(found, digest)| Some((found?, digest))).collect()
+    }
+
+    /// Like [`Self::compute_root_digests`], with the roots instead of their digests.
+    pub fn compute_roots(
+        &self,
+        replies: &[OwnerReply],
+        get_max_bytes: impl Fn(usize) -> usize,
+    ) -> (Vec<Option<Signature>>, Vec<ResultRoot>) {
         let (mut leaves, mut slot_indexes) = (Vec::new(), Vec::new());
         let mut signatures = Vec::with_capacity(replies.len());
         for (reply_index, reply) in replies.iter().enumerate() {
@@ -173,8 +189,14 @@ impl LanePlan {
         let roots = roots.map(|(&OwnerReply { owner, owner_root, ref scans, .. }, &tree_root)| {
             ResultRoot { owner, lane: self.id, owner_root, assignment: scans.assignment, tree_root }
         });
-        let digests = ResultRoot::compute_digests(roots, network);
-        signatures.into_iter().zip(digests).map(|(found, digest)| Some((found?, digest))).collect()
+        (signatures, roots.collect())
+    }
+
+    /// Returns the position and the leaf of each item of a well-formed `reply`.
+    pub fn list_leaves<'a>(&self, reply: &'a OwnerReply) -> Vec<(u32, ResultLeaf<'a>)> {
+        let mut leaves = Vec::new();
+        self.visit_items(reply, |item| leaves.push((item.position as u32, item.leaf)));
+        leaves
     }
 
     /// Builds the blocks of well-formed `replies`, which are ascending by owner. The blocks' salts

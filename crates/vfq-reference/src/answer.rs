@@ -100,6 +100,7 @@ impl Verifier<'_> {
                 ("reset", record.reset_count.get_value() != reset_count),
                 ("data_lost", pin.dropped_owners.contains(id)),
                 ("challenge_overdue", record.has_overdue_challenge()),
+                ("certificate_overdue", record.is_certificate_overdue()),
             ];
             if let Some((reason, _)) = reasons.into_iter().find(|&(_, applies)| applies) {
                 self.excluded.insert(OwnerId(*id), reason);
@@ -114,6 +115,7 @@ impl Verifier<'_> {
             let reasons = [
                 ("suspended", record.is_suspended()),
                 ("challenge_overdue", record.has_overdue_challenge()),
+                ("certificate_overdue", record.is_certificate_overdue()),
                 ("no_root", record.get_root().is_none() || record.get_lost_row_count().is_some()),
                 ("no_row_commitment", record.root_status == RootStatus::LacksRowCommitment),
                 ("compaction_pending", record.is_compaction_pending()),

@@ -219,7 +219,7 @@ pub struct Owner {
     pub announced: Vec<(AttributeId, u64, u64)>,
     /// The extension is the retraction limits, the replaced keys, the `reset_count` of a discarded
     /// root, and whether the row commits to a summary.
-    pub reset_count: Flagged<(RetractionLimits, Vec<Key>, Option<u32>, bool)>,
+    pub reset_count: Flagged<(RetractionLimits, Vec<Key>, Option<u32>, u8)>,
     pub root_status: RootStatus,
     /// The log index and the `reset_count` of each suspension.
     pub suspensions: Vec<(u64, u32)>,

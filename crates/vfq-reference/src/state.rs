@@ -175,7 +175,7 @@ impl Owner {
     /// Returns the value that the state's row commits to.
     fn compute_row(&self, network: Hash) -> Result<impl Serialize> {
         let mut resets = self.reset_count.clone();
-        let Extensible::Extended(_, (limits, _, _, true)) = &mut resets else {
+        let Extensible::Extended(_, (limits, _, _, 1 | 3)) = &mut resets else {
             bail!("an owner's row does not commit to a summary");
         };
         let limits = std::mem::take(limits);
@@ -207,6 +207,10 @@ impl Owner {
     pub fn is_compaction_pending(&self) -> bool {
         let root = self.get_root().unwrap_or_default();
         root.retracted_count > root.purged_count && root.page_count > 1 << 20
+    }
+
+    pub fn is_certificate_overdue(&self) -> bool {
+        matches!(self.reset_count, Extensible::Extended(_, (.., 3)))
     }
 
     pub fn has_overdue_challenge(&self) -> bool {

@@ -105,6 +105,9 @@ impl Replica {
             self.record_key_change(body.to_principal(), replaced.public_key, body.public_key);
         }
         self.state.set_member(enrollment.clone());
+        if body.certifier_address().is_some() {
+            self.suspend_deadlines(!self.catalog().has_certification());
+        }
         Ok(Admission::New)
     }
 
@@ -133,10 +136,14 @@ impl Replica {
                 return Err(Rejection::KeyInUse(key.public_key));
             }
         }
+        let is_new_epoch = next.epoch > current.epoch;
         for ((index, old), new) in (0..).zip(current.keys.clone()).zip(&next.keys) {
             self.record_key_change(Principal::RegistryNode(index), old.public_key, new.public_key);
         }
         self.state.catalog_mut().set_key_set(key_set.clone());
+        if is_new_epoch {
+            self.suspend_deadlines(true);
+        }
         Ok(Admission::New)
     }
 

@@ -96,6 +96,8 @@ pub enum Rejection {
     InactivePin(PinId),
     #[error("owner {owner} has already dropped pin {pin}")]
     PinDropped { pin: PinId, owner: OwnerId },
+    #[error("period {period} awaits no attestation of these owners by certifier {certifier}")]
+    RedundantAttestation { certifier: MemberId, period: u64 },
 }
 
 impl Rejection {

@@ -9,6 +9,7 @@
 
 mod authentication;
 mod catalog_rules;
+mod certification_rules;
 mod challenge_rules;
 mod enrollment_rules;
 mod error;
@@ -27,6 +28,7 @@ mod tests;
 
 use std::borrow::Borrow;
 use std::ops::Deref;
+use std::sync::Arc;
 
 use vfq_core::base_schema::build_base_schema;
 use vfq_core::checkpoint::is_valid_note_name;
@@ -38,6 +40,7 @@ use vfq_core::keys::{SignatureBatch, Signed};
 use vfq_core::state::{Catalog, RegistryState, Settings};
 use vfq_core::sync::SealedState;
 
+use self::certification_rules::Ledger;
 use self::error::check_limit;
 use self::legacy::round_rules::OpenRoundsV2;
 use self::legacy::view_rules::{declare_standing_view, expire_views};
@@ -70,6 +73,7 @@ pub struct Replica {
     open_rounds: OpenRounds,
     open_rounds_v2: OpenRoundsV2,
     replaced_keys: ReplacedKeys,
+    ledger: Arc<Ledger>,
     decoder: EntryDecoder,
 }
 
@@ -153,7 +157,7 @@ impl Replica {
             Write::AnnounceAttribute(announcement) => self.announce_attribute(&announcement.body),
             Write::AnswerChallengeV1(answer) => self.answer_challenge_v1(&answer.body),
             Write::AnswerChallenge(answer) => self.answer_challenge(&answer.body),
-            Write::Attest(attestation) => Err(Rejection::Unauthorized(attestation.body.public_key)),
+            Write::Attest(attestation) => self.admit_attestation(&attestation.body),
             Write::Request(request) => self.apply_request(&request.body),
         }?;
         let (index, leaf_count) = (self.tree_size(), leaves.len() as u64);
@@ -185,6 +189,7 @@ impl Replica {
 
     /// Like [`Self::seal`], without computing the state root.
     pub fn apply_seal(&mut self, timestamp_ms: u64) {
+        let previous_period = self.catalog().get_period();
         let counters = self.state.catalog_mut().counters_mut();
         let previous_clock_ms = counters.clock_ms;
         // The clock always advances, so requests that follow different seals are distinct.
@@ -198,6 +203,7 @@ impl Replica {
             expire_views(self.state.catalog_mut());
             self.expire_challenges();
         }
+        self.advance_periods(previous_period);
         self.expire_pins();
         self.state.seal_pins();
         self.state.catalog_mut().counters_mut().tree_size += 1;
@@ -259,6 +265,7 @@ impl From<RegistryState> for Replica {
             open_rounds: OpenRounds::default(),
             open_rounds_v2: OpenRoundsV2::default(),
             replaced_keys: ReplacedKeys::default(),
+            ledger: Arc::default(),
             decoder: EntryDecoder::default(),
         }
     }

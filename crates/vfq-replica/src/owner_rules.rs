@@ -179,6 +179,7 @@ impl Replica {
         let mut record = self.require_owner(owner)?.clone();
         reset_record(&mut record);
         self.state.set_owner(record);
+        self.waive_past_results(owner);
         Ok(())
     }
 

@@ -122,13 +122,15 @@ impl Replica {
             &Action::SetRetractionQuota { owner, row_count } => {
                 self.set_retraction_quota(owner, row_count)?
             }
-            Action::WaivePeriod { .. } => return Err(Rejection::Unauthorized(author)),
             Action::CreatePin { name, lifetime_ms } => self.create_pin(name, *lifetime_ms)?,
             Action::RemovePin(id) => self.remove_pin(*id)?,
             Action::DropPin(id) => match self.find_principal(&author) {
                 Some(Principal::Owner(owner)) => self.drop_pin(*id, owner)?,
                 _ => return Err(Rejection::Unauthorized(author)),
             },
+            Action::WaivePeriod { owners, last_period } => {
+                self.waive_periods(owners, *last_period)?
+            }
             Action::ListReplacedKeys(keys) => self.list_replaced_keys(keys),
             Action::ChallengeV1 { owner, view, keys } => {
                 self.challenge_owner_v1(*owner, *view, keys)?

@@ -105,6 +105,11 @@ impl OpenRounds {
         }
     }
 
+    /// Returns the oldest round, and the registry clock before its entry.
+    pub fn get_first(&self) -> Option<(RoundId, u64)> {
+        self.rounds.front().map(|round| (round.id, round.opened_at_ms))
+    }
+
     pub fn list_digests(&self) -> Vec<Hash> {
         let get_digest = |round: &Arc<OpenRound>| {
             *round.digest.get_or_init(|| hash_value("vfq/open-round/v1", round))
@@ -149,6 +154,11 @@ impl Replica {
     /// Returns the owners that any entry of `lane` has, or `None` unless its round is open.
     pub fn get_admitted_owners(&self, lane: LaneId) -> Option<&OwnerSet> {
         Some(self.get_open_round(lane.round)?.get_logged_owners(lane.lane))
+    }
+
+    /// Returns a round before which none admits entries.
+    pub fn get_first_open_round(&self) -> RoundId {
+        self.open_rounds.get_first().map_or(RoundId(self.tree_size()), |(id, _)| id)
     }
 
     /// Returns whether `round` still admits entries.
@@ -211,8 +221,11 @@ impl Replica {
         latest_entries.insert(coordinator, latest);
         let repeated_owners =
             owners.iter().copied().filter(|&owner| logged_owners.contains(owner)).collect();
-        *logged_owners = logged_owners.union(&owners.into_iter().collect());
+        let owners = OwnerSet::from_iter(owners);
+        *logged_owners = logged_owners.union(&owners);
         round.digest.take();
+        let opened_at_ms = round.opened_at_ms;
+        self.record_results(id, opened_at_ms, &owners);
         let logged = LoggedBlocks { entry: entry.clone(), repeated_owners };
         let leaves = self.count_leaves(&Entry::ResultBlocks(logged.clone().into()));
         Ok((logged, leaves))

@@ -11,31 +11,34 @@ use vfq_core::state::RegistryState;
 use crate::{Replica, require_rounds};
 
 impl Replica {
+    fn has_pins_or_certifiers(&self) -> bool {
+        self.catalog().list_pins().next().is_some() || self.catalog().has_ever_had_certifiers()
+    }
+
     /// Returns the digest of what a snapshot holds outside the state root: the recent requests, the
-    /// open rounds and the replaced keys.
+    /// open rounds, the ledger of periods and the replaced keys.
     pub fn compute_admission_digest(&self) -> Hash {
         let (requests, key_digest) = (&self.recent_requests, self.replaced_keys.digest);
         if !self.has_result_blocks() {
             let parts = (requests, &self.open_rounds_v2, key_digest);
             return hash_value("vfq/admission-state/v1", &parts);
         }
-        hash_value(
-            "vfq/admission-state/v2",
-            &(requests, self.open_rounds.list_digests(), key_digest),
-        )
+        let mut digests = self.open_rounds.list_digests();
+        digests.extend(self.catalog().has_ever_had_certifiers().then(|| self.ledger.get_digest()));
+        hash_value("vfq/admission-state/v2", &(requests, digests, key_digest))
     }
 }
 
 /// A snapshot for a registry node: the whole state, with the recent requests and, from format
-/// version 2 on, the open rounds. Version 3 adds the replaced keys, and the first pin adds the
-/// pinned states.
+/// version 2 on, the open rounds. Version 3 adds the replaced keys. The first pin or certifier adds
+/// the pinned states and the ledger of periods.
 impl Serialize for Replica {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let common = (self.delta_since(0), &self.recent_requests);
         match require_rounds(self) {
-            Ok(()) if self.catalog().list_pins().next().is_some() => {
-                let pins = self.list_pinned_deltas();
-                (common, &self.open_rounds, &self.replaced_keys, pins).serialize(serializer)
+            Ok(()) if self.has_pins_or_certifiers() => {
+                let later_fields = (self.list_pinned_deltas(), &self.ledger);
+                (common, &self.open_rounds, &self.replaced_keys, later_fields).serialize(serializer)
             }
             Ok(()) if self.has_result_blocks() => {
                 (common, &self.open_rounds, &self.replaced_keys).serialize(serializer)
@@ -77,8 +80,9 @@ impl<'de> Visitor<'de> for SnapshotVisitor {
         if replica.has_replaced_key_list() {
             replica.replaced_keys = read_field(&mut fields)?;
         }
-        if replica.catalog().list_pins().next().is_some() {
-            let deltas: Vec<_> = read_field(&mut fields)?;
+        if replica.has_pins_or_certifiers() {
+            let deltas: Vec<_>;
+            (deltas, replica.ledger) = read_field(&mut fields)?;
             replica.state.apply_pinned_deltas(&deltas).map_err(A::Error::custom)?;
         }
         Ok(replica)

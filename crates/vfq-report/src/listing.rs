@@ -158,6 +158,7 @@ fn get_status_name(status: OwnerStatus) -> &'static str {
         OwnerStatus::Active => "active",
         OwnerStatus::NoRowCommitment => "no_row_commitment",
         OwnerStatus::NoRoot => "no_root",
+        OwnerStatus::CertificateOverdue => "certificate_overdue",
         OwnerStatus::ChallengeOverdue => "challenge_overdue",
         OwnerStatus::Suspended => "suspended",
         OwnerStatus::Revoked => "revoked",

@@ -277,6 +277,7 @@ impl Driver {
                     self.backend.owners.send_lane(lane, &task, &targets)
                 }
                 Action::Verify(job) => self.queued_jobs.push_back(job),
+                Action::Feed(entry) => self.backend.certifiers.feed_entry(*entry),
                 Action::Submit { entry, is_repeat } => {
                     // The followed node may be a silent leader.
                     if is_repeat {

@@ -11,6 +11,7 @@ use vfq_core::keys::{DecompressedKey, PublicKey, SecretKey, Signed};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, LaneId, ResultBlocks, SubscriptionId};
 use vfq_core::state::RegistryState;
+use vfq_protocol::certification::EntryReplies;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneUpdate;
 
@@ -30,6 +31,8 @@ pub enum Action {
     },
     /// Run the job, and pass its result to the machine.
     Verify(VerificationJob),
+    /// Send the replies of a new entry to every certifier, without waiting.
+    Feed(Box<EntryReplies>),
     /// Submit the entry to the registry's leader. Its response does not matter.
     Submit {
         /// The entry.

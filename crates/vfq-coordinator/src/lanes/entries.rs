@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use vfq_core::keys::Signed;
 use vfq_core::round::{Asker, ResultBlocks};
+use vfq_protocol::certification::EntryReplies;
 use vfq_protocol::lane::{EntryContent, LanePlan, OwnerReply};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{EntryInclusion, LaneEvent, MAX_ENTRY_BYTES};
@@ -168,7 +169,8 @@ impl LaneEntries {
         }
         replies.sort_unstable_by_key(|reply| reply.owner);
         let LaneRequests { plan, basis, .. } = requests;
-        let content = plan.build_entry(&replies, &context.generate_salt_seed());
+        let salt_seed = context.generate_salt_seed();
+        let content = plan.build_entry(&replies, &salt_seed);
         let body = ResultBlocks {
             lane: plan.id(),
             manifest: plan.manifest_digest(),
@@ -176,6 +178,12 @@ impl LaneEntries {
             owners: replies.iter().filter_map(|reply| basis.find_slot(reply.owner)).collect(),
             root: content.root(),
         };
+        if basis.state.catalog().has_certification() {
+            let (entry, round) = (body.clone(), plan.content().clone());
+            let replies = replies.iter().map(|reply| reply.bytes.clone()).collect();
+            let fed = EntryReplies { entry, round, salt_seed, replies };
+            context.actions.push_back(Action::Feed(fed.into()));
+        }
         let signed = Signed::sign(body, basis.state.network(), &context.key);
         self.entries.push(OwnEntry { signed, content, replies: replies.into(), inclusion: None });
         (self.last_entry_time, self.submit_time) = (now, None);

@@ -273,6 +273,11 @@ impl Catalog {
         self.list_servers(MemberEnrollment::certifier_address)
     }
 
+    /// Returns whether any certifier is enrolled, even a revoked one.
+    pub fn has_ever_had_certifiers(&self) -> bool {
+        self.coordinator_table.iter().any(|row| row.body.certifier_address().is_some())
+    }
+
     fn list_servers(
         &self,
         get_address: fn(&MemberEnrollment) -> Option<&str>,

@@ -76,6 +76,8 @@ pub struct OwnerRecord {
     /// Whether the state's row commits to the root's summary instead of its signature, as it does
     /// from format version 4 on.
     pub commits_to_summary: bool,
+    /// Whether the owner has missed the deadline of a period, and not certified it since.
+    pub is_certificate_overdue: bool,
 }
 
 /// Whether the latest root of an owner still counts.
@@ -135,6 +137,8 @@ pub enum OwnerStatus {
     Revoked,
     /// The owner has not committed to its rows since the network's upgrade.
     NoRowCommitment,
+    /// The owner has not certified a period by its deadline.
+    CertificateOverdue,
 }
 
 /// What an owner's next root must continue from.
@@ -201,6 +205,7 @@ impl OwnerRecord {
             previous_keys: Vec::new(),
             discarded_root_reset_count: None,
             commits_to_summary: false,
+            is_certificate_overdue: false,
         }
     }
 
@@ -217,6 +222,8 @@ impl OwnerRecord {
             OwnerStatus::Suspended
         } else if self.challenges.is_overdue() {
             OwnerStatus::ChallengeOverdue
+        } else if self.is_certificate_overdue {
+            OwnerStatus::CertificateOverdue
         } else if self.current_summary().is_none()
             || matches!(self.root_state, RootState::Incomplete { .. })
         {
@@ -401,7 +408,7 @@ impl Serialize for OwnerRecord {
             self.retraction_limits.clone(),
             self.previous_keys.clone(),
             self.discarded_root_reset_count,
-            self.commits_to_summary,
+            u8::from(self.commits_to_summary) | u8::from(self.is_certificate_overdue) << 1,
         );
         let resets = Flagged(self.reset_count, extension);
         let audits = (&self.suspensions, &self.challenges, &self.withdrawn_views);
@@ -417,11 +424,15 @@ impl<'de> Deserialize<'de> for OwnerRecord {
             attributes,
             Flagged(
                 reset_count,
-                (retraction_limits, previous_keys, discarded_root_reset_count, commits_to_summary),
+                (retraction_limits, previous_keys, discarded_root_reset_count, flags),
             ),
             root_state,
             (suspensions, challenges, withdrawn_views),
         ) = Deserialize::deserialize(deserializer)?;
+        let [commits_to_summary, is_certificate_overdue] = match flags {
+            0u8..4 => [flags & 1 != 0, flags & 2 != 0],
+            _ => return Err(serde::de::Error::custom("an owner's record has an unknown flag")),
+        };
         Ok(Self {
             enrollment,
             enrollment_index,
@@ -439,6 +450,7 @@ impl<'de> Deserialize<'de> for OwnerRecord {
             previous_keys,
             discarded_root_reset_count,
             commits_to_summary,
+            is_certificate_overdue,
         })
     }
 }

@@ -1,4 +1,4 @@
-//! Serves coordinators and the steward. Everyone else reaches the registry through a coordinator.
+//! Serves coordinators, certifiers and the steward. Everyone else reaches the registry through a coordinator.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,9 +17,11 @@ use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::state::Principal;
 use vfq_core::sync::PrefixProof;
 use vfq_net::{Connection, Listener, Refusal, Responder, serve_requests};
+use vfq_protocol::certification::AttestationRequest;
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::verify_detached_evidence;
 
+use super::attestations::prove_attestations;
 use super::authentication::Authenticator;
 use super::driver::{DriverHandle, Input};
 use super::log_copy::CopyService;
@@ -78,7 +80,7 @@ fn authorize_client(
         return is_known.then_some(()).ok_or(Refusal::NotReady);
     };
     match log.sealed.state.find_principal(client_key) {
-        Some(Principal::Coordinator(_) | Principal::Steward) => Ok(()),
+        Some(Principal::Coordinator(_) | Principal::Certifier(_) | Principal::Steward) => Ok(()),
         _ => Err(Refusal::NotEnrolled),
     }
 }
@@ -92,7 +94,14 @@ async fn serve_client(
 ) {
     let (client_key, mut latest_log) = (connection.peer_key(), driver.latest_log.clone());
     let copies = CopyService::new(driver.clone(), client_key);
+    let is_certifier = driver.get_latest_log().is_some_and(|log| {
+        matches!(log.sealed.state.find_principal(&client_key), Some(Principal::Certifier(_)))
+    });
     let handle_request = |request, responder| match request {
+        _ if is_certifier && !is_certifier_request(&request) => {
+            ready(Err(RequestError::Forbidden)).boxed()
+        }
+        Request::GetAttestations(request) => get_attestations(&driver, request).boxed(),
         Request::LogCopy(bytes) => copies.answer_request(bytes).boxed(),
         Request::Submit(write) if write.needs_detached_evidence() => {
             ready(Err(RequestError::Invalid("the write needs detached evidence".into()))).boxed()
@@ -122,6 +131,22 @@ async fn serve_client(
         _ = serve_requests(connection, handle_request) => {}
         _ = latest_log.wait_for(must_close) => {}
     }
+}
+
+fn is_certifier_request(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Submit(_)
+            | Request::Follow
+            | Request::FollowFrom(_)
+            | Request::ProveConsistency { .. }
+    )
+}
+
+async fn get_attestations(driver: &DriverHandle, request: AttestationRequest) -> RequestResult {
+    let log = driver.get_latest_log().ok_or_else(build_out_of_service_error)?;
+    let proofs = tokio::task::spawn_blocking(move || prove_attestations(&log, &request)).await;
+    Ok(Response::Attestations(proofs.map_err(|_| build_out_of_service_error())??.into()))
 }
 
 /// Queues `write` before it returns, so the writes of one connection are applied in order.
@@ -231,7 +256,8 @@ async fn send_feed(
     let mut checkpoints = driver.checkpoints.subscribe();
     let mut log = driver.get_latest_log().ok_or_else(build_out_of_service_error)?;
     // Only coordinators need the scans, which can exceed the rate of the steward's link.
-    let needs_rounds = client_key != *log.sealed.state.catalog().steward_key();
+    let needs_rounds =
+        matches!(log.sealed.state.find_principal(&client_key), Some(Principal::Coordinator(_)));
     let is_recent = |&size: &u64| {
         log.archive.count_bytes_after(size).is_ok_and(|count| count <= MAX_RESUMED_BYTES)
             && log.archive.read_bundle(size.min(log.get_size())..log.get_size()).is_ok()

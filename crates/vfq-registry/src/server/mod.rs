@@ -1,5 +1,6 @@
 //! Connects a node to sockets, a clock and the file system.
 
+mod attestations;
 mod authentication;
 mod clients;
 mod driver;

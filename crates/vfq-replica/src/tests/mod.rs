@@ -1,4 +1,5 @@
 mod attributes;
+mod certification;
 mod challenges;
 mod challenges_v1;
 mod enrollments;

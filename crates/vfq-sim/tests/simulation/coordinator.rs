@@ -436,6 +436,7 @@ impl Coordinator {
                     self.machine.handle_verified_replies(replies);
                     self.machine.handle_timeout(time);
                 }
+                Action::Feed(_) => {}
                 Action::Submit { entry, is_repeat } => {
                     let (root, mut request) = (entry.body.root, Request::SubmitBlocks(entry));
                     self.hook.alter_registry_request(&mut request);

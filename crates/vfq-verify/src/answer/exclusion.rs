@@ -31,6 +31,8 @@ pub enum ExclusionReason {
     Reset,
     /// The owner has logged `DropPin` for the answer's pin.
     PinDropped,
+    /// The owner has not certified a period by its deadline.
+    CertificateOverdue,
     /// The owner has no logged root.
     NoRoot,
     /// The owner has not committed to its rows since the network's upgrade.
@@ -132,6 +134,7 @@ impl fmt::Display for ExclusionReason {
             Self::Revoked => "revoked",
             Self::Reset => "reset",
             Self::Reported(ReportedReason::NotRequested) => "not_requested",
+            Self::CertificateOverdue => "certificate_overdue",
             Self::NoRoot => "no_root",
             Self::NoRowCommitment => "no_row_commitment",
             Self::CompactionPending => "compaction_pending",

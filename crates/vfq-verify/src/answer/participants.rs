@@ -115,6 +115,7 @@ pub(super) fn assess_status(
         OwnerStatus::NoRowCommitment => Some(ExclusionReason::NoRowCommitment),
         OwnerStatus::NoRoot => Some(ExclusionReason::NoRoot),
         OwnerStatus::ChallengeOverdue => Some(ExclusionReason::ChallengeOverdue),
+        OwnerStatus::CertificateOverdue => Some(ExclusionReason::CertificateOverdue),
         OwnerStatus::Suspended => Some(ExclusionReason::Suspended),
         OwnerStatus::Revoked => return None,
     };

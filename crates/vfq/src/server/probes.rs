@@ -143,6 +143,7 @@ impl Probe for OwnerHandle {
         ensure!(status.is_ready, "the owner cannot answer at its logged root yet");
         match status.registry_status {
             Some(OwnerStatus::Suspended) => bail!("the registry has suspended the owner"),
+            Some(OwnerStatus::CertificateOverdue) => bail!("a period's certificate is overdue"),
             Some(OwnerStatus::ChallengeOverdue) => bail!("an audit challenge is overdue"),
             Some(OwnerStatus::Revoked) => bail!("the steward has revoked the owner"),
             Some(OwnerStatus::Active | OwnerStatus::NoRoot | OwnerStatus::NoRowCommitment)

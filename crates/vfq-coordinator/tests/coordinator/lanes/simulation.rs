@@ -391,6 +391,7 @@ impl Simulation {
                         self.single_check_count += result.count_single_checks();
                         self.machines[coordinator].handle_verified_replies(result);
                     }
+                    Action::Feed(_) => {}
                     Action::Submit { entry, .. } => {
                         self.submit_times_ms.push(time_ms);
                         if !self.drops_submissions {

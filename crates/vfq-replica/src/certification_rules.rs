@@ -1,0 +1,321 @@
+//! The admission of attestations and waivers, and the deadline of each period.
+//!
+//! The ledger is outside the state root, so clients do not receive it. Only an owner's overdue flag
+//! is in its record.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::{Arc, OnceLock};
+
+use serde::{Deserialize, Serialize};
+use vfq_core::attestation::{
+    Attestation, CERTIFIERS_PER_OWNER, MAX_EXCEPTION_COUNT, PeriodNumber,
+    REQUIRED_ATTESTATION_COUNT,
+};
+use vfq_core::hash::{Hash, hash_value};
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::RoundId;
+use vfq_core::state::{OwnerRecord, OwnerStatus, Principal};
+
+use crate::error::check_limit;
+use crate::{Admission, Rejection, Replica};
+
+/// The periods between the end of a period and its deadline.
+const DEADLINE_PERIOD_COUNT: u64 = 3;
+/// The least time between the end of a period and its deadline.
+const MIN_DEADLINE_DELAY_MS: u64 = 30_000;
+/// The latest attestations of each certifier that [`Replica::find_attestations`] knows.
+const INDEXED_ATTESTATION_COUNT: usize = 8_192;
+
+type AttestationIndex = VecDeque<(RangeInclusive<RoundId>, u64)>;
+
+/// Which owners must certify which periods.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    periods: BTreeMap<PeriodNumber, Period>,
+    /// Each owner's last waived period.
+    waivers: Arc<BTreeMap<OwnerId, PeriodNumber>>,
+    /// No owner becomes overdue for an earlier period.
+    first_enforced_period: PeriodNumber,
+    /// For each certifier, the rounds and the log index of its attestations, oldest first.
+    indexes: BTreeMap<MemberId, Arc<AttestationIndex>>,
+    /// The hash of the other fields.
+    #[serde(skip)]
+    digest: OnceLock<Hash>,
+}
+
+/// A period with a logged entry.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Period {
+    /// The owners of its entries.
+    owners: OwnerSet,
+    attested: BTreeMap<MemberId, OwnerSet>,
+    /// Has each of its rounds, and no other round.
+    rounds: RangeInclusive<RoundId>,
+    /// `None` until the deadline.
+    overdue: Option<OwnerSet>,
+}
+
+impl Ledger {
+    pub fn get_digest(&self) -> Hash {
+        *self.digest.get_or_init(|| hash_value("vfq/certification-ledger/v1", self))
+    }
+
+    fn is_waived(&self, owner: OwnerId, period: PeriodNumber) -> bool {
+        self.waivers.get(&owner).is_some_and(|&last_period| period <= last_period)
+    }
+}
+
+impl Period {
+    fn count_attestations(&self, owner: OwnerId) -> usize {
+        self.attested.values().filter(|owners| owners.contains(owner)).count()
+    }
+}
+
+/// Queries.
+impl Replica {
+    /// Returns whether the registry still admits attestations of `period`.
+    pub fn is_period_retained(&self, period: PeriodNumber) -> bool {
+        self.ledger.periods.contains_key(&period)
+    }
+
+    /// Iterates over the periods that [`Self::is_period_retained`], ascending. Each comes with a range
+    /// that has its rounds with entries, and with the owners of those.
+    pub fn list_periods(
+        &self,
+    ) -> impl Iterator<Item = (PeriodNumber, RangeInclusive<RoundId>, &OwnerSet)> {
+        let periods = self.ledger.periods.iter();
+        periods.map(|(&number, period)| (number, period.rounds.clone(), &period.owners))
+    }
+
+    /// Returns whether `period` has ended, and none of its rounds admits further entries.
+    pub fn is_period_closed(&self, period: PeriodNumber) -> bool {
+        let clock_ms =
+            self.open_rounds.get_first().map_or(self.catalog().clock_ms(), |first| first.1);
+        period < clock_ms / self.catalog().limits().period_ms.max(1)
+    }
+
+    /// Returns whether the deadline of `period` has passed.
+    pub fn is_past_deadline(&self, period: PeriodNumber) -> bool {
+        self.catalog().clock_ms() >= self.compute_deadline_ms(period, 1)
+    }
+
+    /// Returns whether an attestation of `owner` by `certifier` would be new in `period`.
+    pub fn awaits_attestation(
+        &self,
+        period: PeriodNumber,
+        owner: OwnerId,
+        certifier: MemberId,
+    ) -> bool {
+        let catalog = self.catalog();
+        self.ledger.periods.get(&period).is_some_and(|known| {
+            known.owners.contains(owner)
+                && known.attested.get(&certifier).is_none_or(|owners| !owners.contains(owner))
+                && (catalog.clock_ms() < self.compute_deadline_ms(period, 2)
+                    || known.overdue.as_ref().is_some_and(|overdue| overdue.contains(owner)))
+        }) && !self.ledger.is_waived(owner, period)
+            && (catalog.certifiers().count() <= CERTIFIERS_PER_OWNER
+                || catalog.select_certifiers(owner).contains(&certifier))
+    }
+
+    /// Returns the number of certifiers that have attested `owner` in a retained `period`.
+    pub fn count_attestations(&self, period: PeriodNumber, owner: OwnerId) -> usize {
+        self.ledger.periods.get(&period).map_or(0, |known| known.count_attestations(owner))
+    }
+
+    /// Returns for each certifier the log indexes of its attestations of the periods of `rounds`.
+    pub fn find_attestations(&self, rounds: &[RoundId]) -> Vec<Vec<u64>> {
+        let find_indexes = |all: &Arc<AttestationIndex>| {
+            let found = all.iter().filter(|(range, _)| rounds.iter().any(|id| range.contains(id)));
+            found.map(|&(_, index)| index).collect()
+        };
+        self.ledger.indexes.values().map(find_indexes).collect()
+    }
+
+    /// Returns the registry clock at `multiple` times the deadline's delay after `period`.
+    fn compute_deadline_ms(&self, period: PeriodNumber, multiple: u64) -> u64 {
+        let period_ms = self.catalog().limits().period_ms.max(1);
+        let delay_ms = period_ms.saturating_mul(DEADLINE_PERIOD_COUNT).max(MIN_DEADLINE_DELAY_MS);
+        (period.saturating_add(1).saturating_mul(period_ms))
+            .saturating_add(delay_ms.saturating_mul(multiple))
+    }
+
+    /// Returns whether a majority of the certifiers of `owner` have yet to attest it. A minority
+    /// therefore cannot make it overdue, even if the network has only three certifiers.
+    fn lacks_attestations(&self, number: PeriodNumber, period: &Period, owner: OwnerId) -> bool {
+        let certifier_count = self.catalog().certifiers().count().min(CERTIFIERS_PER_OWNER);
+        2 * period.count_attestations(owner) < certifier_count
+            && !self.ledger.is_waived(owner, number)
+    }
+
+    /// Returns those that lack attestations, if two thirds of the owners and of the rows have all.
+    /// Otherwise the cause is probably not theirs.
+    fn find_overdue_owners(&self, number: PeriodNumber, period: &Period) -> OwnerSet {
+        let records = period.owners.iter().filter_map(|owner| self.get_owner(owner));
+        let records = records.filter(|record| {
+            !matches!(record.get_status(), OwnerStatus::Revoked | OwnerStatus::Suspended)
+                && !self.ledger.is_waived(record.id(), number)
+        });
+        let has_quorum = |get_weight: fn(&OwnerRecord) -> u64| {
+            let timely = (records.clone())
+                .filter(|it| period.count_attestations(it.id()) >= REQUIRED_ATTESTATION_COUNT);
+            3 * timely.map(get_weight).sum::<u64>()
+                >= 2 * records.clone().map(get_weight).sum::<u64>()
+        };
+        let is_enforced = number >= self.ledger.first_enforced_period
+            && has_quorum(|_| 1)
+            && has_quorum(OwnerRecord::row_count);
+        let owners = records.clone().map(OwnerRecord::id);
+        owners.filter(|&it| is_enforced && self.lacks_attestations(number, period, it)).collect()
+    }
+}
+
+/// Changes.
+impl Replica {
+    /// Records that `owners` have results in `round`, which was opened at `opened_at_ms`.
+    pub(crate) fn record_results(&mut self, round: RoundId, opened_at_ms: u64, owners: &OwnerSet) {
+        let number = opened_at_ms / self.catalog().limits().period_ms.max(1);
+        let known = self.ledger.periods.get(&number);
+        let owners = known.map_or_else(|| owners.clone(), |known| known.owners.union(owners));
+        if !self.catalog().has_certification()
+            || known.is_some_and(|known| known.owners == owners && known.rounds.contains(&round))
+        {
+            return;
+        }
+        // The range stays open until the period ends, so that most entries change nothing.
+        let is_current = number == self.catalog().get_period();
+        let last_round = if is_current { RoundId(u64::MAX) } else { round };
+        let period = self.edit_ledger().periods.entry(number).or_insert_with(|| Period {
+            owners: OwnerSet::default(),
+            attested: BTreeMap::new(),
+            rounds: round..=last_round,
+            overdue: None,
+        });
+        period.owners = owners;
+        period.rounds = round.min(*period.rounds.start())..=round.max(*period.rounds.end());
+    }
+
+    /// Applies the seal that has advanced the clock from `previous_period`.
+    pub(crate) fn advance_periods(&mut self, previous_period: PeriodNumber) {
+        if self.catalog().get_period() > previous_period && self.is_period_retained(previous_period)
+        {
+            let last_round = RoundId(self.tree_size());
+            let ended = self.edit_ledger().periods.entry(previous_period);
+            ended.and_modify(|period| period.rounds = *period.rounds.start()..=last_round);
+        }
+        let clock_ms = self.catalog().clock_ms();
+        let find_change = |(&number, period): (&PeriodNumber, &Period)| match &period.overdue {
+            None if self.is_past_deadline(number) => {
+                Some((number, Some(self.find_overdue_owners(number, period))))
+            }
+            Some(overdue) if overdue.is_empty() => {
+                (clock_ms >= self.compute_deadline_ms(number, 2)).then_some((number, None))
+            }
+            _ => None,
+        };
+        for (number, overdue) in Vec::from_iter(self.ledger.periods.iter().filter_map(find_change))
+        {
+            let periods = &mut self.edit_ledger().periods;
+            match overdue {
+                Some(_) => drop(periods.entry(number).and_modify(|it| it.overdue = overdue)),
+                None => drop(periods.remove(&number)),
+            }
+            self.update_overdue_owners();
+        }
+    }
+
+    pub(crate) fn admit_attestation(&mut self, body: &Attestation) -> Result<Admission, Rejection> {
+        let &Attestation { certifier, public_key, period: number, .. } = body;
+        if self.find_principal(&public_key) != Some(Principal::Certifier(certifier)) {
+            return Err(Rejection::Unauthorized(public_key));
+        }
+        check_limit("exception count", body.exceptions.len() as u64, MAX_EXCEPTION_COUNT as u64)?;
+        check_limit("checkpoint_size", body.checkpoint_size, self.tree_size())?;
+        check_limit("period + 1", number.saturating_add(1), self.catalog().get_period())?;
+        let enrolled = body.owners.iter().take_while(|owner| owner.index() < self.owners().len());
+        let owners = OwnerSet::from_iter(
+            enrolled.filter(|&owner| self.awaits_attestation(number, owner, certifier)),
+        );
+        let index = self.tree_size();
+        if owners.is_empty() {
+            return Err(Rejection::RedundantAttestation { certifier, period: number });
+        }
+        let ledger = self.edit_ledger();
+        let period = ledger.periods.get_mut(&number).expect("the period awaits an attestation");
+        let attested = period.attested.entry(certifier).or_default();
+        *attested = attested.union(&owners);
+        let indexes = Arc::make_mut(ledger.indexes.entry(certifier).or_default());
+        indexes.push_back((period.rounds.clone(), index));
+        indexes.drain(..indexes.len().saturating_sub(INDEXED_ATTESTATION_COUNT));
+        self.update_overdue_owners();
+        Ok(Admission::New)
+    }
+
+    /// A shorter waiver than an earlier one takes effect once the owner has had a period's notice.
+    pub(crate) fn waive_periods(
+        &mut self,
+        owners: &OwnerSet,
+        last_period: PeriodNumber,
+    ) -> Result<(), Rejection> {
+        if !self.catalog().has_ever_had_certifiers() {
+            return Err(Rejection::Malformed("the network has no certifiers".into()));
+        }
+        owners.iter().try_for_each(|owner| self.require_owner(owner).map(drop))?;
+        let next_period = self.catalog().get_period() + 1;
+        let waivers = Arc::make_mut(&mut self.edit_ledger().waivers);
+        for owner in owners.iter() {
+            let waived = waivers.entry(owner).or_default();
+            *waived = last_period.max(next_period.min(*waived));
+        }
+        self.update_overdue_owners();
+        Ok(())
+    }
+
+    /// Waives the results of `owner` so far, whose rows a reset discards.
+    pub(crate) fn waive_past_results(&mut self, owner: OwnerId) {
+        let period = self.catalog().get_period();
+        if self.catalog().has_ever_had_certifiers() && !self.ledger.is_waived(owner, period) {
+            Arc::make_mut(&mut self.edit_ledger().waivers).insert(owner, period);
+            self.update_overdue_owners();
+        }
+    }
+
+    /// Applies a change of the certifiers, or a new epoch. Certifiers then lack earlier replies, and
+    /// owners may not have retained their rows, so no deadline applies to this period or the next.
+    pub(crate) fn suspend_deadlines(&mut self, releases_owners: bool) {
+        if self.tree_size() == 0 || !self.catalog().has_ever_had_certifiers() {
+            return;
+        }
+        self.edit_ledger().first_enforced_period = self.catalog().get_period() + 2;
+        if releases_owners {
+            let periods = self.edit_ledger().periods.values_mut();
+            periods.flat_map(|it| &mut it.overdue).for_each(|it| *it = OwnerSet::default());
+        }
+        self.update_overdue_owners();
+    }
+
+    /// Releases the owners that have caught up, and makes each record's flag match the ledger.
+    fn update_overdue_owners(&mut self) {
+        let mut periods = self.ledger.periods.clone();
+        let mut all_overdue = OwnerSet::default();
+        for (&number, period) in &mut periods {
+            let Some(overdue) = &period.overdue else { continue };
+            let overdue = overdue.iter().filter(|&it| self.lacks_attestations(number, period, it));
+            all_overdue = all_overdue.union(period.overdue.insert(overdue.collect()));
+        }
+        self.edit_ledger().periods = periods;
+        for record in self.state.clone().owners() {
+            let is_certificate_overdue = all_overdue.contains(record.id());
+            if record.is_certificate_overdue != is_certificate_overdue {
+                self.state.set_owner(OwnerRecord { is_certificate_overdue, ..record.clone() });
+            }
+        }
+    }
+
+    fn edit_ledger(&mut self) -> &mut Ledger {
+        let ledger = Arc::make_mut(&mut self.ledger);
+        ledger.digest.take();
+        ledger
+    }
+}

@@ -1,0 +1,230 @@
+//! The admission of attestations and waivers, and the deadlines of periods.
+
+use vfq_core::attestation::{Attestation, MAX_EXCEPTION_COUNT};
+use vfq_core::entry::Role;
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::{Lane, LaneId, Round, RoundId};
+
+use super::*;
+
+const PERIOD_MS: u64 = 10_000;
+const OWNER_COUNT: u32 = 6;
+/// The member identifier of certifier 0.
+const FIRST_CERTIFIER: u32 = 4;
+
+fn build_set(owners: impl IntoIterator<Item = u32>) -> OwnerSet {
+    owners.into_iter().map(OwnerId).collect()
+}
+
+fn build_enrollment(index: u32) -> MemberEnrollment {
+    let role = Role::Certifier { address: "127.0.0.1:0".into() };
+    let key = derive_key("certifier", index).public_key();
+    MemberEnrollment::new(MemberId(FIRST_CERTIFIER + index), key, "certifier", role)
+}
+
+impl TestRegistry {
+    /// Each owner has 100 rows.
+    fn with_certifiers(count: u32) -> Self {
+        let mut genesis = build_genesis(OWNER_COUNT);
+        genesis.limits.period_ms = PERIOD_MS;
+        let (network, key) = (genesis.network(), derive_key("steward", 0));
+        genesis
+            .members
+            .extend((0..count).map(|it| Signed::sign(build_enrollment(it), network, &key)));
+        let mut registry = Self::from_genesis(genesis);
+        for owner in (0..OWNER_COUNT).map(OwnerId) {
+            registry.publish_root(owner, 100, SLOTS).unwrap();
+        }
+        registry
+    }
+
+    /// Logs results of every owner, and advances the clock beyond their period.
+    fn log_period(&mut self) -> (u64, RoundId) {
+        let period = self.state().catalog().get_period();
+        let lane = LaneId { round: self.log_round(&Round::default()).0, lane: Lane::Fast };
+        let owners = (0..OWNER_COUNT).map(OwnerId);
+        self.log_blocks(self.sign_blocks(lane, MemberId(2), owners, Hash::ZERO)).unwrap();
+        self.advance_clock(PERIOD_MS);
+        (period, lane.round)
+    }
+
+    fn sign_attestation(
+        &self,
+        index: u32,
+        period: u64,
+        edit: impl FnOnce(&mut Attestation),
+    ) -> Write {
+        let key = derive_key("certifier", index);
+        let mut attestation = Attestation {
+            certifier: MemberId(FIRST_CERTIFIER + index),
+            public_key: key.public_key(),
+            period,
+            log_range: 0..self.log().size(),
+            checkpoint_size: self.log().size(),
+            checkpoint_root: self.log().root(),
+            exceptions: Vec::new(),
+            owners: OwnerSet::all(),
+        };
+        edit(&mut attestation);
+        Write::Attest(Signed::sign(attestation, self.state().network(), &key).into())
+    }
+
+    fn attest(&mut self, certifiers: std::ops::Range<u32>, period: u64, owners: OwnerSet) {
+        for index in certifiers {
+            let write = self.sign_attestation(index, period, |it| it.owners = owners.clone());
+            self.submit(&write).unwrap();
+        }
+    }
+
+    /// Advances the clock beyond the deadline of the last period, and returns the overdue owners.
+    fn pass_deadline(&mut self) -> OwnerSet {
+        self.advance_clock(3 * PERIOD_MS);
+        self.list_overdue()
+    }
+
+    fn list_overdue(&self) -> OwnerSet {
+        let owners = self.state().owners();
+        let overdue = owners.filter(|it| it.get_status() == OwnerStatus::CertificateOverdue);
+        overdue.map(OwnerRecord::id).collect()
+    }
+
+    fn waive(&mut self, owners: OwnerSet, last_period: u64) {
+        let write = self.sign_action("steward", Action::WaivePeriod { owners, last_period });
+        self.submit(&write).unwrap();
+    }
+}
+
+#[test]
+fn owner_is_overdue_from_the_deadline_until_it_catches_up_is_waived_or_is_reset() {
+    let mut registry = TestRegistry::with_certifiers(5);
+    let (period, round) = registry.log_period();
+    let (mut replayed, first_index) = (registry.state().clone(), registry.leaves().len());
+    registry.attest(0..2, period, OwnerSet::all());
+    registry.attest(2..3, period, build_set(2..OWNER_COUNT));
+    registry.advance_clock(2 * PERIOD_MS);
+    assert_eq!(registry.list_overdue(), build_set([]));
+    registry.advance_clock(PERIOD_MS);
+    assert_eq!(registry.list_overdue(), build_set([0, 1]));
+    registry.advance_clock(20 * PERIOD_MS);
+    assert_eq!(registry.list_overdue(), build_set([0, 1]));
+
+    replayed = decode(&encode(&replayed)).unwrap();
+    registry.leaves()[first_index..].iter().for_each(|it| drop(replayed.replay_leaf(it).unwrap()));
+    assert_eq!(replayed.compute_admission_digest(), registry.state().compute_admission_digest());
+
+    let [mut waived, mut reset] = [registry.clone(), registry.clone()];
+    waived.waive(build_set([0]), period);
+    reset.submit(&reset.sign_action("steward", Action::ResetOwner(OWNER))).unwrap();
+    registry.attest(4..5, period, build_set([0]));
+    for registry in [&registry, &waived, &reset] {
+        assert_eq!(registry.list_overdue(), build_set([1]));
+    }
+    registry.attest(3..4, period, build_set([1]));
+    registry.advance_clock(1);
+    assert!(!registry.state().is_period_retained(period));
+    let count_found = |round| registry.state().find_attestations(&[round]).concat().len();
+    assert_eq!(
+        [round, RoundId(round.0 - 1), RoundId(first_index as u64)].map(count_found),
+        [5, 0, 0]
+    );
+}
+
+#[test]
+fn minority_of_certifiers_makes_no_owner_overdue() {
+    for count in 3..=5 {
+        let mut registry = TestRegistry::with_certifiers(count);
+        let (period, _) = registry.log_period();
+        let minority = (count - 1) / 2;
+        registry.attest(0..minority, period, build_set(2..OWNER_COUNT));
+        registry.attest(minority..count - 1, period, build_set(1..OWNER_COUNT));
+        registry.attest(count - 1..count, period, OwnerSet::all());
+        assert_eq!(registry.pass_deadline(), build_set([0]), "{count} certifiers");
+    }
+}
+
+#[test]
+fn nobody_is_overdue_without_two_thirds_of_the_owners_and_of_the_rows() {
+    for (row_count, first_attested, is_enforced) in
+        [(250, 1, true), (251, 1, false), (100, 2, true), (100, 3, false)]
+    {
+        let mut registry = TestRegistry::with_certifiers(5);
+        registry.publish_root(OWNER, row_count, SLOTS).unwrap();
+        if first_attested == 3 {
+            registry.publish_root(OwnerId(5), 10_000, SLOTS).unwrap();
+        }
+        let (period, _) = registry.log_period();
+        registry.attest(0..3, period, build_set(first_attested..OWNER_COUNT));
+        let expected = build_set((0..first_attested).filter(|_| is_enforced));
+        assert_eq!(registry.pass_deadline(), expected);
+    }
+}
+
+#[test]
+fn later_certifiers_make_nobody_overdue_for_earlier_results() {
+    let mut registry = TestRegistry::with_certifiers(2);
+    let (period, _) = registry.log_period();
+    assert!(!registry.state().is_period_retained(period));
+    registry.submit(&Write::EnrollMember(registry.sign_as_steward(build_enrollment(2)))).unwrap();
+    for expected in [build_set([]), build_set([]), build_set([0])] {
+        let (period, _) = registry.log_period();
+        registry.attest(0..3, period, build_set(1..OWNER_COUNT));
+        assert_eq!(registry.clone().pass_deadline(), expected);
+    }
+    registry.pass_deadline();
+    let revocation = registry.sign_member_change(FIRST_CERTIFIER, |it| it.is_revoked = true);
+    registry.submit(&revocation).unwrap();
+    assert_eq!(registry.list_overdue(), build_set([]));
+}
+
+#[test]
+fn standing_waiver_exempts_owners_until_a_shorter_one_replaces_it() {
+    let mut registry = TestRegistry::with_certifiers(5);
+    registry.waive(build_set([0]), u64::MAX);
+    for expected in [build_set([]), build_set([]), build_set([]), build_set([0])] {
+        let (period, _) = registry.log_period();
+        registry.attest(0..3, period, build_set(1..OWNER_COUNT));
+        assert_eq!(registry.clone().pass_deadline(), expected);
+        if period == 0 {
+            registry.waive(build_set([0]), 0);
+        }
+    }
+    let action = Action::WaivePeriod { owners: build_set([0]), last_period: 9 };
+    assert_rejected!(registry, registry.sign_action("analyst", action), Rejection::Unauthorized(_));
+}
+
+#[test]
+fn rejects_attestations_that_are_unauthorized_early_oversized_or_redundant() {
+    let mut registry = TestRegistry::with_certifiers(7);
+    let (period, _) = registry.log_period();
+    let write = registry.sign_attestation(0, period, |it| it.certifier = MemberId(5));
+    assert_rejected!(registry, write, Rejection::Unauthorized(_));
+    assert_rejected!(
+        registry,
+        registry.sign_attestation(7, period, |_| {}),
+        Rejection::Unauthorized(_)
+    );
+    let edits: [fn(&mut Attestation); 3] = [
+        |it| it.period += 1,
+        |it| it.checkpoint_size += 1,
+        |it| it.exceptions = vec![(MemberId(2), 0..0); MAX_EXCEPTION_COUNT + 1],
+    ];
+    for edit in edits {
+        let write = registry.sign_attestation(0, period, edit);
+        assert_rejected!(registry, write, Rejection::LimitExceeded { .. });
+    }
+    let selected = registry.state().catalog().select_certifiers(OWNER);
+    for index in 0..7 {
+        let write = registry.sign_attestation(index, period, |it| it.owners = build_set([0]));
+        if selected.contains(&MemberId(FIRST_CERTIFIER + index)) {
+            registry.submit(&write).unwrap();
+        }
+        assert_rejected!(registry, write, Rejection::RedundantAttestation { .. });
+    }
+    assert_eq!(registry.state().count_attestations(period, OWNER), 5);
+
+    let largest = registry.sign_attestation(0, u64::MAX, |it| {
+        it.exceptions = vec![(MemberId(u32::MAX), u64::MAX..u64::MAX); MAX_EXCEPTION_COUNT];
+        it.owners = build_set((0..1 << 16).step_by(2));
+    });
+    assert_eq!(largest.to_leaves().len(), 1);
+}
