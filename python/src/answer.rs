@@ -114,6 +114,7 @@ impl Report {
             "max_unproved_share": report.max_unproved_share,
             "saved_by": report.saved_by,
             "checkpoint": report.checkpoint,
+            "pin": report.pin,
             "coverage": report.coverage,
             "coverage_by_region": report.coverage_by_region,
             "coverage_by_kind": report.coverage_by_kind,

@@ -8,7 +8,8 @@ use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use vfq_client::{ClientConfig, Progress, QueryError, QueryOptions, QuerySettings};
-use vfq_report::{list_attributes, list_owners};
+use vfq_core::ids::OwnerId;
+use vfq_report::{list_attributes, list_owners, list_pins};
 
 use crate::answer::Answer;
 use crate::error::{convert_masked_error, convert_query_error, report_usage_error};
@@ -82,6 +83,11 @@ impl Session {
         convert_rows(python, &list_owners(&self.get_open_session()?.state()).rows)
     }
 
+    fn list_pins<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyList>> {
+        self.sync_state(python)?;
+        convert_rows(python, &list_pins(self.get_open_session()?.state().catalog()).rows)
+    }
+
     fn close(&self, python: Python<'_>) -> PyResult<()> {
         let Ok(session) = self.get_open_session() else { return Ok(()) };
         *self.session.lock() = None;
@@ -116,8 +122,10 @@ fn fetch_answer<F: Future<Output = Result<vfq_client::Answer, QueryError>> + Sen
     on_progress: &Bound<'_, PyAny>,
     fetch: impl FnOnce(QueryOptions) -> F,
 ) -> PyResult<Answer> {
+    let owners: Option<Vec<u32>> = keywords.get("owners").map_or(Ok(None), |it| it.extract())?;
     let settings = parse_settings(keywords)?;
-    let options = settings.to_options().map_err(report_usage_error)?;
+    let mut options = settings.to_options().map_err(report_usage_error)?;
+    options.owners = owners.map(|owners| owners.into_iter().map(OwnerId).collect());
     let start_fetch =
         |sink: ProgressSink| fetch(QueryOptions { on_progress: Some(sink.into()), ..options });
     let report_progress = |progress: Progress| {
@@ -141,6 +149,9 @@ fn parse_settings(options: Keywords<'_>) -> PyResult<QuerySettings> {
             "cross_check" => settings.cross_check = value.extract()?,
             "max_unproved_share" => settings.max_unproved_share = value.extract()?,
             "min_cell_count" => settings.min_cell_count = value.extract()?,
+            "pin" => settings.pin = value.extract()?,
+            // `fetch_answer` reads it, since it is no setting of the other interfaces.
+            "owners" => {}
             "timeout" => settings.timeout = value.extract()?,
             _ => return Err(PyTypeError::new_err(format!("unknown option {name:?}"))),
         }

@@ -5,7 +5,16 @@ from functools import cached_property
 from typing import Any
 
 from . import _native
-from ._types import Assurance, Basis, Checkpoint, Coverage, ExcludedOwner, IncludedOwner, Stats
+from ._types import (
+    Assurance,
+    Basis,
+    Checkpoint,
+    Coverage,
+    ExcludedOwner,
+    IncludedOwner,
+    PinnedCheckpoint,
+    Stats,
+)
 
 
 class Report:
@@ -19,6 +28,7 @@ class Report:
         assurance: `proved` if every included owner has a row proof, and otherwise `committed`.
         max_unproved_share: The share of a value that an owner without a row proof could add.
         saved_by: For a saved answer, the name of the analyst who signed it.
+        pin: The pin of a historical answer, and otherwise `None`.
         max_excluded_count: The most that the excluded owners could add to any count.
         predating_rows: For each announced attribute that was read, the most covered rows that
             predate it and so hold NULL.
@@ -36,6 +46,7 @@ class Report:
         self.max_unproved_share: float = header["max_unproved_share"]
         self.saved_by: str | None = header["saved_by"]
         self.checkpoint = Checkpoint(**header["checkpoint"])
+        self.pin = PinnedCheckpoint(**header["pin"]) if header["pin"] else None
         self.coverage = Coverage(**header["coverage"])
         self.coverage_by_region = _parse_coverage_groups(header["coverage_by_region"])
         self.coverage_by_kind = _parse_coverage_groups(header["coverage_by_kind"])

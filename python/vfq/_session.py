@@ -7,7 +7,7 @@ from typing import Self, Unpack
 from . import _native
 from ._answer import Answer, ProgressCallback
 from ._parameters import Parameters, normalize_parameters
-from ._types import Attribute, FilePath, Owner, Progress, QueryOptions
+from ._types import Attribute, FilePath, Owner, Pin, Progress, QueryOptions
 from .errors import translate_failures
 
 
@@ -85,6 +85,11 @@ class Session:
         """Returns every enrolled owner."""
         with translate_failures():
             return [Owner(*fields) for fields in self._session.list_owners()]
+
+    def list_pins(self) -> list[Pin]:
+        """Returns the pins that queries can name."""
+        with translate_failures():
+            return [Pin(*fields) for fields in self._session.list_pins()]
 
     def sync(self) -> None:
         """Makes later queries see every write that was confirmed before this call."""

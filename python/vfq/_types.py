@@ -1,5 +1,6 @@
 """The records and aliases of the public interface. `pandas.DataFrame` accepts a list of records."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from os import PathLike
 from typing import Any, Literal, TypeAlias, TypedDict
@@ -27,6 +28,10 @@ class QueryOptions(TypedDict, total=False):
     """Mask aggregates over at least one but fewer than this many records."""
     timeout: float
     """Seconds for the query, including its row proofs. Default: 120."""
+    pin: str | None
+    """Answer from the owners' rows at this pin. The query waits for every owner of the pin."""
+    owners: Sequence[int] | None
+    """With `pin`, include exactly these owners, such as an earlier answer's, or else fail."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,6 +41,28 @@ class Checkpoint:
     size: int
     root: str
     timestamp_ms: int
+
+
+@dataclass(frozen=True, slots=True)
+class PinnedCheckpoint:
+    """The pin of a historical answer. `size` and `timestamp_ms` are those of its checkpoint."""
+
+    name: str
+    size: int
+    state_root: str
+    timestamp_ms: int
+    expires_at_ms: int = field(compare=False)
+
+
+@dataclass(frozen=True, slots=True)
+class Pin:
+    """A state at which queries can be repeated. The times are text, in UTC."""
+
+    name: str
+    checkpoint_size: int
+    created_at: str
+    expires_at: str
+    dropped_owner_count: int
 
 
 @dataclass(frozen=True, slots=True)

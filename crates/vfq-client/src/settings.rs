@@ -10,7 +10,7 @@ use crate::{CoverageScope, DEFAULT_MAX_UNPROVED_SHARE, PROVE_ALL, PROVE_NONE, Qu
 pub const MAX_TIMEOUT_SECONDS: u64 = 86_400;
 
 /// An analyst's choices for a query and its reports.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct QuerySettings {
     /// The least fraction of owners, and of rows, that an answer must include.
@@ -26,6 +26,9 @@ pub struct QuerySettings {
     pub min_cell_count: Option<u64>,
     /// The timeout in seconds, including row proofs.
     pub timeout: f64,
+    /// The name of the pin at which to answer.
+    #[serde(default)]
+    pub pin: Option<String>,
 }
 
 /// A setting is out of range.
@@ -50,6 +53,7 @@ impl Default for QuerySettings {
             max_unproved_share: None,
             min_cell_count: None,
             timeout: options.timeout.as_secs_f64(),
+            pin: None,
         }
     }
 }
@@ -65,7 +69,7 @@ impl QuerySettings {
     }
 
     /// Checks the settings, and returns the options of a query that has them.
-    pub fn to_options(self) -> Result<QueryOptions, SettingError> {
+    pub fn to_options(&self) -> Result<QueryOptions, SettingError> {
         if !(0.0..=1.0).contains(&self.min_coverage) {
             return Err(SettingError::MinCoverage(self.min_coverage));
         }
@@ -84,6 +88,7 @@ impl QuerySettings {
             },
             max_unproved_share: self.get_max_unproved_share(),
             timeout: Duration::from_secs_f64(self.timeout),
+            pin: self.pin.clone(),
             ..QueryOptions::default()
         })
     }

@@ -19,6 +19,7 @@ use crate::error::OwnerError;
 use crate::identity::Identity;
 use crate::limits::{AnalystLimit, UploadLimit, limit_disk};
 use crate::link_prover::{LinkProver, RequestHandler};
+use crate::pins::PinnedRoots;
 use crate::query_log::QueryBuffer;
 use crate::segments::SegmentCache;
 use crate::status::{FileReport, Publication, WaitReason};
@@ -55,6 +56,7 @@ pub struct Context {
     pub link_prover: Arc<LinkProver>,
     pub journal: Mutex<Journal>,
     pub segment_cache: Mutex<SegmentCache>,
+    pub pinned_roots: PinnedRoots,
     /// Held while a load is compared and stored.
     pub load_lock: Arc<tokio::sync::Mutex<()>>,
     /// Wakes the publisher after a load.
@@ -90,6 +92,7 @@ impl Context {
         }
         let handler = Arc::new(RequestHandler {
             served: RwLock::default(),
+            pins: Default::default(),
             query_buffer: (config.limits.query_log_bytes > 0).then(QueryBuffer::default),
             #[cfg(feature = "simulation")]
             interceptor: options.interceptor.clone(),
@@ -129,6 +132,7 @@ impl Context {
             journal: Mutex::new(Journal::open(disk.clone(), directory.clone())?),
             link_prover: prover,
             segment_cache: Mutex::default(),
+            pinned_roots: PinnedRoots::default(),
             load_lock: Arc::default(),
             rows_changed: Notify::new(),
             scrub_request: Notify::new(),

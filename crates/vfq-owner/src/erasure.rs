@@ -76,9 +76,13 @@ async fn erase_due_retractions(
 ) -> Result<(), OwnerError> {
     let root = state.record().current_root().filter(|root| root.counters.purged_count > 0);
     let Some(root) = root.cloned() else { return Ok(()) };
+    let Some(pins) = context.pinned_roots.fetch_roots(context, state).await else { return Ok(()) };
+    // A pin that `state` lacks is later, so its root has at least the purged rows of `root`.
+    let pinned_count = pins.values().map(|pin| pin.root.counters.purged_count).min();
     let state = state.clone();
-    let job =
-        context.run_job(Queue::Disk, move |context| count_due_retractions(context, &state, &root));
+    let job = context.run_job(Queue::Disk, move |context| {
+        count_due_retractions(context, &state, &root, pinned_count)
+    });
     let Some(count) = job.await? else { return Ok(()) };
     erase_retractions(context, count).await?;
     tracing::info!(retraction_count = count, "erased retracted rows; replace the backups of rows");
@@ -91,11 +95,13 @@ async fn erase_due_retractions(
     job.await
 }
 
-/// Returns the number of leading retractions to erase, if an erasure is due.
+/// Returns the number of leading retractions to erase, if an erasure is due. It spares those
+/// from `pinned_count` on.
 fn count_due_retractions(
     context: &Context,
     state: &OwnerState,
     root: &OwnerRoot,
+    pinned_count: Option<u64>,
 ) -> Result<Option<u64>, OwnerError> {
     let rows = context.access_rows(|store| store.create_snapshot());
     let (erased_count, clock_ms) = (rows.get_erased_count(), state.catalog().clock_ms());
@@ -120,6 +126,8 @@ fn count_due_retractions(
         .filter_map(|challenge| ChallengeTask::decrypt(challenge, &context.identity.key))
         .map(|task| task.counters.purged_count);
     let max_count = challenged_counts.fold(compacted_count, u64::min);
+
+    let max_count = max_count.min(pinned_count.unwrap_or(u64::MAX));
 
     let undo_ms = u64::from(context.config.undo_days) * DAY_MS;
     let count_older = |age_ms| {

@@ -20,6 +20,7 @@ use crate::coordinators::{follow_coordinators, sleep_before_retry};
 use crate::erasure::erase_when_due;
 use crate::error::OwnerError;
 use crate::load::{commit_changes, fetch_current_version, wait_until_published};
+use crate::pins::{drop_pin, serve_pins};
 use crate::publisher::Publisher;
 use crate::query_log::sync_query_log;
 use crate::rounds::preload_pair_keys;
@@ -59,6 +60,7 @@ pub async fn start_owner(
     context.spawn_task(serve_row_proofs(context.clone()));
     context.spawn_task(sync_query_log(context.clone()));
     context.spawn_task(scrub_periodically(context.clone()));
+    context.spawn_task(serve_pins(context.clone()));
     context.spawn_task(erase_when_due(context.clone()));
     context.spawn_task(answer_challenges(context.clone()));
     Ok(OwnerHandle { _stop_on_drop: Arc::new(context.cancellation.clone().drop_guard()), context })
@@ -115,6 +117,11 @@ impl OwnerHandle {
         announce_attribute(&self.context, attribute).await
     }
 
+    /// Leaves every later answer at the pin `name`, so that the pin delays no erasure.
+    pub async fn drop_pin(&self, name: &str) -> Result<(), OwnerError> {
+        self.context.run_until_stopped(drop_pin(&self.context, name)).await?
+    }
+
     /// Opens, closes or stalls the connections. Call it on the runtime that should drive them.
     #[cfg(feature = "simulation")]
     pub fn set_availability(&self, availability: crate::Availability) {
@@ -166,6 +173,7 @@ pub(crate) fn get_status(context: &Context) -> Status {
         file_reports: progress.file_reports.values().cloned().collect(),
         row_loss: progress.row_loss.clone(),
         retained_version_count,
+        pins: context.handler.pins.list_statuses(counters.purged_count),
         coordinators,
         last_error: progress.last_error.clone().or(progress.load_error.clone()),
         publication_error: progress.publication_error.clone().or(progress.load_error.clone()),

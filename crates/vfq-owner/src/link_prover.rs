@@ -17,6 +17,7 @@ use crate::disclosure::DisclosurePolicy;
 use crate::identity::Identity;
 use crate::lease::Lease;
 use crate::limits::{AnalystLimit, UploadLimit};
+use crate::pins::Pins;
 use crate::query_log::QueryBuffer;
 use crate::rounds::{PairKeys, RecentLanes};
 use crate::version::ServedVersions;
@@ -26,6 +27,8 @@ use crate::workers::WorkerPool;
 pub struct RequestHandler {
     /// The versions to answer from.
     pub served: RwLock<ServedVersions>,
+    /// The pinned versions to answer from.
+    pub pins: Pins,
     /// Receives every request, unless the query log is disabled.
     pub query_buffer: Option<QueryBuffer>,
     /// Alters the answers in tests.

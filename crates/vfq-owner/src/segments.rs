@@ -5,12 +5,14 @@
 //! segment is never taken from the cache, because its location may once have held other rows.
 
 use std::collections::HashMap;
-use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use vfq_core::schema::Attribute;
-use vfq_files::FileError;
+use vfq_files::{FileError, create_private_directory};
 use vfq_row_proof::{
     CommittedRows, Layout, ListKind, Lists, MIN_SORTED_ROW_COUNT, ProveError, SealedSegment,
     SegmentLocation, SegmentSource, SegmentSummary,
@@ -19,18 +21,29 @@ use vfq_row_proof::{
 use crate::commitment::{Commitment, PurgedRows};
 use crate::context::Context;
 use crate::error::OwnerError;
-use crate::limits::check_space_for_rows;
+use crate::limits::{check_space_for_rows, compute_share, measure_directory};
 use crate::storage::segment_file::{open_segment_file, remove_segment_files, write_segment_file};
+
+const PIN_DIRECTORY_PREFIX: &str = "pinned-segments-";
+
+type MemorySegments = HashMap<SegmentLocation, Arc<SealedSegment>>;
 
 /// The part of the cache that is in memory.
 #[derive(Default)]
 pub struct SegmentCache {
     /// The segments without a file: small ones, and those of retractions.
-    segments: HashMap<SegmentLocation, Arc<SealedSegment>>,
+    segments: MemorySegments,
     /// The longest [`PurgedRows::purged_rows`] so far, whose sort would cost each proof milliseconds.
     purged_rows: Arc<[u64]>,
     /// The new segments of the rewrite in progress, which no commitment has yet.
     pub reserved: Vec<SegmentLocation>,
+}
+
+/// The segments of a pinned version that the current one lacks. They are apart because one location
+/// can have different segments in the two. Dropping the value deletes them.
+pub struct PinnedSegments {
+    directory: PathBuf,
+    segments: Mutex<MemorySegments>,
 }
 
 /// Access to an owner's segments for the duration of one blocking job.
@@ -40,6 +53,8 @@ pub struct SegmentStore<'a> {
     pub schema: &'a [Attribute],
     /// Fails the job at its next seal or read.
     pub cancellation: &'a CancellationToken,
+    /// Receives every segment that the job seals, and is searched first.
+    pub pin: Option<&'a PinnedSegments>,
 }
 
 /// A segment with its bytes, unless the job does not read those.
@@ -51,10 +66,46 @@ pub struct OpenSegment<'a> {
     cancellation: &'a CancellationToken,
 }
 
+impl PinnedSegments {
+    pub fn create(context: &Context) -> Result<Self, FileError> {
+        let name = format!("{PIN_DIRECTORY_PREFIX}{:x}", rand::random::<u64>());
+        let directory = context.config.data_directory.join(name);
+        create_private_directory(&directory)?;
+        Ok(Self { directory, segments: Mutex::default() })
+    }
+
+    /// Deletes what an earlier process has left, which no erasure would reach.
+    pub fn remove_all(context: &Context) -> Result<(), FileError> {
+        let directory = &context.config.data_directory;
+        let remove_entry = |entry: io::Result<fs::DirEntry>| match entry? {
+            entry if entry.file_name().to_string_lossy().starts_with(PIN_DIRECTORY_PREFIX) => {
+                fs::remove_dir_all(entry.path())
+            }
+            _ => Ok(()),
+        };
+        let result =
+            fs::read_dir(directory).and_then(|mut entries| entries.try_for_each(remove_entry));
+        result.map_err(FileError::with_path(directory))
+    }
+
+    /// Returns the size in memory, and that on disk.
+    pub fn measure_bytes(&self) -> (u64, u64) {
+        let memory_bytes = self.segments.lock().values().map(|it| it.bytes.len() as u64).sum();
+        (memory_bytes, measure_directory(&self.directory).unwrap_or(0))
+    }
+}
+
+impl Drop for PinnedSegments {
+    fn drop(&mut self) {
+        // The next start repeats a failed deletion.
+        let _ = fs::remove_dir_all(&self.directory);
+    }
+}
+
 impl<'a> SegmentStore<'a> {
     /// Returns a store whose job ends when the owner stops.
     pub fn new(context: &'a Context, schema: &'a [Attribute]) -> Self {
-        Self { context, schema, cancellation: &context.cancellation }
+        Self { context, schema, cancellation: &context.cancellation, pin: None }
     }
 
     /// Returns the layouts of `commitment`.
@@ -121,10 +172,12 @@ impl<'a> SegmentStore<'a> {
             if suspect_count == 0 {
                 return Err(OwnerError::RowCommitmentMismatch);
             }
-            tracing::warn!(
-                suspect_count,
-                "stored segments are damaged or stale; sealing them again"
-            );
+            if self.pin.is_none() {
+                tracing::warn!(
+                    suspect_count,
+                    "stored segments are damaged or stale; sealing them again"
+                );
+            }
         }
     }
 
@@ -162,7 +215,15 @@ impl<'a> SegmentStore<'a> {
             location,
         )?);
         if !has_file(location) {
-            self.context.segment_cache.lock().segments.insert(location.clone(), sealed.clone());
+            match self.pin {
+                Some(pin) => pin.segments.lock().insert(location.clone(), sealed.clone()),
+                None => self
+                    .context
+                    .segment_cache
+                    .lock()
+                    .segments
+                    .insert(location.clone(), sealed.clone()),
+            };
         } else if rows.get_purged_count()
             >= self.context.access_rows(|store| store.get_erased_count())
         {
@@ -178,12 +239,14 @@ impl<'a> SegmentStore<'a> {
         let Context { config, options, .. } = self.context;
         let write_file = |stores_bytes| {
             let (directory, content) =
-                (&config.data_directory, (&segment.summary, &segment.bytes[..]));
+                (self.get_directory(), (&segment.summary, &segment.bytes[..]));
             write_segment_file(&*options.disk, directory, location, content, stores_bytes)
                 .map_err(FileError::with_path(directory))
         };
         if options.stores_segments {
-            let result = check_space_for_rows(config, segment.bytes.len() as u64);
+            // The segments of pins leave room for loads.
+            let reserve_bytes = self.pin.and(config.limits.disk_bytes).map_or(0, compute_share);
+            let result = check_space_for_rows(config, segment.bytes.len() as u64 + reserve_bytes);
             let Err(error) = result.and_then(|()| Ok(write_file(true)?)) else { return };
             let rows = &location.indexes;
             tracing::warn!(%error, ?rows, "cannot store a segment, so each row proof seals it again");
@@ -191,12 +254,25 @@ impl<'a> SegmentStore<'a> {
         write_file(false).unwrap_or_else(|error| self.context.report_error(error));
     }
 
+    fn get_directory(self) -> &'a Path {
+        self.pin.map_or(&self.context.config.data_directory, |pin| &pin.directory)
+    }
+
     fn open_cached(self, location: &SegmentLocation, needs_bytes: bool) -> Option<OpenSegment<'a>> {
+        let open_current =
+            || self.pin.and_then(|_| Self { pin: None, ..self }.open_own(location, needs_bytes));
+        self.open_own(location, needs_bytes).or_else(open_current)
+    }
+
+    fn open_own(self, location: &SegmentLocation, needs_bytes: bool) -> Option<OpenSegment<'a>> {
         let (summary, bytes): (_, Option<Arc<dyn SegmentSource>>) = if has_file(location) {
-            let (summary, file) = open_segment_file(&self.context.config.data_directory, location)?;
+            let (summary, file) = open_segment_file(self.get_directory(), location)?;
             (summary, file.map(|file| Arc::new(file) as _))
         } else {
-            let sealed = self.context.segment_cache.lock().segments.get(location)?.clone();
+            let sealed = match self.pin {
+                Some(pin) => pin.segments.lock().get(location)?.clone(),
+                None => self.context.segment_cache.lock().segments.get(location)?.clone(),
+            };
             (sealed.summary.clone(), Some(sealed))
         };
         let cancellation = self.cancellation;

@@ -46,6 +46,8 @@ pub struct Status {
     pub row_loss: Option<RowLoss>,
     /// The number of versions that the owner can answer at.
     pub retained_version_count: usize,
+    /// The pins whose versions the owner keeps.
+    pub pins: Vec<PinStatus>,
     /// The coordinators that the owner dials.
     pub coordinators: Vec<CoordinatorStatus>,
     /// The latest failure since the last published root.
@@ -54,6 +56,27 @@ pub struct Status {
     pub publication_error: Option<String>,
     /// Set while the next version waits for the registry or the steward.
     pub wait_reason: Option<WaitReason>,
+}
+
+/// What one pin costs its owner.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinStatus {
+    /// The name of the pin.
+    pub name: String,
+    /// The owner's version at the pin.
+    pub version: u64,
+    /// The number of live rows in `version`.
+    pub row_count: u64,
+    /// The retracted rows that are compacted, and that the pin keeps from being erased.
+    pub retained_row_count: u64,
+    /// Whether the index of `version` is in memory.
+    pub is_loaded: bool,
+    /// The size of that index, and of the pin's small segments.
+    pub memory_bytes: u64,
+    /// The size of the pin's segment files.
+    pub disk_bytes: u64,
+    /// Why the last attempt to load `version` has failed.
+    pub error: Option<String>,
 }
 
 /// What an owner waits for before it publishes its next version.

@@ -14,6 +14,7 @@ use vfq_verify::VerifiedOwnerState;
 use crate::commitment::{Commitment, get_position};
 use crate::context::Context;
 use crate::error::OwnerError;
+use crate::pins::LoadedPin;
 use crate::segments::SegmentStore;
 use crate::storage::commitment_history::find_commitment;
 
@@ -21,13 +22,17 @@ use crate::storage::commitment_history::find_commitment;
 pub fn prove_version<Guard>(
     context: &Context,
     state: &VerifiedOwnerState,
-    version: u64,
+    (version, pin): (u64, Option<&LoadedPin>),
     root: Option<Signed<OwnerRoot>>,
     (scans, objective): (&[RowScan], Objective),
     cancellation: &CancellationToken,
     reserve_memory: impl Fn(usize) -> Guard + Sync,
 ) -> Result<Result<Bytes, MissingReason>, OwnerError> {
-    let commitment = match (get_commitment(context, version, state.record().reset_count)?, root) {
+    let commitment = match pin {
+        Some(pin) => Commitment::from_root(&pin.version.root),
+        None => get_commitment(context, version, state.record().reset_count)?,
+    };
+    let commitment = match (commitment, root) {
         (None, Some(root)) if root.body.version == version => {
             recover_commitment(context, state, root)?
         }
@@ -42,7 +47,7 @@ pub fn prove_version<Guard>(
     };
     let (network, owner, schema) =
         (state.catalog().network(), state.record().id(), state.catalog().attributes());
-    let store = SegmentStore { context, schema, cancellation };
+    let store = SegmentStore { context, schema, cancellation, pin: pin.map(|pin| &pin.segments) };
     let row_count = commitment.get_position().count_live_rows();
     let root =
         RootContext { network, owner, version, row_count, commitment: commitment.get_hash() };

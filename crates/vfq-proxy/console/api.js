@@ -10,6 +10,7 @@ import { getMinCellCount } from "./settings.js";
  * @property {number | null} max_unproved_share
  * @property {number | null} min_cell_count
  * @property {number} timeout
+ * @property {string | null} pin
  */
 
 /** @typedef {{sql: string, settings: Settings}} Query */
@@ -22,6 +23,7 @@ import { getMinCellCount } from "./settings.js";
  * @property {number} owner_count
  * @property {number} row_count
  * @property {Attribute[]} attributes
+ * @property {{name: string, created_at: string}[]} pins
  * @property {Settings} settings
  */
 

@@ -8,7 +8,7 @@ import { getSql, initializeEditor, markError } from "./editor.js";
 import { formatCompact, formatCount } from "./format.js";
 import { initializeHistory, recordQuery } from "./history.js";
 import { clearOutcome, markOutdated, refreshOutcome, showOutcome } from "./outcome.js";
-import { getSettings, hasSettings, initializeSettings } from "./settings.js";
+import { getSettings, hasSettings, initializeSettings, showPins } from "./settings.js";
 
 const queryForm = getElement("query", HTMLFormElement);
 const answerFile = getElement("answer-file", HTMLInputElement);
@@ -32,6 +32,7 @@ function showNetwork(network) {
   const facts = [origin, formatCount(owner_count, "owner"), `${formatCompact(row_count)} records`];
   getElement("network", HTMLElement).textContent = facts.join(" · ");
   showAttributes(network);
+  showPins(network.pins);
 }
 
 async function submitQuery() {

@@ -1,8 +1,8 @@
 // The toolbar's settings. They survive a reload, and the mask also applies to new tabs.
 
-import { getElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 
-/** @import { Settings } from "./api.js" */
+/** @import { Network, Settings } from "./api.js" */
 
 const SETTINGS_KEY = "vfq.settings";
 const MASK_KEY = "vfq.min_cell_count";
@@ -12,6 +12,7 @@ const minCellCount = getElement("min-cell-count", HTMLInputElement);
 const holdersOnly = getElement("holders-only", HTMLInputElement);
 const crossCheck = getElement("cross-check", HTMLInputElement);
 const timeout = getElement("timeout", HTMLInputElement);
+const pin = getElement("pin", HTMLSelectElement);
 
 /** @type {Settings | undefined} The proxy's defaults, once the token has been accepted. */
 let defaults;
@@ -36,8 +37,9 @@ export function initializeSettings(proxyDefaults, onMaskChange) {
   timeout.value = `${initial.timeout}`;
   storeSetting("min_cell_count");
 
-  /** @type {[HTMLInputElement, keyof Settings][]} */
+  /** @type {[HTMLInputElement | HTMLSelectElement, keyof Settings][]} */
   const inputs = [
+    [pin, "pin"],
     [minCoverage, "min_coverage"],
     [holdersOnly, "holders_only"],
     [crossCheck, "cross_check"],
@@ -65,6 +67,21 @@ export function initializeSettings(proxyDefaults, onMaskChange) {
   minCellCount.addEventListener("change", () => updateMask(true));
 }
 
+/**
+ * Offers `pins`. A selected pin stays selected after its removal, so that no query becomes a
+ * current one unnoticed.
+ * @param {Network["pins"]} pins
+ */
+export function showPins(pins) {
+  const selected = JSON.parse(sessionStorage.getItem(SETTINGS_KEY) ?? "{}").pin ?? "";
+  const labels = new Map([["", "current"]]);
+  if (selected) labels.set(selected, `pin ${selected} (removed)`);
+  for (const { name, created_at } of pins) labels.set(name, `pin ${name} (${created_at})`);
+  pin.replaceChildren(...[...labels].map(([value, text]) => createElement("option", { value }, text)));
+  pin.value = selected;
+  getElement("pin-label", HTMLLabelElement).hidden = labels.size === 1;
+}
+
 /** @returns {Settings} */
 export function getSettings() {
   if (!defaults) throw new Error("The page is not connected to the proxy. Reload it.");
@@ -75,6 +92,7 @@ export function getSettings() {
     holders_only: holdersOnly.checked,
     cross_check: crossCheck.checked || (defaults.cross_check === false ? false : null),
     timeout: timeout.validity.valid ? timeout.valueAsNumber : defaults.timeout,
+    pin: pin.value || null,
   };
 }
 

@@ -149,8 +149,8 @@ pub struct Catalog {
 pub struct Pin {
     pub name: String,
     expires_at_ms: u64,
-    /// The size, the timestamp and the root of the pinned state.
-    pub seal: Option<(u64, u64, Hash)>,
+    /// The size, the timestamp, the number of owners and the root of the pinned state.
+    pub seal: Option<(u64, u64, u32, Hash)>,
     pub is_removed: bool,
     pub dropped_owners: BTreeSet<u32>,
 }

@@ -37,8 +37,7 @@ impl<'a> Registry<'a> {
     /// Returns the record of the active pin `id`, and its `state`.
     pub fn verify_pin(&self, (id, state): &'a (u32, Records)) -> Result<(&'a Pin, Self)> {
         let pin = self.state.catalog.get_pins().and_then(|pins| pins.get(*id as usize));
-        let Some((_, _, pin @ Pin { seal: Some((_, _, root)), is_removed: false, .. })) = pin
-        else {
+        let Some((_, _, pin @ Pin { seal: Some((.., root)), is_removed: false, .. })) = pin else {
             bail!("pin {id} is not active");
         };
         Ok((pin, Self::verify_records(state, *root, self.trust)?))

@@ -3,6 +3,7 @@
 mod excerpt;
 mod grid;
 mod listing;
+mod pins;
 mod summary;
 mod table;
 mod warnings;
@@ -19,6 +20,7 @@ use vfq_verify::answer::{AnswerSummary, StatementSummary};
 pub use self::excerpt::format_with_excerpt;
 pub use self::grid::{Field, Grid, escape_for_spreadsheet, escape_for_terminal};
 pub use self::listing::{Listing, list_attributes, list_owners};
+pub use self::pins::{PinReport, list_pins, read_included_owners};
 pub use self::table::{CLAIM_LABEL, Masking, ReportTable};
 
 /// One statement's answer or refusal. `docs/querying.md` describes the fields.
@@ -38,6 +40,9 @@ pub struct Report {
     #[serde(flatten)]
     pub table: Option<ReportTable>,
     pub checkpoint: CheckpointReport,
+    /// The pin of a historical answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pin: Option<PinReport>,
     pub coverage: Coverage,
     pub coverage_by_region: BTreeMap<String, Coverage>,
     pub coverage_by_kind: BTreeMap<String, Coverage>,
@@ -156,7 +161,8 @@ pub fn report_discredited_owners(
 /// over at least one but fewer than that many records is masked.
 pub fn build_reports(answer: &Answer, min_cell_count: Option<u64>) -> Vec<Report> {
     let mut reports = build_summary_reports(answer.summary(), &answer.stats, min_cell_count);
-    let author = answer.saved_by().and_then(|member| answer.summary().state.get_member(member));
+    let state = answer.summary().state.to_current();
+    let author = answer.saved_by().and_then(|member| state.get_member(member));
     let results = answer.summary().statements.iter().zip(answer.tables());
     for (report, (statement, table)) in reports.iter_mut().zip(results) {
         report.saved_by =
@@ -237,6 +243,7 @@ fn build_report(
             root: state.checkpoint().body().format_root(),
             timestamp_ms: state.seal().timestamp_ms,
         },
+        pin: PinReport::new(state),
         coverage: owners.coverage,
         coverage_by_region: owners.compute_coverage_by(state, |owner| &owner.region),
         coverage_by_kind: owners.compute_coverage_by(state, |owner| &owner.kind),

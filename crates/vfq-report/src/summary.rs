@@ -29,6 +29,7 @@ impl Report {
             ("Checkpoint", format!("size {}, root {}, {time}", checkpoint.size, checkpoint.root)),
             ("Coverage", format!("{}{scope}", self.coverage)),
         ];
+        lines.splice(..0, self.pin.as_ref().map(|pin| ("Historical", pin.describe())));
         if self.coverage.owners < 1.0 {
             lines.push(("", describe_groups("region", &self.coverage_by_region)));
             lines.push(("", describe_groups("kind", &self.coverage_by_kind)));
@@ -126,14 +127,17 @@ impl Report {
         let (max_row_count, owner) = counts.iter().max()?;
         let total: u128 = counts.iter().map(|&(row_count, _)| u128::from(row_count)).sum();
         Some(format!(
-            "{total} rows in the last day, at {} of the included owners; the most at owner {owner}: \
+            "{total} rows in the last day{}, at {} of the included owners; the most at owner {owner}: \
              {max_row_count}",
+            if self.pin.is_some() { " before the pin" } else { "" },
             counts.len()
         ))
     }
 
     fn describe_freshness(&self) -> String {
-        let age = format!("at most {} s old", MAX_CHECKPOINT_AGE.as_secs());
+        let subject =
+            if self.pin.is_some() { "the rows are the pin's; the checkpoint was " } else { "" };
+        let age = format!("{subject}at most {} s old", MAX_CHECKPOINT_AGE.as_secs());
         match &self.saved_by {
             Some(Some(name)) => {
                 format!("{age} when accepted, according to {name}, who signed the file")

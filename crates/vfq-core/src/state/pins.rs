@@ -40,6 +40,8 @@ pub struct PinSeal {
     pub size: u64,
     /// The timestamp of that checkpoint.
     pub timestamp_ms: u64,
+    /// The number of owners that were ever enrolled by then.
+    pub owner_count: u32,
     /// The root of the state. It precedes the change of the pin's own record.
     pub state_root: Hash,
 }
@@ -74,7 +76,8 @@ impl RegistryState {
         let mut state = Self { pinned_states: Arc::default(), ..self.clone() };
         state.catalog.counters.tree_size += 1;
         let (size, timestamp_ms) = (state.tree_size(), state.catalog.timestamp_ms());
-        let seal = Some(PinSeal { size, timestamp_ms, state_root: state.root() });
+        let owner_count = state.owners.len();
+        let seal = Some(PinSeal { size, timestamp_ms, owner_count, state_root: state.root() });
         for (id, pin) in new_pins {
             self.catalog.set_pin(id, Pin { seal, ..pin });
             Arc::make_mut(&mut self.pinned_states).insert(id, state.clone());

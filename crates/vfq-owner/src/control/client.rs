@@ -116,6 +116,11 @@ impl ControlClient {
         self.send_request(Request::GetStatus).await
     }
 
+    /// See [`OwnerHandle::drop_pin`].
+    pub async fn drop_pin(&mut self, name: String) -> Result<(), OwnerError> {
+        self.send_request(Request::DropPin(name)).await
+    }
+
     /// See [`OwnerHandle::announce_attribute`].
     pub async fn announce_attribute(
         &mut self,

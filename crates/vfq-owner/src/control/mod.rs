@@ -63,6 +63,7 @@ enum Request {
     },
     AcceptBackup,
     ReportFiles(FileReport),
+    DropPin(String),
     ClearRows {
         expected_row_count: u64,
     },

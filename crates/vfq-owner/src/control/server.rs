@@ -26,6 +26,7 @@ use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::handle::{announce_attribute, get_status};
 use crate::load::{LoadStream, change_store, clear_rows, undo_load, wait_until_published};
+use crate::pins::drop_pin;
 use crate::workers::Queue;
 
 /// Further clients wait in the socket's backlog.
@@ -135,6 +136,7 @@ async fn handle_request(
     request: Request,
 ) -> Result<Vec<u8>, OwnerError> {
     Ok(match request {
+        Request::DropPin(name) => encode_success(drop_pin(context, &name).await?),
         Request::GetStatus => encode_success(get_status(context)),
         Request::Announce(attribute) => {
             encode_success(announce_attribute(context, attribute).await?)

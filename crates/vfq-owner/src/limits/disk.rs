@@ -38,6 +38,20 @@ pub fn compute_share(disk_bytes: u64) -> u64 {
     disk_bytes / 8
 }
 
+/// Returns the size of the files in `directory` and its subdirectories, without the query log.
+pub fn measure_directory(directory: &Path) -> io::Result<u64> {
+    let mut size_bytes = 0;
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        size_bytes += match entry.metadata() {
+            _ if entry.file_name().to_string_lossy().starts_with(query_log::FILE_NAME) => 0,
+            Ok(metadata) if metadata.is_dir() => measure_directory(&entry.path()).unwrap_or(0),
+            metadata => metadata.map_or(0, |metadata| metadata.len()),
+        };
+    }
+    Ok(size_bytes)
+}
+
 struct DiskBudget {
     directory: PathBuf,
     disk_bytes: u64,
@@ -73,13 +87,7 @@ impl DiskBudget {
 
     /// The directory holds few files, so measuring it is cheap and cannot drift.
     fn check_growth(&self, growth_bytes: u64, max_bytes: u64) -> io::Result<()> {
-        let mut size_bytes = growth_bytes;
-        for entry in fs::read_dir(&self.directory)? {
-            let entry = entry?;
-            if !entry.file_name().to_string_lossy().starts_with(query_log::FILE_NAME) {
-                size_bytes += entry.metadata().map_or(0, |metadata| metadata.len());
-            }
-        }
+        let size_bytes = growth_bytes + measure_directory(&self.directory)?;
         if size_bytes <= max_bytes {
             return Ok(());
         }

@@ -38,8 +38,12 @@ pub(crate) fn answer_lane(
     let query_buffer = prover.handler.query_buffer.as_ref();
     let state = prover.state.borrow().clone().ok_or(MissingReason::UnknownVersion);
     let state = prover.authorize_coordinator(coordinator_key).and(state);
-    let version =
-        prover.handler.served.read().require_version(request.version, &prover.identity.trust);
+    let served = prover.handler.served.read();
+    let version = match task.pin {
+        Some(pin) => prover.handler.pins.require_version(pin, request.version, &served),
+        None => served.require_version(request.version, &prover.identity.trust),
+    };
+    drop(served);
     let ((version, root_digest), state) =
         version.and_then(|version| Ok((version, state?))).inspect_err(|&reason| {
             if let Some(buffer) = query_buffer {

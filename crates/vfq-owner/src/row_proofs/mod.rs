@@ -110,6 +110,12 @@ impl RowProofService {
         }
         scans.iter().try_for_each(|scan| self.check_scan(scan, state.catalog()))?;
 
+        let is_served = context.handler.served.read().get_version(task.version).is_some();
+        let pin = match is_served {
+            true => None,
+            false => context.handler.pins.wait_for_version(task.version).await?,
+        };
+
         // A saved answer holds a proof of every owner, so there the size matters more.
         let is_saved = task.priority == Priority::Save;
         let objective = if is_saved { Objective::Size } else { Objective::Time };
@@ -146,7 +152,7 @@ impl RowProofService {
                 let result = prove_version(
                     context,
                     &state,
-                    version,
+                    (version, pin.as_deref()),
                     root,
                     (&scans, objective),
                     &cancellation,

@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use vfq_client::{ErrorKind, QueryError, QueryOptions, QuerySettings, verify_answer_file};
 use vfq_plan::table::Cell;
-use vfq_report::{escape_for_terminal, list_attributes, report_discredited_owners};
+use vfq_report::{escape_for_terminal, list_attributes, list_pins, report_discredited_owners};
 use vfq_sql::{MAX_ANSWER_BYTES, MAX_SQL_BYTES, split_statements};
 
 use super::Console;
@@ -60,6 +60,7 @@ impl Console {
             "owner_count": roots.len(),
             "row_count": roots.iter().map(|root| root.row_count).sum::<u64>(),
             "attributes": attributes,
+            "pins": list_pins(state.catalog()),
             "settings": self.backend.default_settings,
         });
         build_json_response(&network)
@@ -67,8 +68,9 @@ impl Console {
 
     pub(super) async fn start_query(self: Arc<Self>, body: Incoming) -> HttpResult {
         let QueryRequest { sql, settings } = read_json(body).await?;
+        let min_cell_count = settings.min_cell_count;
         stream_operation(settings, move |options| async move {
-            self.run_script(&sql, &options, settings.min_cell_count).await
+            self.run_script(&sql, &options, min_cell_count).await
         })
     }
 

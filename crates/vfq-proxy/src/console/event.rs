@@ -39,7 +39,7 @@ pub(super) struct Outcome {
 /// How far a statement's result can be trusted. The page and the charts show `label` as it is.
 #[derive(Serialize)]
 pub(super) struct Status {
-    pub label: &'static str,
+    pub label: String,
     /// The CSS class of the label: `success`, `warning` or `danger`.
     severity: &'static str,
 }
@@ -129,7 +129,8 @@ impl From<&Report> for Status {
             Assurance::Committed => (report.get_assurance_label(), "warning"),
             Assurance::Proved => (report.get_assurance_label(), "success"),
         };
-        Self { label, severity }
+        let pin = report.pin.as_ref().map(|pin| format!(" · historical, at pin {}", pin.name));
+        Self { label: format!("{label}{}", pin.unwrap_or_default()), severity }
     }
 }
 

@@ -92,6 +92,7 @@ impl From<&QueryError> for ErrorView {
             (QueryError::ProofsPending { .. }, _) => build_view("The answer was not saved").with_advice(
                 "Save it again later. The proofs so far are kept, so only those owners are asked.",
             ),
+            (QueryError::Pin(_), _) => build_view("There is no answer at the pin"),
             (QueryError::Denied(_), _) => build_view("Access denied")
                 .with_advice("Ask the steward whether your key is enrolled as an analyst's."),
             (_, ErrorKind::Verification) => build_view("Verification failed")

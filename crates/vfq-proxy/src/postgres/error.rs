@@ -123,6 +123,7 @@ impl From<QueryError> for PostgresError {
                 | QueryError::SizeLimit(_),
                 _,
             ) => SqlState::LimitExceeded,
+            (QueryError::Pin(_), ErrorKind::Usage) => SqlState::InvalidValue,
             (_, ErrorKind::Usage) => SqlState::NotSupported,
             (_, ErrorKind::Refused) => SqlState::Refused,
             (_, ErrorKind::Verification) => SqlState::Verification,

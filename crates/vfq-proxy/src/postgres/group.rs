@@ -24,12 +24,12 @@ impl Connection<'_> {
         build_typed_sql: impl Fn(usize) -> Option<String>,
         locate_error: impl Fn(usize, SqlError) -> PostgresError,
     ) -> Result<(), PostgresError> {
-        let settings = self.settings().query;
+        let settings = self.settings().query.clone();
         let results =
             self.answer_queries(sqls, build_typed_sql, locate_error).await?.into_iter().zip(sqls);
         self.pending_results = VecDeque::from_iter(results.map(|(result, &sql)| PendingResult {
             sql: sql.to_owned(),
-            settings,
+            settings: settings.clone(),
             result,
         }));
         Ok(())

@@ -107,6 +107,9 @@ fn describe_answer(report: &Report) -> String {
     let Report { checkpoint, coverage, excluded, .. } = report;
     let label = report.get_assurance_label().to_lowercase();
     let mut text = format!("{label} at checkpoint {}: {coverage}", checkpoint.size);
+    if let Some(pin) = &report.pin {
+        text = format!("historical, at pin {} of checkpoint {}; {text}", pin.name, pin.size);
+    }
     if report.assurance == Assurance::Committed {
         text += &format!("; {}", report.describe_assurance().join("; "));
     }

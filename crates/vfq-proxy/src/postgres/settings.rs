@@ -87,6 +87,7 @@ impl Settings {
             ("vfq.max_unproved_share", query.get_max_unproved_share().to_string()),
             ("vfq.min_cell_count", query.min_cell_count.unwrap_or(0).to_string()),
             ("vfq.min_coverage", query.min_coverage.to_string()),
+            ("vfq.pin", query.pin.clone().unwrap_or_default()),
         ];
         let fixed = FIXED_SETTINGS.map(|(name, value)| (name, value.to_owned()));
         let all = values.into_iter().chain(fixed).chain(self.stored.clone());
@@ -128,6 +129,7 @@ impl Settings {
             ("vfq.min_cell_count", "0") => query.min_cell_count = None,
             ("vfq.min_cell_count", text) => query.min_cell_count = Some(text.parse().ok()?),
             ("vfq.min_coverage", text) => query.min_coverage = text.parse().ok()?,
+            ("vfq.pin", _) => query.pin = Some(value.to_owned()).filter(|name| !name.is_empty()),
             // SQL_ASCII asks for no conversion. Some drivers put the name in quotes.
             ("client_encoding", "utf8" | "utf-8" | "'utf-8'" | "unicode" | "sql_ascii") => {}
             ("datestyle", text) if text.starts_with("iso") => {}

@@ -3,7 +3,7 @@
 use vfq_plan::table::CellType::{Boolean, Float, Integer, Text};
 use vfq_plan::table::{Cell, CellType};
 use vfq_report::Report;
-use vfq_report::{IncludedOwners, Listing, list_attributes, list_owners};
+use vfq_report::{IncludedOwners, Listing, list_attributes, list_owners, list_pins};
 
 use super::command::ShowTarget;
 use super::connection::Connection;
@@ -29,6 +29,8 @@ const ANSWER_COLUMNS: Columns = &[
     ("latency_ms", Float),
     ("sql", Text),
     ("assurance", Text),
+    ("pin", Text),
+    ("pin_size", Integer),
 ];
 
 impl Connection<'_> {
@@ -42,6 +44,7 @@ impl Connection<'_> {
         Ok(match name {
             "vfq.attributes" => list_attributes(&session.state()).into(),
             "vfq.owners" => list_owners(&session.state()).into(),
+            "vfq.pins" => list_pins(session.state().catalog()).into(),
             "vfq.answer" => self.list_by_statement(ANSWER_COLUMNS, summarize_report),
             // An empty listing would say that no owner was excluded.
             "vfq.excluded" | "vfq.included" if self.last_reports.is_empty() => {
@@ -122,6 +125,8 @@ fn summarize_report(report: &Report) -> Listing {
         Cell::Float(report.stats.latency_ms),
         Cell::text(&report.sql),
         Cell::text(serde_json::json!(report.assurance).as_str().unwrap_or_default()),
+        report.pin.as_ref().map_or(Cell::Null, |pin| Cell::text(&pin.name)),
+        report.pin.as_ref().map_or(Cell::Null, |pin| Cell::Integer(pin.size.into())),
     ];
     Listing { columns: ANSWER_COLUMNS, rows: vec![row] }
 }

@@ -41,7 +41,7 @@ impl PostgresServer {
         }
         transport.context.authentication_in_progress = false;
 
-        let settings = Settings::new(self.backend.default_settings, &startup.parameters)?;
+        let settings = Settings::new(self.backend.default_settings.clone(), &startup.parameters)?;
         transport.queue_message(Reply::Authentication(Authentication::Ok));
         for (name, value) in FIXED_SETTINGS {
             transport.queue_message(Reply::ParameterStatus(ParameterStatus::new(

@@ -25,7 +25,7 @@ impl ListingCommand {
         self.print_listing(&list_owners(&*self.fetch_state()?))
     }
 
-    fn print_listing(&self, listing: &Listing) -> CommandResult {
+    pub fn print_listing(&self, listing: &Listing) -> CommandResult {
         Ok(print_grid(&listing.to_grid(), listing, self.format)?)
     }
 

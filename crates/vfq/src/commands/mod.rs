@@ -17,6 +17,7 @@ mod listing;
 mod monitor;
 mod owner;
 mod party;
+mod pin;
 mod proxy;
 mod query;
 mod ready;
@@ -44,6 +45,9 @@ pub enum Command {
     Attributes(listing::ListingCommand),
     /// List the owners and their logged roots
     Owners(listing::ListingCommand),
+    /// Create, list and remove pins: states at which every query gives the same numbers again
+    #[command(subcommand)]
+    Pin(pin::PinCommand),
     /// Start a network, query it, show a lying owner caught, and clean up
     #[cfg(feature = "simulation")]
     Demo,
@@ -94,6 +98,7 @@ impl Command {
             Self::View(command) => command.run(),
             Self::Attributes(command) => command.list_attributes(),
             Self::Owners(command) => command.list_owners(),
+            Self::Pin(command) => command.run(),
             #[cfg(feature = "simulation")]
             Self::Demo => demo::run_demo(),
             #[cfg(feature = "simulation")]

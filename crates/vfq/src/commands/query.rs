@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use vfq_client::{ExclusionReason, QueryOptions, QuerySettings, Session};
-use vfq_report::{Report, build_refusal_reports, build_reports};
+use vfq_report::{Report, build_refusal_reports, build_reports, read_included_owners};
 
 use super::removed::ViewFlags;
 use super::session::{ConfigArgument, open_session};
@@ -35,6 +35,12 @@ pub struct QueryCommand {
     /// Save the answer with each owner's cells and row proof. Implies --cross-check
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
+    /// Answer from the owners' rows at this pin. The query waits for every owner of the pin
+    #[arg(long, value_name = "NAME")]
+    pin: Option<String>,
+    /// Include exactly the owners of this saved answer or JSON output, or else fail
+    #[arg(long, value_name = "ANSWER", requires = "pin")]
+    owners_of: Option<PathBuf>,
     /// Require a row proof from every included owner, and exclude those that give none
     #[arg(long)]
     cross_check: bool,
@@ -77,7 +83,9 @@ impl QueryCommand {
         })
     }
 
-    async fn run_query(&self, session: &Session, options: QueryOptions) -> CommandResult {
+    async fn run_query(&self, session: &Session, mut options: QueryOptions) -> CommandResult {
+        let read_owners = |path| read_included_owners(path, session.trust());
+        options.owners = self.owners_of.as_deref().map(read_owners).transpose()?;
         let statements: Vec<_> = self.sql.iter().flat_map(|sql| split_argument(sql)).collect();
         let result = session.query_group(&statements, &options).await;
         let can_defer_proofs = options.can_defer_proofs;
@@ -140,6 +148,7 @@ impl QueryCommand {
             max_unproved_share: self.max_unproved_share,
             min_cell_count: self.output.min_cell_count,
             timeout: self.timeout,
+            pin: self.pin.clone(),
         };
         let display = ProgressDisplay::default();
         // The default rule usually takes a moment, and scripts expect no diagnostics from it.

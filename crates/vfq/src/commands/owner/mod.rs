@@ -2,6 +2,7 @@
 
 mod announce;
 mod audit;
+mod drop_pin;
 mod ingest;
 mod loads;
 mod publication;
@@ -45,6 +46,8 @@ pub enum OwnerCommand {
     Discard(loads::DiscardArguments),
     /// Add an attribute to this owner's rows
     Announce(announce::Arguments),
+    /// Leave every later answer at a pin, for good, so that the pin delays no erasure
+    DropPin(drop_pin::Arguments),
     /// Show the state of the running owner
     Status(ReportArguments),
     /// Recompute the logged root from the stored rows
@@ -106,6 +109,9 @@ impl OwnerCommand {
                 arguments.publish.config.block_on_with_cpu_limit(arguments.run())
             }
             Self::Announce(arguments) => {
+                arguments.publish.config.block_on_with_cpu_limit(arguments.run())
+            }
+            Self::DropPin(arguments) => {
                 arguments.publish.config.block_on_with_cpu_limit(arguments.run())
             }
             Self::Status(arguments) => block_on(status::print_status(arguments)),

@@ -45,6 +45,19 @@ fn write_status(output: &mut impl Write, status: &Status) -> fmt::Result {
         status.pending_retraction_count,
         status.retractable_row_count
     )?;
+    for pin in &status.pins {
+        let [memory_mb, disk_mb] = [pin.memory_bytes, pin.disk_bytes].map(|size| size as f64 / 1e6);
+        let state = match (&pin.error, pin.is_loaded) {
+            (Some(error), _) => format!("cannot answer: {}", escape_for_terminal(error)),
+            (None, true) => format!("{memory_mb:.1} MB in memory, {disk_mb:.1} MB on disk"),
+            (None, false) => "not loaded".to_owned(),
+        };
+        writeln!(
+            output,
+            "pin          {}: version {}, {} rows, delays the erasure of {} rows; {state}",
+            pin.name, pin.version, pin.row_count, pin.retained_row_count
+        )?;
+    }
     if let Some(reason) = status.wait_reason {
         writeln!(output, "waiting      {reason}")?;
     }
