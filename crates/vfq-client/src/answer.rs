@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::SecretKey;
 use vfq_verify::answer::VerifiedAnswer;
+use vfq_verify::answer::logged::LoggedAnswer;
 use vfq_verify::row_proof::VerifiedRowProof;
 
 /// A verified answer, and what it cost to obtain.
@@ -18,6 +19,8 @@ pub struct Answer {
     pub verified: VerifiedAnswer,
     /// The cost.
     pub stats: AnswerStats,
+    /// The masking that the answer's file imposes on whoever shows it.
+    pub(crate) min_cell_count: Option<u64>,
     pub(crate) origin: Origin,
     /// A time after that of every checkpoint in the answer.
     pub(crate) accepted_at: Instant,
@@ -29,8 +32,10 @@ pub struct Answer {
 pub(crate) enum Origin {
     /// A session with this key has accepted the answer.
     Session(Box<SecretKey>),
+    /// A session with `key` has made the answer pending or Certified.
+    Logged { logged: Arc<LoggedAnswer>, key: Box<SecretKey> },
     /// The answer is from a file. In format version 1, that has no `author`.
-    File { content: Bytes, author: Option<MemberId> },
+    File { content: Bytes, author: Option<MemberId>, logged: Option<Arc<LoggedAnswer>> },
 }
 
 /// The cost of one answer, apart from state sync.
@@ -63,11 +68,32 @@ impl Answer {
         stats: AnswerStats,
         origin: Origin,
     ) -> Self {
-        Self { verified, stats, origin, accepted_at: Instant::now(), kept_proofs: Arc::default() }
+        let (accepted_at, kept_proofs) = (Instant::now(), Arc::default());
+        Self { verified, stats, min_cell_count: None, origin, accepted_at, kept_proofs }
+    }
+
+    /// Makes the answer's file, unless it was read from one, mask the aggregates over fewer than
+    /// `min_cell_count` records in its reports. The file still holds every cell.
+    pub fn with_masking(self, min_cell_count: Option<u64>) -> Self {
+        if self.is_saved() { self } else { Self { min_cell_count, ..self } }
+    }
+
+    /// Returns the least masking that a report of the answer must have.
+    pub fn min_cell_count(&self) -> Option<u64> {
+        self.min_cell_count
+    }
+
+    /// Returns the evidence of a pending or Certified answer.
+    pub fn get_logged(&self) -> Option<&LoggedAnswer> {
+        match &self.origin {
+            Origin::Session(_) => None,
+            Origin::Logged { logged, .. } => Some(logged),
+            Origin::File { logged, .. } => logged.as_deref(),
+        }
     }
 
     /// Returns only the statement with `index`, over the same owners, so that saving it discloses
-    /// nothing of the others. Returns `None` for a group from a file, which only its author can sign.
+    /// nothing of the others. Returns `None` for a group that already has its file.
     pub fn select_statement(&self, index: usize) -> Option<Self> {
         match &self.origin {
             _ if self.tables().len() == 1 => Some(self.clone()),
@@ -80,7 +106,7 @@ impl Answer {
                     ..*self
                 })
             }
-            Origin::File { .. } => None,
+            Origin::Logged { .. } | Origin::File { .. } => None,
         }
     }
 

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rayon::prelude::*;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::{MemberId, OwnerId, PinId};
 use vfq_core::keys::{PublicKey, Signable, Signed};
@@ -13,6 +15,7 @@ use vfq_core::state::{DeltaError, Principal, RecordsDelta, StateDelta};
 use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat, write_atomically};
 use vfq_sql::parse_query;
+use vfq_verify::answer::logged::LoggedAnswer;
 use vfq_verify::answer::{
     AnswerVerifier, CoveragePolicy, ReportedReason, RowProofVerifier, Statement, VerifiedAnswer,
     validate_request,
@@ -23,6 +26,7 @@ use vfq_verify::row_proof::{
 use vfq_verify::{Trust, VerifiedState};
 
 use crate::answer::Origin;
+use crate::certified::{LOGGED_ANSWER_FORMAT, parse_query as parse_logged_query};
 use crate::clock::{measure_cpu_time, measure_in_pool};
 use crate::row_proofs::ROW_PROOF_BATCH_SIZE;
 use crate::{Answer, AnswerStats, QueryError};
@@ -41,6 +45,8 @@ pub struct SavedAnswer {
     pub state: StateUpdate,
     /// The coverage that was required.
     pub policy: CoveragePolicy,
+    /// Whoever shows the results masks the aggregates over fewer records.
+    pub min_cell_count: Option<u64>,
     /// The statements with their plans.
     pub statements: Vec<Statement>,
     /// The excluded owners, each with the author's reason.
@@ -57,10 +63,18 @@ impl Signable for SavedAnswer {
 
 impl Answer {
     /// Returns the content of the answer's file, which shows the cells of each owner. Returns `None`
-    /// if an included owner lacks a row proof, which [`Session::certify_answer`](crate::Session::certify_answer) adds.
+    /// for a live answer in which an included owner lacks a row proof, which [`Session::certify_answer`](crate::Session::certify_answer) adds.
     pub fn encode_file(&self) -> Option<Bytes> {
         match &self.origin {
             Origin::File { content, .. } => Some(content.clone()),
+            Origin::Logged { logged, key } => {
+                let logged = LoggedAnswer {
+                    min_cell_count: self.min_cell_count,
+                    ..LoggedAnswer::clone(logged)
+                };
+                let signed = Signed::sign(logged, self.summary().state.network(), key);
+                Some(LOGGED_ANSWER_FORMAT.encode(&signed).into())
+            }
             Origin::Session(key) => {
                 let saved = SavedAnswer::new(self, key.public_key())?;
                 let signed = Signed::sign(saved, self.summary().state.network(), key);
@@ -87,12 +101,23 @@ pub fn verify_saved_answer(path: &Path, trust: &Trust) -> Result<Answer, QueryEr
     verify_answer_file(content.map_err(QueryError::Input)?.into(), trust)
 }
 
-/// Verifies the state and every row proof, and computes the results. Needs no network and no clock.
+/// Verifies the state and every row proof or attestation, and computes the results. Needs no network and no clock.
 pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, QueryError> {
     let start = Instant::now();
     let mut stats = AnswerStats { answer_bytes: content.len() as u64, ..AnswerStats::default() };
     let mut worker_cpu_time = Duration::ZERO;
+    let (mut min_cell_count, mut logged) = (None, None);
     let (verified, author) = measure_cpu_time(&mut stats.verify_cpu_time, || {
+        if content.starts_with(LOGGED_ANSWER_FORMAT.magic) {
+            let file: LoggedAnswer =
+                decode_file(LOGGED_ANSWER_FORMAT, &content, trust, |it: &LoggedAnswer| it.author)?;
+            let (state, author) =
+                verify_state(trust, &file.state, file.pin.as_ref(), &file.author)?;
+            let (verified, _) =
+                file.verify(trust, &state, &parse_logged_query).map_err(report_invalid)?;
+            (min_cell_count, logged) = (file.min_cell_count, Some(Arc::new(file)));
+            return Ok((verified, Some(author)));
+        }
         let mut verify_proofs = |state: &VerifiedState, inputs: &[RowProofInput]| {
             verify_in_parallel(state, inputs, &mut worker_cpu_time)
         };
@@ -101,17 +126,19 @@ pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, Query
         {
             return result.map_err(|error| report_invalid(format!("{error:#}")));
         }
-        let (verified, author) =
-            SavedAnswer::decode_file(&content, trust)?.verify(trust, &mut verify_proofs)?;
+        let file = decode_file(ANSWER_FORMAT, &content, trust, |it: &SavedAnswer| it.author)?;
+        min_cell_count = file.min_cell_count;
+        let (verified, author) = file.verify(trust, &mut verify_proofs)?;
         Ok((verified, Some(author)))
     })?;
     stats.verify_cpu_time += worker_cpu_time;
     stats.latency = start.elapsed();
-    Ok(Answer::with_origin(verified, stats, Origin::File { content, author }))
+    let origin = Origin::File { content, author, logged };
+    Ok(Answer { min_cell_count, ..Answer::with_origin(verified, stats, origin) })
 }
 
 impl SavedAnswer {
-    fn new(answer: &VerifiedAnswer, author: PublicKey) -> Option<Self> {
+    fn new(answer: &Answer, author: PublicKey) -> Option<Self> {
         let (summary, proofs) = (answer.summary(), answer.list_saved_proofs()?);
         let state = summary.state.with_roots(proofs.iter().flatten().map(|proof| proof.root()));
         let state = state.expect("each proof is of a root in the state");
@@ -124,26 +151,11 @@ impl SavedAnswer {
             state: state.to_update(),
             pin: state.to_saved_pin(),
             policy: summary.policy,
+            min_cell_count: answer.min_cell_count,
             statements: summary.statements.iter().map(|other| other.statement.clone()).collect(),
             exclusions: answer.list_saved_exclusions(),
             row_proofs: row_proofs.collect(),
         })
-    }
-
-    /// Decodes the `content` of a file, and checks that its `author` has signed it.
-    fn decode_file(content: &[u8], trust: &Trust) -> Result<Self, QueryError> {
-        let signed: Signed<Self> = ANSWER_FORMAT.decode(content).map_err(report_invalid)?;
-        // The signature covers the canonical encoding, and decoding also accepts others.
-        if ANSWER_FORMAT.encode(&signed) != content {
-            return Err(report_invalid("the file has been edited: its encoding is not canonical"));
-        }
-        if signed.verify(trust.network(), &signed.body.author).is_err() {
-            return Err(report_invalid(
-                "the file has been edited, or belongs to another network: its analyst's signature \
-                 does not match",
-            ));
-        }
-        Ok(signed.body)
     }
 
     fn verify(
@@ -151,19 +163,9 @@ impl SavedAnswer {
         trust: &Trust,
         verify_proofs: RowProofVerifier,
     ) -> Result<(VerifiedAnswer, MemberId), QueryError> {
-        let Self { author, state, policy, statements, exclusions, row_proofs, pin } = self;
-        if !matches!(state.delta.records, RecordsDelta::Summary { .. }) {
-            return Err(report_invalid(DeltaError::WrongScope));
-        }
-        if state.prefix_proof.is_some() || state.nonce_proof.is_some() {
-            return Err(report_invalid("the state has a prefix_proof or a nonce_proof"));
-        }
+        let Self { author, state, policy, statements, exclusions, row_proofs, pin, .. } = self;
         validate_request(policy, statements.len()).map_err(report_invalid)?;
-        let state = VerifiedState::advance(trust, None, &state).map_err(report_invalid)?;
-        let Some(Principal::Analyst(author)) = state.find_principal(&author) else {
-            return Err(report_invalid(format!("the signing key {author} belongs to no analyst")));
-        };
-        let state = state.select_saved_pin(trust, pin.as_ref()).map_err(report_invalid)?;
+        let (state, author) = verify_state(trust, &state, pin.as_ref(), &author)?;
         let parse_statement = |statement: Statement| {
             let query = parse_query(&statement.sql, state.catalog().attributes());
             query.map(|query| (statement, query)).map_err(report_invalid)
@@ -173,6 +175,47 @@ impl SavedAnswer {
             .and_then(|verifier| verifier.verify_saved(&exclusions, &row_proofs, verify_proofs));
         Ok((answer.map_err(report_invalid)?, author))
     }
+}
+
+/// Decodes the `content` of a file, and checks that its author has signed it.
+fn decode_file<T: Signable + DeserializeOwned>(
+    format: FileFormat,
+    content: &[u8],
+    trust: &Trust,
+    get_author: fn(&T) -> PublicKey,
+) -> Result<T, QueryError> {
+    let signed: Signed<T> = format.decode(content).map_err(report_invalid)?;
+    // The signature covers the canonical encoding, and decoding also accepts others.
+    if format.encode(&signed) != content {
+        return Err(report_invalid("the file has been edited: its encoding is not canonical"));
+    }
+    if signed.verify(trust.network(), &get_author(&signed.body)).is_err() {
+        return Err(report_invalid(
+            "the file has been edited, or belongs to another network: its analyst's signature \
+             does not match",
+        ));
+    }
+    Ok(signed.body)
+}
+
+/// Verifies the `state` and the `pin` of a file, and finds the analyst that has the key `author`.
+fn verify_state(
+    trust: &Trust,
+    state: &StateUpdate,
+    pin: Option<&(PinId, StateDelta)>,
+    author: &PublicKey,
+) -> Result<(VerifiedState, MemberId), QueryError> {
+    if !matches!(state.delta.records, RecordsDelta::Summary { .. }) {
+        return Err(report_invalid(DeltaError::WrongScope));
+    }
+    if state.prefix_proof.is_some() || state.nonce_proof.is_some() {
+        return Err(report_invalid("the state has a prefix_proof or a nonce_proof"));
+    }
+    let state = VerifiedState::advance(trust, None, state).map_err(report_invalid)?;
+    let Some(Principal::Analyst(analyst)) = state.find_principal(author) else {
+        return Err(report_invalid(format!("the signing key {author} belongs to no analyst")));
+    };
+    Ok((state.select_saved_pin(trust, pin).map_err(report_invalid)?, analyst))
 }
 
 /// Verifies `inputs` on all cores, and adds the CPU time of the other threads to `worker_cpu_time`.

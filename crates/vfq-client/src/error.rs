@@ -12,7 +12,7 @@ use vfq_sql::{PlanningError, SqlError};
 use vfq_verify::ForkEvidence;
 use vfq_verify::answer::{AnswerError, AnswerSummary, ExclusionReason, ReportedReason};
 
-use crate::AnswerStats;
+use crate::{AnswerStats, FinalizationError};
 
 const MAX_LISTED_OWNERS: usize = 10;
 
@@ -43,6 +43,8 @@ pub enum QueryError {
     ProofsPending { owners: BTreeSet<OwnerId>, timeout: Duration },
     #[error(transparent)]
     Pin(#[from] PinError),
+    #[error(transparent)]
+    Finalization(#[from] FinalizationError),
     #[error(transparent)]
     Input(FileError),
     #[error(transparent)]
@@ -140,6 +142,7 @@ impl QueryError {
             Self::Pin(PinError::Pending { .. }) => ErrorKind::Unavailable,
             Self::Refused { .. }
             | Self::Pin(PinError::Declined(_) | PinError::OwnersChanged(_)) => ErrorKind::Refused,
+            Self::Finalization(error) => error.kind(),
             Self::Pin(_) => ErrorKind::Usage,
             Self::InvalidAnswer(_)
             | Self::UntrustedNetwork(_)
@@ -176,7 +179,7 @@ fn describe_reasons(owners: &BTreeMap<OwnerId, impl Copy + Into<ExclusionReason>
     describe_owners(owners.iter().map(|(owner, &reason)| format!("{owner} ({})", reason.into())))
 }
 
-fn describe_owners(owners: impl IntoIterator<Item: ToString>) -> String {
+pub(crate) fn describe_owners(owners: impl IntoIterator<Item: ToString>) -> String {
     let mut owners = owners.into_iter().map(|owner| owner.to_string());
     let listed = Vec::from_iter(owners.by_ref().take(MAX_LISTED_OWNERS));
     match owners.count() {

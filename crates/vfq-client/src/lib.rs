@@ -6,6 +6,7 @@
 mod answer;
 mod answer_file;
 mod blocking;
+mod certified;
 mod checks;
 mod clock;
 mod config;
@@ -23,11 +24,15 @@ mod synchronizer;
 
 pub use answer::{Answer, AnswerStats};
 pub use answer_file::{ANSWER_FORMAT, SavedAnswer, verify_answer_file, verify_saved_answer};
+pub use certified::{FinalizationError, LOGGED_ANSWER_FORMAT, Study};
 pub use checks::Finding;
 pub use clock::{Clock, DualClock};
 pub use config::ClientConfig;
 pub use error::{ErrorKind, PinError, QueryError};
-pub use query::{DEFAULT_MAX_UNPROVED_SHARE, MAX_CHECKPOINT_AGE, Progress, QueryOptions, machine};
+pub use query::{
+    DEFAULT_MAX_UNPROVED_SHARE, MAX_CHECKPOINT_AGE, Progress, ProgressCallback, QueryOptions,
+    machine,
+};
 pub use rounds::AuditedRound;
 pub use row_proofs::machine as proof_machine;
 pub use session::{Session, SessionOptions};
@@ -35,6 +40,6 @@ pub use session_file::FORK_EVIDENCE_FORMAT;
 pub use settings::{MAX_TIMEOUT_SECONDS, QuerySettings, SettingError};
 pub use synchronizer::SyncStats;
 pub use vfq_verify::answer::{
-    AnswerError, Assurance, Basis, Coverage, CoverageScope, Exclusion, ExclusionReason, PROVE_ALL,
-    PROVE_NONE,
+    AnswerError, Assurance, Basis, Coverage, CoverageScope, Exclusion, ExclusionReason, Finality,
+    PROVE_ALL, PROVE_NONE,
 };

@@ -1,14 +1,19 @@
 //! Whole answers: computing one from a statement, and verifying a saved one.
 
-use vfq_client::{ANSWER_FORMAT, Answer, AnswerStats, SavedAnswer, verify_answer_file};
+use vfq_client::{
+    ANSWER_FORMAT, Answer, AnswerStats, LOGGED_ANSWER_FORMAT, SavedAnswer, verify_answer_file,
+};
 use vfq_core::encoding::{decode, encode};
-use vfq_core::keys::Signed;
+use vfq_core::ids::MemberId;
+use vfq_core::keys::{Signable, Signed};
 use vfq_core::row_scan::{CellCodec, Cells};
+use vfq_files::FileFormat;
 use vfq_plan::{EvaluationError, Plan, bind_plan};
-use vfq_replica::testing::{TestRound, derive_key};
+use vfq_replica::testing::{TestRegistry, TestRound, derive_key};
 use vfq_report::build_reports;
 use vfq_row_proof::{CommittedRows, Layout, prove_scans};
 use vfq_sql::{check_plan, parse_query};
+use vfq_verify::answer::logged::LoggedAnswer;
 use vfq_verify::answer::{
     AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, MissingProofs, PROVE_ALL, Statement,
 };
@@ -26,18 +31,29 @@ const SEED_COUNT: usize = 3;
 pub const SAVED_ANSWER: Target =
     Target { name: "saved_answer", build_seeds: build_answers, check_input: check_answer };
 
+/// The same, for a pending or Certified answer.
+pub const LOGGED_ANSWER: Target = Target {
+    name: "logged_answer",
+    build_seeds: build_logged_answers,
+    check_input: check_logged_answer,
+};
+const CERTIFIERS: [MemberId; 3] = [MemberId(4), MemberId(5), MemberId(6)];
+
 /// Answers `sql` from the fixture's owners, or returns `None` if it needs a finer plan.
 ///
 /// # Panics
 /// If the verifier rejects the planner's plan or an honest result.
 pub fn run_query(sql: &str) -> Result<Option<Answer>, String> {
+    Ok(run_round(&FIXTURE.registry, sql)?.map(|(answer, _)| answer))
+}
+
+fn run_round(registry: &TestRegistry, sql: &str) -> Result<Option<(Answer, TestRound)>, String> {
     let Fixture { state, rows, .. } = &*FIXTURE;
     let schema = state.catalog().attributes();
     let query = parse_query(sql, schema).map_err(|error| error.to_string())?;
     check_plan(&query, Plan::OnDemand, state).map_err(|error| error.to_string())?;
     let plan = bind_plan(&query, &Plan::OnDemand, state).unwrap();
-    let mut round =
-        TestRound::open(&FIXTURE.registry, plan.row_scans.iter().map(|bound| &bound.scan));
+    let mut round = TestRound::open(registry, plan.row_scans.iter().map(|bound| &bound.scan));
 
     let statements = vec![(Statement::new(sql, Plan::OnDemand), query)];
     let policy = CoveragePolicy { min_coverage: 0.0, scope: CoverageScope::default() };
@@ -54,7 +70,7 @@ pub fn run_query(sql: &str) -> Result<Option<Answer>, String> {
         }
         result => result.map_err(|error| error.to_string())?,
     };
-    Ok(Some(Answer::new(verified, AnswerStats::default(), &derive_key("analyst", 0))))
+    Ok(Some((Answer::new(verified, AnswerStats::default(), &derive_key("analyst", 0)), round)))
 }
 
 fn build_answers() -> Vec<Vec<u8>> {
@@ -90,11 +106,29 @@ fn add_row_proofs(answer: &Answer) -> Answer {
     Answer::new(committed.finish().unwrap(), AnswerStats::default(), &derive_key("analyst", 0))
 }
 
-/// An answer that verifies and excludes no owner has the true result of the statement it names.
+fn build_logged_answers() -> Vec<Vec<u8>> {
+    let mut registry = FIXTURE.registry.clone();
+    CERTIFIERS.into_iter().for_each(|member| registry.enroll_test_certifier(member, false));
+    let rounds = STATEMENTS.iter().filter_map(|sql| run_round(&registry, sql).unwrap());
+    let files = rounds.take(SEED_COUNT).map(|(answer, round)| {
+        let attestations = CERTIFIERS.map(|member| round.sign_attestation(member, |_| ()));
+        encode(&round.build_logged_answer(&answer, attestations.into()))
+    });
+    files.collect()
+}
+
 fn check_answer(input: &[u8]) -> Option<()> {
-    let saved = decode::<SavedAnswer>(input).ok()?;
+    check_file(ANSWER_FORMAT, decode::<SavedAnswer>(input).ok()?)
+}
+
+fn check_logged_answer(input: &[u8]) -> Option<()> {
+    check_file(LOGGED_ANSWER_FORMAT, decode::<LoggedAnswer>(input).ok()?)
+}
+
+/// An answer that verifies and excludes no owner has the true result of the statement it names.
+fn check_file(format: FileFormat, saved: impl Signable) -> Option<()> {
     let signed = Signed::sign(saved, FIXTURE.trust.network(), &derive_key("analyst", 0));
-    let answer = verify_answer_file(ANSWER_FORMAT.encode(&signed).into(), &FIXTURE.trust).ok()?;
+    let answer = verify_answer_file(format.encode(&signed).into(), &FIXTURE.trust).ok()?;
     assert_eq!(build_reports(&answer, None).len(), answer.tables().len());
     if answer.excluded().is_empty()
         && let Ok(Some(expected)) = run_query(&answer.summary().statements[0].statement.sql)

@@ -43,6 +43,7 @@ pub const TARGETS: &[Target] = &[
     row_scans::ROW_SCAN,
     rounds::ROUND_RESULTS,
     answers::SAVED_ANSWER,
+    answers::LOGGED_ANSWER,
     row_proofs::SCAN_PROOF,
     row_proofs::TRANSITION_PROOF,
     certificates::CERTIFICATE,

@@ -29,19 +29,25 @@ fn read_inputs() -> Result<(Vec<u8>, Trust)> {
 }
 
 /// Prints all text from the file in quotes, with control characters escaped.
-fn print_answer(Answer { author, checkpoint: (size, root), statements }: Answer) {
+fn print_answer(Answer { author, checkpoint: (size, root), min_cell_count, statements }: Answer) {
     println!("Checkpoint  size {size}, root {}", BASE64_STANDARD.encode(root));
     println!("Saved by    member {author}");
-    for StatementResult { sql, table, included, excluded, coverage } in statements {
+    for StatementResult { sql, assurance, table, included, excluded, coverage } in statements {
         println!(
             "\n{sql:?}\n{:?}",
             Vec::from_iter(table.columns.iter().map(|column| &column.name))
         );
         for row in table.rows {
-            println!("{:?}", Vec::from_iter(row.cells.iter().map(ToString::to_string)));
+            let is_masked = |count| (1..min_cell_count.unwrap_or(0)).contains(count);
+            match row.record_counts.iter().any(is_masked) {
+                true => println!("masked"),
+                false => {
+                    println!("{:?}", Vec::from_iter(row.cells.iter().map(ToString::to_string)))
+                }
+            }
         }
         println!("Coverage    {} of owners, {} of rows", coverage[0], coverage[1]);
         println!("Excluded    {excluded:?}");
-        println!("Verified    each of {} owners has a row proof", included.len());
+        println!("Assurance   {assurance}, over {} owners", included.len());
     }
 }

@@ -8,9 +8,9 @@ use vfq_sql::model::*;
 use crate::binding::{Statement, bind_statement};
 use crate::cells::{MAX_SCAN_GROUPS, decode_cells};
 use crate::checkpoint::Trust;
-use crate::format::{
-    Pin, ReportedReason, RootStatus, RootSummary, RowProof, SavedAnswer, decode_file,
-};
+use crate::format::*;
+use crate::hashing::{Key, Signed};
+use crate::logged;
 use crate::row_proof::verify_row_proof;
 use crate::state::Registry;
 
@@ -27,6 +27,8 @@ pub struct Answer {
     pub author: u32,
     /// The size and the root hash of the log.
     pub checkpoint: (u64, [u8; 32]),
+    /// Whoever shows the results masks the aggregates over fewer records.
+    pub min_cell_count: Option<u64>,
     /// The result of each statement.
     pub statements: Vec<StatementResult>,
 }
@@ -36,7 +38,9 @@ pub struct Answer {
 pub struct StatementResult {
     /// The statement.
     pub sql: String,
-    /// Its result on the committed rows of `included`.
+    /// `proved`, `certified` or `committed`.
+    pub assurance: &'static str,
+    /// Its result, which unless it is `committed` is that on the committed rows of `included`.
     pub table: ResultTable,
     /// The selected owners that are not excluded.
     pub included: Vec<OwnerId>,
@@ -46,48 +50,95 @@ pub struct StatementResult {
     pub coverage: [f64; 2],
 }
 
-/// Verifies the saved answer `file` for the network that `trust` describes.
+/// Verifies the saved, pending or Certified answer `file` for the network that `trust` describes.
 pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
-    let signed = decode_file(file)?;
+    if file.starts_with(logged::HEADER) {
+        return logged::verify_logged_answer(file, trust);
+    }
+    let signed: Signed<SavedAnswer> = decode_file(file, b"vfq-answer\n\x04\x00")?;
     let saved = &signed.body;
     signed.verify("vfq/saved-answer/v4", trust.network(), saved.author)?;
-    ensure!((0.0..=1.0).contains(&saved.min_coverage), "min_coverage is outside 0 to 1");
-
-    // Step 1.
-    let registry = &Registry::verify(&saved.state, trust)?;
-    let author = registry.find_analyst(saved.author).context("the author is not an analyst")?;
-
-    let pinned = saved.pin.as_ref().map(|pin| registry.verify_pin(pin)).transpose()?;
-    let (current, registry) = (registry, pinned.as_ref().map_or(registry, |(_, state)| state));
-
-    // Step 2.
+    let inputs = Inputs::verify(saved.author, &saved.state, &saved.pin, &saved.policy, trust)?;
+    let verifier = Verifier::new(&inputs, &saved.statements, &saved.exclusions)?;
     let count = saved.statements.len();
-    ensure!((1..=MAX_STATEMENTS).contains(&count), "the answer has {count} statements");
     ensure!(saved.row_proofs.len() == count, "each statement needs one list of row proofs");
-    let statements = saved.statements.iter().map(|(sql, plan)| bind_statement(sql, plan, registry));
-    let statements = statements.collect::<Result<Vec<_>>>()?;
-    let scan_count: usize = statements.iter().map(|other| other.plan.row_scans.len()).sum();
-    ensure!(scan_count <= MAX_SCANS, "over {MAX_SCANS} scans");
-
-    let mut verifier = Verifier { saved, registry, statements, excluded: BTreeMap::new() };
-    if let Some((pin, _)) = &pinned {
-        verifier.apply_pin_events(pin, current);
+    let mut results = Vec::new();
+    for (index, proofs) in saved.row_proofs.iter().enumerate() {
+        let mismatch = "the row proofs are not those of the included owners";
+        let result = verifier.compute_result(index, "proved", |plan, owner| {
+            let cells = verifier.verify_cells(plan, owner, proofs.get(&owner).context(mismatch)?);
+            cells.with_context(|| format!("row proof of owner {owner}"))
+        })?;
+        ensure!(proofs.keys().eq(&result.included), mismatch);
+        results.push(result);
     }
-    verifier.exclude_owners()?;
-    let statements = (0..count).map(|index| verifier.compute_result(index));
-    let checkpoint = (saved.state.checkpoint.size, saved.state.checkpoint.root);
-    Ok(Answer { author, checkpoint, statements: statements.collect::<Result<_>>()? })
+    Ok(inputs.build_answer(results))
 }
 
-struct Verifier<'a> {
-    saved: &'a SavedAnswer,
-    registry: &'a Registry<'a>,
-    statements: Vec<Statement<'a>>,
+/// What all statements of a file share.
+pub(crate) struct Inputs<'a> {
+    author: u32,
+    checkpoint: &'a Checkpoint,
+    pub current: Registry<'a>,
+    pinned: Option<(&'a Pin, Registry<'a>)>,
+    policy: &'a Policy,
+}
+
+impl<'a> Inputs<'a> {
+    /// Step 1.
+    pub fn verify(
+        author: Key,
+        state: &'a State,
+        pin: &'a Option<(u32, Records)>,
+        policy: &'a Policy,
+        trust: &'a Trust,
+    ) -> Result<Self> {
+        ensure!((0.0..=1.0).contains(&policy.min_coverage), "min_coverage is outside 0 to 1");
+        let current = Registry::verify(state, trust)?;
+        let author = current.find_analyst(author).context("the author is not an analyst")?;
+        let pinned = pin.as_ref().map(|pin| current.verify_pin(pin)).transpose()?;
+        Ok(Self { author, checkpoint: &state.checkpoint, current, pinned, policy })
+    }
+
+    pub fn build_answer(&self, statements: Vec<StatementResult>) -> Answer {
+        let checkpoint = (self.checkpoint.size, self.checkpoint.root);
+        let (author, min_cell_count) = (self.author, self.policy.min_cell_count);
+        Answer { author, checkpoint, min_cell_count, statements }
+    }
+}
+
+pub(crate) struct Verifier<'a> {
+    inputs: &'a Inputs<'a>,
+    /// The state of the pin, if there is one.
+    pub registry: &'a Registry<'a>,
+    pub statements: Vec<Statement<'a>>,
     /// The first reason to exclude each owner. It applies to all statements.
     excluded: BTreeMap<OwnerId, &'static str>,
 }
 
-impl Verifier<'_> {
+impl<'a> Verifier<'a> {
+    /// Steps 2 and 3.
+    pub fn new(
+        inputs: &'a Inputs<'a>,
+        statements: &'a [(String, Plan)],
+        exclusions: &BTreeMap<OwnerId, ReportedReason>,
+    ) -> Result<Self> {
+        let registry = inputs.pinned.as_ref().map_or(&inputs.current, |(_, state)| state);
+        let count = statements.len();
+        ensure!((1..=MAX_STATEMENTS).contains(&count), "the answer has {count} statements");
+        let statements = statements.iter().map(|(sql, plan)| bind_statement(sql, plan, registry));
+        let statements = statements.collect::<Result<Vec<_>>>()?;
+        let scan_count: usize = statements.iter().map(|other| other.plan.row_scans.len()).sum();
+        ensure!(scan_count <= MAX_SCANS, "over {MAX_SCANS} scans");
+
+        let mut verifier = Self { inputs, registry, statements, excluded: BTreeMap::new() };
+        if let Some((pin, _)) = &inputs.pinned {
+            verifier.apply_pin_events(pin, &inputs.current);
+        }
+        verifier.exclude_owners(exclusions)?;
+        Ok(verifier)
+    }
+
     /// Step 3.
     fn apply_pin_events(&mut self, pin: &Pin, current: &Registry) {
         for ((id, _, pinned), (.., record)) in
@@ -109,7 +160,7 @@ impl Verifier<'_> {
     }
 
     /// Step 3, after any events since the pin.
-    fn exclude_owners(&mut self) -> Result<()> {
+    fn exclude_owners(&mut self, exclusions: &BTreeMap<OwnerId, ReportedReason>) -> Result<()> {
         for (id, _, record) in &self.registry.state.owners {
             let owner = OwnerId(*id);
             let reasons = [
@@ -125,10 +176,10 @@ impl Verifier<'_> {
                 self.excluded.entry(owner).or_insert(reason);
             }
         }
-        for (&owner, &reason) in &self.saved.exclusions {
+        for (&owner, &reason) in exclusions {
             let is_enrolled = (self.registry.state.owners.get(owner.index()))
                 .is_some_and(|row| !row.2.enrollment.body.is_revoked);
-            let is_allowed = self.saved.pin.is_none()
+            let is_allowed = self.inputs.pinned.is_none()
                 || matches!(reason, ReportedReason::NotRequested | ReportedReason::OtherStatement);
             ensure!(
                 is_allowed || !is_enrolled || self.excluded.contains_key(&owner),
@@ -163,7 +214,9 @@ impl Verifier<'_> {
             return [0.0; 2];
         }
         let mut counted = selected.to_vec();
-        counted.retain(|&owner| !(self.saved.counts_only_holders && self.lacks_attribute(owner)));
+        counted.retain(|&owner| {
+            !(self.inputs.policy.counts_only_holders && self.lacks_attribute(owner))
+        });
         let get_row_count = |&owner: &OwnerId| match self.registry.count_rows(owner) {
             0 => self.get_counted_root(owner).map_or(0, |root| root.row_count),
             row_count => row_count,
@@ -193,10 +246,15 @@ impl Verifier<'_> {
         Ok(cells)
     }
 
-    /// Steps 4 to 6 for one statement.
-    fn compute_result(&self, index: usize) -> Result<StatementResult> {
-        let (Statement { sql, plan }, proofs) =
-            (&self.statements[index], &self.saved.row_proofs[index]);
+    /// Steps 4 to 6 for one statement. `get_cells` returns those of each scan that targets an owner.
+    pub fn compute_result(
+        &self,
+        index: usize,
+        assurance: &'static str,
+        get_cells: impl Fn(&BoundPlan, OwnerId) -> Result<Vec<Cells>>,
+    ) -> Result<StatementResult> {
+        let (Statement { sql, plan }, min_coverage) =
+            (&self.statements[index], self.inputs.policy.min_coverage);
         let (mut included, mut excluded) = (Vec::new(), Vec::new());
         for &owner in &plan.selected_owners {
             match self.excluded.get(&owner) {
@@ -205,15 +263,13 @@ impl Verifier<'_> {
             }
         }
         let coverage = self.compute_coverage(&plan.selected_owners, &included);
-        let is_covered = coverage.iter().all(|&share| share >= self.saved.min_coverage);
+        let is_covered = coverage.iter().all(|&share| share >= min_coverage);
         ensure!(!included.is_empty() || excluded.is_empty(), "coverage has no owner");
-        ensure!(is_covered, "coverage {coverage:?} is below {}", self.saved.min_coverage);
+        ensure!(is_covered, "coverage {coverage:?} is below {min_coverage}");
 
-        ensure!(proofs.keys().eq(&included), "the row proofs are not those of the included owners");
         let mut scans = vec![Groups::new(); plan.row_scans.len()];
-        for (&owner, proof) in proofs {
-            let cells = self.verify_cells(plan, owner, proof);
-            let cells = cells.with_context(|| format!("row proof of owner {owner}"))?;
+        for &owner in &included {
+            let cells = get_cells(plan, owner)?;
             for ((scan_index, _, partition), cells) in list_scans(plan, owner).zip(cells) {
                 for (values, totals) in cells {
                     scans[scan_index]
@@ -224,12 +280,16 @@ impl Verifier<'_> {
             }
         }
         let (sql, table) = (sql.to_string(), evaluate_plan(plan, &scans)?.table?);
-        Ok(StatementResult { sql, table, included, excluded, coverage })
+        let assurance = if included.is_empty() { "committed" } else { assurance };
+        Ok(StatementResult { sql, assurance, table, included, excluded, coverage })
     }
 }
 
 /// Iterates over the scans that target `owner`, each with its index and the owner's partition.
-fn list_scans(plan: &BoundPlan, owner: OwnerId) -> impl Iterator<Item = (usize, &RowScan, u32)> {
+pub(crate) fn list_scans(
+    plan: &BoundPlan,
+    owner: OwnerId,
+) -> impl Iterator<Item = (usize, &RowScan, u32)> {
     plan.row_scans.iter().enumerate().filter_map(move |(index, BoundRowScan { scan, targets })| {
         let &(_, partition) = targets.iter().find(|&&(target, _)| target == owner)?;
         Some((index, scan, partition))

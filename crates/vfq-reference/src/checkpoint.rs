@@ -75,12 +75,52 @@ impl Checkpoint {
         entry: impl Serialize,
         proof: &[Hash],
     ) -> Result<()> {
-        let (leaf_prefix, leaf_format, is_continued) = (0u8, 1u8, false);
-        let leaf = Sha256::digest(encode(&(leaf_prefix, leaf_format, is_continued, entry))).into();
-        let root = compute_merkle_root(self.size, [(index, leaf)].into(), proof, hash_children)?;
-        ensure!(root == self.root, "the log has another entry at index {index}");
+        verify_inclusion((self.size, self.root), index, entry, proof)
+    }
+
+    /// Checks that the log starts with the tree of `size` and `root`, by RFC 9162, section 2.1.4.2.
+    pub fn verify_prefix(&self, (size, root): (u64, Hash), proof: &[Hash]) -> Result<()> {
+        let error = format!("the tree of size {size} is not a prefix of the log");
+        ensure!((1..=self.size).contains(&size), error);
+        if size == self.size {
+            ensure!(proof.is_empty() && root == self.root, error);
+            return Ok(());
+        }
+        let mut proof = size.is_power_of_two().then_some(&root).into_iter().chain(proof).copied();
+        let shift = (size - 1).trailing_ones();
+        let (mut old_index, mut new_index) = ((size - 1) >> shift, (self.size - 1) >> shift);
+        let mut old_node = proof.next().context(error.clone())?;
+        let mut new_node = old_node;
+        for sibling in proof {
+            ensure!(new_index != 0, error);
+            if old_index % 2 == 1 || old_index == new_index {
+                old_node = hash_children(sibling, old_node);
+                new_node = hash_children(sibling, new_node);
+                while old_index % 2 == 0 && old_index != 0 {
+                    (old_index, new_index) = (old_index / 2, new_index / 2);
+                }
+            } else {
+                new_node = hash_children(new_node, sibling);
+            }
+            (old_index, new_index) = (old_index / 2, new_index / 2);
+        }
+        ensure!((old_node, new_node, new_index) == (root, self.root, 0), error);
         Ok(())
     }
+}
+
+/// Checks that the leaf at `index` of the tree with `size` and `root` holds the whole of `entry`.
+pub fn verify_inclusion(
+    (size, root): (u64, Hash),
+    index: u64,
+    entry: impl Serialize,
+    proof: &[Hash],
+) -> Result<()> {
+    let (leaf_prefix, leaf_format, is_continued) = (0u8, 1u8, false);
+    let leaf = Sha256::digest(encode(&(leaf_prefix, leaf_format, is_continued, entry))).into();
+    let computed = compute_merkle_root(size, [(index, leaf)].into(), proof, hash_children)?;
+    ensure!(computed == root, "the log has another entry at index {index}");
+    Ok(())
 }
 
 fn are_keys_valid(keys: &NamedKeys) -> bool {

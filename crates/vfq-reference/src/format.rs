@@ -4,20 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::marker::PhantomData;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use vfq_sql::model::{Attribute, AttributeId, Level, OwnerId, Predicate, Resolution};
 
 use crate::hashing::{Hash, Key, Signature, Signed, encode};
 
-/// Decodes `file`, which must be the only encoding of its content.
-pub fn decode_file(file: &[u8]) -> Result<Signed<SavedAnswer>> {
+/// Decodes `file`, which must start with `header` and be the only encoding of its content.
+pub fn decode_file<T: Serialize + DeserializeOwned>(file: &[u8], header: &[u8]) -> Result<T> {
     let (content, checksum) = file.split_last_chunk().context("the file has no checksum")?;
     ensure!(blake3::hash(content).as_bytes() == checksum, "the checksum does not match");
-    let Some([4, 0, body @ ..]) = content.strip_prefix(b"vfq-answer\n") else {
-        bail!("the file is not a saved answer of version 4");
-    };
+    let body = content.strip_prefix(header).context("the file has another kind or version")?;
     let answer = postcard::from_bytes(body)?;
     ensure!(encode(&answer) == body, "the encoding is not canonical");
     Ok(answer)
@@ -27,13 +25,19 @@ pub fn decode_file(file: &[u8]) -> Result<Signed<SavedAnswer>> {
 pub struct SavedAnswer {
     pub author: Key,
     pub state: State,
-    pub min_coverage: f64,
-    pub counts_only_holders: bool,
+    pub policy: Policy,
     pub statements: Vec<(String, Plan)>,
     pub exclusions: BTreeMap<OwnerId, ReportedReason>,
     pub row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
     /// The identifier and the state of the pin.
     pub pin: Option<(u32, Records)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Policy {
+    pub min_coverage: f64,
+    pub counts_only_holders: bool,
+    pub min_cell_count: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +69,7 @@ pub enum ReportedReason {
     OtherStatement,
     CrossCheckFailed,
     NotRequested,
+    Uncertified,
 }
 
 #[derive(Serialize, Deserialize)]

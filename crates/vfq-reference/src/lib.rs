@@ -10,6 +10,7 @@
 //! | `binding` | saved-answers.md, "Binding" |
 //! | `bits`, `cells` | row-index.md, "Encoding of cells" |
 //! | `row_proof` | row-proofs.md |
+//! | `logged` | certified-answers.md |
 
 #![forbid(unsafe_code)]
 
@@ -20,6 +21,7 @@ mod cells;
 mod checkpoint;
 mod format;
 mod hashing;
+mod logged;
 mod row_proof;
 mod state;
 

@@ -3,6 +3,7 @@
 //! It runs the real admission rules and builds updates with the coordinator's code. It checks
 //! signatures, but not the evidence in fraud reports and challenge answers.
 
+mod attestations;
 mod results;
 mod rounds;
 mod views;
@@ -39,7 +40,7 @@ pub const OWNER_REGIONS: [&str; 4] = ["northeast", "midwest", "south", "west"];
 const SEAL_INTERVAL_MS: u64 = 100;
 
 /// Derives the key of the party with `index` in `role`: `steward` (index 0), `registry`,
-/// `analyst`, `coordinator` or `owner`.
+/// `analyst`, `coordinator`, `certifier` or `owner`.
 pub fn derive_key(role: &str, index: u32) -> SecretKey {
     SecretKey::from_seed(hash_value("vfq/test-key/v1", &(role, index)).0)
 }

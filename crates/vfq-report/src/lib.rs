@@ -15,7 +15,9 @@ use vfq_client::{Answer, AnswerStats, Assurance, Basis, Coverage, CoverageScope,
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::OwnerId;
 use vfq_verify::VerifiedState;
-use vfq_verify::answer::{AnswerSummary, StatementSummary};
+use vfq_verify::answer::{
+    AnswerSummary, ExclusionReason, Finality, ReportedReason, StatementSummary,
+};
 
 pub use self::excerpt::format_with_excerpt;
 pub use self::grid::{Field, Grid, escape_for_spreadsheet, escape_for_terminal};
@@ -32,6 +34,9 @@ pub struct Report {
     pub coverage_scope: CoverageScope,
     pub basis: Basis,
     pub assurance: Assurance,
+    /// For a Certified result, whether it differs from the Committed one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub values_changed: Option<bool>,
     pub max_unproved_share: f64,
     /// For a saved answer, the name of the analyst who signed it. Format version 1 has none.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -65,6 +70,8 @@ pub struct Report {
     is_grouped_by_owner: bool,
     #[serde(skip)]
     has_outer_select: bool,
+    #[serde(skip)]
+    finality: Option<Finality>,
 }
 
 impl Report {
@@ -158,8 +165,10 @@ pub fn report_discredited_owners(
 }
 
 /// Returns one report for each statement. With `min_cell_count`, every count, sum and average
-/// over at least one but fewer than that many records is masked.
+/// over at least one but fewer than that many records is masked. A file can require a
+/// greater count.
 pub fn build_reports(answer: &Answer, min_cell_count: Option<u64>) -> Vec<Report> {
+    let min_cell_count = min_cell_count.max(answer.min_cell_count());
     let mut reports = build_summary_reports(answer.summary(), &answer.stats, min_cell_count);
     let state = answer.summary().state.to_current();
     let author = answer.saved_by().and_then(|member| state.get_member(member));
@@ -167,8 +176,7 @@ pub fn build_reports(answer: &Answer, min_cell_count: Option<u64>) -> Vec<Report
     for (report, (statement, table)) in reports.iter_mut().zip(results) {
         report.saved_by =
             answer.is_saved().then(|| author.map(|record| record.enrollment.body.name.clone()));
-        report.table =
-            Some(ReportTable::new(table, &statement.query, &report.included, min_cell_count));
+        report.table = Some(ReportTable::new(table, statement, min_cell_count));
     }
     reports
 }
@@ -229,7 +237,18 @@ fn build_report(
             summary::format_ids(&retracting_ids)
         ));
     }
+    if statement.has_changed {
+        let uncertified = ExclusionReason::Reported(ReportedReason::Uncertified);
+        let ids = owners.excluded.iter().filter(|it| it.reason == uncertified).map(|it| it.owner.0);
+        warnings.push(format!(
+            "the values differ from the Committed answer, because these owners were not certified: {}",
+            summary::format_ids(&Vec::from_iter(ids))
+        ));
+    }
     Report {
+        values_changed: (statement.finality == Some(Finality::Certified))
+            .then_some(statement.has_changed),
+        finality: statement.finality,
         sql: statement.statement.sql.clone(),
         min_coverage: summary.policy.min_coverage,
         coverage_scope: summary.policy.scope,

@@ -5,7 +5,7 @@ use std::iter::{once, repeat};
 
 use chrono::DateTime;
 use vfq_client::{Assurance, Basis, Coverage, CoverageScope, MAX_CHECKPOINT_AGE, PROVE_NONE};
-use vfq_verify::answer::MAX_UNPROVED_RECORDS;
+use vfq_verify::answer::{Finality, MAX_UNPROVED_RECORDS};
 
 use crate::{CLAIM_LABEL, Report, escape_for_terminal};
 
@@ -68,10 +68,11 @@ impl Report {
         lines
     }
 
-    /// Returns "Verified" if every included owner has a row proof, and otherwise "Committed".
+    /// Returns the name of the level.
     pub fn get_assurance_label(&self) -> &'static str {
         match self.assurance {
             Assurance::Proved => "Verified",
+            Assurance::Certified => "Certified",
             Assurance::Committed => "Committed",
         }
     }
@@ -85,6 +86,19 @@ impl Report {
             return vec![
                 "every included owner has proved its contribution against its rows".into(),
             ];
+        }
+        if let Some(finality) = self.finality {
+            let claim =
+                "the log holds these contributions, and only the analyst vouches for their origin";
+            return match finality {
+                Finality::Certified => vec![
+                    "three certifiers attest that each included owner's contribution matches its rows".into(),
+                ],
+                Finality::Pending => vec![claim.into(), "pending: `vfq finalize` makes it Certified".into()],
+                Finality::Uncertifiable(reason) => {
+                    vec![claim.into(), format!("it stays Committed, because {reason}")]
+                }
+            };
         }
         let percentage = (self.max_unproved_share * 1e8).round() / 1e6;
         let claimants = self.table.iter().flat_map(|table| &table.claimants);

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use serde::{Serialize, Serializer};
 use vfq_core::ids::OwnerId;
-use vfq_plan::query::{Query, Term};
+use vfq_plan::query::Term;
 use vfq_plan::table::{Cell, ResultColumn, ResultTable};
+use vfq_verify::answer::{Assurance, StatementSummary};
 
-use crate::{Field, Grid, IncludedOwners};
+use crate::{Field, Grid};
 
 /// The text beside each of [`ReportTable::claimed_rows`].
 pub const CLAIM_LABEL: &str = "own claim";
@@ -48,8 +49,7 @@ pub struct Masking {
 impl ReportTable {
     pub(super) fn new(
         table: &ResultTable,
-        query: &Query,
-        included: &IncludedOwners,
+        statement: &StatementSummary,
         min_cell_count: Option<u64>,
     ) -> Self {
         let mut rows: Vec<_> = table.rows.iter().map(|row| row.cells.clone()).collect();
@@ -57,11 +57,14 @@ impl ReportTable {
         for &(row, column) in masking.iter().flat_map(|masking| &masking.cells) {
             rows[row][column] = Cell::Null;
         }
-        let is_unproved = |owner: &OwnerId| included.proved.binary_search(owner).is_err();
-        let (claimed_rows, claimants) = if query.is_derived_from_owner_rows() {
+        let is_unproved = |owner: &OwnerId| {
+            statement.assurance() == Assurance::Committed
+                && statement.proved.binary_search(owner).is_err()
+        };
+        let (claimed_rows, claimants) = if statement.query.is_derived_from_owner_rows() {
             // Any owner's row can change, add or displace any row of an outer `SELECT`.
             let claimants =
-                BTreeSet::from_iter(included.owners.iter().copied().filter(is_unproved));
+                BTreeSet::from_iter(statement.owners.included.iter().copied().filter(is_unproved));
             ((0..rows.len()).filter(|_| !claimants.is_empty()).collect(), claimants)
         } else {
             let rows = table.rows.iter().enumerate();

@@ -41,8 +41,11 @@ pub struct QueryOptions {
     /// With a pin, the only owners to include. The query fails if it cannot include one of them.
     pub owners: Option<BTreeSet<OwnerId>>,
     /// Called while the query waits for row proofs, or for the owners of its pin.
-    pub on_progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,
+    pub on_progress: Option<ProgressCallback>,
 }
+
+/// Receives the progress of an operation.
+pub type ProgressCallback = Arc<dyn Fn(Progress) + Send + Sync>;
 
 /// The row proofs, or the owners of its pin, that a query is waiting for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -57,6 +60,10 @@ pub struct Progress {
 impl Progress {
     pub(crate) fn for_proofs(finished_count: usize, proof_count: usize) -> Self {
         Self { finished_count, proof_count, subject: "row proofs" }
+    }
+
+    pub(crate) fn for_subject(subject: &'static str, finished_count: usize, count: usize) -> Self {
+        Self { finished_count, proof_count: count, subject }
     }
 
     pub(crate) fn for_results(finished_count: usize, owner_count: usize) -> Self {
@@ -94,7 +101,7 @@ impl Default for QueryOptions {
 }
 
 impl QueryOptions {
-    pub(super) fn get_policy(&self) -> CoveragePolicy {
+    pub(crate) fn get_policy(&self) -> CoveragePolicy {
         CoveragePolicy { min_coverage: self.min_coverage, scope: self.coverage_scope }
     }
 

@@ -163,6 +163,8 @@ impl BoundStatement {
         });
         StatementSummary {
             partly_proved: Vec::new(),
+            finality: None,
+            has_changed: false,
             statement: self.statement.clone(),
             query: self.plan.query().clone(),
             attributes: self.plan.required_attributes.clone(),

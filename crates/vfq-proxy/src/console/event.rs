@@ -127,7 +127,7 @@ impl From<&Report> for Status {
             _ if report.table.is_none() => ("Refused", "warning"),
             _ if is_discredited => ("Discredited", "danger"),
             Assurance::Committed => (report.get_assurance_label(), "warning"),
-            Assurance::Proved => (report.get_assurance_label(), "success"),
+            Assurance::Certified | Assurance::Proved => (report.get_assurance_label(), "success"),
         };
         let pin = report.pin.as_ref().map(|pin| format!(" · historical, at pin {}", pin.name));
         Self { label: format!("{label}{}", pin.unwrap_or_default()), severity }

@@ -1,5 +1,6 @@
 //! Compares the reference verifier with the one that `vfq verify` runs.
 
+mod certified;
 mod commitments;
 mod false_contributions;
 mod mutations;
@@ -8,9 +9,10 @@ mod proof_rule;
 mod valid_answers;
 
 use rand::Rng;
-use vfq_client::{ANSWER_FORMAT, SavedAnswer, verify_answer_file};
+use vfq_client::{ANSWER_FORMAT, Assurance, SavedAnswer, verify_answer_file};
 use vfq_core::encoding::encode;
 use vfq_core::keys::{SecretKey, Signable};
+use vfq_files::FileFormat;
 use vfq_reference::{Answer, StatementResult, verify_answer};
 use vfq_replica::testing::{ORIGIN, derive_key};
 use vfq_verify::Trust;
@@ -24,10 +26,14 @@ fn build_trust() -> Trust {
 
 /// Returns the file in which `key` signs `body`, which need not be a valid encoding.
 fn sign_file(body: &[u8], key: &SecretKey) -> Vec<u8> {
-    let prefix = encode(&(SavedAnswer::DOMAIN, build_trust().network()));
+    sign_file_as(ANSWER_FORMAT, SavedAnswer::DOMAIN, body, key)
+}
+
+fn sign_file_as(format: FileFormat, domain: &str, body: &[u8], key: &SecretKey) -> Vec<u8> {
+    let prefix = encode(&(domain, build_trust().network()));
     let signature = key.sign_bytes(blake3::hash(&[&prefix, body].concat()).as_bytes());
-    let version = ANSWER_FORMAT.version.to_le_bytes();
-    let content = [ANSWER_FORMAT.magic, &version, body, &signature.to_bytes()].concat();
+    let version = format.version.to_le_bytes();
+    let content = [format.magic, &version, body, &signature.to_bytes()].concat();
     [&content[..], blake3::hash(&content).as_bytes()].concat()
 }
 
@@ -52,10 +58,14 @@ fn compare_on_file(file: &[u8], trust: &Trust, case: &str) -> Result<Answer, Err
 }
 
 fn convert_answer(answer: &vfq_client::Answer) -> Answer {
-    assert!(answer.is_proved());
     let statements = answer.summary().statements.iter().zip(answer.tables());
     let statements = statements.map(|(summary, table)| StatementResult {
         sql: summary.statement.sql.clone(),
+        assurance: match summary.assurance() {
+            Assurance::Committed => "committed",
+            Assurance::Certified => "certified",
+            Assurance::Proved => "proved",
+        },
         table: table.clone(),
         included: summary.owners.included.to_vec(),
         excluded: (summary.owners.excluded.iter())
@@ -66,6 +76,7 @@ fn convert_answer(answer: &vfq_client::Answer) -> Answer {
     Answer {
         author: answer.saved_by().unwrap().0,
         checkpoint: (answer.checkpoint().size(), answer.checkpoint().root().0),
+        min_cell_count: answer.min_cell_count(),
         statements: statements.collect(),
     }
 }

@@ -46,7 +46,7 @@ const RESET_OWNER: OwnerId = OwnerId(15);
 const REVOKED_OWNER: OwnerId = OwnerId(16);
 const EMPTY_OWNER: OwnerId = OwnerId(17);
 
-const POLICY: CoveragePolicy = CoveragePolicy { min_coverage: 0.0, scope: CoverageScope::All };
+pub const POLICY: CoveragePolicy = CoveragePolicy { min_coverage: 0.0, scope: CoverageScope::All };
 
 pub static NETWORK: LazyLock<Network> = LazyLock::new(Network::new);
 
@@ -142,6 +142,7 @@ impl Network {
             author: derive_key("analyst", 0).public_key(),
             state: committed.state().with_roots(roots).unwrap().to_update(),
             policy: POLICY,
+            min_cell_count: None,
             statements,
             exclusions: others.map(|id| (id, ReportedReason::Offline)).collect(),
             row_proofs: row_proofs.collect(),

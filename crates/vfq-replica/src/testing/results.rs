@@ -16,7 +16,7 @@ use vfq_core::row_scan::RowScan;
 use vfq_core::sync::{Nonce, PrefixProof, SyncScope};
 use vfq_verify::answer::AnswerVerifier;
 use vfq_verify::results::{CheckedBlocks, EntryHistory, LaneVerifier, VerifiedRound};
-use vfq_verify::{Trust, VerifiedState};
+use vfq_verify::{PinnedState, Trust, VerifiedState};
 
 use super::{TestRegistry, derive_key};
 
@@ -33,7 +33,7 @@ pub struct TestRound {
     pub round: VerifiedRound,
     /// The analyst's pair keys, by owner id.
     pub keys: Vec<Option<PairKey>>,
-    log: MerkleWindow<LogHasher>,
+    pub(super) log: MerkleWindow<LogHasher>,
     links: Vec<CheckpointLink>,
     logged_owners: OwnerSet,
 }
@@ -66,7 +66,7 @@ impl TestRound {
         };
         edit_request(&mut request);
         let digest = request.compute_digest(registry.state().network());
-        let mut content = Round::default();
+        let mut content = Round { pin: request.pin, ..Round::default() };
         for (scan, owners) in request.scans.clone() {
             let (lane, askers) =
                 (&mut content.lanes[0], vec![Asker { analyst, subscription, request: digest }]);
@@ -79,7 +79,13 @@ impl TestRound {
             (registry.log_round(&content).1, Trust::from_catalog(registry.state().catalog()));
         let state =
             VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Summary, 0));
-        let state = state.expect("the registry is honest");
+        let mut state = state.expect("the registry is honest");
+        if let Some((id, pinned)) = content.pin.zip(registry.state().select_root_state(content.pin))
+        {
+            let pinned =
+                PinnedState::verify(&trust, state.catalog(), id, &pinned.summary_delta_since(0));
+            state = pinned.and_then(|it| state.select_pin(&it)).expect("the pin is active");
+        }
         let round = VerifiedRound::verify(&trust, &state, proof.clone(), &mut Default::default());
         let keys = state.owners().map(|record| Some(PairKey(hash_value("test", &record.id()).0)));
         Self {
@@ -102,7 +108,7 @@ impl TestRound {
 
     /// Returns what an honest `owner`, which must have a root, tags for the scan at `position`.
     pub fn build_subject(&self, position: u32, owner: OwnerId) -> TagSubject {
-        let summary = self.round.state().owner_summaries()[owner.index()];
+        let summary = self.round.root_state().owner_summaries()[owner.index()];
         TagSubject {
             context: compute_context(&self.round.manifest_digest(), Lane::Fast, position),
             scan: self.proof.manifest.lanes[0][position as usize].scan,
@@ -213,7 +219,7 @@ impl TestRound {
         let coordinators = round.routes().get_coordinators().iter().enumerate();
         let entries = coordinators.map(|(index, coordinator)| {
             let mut owners = coordinator.get_primary_owners().to_vec();
-            owners.retain(|&owner| round.state().get_root_digest(owner).is_some());
+            owners.retain(|&owner| round.root_state().get_root_digest(owner).is_some());
             let blocks = verifier.scans().iter().map(|scan| {
                 let cells = Vec::from_iter(owners.iter().map(|&id| get_cells(&scan.digest(), id)));
                 let results = cells.iter().map(|cells| Some(ScanResult::Cells(cells)));

@@ -40,7 +40,7 @@ use self::error::{Diagnostic, Translation};
 pub use self::literal::has_abbreviated_year;
 pub use self::parameters::{BoundSql, Parameter, Template};
 use self::scalar::Scope;
-pub use self::script::split_statements;
+pub use self::script::{split_script, split_statements};
 pub use self::spelling::LiteralRules;
 pub use self::tokens::{MAX_LITERALS, MAX_SQL_BYTES};
 use self::tokens::{estimate_stack_bytes, tokenize_statement};

@@ -20,7 +20,15 @@ const STACK_BYTES_PER_OPERATOR: usize = 4 << 10;
 
 /// Returns the tokens of `sql`, each with its byte range.
 pub(super) fn locate_tokens(sql: &str) -> Result<Vec<(Token, Range<usize>)>, SqlError> {
-    let tokens = tokenize_text(sql, false).map_err(|diagnostic| diagnostic.into_error(sql))?;
+    locate_script_tokens(sql, MAX_SQL_BYTES)
+}
+
+/// Like [`locate_tokens`], for up to `max_bytes`.
+pub(super) fn locate_script_tokens(
+    sql: &str,
+    max_bytes: usize,
+) -> Result<Vec<(Token, Range<usize>)>, SqlError> {
+    let tokens = tokenize_text(sql, false, max_bytes).map_err(|it| it.into_error(sql))?;
     let (mut characters, mut current) = (sql.char_indices(), Location::new(1, 1));
     let mut advance_to = |target: Location| {
         while current < target
@@ -40,7 +48,7 @@ pub(super) fn locate_tokens(sql: &str) -> Result<Vec<(Token, Range<usize>)>, Sql
 
 /// Returns the tokens of one statement.
 pub(super) fn tokenize_statement(sql: &str, is_legacy: bool) -> Translation<Vec<TokenWithSpan>> {
-    let tokens = tokenize_text(sql, is_legacy)?;
+    let tokens = tokenize_text(sql, is_legacy, MAX_SQL_BYTES)?;
     check_limit("literals", tokens.iter().filter(|token| is_literal(token)).count(), MAX_LITERALS)?;
     check_limit("tokens", tokens.len(), MAX_TOKENS)?;
     Ok(tokens)
@@ -53,8 +61,8 @@ pub(super) fn estimate_stack_bytes(tokens: &[TokenWithSpan]) -> usize {
 }
 
 /// Returns the tokens of `sql` without white space and comments.
-fn tokenize_text(sql: &str, is_legacy: bool) -> Translation<Vec<TokenWithSpan>> {
-    check_limit("bytes", sql.len(), MAX_SQL_BYTES)?;
+fn tokenize_text(sql: &str, is_legacy: bool, max_bytes: usize) -> Translation<Vec<TokenWithSpan>> {
+    check_limit("bytes", sql.len(), max_bytes)?;
     let mut tokens = Tokenizer::new(&DuckDbDialect {}, sql).tokenize_with_location()?;
     if !is_legacy && let Some(comment) = tokens.iter().find(|token| is_multiline_comment(token)) {
         let message = "a -- comment must end with a line feed, not with only a carriage return";

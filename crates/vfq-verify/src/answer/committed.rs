@@ -185,7 +185,7 @@ impl CommittedAnswer {
             summary: self.summarize(),
             tables,
             committed: self,
-            legacy_checkpoints: Vec::new(),
+            other_checkpoints: Vec::new(),
         })
     }
 
@@ -295,6 +295,8 @@ impl CommittedAnswer {
             partly_proved: partly_proved.collect(),
             proved,
             owners,
+            finality: None,
+            has_changed: false,
         }
     }
 }

@@ -89,6 +89,8 @@ pub enum ReportedReason {
     CrossCheckFailed,
     /// The analyst has asked for the owners of an earlier answer, which lacks this one.
     NotRequested,
+    /// The owner has contributed, but too few certifiers have attested that in time.
+    Uncertified,
 }
 
 impl ExclusionReason {
@@ -143,6 +145,7 @@ impl fmt::Display for ExclusionReason {
             Self::CrossCheckFailed | Self::Reported(ReportedReason::CrossCheckFailed) => {
                 "cross_check_failed"
             }
+            Self::Reported(ReportedReason::Uncertified) => "uncertified",
             Self::Reported(ReportedReason::Offline) => "offline",
             Self::Reported(ReportedReason::Stalled) => "stalled",
             Self::Reported(ReportedReason::Declined) => "declined",

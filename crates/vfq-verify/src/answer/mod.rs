@@ -9,6 +9,7 @@ mod accepted_statement;
 mod committed;
 mod coverage;
 mod exclusion;
+pub mod logged;
 mod partial_proofs;
 mod participants;
 mod pinned;
@@ -31,5 +32,7 @@ pub use proof_rule::{MAX_UNPROVED_RECORDS, PROVE_ALL, PROVE_NONE};
 pub use saved::RowProofVerifier;
 pub use scan_results::{RoundContributions, ScanResults};
 pub use slots::{ContributionError, ScanContributions, Slots};
-pub use verified::{AnswerSummary, Assurance, Basis, Statement, StatementSummary, VerifiedAnswer};
+pub use verified::{
+    AnswerSummary, Assurance, Basis, Finality, Statement, StatementSummary, VerifiedAnswer,
+};
 pub use verifier::{AnswerError, AnswerVerifier, MAX_SCANS, MAX_STATEMENTS, validate_request};

@@ -40,6 +40,11 @@ impl RoundContributions {
         let index = self.entries.binary_search_by_key(&owner, |&(owner, _)| owner).ok()?;
         Some(&self.entries[index].1)
     }
+
+    /// Iterates over the entry of each owner with cells.
+    pub(super) fn list_entries(&self) -> impl Iterator<Item = &LoggedEntry> {
+        self.entries.iter().map(|(_, entry)| &**entry)
+    }
 }
 
 /// The well-formed cells of one row scan, by owner.

@@ -10,6 +10,7 @@ use vfq_plan::Plan;
 use vfq_plan::query::Query;
 use vfq_plan::table::ResultTable;
 
+use super::logged::Uncertifiable;
 use super::{
     AcceptedStatement, CommittedAnswer, Coverage, CoveragePolicy, CoverageReport, Exclusion,
     ExclusionReason, PROVE_NONE, Participants, ReportedReason, RoundContributions,
@@ -53,8 +54,21 @@ pub enum Basis {
 pub enum Assurance {
     /// Each is authenticated and logged. Some have no row proof, or there is no contribution.
     Committed,
-    /// Each also equals the statement's result on its owner's committed rows.
+    /// Three certifiers attest that each equals the statement's result on its owner's committed rows.
+    Certified,
+    /// A row proof shows that of each.
     Proved,
+}
+
+/// The stage of a result that was computed from logged blocks in a file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Finality {
+    /// It awaits attestations.
+    Pending,
+    /// It stays Committed.
+    Uncertifiable(Uncertifiable),
+    /// Every contribution has its attestations.
+    Certified,
 }
 
 /// Everything about an answer except its values. A refusal has only this.
@@ -91,15 +105,20 @@ pub struct StatementSummary {
     pub partly_proved: Vec<OwnerId>,
     /// The total count that each owner had claimed that is excluded because of its row proof.
     pub claimed_counts: BTreeMap<OwnerId, u64>,
+    /// Has a value if the result is that of a pending or Certified file.
+    pub finality: Option<Finality>,
+    /// Whether the exclusion of uncertified owners has changed the pending result.
+    pub has_changed: bool,
 }
 
 impl StatementSummary {
-    /// Returns whether the result includes owners, and each has a row proof.
+    /// Returns what is known about the contributions.
     pub fn assurance(&self) -> Assurance {
-        if self.proved == self.owners.included && !self.proved.is_empty() {
-            Assurance::Proved
-        } else {
-            Assurance::Committed
+        match self.finality {
+            _ if self.owners.included.is_empty() => Assurance::Committed,
+            _ if self.proved == self.owners.included => Assurance::Proved,
+            Some(Finality::Certified) => Assurance::Certified,
+            _ => Assurance::Committed,
         }
     }
 }
@@ -113,8 +132,8 @@ pub struct VerifiedAnswer {
     pub(super) summary: AnswerSummary,
     pub(super) tables: Vec<ResultTable>,
     pub(super) committed: CommittedAnswer,
-    /// The checkpoints that log the results of an answer whose contributions are not kept.
-    pub(super) legacy_checkpoints: Vec<VerifiedCheckpoint>,
+    /// The later checkpoints of a file, which log its results.
+    pub(super) other_checkpoints: Vec<VerifiedCheckpoint>,
 }
 
 impl VerifiedAnswer {
@@ -134,7 +153,16 @@ impl VerifiedAnswer {
             evaluations: Vec::new(),
             retracting_owners: BTreeSet::new(),
         };
-        Self { summary, tables, committed, legacy_checkpoints }
+        Self { summary, tables, committed, other_checkpoints: legacy_checkpoints }
+    }
+
+    /// Adds the results of `other`, which has the same state. No contribution is kept.
+    pub(super) fn append_results(&mut self, other: Self) {
+        let share = &mut self.summary.max_unproved_share;
+        *share = share.max(other.summary.max_unproved_share);
+        self.summary.statements.extend(other.summary.statements);
+        self.tables.extend(other.tables);
+        self.committed.statements.clear();
     }
 
     /// Returns the checkpoint, the statements and their owners.
@@ -178,11 +206,11 @@ impl VerifiedAnswer {
         self.summary.state.checkpoint()
     }
 
-    /// Returns the answer's checkpoint and those that log the results of an earlier format, by
+    /// Returns the answer's checkpoint and those that log the results of a file, by
     /// ascending size. The later ones extend the first, but could still begin a fork.
     pub fn list_checkpoints(&self) -> Vec<&VerifiedCheckpoint> {
         let mut checkpoints =
-            Vec::from_iter(self.legacy_checkpoints.iter().chain([self.checkpoint()]));
+            Vec::from_iter(self.other_checkpoints.iter().chain([self.checkpoint()]));
         checkpoints.sort_by_key(|checkpoint| (checkpoint.size(), checkpoint.root()));
         checkpoints.dedup_by_key(|checkpoint| checkpoint.root());
         checkpoints

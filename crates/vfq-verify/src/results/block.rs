@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
+use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{
     Block, LoggedBlocks, PairKey, Refusal, ResultTag, ScanResult, TagSubject, TaggedBlock,
     compute_context,
@@ -50,6 +51,17 @@ pub struct LoggedEntry {
     pub index: u64,
     /// The checkpoint.
     pub checkpoint: VerifiedCheckpoint,
+    pub(crate) inclusion_proof: Vec<Hash>,
+    pub(crate) content: EntryContent,
+}
+
+/// What a request has received of an entry's tree.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct EntryContent {
+    /// Each block with its position and the owners of its items, by ascending position.
+    pub blocks: Vec<(u32, OwnerSet, Block)>,
+    /// The multiproof of those positions.
+    pub siblings: Vec<Hash>,
 }
 
 /// One owner's item of a [`CheckedBlock`].
@@ -74,13 +86,14 @@ pub enum ResultStatus {
 
 impl CheckedBlock {
     /// Checks the tags of `tagged`, which must have an item for each of the ascending `owners`, and
-    /// returns its digest too. `keys` is indexed by owner id.
+    /// returns its digest too. It adds the block to `content`. `keys` is indexed by owner id.
     pub(super) fn check_tags(
         round: &VerifiedRound,
         location: &ScanLocation,
         owners: &[OwnerId],
         TaggedBlock { position, block, tags, withheld_reasons }: TaggedBlock,
         keys: &[Option<PairKey>],
+        content: &mut EntryContent,
     ) -> Result<(Self, Hash), RoundError> {
         let malformed = || RoundError::MalformedBlock(position);
         let context = compute_context(&round.manifest_digest(), location.lane().lane, position);
@@ -112,7 +125,9 @@ impl CheckedBlock {
         if !remainder.is_empty() || !tags.is_empty() || reasons.next().is_some() {
             return Err(malformed());
         }
-        let digest = block.compute_digest(&context, &owners.iter().copied().collect());
+        let owners = owners.iter().copied().collect();
+        let digest = block.compute_digest(&context, &owners);
+        content.blocks.push((position, owners, block.clone()));
         Ok((Self::new(round, location, block.body, items), digest))
     }
 

@@ -11,6 +11,7 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::merkle::{MerkleError, MultiproofLayout};
 use vfq_core::round::{EntryBlocks, EntryInclusion, LaneId, OwnerOpening, PairKey};
 
+use super::block::EntryContent;
 use super::{
     CheckedBlock, EntryHistory, LoggedEntry, OpenedResult, RoundError, ScanLocation, VerifiedRound,
 };
@@ -34,6 +35,7 @@ pub struct CheckedBlocks {
     /// The root that the entry must have, unless every block is withheld.
     root: Option<Hash>,
     blocks: Vec<CheckedBlock>,
+    content: EntryContent,
 }
 
 impl LaneVerifier {
@@ -73,12 +75,13 @@ impl LaneVerifier {
         let mut received = blocks.into_iter().peekable();
         let mut withheld_positions = withheld_positions.into_iter();
         let (mut blocks, mut positions, mut slots) = (Vec::new(), Vec::new(), Vec::new());
+        let mut content = EntryContent { blocks: Vec::new(), siblings };
         for location in &self.scans {
             let mut asked = owners.clone();
             asked.retain(|&owner| location.owners().contains(owner));
             if let Some(tagged) = received.next_if(|block| block.position == location.position()) {
                 let (block, digest) =
-                    CheckedBlock::check_tags(round, location, &asked, tagged, keys)?;
+                    CheckedBlock::check_tags(round, location, &asked, tagged, keys, &mut content)?;
                 blocks.push(block);
                 positions.push(location.position());
                 slots.push(digest);
@@ -93,10 +96,10 @@ impl LaneVerifier {
         }
         // The manifest fixes the number of leaves, so no tree has two blocks for one position.
         let layout = MultiproofLayout::new(round.count_scans(lane.lane) as u32, &positions);
-        slots.extend(siblings);
+        slots.extend(&content.siblings);
         let root = layout.map(|layout| layout.compute_root(&mut slots)).transpose()?;
         let (round, coordinator) = (round.clone(), coordinator.id);
-        Ok(CheckedBlocks { round, lane, coordinator, indexes, owners, root, blocks })
+        Ok(CheckedBlocks { round, lane, coordinator, indexes, owners, root, blocks, content })
     }
 }
 
@@ -151,7 +154,10 @@ impl CheckedBlocks {
         )?;
         let (round, logged) = (self.round.clone(), logged.clone());
         let request = self.blocks[0].location().request;
-        let entry = Arc::new(LoggedEntry { round, request, logged, index, checkpoint });
+        let (inclusion_proof, content) = (inclusion_proof.clone(), self.content.clone());
+        let entry =
+            LoggedEntry { round, request, logged, index, checkpoint, inclusion_proof, content };
+        let entry = Arc::new(entry);
         self.blocks.iter_mut().for_each(|block| block.entry = Some(entry.clone()));
         Ok(())
     }

@@ -93,6 +93,10 @@ impl VerifiedRound {
         self.0.manifest_digest
     }
 
+    pub(crate) fn manifest(&self) -> &Manifest {
+        &self.0.manifest
+    }
+
     /// Iterates over the digests of the scans, by lane and by position.
     pub fn list_scans(&self) -> impl Iterator<Item = Hash> {
         self.0.manifest.lanes.iter().flatten().map(|scan| scan.scan)

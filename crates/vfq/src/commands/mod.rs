@@ -13,6 +13,7 @@ mod coordinator;
 mod demo;
 mod evidence;
 mod explain;
+mod finalize;
 mod listing;
 mod monitor;
 mod owner;
@@ -25,6 +26,7 @@ mod registry;
 mod removed;
 mod session;
 mod steward;
+mod study;
 mod verify;
 
 use crate::exit::CommandResult;
@@ -33,6 +35,10 @@ use crate::exit::CommandResult;
 pub enum Command {
     /// Run SQL over all owners and verify the answer
     Query(query::QueryCommand),
+    /// Wait for attestations, and make a pending answer Certified
+    Finalize(finalize::FinalizeCommand),
+    /// Run a file of statements at one pin, into a Certified file and CSV tables
+    Study(study::StudyCommand),
     /// Verify a saved answer offline
     Verify(verify::VerifyCommand),
     /// Serve verified answers to PostgreSQL clients and to a web console
@@ -92,6 +98,8 @@ impl Command {
     pub fn run(self) -> CommandResult {
         match self {
             Self::Query(command) => command.run(),
+            Self::Finalize(command) => command.run(),
+            Self::Study(command) => command.run(),
             Self::Verify(command) => command.run(),
             Self::Proxy(command) => command.run(),
             Self::Explain(command) => command.run(),

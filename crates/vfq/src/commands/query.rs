@@ -2,11 +2,10 @@
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use vfq_client::{ExclusionReason, QueryOptions, QuerySettings, Session};
+use vfq_client::{ExclusionReason, FinalizationError, QueryOptions, QuerySettings, Session};
 use vfq_report::{Report, build_refusal_reports, build_reports, read_included_owners};
 
 use super::removed::ViewFlags;
@@ -41,6 +40,9 @@ pub struct QueryCommand {
     /// Include exactly the owners of this saved answer or JSON output, or else fail
     #[arg(long, value_name = "ANSWER", requires = "pin")]
     owners_of: Option<PathBuf>,
+    /// Save the answer at once, without row proofs. `vfq finalize` then makes it Certified
+    #[arg(long, value_name = "FILE", conflicts_with = "save")]
+    save_pending: Option<PathBuf>,
     /// Require a row proof from every included owner, and exclude those that give none
     #[arg(long)]
     cross_check: bool,
@@ -88,6 +90,7 @@ impl QueryCommand {
         options.owners = self.owners_of.as_deref().map(read_owners).transpose()?;
         let statements: Vec<_> = self.sql.iter().flat_map(|sql| split_argument(sql)).collect();
         let result = session.query_group(&statements, &options).await;
+        let result = result.map(|answer| answer.with_masking(self.output.min_cell_count));
         let can_defer_proofs = options.can_defer_proofs;
         // This erases the progress line.
         drop(options);
@@ -103,7 +106,7 @@ impl QueryCommand {
                 ));
                 let certified = session.certify_answer(&answer, &self.build_options()?).await?;
                 if let Some(path) = &self.save {
-                    certified.save(path)?;
+                    certified.with_masking(self.output.min_cell_count).save(path)?;
                 }
                 Ok(print_result?)
             }
@@ -111,6 +114,12 @@ impl QueryCommand {
                 if let Some(path) = &self.save {
                     session.replicate_checkpoints(&answer).await?;
                     answer.save(path)?;
+                }
+                if let Some(path) = &self.save_pending {
+                    session.prepare_pending_answer(&answer).await?.save(path)?;
+                    if let Err(reason) = answer.check_certifiable() {
+                        print_diagnostic(format!("warning: {}", FinalizationError::from(reason)));
+                    }
                 }
                 let reports = build_reports(&answer, self.output.min_cell_count);
                 Ok(self.output.print_reports(&reports)?)
@@ -150,17 +159,15 @@ impl QueryCommand {
             timeout: self.timeout,
             pin: self.pin.clone(),
         };
-        let display = ProgressDisplay::default();
         // The default rule usually takes a moment, and scripts expect no diagnostics from it.
         let is_progress_shown = is_check_requested || io::stderr().is_terminal();
-        let show_progress = move |progress| display.show_progress(progress);
         Ok(QueryOptions {
             can_defer_proofs: self.save.is_some()
                 && !self.cross_check
                 && !self.no_cross_check
                 && self.max_unproved_share.is_none(),
             grace_period: Duration::from_millis(self.grace_period_ms.into()),
-            on_progress: is_progress_shown.then(|| Arc::new(show_progress) as _),
+            on_progress: is_progress_shown.then(ProgressDisplay::create_callback),
             ..settings.to_options().map_err(Failure::usage)?
         })
     }

@@ -22,7 +22,7 @@ pub struct VerifyCommand {
     config: Option<PathBuf>,
     #[command(flatten)]
     output: AnswerOutput,
-    /// A file written by `vfq query --save`
+    /// A file written by `vfq query --save` or `--save-pending`, `vfq finalize` or `vfq study`
     answer_file: PathBuf,
 }
 

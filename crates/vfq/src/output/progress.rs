@@ -2,8 +2,10 @@
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
+
+use vfq_client::ProgressCallback;
 
 use super::print_diagnostic;
 
@@ -18,6 +20,12 @@ pub struct ProgressDisplay {
 }
 
 impl ProgressDisplay {
+    /// Returns a callback that owns a display.
+    pub fn create_callback() -> ProgressCallback {
+        let display = Self::default();
+        Arc::new(move |progress| display.show_progress(progress))
+    }
+
     pub fn show_progress(&self, progress: impl Display) {
         let Ok(mut last_update) = self.last_update.lock() else { return };
         if io::stderr().is_terminal() {

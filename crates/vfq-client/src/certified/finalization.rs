@@ -1,0 +1,244 @@
+//! Waits for the attestations of a pending answer, and excludes the owners that get none.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep_until, timeout};
+use vfq_core::attestation::LoggedAttestation;
+use vfq_core::ids::OwnerId;
+use vfq_core::round::RoundId;
+use vfq_core::state::{Catalog, OwnerStatus};
+use vfq_protocol::certification::MAX_ATTESTED_ROUNDS;
+use vfq_verify::answer::logged::{Certification, CountedEntry, LoggedAnswer, LoggedGroup};
+use vfq_verify::answer::{Finality, ReportedReason};
+use vfq_verify::{VerifiedCheckpoint, VerifiedState};
+
+use super::log_proofs::Attestations;
+use super::{FinalizationError, convert_error, needs_refinement};
+use crate::{Answer, ErrorKind, Progress, ProgressCallback, QueryError, Session};
+
+/// The default time that owners and certifiers get after a period of the network's length.
+const PROVING_TIME: Duration = Duration::from_secs(300);
+/// The requests for attestations in one period, unless that would be over one in a second.
+const POLLS_PER_PERIOD: u32 = 120;
+const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The search for the attestations of some entries.
+struct Search<'a> {
+    session: &'a Session,
+    catalog: &'a Catalog,
+    entries: &'a [CountedEntry],
+    /// The reply with the fewest uncertified owners.
+    checkpoint: VerifiedCheckpoint,
+    attestations: Vec<LoggedAttestation>,
+    certification: Certification,
+}
+
+impl Session {
+    /// Returns the Certified form of `answer`, which is a live or a pending one. An answer that is
+    /// already Certified or Verified in a file is returned as it is.
+    ///
+    /// After `timeout`, the owners without attestations are excluded, **which can change the
+    /// values**. At a pin, this fails instead. The default ends five minutes and one period after the answer's checkpoint.
+    pub async fn finalize_answer(
+        &self,
+        answer: &Answer,
+        timeout: Option<Duration>,
+        on_progress: Option<ProgressCallback>,
+    ) -> Result<Answer, QueryError> {
+        let (start, state) = (Instant::now(), &answer.summary().state);
+        let Some(logged) = self.extract_pending_answer(answer).await? else {
+            return Ok(answer.clone());
+        };
+        let accepted = self.accept_logged_answer(logged.clone(), answer).await;
+        let (pending, entries) = accepted.map_err(convert_error)?;
+        let timeout = timeout.unwrap_or_else(|| compute_default_timeout(state, &self.state()));
+        let owners = BTreeSet::from_iter(entries.iter().flat_map(|entry| &entry.owners));
+        let mut search = Search::new(self, &logged, state.current_catalog(), &entries)?;
+        let report_progress = |uncertified_count| {
+            let certified_count = owners.len() - uncertified_count;
+            let progress = Progress::for_subject("certified owners", certified_count, owners.len());
+            on_progress.iter().for_each(|on_progress| on_progress(progress));
+        };
+        search.run(start + timeout, report_progress).await?;
+
+        let Search { checkpoint, mut attestations, certification, .. } = search;
+        let Certification { used_indexes, uncertified, excepted_indexes, .. } = certification;
+        if !excepted_indexes.is_empty() {
+            return Err(FinalizationError::Exception(excepted_indexes).into());
+        } else if !uncertified.is_empty()
+            && (logged.pin.is_some() || uncertified.len() == owners.len())
+        {
+            let timeout = start.elapsed();
+            return Err(FinalizationError::Timeout { owners: uncertified, timeout }.into());
+        }
+        let mut logged = logged;
+        mark_certified(&mut logged, &pending, &uncertified);
+        attestations.retain(|attestation| used_indexes.contains(&attestation.index));
+        logged.proofs.attestations = attestations;
+        self.synchronizer().sync_after(Instant::now().into_std()).await?;
+        self.synchronizer().verify_consistency([&checkpoint, self.state().checkpoint()]).await?;
+        self.prove_prefixes(&mut logged, &checkpoint).await?;
+        match self.accept_logged_answer(logged, answer).await {
+            Ok((certified, _)) => Ok(certified),
+            Err(error) if needs_refinement(&error) => {
+                Err(FinalizationError::NeedsRefinement(uncertified).into())
+            }
+            Err(error) => Err(convert_error(error)),
+        }
+    }
+
+    /// Returns the evidence of `answer`, or `None` if it is final.
+    async fn extract_pending_answer(
+        &self,
+        answer: &Answer,
+    ) -> Result<Option<LoggedAnswer>, QueryError> {
+        let Some(logged) = answer.get_logged() else {
+            if answer.is_saved() {
+                return Ok(None);
+            }
+            answer.check_certifiable().map_err(FinalizationError::from)?;
+            return Ok(Some(
+                self.build_logged_answer(answer, vec![LoggedGroup::new(answer)]).await?,
+            ));
+        };
+        let finalities = answer.summary().statements.iter().filter_map(|it| it.finality);
+        let has_finality = |expected| finalities.clone().any(|finality| finality == expected);
+        match finalities.clone().next() {
+            _ if has_finality(Finality::Pending) && logged.author != self.key().public_key() => {
+                Err(FinalizationError::OtherAuthor.into())
+            }
+            _ if has_finality(Finality::Pending) => {
+                Ok(Some(LoggedAnswer { min_cell_count: answer.min_cell_count, ..logged.clone() }))
+            }
+            Some(Finality::Uncertifiable(reason)) if !has_finality(Finality::Certified) => {
+                Err(FinalizationError::from(reason).into())
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+impl<'a> Search<'a> {
+    fn new(
+        session: &'a Session,
+        logged: &LoggedAnswer,
+        catalog: &'a Catalog,
+        entries: &'a [CountedEntry],
+    ) -> Result<Self, QueryError> {
+        let checkpoint = VerifiedCheckpoint::verify(session.trust(), &logged.proofs.checkpoint);
+        Ok(Self {
+            checkpoint: checkpoint.map_err(|error| QueryError::InvalidAnswer(error.to_string()))?,
+            attestations: Vec::new(),
+            certification: Certification::assess(catalog, &[], entries),
+            session,
+            catalog,
+            entries,
+        })
+    }
+
+    /// Polls until `deadline`, or until no further owner can become Certified.
+    async fn run(
+        &mut self,
+        deadline: Instant,
+        report_progress: impl Fn(usize),
+    ) -> Result<(), QueryError> {
+        let (session, catalog, known_size) = (self.session, self.catalog, self.checkpoint.size());
+        let interval = (get_period_length(catalog) / POLLS_PER_PERIOD).max(MIN_POLL_INTERVAL);
+        while !self.certification.uncertified.is_empty() {
+            let rounds = self.select_rounds();
+            let request = |link| session.request_attestations(link, catalog, &rounds, known_size);
+            if Instant::now() >= deadline || self.is_exhausted().await {
+                // One coordinator must not be able to exclude an owner by omitting attestations.
+                let table = session.synchronizer().coordinators.get_table();
+                let replies = table.get_enrolled_peers().iter().map(|peer| {
+                    timeout(session.synchronizer().timeout, request(peer.link.clone()))
+                });
+                let replies =
+                    Vec::from_iter(join_all(replies).await.into_iter().flatten().flatten());
+                if replies.is_empty() {
+                    return Err(QueryError::Unavailable(
+                        "no coordinator lists attestations".into(),
+                    ));
+                }
+                replies.into_iter().for_each(|reply| self.add_reply(reply));
+                break;
+            }
+            let next_poll_time = Instant::now() + interval;
+            match session.ask_coordinators("no attestations", request).await {
+                Ok(reply) => self.add_reply(reply),
+                Err(error) if error.kind() == ErrorKind::Unavailable => tracing::debug!("{error}"),
+                Err(error) => return Err(error),
+            }
+            if !self.certification.uncertified.is_empty() {
+                report_progress(self.certification.uncertified.len());
+                sleep_until(next_poll_time.min(deadline)).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_reply(&mut self, (checkpoint, attestations): Attestations) {
+        let certification = Certification::assess(self.catalog, &attestations, self.entries);
+        let rank = |it: &Certification, list: &[_]| {
+            (std::cmp::Reverse(it.uncertified.len()), it.excepted_indexes.len(), list.len())
+        };
+        if rank(&certification, &attestations) >= rank(&self.certification, &self.attestations) {
+            (self.checkpoint, self.attestations) = (checkpoint, attestations);
+            self.certification = certification;
+        }
+    }
+
+    /// Returns the rounds to ask for. One round stands for all others of its period.
+    fn select_rounds(&self) -> Vec<RoundId> {
+        let rounds = BTreeSet::from_iter(self.entries.iter().map(|it| it.entry.lane.round));
+        let mut rounds = Vec::from_iter(rounds);
+        if rounds.len() > MAX_ATTESTED_ROUNDS {
+            let ranges = self.attestations.iter().map(|it| &it.attestation.body.log_range);
+            rounds.dedup_by(|later, first| {
+                ranges.clone().any(|range| range.contains(&first.0) && range.contains(&later.0))
+            });
+            rounds.truncate(MAX_ATTESTED_ROUNDS);
+        }
+        rounds
+    }
+
+    async fn is_exhausted(&self) -> bool {
+        let Certification { uncertified, has_final_exception, .. } = &self.certification;
+        let is_removed = |state: &VerifiedState, owner: OwnerId| {
+            let summary = state.owner_summaries().get(owner.index());
+            summary.is_some_and(|it| {
+                matches!(it.status, OwnerStatus::Suspended | OwnerStatus::Revoked)
+            })
+        };
+        *has_final_exception
+            || (self.session.get_recent_state().await)
+                .is_ok_and(|state| uncertified.iter().all(|&owner| is_removed(&state, owner)))
+    }
+}
+
+/// Marks the groups of `logged` that are pending in `answer`, and excludes `uncertified` from them.
+fn mark_certified(logged: &mut LoggedAnswer, answer: &Answer, uncertified: &BTreeSet<OwnerId>) {
+    let mut statements = &answer.summary().statements[..];
+    for group in &mut logged.groups {
+        let own = statements.split_off(..group.statements.len()).expect("each has a result");
+        if own[0].finality == Some(Finality::Pending) {
+            group.is_certified = true;
+            for &owner in uncertified {
+                group.exclusions.entry(owner).or_insert(ReportedReason::Uncertified);
+            }
+        }
+    }
+}
+
+fn get_period_length(catalog: &Catalog) -> Duration {
+    Duration::from_millis(catalog.limits().period_ms)
+}
+
+/// Returns what remains at `current` of the time that an answer at `state` gets.
+fn compute_default_timeout(state: &VerifiedState, current: &VerifiedState) -> Duration {
+    let age_ms = current.catalog().clock_ms().saturating_sub(state.current_catalog().clock_ms());
+    (get_period_length(current.catalog()) + PROVING_TIME)
+        .saturating_sub(Duration::from_millis(age_ms))
+}

@@ -1,0 +1,153 @@
+//! Pending and Certified answers: their files, and the wait for attestations.
+
+mod finalization;
+mod log_proofs;
+mod study;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use vfq_core::attestation::AttestationProofs;
+use vfq_core::ids::OwnerId;
+use vfq_core::schema::Attribute;
+use vfq_files::FileFormat;
+use vfq_plan::EvaluationError;
+use vfq_plan::query::Query;
+use vfq_verify::answer::AnswerError;
+use vfq_verify::answer::logged::{
+    CountedEntry, LoggedAnswer, LoggedError, LoggedGroup, Uncertifiable,
+};
+
+pub use self::study::Study;
+use crate::answer::Origin;
+use crate::blocking::run_blocking;
+use crate::clock::measure_cpu_time;
+use crate::error::describe_owners;
+use crate::{Answer, ErrorKind, QueryError, Session};
+
+/// The format of a file that holds one signed [`LoggedAnswer`].
+pub const LOGGED_ANSWER_FORMAT: FileFormat =
+    FileFormat { magic: b"vfq-logged-answer\n", version: 1 };
+
+/// The reason that an answer has not become Certified. Its pending form stays valid.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum FinalizationError {
+    #[error("the answer stays Committed, because {0}; row proofs can make it Verified")]
+    Uncertifiable(#[from] Uncertifiable),
+    #[error("only the analyst who signed the pending answer can finalize it")]
+    OtherAuthor,
+    #[error(
+        "these owners are not Certified after {timeout:.0?}, and the answer is still pending: {}",
+        describe_owners(.owners)
+    )]
+    Timeout { owners: BTreeSet<OwnerId>, timeout: Duration },
+    #[error(
+        "repeat the query: the certifiers could not rebuild the coordinators' entries at these log \
+         indexes: {}",
+        describe_owners(.0)
+    )]
+    Exception(BTreeSet<u64>),
+    #[error(
+        "repeat the query: without these uncertified owners, a quantile or an extreme needs other \
+         histograms: {}",
+        describe_owners(.0)
+    )]
+    NeedsRefinement(BTreeSet<OwnerId>),
+}
+
+impl FinalizationError {
+    pub(crate) fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Uncertifiable(_) | Self::OtherAuthor => ErrorKind::Usage,
+            _ => ErrorKind::Unavailable,
+        }
+    }
+}
+
+impl Session {
+    /// Returns the pending form of `answer`, which can be saved at once, and finalized later.
+    pub async fn prepare_pending_answer(&self, answer: &Answer) -> Result<Answer, QueryError> {
+        if answer.get_logged().is_some() || answer.is_saved() {
+            return Ok(answer.clone());
+        }
+        let logged = self.build_logged_answer(answer, vec![LoggedGroup::new(answer)]).await?;
+        Ok(self.accept_logged_answer(logged, answer).await.map_err(convert_error)?.0)
+    }
+
+    /// Returns the pending answer that has `groups`, and the state of `answer`.
+    async fn build_logged_answer(
+        &self,
+        answer: &Answer,
+        groups: Vec<LoggedGroup>,
+    ) -> Result<LoggedAnswer, QueryError> {
+        // A disaster recovery keeps the checkpoints that precede a sync.
+        self.replicate_checkpoints(answer).await?;
+        let checkpoint = self.state().checkpoint().clone();
+        let mut logged = LoggedAnswer {
+            author: self.key().public_key(),
+            state: answer.summary().state.to_update(),
+            pin: answer.summary().state.to_saved_pin(),
+            policy: answer.summary().policy,
+            min_cell_count: answer.min_cell_count,
+            groups,
+            proofs: AttestationProofs {
+                checkpoint: checkpoint.signed().clone(),
+                prefixes: Vec::new(),
+                attestations: Vec::new(),
+            },
+        };
+        self.prove_prefixes(&mut logged, &checkpoint).await?;
+        Ok(logged)
+    }
+
+    /// Verifies the session's own `logged`, which has the state of `answer`.
+    async fn accept_logged_answer(
+        &self,
+        logged: LoggedAnswer,
+        answer: &Answer,
+    ) -> Result<(Answer, Vec<CountedEntry>), LoggedError> {
+        let (trust, key) = (self.trust().clone(), self.key().clone());
+        let (summary, mut stats) = (answer.summary().clone(), answer.stats);
+        run_blocking(move || {
+            // The statements of `answer` may be in another dialect than the default one.
+            let parse = |sql: &str, schema: &[Attribute]| {
+                let known = summary.statements.iter().find(|known| known.statement.sql == sql);
+                known.map_or_else(
+                    || parse_query(sql, schema),
+                    |known| Ok(Query::clone(&known.query)),
+                )
+            };
+            let (verified, entries) = measure_cpu_time(&mut stats.verify_cpu_time, || {
+                logged.verify(&trust, &summary.state, &parse)
+            })?;
+            let min_cell_count = logged.min_cell_count;
+            let origin = Origin::Logged { logged: Arc::new(logged), key: key.into() };
+            Ok((Answer { min_cell_count, ..Answer::with_origin(verified, stats, origin) }, entries))
+        })
+        .await
+    }
+}
+
+pub(crate) fn parse_query(sql: &str, schema: &[Attribute]) -> Result<Query, String> {
+    vfq_sql::parse_query(sql, schema).map_err(|error| error.to_string())
+}
+
+/// Converts an error in a file that the session has built itself.
+fn convert_error(error: LoggedError) -> QueryError {
+    match error {
+        LoggedError::Answer(AnswerError::Refused(summary)) => {
+            QueryError::Refused { summary, stats: Box::default() }
+        }
+        LoggedError::Answer(error @ AnswerError::Evaluation { .. }) => {
+            QueryError::InvalidRequest(error)
+        }
+        error => QueryError::InvalidAnswer(error.to_string()),
+    }
+}
+
+fn needs_refinement(error: &LoggedError) -> bool {
+    let LoggedError::Answer(AnswerError::Evaluation { error, .. }) = error else { return false };
+    matches!(error, EvaluationError::NeedsRefinement(_))
+}

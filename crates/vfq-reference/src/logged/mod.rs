@@ -1,0 +1,211 @@
+//! The steps of "Verification" in certified-answers.md.
+
+mod coverage;
+mod format;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail, ensure};
+use vfq_sql::model::{BoundPlan, OwnerId};
+
+use self::coverage::is_covered;
+use self::format::*;
+use crate::answer::{Answer, Inputs, StatementResult, Verifier, list_scans};
+use crate::cells::decode_cells;
+use crate::checkpoint::{Trust, verify_inclusion};
+use crate::format::{Role, decode_file};
+use crate::hashing::{Hash, Key, Signed, compute_merkle_root, encode, hash_value};
+use crate::state::list_records;
+
+pub const HEADER: &[u8] = b"vfq-logged-answer\n\x01\x00";
+const MAX_STATEMENTS: usize = 4_096;
+const CERTIFIERS_PER_OWNER: usize = 5;
+const REQUIRED_ATTESTATIONS: usize = 3;
+/// The first bytes of the entries in the log.
+const BLOCKS_ENTRY: u8 = 5;
+const ATTESTATION_ENTRY: [u8; 2] = [2, 8];
+
+/// By scan digest and owner: the encoded cells, and their entry.
+type Contributions<'a> = BTreeMap<(Hash, u32), (&'a [u8], &'a SavedEntry)>;
+
+struct File<'a> {
+    saved: &'a LoggedAnswer,
+    inputs: &'a Inputs<'a>,
+    /// The key of each unrevoked certifier.
+    certifiers: BTreeMap<u32, Key>,
+}
+
+pub fn verify_logged_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
+    let signed: Signed<LoggedAnswer> = decode_file(file, HEADER)?;
+    let saved = &signed.body;
+    signed.verify("vfq/logged-answer/v1", trust.network(), saved.author)?;
+    let count: usize = saved.groups.iter().map(|group| group.statements.len()).sum();
+    ensure!((1..=MAX_STATEMENTS).contains(&count), "the file has {count} statements");
+
+    // Step 1.
+    let inputs = &Inputs::verify(saved.author, &saved.state, &saved.pin, &saved.policy, trust)?;
+    let servers = list_records(&saved.state.records.catalog.coordinators).map(|it| &it.body);
+    let certifiers =
+        servers.filter(|it| matches!(it.role, Role::Certifier { .. }) && !it.is_revoked);
+    let file =
+        File { saved, inputs, certifiers: certifiers.map(|it| (it.member, it.key)).collect() };
+
+    file.verify_history(trust)?;
+    for attestation in &saved.attestations {
+        file.verify_attestation(attestation, trust)?;
+    }
+    let mut results = Vec::new();
+    for group in &saved.groups {
+        results.extend(file.verify_group(group)?);
+    }
+    Ok(inputs.build_answer(results))
+}
+
+impl File<'_> {
+    /// Step 2.
+    fn verify_history(&self, trust: &Trust) -> Result<()> {
+        let LoggedAnswer { state, checkpoint, prefixes, .. } = self.saved;
+        checkpoint.verify(trust)?;
+        let is_ascending = prefixes.is_sorted_by(|left, right| left.0.0 < right.0.0);
+        ensure!(is_ascending, "the prefixes are out of order");
+        prefixes.iter().try_for_each(|(tree, proof)| checkpoint.verify_prefix(*tree, proof))?;
+        let first = &state.checkpoint;
+        ensure!(self.find_prefix(first.size)?.1 == first.root, "the state is of another history");
+        let is_replaced = checkpoint.key_set.body.sequence < first.key_set.body.sequence;
+        ensure!(!is_replaced, "the later checkpoint has an earlier key set");
+        Ok(())
+    }
+
+    fn find_prefix(&self, size: u64) -> Result<(u64, Hash)> {
+        let mut trees = self.saved.prefixes.iter().map(|(tree, _)| *tree);
+        trees.find(|tree| tree.0 == size).with_context(|| format!("no prefix has size {size}"))
+    }
+
+    /// Step 3.
+    fn verify_attestation(&self, logged: &LoggedAttestation, trust: &Trust) -> Result<()> {
+        let LoggedAttestation { attestation, index, inclusion_proof, consistency_proof } = logged;
+        let Attestation { certifier, key, checkpoint, .. } = attestation.body;
+        let is_enrolled = self.certifiers.get(&certifier) == Some(&key);
+        ensure!(is_enrolled, "member {certifier} is not an unrevoked certifier with this key");
+        attestation.verify("vfq/attestation/v1", trust.network(), key)?;
+        self.saved.checkpoint.verify_prefix(checkpoint, consistency_proof)?;
+        let entry = (ATTESTATION_ENTRY, attestation);
+        self.saved.checkpoint.verify_inclusion(*index, entry, inclusion_proof)
+    }
+
+    /// Step 4.
+    fn verify_entry(&self, manifest: &Manifest, saved: &SavedEntry) -> Result<()> {
+        let (index, entry) = (saved.index, &saved.logged.0.body);
+        let tree = self.find_prefix(saved.tree_size)?;
+        verify_inclusion(tree, index, (BLOCKS_ENTRY, &saved.logged), &saved.inclusion_proof)?;
+        let (pin, round_size) = (self.saved.pin.as_ref(), entry.round.saturating_add(2));
+        let manifest_digest = match manifest.pin {
+            None => hash_value("vfq/round-manifest/v2", &manifest.lanes),
+            Some(pin) => hash_value("vfq/pinned-round-manifest/v1", (&manifest.lanes, pin)),
+        };
+        ensure!(
+            entry.manifest == manifest_digest
+                && manifest.pin == pin.map(|(id, _)| *id)
+                && (pin.is_some() || round_size == self.saved.state.checkpoint.size)
+                && index >= round_size,
+            "the entry at index {index} belongs to another round"
+        );
+        let is_ascending = saved.blocks.is_sorted_by(|left, right| left.position < right.position);
+        ensure!(is_ascending, "the blocks are out of order");
+        let leaves = saved.blocks.iter().map(|Block { position, owners, salt, body, .. }| {
+            let context =
+                hash_value("vfq/result-context/v1", (entry.manifest, entry.is_slow_lane, position));
+            let content = encode(&(salt, context, owners, blake3::hash(body).as_bytes()));
+            (u64::from(*position), blake3::derive_key("vfq/result-block/v1", &content))
+        });
+        let hash_children = |left: Hash, right: Hash| {
+            blake3::keyed_hash(b"vfq/v1 append-only tree node    ", &[left, right].concat()).into()
+        };
+        let size = manifest.lanes[usize::from(entry.is_slow_lane)].len() as u64;
+        let root = compute_merkle_root(size, leaves.collect(), &saved.siblings, hash_children)?;
+        ensure!(root == entry.root, "the blocks at index {index} are not the logged ones");
+        Ok(())
+    }
+
+    /// Steps 4 to 6.
+    fn verify_group(&self, group: &Group) -> Result<Vec<StatementResult>> {
+        ensure!((0.0..=1.0).contains(&group.max_unproved_share), "the share is outside 0 to 1");
+        let mut contributions = Contributions::new();
+        for (manifest, entries) in &group.rounds {
+            for entry in entries {
+                self.verify_entry(manifest, entry)?;
+                add_contributions(manifest, entry, &mut contributions)?;
+            }
+        }
+        let verifier = Verifier::new(self.inputs, &group.statements, &group.exclusions)?;
+        if group.is_certified {
+            ensure!(self.certifiers.len() >= REQUIRED_ATTESTATIONS, "there are too few certifiers");
+            let mut scans = verifier.statements.iter().flat_map(|other| &other.plan.row_scans);
+            ensure!(scans.all(|it| is_covered(&it.scan)), "certificates do not cover a scan");
+        }
+        let get_cells = |plan: &BoundPlan, owner: OwnerId| {
+            let row_count = verifier.registry.get_root(owner)?.row_count;
+            let cells = list_scans(plan, owner).map(|(_, scan, _)| {
+                let found = contributions.get(&(hash_value("vfq/row-scan/v1", scan), owner.0));
+                let &(cells, entry) =
+                    found.with_context(|| format!("owner {owner} has no cells"))?;
+                let is_attested = || self.count_attestations(owner, entry) >= REQUIRED_ATTESTATIONS;
+                ensure!(!group.is_certified || is_attested(), "owner {owner} lacks attestations");
+                decode_cells(cells, scan, &verifier.registry.schema, row_count)
+            });
+            cells.collect()
+        };
+        let assurance = if group.is_certified { "certified" } else { "committed" };
+        let indexes = 0..group.statements.len();
+        indexes.map(|index| verifier.compute_result(index, assurance, get_cells)).collect()
+    }
+
+    /// Step 6. Returns the number of certifiers of `owner` that attest its results in `entry`.
+    fn count_attestations(&self, owner: OwnerId, entry: &SavedEntry) -> usize {
+        let mut assigned = Vec::from_iter(self.certifiers.keys().copied());
+        assigned.sort_by_key(|id| Reverse(hash_value("vfq/certifier-weight/v1", (owner, id))));
+        assigned.truncate(CERTIFIERS_PER_OWNER);
+        let (&Entry { round, coordinator, .. }, index) = (&entry.logged.0.body, entry.index);
+        let contains = |(start, end): (u64, u64), index| (start..end).contains(&index);
+        let all = self.saved.attestations.iter().map(|logged| &logged.attestation.body);
+        let covering = all.filter(|it| {
+            assigned.contains(&it.certifier)
+                && it.owners.0.contains(&owner.0)
+                && contains(it.log_range, round)
+                && index < it.checkpoint.0
+                && !it
+                    .exceptions
+                    .iter()
+                    .any(|&(id, range)| id == coordinator && contains(range, index))
+        });
+        BTreeSet::from_iter(covering.map(|it| it.certifier)).len()
+    }
+}
+
+/// Step 5. The first cells of an owner for a scan count.
+fn add_contributions<'a>(
+    manifest: &Manifest,
+    entry: &'a SavedEntry,
+    contributions: &mut Contributions<'a>,
+) -> Result<()> {
+    let scans = &manifest.lanes[usize::from(entry.logged.0.body.is_slow_lane)];
+    for Block { position, owners, body, ignored_owners, .. } in &entry.blocks {
+        let mut remainder = &body[..];
+        for &owner in &owners.0 {
+            let item: &[u8];
+            (item, remainder) = postcard::take_from_bytes(remainder).context("a block is short")?;
+            match item {
+                [0, cells @ ..] if !ignored_owners.0.contains(&owner) => {
+                    let key = (scans[*position as usize].0, owner);
+                    contributions.entry(key).or_insert((cells, entry));
+                }
+                // The result is ignored, withheld or a refusal.
+                [0, ..] | [] | [1..=6] => {}
+                _ => bail!("the result of owner {owner} is malformed"),
+            }
+        }
+        ensure!(remainder.is_empty(), "a block has surplus bytes");
+    }
+    Ok(())
+}

@@ -1,0 +1,263 @@
+//! The statements of one query, with the logged blocks that hold their contributions.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
+use vfq_core::merkle::MultiproofLayout;
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::{Block, LoggedBlocks, Manifest, ResultBlocks, ScanResult, compute_context};
+
+use super::log::VerifiedLog;
+use super::{LoggedError, Parser};
+use crate::VerifiedState;
+use crate::answer::{
+    AnswerError, AnswerVerifier, ContributionError, CoveragePolicy, ExclusionReason,
+    ReportedReason, Statement, VerifiedAnswer,
+};
+use crate::results::LoggedEntry;
+
+/// Statements that share their excluded owners.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LoggedGroup {
+    /// The query's setting. It only labels a Certified result, which meets every such bound.
+    pub max_unproved_share: f64,
+    /// The statements with their plans.
+    pub statements: Vec<Statement>,
+    /// The excluded owners, each with the author's reason.
+    pub exclusions: BTreeMap<OwnerId, ReportedReason>,
+    /// Each round's manifest and entries.
+    pub rounds: Vec<(Manifest, Vec<SavedEntry>)>,
+    /// Whether each contribution must have its attestations.
+    pub is_certified: bool,
+}
+
+/// A coordinator's entry, with the blocks of a group's scans.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SavedEntry {
+    /// The entry.
+    pub logged: LoggedBlocks,
+    /// Its log index.
+    pub index: u64,
+    /// The size of the prefix of the log to which `inclusion_proof` leads.
+    pub tree_size: u64,
+    /// Its inclusion proof.
+    pub inclusion_proof: Vec<Hash>,
+    /// The blocks, by ascending position.
+    pub blocks: Vec<SavedBlock>,
+    /// The multiproof of their positions in the entry's tree.
+    pub siblings: Vec<Hash>,
+}
+
+/// A block without tags.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SavedBlock {
+    /// The position of the scan.
+    pub position: u32,
+    /// The owners of the body's items.
+    pub owners: OwnerSet,
+    /// The block.
+    pub block: Block,
+    /// The owners whose cells the answer takes from another entry.
+    pub ignored_owners: OwnerSet,
+}
+
+/// An entry from which an answer counts the cells of some owners.
+#[derive(Debug, Clone)]
+pub struct CountedEntry {
+    /// The entry.
+    pub entry: ResultBlocks,
+    /// Its log index.
+    pub index: u64,
+    /// The owners.
+    pub owners: BTreeSet<OwnerId>,
+}
+
+impl LoggedGroup {
+    /// Returns the evidence of `answer`, which has none if it was read from a file.
+    pub fn new(answer: &VerifiedAnswer) -> Self {
+        let summary = answer.summary();
+        // For each entry by log index, the positions that it contributes and the owners that it does not.
+        let mut entries = BTreeMap::<u64, (&LoggedEntry, BTreeMap<u32, Vec<OwnerId>>)>::new();
+        for scan in answer.list_round_scans() {
+            let digest = scan.scan().compute_digest();
+            let used = scan.list_entries().map(|entry| (entry.index, entry));
+            for (index, entry) in BTreeMap::from_iter(used) {
+                let (_, position) = entry.round.find_scan(&digest).expect("the round has the scan");
+                let owners = entry.content.blocks.iter().filter(|block| block.0 == position);
+                let ignored = owners.flat_map(|(_, owners, _)| owners.iter()).filter(|&owner| {
+                    scan.find_entry(owner).is_some_and(|other| other.index != index)
+                });
+                let (_, positions) = entries.entry(index).or_insert((entry, BTreeMap::new()));
+                positions.entry(position).or_default().extend(ignored);
+            }
+        }
+        let mut rounds = BTreeMap::<_, (_, Vec<_>)>::new();
+        for (entry, positions) in entries.into_values() {
+            let round = rounds.entry(entry.round.id());
+            let (_, saved) = round.or_insert_with(|| (entry.round.manifest().clone(), Vec::new()));
+            saved.push(SavedEntry::new(entry, &positions));
+        }
+        let exclusions = summary.statements.iter().flat_map(|other| &other.owners.excluded);
+        let exclusions = exclusions.map(|exclusion| match exclusion.reason {
+            ExclusionReason::Reported(reason) => (exclusion.owner, reason),
+            ExclusionReason::CrossCheckFailed => {
+                (exclusion.owner, ReportedReason::CrossCheckFailed)
+            }
+            _ => (exclusion.owner, ReportedReason::OtherStatement),
+        });
+        Self {
+            max_unproved_share: summary.max_unproved_share,
+            statements: summary.statements.iter().map(|other| other.statement.clone()).collect(),
+            exclusions: exclusions.collect(),
+            rounds: rounds.into_values().collect(),
+            is_certified: false,
+        }
+    }
+
+    /// Verifies that `log` commits to every block, in a round that has the roots of `state`.
+    pub(super) fn verify_blocks(
+        &self,
+        state: &VerifiedState,
+        log: &VerifiedLog,
+    ) -> Result<(), LoggedError> {
+        let pin = state.get_pin().map(|(pinned, _)| pinned.id());
+        for (manifest, entries) in &self.rounds {
+            let manifest_digest = manifest.compute_digest();
+            for saved @ SavedEntry { logged, blocks, siblings, .. } in entries {
+                let (index, entry) = (saved.index, &logged.entry.body);
+                log.verify_entry(saved)?;
+                let round_size = entry.lane.round.checkpoint_size();
+                if (entry.manifest, manifest.pin) != (manifest_digest, pin)
+                    || pin.is_none() && round_size != state.checkpoint().size()
+                    || index < round_size
+                {
+                    return Err(LoggedError::OtherRound { index });
+                }
+                let lane = entry.lane.lane;
+                let digests =
+                    blocks.iter().map(|SavedBlock { position, owners, block, .. }| {
+                        block.compute_digest(
+                            &compute_context(&manifest_digest, lane, *position),
+                            owners,
+                        )
+                    });
+                let mut slots = Vec::from_iter(digests.chain(siblings.iter().copied()));
+                let positions = Vec::from_iter(blocks.iter().map(|block| block.position));
+                let layout =
+                    MultiproofLayout::new(manifest.lanes[lane.index()].len() as u32, &positions);
+                if layout.and_then(|layout| layout.compute_root(&mut slots).ok())
+                    != Some(entry.root)
+                {
+                    return Err(LoggedError::InvalidBlocks { index });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Computes the results from the verified blocks, without the owners that the state excludes and
+    /// those whose reason satisfies `is_excluded`.
+    pub(super) fn compute_results(
+        &self,
+        state: &VerifiedState,
+        policy: CoveragePolicy,
+        parse_query: Parser,
+        is_excluded: impl Fn(ReportedReason) -> bool,
+    ) -> Result<(VerifiedAnswer, Vec<CountedEntry>), LoggedError> {
+        let statements = self.statements.iter().map(|statement| {
+            let query = parse_query(&statement.sql, state.catalog().attributes());
+            Ok((statement.clone(), query.map_err(LoggedError::Sql)?))
+        });
+        let statements = statements.collect::<Result<_, LoggedError>>()?;
+        let mut verifier = AnswerVerifier::new(state, policy, statements)?;
+        for (&owner, &reason) in self.exclusions.iter().filter(|(_, reason)| is_excluded(**reason))
+        {
+            verifier.participants.exclude_owner(owner, ExclusionReason::Reported(reason));
+        }
+        let mut counted = Vec::new();
+        for (manifest, entries) in &self.rounds {
+            for entry in entries {
+                counted.push(entry.add_cells(manifest, &mut verifier)?);
+            }
+        }
+        let participants = verifier.participants.clone();
+        let mut failures = verifier.list_slots().flat_map(|slots| slots.list_failures());
+        if let Some((owner, _)) = failures.find(|(id, _)| participants.get_exclusion(*id).is_none())
+        {
+            return Err(LoggedError::MissingCells { owner });
+        }
+        drop(failures);
+        // Nothing is missing but the excluded owners, whose reasons must stay as they are.
+        let mut answer = verifier.into_committed();
+        answer.participants = participants;
+        Ok((answer.finish()?, counted))
+    }
+}
+
+impl SavedEntry {
+    /// Keeps the blocks at `positions`, each of which has its ignored owners.
+    fn new(entry: &LoggedEntry, positions: &BTreeMap<u32, Vec<OwnerId>>) -> Self {
+        let (received, lane) = (&entry.content.blocks, entry.logged.entry.body.lane.lane);
+        let build_layout = |positions: Vec<u32>| {
+            MultiproofLayout::new(entry.round.count_scans(lane) as u32, &positions)
+        };
+        let digests = received.iter().map(|(position, owners, block)| {
+            let context = compute_context(&entry.round.manifest_digest(), lane, *position);
+            block.compute_digest(&context, owners)
+        });
+        let slots = digests.chain(entry.content.siblings.iter().copied()).collect();
+        let layout = build_layout(received.iter().map(|block| block.0).collect());
+        let tree = layout.and_then(|layout| layout.build_tree(slots).ok());
+        let hashes = tree.zip(build_layout(positions.keys().copied().collect()));
+        let hashes = hashes.and_then(|(tree, layout)| tree.prove(&layout));
+        let blocks = received.iter().cloned().filter_map(|(position, owners, block)| {
+            let ignored_owners = positions.get(&position)?.iter().copied().collect();
+            Some(SavedBlock { position, owners, block, ignored_owners })
+        });
+        Self {
+            logged: entry.logged.clone(),
+            index: entry.index,
+            tree_size: entry.checkpoint.size(),
+            inclusion_proof: entry.inclusion_proof.clone(),
+            blocks: blocks.collect(),
+            siblings: hashes.expect("the blocks have been verified").split_off(positions.len()),
+        }
+    }
+
+    /// Adds the cells of each included owner to the scans that still lack them.
+    fn add_cells(
+        &self,
+        manifest: &Manifest,
+        AnswerVerifier { round_scans, participants, .. }: &mut AnswerVerifier,
+    ) -> Result<CountedEntry, LoggedError> {
+        let (index, entry) = (self.index, self.logged.entry.body.clone());
+        let lane = entry.lane;
+        let mut counted = CountedEntry { entry, index, owners: BTreeSet::new() };
+        for SavedBlock { position, owners, block, ignored_owners } in &self.blocks {
+            let digest = manifest.lanes[lane.lane.index()][*position as usize].scan;
+            let mut scans =
+                Vec::from_iter(round_scans.iter_mut().filter(|it| it.digest() == digest));
+            let mut remainder = &block.body[..];
+            for owner in owners.iter() {
+                let result = Block::take_result(&mut remainder);
+                let result = result.ok_or(LoggedError::InvalidBlocks { index })?;
+                let Some(ScanResult::Cells(cells)) = result else { continue };
+                if ignored_owners.contains(owner) || participants.get_exclusion(owner).is_some() {
+                    continue;
+                }
+                for scan in scans.iter_mut().filter(|scan| scan.slots.is_missing(owner)) {
+                    let reject =
+                        |error: ContributionError| AnswerError::Contribution { owner, error };
+                    scan.add_cells(owner, block.body.slice_ref(cells)).map_err(reject)?;
+                    counted.owners.insert(owner);
+                }
+            }
+            if !remainder.is_empty() {
+                return Err(LoggedError::InvalidBlocks { index });
+            }
+        }
+        Ok(counted)
+    }
+}

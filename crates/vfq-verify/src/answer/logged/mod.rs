@@ -1,0 +1,210 @@
+//! Verifies pending and Certified answers. `docs/certified-answers.md` is the specification.
+//!
+//! A pending answer shows that the log commits to its cells. Only its author vouches that they are
+//! the owners', because a tag convinces nobody else. In a Certified answer, three certifiers have
+//! rebuilt each entry from the owners' signed replies, and verified the owners' certificates.
+
+mod attestations;
+mod group;
+mod log;
+
+use serde::{Deserialize, Serialize};
+use vfq_certificate::{MAX_CONJUNCTION_COUNT, is_covered};
+use vfq_core::attestation::{AttestationProofs, REQUIRED_ATTESTATION_COUNT};
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use vfq_core::ids::{AttributeId, OwnerId, PinId};
+use vfq_core::keys::{PublicKey, Signable};
+use vfq_core::schema::Attribute;
+use vfq_core::state::StateDelta;
+use vfq_core::sync::StateUpdate;
+use vfq_plan::query::Query;
+
+pub use self::attestations::{Certification, verify_attestation};
+pub use self::group::{CountedEntry, LoggedGroup, SavedBlock, SavedEntry};
+use self::log::VerifiedLog;
+use super::{
+    AnswerError, AnswerVerifier, Basis, CoveragePolicy, Finality, PROVE_ALL, PROVE_NONE,
+    ReportedReason, VerifiedAnswer,
+};
+use crate::{SyncError, Trust, VerifiedState};
+
+/// The most statements in one file.
+pub const MAX_FILE_STATEMENTS: usize = 4_096;
+
+/// Resolves a statement against a schema, or returns what is wrong with it.
+pub type Parser<'a> = &'a dyn Fn(&str, &[Attribute]) -> Result<Query, String>;
+
+/// The inputs of a pending or Certified answer. The analyst signs them, because they stay valid
+/// when an owner is excluded.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LoggedAnswer {
+    /// The key of the analyst who accepted the answer.
+    pub author: PublicKey,
+    /// The checkpoint and the registry state that it seals.
+    pub state: StateUpdate,
+    /// The pin of a historical answer, and its state.
+    pub pin: Option<(PinId, StateDelta)>,
+    /// The coverage that was required.
+    pub policy: CoveragePolicy,
+    /// Whoever shows the results masks the aggregates over fewer records.
+    pub min_cell_count: Option<u64>,
+    /// The statements. Only a study has several groups.
+    pub groups: Vec<LoggedGroup>,
+    /// A later checkpoint, with a prefix for `state` and for each entry, by ascending size.
+    pub proofs: AttestationProofs,
+}
+
+impl Signable for LoggedAnswer {
+    const DOMAIN: &'static str = "vfq/logged-answer/v1";
+}
+
+/// The reason that a [`LoggedAnswer`] is not accepted.
+#[derive(Debug, Clone, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum LoggedError {
+    #[error(transparent)]
+    History(#[from] SyncError),
+    #[error(transparent)]
+    Answer(#[from] AnswerError),
+    #[error("the answer cannot be Certified: {0}")]
+    Uncertifiable(#[from] Uncertifiable),
+    #[error("{0}")]
+    Sql(String),
+    #[error("there are {0} statements, expected 1 to {MAX_FILE_STATEMENTS}")]
+    StatementCount(usize),
+    #[error("the prefix of size {size} is out of order, or belongs to another history")]
+    InvalidPrefix { size: u64 },
+    #[error("the log does not include the entry at index {index}")]
+    MissingEntry { index: u64 },
+    #[error("the entry at log index {index} belongs to another round")]
+    OtherRound { index: u64 },
+    #[error("the blocks of the entry at log index {index} are malformed, or not the logged ones")]
+    InvalidBlocks { index: u64 },
+    #[error("owner {owner} is not excluded, but the answer lacks its cells")]
+    MissingCells { owner: OwnerId },
+    #[error("the attestation at log index {index} is not signed by an unrevoked certifier")]
+    UnknownCertifier { index: u64 },
+    #[error("the attestation at log index {index} belongs to another history")]
+    OtherHistory { index: u64 },
+    #[error(
+        "a contribution of owner {owner} has fewer than {REQUIRED_ATTESTATION_COUNT} attestations"
+    )]
+    Uncertified { owner: OwnerId },
+}
+
+/// The reason that an answer cannot become Certified.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum Uncertifiable {
+    #[error("the network has fewer than {REQUIRED_ATTESTATION_COUNT} certifiers")]
+    NoCertifiers,
+    #[error(
+        "certificates cover no patient statement, and no filter with over {MAX_CONJUNCTION_COUNT} \
+         alternatives"
+    )]
+    NotCovered,
+}
+
+impl VerifiedAnswer {
+    /// Fails unless attestations can apply to all contributions. They say nothing about a scan that
+    /// certificates do not cover.
+    pub fn check_certifiable(&self) -> Result<(), Uncertifiable> {
+        if !self.summary.state.current_catalog().has_certification() {
+            return Err(Uncertifiable::NoCertifiers);
+        }
+        let mut scans = self.list_round_scans();
+        scans.all(|it| is_covered(it.scan())).then_some(()).ok_or(Uncertifiable::NotCovered)
+    }
+}
+
+impl AnswerVerifier {
+    /// Returns whether certificates cover every scan, and the announced attributes that the scans
+    /// read. Statements that agree in these do not affect one another's level or owners.
+    pub fn classify_statements(&self) -> (bool, Vec<AttributeId>) {
+        let attributes = self.statements.iter().flat_map(|(_, plan)| &plan.required_attributes);
+        let announced = attributes.copied().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
+        (self.round_scans.iter().all(|it| is_covered(&it.bound().scan)), announced.collect())
+    }
+}
+
+impl LoggedAnswer {
+    /// Returns the results of all statements, and the entries that await attestations. `state` must
+    /// be that of [`Self::state`] and [`Self::pin`], and the caller must have checked the author's signature.
+    pub fn verify(
+        &self,
+        trust: &Trust,
+        state: &VerifiedState,
+        parse_query: Parser,
+    ) -> Result<(VerifiedAnswer, Vec<CountedEntry>), LoggedError> {
+        let statement_count = self.groups.iter().map(|group| group.statements.len()).sum();
+        if !(1..=MAX_FILE_STATEMENTS).contains(&statement_count) {
+            return Err(LoggedError::StatementCount(statement_count));
+        }
+        let log = VerifiedLog::verify(trust, state.checkpoint(), &self.proofs)?;
+        let (catalog, attestations) = (state.current_catalog(), &self.proofs.attestations);
+        attestations.iter().try_for_each(|it| verify_attestation(catalog, &log.checkpoint, it))?;
+        let mut answer = None::<VerifiedAnswer>;
+        let (mut certified_entries, mut pending_entries) = (Vec::new(), Vec::new());
+        for group in &self.groups {
+            group.verify_blocks(state, &log)?;
+            let (mut results, entries) =
+                group.compute_results(state, self.policy, parse_query, |_| true)?;
+            if !(PROVE_ALL..=PROVE_NONE).contains(&group.max_unproved_share) {
+                return Err(AnswerError::InvalidShare(group.max_unproved_share).into());
+            }
+            let finality = match (results.check_certifiable(), group.is_certified) {
+                (Ok(()), true) => {
+                    certified_entries.extend(entries);
+                    Finality::Certified
+                }
+                (Ok(()), false) => {
+                    pending_entries.extend(entries);
+                    Finality::Pending
+                }
+                (Err(reason), true) => return Err(reason.into()),
+                (Err(reason), false) => Finality::Uncertifiable(reason),
+            };
+            label_results(&mut results, finality, group, parse_query);
+            match &mut answer {
+                Some(answer) => answer.append_results(results),
+                None => answer = Some(results),
+            }
+        }
+        let certification = Certification::assess(catalog, attestations, &certified_entries);
+        if let Some(&owner) = certification.uncertified.first() {
+            return Err(LoggedError::Uncertified { owner });
+        }
+        let mut answer = answer.expect("a statement belongs to a group");
+        answer.other_checkpoints.push(log.checkpoint);
+        Ok((answer, pending_entries))
+    }
+}
+
+/// Records the `finality` of `answer`, which has the results of `group`.
+fn label_results(
+    VerifiedAnswer { summary, tables, .. }: &mut VerifiedAnswer,
+    finality: Finality,
+    group: &LoggedGroup,
+    parse_query: Parser,
+) {
+    let is_earlier = |reason| reason != ReportedReason::Uncertified;
+    let pending = (!group.exclusions.values().copied().all(is_earlier)).then(|| {
+        group.compute_results(&summary.state, summary.policy, parse_query, is_earlier).ok()
+    });
+    // The file has no row proof, so only attestations bound a contribution.
+    let share = if finality == Finality::Certified { group.max_unproved_share } else { PROVE_NONE };
+    summary.max_unproved_share = share;
+    for (index, statement) in summary.statements.iter_mut().enumerate() {
+        statement.finality = Some(finality);
+        statement.has_changed = pending.as_ref().is_some_and(|pending| {
+            pending.as_ref().is_none_or(|(pending, _)| {
+                let [before, after] = [&pending.tables[index], &tables[index]]
+                    .map(|table| table.rows.iter().map(|row| &row.cells));
+                before.ne(after)
+            })
+        });
+        if statement.basis == Basis::OnDemand && share < PROVE_NONE {
+            statement.basis = Basis::OnDemandBounded;
+        }
+    }
+}
