@@ -37,7 +37,9 @@ mod tests;
 mod totals;
 
 pub use self::certificate::verify_certificate;
-pub use self::cost::{Cost, CostEstimator, MAX_PIECE_COUNT};
+pub use self::cost::{
+    BudgetError, CostEstimator, MAX_PIECE_COUNT, ScanLoad, Shares, estimate_row_time_ns,
+};
 pub use self::coverage::{MAX_COLUMN_COUNT, MAX_CONJUNCTION_COUNT, is_covered};
 #[cfg(feature = "prover")]
 pub use self::error::ProveError;

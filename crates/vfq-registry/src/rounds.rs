@@ -4,10 +4,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use vfq_catalog::disclosure::check_scan;
 use vfq_catalog::scan_cost::{ScanCost, estimate_scan_cost};
+use vfq_certificate::ScanLoad;
+use vfq_core::attestation::PeriodNumber;
 use vfq_core::encoding::decode;
 use vfq_core::ids::{OwnerId, PinId};
 use vfq_core::keys::{PublicKey, Signable, Signed};
@@ -46,6 +49,16 @@ pub(crate) struct AuthenticatedRequest {
     pub is_exclusive: bool,
     pub pin: Option<PinId>,
     pub scans: Vec<ClassifiedScan>,
+    /// `None` in a network that certifies nothing.
+    pub certificate_load: Option<CertificateLoad>,
+}
+
+/// What a request adds to the certificate of each asked owner.
+pub(crate) struct CertificateLoad {
+    pub period: PeriodNumber,
+    pub period_length: Duration,
+    pub remaining_time: Duration,
+    pub scans: Vec<ScanLoad>,
 }
 
 pub(crate) struct ClassifiedScan {
@@ -125,10 +138,22 @@ pub(crate) fn authenticate_request(
             scans.len()
         )));
     }
+    let (catalog, period_ms) = (state.catalog(), state.catalog().limits().period_ms.max(1));
+    let mut certificate_load = catalog.has_certification().then(|| CertificateLoad {
+        period: catalog.get_period(),
+        period_length: Duration::from_millis(period_ms),
+        remaining_time: Duration::from_millis(period_ms - clock_ms % period_ms),
+        scans: Vec::new(),
+    });
+    let mut add_load = |scan: &RowScan, row_count| {
+        if let Some(load) = &mut certificate_load {
+            load.scans.push(ScanLoad::estimate(scan, catalog.attributes(), row_count, pin));
+        }
+    };
     let (mut known_owners, mut classified) = (BTreeMap::new(), Vec::new());
     for (scan, owners) in scans {
         match known_owners.insert(scan.clone(), owners.clone()) {
-            None => classified.push(classify_scan(state, scan, owners)?),
+            None => classified.push(classify_scan(state, scan, owners, &mut add_load)?),
             Some(earlier) if earlier == owners => {}
             Some(_) => return Err(reject_scan("the request has it with two sets of owners")),
         }
@@ -136,20 +161,22 @@ pub(crate) fn authenticate_request(
     // The fast lane stays free for current queries.
     classified.iter_mut().filter(|_| pin.is_some()).for_each(|scan| scan.lane = Lane::Slow);
     let asker = Asker { analyst, subscription, request: digest };
-    Ok(AuthenticatedRequest { asker, is_exclusive, pin, scans: classified })
+    Ok(AuthenticatedRequest { asker, is_exclusive, pin, scans: classified, certificate_load })
 }
 
 fn classify_scan(
     state: &Replica,
     scan: Bytes,
     owners: OwnerSet,
+    add_load: &mut impl FnMut(&RowScan, u64),
 ) -> Result<ClassifiedScan, Rejection> {
     let schema = state.catalog().attributes();
     let decoded: RowScan = decode(&scan).map_err(reject_scan)?;
     decoded.validate(schema).map_err(reject_scan)?;
     check_scan(state.catalog().limits().disclosure, &decoded, schema)?;
-    let ScanCost { evaluation_us, result_bytes } =
-        estimate_scan_cost(&decoded, schema, estimate_mean_row_count(state, &owners));
+    let row_count = estimate_mean_row_count(state, &owners);
+    add_load(&decoded, row_count);
+    let ScanCost { evaluation_us, result_bytes } = estimate_scan_cost(&decoded, schema, row_count);
     let is_fast = evaluation_us <= MAX_FAST_EVALUATION_US
         && result_bytes <= MAX_FAST_RESULT_BYTES
         && scan.len() <= MAX_FAST_SCAN_BYTES;

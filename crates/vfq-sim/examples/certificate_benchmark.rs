@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use vfq_certificate::*;
 use vfq_core::hash::Hash;
-use vfq_core::ids::{NetworkId, OwnerId};
+use vfq_core::ids::{MemberId, NetworkId, OwnerId};
 use vfq_core::row_scan::RowScan;
 use vfq_index::{RowIndex, Scratch};
 use vfq_plan::{Plan, bind_plan};
@@ -141,6 +141,12 @@ fn main() -> anyhow::Result<()> {
     scans.retain(is_covered);
     println!("{instruction_set:?}; {} of {scan_count} scans are covered", scans.len());
 
+    let mut estimator = CostEstimator::default();
+    let loads =
+        Vec::from_iter(scans.iter().map(|it| ScanLoad::estimate(it, &schema, options.rows, None)));
+    let admission = estimator.charge_scans(MemberId(0), loads.iter(), Duration::MAX);
+    println!("admission: {admission:?}, charged {:.1?}", estimator.get_charged_time());
+
     // The retractions are copies of the first rows.
     prepare_prover();
     let key = BlindingKey::derive(&[1; 32], NETWORK, OWNER);
@@ -173,6 +179,7 @@ fn main() -> anyhow::Result<()> {
         RootContext { network: NETWORK, owner: OWNER, version: 1, row_count, commitment };
 
     let get_version = |index: usize| index * (options.appends + 1) / scans.len();
+    let mut row_time_ns = 0;
     let cells = measure_step("row index", || {
         let (mut index, mut scratch, mut all_cells) =
             (RowIndex::default(), Scratch::default(), Vec::new());
@@ -182,10 +189,12 @@ fn main() -> anyhow::Result<()> {
             })?;
             let mut cells = Vec::new();
             index.evaluate(scan, &schema, usize::MAX, &mut scratch, &mut cells)?;
+            row_time_ns += estimate_row_time_ns(scratch.get_read_row_count(), scan.measures.len());
             all_cells.push(cells);
         }
         Ok(all_cells)
     })?;
+    println!("the owner charges {:.1?}", Duration::from_nanos(row_time_ns));
     let prepared = measure_step("prepare scans", || {
         let mut preparer = ScanPreparer::new(&schema);
         Ok(scans.iter().map(|scan| preparer.prepare_scan(scan)).collect::<Result<Vec<_>, _>>()?)

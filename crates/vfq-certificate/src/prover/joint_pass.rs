@@ -71,6 +71,7 @@ impl ClassSums {
     }
 
     /// Returns zeros for as many dimensions from `first` as fit the memory, if at least two do.
+    /// Before the date one suffices, since a digit pass would read rows again for each set of dates.
     pub fn select_dimensions(
         reader: &mut BatchReader,
         first: usize,
@@ -82,7 +83,8 @@ impl ClassSums {
                 && count_bits(plan, first..last + 1) <= MAX_POINT_BITS
         };
         let dimensions = first..first + (first..plan.dimensions.len()).take_while(is_small).count();
-        if dimensions.len() < 2 {
+        let min_count = if reader.date_dimension > Some(first) { 1 } else { 2 };
+        if dimensions.len() < min_count {
             return Ok(None);
         }
         let mut is_used = vec![false; 1 << count_bits(plan, dimensions.clone())];
@@ -92,7 +94,7 @@ impl ClassSums {
                 .for_each(|point| is_used[point as usize] = true);
             Ok(())
         })?;
-        for end in (first + 2..=dimensions.end).rev() {
+        for end in (first + min_count..=dimensions.end).rev() {
             let size = 1 << count_bits(plan, first..end);
             let is_point = |&point: &u32| {
                 is_used[point as usize..].iter().step_by(size).any(|&is_used| is_used)

@@ -1,6 +1,7 @@
 //! Tests, and the hook through which they make the prover cheat.
 
 mod cheating;
+mod cost;
 mod coverage;
 mod honest;
 mod malformed;

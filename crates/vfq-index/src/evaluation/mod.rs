@@ -61,6 +61,12 @@ impl Scratch {
         self.buffers.deadline = deadline.into();
     }
 
+    /// Returns the rows that the last evaluation has read, or has derived by subtraction. The prover
+    /// of a certificate reads about as many.
+    pub fn get_read_row_count(&self) -> u64 {
+        self.buffers.read_row_count as u64
+    }
+
     /// Releases large buffers, and the state of an evaluation that ended early.
     fn start_evaluation(&mut self) {
         let lengths = self.records.iter().map(Vec::capacity).chain([self.totals.capacity()]);
@@ -69,7 +75,7 @@ impl Scratch {
             *self = Self::new(self.simd);
             self.buffers.deadline = deadline;
         }
-        self.is_incomplete = true;
+        (self.is_incomplete, self.buffers.read_row_count) = (true, 0);
     }
 
     /// Returns the records of the valid `scan`, by ascending key, for the rows of `segments` less

@@ -117,12 +117,15 @@ impl<'a> Plan<'a> {
         buffers: &mut Buffers,
         totals: &mut Totals,
     ) -> Result<(), EvaluationError> {
+        buffers.read_row_count += self.subtraction.map_or(0, |_| self.segment.row_count);
         let mut add_runs = |plan: &Plan, totals: &mut Totals| {
             runs.list_runs(plan, totals);
             runs.skip_null_rows(plan);
-            match runs.count_rows() {
+            let row_count = runs.count_rows();
+            buffers.read_row_count += row_count;
+            match row_count {
                 0 => Ok(()),
-                row_count => Program::new(plan, row_count).add_runs(runs, buffers, totals),
+                _ => Program::new(plan, row_count).add_runs(runs, buffers, totals),
             }
         };
         let Some((subtraction, by_date)) =

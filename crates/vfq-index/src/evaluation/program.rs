@@ -41,6 +41,8 @@ const MIN_TRIAL_ROWS: usize = 16_384;
 pub struct Buffers {
     /// The time at which a program fails.
     pub deadline: Option<Instant>,
+    /// See [`super::Scratch::get_read_row_count`].
+    pub read_row_count: usize,
     batch: Batch,
     columns: ColumnBuffers,
     cells: CellBuffers,

@@ -195,7 +195,13 @@ fn new_leader_puts_no_logged_request_in_another_round() {
             vec![ClassifiedScan { scan: "scan".into(), owners, lane, cost_us: 1, mean_cost_us: 1 }];
         let asker =
             Asker { analyst: MemberId(0), subscription: Default::default(), request: Hash::ZERO };
-        let request = AuthenticatedRequest { asker, is_exclusive: false, pin: None, scans };
+        let request = AuthenticatedRequest {
+            certificate_load: None,
+            asker,
+            is_exclusive: false,
+            pin: None,
+            scans,
+        };
         let leader = cluster.find_leader().unwrap();
         cluster
             .step_node(leader, |node, effects| node.submit_round_request(request, effects).unwrap())

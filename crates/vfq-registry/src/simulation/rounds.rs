@@ -49,7 +49,13 @@ impl Cluster {
             let scan = encode(&request).into();
             let scans = vec![ClassifiedScan { scan, owners, lane, cost_us: 1, mean_cost_us: 1 }];
             let asker = Asker { analyst: MemberId(0), subscription: Default::default(), request };
-            let request = AuthenticatedRequest { asker, is_exclusive: false, pin: None, scans };
+            let request = AuthenticatedRequest {
+                certificate_load: None,
+                asker,
+                is_exclusive: false,
+                pin: None,
+                scans,
+            };
             return self.step_node(index, |node, effects| {
                 drop(node.submit_round_request(request, effects))
             });

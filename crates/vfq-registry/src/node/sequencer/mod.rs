@@ -1,5 +1,6 @@
 //! The leader's queue: groups requests into batches, and answers writes once they are signed.
 
+mod certificate_budget;
 mod entry_queue;
 #[cfg(test)]
 mod entry_tests;

@@ -149,10 +149,12 @@ impl RoundQueue {
         }
     }
 
+    /// `charge_request` can refuse a request for which the queue has room.
     pub fn add_request(
         &mut self,
         request: AuthenticatedRequest,
         now: Duration,
+        charge_request: impl FnOnce(&AuthenticatedRequest) -> Result<(), RequestError>,
     ) -> Result<(), RequestError> {
         let (analyst, digest) = (request.asker.analyst, request.asker.request);
         if let Some(reply) = self.known_requests.get(&digest) {
@@ -174,6 +176,7 @@ impl RoundQueue {
             let reason = "the analyst's share of the next rounds is full";
             return Err(RequestError::Overloaded(reason.into()));
         }
+        charge_request(&request)?;
         if lane.latest_analyst.replace(analyst).is_some_and(|other| other != analyst) {
             lane.contention_end = now + CONTENTION_TIMEOUT;
         }

@@ -8,12 +8,14 @@ use vfq_core::round::LaneId;
 use vfq_core::state::RegistryState;
 use vfq_protocol::RequestError;
 
+use super::certificate_budget::CertificateBudget;
 use super::round_queue::{ClosedRound, RoundQueue};
 use crate::rounds::AuthenticatedRequest;
 
 /// The queue of current requests, and that of requests at pins. Each method applies to both.
+/// They share the owners' time for certificates.
 #[derive(Default)]
-pub(super) struct RoundQueues([RoundQueue; 2]);
+pub(super) struct RoundQueues([RoundQueue; 2], CertificateBudget);
 
 impl RoundQueues {
     pub fn tick(&mut self, now: Duration) {
@@ -25,7 +27,8 @@ impl RoundQueues {
         request: AuthenticatedRequest,
         now: Duration,
     ) -> Result<(), RequestError> {
-        self.0[usize::from(request.pin.is_some())].add_request(request, now)
+        self.0[usize::from(request.pin.is_some())]
+            .add_request(request, now, |request| self.1.charge_request(request))
     }
 
     pub fn record_logged_requests(&mut self, digests: BTreeSet<Hash>, now: Duration) {

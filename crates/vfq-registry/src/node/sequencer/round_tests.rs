@@ -76,7 +76,7 @@ impl Leader {
     }
 
     fn admit_request(&mut self, request: AuthenticatedRequest) -> bool {
-        self.queue.add_request(request, self.get_time()).is_ok()
+        self.queue.add_request(request, self.get_time(), |_| Ok(())).is_ok()
     }
 
     fn take_round(&mut self) -> Option<(RoundId, Round)> {
@@ -164,6 +164,7 @@ pub(super) fn build_request(
         pin: None,
         asker: Asker { analyst: MemberId(analyst), subscription: Default::default(), request },
         is_exclusive: false,
+        certificate_load: None,
         scans: vec![ClassifiedScan { scan, owners, lane, cost_us, mean_cost_us: cost_us }],
     }
 }
