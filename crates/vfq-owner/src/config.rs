@@ -73,6 +73,8 @@ pub struct OwnerOptions {
     pub disk: Arc<dyn Disk>,
     /// Without this, the owner saves 7 bytes of disk a row, and seals its rows for each row proof.
     pub stores_segments: bool,
+    /// Without this, the owner proves no period. Only a waiver then keeps it in answers.
+    pub certifies: bool,
     /// The most segments in a root, and at most the registry's limit.
     pub max_segment_count: usize,
     /// The time between two checks of every checksum in the `rows` file.
@@ -146,6 +148,7 @@ impl Default for OwnerOptions {
             interceptor: None,
             disk: Arc::new(LocalDisk),
             stores_segments: true,
+            certifies: true,
             max_segment_count: vfq_core::root::MAX_SEGMENT_COUNT,
             scrub_interval: Duration::from_hours(24),
             query_log_timeout: Duration::from_millis(40),

@@ -13,6 +13,7 @@ use vfq_files::create_private_directory;
 use vfq_net::LinkOptions;
 use vfq_store::{LoadSummary, RowLoss, RowStore};
 
+use crate::certification::{ReplyJournal, Schedule};
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::coordinators::Coordinators;
 use crate::error::OwnerError;
@@ -64,6 +65,7 @@ pub struct Context {
     /// Starts a scrub, after a read has found damage.
     pub scrub_request: Notify,
     pub progress: watch::Sender<Progress>,
+    pub certification: watch::Sender<Schedule>,
     pub cancellation: CancellationToken,
     pub workers: Arc<WorkerPool>,
     row_store: Mutex<RowStore>,
@@ -109,6 +111,7 @@ impl Context {
             authorized_coordinator: Default::default(),
             pair_keys: Default::default(),
             recent_lanes: Default::default(),
+            journal: ReplyJournal::new(workers.journal_memory.clone()),
             workers: workers.clone(),
         });
         let link_options = LinkOptions {
@@ -137,6 +140,7 @@ impl Context {
             rows_changed: Notify::new(),
             scrub_request: Notify::new(),
             progress: watch::Sender::new(progress),
+            certification: watch::Sender::default(),
             cancellation: CancellationToken::new(),
             row_store: Mutex::new(row_store),
             tasks: TaskTracker::new(),

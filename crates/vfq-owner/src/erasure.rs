@@ -33,6 +33,8 @@ const MIN_COMPACTION_AGE_MS: u64 = 2 * DAY_MS;
 /// An erasure waits until a retraction is this much older than `undo_days`. It then takes all that
 /// are older than `undo_days`, so `rows` is rewritten about once a day at most.
 const BATCH_DELAY_MS: u64 = DAY_MS;
+/// Exceeds a short period and its deadline.
+const MIN_CERTIFICATION_DELAY_MS: u64 = 120_000;
 /// The delay after a failure doubles within this range, since an attempt can copy all of `rows`.
 const FAILURE_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::from_hours(1);
 
@@ -49,13 +51,14 @@ pub struct Compaction {
 pub async fn erase_when_due(context: Arc<Context>) {
     let (mut states, mut progress) =
         (context.coordinators.watch_state(), context.progress.subscribe());
-    let mut failure_delay = FAILURE_DELAYS.start;
+    let (mut failure_delay, mut first_due) = (FAILURE_DELAYS.start, None);
     loop {
         let state = states.borrow_and_update().clone();
         // Only a published root shows that the stored retractions are the logged ones.
         let is_ready = progress.borrow_and_update().publication.is_some();
-        if let Some(state) = state.filter(|_| is_ready)
-            && let Err(error) = erase_due_retractions(&context, &state).await
+        // An overdue period may hold rows that would be erased.
+        if let Some(state) = state.filter(|it| is_ready && !it.record().is_certificate_overdue)
+            && let Err(error) = erase_due_retractions(&context, &state, &mut first_due).await
         {
             context.report_error(format_args!("cannot erase retracted rows: {error}"));
             sleep(failure_delay).await;
@@ -70,20 +73,35 @@ pub async fn erase_when_due(context: Arc<Context>) {
     }
 }
 
+/// `first_due` has a number of retractions, and the time at which they were first found due.
 async fn erase_due_retractions(
     context: &Arc<Context>,
     state: &OwnerState,
+    first_due: &mut Option<(u64, u64)>,
 ) -> Result<(), OwnerError> {
     let root = state.record().current_root().filter(|root| root.counters.purged_count > 0);
     let Some(root) = root.cloned() else { return Ok(()) };
     let Some(pins) = context.pinned_roots.fetch_roots(context, state).await else { return Ok(()) };
     // A pin that `state` lacks is later, so its root has at least the purged rows of `root`.
     let pinned_count = pins.values().map(|pin| pin.root.counters.purged_count).min();
-    let state = state.clone();
+    let (catalog, state) = (state.catalog(), state.clone());
     let job = context.run_job(Queue::Disk, move |context| {
         count_due_retractions(context, &state, &root, pinned_count)
     });
-    let Some(count) = job.await? else { return Ok(()) };
+    let Some(mut count) = job.await? else {
+        *first_due = None;
+        return Ok(());
+    };
+    // A pin that has just ended can have results to certify. After this delay the owner is either
+    // attested or overdue.
+    if catalog.has_certification() {
+        let (due_count, due_at_ms) = *first_due.get_or_insert((count, catalog.clock_ms()));
+        let delay_ms = catalog.limits().period_ms.saturating_mul(5).max(MIN_CERTIFICATION_DELAY_MS);
+        if catalog.clock_ms() < due_at_ms.saturating_add(delay_ms) {
+            return Ok(());
+        }
+        (count, *first_due) = (count.min(due_count), None);
+    }
     erase_retractions(context, count).await?;
     tracing::info!(retraction_count = count, "erased retracted rows; replace the backups of rows");
     // The proof of an older version stores its segments again.

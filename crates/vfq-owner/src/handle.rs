@@ -12,6 +12,7 @@ use vfq_rows::RowBatch;
 use vfq_store::LoadId;
 use vfq_verify::VerifiedOwnerState;
 
+use crate::certification::certify_periods;
 use crate::challenge::answer_challenges;
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::context::{Context, Progress};
@@ -62,6 +63,7 @@ pub async fn start_owner(
     context.spawn_task(scrub_periodically(context.clone()));
     context.spawn_task(serve_pins(context.clone()));
     context.spawn_task(erase_when_due(context.clone()));
+    context.spawn_task(certify_periods(context.clone()));
     context.spawn_task(answer_challenges(context.clone()));
     Ok(OwnerHandle { _stop_on_drop: Arc::new(context.cancellation.clone().drop_guard()), context })
 }
@@ -178,6 +180,7 @@ pub(crate) fn get_status(context: &Context) -> Status {
         last_error: progress.last_error.clone().or(progress.load_error.clone()),
         publication_error: progress.publication_error.clone().or(progress.load_error.clone()),
         wait_reason: progress.wait_reason,
+        certification: context.certification.borrow().get_status(),
     }
 }
 

@@ -2,6 +2,7 @@
 
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_core::state::OwnerRecord;
 use vfq_files::{FileError, read_secret_key, read_toml};
 use vfq_row_proof::BlindingKey;
 use vfq_store::RowHasher;
@@ -37,6 +38,12 @@ impl Identity {
             ),
             trust,
         })
+    }
+
+    /// Returns the keys with which the owner can have signed, the current one first.
+    pub fn list_public_keys(&self, record: &OwnerRecord) -> Vec<PublicKey> {
+        // The row secret is the first key, which the log lacks if it was replaced in an earlier format.
+        [&[self.key.public_key(), self.row_secret_public_key], &record.previous_keys[..]].concat()
     }
 }
 

@@ -13,6 +13,7 @@
 //! `docs/owner.md` is the manual.
 
 mod audit;
+mod certification;
 mod challenge;
 mod clock;
 mod commitment;
@@ -64,7 +65,9 @@ pub use limits::ResourceLimits;
 pub use load::LoadSchema;
 pub use query_log::{LoggedQuery, LoggedView, fetch_member_names, read_query_log};
 pub use rounds::LaneEvaluator;
-pub use status::{CoordinatorStatus, FileReport, PinStatus, Publication, Status, WaitReason};
+pub use status::{
+    CertificationStatus, CoordinatorStatus, FileReport, PinStatus, Publication, Status, WaitReason,
+};
 pub use vfq_files::disk::{Disk, LocalDisk};
 pub use vfq_store::{ContentHasher, LoadId, RowLoss, StoredLoad, StoredRows};
 pub use workers::WorkerPool;

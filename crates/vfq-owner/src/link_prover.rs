@@ -13,6 +13,7 @@ use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneRequest;
 use vfq_verify::VerifiedOwnerState;
 
+use crate::certification::{ProvingBudget, ReplyJournal};
 use crate::disclosure::DisclosurePolicy;
 use crate::identity::Identity;
 use crate::lease::Lease;
@@ -58,6 +59,7 @@ pub struct LinkProver {
     pub authorized_coordinator: Mutex<Option<(PublicKey, u64)>>,
     pub pair_keys: PairKeys,
     pub recent_lanes: RecentLanes,
+    pub journal: ReplyJournal,
     pub workers: Arc<WorkerPool>,
 }
 
@@ -85,6 +87,7 @@ impl LinkProver {
 pub struct CoordinatorProver {
     pub shared: Arc<LinkProver>,
     pub coordinator_key: PublicKey,
+    pub proving_budget: ProvingBudget,
 }
 
 impl Prover for CoordinatorProver {
@@ -95,7 +98,7 @@ impl Prover for CoordinatorProver {
         reply: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
         let answer_lane = |request: &LaneRequest<'_>, reply: &mut Vec<u8>| {
-            crate::rounds::answer_lane(&self.shared, self.coordinator_key, request, deadline, reply)
+            crate::rounds::answer_lane(self, request, deadline, reply)
         };
         #[cfg(feature = "simulation")]
         if let Some(interceptor) = &self.shared.handler.interceptor {

@@ -56,6 +56,23 @@ pub struct Status {
     pub publication_error: Option<String>,
     /// Set while the next version waits for the registry or the steward.
     pub wait_reason: Option<WaitReason>,
+    /// The state of the owner's certificates.
+    pub certification: CertificationStatus,
+}
+
+/// The state of an owner's certificates.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertificationStatus {
+    /// The owner's certifiers that respond.
+    pub certifier_count: usize,
+    /// The median of the numbers of periods that they await.
+    pub due_period_count: usize,
+    /// The periods that the owner has proved since its start, or since the certifiers changed.
+    pub proved_period_count: u64,
+    /// The time that the latest of them took.
+    pub last_proving_time_ms: u64,
+    /// Set while the owner fails to prove a due period.
+    pub error: Option<String>,
 }
 
 /// What one pin costs its owner.

@@ -38,10 +38,7 @@ pub fn prove_version<Guard>(
         }
         (commitment, _) => commitment,
     };
-    // After a reset, a root can hold erased rows as NULL, together with their retractions.
-    let logged_count = state.record().current_root().map_or(0, |root| root.counters.purged_count);
-    let min_count = context.access_rows(|store| store.get_erased_count()).min(logged_count);
-    let Some(commitment) = commitment.filter(|commitment| commitment.purged_count >= min_count)
+    let Some(commitment) = commitment.filter(|commitment| !is_erased(context, state, commitment))
     else {
         return Ok(Err(MissingReason::UnknownVersion));
     };
@@ -74,6 +71,14 @@ pub fn prove_version<Guard>(
     Ok(is_deliverable.then(|| reply.into_boxed_slice().into()).ok_or(MissingReason::TooLarge))
 }
 
+/// Returns whether `commitment` holds rows whose values have been erased.
+pub fn is_erased(context: &Context, state: &VerifiedOwnerState, commitment: &Commitment) -> bool {
+    // After a reset, a root can hold erased rows as NULL, together with their retractions.
+    let logged_count = state.record().current_root().map_or(0, |root| root.counters.purged_count);
+    commitment.purged_count
+        < context.access_rows(|store| store.get_erased_count()).min(logged_count)
+}
+
 fn get_commitment(
     context: &Context,
     version: u64,
@@ -94,11 +99,9 @@ fn recover_commitment(
     root: Signed<OwnerRoot>,
 ) -> Result<Option<Commitment>, OwnerError> {
     let (record, position) = (state.record(), get_position(&root.body));
-    // The row secret is the first key, which the log lacks if it was replaced in an earlier format.
-    let own_keys = [context.identity.key.public_key(), context.identity.row_secret_public_key];
-    let mut keys = own_keys.iter().chain(&record.previous_keys);
+    let keys = context.identity.list_public_keys(record);
     if !record.current_root().is_some_and(|logged| get_position(logged).covers(position))
-        || !keys.any(|key| root.verify(state.catalog().network(), key).is_ok())
+        || !keys.iter().any(|key| root.verify(state.catalog().network(), key).is_ok())
     {
         return Ok(None);
     }

@@ -9,6 +9,7 @@ use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use vfq_core::round::Lane;
 
+use crate::certification::JournalMemory;
 use crate::query_log::WriteQueue;
 
 /// Number of jobs that may wait for the disk at once.
@@ -35,6 +36,7 @@ thread_local! {
 /// The threads that the owners of one process share.
 pub struct WorkerPool {
     pub(crate) log_queue: WriteQueue,
+    pub(crate) journal_memory: JournalMemory,
     foreground: JobQueue,
     background: JobQueue,
     disk: BlockingThreads,
@@ -42,6 +44,7 @@ pub struct WorkerPool {
     interactive_proof: ProofQueue,
     save_proof: ProofQueue,
     bulk_proof: ProofQueue,
+    certificate: ProofQueue,
     challenge_proof: ProofQueue,
 }
 
@@ -61,6 +64,8 @@ pub(crate) enum Queue {
     SaveProof,
     /// Other row proofs, at the lowest scheduling priority.
     BulkProof,
+    /// Certificates. They have the priority of the proofs with deadlines, so no analyst starves them.
+    Certificate,
     /// The row proofs that answer challenges. No request of an analyst occupies these threads.
     ChallengeProof,
 }
@@ -75,6 +80,7 @@ impl WorkerPool {
         background.threads.spawn(vfq_row_proof::prepare_prover);
         Arc::new(Self {
             log_queue: WriteQueue::default(),
+            journal_memory: JournalMemory::default(),
             foreground,
             background,
             interactive_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
@@ -83,6 +89,7 @@ impl WorkerPool {
                 lower_thread_priority(BULK_PROOF_NICENESS)
             }),
             challenge_proof: ProofQueue::new("owner-challenge", thread_count, enter_background),
+            certificate: ProofQueue::new("owner-certify", thread_count, enter_background),
             disk: BlockingThreads::new("owner-disk", DISK_THREAD_COUNT, || {}),
             slow_lane: BlockingThreads::new(
                 "owner-slow-lane",
@@ -90,6 +97,11 @@ impl WorkerPool {
                 || lower_thread_priority(SLOW_LANE_NICENESS),
             ),
         })
+    }
+
+    /// Returns the number of threads at each priority.
+    pub(crate) fn get_thread_count(&self) -> usize {
+        self.certificate.thread_count
     }
 
     /// Returns the runtime whose blocking threads evaluate the slow lane, at a low priority.
@@ -119,6 +131,7 @@ impl WorkerPool {
             Queue::InteractiveProof => self.interactive_proof.acquire_threads().await,
             Queue::SaveProof => self.save_proof.acquire_threads().await,
             Queue::BulkProof => self.bulk_proof.acquire_threads().await,
+            Queue::Certificate => self.certificate.acquire_threads().await,
             Queue::ChallengeProof => self.challenge_proof.acquire_threads().await,
         };
         let (sender, receiver) = oneshot::channel();

@@ -191,7 +191,9 @@ impl Coordinators {
     pub fn dial(&self, endpoint: &Endpoint) -> Link {
         let (mut options, coordinator_key) = (self.link_options.clone(), endpoint.public_key);
         if let Some(shared) = self.prover.clone() {
-            options.prover = Some(Arc::new(CoordinatorProver { shared, coordinator_key }));
+            let prover =
+                CoordinatorProver { shared, coordinator_key, proving_budget: Default::default() };
+            options.prover = Some(Arc::new(prover));
         }
         Link::new(endpoint.clone(), self.identity.key.clone(), options)
     }

@@ -6,11 +6,10 @@ mod recent_lanes;
 mod reply;
 mod results;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
 use vfq_core::ids::MemberId;
-use vfq_core::keys::PublicKey;
 use vfq_core::round::{Opening, Refusal, ResultLeaf};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneRequest;
@@ -20,15 +19,15 @@ pub(crate) use self::preload::preload_pair_keys;
 pub(crate) use self::recent_lanes::RecentLanes;
 pub use self::results::LaneEvaluator;
 use self::results::{list_attributes, validate_task};
-use crate::link_prover::LinkProver;
+use crate::certification::JournalItem;
+use crate::link_prover::CoordinatorProver;
 
 /// The size of a scan's item in a reply without its cells, for one asker, at most.
 const LEAF_OVERHEAD_BYTES: usize = 36;
 
 /// Writes the reply to `request`, unless its evaluation is unfinished at `deadline`.
 pub(crate) fn answer_lane(
-    prover: &LinkProver,
-    coordinator_key: PublicKey,
+    CoordinatorProver { shared: prover, coordinator_key, proving_budget }: &CoordinatorProver,
     request: &LaneRequest<'_>,
     deadline: Instant,
     reply: &mut Vec<u8>,
@@ -37,7 +36,7 @@ pub(crate) fn answer_lane(
     validate_task(task)?;
     let query_buffer = prover.handler.query_buffer.as_ref();
     let state = prover.state.borrow().clone().ok_or(MissingReason::UnknownVersion);
-    let state = prover.authorize_coordinator(coordinator_key).and(state);
+    let state = prover.authorize_coordinator(*coordinator_key).and(state);
     let served = prover.handler.served.read();
     let version = match task.pin {
         Some(pin) => prover.handler.pins.require_version(pin, request.version, &served),
@@ -79,10 +78,20 @@ pub(crate) fn answer_lane(
         prover.analyst_limit.charge_lane(task.lane.round, request.version, charges);
     let is_limited = |analyst: MemberId| limited_analysts.contains(&analyst);
     let mut refusals = SmallVec::<[Option<Refusal>; 64]>::new();
+    let (certifies, now) = (prover.journal.is_enabled(), Instant::now());
+    let charge_certificate = |index: usize| {
+        let period = Duration::from_millis(state.catalog().limits().period_ms);
+        let askers = task.scans[index].askers.iter().map(|&(analyst, _)| analyst);
+        let capacity = (period, prover.workers.get_thread_count());
+        proving_budget.charge_scan(askers, results.get_proving_time_ns(index), capacity, now)
+    };
     let withhold_leaf = |index: usize, leaf: ResultLeaf<'_>| {
         let is_unasked = task.scans[index].askers.iter().all(|&(analyst, _)| is_limited(analyst));
         let reason = match leaf {
             _ if is_unasked => Some(Refusal::RateLimit),
+            ResultLeaf::Cells(..) if certifies && !charge_certificate(index) => {
+                Some(Refusal::RateLimit)
+            }
             ResultLeaf::Cells(_, cells) => {
                 prover.upload_limit.take_bytes(cells.len()).err().map(|_| Refusal::BandwidthLimit)
             }
@@ -98,6 +107,16 @@ pub(crate) fn answer_lane(
         prover.pair_keys.get_or_derive(evaluator.key, analyst, analyst_key, deadline)
     };
     evaluator.write_reply(task, &results, withhold_leaf, is_limited, get_pair_key, reply)?;
+    if certifies {
+        let leaves = task.scans.iter().zip(results.list_leaves()).zip(&refusals);
+        let items = leaves.filter_map(|((scan, (.., leaf)), refusal)| match (leaf, refusal) {
+            (ResultLeaf::Cells(_, cells), None) => {
+                Some((scan.position, scan.scan.into(), cells.into()))
+            }
+            _ => None,
+        });
+        prover.journal.record_reply(&results.root, &items.collect::<SmallVec<[JournalItem; 16]>>());
+    }
     if let Some(buffer) = query_buffer {
         buffer.record_lane(request, &results.announced_attributes, |index, analyst| {
             is_limited(analyst).then_some(Refusal::RateLimit).or(refusals[index]).map(Into::into)

@@ -1,6 +1,6 @@
 //! Two scripted coordinators in front of one in-memory registry.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -10,12 +10,13 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::Write;
+use vfq_core::entry::{RootUpdate, Write};
 use vfq_core::hash::hash_value;
 use vfq_core::ids::MemberId;
 use vfq_core::round::{Lane, LaneId, ResultLeaf, RoundId};
 use vfq_net::frame::FrameError;
 use vfq_net::{Connection, Listener, RequestAssembler};
+use vfq_protocol::certification::RelayedRequest;
 use vfq_protocol::limits::MAX_CLIENT_FRAME_BYTES;
 use vfq_protocol::proofs::{MissingReason, Outcome, decode_items};
 use vfq_protocol::rounds::{
@@ -33,6 +34,9 @@ pub const ANALYST: MemberId = MemberId(1);
 
 /// The encoded cells of one scan in a round.
 pub type ScanResult = Result<Vec<u8>, MissingReason>;
+
+/// Stands for the certifiers. It receives the index of the coordinator.
+pub type Relay = Box<dyn Fn(usize, RelayedRequest) -> Result<Response, RequestError> + Send>;
 
 /// What a coordinator does with a submitted write.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -61,6 +65,9 @@ pub struct Coordinators {
     pub nonce_delay: Mutex<Duration>,
     /// The number of further requests with row-proof reports that get no response.
     pub ignored_report_count: AtomicUsize,
+    pub relay: Mutex<Option<Relay>>,
+    /// Each logged root, by version.
+    pub root_updates: Mutex<BTreeMap<u64, RootUpdate>>,
     round_count: AtomicU64,
     registry: Mutex<TestRegistry>,
     notices: watch::Sender<u64>,
@@ -85,6 +92,8 @@ impl Coordinators {
             evidence_delay: Mutex::default(),
             nonce_delay: Mutex::default(),
             ignored_report_count: AtomicUsize::new(0),
+            relay: Mutex::default(),
+            root_updates: Mutex::default(),
             round_count: AtomicU64::new(0),
             registry: Mutex::new(registry),
             notices: watch::Sender::new(0),
@@ -340,6 +349,9 @@ impl Coordinators {
                     .is_err()
                     .then_some(Ok(Response::Done))
             }
+            Request::RelayToCertifier(request) => {
+                Some(self.relay.lock().as_ref()?(index, *request))
+            }
             Request::ListMembers => Some(Ok(Response::Members(self.read_registry(|registry| {
                 registry.state().members().map(|member| member.enrollment.clone()).collect()
             })))),
@@ -355,7 +367,11 @@ impl Coordinators {
         let forward_write = || {
             let result = self.update_registry(|registry| {
                 authenticate_write(registry.state(), write)?;
-                registry.submit(write)
+                let receipt = registry.submit(write)?;
+                if let Write::UpdateRoot(update) = write {
+                    self.root_updates.lock().insert(update.root.body.version, *update.clone());
+                }
+                Ok(receipt)
             });
             result.map_err(RequestError::Rejected)
         };

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use tokio::task::JoinSet;
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX, SEXES, build_base_schema};
 use vfq_core::encoding::encode;
-use vfq_core::entry::{Action, Role, Write};
+use vfq_core::entry::{Action, Genesis, Role, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::Signed;
@@ -58,10 +58,13 @@ impl Network {
     }
 
     pub fn with_format_version(format_version: FormatVersion) -> Self {
-        let mut genesis = build_versioned_genesis(1, format_version);
+        Self::from_genesis(build_versioned_genesis(1, format_version))
+    }
+
+    pub fn from_genesis(mut genesis: Genesis) -> Self {
         let network_id = genesis.network();
         let (mut listeners, mut endpoints) = (Vec::new(), Vec::new());
-        for (index, member) in (0..).zip(&mut genesis.members[2..]) {
+        for (index, member) in (0..).zip(&mut genesis.members[2..4]) {
             let (socket, key) =
                 (TcpListener::bind("127.0.0.1:0").unwrap(), derive_key("coordinator", index));
             let address = socket.local_addr().unwrap().to_string();
@@ -287,6 +290,6 @@ pub async fn wait_until(condition: impl Fn() -> bool) {
     .await;
 }
 
-async fn sleep_between_polls() {
+pub async fn sleep_between_polls() {
     tokio::time::sleep(Duration::from_millis(5)).await;
 }

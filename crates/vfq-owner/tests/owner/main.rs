@@ -2,6 +2,7 @@
 
 mod attributes;
 mod audits;
+mod certification;
 mod coordinator;
 mod disk_faults;
 mod epochs;

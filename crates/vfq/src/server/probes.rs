@@ -158,6 +158,7 @@ impl Probe for OwnerHandle {
             status.file_reports.iter().map(count).sum::<usize>() as f64
         };
         record_last_loads(&status);
+        let certification = &status.certification;
         vec![
             ("vfq_owner_version", "The latest logged version.", status.version as f64),
             ("vfq_owner_rows", "The live rows in that version.", status.committed_row_count as f64),
@@ -195,6 +196,26 @@ impl Probe for OwnerHandle {
                 "vfq_owner_ignored_files",
                 "The other files and directories that a watcher does not load.",
                 count_files(|report| report.ignored.len()),
+            ),
+            (
+                "vfq_owner_certifiers",
+                "The certifiers that respond.",
+                certification.certifier_count as f64,
+            ),
+            (
+                "vfq_owner_due_periods",
+                "The periods whose certificates they await.",
+                certification.due_period_count as f64,
+            ),
+            (
+                "vfq_owner_certificate_seconds",
+                "The time that the latest certificate took.",
+                certification.last_proving_time_ms as f64 / 1e3,
+            ),
+            (
+                "vfq_owner_certificate_failing",
+                "1 if the owner fails to prove a due period.",
+                certification.error.is_some().into(),
             ),
             ("vfq_owner_coordinators", "The connected coordinators.", connected.count() as f64),
         ]

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Write};
 
-use vfq_owner::{FileReport, Status};
+use vfq_owner::{CertificationStatus, FileReport, Status};
 
 use super::loads::{format_mode, format_source, format_time};
 use super::{ReportArguments, classify_error};
@@ -60,6 +60,17 @@ fn write_status(output: &mut impl Write, status: &Status) -> fmt::Result {
     }
     if let Some(reason) = status.wait_reason {
         writeln!(output, "waiting      {reason}")?;
+    }
+    let CertificationStatus { certifier_count, due_period_count, proved_period_count, .. } =
+        status.certification;
+    if certifier_count > 0 || proved_period_count > 0 {
+        writeln!(
+            output,
+            "periods      {proved_period_count} proved, {due_period_count} due at {certifier_count} certifiers"
+        )?;
+    }
+    if let Some(error) = &status.certification.error {
+        writeln!(output, "certificate  {}", escape_for_terminal(error))?;
     }
     for load in &status.last_loads {
         let source = format_source(load.source.as_deref().unwrap_or_default());

@@ -1,0 +1,143 @@
+//! Collects a listing and its replies, from the journal and otherwise from certifiers.
+//!
+//! The owner accepts only its own signatures. Whether a proof succeeds would otherwise tell a
+//! certifier if cells of its choice are true.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+use vfq_core::hash::Hash;
+use vfq_core::ids::MemberId;
+use vfq_core::keys::PublicKey;
+use vfq_core::round::RoundId;
+use vfq_protocol::certification::{Listing, SignedReply};
+
+use super::CertificationError;
+use super::relay::{Route, RouteError};
+use super::schedule::{DuePeriod, Quorum};
+use crate::context::Context;
+use crate::workers::Queue;
+
+/// About as many typical replies as fit one response.
+const REQUESTED_REPLY_COUNT: usize = 512;
+/// The most that the owner fetches for a listing that no honest certifier may have.
+const MAX_MINORITY_BYTES: usize = 256 << 20;
+
+/// The disclosed results of one lane.
+pub struct Reply {
+    pub round: RoundId,
+    /// The digest of the owner's root.
+    pub owner_root: Hash,
+    /// Each encoded scan with its cells.
+    pub results: Vec<(Bytes, Bytes)>,
+}
+
+/// Replies by their digests.
+pub type Replies = HashMap<Hash, Reply>;
+
+/// Routes that get equal shares of time, so a slow one cannot stall a download.
+struct RouteSet<'a>(Vec<(Duration, Route<'a>)>);
+
+/// Returns the listing of `due`, and each reply that it lists.
+pub async fn collect_replies<'a>(
+    context: &Arc<Context>,
+    certifiers: impl Iterator<Item = &'a (MemberId, PublicKey)>,
+    (period, digest): DuePeriod,
+    quorum: Quorum,
+) -> Result<(Listing, Replies), CertificationError> {
+    let mut routes = RouteSet::new(context, certifiers);
+    let listing = loop {
+        let (start_time, route) = (Instant::now(), routes.get_next()?);
+        let result = route.fetch_listing(period).await.and_then(|listing| {
+            let is_valid = listing.period == period && listing.compute_content_digest() == digest;
+            is_valid.then_some(listing).ok_or(RouteError::InvalidResponse)
+        });
+        if let Some(listing) = routes.record_result(start_time, result)? {
+            break listing;
+        }
+    };
+    let read_journal = context.run_job(Queue::Background, move |context| {
+        let listed = listing.spans.iter().flat_map(|span| &span.replies);
+        let mut missing = HashSet::from_iter(listed.copied());
+        let replies = context.link_prover.journal.find_replies(&mut missing);
+        Ok((listing, replies, Vec::from_iter(missing)))
+    });
+    let (listing, mut replies, missing) = read_journal.await?;
+    let state = context.coordinators.wait_for_state(|_| true).await;
+    let keys = context.identity.list_public_keys(state.record());
+    let (mut missing, mut fetched_bytes) = (&missing[..], 0);
+    while !missing.is_empty() {
+        let digests = &missing[..missing.len().min(REQUESTED_REPLY_COUNT)];
+        let (start_time, route) = (Instant::now(), routes.get_next()?);
+        let (page, digests, keys) =
+            (route.fetch_replies(period, digests).await, digests.to_vec(), keys.clone());
+        let check_page = context.run_job(Queue::Background, move |context| {
+            let check_reply = |(digest, reply): (Hash, SignedReply)| {
+                let network = context.identity.trust.network();
+                let is_valid = reply.compute_digest() == digest
+                    && keys.iter().any(|key| reply.is_signed_by(network, key));
+                is_valid.then(|| (digest, reply.into())).ok_or(RouteError::InvalidResponse)
+            };
+            Ok(page.and_then(|page| digests.into_iter().zip(page).map(check_reply).collect()))
+        });
+        let page: Option<Vec<(Hash, Reply)>> =
+            routes.record_result(start_time, check_page.await?)?;
+        for (digest, reply) in page.into_iter().flatten() {
+            let sizes = reply.results.iter().map(|(scan, cells)| scan.len() + cells.len());
+            (missing, fetched_bytes) = (&missing[1..], fetched_bytes + sizes.sum::<usize>());
+            replies.insert(digest, reply);
+        }
+        if quorum == Quorum::Minority && fetched_bytes > MAX_MINORITY_BYTES {
+            return Err(CertificationError::InvalidListing("its replies are too large"));
+        }
+    }
+    Ok((listing, replies))
+}
+
+impl From<SignedReply> for Reply {
+    fn from(reply: SignedReply) -> Self {
+        let results = reply
+            .list_cells()
+            .map(|(_, scan, cells)| (scan.clone(), Bytes::copy_from_slice(cells)));
+        let root = &reply.root.body;
+        Self { round: root.lane.round, owner_root: root.owner_root, results: results.collect() }
+    }
+}
+
+impl<'a> RouteSet<'a> {
+    fn new<'b>(
+        context: &'a Context,
+        certifiers: impl Iterator<Item = &'b (MemberId, PublicKey)>,
+    ) -> Self {
+        let links = context.coordinators.get_links();
+        let mut routes = Vec::from_iter(certifiers.flat_map(|&certifier| {
+            links.iter().map(move |link| Route { context, link: link.clone(), certifier })
+        }));
+        // Otherwise all owners would fetch their listings from one certifier.
+        rand::seq::SliceRandom::shuffle(&mut routes[..], &mut rand::rng());
+        Self(routes.into_iter().map(|route| (Duration::ZERO, route)).collect())
+    }
+
+    fn get_next(&self) -> Result<&Route<'a>, RouteError> {
+        self.0.first().map(|(_, route)| route).ok_or(RouteError::NotConnected)
+    }
+
+    /// Charges the time since `start_time` to the route of [`Self::get_next`], or removes it after
+    /// an error. Fails once no route is left.
+    fn record_result<T>(
+        &mut self,
+        start_time: Instant,
+        result: Result<T, RouteError>,
+    ) -> Result<Option<T>, RouteError> {
+        self.0[0].0 += start_time.elapsed();
+        let output = match result {
+            Err(error) if self.0.len() == 1 => return Err(error),
+            result => result.inspect_err(|_| drop(self.0.remove(0))).ok(),
+        };
+        self.0.sort_by_key(|(time, _)| *time);
+        Ok(output)
+    }
+}

@@ -1,0 +1,192 @@
+//! What each certifier awaits, and which listing to prove next. It does no I/O.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+use vfq_core::attestation::{PeriodNumber, REQUIRED_ATTESTATION_COUNT};
+use vfq_core::hash::Hash;
+use vfq_core::ids::MemberId;
+
+use crate::status::CertificationStatus;
+
+/// A period, and the digest of its listing.
+pub type DuePeriod = (PeriodNumber, Hash);
+
+/// The number of certifiers that await a listing.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Quorum {
+    /// At least [`REQUIRED_ATTESTATION_COUNT`], of which one is assumed to be honest.
+    Majority,
+    Minority,
+}
+
+/// A listing to prove.
+pub struct Job {
+    pub due: DuePeriod,
+    /// Those that await it.
+    pub certifiers: Vec<MemberId>,
+    pub failure_count: u32,
+}
+
+#[derive(Default)]
+pub struct Schedule {
+    /// The latest status of each certifier that responds.
+    due_periods: BTreeMap<MemberId, Vec<DuePeriod>>,
+    listings: BTreeMap<DuePeriod, ListingState>,
+    proved_count: u64,
+    last_proving_time: Duration,
+}
+
+struct ListingState {
+    first_listed_at: Instant,
+    is_running: bool,
+    /// The encoded certificates or the error, and the time from which the owner proves again.
+    result: Option<(Result<Bytes, String>, Instant)>,
+    failure_count: u32,
+}
+
+impl Schedule {
+    pub fn set_due_periods(&mut self, certifier: MemberId, due_periods: Vec<DuePeriod>) {
+        let now = Instant::now();
+        for &due in &due_periods {
+            self.listings.entry(due).or_insert(ListingState {
+                first_listed_at: now,
+                is_running: false,
+                result: None,
+                failure_count: 0,
+            });
+        }
+        self.due_periods.insert(certifier, due_periods);
+        // A late certifier can still ask for certificates that the others have received.
+        self.listings.retain(|due, state| {
+            state.is_busy_or_done(now) || self.due_periods.values().any(|list| list.contains(due))
+        });
+    }
+
+    pub fn remove_certifier(&mut self, certifier: MemberId) {
+        self.due_periods.remove(&certifier);
+    }
+
+    pub fn get_certificates(&self, due: &DuePeriod) -> Option<Bytes> {
+        self.listings.get(due)?.result.as_ref()?.0.clone().ok()
+    }
+
+    /// Starts the next listing with `quorum`: the most widely awaited, and then the earliest. That
+    /// of a minority first waits for `polling_time`, within which the other certifiers report.
+    pub fn start_job(
+        &mut self,
+        quorum: Quorum,
+        polling_time: Duration,
+        now: Instant,
+    ) -> Option<Job> {
+        let candidates = self.listings.iter().filter_map(|(&due, state)| {
+            let certifiers = Vec::from_iter(self.list_certifiers(&due));
+            let count = certifiers.len().min(REQUIRED_ATTESTATION_COUNT);
+            let is_ready = match quorum {
+                Quorum::Majority => count == REQUIRED_ATTESTATION_COUNT,
+                Quorum::Minority => {
+                    (1..REQUIRED_ATTESTATION_COUNT).contains(&count)
+                        && state.first_listed_at + polling_time <= now
+                }
+            };
+            let waits_since = state.result.as_ref().map_or(state.first_listed_at, |(_, end)| *end);
+            (is_ready && !state.is_busy_or_done(now)).then_some((
+                Reverse(count),
+                waits_since,
+                due,
+                certifiers,
+            ))
+        });
+        let (.., due, certifiers) = candidates.min()?;
+        let state = self.listings.get_mut(&due)?;
+        state.is_running = true;
+        Some(Job { due, certifiers, failure_count: state.failure_count })
+    }
+
+    /// Records the `result` that took `duration`. It stands for `lifetime`.
+    pub fn finish_job(
+        &mut self,
+        due: DuePeriod,
+        result: Result<Bytes, String>,
+        duration: Duration,
+        lifetime: Duration,
+    ) {
+        let state = self.listings.get_mut(&due).expect("a running listing is retained");
+        match result {
+            Ok(_) => {
+                (self.proved_count, self.last_proving_time) = (self.proved_count + 1, duration)
+            }
+            Err(_) => state.failure_count += 1,
+        }
+        (state.is_running, state.result) = (false, Some((result, Instant::now() + lifetime)));
+    }
+
+    pub fn get_status(&self) -> CertificationStatus {
+        let mut due_counts = Vec::from_iter(self.due_periods.values().map(Vec::len));
+        due_counts.sort_unstable();
+        let errors = self.listings.iter().filter_map(|(due, state)| {
+            let error = state.result.as_ref()?.0.as_ref().err()?;
+            Some((self.list_certifiers(due).count(), error)).filter(|&(count, _)| count > 0)
+        });
+        CertificationStatus {
+            certifier_count: due_counts.len(),
+            due_period_count: due_counts.get(due_counts.len() / 2).copied().unwrap_or(0),
+            proved_period_count: self.proved_count,
+            last_proving_time_ms: self.last_proving_time.as_millis() as u64,
+            error: errors.max().map(|(_, error)| error.clone()),
+        }
+    }
+
+    fn list_certifiers(&self, due: &DuePeriod) -> impl Iterator<Item = MemberId> {
+        self.due_periods.iter().filter(|(_, list)| list.contains(due)).map(|(&id, _)| id)
+    }
+}
+
+impl ListingState {
+    fn is_busy_or_done(&self, now: Instant) -> bool {
+        self.is_running || self.result.as_ref().is_some_and(|(_, end)| now < *end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn start_period(schedule: &mut Schedule, quorum: Quorum) -> Option<PeriodNumber> {
+        Some(schedule.start_job(quorum, SECOND, Instant::now())?.due.0)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn listings_of_a_minority_never_precede_that_of_the_majority() {
+        let (schedule, due) = (&mut Schedule::default(), |period| (period, Hash::ZERO));
+        (0..2).for_each(|id| schedule.set_due_periods(MemberId(id), vec![due(1), due(2)]));
+        assert_eq!(start_period(schedule, Quorum::Minority), None);
+        tokio::time::advance(SECOND).await;
+        assert_eq!(start_period(schedule, Quorum::Majority), None);
+        assert_eq!(start_period(schedule, Quorum::Minority), Some(1));
+        (2..5).for_each(|id| schedule.set_due_periods(MemberId(id), vec![due(9)]));
+        assert_eq!([(); 2].map(|()| start_period(schedule, Quorum::Majority)), [Some(9), None]);
+        assert_eq!(schedule.get_status().due_period_count, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn listing_that_stays_due_is_proved_again_after_the_lifetime_of_its_result() {
+        let (schedule, due) = (&mut Schedule::default(), (7, Hash::ZERO));
+        (0..3).for_each(|id| schedule.set_due_periods(MemberId(id), vec![due]));
+        for result in [Err("failure".to_owned()), Ok(Bytes::from("certificates"))] {
+            assert_eq!(start_period(schedule, Quorum::Majority), Some(7));
+            schedule.finish_job(due, result.clone(), SECOND, SECOND);
+            assert_eq!(schedule.get_certificates(&due), result.clone().ok());
+            assert_eq!(schedule.get_status().error, result.err());
+            assert_eq!(start_period(schedule, Quorum::Majority), None);
+            tokio::time::advance(SECOND).await;
+        }
+        (0..3).for_each(|id| schedule.set_due_periods(MemberId(id), Vec::new()));
+        assert_eq!(schedule.get_certificates(&due), None);
+    }
+}
