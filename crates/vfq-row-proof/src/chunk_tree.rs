@@ -95,6 +95,20 @@ pub struct ChunkHeader {
 }
 
 impl ChunkHeader {
+    /// Returns the header of a full chunk that is in no segment, and so has no column group.
+    pub fn without_bounds() -> Self {
+        Self {
+            list: ListKind::Rows,
+            index: 0,
+            row_count: CHUNK_ROW_COUNT,
+            bounds: Bounds::ALL,
+            weight: ONE,
+            required_mark: None,
+            column_groups: Arc::default(),
+            commitments: Commitments::new(),
+        }
+    }
+
     /// Returns the identity if the segment does not list `group`, which must have been requested.
     pub fn find_commitment(&self, group: u32) -> EncodedPoint {
         self.column_groups.binary_search(&group).map_or([0; 32], |index| self.commitments[index])

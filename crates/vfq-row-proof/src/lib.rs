@@ -8,7 +8,7 @@
 //! of that name. Without it, this crate uses library arithmetic alone and has no `unsafe` code.
 //!
 //! To follow a verification, read `layout`, `chunk_tree`, `column`, `scan_proof`, `scan_plan`,
-//! `marks` and `argument`, and for the registry `transition` and `rewrite`.
+//! `marks`, `argument` and `patients`, and for the registry `transition` and `rewrite`.
 
 #![cfg_attr(not(feature = "prover"), forbid(unsafe_code))]
 #![cfg_attr(not(feature = "prover"), allow(dead_code, reason = "some items serve the prover"))]
@@ -30,6 +30,7 @@ mod field;
 mod generators;
 mod layout;
 mod marks;
+mod patients;
 #[cfg_attr(not(feature = "prover"), path = "prover_stub.rs")]
 mod prover;
 mod rewrite;

@@ -1,7 +1,7 @@
 //! Stands in for `prover` without that feature. The protocol code names the prover's secrets, but
 //! a verifier holds `None` for each and never creates one.
 
-use crate::argument::circuit::Products;
+use crate::argument::circuit::{Formula, Products};
 use crate::argument::fractions::Series;
 use crate::argument::lookup::Lookup;
 use crate::argument::sumcheck::SumcheckProver;
@@ -54,7 +54,10 @@ declare_unreachable! {
 }
 
 impl CircuitWitness {
-    declare_unreachable! { pub fn new(_: &Table, _: &[Lookup]) -> Self; }
+    declare_unreachable! {
+        pub fn new(_: &Table, _: &[Lookup]) -> Self;
+        pub fn sum_outputs(&self, _: &[(Scalar, Formula)]) -> Vec<Packed>;
+    }
 }
 
 impl LookupWitness {

@@ -68,10 +68,7 @@ impl<'a> ScanPlan<'a> {
     ) -> Result<Self> {
         scans.iter().try_for_each(|scan| scan.validate(schema))?;
         require(scans.iter().all(|scan| scan.patients.is_none()), "a scan counts patients")?;
-        require(
-            count_nodes(scans) <= MAX_NODE_COUNT,
-            "the scans have over 65,536 conditions and operators",
-        )?;
+        check_node_count(scans)?;
         let attributes: BTreeSet<_> = scans.iter().flat_map(RowScan::attributes).collect();
         let schema = &schema[..attributes.last().map_or(0, |last| last.index() + 1)];
         let mut formats = list_formats(schema, |attribute| attributes.contains(&attribute));
@@ -306,9 +303,16 @@ impl Filter {
 /// A proof with pending retractions validates them too. Otherwise two proofs that omit different
 /// chunks could each cancel another of two equal rows that lie outside their bounds.
 pub fn list_validated_attributes(scans: &[RowScan]) -> &'static [AttributeId] {
-    let filtered = BTreeSet::from_iter(scans.iter().flat_map(|scan| scan.filter.columns()));
+    let filtered = BTreeSet::from_iter(
+        scans.iter().flat_map(RowScan::list_filters).flat_map(Predicate::columns),
+    );
     let last = CANCELLATION_ORDER.iter().rposition(|attribute| filtered.contains(attribute));
     &CANCELLATION_ORDER[..last.unwrap_or(0)]
+}
+
+pub fn check_node_count(scans: &[RowScan]) -> Result<()> {
+    let violation = "the scans have over 65,536 conditions and operators";
+    require(count_nodes(scans) <= MAX_NODE_COUNT, violation)
 }
 
 /// Returns the number that [`MAX_NODE_COUNT`] limits.
@@ -321,7 +325,11 @@ pub fn count_nodes(scans: &[RowScan]) -> u64 {
             }
         }
     }
-    scans.iter().map(|scan| 1 + scan.groups.len() as u64 + count_filter_nodes(&scan.filter)).sum()
+    let count_scan_nodes = |scan: &RowScan| {
+        let filters = scan.list_filters().chain(scan.patients.iter().map(|it| &it.cohort));
+        scan.count_groupings() as u64 + filters.map(|it| 1 + count_filter_nodes(it)).sum::<u64>()
+    };
+    scans.iter().map(count_scan_nodes).sum()
 }
 
 /// Returns ascending thresholds, each with the index in the ascending `values` of the group from

@@ -5,11 +5,11 @@ use std::slice;
 
 use ark_ff::Field;
 
-use super::fractions::Series;
+use super::fractions::{Numerator, Series, sum_formula_fractions};
 use super::lookup::{Column, Lookup, run_lookups};
 use super::session::{Linear, Session};
 use super::sumcheck::run_sumcheck;
-use super::table::Table;
+use super::table::{RowFunction, Table};
 use crate::chunk_tree::ChunkHeader;
 use crate::error::Result;
 use crate::field::{HALF, ONE, Scalar, iterate_powers};
@@ -36,7 +36,8 @@ pub enum Formula {
 #[derive(Debug, Clone, Default)]
 pub struct Leaf {
     pub steps: Vec<Step>,
-    /// Pairs of a slot and its coefficient. Each slot belongs to one of the circuit's columns.
+    /// Pairs of a slot and its coefficient. Each slot belongs to one of the circuit's columns,
+    /// unless another factor is zero on padding.
     pub slot_weights: Vec<(usize, Scalar)>,
 }
 
@@ -111,12 +112,10 @@ impl Circuit {
         let lookups: Vec<_> =
             self.columns.iter().map(|column| Lookup::new(column, headers)).collect();
         let witness = session.is_prover().then(|| CircuitWitness::new(table, &lookups));
-        let row_mask = table.create_row_mask();
 
         // A multilinear extension at (1/2, ..., 1/2) is the mean over all positions.
-        let mut point = vec![HALF; CHUNK_ROW_BITS + table.chunk_bits()];
-        let mut products: Products =
-            self.outputs.iter().map(|(weight, output)| (*weight, output.list_factors())).collect();
+        let point = vec![HALF; CHUNK_ROW_BITS + table.chunk_bits()];
+        let products = self.list_products();
         let mut prover =
             witness.as_ref().map(|witness| ProductProver::new(witness, &products, &point));
         let scale = HALF.pow([point.len() as u64]);
@@ -125,10 +124,58 @@ impl Circuit {
             .map(|(prover, series_sum): (_, Scalar)| prover.compute_claim() / scale + series_sum);
         let mut claim = Linear::default().add_scaled(scale, &session.reserve_total());
         session.commit_total(total.zip(blinding))?;
-        let other_sum = series.map(|series| (series, session.allocate_variable(series_sum)));
+        let other_sum = series.map(|series| (vec![series], session.allocate_variable(series_sum)));
         if let Some((_, sum)) = &other_sum {
             claim = claim.add_scaled(-scale, sum);
         }
+        let witness = witness.as_ref().zip(prover);
+        self.constrain_claim(session, table, &lookups, witness, (claim, point), other_sum)
+    }
+
+    /// Returns the sum, over the rows of `table`, of the weighted outputs divided by `denominator`,
+    /// plus the sum of `series`.
+    pub fn sum_quotients(
+        &self,
+        session: &mut Session,
+        headers: &[ChunkHeader],
+        table: &Table,
+        denominator: RowFunction,
+        series: Vec<Series>,
+    ) -> Result<Linear> {
+        let lookups = Vec::from_iter(self.columns.iter().map(|it| Lookup::new(it, headers)));
+        let witness = session.is_prover().then(|| CircuitWitness::new(table, &lookups));
+        let values = witness.as_ref().map(|witness| witness.sum_outputs(&self.outputs));
+        let numerator = Numerator::Formula(values.as_deref());
+        let (sum, claim, point) =
+            sum_formula_fractions(session, Series { table, numerator, denominator })?;
+        drop(values);
+        let series_sum = session.is_prover().then(|| series.iter().map(compute_series_sum).sum());
+        let series_sum = session.allocate_variable(series_sum);
+        let total = sum.add_scaled(ONE, &series_sum);
+        let witness = (witness.as_ref())
+            .map(|witness| (witness, ProductProver::new(witness, &self.list_products(), &point)));
+        let other_sum = Some((series, series_sum));
+        self.constrain_claim(session, table, &lookups, witness, (claim, point), other_sum)?;
+        Ok(total)
+    }
+
+    fn list_products(&self) -> Products<'_> {
+        self.outputs.iter().map(|(weight, output)| (*weight, output.list_factors())).collect()
+    }
+
+    /// Constrains `claim` to the extension of the weighted outputs at `point`. `other_sum` is as for
+    /// [`run_lookups`].
+    fn constrain_claim(
+        &self,
+        session: &mut Session,
+        table: &Table,
+        lookups: &[Lookup],
+        secrets: Option<(&CircuitWitness, ProductProver)>,
+        (mut claim, mut point): (Linear, Vec<Scalar>),
+        other_sum: Option<(Vec<Series>, Linear)>,
+    ) -> Result<()> {
+        let (mut products, row_mask) = (self.list_products(), table.create_row_mask());
+        let (witness, mut prover) = secrets.unzip();
         let (evaluations, weights, mask_value) = loop {
             let evaluations;
             (evaluations, point) = reduce_products(session, &products, claim, &point, prover)?;
@@ -139,12 +186,12 @@ impl Circuit {
             }
             (products, claim) =
                 combine_evaluations(evaluations, session.draw_challenge()?, mask_value);
-            prover = witness.as_ref().map(|witness| ProductProver::new(witness, &products, &point));
+            prover = witness.map(|witness| ProductProver::new(witness, &products, &point));
         };
 
-        let indexed_columns = witness.as_ref().map(|witness| witness.columns.as_slice());
+        let indexed_columns = witness.map(|witness| witness.columns.as_slice());
         let interval_weights =
-            run_lookups(session, table, &lookups, indexed_columns, &point, other_sum)?;
+            run_lookups(session, table, lookups, indexed_columns, &point, other_sum)?;
         for (formula, value) in evaluations {
             let (mut expected, mut openings) = (Linear::from_constant(mask_value), Vec::new());
             if let Formula::Leaf(Leaf { steps, slot_weights }) = formula {

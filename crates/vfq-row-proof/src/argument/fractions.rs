@@ -8,7 +8,7 @@ use super::table::{LANE_BITS, RowFunction, Table, split_point};
 use crate::error::Result;
 use crate::field::{ONE, Scalar, build_eq_table, compute_dot_product, evaluate_eq};
 use crate::generators::CHUNK_ROW_BITS;
-use crate::prover::FractionTree;
+use crate::prover::{FractionTree, Packed};
 
 /// Series share a tree up to this many chunks, which bounds the prover's memory.
 pub const MAX_TREE_CHUNK_COUNT: usize = 1 << 12;
@@ -22,6 +22,8 @@ pub struct Series<'a> {
 
 pub enum Numerator<'a> {
     Affine(RowFunction),
+    /// The prover's values of a formula. Only [`sum_formula_fractions`] accepts it.
+    Formula(Option<&'a [Packed]>),
     /// eq(point, position), with the same point in all series of a sum.
     Eq(&'a [Scalar]),
     /// Variable `start + position`, plus `offset`. The verifier has no `values`.
@@ -45,13 +47,24 @@ pub fn sum_fractions(session: &mut Session, mut series: Vec<Series>) -> Result<L
             leaves.push((first_chunk, series));
         }
         let depth = CHUNK_ROW_BITS + chunk_count.next_power_of_two().ilog2() as usize;
-        sum = sum.add_scaled(ONE, &sum_tree(session, &leaves, depth)?);
+        let (tree_sum, _, _) = sum_tree(session, &leaves, depth)?;
+        sum = sum.add_scaled(ONE, &tree_sum);
     }
     Ok(sum)
 }
 
+/// Sums a series whose numerators are a [`Numerator::Formula`]. Returns the sum, and a claim on the
+/// extension of the numerators with its point. The caller must reduce that claim.
+pub fn sum_formula_fractions(session: &mut Session, series: Series) -> Result<TreeClaims> {
+    let depth = CHUNK_ROW_BITS + series.table.chunk_bits();
+    sum_tree(session, &[(0, series)], depth)
+}
+
+/// The sum of a tree, the extension of its leaves' numerators, and the point of that.
+type TreeClaims = (Linear, Linear, Vec<Scalar>);
+
 /// Sums 2^`depth` fractions: each series of `leaves` from its first chunk, and 0/1 elsewhere.
-fn sum_tree(session: &mut Session, leaves: &[(usize, Series)], depth: usize) -> Result<Linear> {
+fn sum_tree(session: &mut Session, leaves: &[(usize, Series)], depth: usize) -> Result<TreeClaims> {
     let (mut sum, mut roots) = (Linear::default(), Vec::new());
     let mut tree = session.is_prover().then(|| FractionTree::new(leaves, depth));
     let root_values = tree.as_ref().map(FractionTree::evaluate_root);
@@ -84,8 +97,9 @@ fn sum_tree(session: &mut Session, leaves: &[(usize, Series)], depth: usize) -> 
         point = [vec![session.draw_challenge()?], challenges].concat();
         claims = interpolate_fractions(&children, &point[..1]);
     }
-    constrain_leaves(session, leaves, &point, claims);
-    Ok(sum)
+    constrain_leaves(session, leaves, &point, &claims);
+    let [numerator, _] = claims;
+    Ok((sum, numerator, point))
 }
 
 /// Returns the multilinear extensions of the numerators and of the denominators at `point`.
@@ -102,10 +116,10 @@ fn constrain_leaves(
     session: &mut Session,
     leaves: &[(usize, Series)],
     point: &[Scalar],
-    claims: [Linear; 2],
+    claims: &[Linear; 2],
 ) {
     let [mut numerator, mut denominator] =
-        claims.map(|claim| Linear::default().add_scaled(-ONE, &claim));
+        claims.each_ref().map(|claim| Linear::default().add_scaled(-ONE, claim));
     denominator.constant += ONE;
     let chunk_point = split_point(point).1;
     let (mut numerator_openings, mut denominator_openings) = (Vec::new(), Vec::new());
@@ -127,6 +141,7 @@ fn constrain_leaves(
                     numerator_slots.extend(function.slot_weights.iter().map(scale_term));
                     table.sum_public_terms(function, &weights)
                 }
+                Numerator::Formula(_) => continue,
                 Numerator::Eq(other_point) => {
                     let other = table.compute_weights(other_point);
                     compute_dot_product(&weights.chunks, &other.chunks)
@@ -144,6 +159,8 @@ fn constrain_leaves(
         numerator_openings.extend(table.open_slots(&numerator_slots, &weights));
         denominator_openings.extend(table.open_slots(&denominator_slots, &weights));
     }
-    session.constrain_zero(numerator, numerator_openings);
+    if !matches!(leaves, [(_, Series { numerator: Numerator::Formula(_), .. })]) {
+        session.constrain_zero(numerator, numerator_openings);
+    }
     session.constrain_zero(denominator, denominator_openings);
 }

@@ -186,7 +186,7 @@ impl IntervalWeights {
 /// Returns the weights of the intervals of each of `lookups`, where a position of `table` weighs
 /// eq(`point`, position). `point` must be random, so that the weights of a key cannot cancel.
 ///
-/// `other_sum` is a further series and its claimed sum, which share the lookups' tree of fractions.
+/// `other_sum` is further series and their claimed sum, which share the lookups' tree of fractions.
 /// That sum is committed before the poles are drawn, so it cannot absorb an error of the lookups.
 pub fn run_lookups(
     session: &mut Session,
@@ -194,7 +194,7 @@ pub fn run_lookups(
     lookups: &[Lookup],
     indexed_columns: Option<&[IndexedColumn]>,
     point: &[Scalar],
-    other_sum: Option<(Series, Linear)>,
+    other_sum: Option<(Vec<Series>, Linear)>,
 ) -> Result<Vec<IntervalWeights>> {
     let mut witness = indexed_columns
         .map(|columns| LookupWitness::new(session.version, table, lookups, columns, point));
@@ -271,7 +271,7 @@ pub fn run_lookups(
         }
     }
     if let Some((series, sum)) = other_sum {
-        row_series.push(series);
+        row_series.extend(series);
         expected = expected.add_scaled(ONE, &sum);
     }
     row_series.append(&mut key_series);

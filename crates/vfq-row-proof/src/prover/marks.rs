@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::chunks::OpenedChunk;
 use super::commit::{Page, commit_pages};
-use super::packed::{CHUNK_PACKED_COUNT, Packed};
+use super::packed::{CHUNK_PACKED_COUNT, Packed, unpack_scalars};
 use super::vector::LANE_COUNT;
 use crate::argument::fractions::{Numerator, Series};
 use crate::field::{Scalar, ZERO, sample_scalar};
@@ -113,13 +113,20 @@ pub fn fill_mark_page(page: &Page, marks: &Marks) -> Page {
     page
 }
 
-/// Returns the sum of the fractions of [`crate::marks::MarkChallenges::build_series`]. It evaluates
-/// only those whose numerator is not zero.
+/// Returns the sum of a series with a constant numerator, or of the fractions of
+/// [`crate::marks::MarkChallenges::build_series`]. It evaluates only those whose numerator is not zero.
 pub fn compute_series_sum(Series { table, numerator, denominator }: &Series) -> Scalar {
     let Numerator::Affine(numerator) = numerator else { unreachable!("marks are affine") };
     let sum_chunks = |chunks: Vec<usize>| {
         let (mut numerators, mut denominators) = (Vec::new(), Vec::new());
         for chunk in chunks {
+            if numerator.slot_weights.is_empty() {
+                let mut values = [Packed::default(); CHUNK_PACKED_COUNT];
+                table.evaluate_chunk(denominator, chunk, &mut values);
+                denominators.extend(unpack_scalars(&values));
+                numerators.resize(denominators.len(), numerator.constant);
+                continue;
+            }
             let offset = numerator.row_terms[chunk];
             let neutral_mark = if offset == ZERO { LIVE } else { UNMATCHED };
             let marks = &table.get_slot(chunk, numerator.slot_weights[0].0);

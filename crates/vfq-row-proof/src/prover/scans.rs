@@ -42,6 +42,21 @@ pub enum Objective {
     Time,
 }
 
+impl Objective {
+    /// Returns whether a proof of `scans` with these numbers of opened pages and cells has the fast form.
+    pub(super) fn selects_fast_form(
+        self,
+        page_count: usize,
+        cell_count: usize,
+        scans: &[RowScan],
+    ) -> bool {
+        self == Self::Time
+            && page_count <= MAX_FAST_PAGE_COUNT
+            && cell_count <= MAX_FAST_CELL_COUNT
+            && count_nodes(scans) <= MAX_FAST_NODE_COUNT
+    }
+}
+
 /// One list of an owner's segments at one version.
 #[derive(Clone, Copy)]
 pub struct CommittedRows<'a> {
@@ -51,11 +66,12 @@ pub struct CommittedRows<'a> {
     pub sources: &'a [&'a dyn SegmentSource],
 }
 
-type IsCancelled<'a> = &'a (dyn Fn() -> bool + Sync);
+pub(super) type IsCancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 
 /// Proves a part while it holds a reservation of the given number of bytes.
-type WithMemory<'a> = &'a (dyn Fn(usize, &mut dyn FnMut() -> ProveResult) -> ProveResult + Sync);
-type ProveResult<T = Vec<u8>> = Result<T, ProveError>;
+pub(super) type WithMemory<'a> =
+    &'a (dyn Fn(usize, &mut dyn FnMut() -> ProveResult) -> ProveResult + Sync);
+pub(super) type ProveResult<T = Vec<u8>> = Result<T, ProveError>;
 
 /// Evaluates `scans` on the live rows of `context`, and proves all results at once.
 ///
@@ -101,7 +117,14 @@ impl Lists<CommittedRows<'_>> {
         })
     }
 
-    fn prove_in_pool(
+    /// Returns the column groups of all segments if retractions are pending.
+    pub(super) fn list_marked_groups(self) -> Option<BTreeSet<u32>> {
+        let Lists { rows, retractions } = self.map(|list| &list.layout.segments);
+        (!retractions.is_empty())
+            .then(|| BTreeSet::from_iter(list_column_groups(rows.iter().chain(retractions))))
+    }
+
+    pub(super) fn prove_in_pool(
         self,
         context: &RootContext,
         schema: &[Attribute],
@@ -110,13 +133,19 @@ impl Lists<CommittedRows<'_>> {
         is_cancelled: IsCancelled,
         with_memory: WithMemory,
     ) -> ProveResult<ProvedCells> {
+        if scans.iter().any(|scan| scan.patients.is_some()) {
+            return self.prove_mixed_scans(
+                context,
+                schema,
+                scans,
+                objective,
+                is_cancelled,
+                with_memory,
+            );
+        }
         let layouts = self.map(|list| list.layout.clone());
         layouts.check_context(context)?;
-        let listed_groups = (!layouts.retractions.segments.is_empty()).then(|| {
-            let segments = layouts.rows.segments.iter().chain(&layouts.retractions.segments);
-            BTreeSet::from_iter(list_column_groups(segments))
-        });
-        let plan = ScanPlan::new(schema, scans, listed_groups)?;
+        let plan = ScanPlan::new(schema, scans, self.list_marked_groups())?;
         let groups = plan.column_groups.clone();
         let selections = Lists {
             rows: self.rows.select_chunks(&plan)?,
@@ -133,10 +162,9 @@ impl Lists<CommittedRows<'_>> {
         };
         chunks.append(&mut retractions);
         let mark_pages = commit_marks(&marks);
-        let is_fast = objective == Objective::Time
-            && chunks.len() * groups.len().max(1) <= MAX_FAST_PAGE_COUNT
-            && cells.iter().map(Cells::len).sum::<usize>() <= MAX_FAST_CELL_COUNT
-            && count_nodes(scans) <= MAX_FAST_NODE_COUNT;
+        let cell_count = cells.iter().map(Cells::len).sum();
+        let is_fast =
+            objective.selects_fast_form(chunks.len() * groups.len().max(1), cell_count, scans);
         let proof = ScanProof {
             version: if is_fast { ProofVersion::V2Fast } else { ProofVersion::V2 },
             trees,
@@ -159,7 +187,7 @@ impl Lists<CommittedRows<'_>> {
 }
 
 impl<'a> CommittedRows<'a> {
-    fn select_chunks(self, plan: &ScanPlan) -> ProveResult<Vec<Selection<'a>>> {
+    pub(super) fn select_chunks(self, plan: &ScanPlan) -> ProveResult<Vec<Selection<'a>>> {
         if self.sources.len() != self.layout.segments.len() {
             return Err(ProveError::InvalidInput("the numbers of sources and of segments differ"));
         }
@@ -260,6 +288,6 @@ pub(super) fn visit_batches(
     Ok(())
 }
 
-fn check_cancellation(is_cancelled: IsCancelled) -> io::Result<()> {
+pub(super) fn check_cancellation(is_cancelled: IsCancelled) -> io::Result<()> {
     if is_cancelled() { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) }
 }

@@ -3,11 +3,13 @@
 mod consistency;
 mod date_bounds;
 mod forged_arguments;
+mod forged_patients;
 mod forged_retractions;
 mod forged_rows;
 mod honest;
 mod malformed;
 mod owner;
+mod patients;
 mod planning;
 mod random;
 mod retractions;
@@ -28,7 +30,8 @@ use crate::argument::inner_product::Opening;
 use crate::argument::session::Linear;
 use crate::chunk_tree::Bounds;
 use crate::field::Scalar;
-use crate::prover::{Entry, Page};
+use crate::patients::tables::TableFormat;
+use crate::prover::{Entry, Page, PatientWitness};
 use crate::{InstructionSet, SegmentSummary};
 
 /// A value of the prover, before it is used.
@@ -46,6 +49,17 @@ pub enum Secret<'a> {
     Cells(&'a mut [Cells]),
     /// The cells of the unmatched retractions. The prover stops unless they are empty.
     UnmatchedCells(&'a mut Vec<Cells>),
+    /// Whether a patient scan selects an unmatched retraction. The prover then stops.
+    HasUnmatched(&'a mut bool),
+    /// The key of each patient's index date.
+    IndexDates(&'a mut rustc_hash::FxHashMap<u64, u64>),
+    /// The day offset of each row of a chunk.
+    DayOffsets(&'a mut [u32]),
+    /// A patient scan's witness before membership is decided, and after.
+    Subqueries(&'a mut PatientWitness),
+    Entries(&'a mut PatientWitness),
+    /// The pages of one chunk of a witness table.
+    TablePages(&'a TableFormat, &'a mut [Page]),
     /// The total of a part, as the only element.
     Total(&'a mut [Scalar]),
     Variables(Variables<'a>),
