@@ -25,13 +25,15 @@ use crate::patients::{MixedProof, PatientProof, partition_scans, select_items};
 use crate::scan_plan::check_node_count;
 use crate::scan_proof::{ProvedCells, ScanProof, estimate_table_bytes};
 
+type FillPages<'a> = Box<dyn Fn(usize, &mut [Page]) + Sync + 'a>;
+
 /// Pages that a proof commits to. Only their blinding factors and commitments stay in memory.
 struct AddedPages<'a> {
     /// By chunk and then by group.
     pages: Vec<Page>,
     group_count: usize,
     /// Writes the values of a chunk to its pages.
-    fill_pages: Box<dyn Fn(usize, &mut [Page]) + Sync + 'a>,
+    fill_pages: FillPages<'a>,
 }
 
 impl<'a> AddedPages<'a> {

@@ -238,7 +238,8 @@ fn rejects_false_values_of_subqueries() {
 
 #[test]
 fn rejects_false_counts_of_distinct_values() {
-    let forgeries: [fn(&mut Vec<PatientEntry>, &mut [PatientValues]); _] = [
+    type Forgery = fn(&mut Vec<PatientEntry>, &mut [PatientValues]);
+    let forgeries: [Forgery; _] = [
         |_, patients| patients[0].values[0] = 2,
         // Patient 1 has two rows on one day, and patient 2 has rows on two days.
         |entries, patients| {

@@ -159,7 +159,8 @@ impl AcceptedStatement {
             if whole_owners.len() == included.len() && exempt.is_empty() {
                 break;
             }
-            let rule = ProofRule::new(summary, cells, max_unproved_share);
+            let rule = ProofRule::new(summary, cells, max_unproved_share)
+                .with_patients(&self.plan.row_scans[index].scan, summary);
             let extreme_rule =
                 ProofRule::for_extremes(summary, &extreme_indexes[index], max_unproved_share);
             // Like an extreme, an overflow can rest on one false record.
@@ -221,7 +222,8 @@ impl AcceptedStatement {
         missing
     }
 
-    /// Returns the `included` owners whose contribution to a scan without a filter omits rows.
+    /// Returns the `included` owners whose contribution to a scan without a filter omits rows. A patient
+    /// scan omits those without a patient.
     fn list_incomplete_owners(
         &self,
         scan_index: usize,
@@ -234,8 +236,8 @@ impl AcceptedStatement {
             summary.count_records() < inputs.map(|input| input.row_count).sum()
         };
         // No contribution exceeds its owner's row count, so a complete total clears every owner.
-        if !self.plan.row_scans[scan_index].scan.filter.is_true() || !omits_rows(summary, included)
-        {
+        let scan = &self.plan.row_scans[scan_index].scan;
+        if !scan.filter.is_true() || scan.patients.is_some() || !omits_rows(summary, included) {
             return Vec::new();
         }
         let owners = included.iter().copied();
@@ -269,7 +271,9 @@ impl AcceptedStatement {
         let is_large = |&owner: &OwnerId| {
             let Some(input) = self.find_contribution(scan_index, owner) else { return false };
             let total_count = accumulator.add_cells(input.partition, input.cells, input.row_count);
-            rule.is_large_total(total_count.expect(ACCEPTED)) || has_large_cell(&accumulator)
+            let patient_counts = accumulator.get_last_measures().iter().map(|&(count, _)| count);
+            rule.is_large_total(total_count.expect(ACCEPTED), patient_counts)
+                || has_large_cell(&accumulator)
         };
         owners.filter(is_large).collect()
     }

@@ -36,7 +36,7 @@ impl PartialClaim {
     ) -> Option<Self> {
         let (mut scans, mut cells, mut total_count) = (Vec::new(), Vec::new(), 0);
         for (scan, rules, summary) in contributions {
-            if rules.iter().any(|rule| rule.is_large_total(summary.max_owner_count)) {
+            if rules.iter().any(|rule| rule.may_exceed_total(&summary)) {
                 return None;
             }
             total_count += summary.max_owner_count;

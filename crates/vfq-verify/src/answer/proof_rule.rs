@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
-use vfq_core::row_scan::{CellAccumulator, GroupSummary};
+use vfq_core::row_scan::{CellAccumulator, GroupSummary, RowScan};
 use vfq_core::scan::GroupKey;
 
 use super::scan_summary::ScanSummary;
@@ -31,6 +31,8 @@ pub(super) struct ProofRule<'a> {
     returned_total: Magnitudes,
     /// The count of all groups, deciding or not.
     total_count: u64,
+    /// For a patient scan, the same of its patients.
+    patient_count: Option<u64>,
 }
 
 /// A count, and for each measure a count of values and an absolute sum.
@@ -70,7 +72,14 @@ impl<'a> ProofRule<'a> {
             cells,
             returned_total,
             total_count: summary.count_records(),
+            patient_count: None,
         }
+    }
+
+    /// Applies the rule on the total count also to the patients of `summary`, if `scan` counts any.
+    pub fn with_patients(self, scan: &RowScan, summary: &ScanSummary) -> Self {
+        let counts = summary.groups.values().map(|group| group.total.measures[0].non_null_count);
+        Self { patient_count: scan.patients.as_ref().map(|_| counts.sum()), ..self }
     }
 
     /// Returns the rule for the records that have a minimum or a maximum, if the scan has any. One
@@ -89,12 +98,27 @@ impl<'a> ProofRule<'a> {
     /// Returns false only if none of the included owners in `summary` needs a proof. For a single
     /// owner, returns whether it does.
     pub fn may_require_proof(&self, summary: &ScanSummary) -> bool {
-        self.is_large_total(summary.max_owner_count) || !self.list_large_cells(summary).is_empty()
+        self.may_exceed_total(summary) || !self.list_large_cells(summary).is_empty()
     }
 
-    /// Returns whether an owner needs a proof because its cells have `total_count` records.
-    pub fn is_large_total(&self, total_count: u64) -> bool {
-        self.is_large(total_count as f64, self.total_count as f64, 1.0)
+    /// Like [`Self::may_require_proof`], for the total counts alone.
+    pub fn may_exceed_total(&self, summary: &ScanSummary) -> bool {
+        let groups = summary.groups.values();
+        let counts =
+            groups.map(|group| group.total.measures[0].non_null_count.min(group.max_count));
+        self.is_large_total(summary.max_owner_count, counts)
+    }
+
+    /// Returns whether an owner needs a proof because its cells have `total_count` records, or
+    /// `patient_counts`. Those are read only for a patient scan.
+    pub fn is_large_total(
+        &self,
+        total_count: u64,
+        patient_counts: impl Iterator<Item = u64>,
+    ) -> bool {
+        let is_large = |own: u64, total: u64| self.is_large(own as f64, total as f64, 1.0);
+        is_large(total_count, self.total_count)
+            || self.patient_count.is_some_and(|total| is_large(patient_counts.sum(), total))
     }
 
     /// Returns a function that tells whether one of the owners in `summary` needs a proof for a cell.
