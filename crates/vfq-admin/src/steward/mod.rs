@@ -13,6 +13,7 @@ use vfq_core::entry::{Action, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::SecretKey;
+use vfq_core::owner_set::OwnerSet;
 use vfq_core::schema::Attribute;
 use vfq_files::{FileError, read_secret_key, read_toml, resolve_path};
 use vfq_replica::Replica;
@@ -140,6 +141,18 @@ impl Steward {
         let (mut session, state) = self.open_session().await?;
         let action = Action::SetRetractionQuota { owner, row_count };
         self.submit_actions(&mut session, &state, [action]).await
+    }
+
+    /// Frees `owners` from certifying the periods up to the current one, or all periods.
+    pub async fn waive_periods(
+        &self,
+        owners: OwnerSet,
+        is_indefinite: bool,
+    ) -> Result<(), AdminError> {
+        let (mut session, state) = self.open_session().await?;
+        let last_period = if is_indefinite { u64::MAX } else { state.catalog().get_period() };
+        self.submit_actions(&mut session, &state, [Action::WaivePeriod { owners, last_period }])
+            .await
     }
 
     /// Retires all of the attributes with `names` or none, and returns how many were not yet retired.

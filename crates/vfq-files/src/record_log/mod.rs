@@ -171,6 +171,14 @@ pub fn write_record_at(
     write_framed_record(disk, path, Framing::default(), offset, payload)
 }
 
+/// Adds a record to `buffer`, whose first byte will be at `buffer_offset` in its file.
+pub fn buffer_record(buffer: &mut Vec<u8>, buffer_offset: u64, payload: &[u8]) -> Extent {
+    let offset = buffer_offset + buffer.len() as u64;
+    buffer.extend(Framing::default().build_header(offset, payload));
+    buffer.extend_from_slice(payload);
+    Extent { offset, payload_length: payload.len() as u32 }
+}
+
 fn write_framed_record(
     disk: &dyn Disk,
     path: &Path,

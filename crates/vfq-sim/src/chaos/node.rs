@@ -72,7 +72,9 @@ async fn run_party(
                 host.shutdown().await;
             }
         }
-        ProcessKind::StandaloneOwner { .. } | ProcessKind::Auditor => {
+        ProcessKind::Certifier { .. }
+        | ProcessKind::StandaloneOwner { .. }
+        | ProcessKind::Auditor => {
             bail!("{name} is not simulated")
         }
     }

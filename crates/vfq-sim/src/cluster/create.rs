@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use vfq_admin::{
     DEFAULT_MAX_ROWS, GENESIS_FILE, NETWORK_FILE, Network, Party, PartyRole, RosterRow,
     get_listen_address,
 };
+use vfq_certifier::CertifierConfig;
 use vfq_client::ClientConfig;
 use vfq_coordinator::CoordinatorConfig;
 use vfq_core::ids::OwnerId;
@@ -31,6 +33,8 @@ use crate::time::read_unix_time_ms;
 pub(super) const METRICS_ADDRESS: &str = "127.0.0.1:0";
 /// Names the directory of a registry node's restart mark.
 pub(crate) const MARK_EXTENSION: &str = "mark";
+/// All certifiers of a cluster on one machine share its disk.
+const LOCAL_CERTIFIER_DISK_MIB: u32 = 8 << 10;
 const AUDITOR_NAME: &str = "auditor";
 
 impl ClusterDirectory {
@@ -62,11 +66,14 @@ impl ClusterDirectory {
         let mut directory = Self { path, manifest, dataset, _ports: Arc::default() };
         let mut addresses =
             AddressAllocator { placement, ports: PortAllocator::default(), count: 0 };
-        let [registry_hosts, coordinator_hosts, owner_hosts] = match placement {
-            Placement::Local => [&[][..]; 3],
-            Placement::Remote(hosts) => {
-                [&hosts.registry_hosts[..], &hosts.coordinator_hosts, &hosts.owner_hosts]
-            }
+        let [registry_hosts, coordinator_hosts, certifier_hosts, owner_hosts] = match placement {
+            Placement::Local => [&[][..]; 4],
+            Placement::Remote(hosts) => [
+                &hosts.registry_hosts[..],
+                &hosts.coordinator_hosts,
+                &hosts.certifier_hosts,
+                &hosts.owner_hosts,
+            ],
         };
         let (mut roles, mut log_addresses) = (Vec::new(), Vec::new());
         let is_log_public = matches!(placement, Placement::Remote(hosts) if hosts.is_log_public);
@@ -82,7 +89,10 @@ impl ClusterDirectory {
             let address = addresses.allocate_address(select_host(coordinator_hosts, index))?;
             roles.push((format!("coordinator-{index}"), PartyRole::Coordinator { address }));
         }
-        let network = directory.create_network(roles)?;
+        let certifier_addresses = (0..directory.settings().certifier_count)
+            .map(|index| addresses.allocate_address(select_host(certifier_hosts, index)))
+            .collect::<anyhow::Result<Vec<_>>>()?;
+        let network = directory.create_network(roles, &certifier_addresses)?;
         for (index, log_address) in log_addresses.iter().enumerate() {
             let config = RegistryConfig { is_log_public, ..network.build_registry_config(index) };
             directory.add_registry_node(
@@ -93,6 +103,7 @@ impl ClusterDirectory {
             )?;
         }
         directory.add_coordinators(&network, coordinator_hosts)?;
+        directory.add_certifiers(&network, certifier_addresses, certifier_hosts)?;
         directory.add_owner_hosts(owner_hosts);
         directory.add_process(
             AUDITOR_NAME.into(),
@@ -149,6 +160,27 @@ impl ClusterDirectory {
         Ok(())
     }
 
+    fn add_certifiers(
+        &mut self,
+        network: &Network,
+        addresses: Vec<String>,
+        hosts: &[String],
+    ) -> anyhow::Result<()> {
+        for (index, address) in addresses.into_iter().enumerate() {
+            let name = format!("certifier-{index}");
+            let config = CertifierConfig {
+                secret_key_file: get_relative_key_file(&name),
+                data_directory: get_relative_data_directory(&name),
+                metrics_listen_address: Some(METRICS_ADDRESS.into()),
+                max_disk_mib: NonZero::new(LOCAL_CERTIFIER_DISK_MIB).filter(|_| hosts.is_empty()),
+                ..network.build_certifier_config(&address)
+            };
+            write_toml(&self.get_config_file(&name), &config)?;
+            self.add_process(name, select_host(hosts, index), ProcessKind::Certifier { address });
+        }
+        Ok(())
+    }
+
     /// Divides the owners evenly among the fewest processes that give each host an equal number.
     fn add_owner_hosts(&mut self, hosts: &[String]) {
         let owner_count = self.settings().owner_count as usize;
@@ -168,8 +200,13 @@ impl ClusterDirectory {
         self.manifest.processes.push(ProcessSpec { name, host: host.map(str::to_owned), kind });
     }
 
-    /// Generates the keys of `servers`, the analysts and the owners, and enrolls them in a genesis.
-    fn create_network(&self, servers: Vec<(String, PartyRole)>) -> anyhow::Result<Network> {
+    /// Generates the keys of `servers`, the analysts, the certifiers and the owners, and enrolls them
+    /// in a genesis.
+    fn create_network(
+        &self,
+        servers: Vec<(String, PartyRole)>,
+        certifier_addresses: &[String],
+    ) -> anyhow::Result<Network> {
         let settings = self.settings();
         let analyst_names = (0..settings.analyst_count).map(|index| format!("analysts/{index}"));
         let analyst_names =
@@ -178,15 +215,20 @@ impl ClusterDirectory {
             let role = if name == AUDITOR_NAME { PartyRole::Auditor } else { PartyRole::Analyst };
             (name, role)
         });
+        let certifiers = certifier_addresses.iter().cloned().enumerate();
+        let certifiers = certifiers.map(|(index, address)| {
+            (format!("certifier-{index}"), PartyRole::Certifier { address })
+        });
         let owners = (0..settings.owner_count).into_par_iter().map(OwnerId);
-        let rows: Vec<RosterRow> = (servers.into_iter().chain(analysts).collect::<Vec<_>>())
-            .into_par_iter()
-            .chain(owners.map(|owner| (format!("owners/{owner}"), self.describe_owner(owner))))
-            .map(|(name, role)| {
-                let public_key = self.generate_key(&name)?.public_key();
-                Ok(Party { name, public_key, role }.into())
-            })
-            .collect::<anyhow::Result<_>>()?;
+        let rows: Vec<RosterRow> =
+            (servers.into_iter().chain(analysts).chain(certifiers).collect::<Vec<_>>())
+                .into_par_iter()
+                .chain(owners.map(|owner| (format!("owners/{owner}"), self.describe_owner(owner))))
+                .map(|(name, role)| {
+                    let public_key = self.generate_key(&name)?.public_key();
+                    Ok(Party { name, public_key, role }.into())
+                })
+                .collect::<anyhow::Result<_>>()?;
         let steward_key = self.generate_key("steward")?;
         let origin = format!("vfq.invalid/{:016x}", rand::random::<u64>());
         let network = Network::create(&origin, &steward_key, &rows, |genesis| {

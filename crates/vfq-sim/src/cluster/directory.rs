@@ -72,6 +72,11 @@ pub enum ProcessKind {
         /// Where owners and analysts reach it.
         address: String,
     },
+    /// A certifier.
+    Certifier {
+        /// Where coordinators and the other certifiers reach it.
+        address: String,
+    },
     /// Simulated owners.
     OwnerHost {
         /// Their identifiers.
@@ -116,7 +121,7 @@ impl ClusterDirectory {
         &self.dataset
     }
 
-    /// Returns every process: registry nodes, coordinators, owner hosts, the auditor and added
+    /// Returns every process: registry nodes, coordinators, certifiers, owner hosts, the auditor and added
     /// owners.
     pub fn processes(&self) -> &[ProcessSpec] {
         &self.manifest.processes

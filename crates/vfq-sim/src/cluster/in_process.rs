@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
 use tempfile::TempDir;
+use vfq_certifier::{Certifier, CertifierConfig};
 use vfq_client::{QueryError, Session};
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
 use vfq_registry::{Registry, RegistryConfig, RegistryOptions};
@@ -18,6 +19,8 @@ pub struct InProcessCluster {
     pub owners: OwnerHost,
     /// The coordinators.
     pub coordinators: Vec<Coordinator>,
+    /// The certifiers.
+    pub certifiers: Vec<Certifier>,
     /// The registry nodes.
     pub registry_nodes: Vec<Registry>,
     /// The keys, configurations and data.
@@ -54,12 +57,23 @@ impl InProcessCluster {
         {
             coordinators.push(directory.start_coordinator(&process.name, &*hooks).await?);
         }
+        let processes = directory.processes().iter().filter(|process| process.kind.is_certifier());
+        let certifiers =
+            try_join_all(processes.map(|it| directory.start_certifier(&it.name))).await?;
+        join_all(certifiers.iter().map(Certifier::wait_until_serving)).await;
         join_all(coordinators.iter().map(Coordinator::wait_until_serving)).await;
         let mut owners = OwnerHost::start(&directory, owner_ids, 1, hooks).await?;
         owners.wait_until_committed().await?;
         owners.apply_load(load, directory.get_load().1);
         owners.wait_until_connected().await;
-        Ok(Self { owners, coordinators, registry_nodes, directory, temporary_directory })
+        Ok(Self {
+            owners,
+            coordinators,
+            certifiers,
+            registry_nodes,
+            directory,
+            temporary_directory,
+        })
     }
 
     /// Opens a session as analyst `index`.
@@ -71,6 +85,7 @@ impl InProcessCluster {
     pub async fn shutdown(self) -> std::io::Result<()> {
         self.owners.shutdown().await;
         join_all(self.coordinators.into_iter().map(Coordinator::shutdown)).await;
+        join_all(self.certifiers.into_iter().map(Certifier::shutdown)).await;
         join_all(self.registry_nodes.into_iter().map(Registry::shutdown)).await;
         self.temporary_directory.close()
     }
@@ -86,6 +101,11 @@ impl ClusterDirectory {
         let mut options = RegistryOptions::default();
         hooks.configure_registry_node(name, &mut options);
         Ok(Registry::start(RegistryConfig::load(&self.get_config_file(name))?, options).await?)
+    }
+
+    /// Starts the certifier called `name` in this process.
+    pub async fn start_certifier(&self, name: &str) -> anyhow::Result<Certifier> {
+        Ok(Certifier::start(CertifierConfig::load(&self.get_config_file(name))?).await?)
     }
 
     /// Starts the coordinator called `name` in this process.

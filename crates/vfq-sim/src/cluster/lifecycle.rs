@@ -116,7 +116,9 @@ impl ClusterDirectory {
             ProcessKind::Registry { log_url, .. } => {
                 fetch_node_status(log_url).is_some_and(|node| node.checkpoint_size.is_some())
             }
-            ProcessKind::Coordinator { address } => TcpStream::connect(address).is_ok(),
+            ProcessKind::Coordinator { address } | ProcessKind::Certifier { address } => {
+                TcpStream::connect(address).is_ok()
+            }
             ProcessKind::StandaloneOwner { owner } => {
                 self.is_owner_serving(*owner).unwrap_or(false)
                     || self.read_revoked_owners().is_ok_and(|owners| owners.contains(owner))

@@ -100,6 +100,7 @@ impl ClusterDirectory {
             ProcessKind::Coordinator { .. } if !is_instrumented => {
                 command.args(["coordinator", "run"])
             }
+            ProcessKind::Certifier { .. } => command.args(["certifier", "run"]),
             ProcessKind::StandaloneOwner { .. } => command.args(["owner", "run"]),
             ProcessKind::Auditor => {
                 let data_directory = self.get_data_directory(&process.name);

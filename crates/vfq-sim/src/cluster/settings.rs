@@ -12,6 +12,7 @@ use crate::data::DatasetConfig;
 pub const OWNER_REGIONS: [&str; 4] = ["northeast", "midwest", "south", "west"];
 /// The most simulated owners in one process, which keeps it within common open file limits.
 const MAX_OWNERS_PER_PROCESS: u32 = 500;
+const MAX_CERTIFIERS: usize = 64;
 
 /// The settings that are fixed when a cluster is created.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -24,6 +25,12 @@ pub struct ClusterSettings {
     pub registry_node_count: usize,
     /// The number of coordinators.
     pub coordinator_count: usize,
+    /// The number of certifiers.
+    #[serde(default)]
+    pub certifier_count: usize,
+    /// The fraction of the simulated owners whose periods the steward waives.
+    #[serde(default)]
+    pub uncertified_share: f64,
     /// The number of analysts for load generators, besides the one of `analyst.toml`.
     pub analyst_count: usize,
     /// Whether processes accept injected faults, and owner hosts record their writes.
@@ -71,6 +78,8 @@ pub struct RemoteHosts {
     pub registry_hosts: Vec<String>,
     /// The hosts of coordinators.
     pub coordinator_hosts: Vec<String>,
+    /// The hosts of certifiers.
+    pub certifier_hosts: Vec<String>,
     /// The hosts of simulated owners.
     pub owner_hosts: Vec<String>,
     /// The first of the consecutive ports to listen on.
@@ -86,6 +95,8 @@ impl Default for ClusterSettings {
             owners_per_process: MAX_OWNERS_PER_PROCESS,
             registry_node_count: 5,
             coordinator_count: 2,
+            certifier_count: 0,
+            uncertified_share: 0.0,
             analyst_count: 800,
             is_instrumented: false,
             dataset: DatasetConfig {
@@ -103,7 +114,7 @@ impl Default for ClusterSettings {
 }
 
 impl ClusterSettings {
-    /// Returns settings that start quickly: 3 registry nodes, and owners of
+    /// Returns settings that start quickly: 3 registry nodes, no certifier, and owners of
     /// 1,000 to 2,000 rows that retract none and have no patients.
     pub fn for_tests(owner_count: u32) -> Self {
         let defaults = Self::default();
@@ -114,7 +125,23 @@ impl ClusterSettings {
             has_patients: false,
             ..defaults.dataset
         };
-        Self { owner_count, registry_node_count: 3, analyst_count: 8, dataset, ..defaults }
+        Self {
+            owner_count,
+            registry_node_count: 3,
+            certifier_count: 0,
+            analyst_count: 8,
+            dataset,
+            ..defaults
+        }
+    }
+
+    /// Returns whether the simulated `owner` certifies its periods. Those that do are spread evenly,
+    /// and include the dishonest ones.
+    pub fn is_certifying(&self, owner: OwnerId) -> bool {
+        let count_exempt =
+            |owner_count: u32| (self.uncertified_share * f64::from(owner_count)).round();
+        count_exempt(owner.0 + 1) == count_exempt(owner.0)
+            || self.false_rows.iter().chain(&self.hidden_rows).any(|lie| lie.0 == owner)
     }
 
     /// Checks that every count is in range.
@@ -123,6 +150,15 @@ impl ClusterSettings {
         ensure!(
             (1..=MAX_REGISTRY_KEYS).contains(registry_node_count),
             "the registry node count {registry_node_count} is not between 1 and {MAX_REGISTRY_KEYS}"
+        );
+        ensure!(
+            self.certifier_count <= MAX_CERTIFIERS,
+            "the certifier count {} exceeds {MAX_CERTIFIERS}",
+            self.certifier_count
+        );
+        ensure!(
+            (0.0..=1.0).contains(&self.uncertified_share),
+            "the certified share is not between 0 and 1"
         );
         ensure!(self.coordinator_count > 0, "the coordinator count must be at least 1");
         ensure!(

@@ -15,7 +15,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The output of `vfq cluster status`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
-    /// The registry nodes, coordinators and owner processes.
+    /// The registry nodes, coordinators, certifiers and owner processes.
     pub processes: Vec<ProcessStatus>,
     /// The processes that only use the network: the auditor.
     pub clients: Vec<ProcessStatus>,
@@ -26,7 +26,7 @@ pub struct ClusterStatus {
 pub struct ProcessStatus {
     /// The name to pass to `vfq cluster start`.
     pub name: String,
-    /// `registry`, `coordinator`, `owner` or `auditor`.
+    /// `registry`, `coordinator`, `certifier`, `owner` or `auditor`.
     pub role: String,
     /// The pid of its latest start on this machine.
     pub pid: Option<i32>,
@@ -95,6 +95,7 @@ impl ClusterDirectory {
             ProcessKind::Coordinator { .. } => {
                 ProcessStatus { role: "coordinator".into(), ..common }
             }
+            ProcessKind::Certifier { .. } => ProcessStatus { role: "certifier".into(), ..common },
             ProcessKind::Auditor => ProcessStatus { role: "auditor".into(), ..common },
             ProcessKind::OwnerHost { .. } | ProcessKind::StandaloneOwner { .. } => {
                 ProcessStatus { role: "owner".into(), ..common }

@@ -6,6 +6,7 @@ mod disk_space;
 mod outages;
 mod report;
 mod simulated_owner;
+mod waiver;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -20,6 +21,7 @@ use tokio::runtime::{self, Handle};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::AbortOnDropHandle;
 use vfq_core::ids::OwnerId;
 use vfq_net::LinkShape;
 use vfq_owner::{
@@ -53,6 +55,7 @@ pub struct OwnerHost {
     revoked_owners: BTreeSet<OwnerId>,
     settings: ClusterSettings,
     load_tasks: JoinSet<()>,
+    _waiver: AbortOnDropHandle<()>,
     _stop_runtimes: DropGuard,
 }
 
@@ -75,6 +78,8 @@ impl OwnerHost {
         let defaults = select_storage_options(directory, owner_ids.clone(), host_count)?;
         let announced =
             directory.settings().dataset.build_schema().get(PATIENT_ID.index()).cloned();
+        let waiver = waiver::waive_uncertified_owners(directory.clone(), owner_ids.clone());
+        let _waiver = AbortOnDropHandle::new(tokio::spawn(waiver));
         let mut starts = Vec::new();
         for (id, runtime) in owner_ids.map(OwnerId).zip(runtimes.iter().cycle()) {
             let mut config = directory.get_owner_config(id)?;
@@ -107,7 +112,14 @@ impl OwnerHost {
         let owners = try_join_all(starts).await?.into_iter().collect::<Result<_, _>>()?;
         let settings = directory.settings().clone();
         let revoked_owners = directory.read_revoked_owners()?;
-        Ok(Self { owners, revoked_owners, settings, load_tasks: JoinSet::new(), _stop_runtimes })
+        Ok(Self {
+            owners,
+            revoked_owners,
+            settings,
+            load_tasks: JoinSet::new(),
+            _waiver,
+            _stop_runtimes,
+        })
     }
 
     /// Opens, closes or stalls the connections of `owner`. Panics if the host lacks it.

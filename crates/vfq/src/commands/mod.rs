@@ -3,6 +3,7 @@
 mod audit;
 #[cfg(feature = "simulation")]
 mod bench;
+mod certifier;
 #[cfg(feature = "simulation")]
 mod chaos;
 #[cfg(feature = "simulation")]
@@ -75,6 +76,9 @@ pub enum Command {
     Party(party::PartyCommand),
     /// Wait until a server on this machine can do its job
     Ready(ready::ReadyCommand),
+    /// Run a certifier
+    #[command(subcommand)]
+    Certifier(certifier::CertifierCommand),
     /// Run a coordinator
     #[command(subcommand)]
     Coordinator(coordinator::CoordinatorCommand),
@@ -118,6 +122,7 @@ impl Command {
             Self::Steward(command) => command.run(),
             Self::Party(command) => command.run(),
             Self::Ready(command) => command.run(),
+            Self::Certifier(command) => command.run(),
             Self::Coordinator(command) => command.run(),
             Self::Registry(command) => command.run(),
             Self::Owner(command) => command.run(),

@@ -49,6 +49,14 @@ pub enum InitCommand {
         #[arg(long, value_name = "HOST:PORT")]
         address: String,
     },
+    /// A certifier, which sees all scans and cells
+    Certifier {
+        #[command(flatten)]
+        identity: IdentityArguments,
+        /// Where coordinators and the other certifiers reach it
+        #[arg(long, value_name = "HOST:PORT")]
+        address: String,
+    },
     /// A data owner
     Owner {
         #[command(flatten)]
@@ -109,6 +117,7 @@ impl InitCommand {
             Self::Coordinator { identity, address } => {
                 (identity, PartyRole::Coordinator { address })
             }
+            Self::Certifier { identity, address } => (identity, PartyRole::Certifier { address }),
             Self::Owner { identity, kind, region } => {
                 (identity, PartyRole::Owner { kind, region, max_rows: None })
             }

@@ -11,6 +11,7 @@ use vfq_admin::{
 use vfq_core::entry::Genesis;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::{NetworkId, OwnerId};
+use vfq_core::owner_set::OwnerSet;
 use vfq_files::read_toml;
 
 use crate::exit::{CommandResult, Failure};
@@ -41,7 +42,7 @@ pub enum StewardCommand {
         #[arg(long)]
         offline: bool,
     },
-    /// Remove analysts, owners or coordinators, and close their connections
+    /// Remove analysts, owners, coordinators or certifiers, and close their connections
     Revoke {
         #[command(flatten)]
         change: ChangeArguments,
@@ -78,6 +79,18 @@ pub enum StewardCommand {
         /// Return to the default capacity
         #[arg(long, conflicts_with = "row_count")]
         default: bool,
+    },
+    /// Free an owner from certifying its results so far, which then stay uncertified
+    WaivePeriod {
+        /// The steward's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The owner, as `vfq owners` lists it
+        #[arg(value_parser = clap::value_parser!(u32).range(..1 << 16))]
+        owner_id: u32,
+        /// Also waive every later period, until this command is repeated without the flag
+        #[arg(long)]
+        indefinitely: bool,
     },
     /// After a disaster: start a new epoch that continues the longest copy of the log
     Recover {
@@ -176,6 +189,12 @@ impl StewardCommand {
                     stdout(),
                     "Set the retraction quota of owner {owner_id} to {capacity}."
                 )?)
+            }),
+            Self::WaivePeriod { config, owner_id, indefinitely } => block_on(async {
+                let owners = OwnerSet::from_iter([OwnerId(owner_id)]);
+                Steward::open(&config)?.waive_periods(owners, indefinitely).await?;
+                let extent = if indefinitely { "indefinitely" } else { "up to the current one" };
+                Ok(writeln!(stdout(), "Waived the periods of owner {owner_id} {extent}.")?)
             }),
             Self::Recover { config, accept_loss } => block_on(async {
                 let report = Steward::open(&config)?.recover_network(accept_loss).await?;

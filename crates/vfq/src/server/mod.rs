@@ -1,4 +1,4 @@
-//! What the three servers share: the monitoring endpoints, served until a shutdown signal.
+//! What the servers share: the monitoring endpoints, served until a shutdown signal.
 
 mod probes;
 

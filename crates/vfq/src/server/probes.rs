@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use metrics::{describe_counter, describe_gauge, describe_histogram, gauge};
+use vfq_certifier::Certifier;
 use vfq_coordinator::Coordinator;
 use vfq_core::state::OwnerStatus;
 use vfq_owner::{FileReport, OwnerError, OwnerHandle, Status};
@@ -113,6 +114,10 @@ impl Probe for Coordinator {
             "vfq_coordinator_replies_total",
             "The replies of owners to lanes, by the outcome of their verification."
         );
+        describe_counter!(
+            "vfq_coordinator_unfed_entries_total",
+            "The entries that a certifier's full queue has lost."
+        );
         metrics::describe_gauge!(
             "vfq_coordinator_retained_bytes",
             "The memory of the retained rounds."
@@ -121,6 +126,42 @@ impl Probe for Coordinator {
             "vfq_coordinator_request_duration_seconds",
             "The time from a request's arrival to its end."
         );
+    }
+}
+
+impl Probe for Certifier {
+    fn check_readiness(&self) -> anyhow::Result<()> {
+        let status = self.get_status();
+        check_checkpoint(status.checkpoint_size, status.checkpoint_age)
+    }
+
+    fn read_gauges(&self) -> Vec<Gauge> {
+        let status = self.get_status();
+        vec![
+            ("vfq_checkpoint_size", SIZE_DESCRIPTION, status.checkpoint_size as f64),
+            ("vfq_checkpoint_age_seconds", AGE_DESCRIPTION, status.checkpoint_age.as_secs_f64()),
+            ("vfq_certifier_periods", "The closed periods on disk.", status.period_count as f64),
+            ("vfq_certifier_disk_bytes", "The size of data_directory.", status.disk_bytes as f64),
+            (
+                "vfq_certifier_overdue_owners",
+                "The owners that are excluded as certificate_overdue.",
+                status.overdue_owner_count as f64,
+            ),
+        ]
+    }
+
+    fn describe_metrics(&self) {
+        for (name, description) in [
+            ("vfq_certifier_fed_entries_total", "The received entries, by outcome."),
+            ("vfq_certifier_exceptions_total", "The entries not rebuilt, by coordinator."),
+            ("vfq_certifier_certificates_total", "The uploaded certificates, by outcome."),
+            ("vfq_certifier_attestations_total", "The logged attestations."),
+            ("vfq_certifier_evicted_periods_total", "The periods deleted for max_disk_mib."),
+        ] {
+            describe_counter!(name, description);
+        }
+        describe_histogram!("vfq_certifier_closing_seconds", "The time to rebuild a period.");
+        describe_histogram!("vfq_certifier_verification_seconds", "The time to verify an upload.");
     }
 }
 

@@ -32,6 +32,12 @@ pub struct NetworkArguments {
     /// The number of coordinators [default: 2]
     #[arg(long, value_name = "N")]
     coordinators: Option<usize>,
+    /// The number of certifiers. With fewer than 3, answers stay Committed [default: 5]
+    #[arg(long, value_name = "N")]
+    certifiers: Option<usize>,
+    /// The fraction of the simulated owners that certify. The others' periods are waived [default: 1]
+    #[arg(long, value_name = "FRACTION")]
+    certified_share: Option<f64>,
     /// The number of analysts to enroll for `vfq bench` [default: 800]
     #[arg(long, value_name = "N")]
     analysts: Option<usize>,
@@ -61,7 +67,7 @@ pub struct NetworkArguments {
     /// The network's quotas, as TOML
     #[arg(long, value_name = "FILE")]
     limits: Option<PathBuf>,
-    /// The network's period, which paces each owner's retractions [default: 600]
+    /// The network's period, whose results each owner certifies at once [default: 600]
     #[arg(long, value_name = "SECONDS")]
     period: Option<NonZeroU32>,
     /// Record the owners' writes in DIR/history, for `vfq chaos check`
@@ -103,6 +109,9 @@ pub struct HostArguments {
     /// The machines for coordinators
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
     coordinator_hosts: Vec<String>,
+    /// The machines for certifiers [default: those for coordinators]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    certifier_hosts: Option<Vec<String>>,
     /// The machines for simulated owners
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
     owner_hosts: Vec<String>,
@@ -165,6 +174,8 @@ impl NetworkArguments {
             owners_per_process: self.owners_per_process.unwrap_or(base.owners_per_process),
             registry_node_count: self.registry_nodes.unwrap_or(base.registry_node_count),
             coordinator_count: self.coordinators.unwrap_or(base.coordinator_count),
+            certifier_count: self.certifiers.unwrap_or(base.certifier_count),
+            uncertified_share: self.certified_share.map_or(base.uncertified_share, |it| 1.0 - it),
             analyst_count: self.analysts.unwrap_or(base.analyst_count),
             is_instrumented: self.record_history || base.is_instrumented,
             limits,
@@ -191,6 +202,9 @@ impl From<HostArguments> for Placement {
     fn from(arguments: HostArguments) -> Self {
         Self::Remote(RemoteHosts {
             registry_hosts: arguments.registry_hosts,
+            certifier_hosts: arguments
+                .certifier_hosts
+                .unwrap_or(arguments.coordinator_hosts.clone()),
             coordinator_hosts: arguments.coordinator_hosts,
             owner_hosts: arguments.owner_hosts,
             first_port: arguments.first_port,

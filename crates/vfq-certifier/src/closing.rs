@@ -1,0 +1,234 @@
+//! Turns each period that has closed in the log into listings, with the peers' help if necessary.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use metrics::{counter, histogram};
+use rayon::prelude::*;
+use tokio::time::{sleep, timeout};
+use vfq_core::attestation::PeriodNumber;
+use vfq_core::ids::OwnerId;
+use vfq_core::round::RoundId;
+use vfq_files::FileError;
+use vfq_replica::Replica;
+
+use crate::context::{Context, divide_period};
+use crate::feed::compute_entry_key;
+use crate::history::History;
+use crate::peers::{MAX_REQUESTED_ENTRIES, Peer, connect_peers};
+use crate::period::ClosedPeriod;
+use crate::rebuild::PeriodBuilder;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Peers that do not respond are asked again for the period divided by this, and at least
+/// [`MIN_PEER_WAIT`]. It is also the delay after a failure.
+const PEER_WAIT_DIVISOR: u64 = 20;
+const MIN_PEER_WAIT: Duration = Duration::from_secs(4);
+/// One peer's transfer may take the period divided by this, and at least [`MIN_TRANSFER_TIMEOUT`].
+const TRANSFER_TIMEOUT_DIVISOR: u64 = 4;
+const MIN_TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Debug, thiserror::Error)]
+enum CloseError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("neither this certifier nor a peer has the period's part of the log")]
+    MissingLog,
+    #[error("the period is past its deadline, and peers no longer have all of its entries")]
+    Expired,
+}
+
+/// One attempt to close a period.
+struct Closing<'a> {
+    context: &'a Arc<Context>,
+    latest: &'a Replica,
+    number: PeriodNumber,
+    first_round: RoundId,
+}
+
+/// Yields each peer until it has responded, or the time for that has passed.
+struct PeerQueue {
+    pending: Vec<Peer>,
+    silent: Vec<Peer>,
+    deadline: Instant,
+}
+
+/// Runs until the future is dropped.
+pub async fn close_periods(context: Arc<Context>) {
+    let mut next_size = 0;
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let latest = context.wait_for_size(next_size).await;
+        let state = &latest.state;
+        next_size =
+            if latest.checkpoint.signed.epoch_number() == 0 { state.tree_size() + 1 } else { 0 };
+        let due = state.list_periods().filter_map(|(number, rounds, owners)| {
+            let retry_time = context.retry_times.lock().get(&number).copied();
+            let is_due = context.feed.is_final(*rounds.end())
+                && !context.periods.lock().contains_key(&number)
+                && retry_time.is_none_or(|time| time.is_some_and(|time| time <= Instant::now()))
+                && owners.iter().any(|owner| context.needs_certificate(state, number, owner));
+            let owners = owners.iter().filter(|&owner| context.may_attest(state, number, owner));
+            is_due.then(|| (number, *rounds.start(), Vec::from_iter(owners)))
+        });
+        for (number, first_round, owners) in Vec::from_iter(due) {
+            let start_time = Instant::now();
+            let closing = Closing { context: &context, latest: state, number, first_round };
+            match closing.close_period(owners).await {
+                Ok(period) => {
+                    histogram!("vfq_certifier_closing_seconds").record(start_time.elapsed());
+                    context.periods.lock().insert(number, Arc::new(period));
+                }
+                Err(error) => {
+                    tracing::warn!(period = number, %error, "cannot close the period");
+                    let _ =
+                        std::fs::remove_dir_all(context.periods_directory.join(number.to_string()));
+                    let retry_time =
+                        Instant::now() + divide_period(state, PEER_WAIT_DIVISOR, MIN_PEER_WAIT);
+                    let may_retry = !state.is_past_deadline(number);
+                    context.retry_times.lock().insert(number, may_retry.then_some(retry_time));
+                }
+            }
+        }
+    }
+}
+
+impl Closing<'_> {
+    async fn close_period(&self, owners: Vec<OwnerId>) -> Result<ClosedPeriod, CloseError> {
+        let history = self.find_history().await.ok_or(CloseError::MissingLog)?;
+        let context = self.context.clone();
+        let job = self.context.run_job(move || {
+            let directory = context.periods_directory.join(history.period.to_string());
+            let builder = PeriodBuilder::new(directory, history, &owners)?;
+            let outcomes = builder.history.entries.par_iter().enumerate().map(|(index, logged)| {
+                let payload = context.feed.read_entry(&compute_entry_key(&logged.entry));
+                let is_added = payload.map_or(Ok(false), |it| builder.add_entry(logged, &it))?;
+                Ok((!is_added).then_some(index))
+            });
+            let failed = outcomes
+                .filter_map(Result::transpose)
+                .collect::<Result<BTreeSet<_>, FileError>>()?;
+            Ok::<_, FileError>((Arc::new(builder), failed))
+        });
+        let (builder, mut failed) = job.await?;
+        let mut peers = None;
+        while !failed.is_empty()
+            && let Some(peer) = peers.get_or_insert_with(|| self.list_peers()).take_peer().await
+        {
+            let transfer = self.fetch_entries(&peer, &builder, &mut failed);
+            if !transfer.await? {
+                peers.iter_mut().next().expect("the loop has listed the peers").silent.push(peer);
+            }
+        }
+        // An attestation with needless exceptions would release an overdue owner without a proof.
+        if self.latest.is_past_deadline(self.number)
+            && !(failed.is_empty() && builder.history.is_complete)
+        {
+            return Err(CloseError::Expired);
+        }
+        let mut counts = BTreeMap::<_, u64>::new();
+        failed.iter().for_each(|&it| {
+            *counts.entry(builder.history.entries[it].entry.coordinator).or_default() += 1
+        });
+        for (coordinator, entry_count) in counts {
+            tracing::warn!(period = self.number, %coordinator, entry_count, "cannot rebuild entries of the coordinator");
+            counter!("vfq_certifier_exceptions_total", "coordinator" => coordinator.to_string())
+                .increment(entry_count);
+        }
+        Ok(self.context.run_job(move || builder.finish(&failed)).await?)
+    }
+
+    /// Returns the first complete history, or else this certifier's incomplete one.
+    async fn find_history(&self) -> Option<History> {
+        let Self { context, number, first_round, .. } = *self;
+        let read_history = |directory: std::path::PathBuf| {
+            let trust = context.trust.clone();
+            context.run_job(move || History::read(&directory, &trust, number, first_round))
+        };
+        let own = read_history(context.log_directory.clone()).await;
+        if own.as_ref().is_some_and(|history| history.is_complete) {
+            return own;
+        }
+        let mut peers = self.list_peers();
+        while let Some(peer) = peers.take_peer().await {
+            let directory = tempfile::tempdir_in(&context.temporary_directory).ok()?;
+            let range = (first_round, self.latest.tree_size());
+            let copy = peer.copy_log(directory.path(), range, context.max_disk_bytes / 8);
+            if timeout(self.get_transfer_timeout(), copy).await.ok().flatten().is_none() {
+                peers.silent.push(peer);
+            } else if let Some(history) = read_history(directory.path().into()).await
+                && history.is_complete
+            {
+                return Some(history);
+            }
+        }
+        own
+    }
+
+    /// Removes from `failed` what `peer` supplies. Returns whether it has responded to every request.
+    async fn fetch_entries(
+        &self,
+        peer: &Peer,
+        builder: &Arc<PeriodBuilder>,
+        failed: &mut BTreeSet<usize>,
+    ) -> Result<bool, FileError> {
+        let (history, deadline) = (&builder.history, Instant::now() + self.get_transfer_timeout());
+        let mut remainder = &Vec::from_iter(failed.iter().copied())[..];
+        while !remainder.is_empty() {
+            let requested = remainder.iter().take(MAX_REQUESTED_ENTRIES);
+            let keys =
+                requested.map(|&index| compute_entry_key(&history.entries[index].entry)).collect();
+            let page = peer.fetch_entries(RoundId(history.log_range.end - 1), keys).await;
+            let Some(page) = page.filter(|_| Instant::now() < deadline) else { return Ok(false) };
+            let indexes =
+                remainder.split_off(..page.len()).expect("a page has no more than was requested");
+            let page = Vec::from_iter(
+                indexes.iter().zip(page).filter_map(|(&index, it)| Some((index, it?))),
+            );
+            let (context, builder, latest) =
+                (self.context.clone(), builder.clone(), self.latest.clone());
+            let add_entry = move |(index, payload): (usize, Bytes)| {
+                let logged = &builder.history.entries[index];
+                if !builder.add_entry(logged, &payload)? {
+                    return Ok(None);
+                }
+                counter!("vfq_certifier_fed_entries_total", "outcome" => "from_peer").increment(1);
+                context
+                    .feed
+                    .store_rebuilt_entry(&logged.entry, &payload, &latest)
+                    .map(|()| Some(index))
+            };
+            let job = || page.into_par_iter().map(add_entry).collect::<Result<Vec<_>, FileError>>();
+            for index in self.context.run_job(job).await?.into_iter().flatten() {
+                failed.remove(&index);
+            }
+        }
+        Ok(true)
+    }
+
+    fn list_peers(&self) -> PeerQueue {
+        let deadline =
+            Instant::now() + divide_period(self.latest, PEER_WAIT_DIVISOR, MIN_PEER_WAIT);
+        PeerQueue {
+            pending: connect_peers(self.context, self.latest),
+            silent: Vec::new(),
+            deadline,
+        }
+    }
+
+    fn get_transfer_timeout(&self) -> Duration {
+        divide_period(self.latest, TRANSFER_TIMEOUT_DIVISOR, MIN_TRANSFER_TIMEOUT)
+    }
+}
+
+impl PeerQueue {
+    async fn take_peer(&mut self) -> Option<Peer> {
+        if self.pending.is_empty() && !self.silent.is_empty() && Instant::now() < self.deadline {
+            sleep(POLL_INTERVAL).await;
+            self.pending.append(&mut self.silent);
+        }
+        (!self.pending.is_empty()).then(|| self.pending.remove(0))
+    }
+}

@@ -1,0 +1,154 @@
+//! What all tasks of a certifier share.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::sync::{oneshot, watch};
+use vfq_core::attestation::PeriodNumber;
+use vfq_core::ids::MemberId;
+use vfq_core::keys::SecretKey;
+use vfq_core::state::Principal;
+use vfq_files::{FileError, create_private_directory, read_secret_key, read_toml};
+use vfq_net::RegistryClient;
+use vfq_replica::{Replica, SealedReplica};
+use vfq_verify::Trust;
+
+use crate::attestation::LoggedScopes;
+use crate::feed::FeedStore;
+use crate::files::list_numbers;
+use crate::period::ClosedPeriod;
+use crate::{CertifierConfig, CertifierError};
+
+const DEFAULT_MAX_DISK_MIB: u32 = 256 << 10;
+/// Niceness of the threads that rebuild and verify, so that they delay no server on the same machine.
+const WORKER_NICENESS: i32 = 5;
+
+pub struct Context {
+    pub key: SecretKey,
+    pub trust: Trust,
+    pub registry: RegistryClient,
+    pub log_directory: PathBuf,
+    pub periods_directory: PathBuf,
+    /// Emptied at each start.
+    pub temporary_directory: PathBuf,
+    pub max_disk_bytes: u64,
+    pub directory_lock: File,
+    pub latest: watch::Sender<Option<Arc<SealedReplica>>>,
+    pub updated_at: Mutex<Instant>,
+    pub feed: FeedStore,
+    pub periods: Mutex<BTreeMap<PeriodNumber, Arc<ClosedPeriod>>>,
+    /// For each period that could not be closed or was deleted early, when to try again, if ever.
+    pub retry_times: Mutex<BTreeMap<PeriodNumber, Option<Instant>>>,
+    pub scopes: LoggedScopes,
+    pub disk_bytes: Mutex<u64>,
+    thread_count: usize,
+    /// Started by the first job, so that an idle certifier has no workers.
+    workers: OnceLock<ThreadPool>,
+}
+
+impl Context {
+    /// Blocks while it reads the data directory. Must be called within a runtime.
+    pub fn open(config: CertifierConfig) -> Result<Self, CertifierError> {
+        if config.registry_nodes.is_empty() {
+            return Err(CertifierError::NoRegistryNodes);
+        }
+        let (key, trust) =
+            (read_secret_key(&config.secret_key_file)?, read_toml(&config.trust_file)?);
+        let path = &config.data_directory;
+        create_private_directory(path)?;
+        let directory_lock = File::open(path).map_err(FileError::with_path(path))?;
+        directory_lock.try_lock().map_err(|_| CertifierError::DirectoryInUse(path.clone()))?;
+        let directories = ["log", "feed", "periods", "temporary"].map(|name| path.join(name));
+        let _ = std::fs::remove_dir_all(&directories[3]);
+        directories.iter().try_for_each(|directory| create_private_directory(directory))?;
+        let [log_directory, feed_directory, periods_directory, temporary_directory] = directories;
+        let periods = list_numbers(&periods_directory).into_iter().filter_map(|number| {
+            let directory = periods_directory.join(number.to_string());
+            let period = ClosedPeriod::open(&directory);
+            let period = period.inspect_err(|_| drop(std::fs::remove_dir_all(&directory)));
+            Some((number, Arc::new(period.ok()?)))
+        });
+        let max_disk_mib = config.max_disk_mib.map_or(DEFAULT_MAX_DISK_MIB, NonZero::get);
+        Ok(Self {
+            periods: Mutex::new(periods.collect()),
+            feed: FeedStore::open(feed_directory)?,
+            registry: RegistryClient::new(&config.registry_nodes, &key),
+            key,
+            trust,
+            log_directory,
+            periods_directory,
+            temporary_directory,
+            max_disk_bytes: u64::from(max_disk_mib) << 20,
+            directory_lock,
+            latest: watch::Sender::new(None),
+            updated_at: Mutex::new(Instant::now()),
+            retry_times: Mutex::default(),
+            scopes: LoggedScopes::default(),
+            disk_bytes: Mutex::default(),
+            thread_count: config.thread_count.map_or(0, NonZero::get),
+            workers: OnceLock::new(),
+        })
+    }
+
+    pub fn get_latest(&self) -> Option<Arc<SealedReplica>> {
+        self.latest.borrow().clone()
+    }
+
+    /// Returns the latest checkpoint once it has at least `size` leaves.
+    pub async fn wait_for_size(&self, size: u64) -> Arc<SealedReplica> {
+        let mut latest = self.latest.subscribe();
+        let has_size = |latest: &Option<Arc<SealedReplica>>| {
+            latest.as_ref().is_some_and(|latest| latest.checkpoint.size() >= size)
+        };
+        let found = latest.wait_for(has_size).await.expect("self holds the sender");
+        found.clone().expect("the condition requires a checkpoint")
+    }
+
+    /// Returns this certifier's identifier, unless its key is revoked or replaced.
+    pub fn find_own_id(&self, state: &Replica) -> Option<MemberId> {
+        match state.find_principal(&self.key.public_key())? {
+            Principal::Certifier(id) => Some(id),
+            _ => None,
+        }
+    }
+
+    pub fn list_periods(&self) -> Vec<Arc<ClosedPeriod>> {
+        self.periods.lock().values().cloned().collect()
+    }
+
+    /// Deletes the files of `period`. It is closed again if the log still awaits it.
+    pub fn delete_period(&self, period: &Arc<ClosedPeriod>) {
+        let mut periods = self.periods.lock();
+        if periods.get(&period.number()).is_some_and(|known| Arc::ptr_eq(known, period)) {
+            periods.remove(&period.number());
+            let _ = std::fs::remove_dir_all(&period.directory);
+        }
+    }
+
+    /// Runs `job` on a worker thread. Jobs start in order of arrival, and may use `rayon`.
+    pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let workers = self.workers.get_or_init(|| {
+            let builder = ThreadPoolBuilder::new().num_threads(self.thread_count);
+            let builder = builder.start_handler(|_| _ = rustix::process::nice(WORKER_NICENESS));
+            builder.build().expect("the operating system provides the worker threads")
+        });
+        let (sender, result) = oneshot::channel();
+        workers.spawn_fifo(move || {
+            if !sender.is_closed() {
+                let _ = sender.send(job());
+            }
+        });
+        result.await.expect("a panic in a worker ends the process")
+    }
+}
+
+/// Returns the network's period divided by `divisor`, or `min` if that is longer.
+pub fn divide_period(state: &Replica, divisor: u64, min: Duration) -> Duration {
+    Duration::from_millis(state.catalog().limits().period_ms / divisor).max(min)
+}

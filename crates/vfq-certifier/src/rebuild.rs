@@ -1,0 +1,293 @@
+//! Checks a period's entries against the owners' signed replies, and divides those by owner.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use vfq_certificate::ScanCache;
+use vfq_core::attestation::{Attestation, MAX_EXCEPTION_COUNT};
+use vfq_core::encoding::{decode, encode};
+use vfq_core::hash::Hash;
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::keys::{PublicKey, SignatureBatch, Signed};
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::root::OwnerRoot;
+use vfq_core::round::{ResultLeaf, ResultRoot};
+use vfq_files::record_log::{Extent, scan_records};
+use vfq_files::{FileError, create_private_directory};
+use vfq_protocol::certification::{EntryReplies, Listing, Span, compute_reply_digest};
+use vfq_protocol::lane::{LanePlan, OwnerReply};
+use vfq_row_proof::SegmentSummary;
+
+use crate::files::RecordFile;
+use crate::history::{History, LoggedEntry};
+use crate::period::{
+    ClosedPeriod, Manifest, SpanDetails, StoredListing, StoredReply, get_owner_path,
+};
+
+/// The size at which an owner's buffered replies are written.
+const FLUSH_BYTES: usize = 64 << 10;
+
+/// The position of each reply, by digest.
+type Replies = BTreeMap<Hash, Extent>;
+/// The roots of a span, the segments that each later one appends, and the replies.
+type SpanParts = (Vec<Signed<OwnerRoot>>, Vec<Vec<SegmentSummary>>, Replies);
+
+/// Writes the files of a [`ClosedPeriod`].
+pub struct PeriodBuilder {
+    pub history: History,
+    directory: PathBuf,
+    /// The owners that this certifier may attest.
+    owners: BTreeMap<OwnerId, Mutex<RecordFile>>,
+    scans: Mutex<ScanTable>,
+    /// By owner and version. They may precede the history.
+    pinned_roots: Mutex<BTreeMap<(OwnerId, u64), Signed<OwnerRoot>>>,
+}
+
+struct ScanTable {
+    cache: ScanCache,
+    /// By encoded scan, its index in `scans` and whether certificates cover it.
+    indexes: HashMap<Bytes, (u32, bool)>,
+    scans: Vec<Bytes>,
+}
+
+impl PeriodBuilder {
+    pub fn new(
+        directory: PathBuf,
+        history: History,
+        owners: &[OwnerId],
+    ) -> Result<Self, FileError> {
+        let _ = std::fs::remove_dir_all(&directory);
+        create_private_directory(&directory)?;
+        let create_file = |owner| RecordFile::create(get_owner_path(&directory, owner, "replies"));
+        let owners = owners.iter().map(|&owner| (owner, Mutex::new(create_file(owner)))).collect();
+        let cache = ScanCache::new(history.state.catalog().attributes());
+        let scans = Mutex::new(ScanTable { cache, indexes: HashMap::new(), scans: Vec::new() });
+        Ok(Self { history, directory, owners, scans, pinned_roots: Mutex::default() })
+    }
+
+    /// Stores the replies in `payload` and returns `true`, if they rebuild the `logged` entry.
+    pub fn add_entry(&self, logged: &LoggedEntry, payload: &[u8]) -> Result<bool, FileError> {
+        let Some((plan, replies)) = rebuild_entry(logged, payload) else { return Ok(false) };
+        let scans =
+            Vec::from_iter(plan.scans().iter().map(|it| self.scans.lock().add_scan(&it.scan)));
+        for (reply, root) in replies {
+            let Some(file) = self.owners.get(&reply.owner) else { continue };
+            let leaves = plan.list_leaves(&reply);
+            let with_cells =
+                leaves.iter().filter(|(_, leaf)| matches!(leaf, ResultLeaf::Cells(..)));
+            let positions = Vec::from_iter(with_cells.map(|&(position, _)| position));
+            if !positions.iter().any(|&position| scans[position as usize].1) {
+                continue;
+            }
+            let state = logged.round.0.select_root_state(plan.pin());
+            let owner_root = state.and_then(|state| state.get_owner(reply.owner)?.root.as_ref());
+            let owner_root = owner_root.expect("the reply is signed for this root");
+            let version = owner_root.body.version;
+            if plan.pin().is_some() {
+                self.pinned_roots.lock().insert((reply.owner, version), owner_root.clone());
+            }
+            let items =
+                leaves.iter().map(|(at, leaf)| (*at, scans[*at as usize].0, encode(leaf).into()));
+            let stored = encode(&StoredReply {
+                digest: compute_reply_digest(&root.body, &positions),
+                is_pinned: plan.pin().is_some(),
+                version,
+                root,
+                scan_count: scans.len() as u32,
+                items: items.collect(),
+            });
+            let mut file = file.lock();
+            file.push_record(&stored);
+            file.flush_records(FLUSH_BYTES)?;
+        }
+        Ok(true)
+    }
+
+    /// Writes the listings and the manifest. `failed` has the indexes in [`History::entries`] that
+    /// [`Self::add_entry`] has not accepted.
+    pub fn finish(&self, failed: &BTreeSet<usize>) -> Result<ClosedPeriod, FileError> {
+        let listings = self.owners.par_iter().map(|(&owner, file)| {
+            Ok::<_, FileError>((owner, self.write_listing(owner, &mut file.lock())?))
+        });
+        let History { period, log_range, state, log_root, entries, .. } = &self.history;
+        let outcomes = entries.iter().enumerate();
+        let outcomes =
+            outcomes.map(|(at, it)| (it.entry.coordinator, it.index, failed.contains(&at)));
+        let manifest = Manifest {
+            listings: listings.collect::<Result<_, _>>()?,
+            epoch: (state.network(), state.catalog().key_set().body.epoch.number),
+            scope: Attestation {
+                certifier: MemberId(0),
+                public_key: PublicKey([0; 32]),
+                period: *period,
+                log_range: log_range.clone(),
+                checkpoint_size: state.tree_size(),
+                checkpoint_root: *log_root,
+                exceptions: list_exceptions(outcomes, MAX_EXCEPTION_COUNT),
+                owners: OwnerSet::default(),
+            },
+        };
+        ClosedPeriod::create(&self.directory, manifest, &self.scans.lock().scans)
+    }
+
+    /// Returns the digest of the listing, or `None` if the owner has no covered result.
+    fn write_listing(
+        &self,
+        owner: OwnerId,
+        file: &mut RecordFile,
+    ) -> Result<Option<Hash>, FileError> {
+        file.flush_records(0)?;
+        let (mut versions, mut end) = (BTreeMap::<_, Replies>::new(), 0);
+        scan_records(&file.path, |extent, payload| {
+            if let Ok(StoredReply { digest, is_pinned, version, .. }) = decode(payload)
+                && extent.byte_range().start == end
+            {
+                versions.entry((is_pinned, version)).or_default().insert(digest, extent);
+                end = extent.byte_range().end;
+            }
+            Ok(())
+        })?;
+        // An omitted reply would be attested without a proof.
+        if end != file.count_bytes() {
+            return Err(FileError::invalid(&file.path, format!("damaged record at offset {end}")));
+        }
+        let spans =
+            self.divide_replies(owner, versions).into_iter().map(|(roots, appended, replies)| {
+                let (replies, extents) = replies.into_iter().unzip();
+                (Span { roots, replies }, SpanDetails { appended, extents })
+            });
+        let (spans, details): (Vec<_>, _) = spans.unzip();
+        if spans.is_empty() {
+            return Ok(None);
+        }
+        let listing = Listing { owner, period: self.history.period, spans };
+        StoredListing { listing, details }.write(&self.directory).map(Some)
+    }
+
+    /// Forms the spans of the replies at each version. Those at a pin, which come last, form their own.
+    fn divide_replies(
+        &self,
+        owner: OwnerId,
+        versions: BTreeMap<(bool, u64), Replies>,
+    ) -> Vec<SpanParts> {
+        let get_logged = |version| &self.history.roots[&(owner, version)];
+        let mut spans = Vec::<SpanParts>::new();
+        for ((is_pinned, version), replies) in versions {
+            if is_pinned {
+                spans.push((
+                    vec![self.pinned_roots.lock()[&(owner, version)].clone()],
+                    Vec::new(),
+                    replies,
+                ));
+            } else if let Some((roots, appended, all_replies)) = spans.last_mut()
+                && let later = (roots[roots.len() - 1].body.version + 1..=version).map(get_logged)
+                && let Some(segments) =
+                    later.clone().map(|it| it.appended.clone()).collect::<Option<Vec<_>>>()
+            {
+                roots.extend(later.map(|logged| logged.root.clone()));
+                appended.extend(segments);
+                all_replies.extend(replies);
+            } else {
+                spans.push((vec![get_logged(version).root.clone()], Vec::new(), replies));
+            }
+        }
+        spans
+    }
+}
+
+impl ScanTable {
+    fn add_scan(&mut self, scan: &Bytes) -> (u32, bool) {
+        *self.indexes.entry(scan.clone()).or_insert_with(|| {
+            self.scans.push(scan.clone());
+            (self.scans.len() as u32 - 1, self.cache.prepare_scan(scan).is_some())
+        })
+    }
+}
+
+type RebuiltEntry = (LanePlan, Vec<(OwnerReply, Signed<ResultRoot>)>);
+
+/// Returns the replies in `payload`, if their owners have signed them at the round's roots and
+/// their blocks have the logged root.
+fn rebuild_entry(
+    LoggedEntry { entry, round, .. }: &LoggedEntry,
+    payload: &[u8],
+) -> Option<RebuiltEntry> {
+    let (fed, (state, routes)) = (decode::<EntryReplies>(payload).ok()?, &**round);
+    let manifest = fed.round.to_manifest();
+    let plan = LanePlan::new(entry.lane, fed.round, &manifest)?;
+    let root_state = state.select_root_state(plan.pin())?;
+    let owners = routes.find_coordinator(entry.coordinator)?.resolve_indexes(&entry.owners)?;
+    if fed.entry != *entry
+        || plan.manifest_digest() != entry.manifest
+        || owners.len() != fed.replies.len()
+    {
+        return None;
+    }
+    let replies = owners.into_iter().zip(fed.replies).map(|(owner, bytes)| {
+        let (owner_root, scans) = (root_state.get_root_digest(owner)?, plan.assign_scans(owner)?);
+        Some(OwnerReply { owner, owner_root, scans, bytes })
+    });
+    let replies = replies.collect::<Option<Vec<_>>>()?;
+    let (signatures, roots) = plan.compute_roots(&replies, |_| usize::MAX);
+    let roots = roots.into_iter().zip(signatures);
+    let roots = roots.map(|(body, signature)| Some(Signed { body, signature: signature? }));
+    let roots = roots.collect::<Option<Vec<_>>>()?;
+    let mut batch = SignatureBatch::with_capacity(roots.len());
+    for root in &roots {
+        batch.add(
+            root,
+            state.network(),
+            &state.get_owner(root.body.owner)?.enrollment.body.public_key,
+        );
+    }
+    batch.verify().ok()?;
+    let is_match = plan.build_entry(&replies, &fed.salt_seed).root() == entry.root;
+    is_match.then(|| (plan, replies.into_iter().zip(roots).collect()))
+}
+
+/// Returns at most `max_count` ranges that have every failed entry. `outcomes` has each entry's
+/// coordinator, ascending log index and whether it has failed. The coordinator with the most ranges
+/// loses precision first, so that one coordinator's failures do not widen another's.
+fn list_exceptions(
+    outcomes: impl Iterator<Item = (MemberId, u64, bool)>,
+    max_count: usize,
+) -> Vec<(MemberId, Range<u64>)> {
+    let mut coordinators = BTreeMap::<MemberId, (Vec<Range<u64>>, bool)>::new();
+    for (coordinator, index, has_failed) in outcomes {
+        let (ranges, has_last_failed) = coordinators.entry(coordinator).or_default();
+        match ranges.last_mut() {
+            Some(last) if has_failed && *has_last_failed => last.end = index + 1,
+            _ => ranges.extend(has_failed.then_some(index..index + 1)),
+        }
+        *has_last_failed = has_failed;
+    }
+    while coordinators.values().map(|(ranges, _)| ranges.len()).sum::<usize>() > max_count
+        && let Some((ranges, _)) = coordinators.values_mut().max_by_key(|(ranges, _)| ranges.len())
+        && ranges.len() > 1
+    {
+        *ranges = ranges.chunks(2).map(|pair| pair[0].start..pair[pair.len() - 1].end).collect();
+    }
+    let lists = coordinators.into_iter();
+    lists.flat_map(|(id, (ranges, _))| ranges.into_iter().map(move |range| (id, range))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exceptions_have_every_failed_entry_and_widen_only_for_the_coordinator_with_most() {
+        let [first, second] = [0, 1].map(MemberId);
+        let outcomes = (0..16).map(|index| match index % 2 {
+            0 => (first, index, index % 4 == 0),
+            _ => (second, index, [3, 5].contains(&index)),
+        });
+        let exact = [(first, 0..1), (first, 4..5), (first, 8..9), (first, 12..13), (second, 3..6)];
+        assert_eq!(list_exceptions(outcomes.clone(), 5), exact);
+        assert_eq!(list_exceptions(outcomes, 4), [(first, 0..5), (first, 8..13), (second, 3..6)]);
+    }
+}
