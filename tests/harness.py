@@ -13,6 +13,7 @@ from pathlib import Path
 
 VFQ = os.environ.get("VFQ_TEST_BINARY", Path(__file__).parents[1] / "target/debug/vfq")
 # Far above any expected wait, so that a loaded machine does not fail a test.
+JDBC_DRIVER = os.environ.get("VFQ_TEST_JDBC_DRIVER", "/usr/share/java/postgresql.jar")
 TIMEOUT_SECONDS = 120
 
 # Of the 24 owners, one is offline. The default threshold of 0.95 needs all of the others.
@@ -57,6 +58,11 @@ def run_program(*arguments, check=True, **options):
     )
     assert not check or result.returncode == 0, result.stderr
     return result
+
+
+def run_psql(uri, *commands, check=True):
+    flags = [f"--command={command}" for command in commands]
+    return run_program("psql", "--no-psqlrc", "--quiet", "--csv", uri, *flags, check=check)
 
 
 def wait_until(condition):
@@ -150,6 +156,12 @@ class Proxy:
         self.token = config.with_suffix(".token").read_text().strip()
         self.uri = f"postgresql://analyst:{self.token}@127.0.0.1:{self.postgres_port}/vfq"
         self.console_url = f"http://127.0.0.1:{self.console_port}/"
+
+    def build_odbc_string(self, variant):
+        return (
+            f"Driver=PostgreSQL {variant};Server=127.0.0.1;Port={self.postgres_port};"
+            f"Database=vfq;Uid=analyst;Pwd={self.token}"
+        )
 
 
 @contextmanager

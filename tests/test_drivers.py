@@ -1,6 +1,5 @@
 """The proxy, through psqlODBC, ADBC and JDBC."""
 
-import os
 from contextlib import closing
 from datetime import date
 from decimal import Decimal
@@ -13,12 +12,12 @@ from harness import (
     ALL_TYPES_ROWS,
     BY_SEX,
     CLINIC_ID,
+    JDBC_DRIVER,
     OFFLINE_ID,
     QUOTED_TEXT,
     run_program,
 )
 
-JDBC_DRIVER = os.environ.get("VFQ_TEST_JDBC_DRIVER", "/usr/share/java/postgresql.jar")
 COUNT_AT_CLINIC = f"SELECT COUNT(*) FROM public.records WHERE owner_id = {CLINIC_ID} AND "
 COUNT_SINCE = "SELECT owner_kind, COUNT(*) FROM records WHERE service_date >= ? GROUP BY 1"
 COUNT_URGENT_SINCE = COUNT_SINCE.replace("WHERE", "WHERE urgent AND")
@@ -36,10 +35,7 @@ CONDITIONS = [
 
 @pytest.fixture(params=["Unicode", "ANSI"])
 def odbc_cursor(proxy, request):
-    connection = pyodbc.connect(
-        f"Driver=PostgreSQL {request.param};Server=127.0.0.1;Port={proxy.postgres_port};"
-        f"Database=vfq;Uid=analyst;Pwd={proxy.token}"
-    )
+    connection = pyodbc.connect(proxy.build_odbc_string(request.param))
     if request.param == "ANSI":
         for text_type in [pyodbc.SQL_CHAR, pyodbc.SQL_WCHAR]:
             connection.setdecoding(text_type, encoding="utf-8", ctype=pyodbc.SQL_CHAR)

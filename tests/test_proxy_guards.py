@@ -16,10 +16,12 @@ SYNC = (b"S", b"")
 class RawConnection:
     """Exchanges PostgreSQL messages as pairs of a type byte and a body."""
 
-    def __init__(self, proxy):
+    def __init__(self, proxy, parameters=b""):
         with socket.create_connection(("127.0.0.1", proxy.postgres_port), TIMEOUT_SECONDS) as peer:
             self.stream = peer.makefile("rwb")
-        self.send_messages((b"", struct.pack("!HH", 3, 0) + b"user\0analyst\0\0"))
+        self.send_messages(
+            (b"", struct.pack("!HH", 3, 0) + b"user\0analyst\0" + parameters + b"\0")
+        )
         assert self.read_message()[0] == b"R"
 
     def send_messages(self, *messages):
@@ -71,6 +73,13 @@ def fetch_status(proxy, path, headers, method="GET", body=None):
     with closing(http.client.HTTPConnection("127.0.0.1", proxy.console_port)) as client:
         client.request(method, path, body, headers)
         return client.getresponse().status
+
+
+def test_startup_parameters_of_sqlx_are_not_taken_for_jdbc(proxy):
+    parameters = b"DateStyle\0ISO, MDY\0client_encoding\0UTF8\0TimeZone\0UTC\0"
+    with closing(RawConnection(proxy, parameters)) as connection:
+        connection.exchange_messages((b"p", f"{proxy.token}\0".encode()))
+        assert connection.exchange_messages((b"Q", f"{BY_SEX}\0".encode())).endswith("DCZ")
 
 
 def test_query_instead_of_a_password_closes_the_connection(proxy):

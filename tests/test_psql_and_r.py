@@ -2,12 +2,16 @@
 
 import os
 
-from harness import ALL_TYPES, BY_SEX, BY_WARD, FORMULA, OFFLINE_ID, QUOTED_TEXT, run_program
-
-
-def run_psql(uri, *commands, check=True):
-    flags = [f"--command={command}" for command in commands]
-    return run_program("psql", "--no-psqlrc", "--quiet", "--csv", uri, *flags, check=check)
+from harness import (
+    ALL_TYPES,
+    BY_SEX,
+    BY_WARD,
+    FORMULA,
+    OFFLINE_ID,
+    QUOTED_TEXT,
+    run_program,
+    run_psql,
+)
 
 
 def test_psql_prints_rows_with_a_notice_of_coverage(proxy, cluster):
@@ -22,8 +26,7 @@ def test_psql_points_into_the_statement(proxy):
     assert lines[2].index("^") == lines[1].index("agee")
 
 
-def test_psql_describe_command_names_the_alternative(proxy):
-    assert "SHOW vfq.attributes" in run_psql(proxy.uri, r"\d records", check=False).stderr
+def test_psql_shows_the_attributes(proxy):
     assert "\nward,1,,category\n" in run_psql(proxy.uri, "SHOW vfq.attributes").stdout
 
 

@@ -136,7 +136,7 @@ def test_refusal_has_its_own_sqlstate(connection, rows_by_sex):
         ("SET client_encoding = 'LATIN1'", None, "22023"),
         ("SET standard_conforming_strings = off", None, "22023"),
         ("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", None, "0A000"),
-        ("SELECT oid, typname FROM pg_type", None, "0A000"),
+        ("SELECT pid FROM pg_stat_activity", None, "0A000"),
         ("SELECT COUNT(*) FROM records WHERE age = %s", [timedelta(1)], "0A000"),
         ("SELECT COUNT(*) FROM records WHERE age = %s", ["1 OR TRUE"], "22023"),
         pytest.param("SELECT COUNT(*) FROM records;" * 65, None, "54000", id="65 statements"),
@@ -191,6 +191,14 @@ def test_reports_progress_and_assurance_as_notices(connection):
     assert notices[0].startswith("Waiting for row proofs")
     assert notices[-1].startswith("verified at checkpoint")
     assert show_rows(connection, "vfq.answer")[0]["assurance"] == "proved"
+
+
+def test_parse_that_waits_for_the_schema_ends_on_cancellation(connection, cluster):
+    sql = "SELECT COUNT(*) FROM records WHERE unannounced = %s"
+    with cluster.pause_processes("coordinator"), ThreadPoolExecutor() as executor:
+        future = executor.submit(get_error, connection, sql, [1])
+        wait_until(lambda: connection.cancel_safe() or future.done())
+        assert future.result().sqlstate == "57014"
 
 
 def test_waiting_query_ends_on_cancellation_or_timeout(connection, cluster):

@@ -21,7 +21,7 @@ use vfq_verify::answer::{
 
 pub use self::excerpt::format_with_excerpt;
 pub use self::grid::{Field, Grid, escape_for_spreadsheet, escape_for_terminal};
-pub use self::listing::{Listing, list_attributes, list_owners};
+pub use self::listing::{Listing, list_attributes, list_owners, list_table_columns};
 pub use self::pins::{PinReport, list_pins, read_included_owners};
 pub use self::table::{CLAIM_LABEL, Masking, ReportTable};
 

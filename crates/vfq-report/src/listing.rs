@@ -41,6 +41,16 @@ impl Serialize for Listing {
     }
 }
 
+/// Returns the columns of `records`, each with its identifier unless it describes the owner.
+pub fn list_table_columns(state: &RegistryState) -> Vec<(Attribute, Option<AttributeId>)> {
+    let attributes = state.catalog().attributes().iter().cloned().zip((0..).map(AttributeId));
+    let attributes = attributes.filter(|(attribute, _)| !attribute.is_retired());
+    let mut columns = Vec::from_iter(attributes.map(|(attribute, id)| (attribute, Some(id))));
+    let owner_columns = describe_owner_columns(state).map(|column| (column, None));
+    columns.splice(BASE_ATTRIBUTE_COUNT..BASE_ATTRIBUTE_COUNT, owner_columns);
+    columns
+}
+
 /// Lists the columns of `records`, each with the number of active owners that hold it.
 pub fn list_attributes(state: &RegistryState) -> Listing {
     let build_row = |attribute: &Attribute, id: Option<AttributeId>| {
@@ -54,12 +64,8 @@ pub fn list_attributes(state: &RegistryState) -> Listing {
             Cell::text(&attribute.value_type),
         ]
     };
-    let attributes = (0..).map(AttributeId).zip(state.catalog().attributes());
-    let attributes = attributes.filter(|(_, attribute)| !attribute.is_retired());
-    let mut rows: Vec<_> =
-        attributes.map(|(id, attribute)| build_row(attribute, Some(id))).collect();
-    let owner_rows = describe_owner_columns(state).map(|column| build_row(&column, None));
-    rows.splice(BASE_ATTRIBUTE_COUNT..BASE_ATTRIBUTE_COUNT, owner_rows);
+    let rows =
+        list_table_columns(state).iter().map(|(column, id)| build_row(column, *id)).collect();
     let columns = &[("name", Text), ("owner_count", Integer), ("unit", Text), ("type", Text)];
     Listing { columns, rows }
 }

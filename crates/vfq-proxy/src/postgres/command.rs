@@ -6,7 +6,7 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Token, Tokenizer};
 use vfq_plan::table::Cell;
 
-use super::catalog::CatalogQuery;
+use super::catalog::{CatalogQuery, MAX_QUERY_TOKENS};
 use super::copy::find_copied_statement;
 use super::error::{PostgresError, SqlState};
 use super::settings::SERVER_VERSION;
@@ -28,8 +28,10 @@ pub(super) enum Command {
 pub(super) enum ShowTarget {
     /// A setting or a listing.
     Name(String),
-    /// A query with which a driver learns the types when it connects.
+    /// A query of the system catalogs.
     Catalog(CatalogQuery),
+    /// asyncpg's query of the types whose OIDs are in `$1`.
+    ArrayTypes,
     /// A `SELECT` of one value, with which a driver or a pool probes or resets the connection.
     Constant { name: String, value: Cell },
 }
@@ -105,11 +107,11 @@ impl Command {
             ["discard", "sequences"] => Ignore("DISCARD SEQUENCES"),
             ["discard", "temp" | "temporary"] => Ignore("DISCARD TEMP"),
             ["copy", ..] => return find_copied_statement(sql).map(Self::Copy),
-            _ if words.windows(2).any(is_catalog_reference) => {
-                return Err(report_unsupported(
-                    "there are no system catalogs: the only table is records, and SHOW \
-                     vfq.attributes lists its columns",
-                ));
+            _ if words.windows(2).any(is_catalog_reference)
+                && words.len() <= MAX_QUERY_TOKENS
+                && let Some(query) = CatalogQuery::parse(sql) =>
+            {
+                return Ok(Self::Show(ShowTarget::Catalog(query)));
             }
             _ => return Ok(Self::Select),
         }))
@@ -152,12 +154,8 @@ fn parse_show_target(words: &[&str]) -> Option<ShowTarget> {
         ["select", "current_setting", "(", "jit", ")", ..] => {
             Some(ShowTarget::Name("jit".to_owned()))
         }
-        ["with", "recursive", "typeinfo_tree", ..] => {
-            Some(ShowTarget::Catalog(CatalogQuery::ArrayTypes))
-        }
-        ["select", "pg_catalog", ".", value @ ..] | ["select", value @ ..] => {
-            parse_constant(value).or_else(|| CatalogQuery::parse(value).map(ShowTarget::Catalog))
-        }
+        ["with", "recursive", "typeinfo_tree", ..] => Some(ShowTarget::ArrayTypes),
+        ["select", "pg_catalog", ".", value @ ..] | ["select", value @ ..] => parse_constant(value),
         _ => None,
     }
 }
@@ -186,7 +184,7 @@ fn check_isolation(modes: &[&str]) -> Result<(), PostgresError> {
 }
 
 fn is_catalog_reference(words: &[&str]) -> bool {
-    matches!(words, ["from", table] if table.starts_with("pg_") || *table == "information_schema")
+    matches!(words, ["from" | "(", table] if table.starts_with("pg_") || *table == "information_schema")
 }
 
 fn report_unsupported(message: &str) -> PostgresError {

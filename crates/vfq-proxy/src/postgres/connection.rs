@@ -12,8 +12,7 @@ use vfq_report::Report;
 use vfq_sql::split_statements;
 
 use super::PostgresServer;
-use super::catalog::CatalogQuery;
-use super::command::{Command, SessionCommand, ShowTarget};
+use super::command::{Command, SessionCommand};
 use super::error::{PostgresError, SqlState};
 use super::extended::{Portal, PreparedStatement};
 use super::group::{PendingResult, report_split_group};
@@ -22,6 +21,9 @@ use super::settings::Settings;
 use super::startup::Login;
 use super::transaction::Transaction;
 use super::transport::Transport;
+
+/// psqlODBC opens every connection with this query.
+const ODBC_QUERY: &str = "select oid, typbasetype from pg_type where typname = 'lo'";
 
 pub(super) struct Connection<'a> {
     pub server: &'a PostgresServer,
@@ -40,7 +42,7 @@ pub(super) struct Connection<'a> {
     pub has_deferred_queries: bool,
     /// JDBC's queue of the statements that it has described since its last `Execute` or `Sync`.
     pub described_statements: VecDeque<Weak<PreparedStatement>>,
-    /// Whether the client has sent the catalog query with which psqlODBC opens every connection.
+    /// Whether the client has sent [`ODBC_QUERY`].
     pub is_odbc: bool,
 }
 
@@ -226,7 +228,7 @@ impl<'a> Connection<'a> {
                     self.queue_result(result)?;
                 }
                 Command::Show(target) => {
-                    self.is_odbc |= *target == ShowTarget::Catalog(CatalogQuery::LargeObjectType);
+                    self.is_odbc |= script[span.clone()] == *ODBC_QUERY;
                     self.queue_result(self.show_target(target)?)?;
                 }
                 Command::Copy(inner) => self.copy_statement(script, span.start, inner).await?,

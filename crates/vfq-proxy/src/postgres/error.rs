@@ -152,6 +152,10 @@ impl From<io::Error> for PostgresError {
     }
 }
 
+pub(super) fn report_cancel() -> PostgresError {
+    PostgresError::new(SqlState::Canceled, "the client canceled the query")
+}
+
 pub(super) fn build_notice(message: impl Display) -> PgWireBackendMessage {
     PgWireBackendMessage::NoticeResponse(
         build_fields("NOTICE", "00000", &message.to_string()).into(),

@@ -18,10 +18,9 @@ use vfq_sql::{
     TextComparison, describe_query, split_statements,
 };
 
-use super::catalog::CatalogQuery;
 use super::command::{Command, ShowTarget};
 use super::connection::Connection;
-use super::error::{PostgresError, SqlState};
+use super::error::{PostgresError, SqlState, report_cancel};
 use super::parameters::{decode_parameter, is_ambiguous_comparison, shorten_double};
 use super::results::{Column, convert_columns, describe_columns};
 use super::transport::MAX_MESSAGE_BYTES;
@@ -129,7 +128,13 @@ impl Connection<'_> {
         let statement = match self.build_statement(parse.query.clone(), parse.type_oids.clone()) {
             // The statement may name an attribute that was announced after the last sync.
             Err(error) if error.state == SqlState::Syntax => {
-                self.server.backend.session.sync().await.map_err(|_| error)?;
+                let (server, cancel_key) = (self.server, self.login.cancel_key);
+                tokio::select! {
+                    biased;
+                    error = server.wait_for_cancel(cancel_key) => return Err(error),
+                    () = self.transport.wait_for_disconnect() => return Err(report_cancel()),
+                    result = server.backend.session.sync() => result.map_err(|_| error)?,
+                };
                 self.build_statement(parse.query, parse.type_oids)?
             }
             result => result?,
@@ -167,8 +172,11 @@ impl Connection<'_> {
                 }
                 (columns, description)
             }
-            Command::Show(target @ ShowTarget::Catalog(CatalogQuery::ArrayTypes)) => {
+            Command::Show(target @ ShowTarget::ArrayTypes) => {
                 declared_oids = vec![WireType { scalar: ScalarType::Oid, is_array: true }.to_oid()];
+                (self.show_target(target)?.columns, Default::default())
+            }
+            Command::Show(target @ ShowTarget::Catalog(_)) => {
                 (self.show_target(target)?.columns, Default::default())
             }
             _ if template.list_names().next().is_some() => {
@@ -271,6 +279,19 @@ impl Connection<'_> {
         let mut rows = match (rows.take(), &statement.command) {
             (Some(rows), _) => rows,
             (None, Command::Session(command)) => return self.apply_command(command),
+            (None, Command::Show(ShowTarget::Catalog(_))) => {
+                let Command::Show(target) = Command::parse(&bound.sql)? else {
+                    let message = "the parameters make the query of the system catalogs too long";
+                    return Err(PostgresError::new(SqlState::LimitExceeded, message));
+                };
+                let result = self.show_target(&target)?;
+                // The names can differ, because a default name includes the bound values.
+                let get_type = |column: &Column| column.cell_type;
+                if !result.columns.iter().map(get_type).eq(columns.iter().map(get_type)) {
+                    return Err(report_changed_columns());
+                }
+                result.rows.into_iter()
+            }
             (None, Command::Show(target)) => {
                 let result = self.show_target(target)?;
                 if result.columns != statement.columns {

@@ -26,7 +26,7 @@ use tokio::sync::broadcast;
 use tokio::time::timeout;
 
 use self::connection::Connection;
-use self::error::{PostgresError, SqlState};
+use self::error::{PostgresError, SqlState, report_cancel};
 use self::transport::Transport;
 use crate::Backend;
 
@@ -57,6 +57,15 @@ impl PostgresServer {
             transport.queue_message(error.into_message("FATAL"));
         }
         drop(timeout(CLOSE_TIMEOUT, transport.flush()).await);
+    }
+
+    /// Returns the error for the first cancel request with `key` that follows this call.
+    fn wait_for_cancel(&self, key: CancelKey) -> impl Future<Output = PostgresError> + use<> {
+        let mut cancellations = self.cancellations.subscribe();
+        async move {
+            while cancellations.recv().await != Ok(key) {}
+            report_cancel()
+        }
     }
 
     async fn run_connection(&self, transport: &mut Transport) -> Result<(), PostgresError> {

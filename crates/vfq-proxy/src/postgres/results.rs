@@ -19,7 +19,7 @@ const MAX_BIGINT_ADDEND: i64 = 1_000_000;
 /// PostgreSQL's own limit.
 const MAX_COLUMNS: usize = 1_664;
 /// The declared precision of a `numeric` column: the digits of an `i128`.
-const NUMERIC_PRECISION: i32 = 38;
+pub(super) const NUMERIC_PRECISION: i32 = 38;
 
 #[derive(Debug, Clone, PartialEq)]
 pub(super) struct Column {
@@ -122,7 +122,7 @@ pub(super) fn describe_columns(columns: &[Column], is_jdbc: bool) -> Reply {
         let (size, modifier) = match *cell_type {
             CellType::Integer | CellType::Float => (8, -1),
             CellType::Decimal { .. } if *has_variable_scale => (-1, -1),
-            CellType::Decimal { scale } => (-1, (NUMERIC_PRECISION << 16 | i32::from(scale)) + 4),
+            CellType::Decimal { scale } => (-1, encode_numeric_modifier(scale)),
             CellType::Text => (-1, -1),
             CellType::Date => (4, -1),
             CellType::Boolean => (1, -1),
@@ -132,6 +132,10 @@ pub(super) fn describe_columns(columns: &[Column], is_jdbc: bool) -> Reply {
         FieldDescription::new(name.clone(), 0, 0, oid, size, modifier, *format as i16)
     });
     Reply::RowDescription(RowDescription::new(fields.collect()))
+}
+
+pub(super) fn encode_numeric_modifier(scale: u8) -> i32 {
+    (NUMERIC_PRECISION << 16 | i32::from(scale)) + 4
 }
 
 pub(super) fn encode_row(

@@ -10,7 +10,7 @@ use vfq_report::{Report, build_refusal_reports, build_reports};
 use vfq_sql::{Dialect, SqlError, check_floor_division};
 
 use super::connection::Connection;
-use super::error::{PostgresError, SqlState, build_notice, build_warning};
+use super::error::{PostgresError, build_notice, build_warning, report_cancel};
 use super::results::{ResultSet, convert_columns};
 
 /// The least time between two progress notices.
@@ -74,7 +74,7 @@ impl Connection<'_> {
         &mut self,
         sqls: &[&str],
     ) -> Result<Result<Answer, QueryError>, PostgresError> {
-        let mut cancellations = self.server.cancellations.subscribe();
+        let mut cancel = pin!(self.server.wait_for_cancel(self.login.cancel_key));
         let (progress_sender, mut progress) = watch::channel(String::new());
         let mut options = self.settings().query.to_options()?;
         options.dialect = Dialect::PostgreSql;
@@ -86,10 +86,8 @@ impl Connection<'_> {
         loop {
             tokio::select! {
                 outcome = &mut query => return Ok(outcome),
-                () = self.transport.wait_for_disconnect() => break,
-                key = cancellations.recv() => if key == Ok(self.login.cancel_key) {
-                    break;
-                },
+                () = self.transport.wait_for_disconnect() => return Err(report_cancel()),
+                error = &mut cancel => return Err(error),
                 Ok(()) = progress.changed(), if self.settings().sends_notices() => {
                     if Instant::now() >= next_notice_time {
                         next_notice_time = Instant::now() + PROGRESS_INTERVAL;
@@ -99,7 +97,6 @@ impl Connection<'_> {
                 }
             }
         }
-        Err(PostgresError::new(SqlState::Canceled, "the client canceled the query"))
     }
 }
 

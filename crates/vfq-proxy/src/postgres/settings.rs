@@ -10,11 +10,12 @@ use super::error::{PostgresError, SqlState};
 pub(super) const SERVER_VERSION: &str = concat!("16.0 (vfq ", env!("CARGO_PKG_VERSION"), ")");
 
 /// PostgreSQL settings that have one value here.
-pub(super) const FIXED_SETTINGS: [(&str, &str); 10] = [
+pub(super) const FIXED_SETTINGS: [(&str, &str); 11] = [
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO, MDY"),
     ("integer_datetimes", "on"),
     ("max_identifier_length", "63"),
+    ("max_index_keys", "32"),
     ("server_encoding", "UTF8"),
     ("server_version", SERVER_VERSION),
     ("server_version_num", "160000"),

@@ -3,8 +3,11 @@
 use vfq_plan::table::CellType::{Boolean, Float, Integer, Text};
 use vfq_plan::table::{Cell, CellType};
 use vfq_report::Report;
-use vfq_report::{IncludedOwners, Listing, list_attributes, list_owners, list_pins};
+use vfq_report::{
+    IncludedOwners, Listing, list_attributes, list_owners, list_pins, list_table_columns,
+};
 
+use super::catalog::{CatalogContent, list_array_types};
 use super::command::ShowTarget;
 use super::connection::Connection;
 use super::error::{PostgresError, SqlState};
@@ -35,12 +38,19 @@ const ANSWER_COLUMNS: Columns = &[
 
 impl Connection<'_> {
     pub fn show_target(&self, target: &ShowTarget) -> Result<ResultSet, PostgresError> {
+        let session = &self.server.backend.session;
         let name = match target {
             ShowTarget::Name(name) => name.as_str(),
-            ShowTarget::Catalog(query) => return Ok(query.list_rows().into()),
+            ShowTarget::Catalog(query) => {
+                let columns = list_table_columns(&session.state()).into_iter();
+                return query.run_query(&CatalogContent {
+                    attributes: columns.map(|(attribute, _)| attribute).collect(),
+                    settings: self.settings().list_values(),
+                });
+            }
+            ShowTarget::ArrayTypes => return Ok(list_array_types().into()),
             ShowTarget::Constant { name, value } => return Ok(build_scalar(name, value.clone())),
         };
-        let session = &self.server.backend.session;
         Ok(match name {
             "vfq.attributes" => list_attributes(&session.state()).into(),
             "vfq.owners" => list_owners(&session.state()).into(),

@@ -52,9 +52,9 @@ impl PostgresServer {
         let cancel_key @ (process_id, secret) = (rand::random_range(1..i32::MAX), rand::random());
         let key_data = BackendKeyData::new(process_id, SecretKey::I32(secret));
         transport.queue_message(Reply::BackendKeyData(key_data));
-        // Only that driver sends both in this spelling, and its application name can be changed.
-        let is_jdbc =
-            ["DateStyle", "TimeZone"].iter().all(|&name| startup.parameters.contains_key(name));
+        // Only JDBC sends this name and value. sqlx sends `ISO, MDY`.
+        let is_jdbc = startup.parameters.get("DateStyle").is_some_and(|style| style == "ISO")
+            && startup.parameters.contains_key("TimeZone");
         // Only asyncpg puts the encoding in quotes.
         let is_asyncpg =
             startup.parameters.get("client_encoding").is_some_and(|name| name == "'utf-8'");

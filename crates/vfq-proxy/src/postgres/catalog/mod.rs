@@ -1,0 +1,169 @@
+//! Answers queries of the system catalogs, with which tools list the table and its columns.
+//!
+//! Each query runs on its own SQLite database in memory, which holds the schema and no result.
+
+mod array_types;
+mod database;
+mod empty_catalogs;
+mod syntax;
+mod translation;
+
+use std::ops::ControlFlow;
+
+use rusqlite::types::ValueRef;
+use sqlparser::ast::{Statement, visit_relations};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
+use vfq_plan::table::{Cell, CellType};
+
+pub(super) use self::array_types::list_array_types;
+pub(super) use self::database::CatalogContent;
+use self::database::create_database;
+use self::syntax::get_base_name;
+use self::translation::{infer_output_types, translate_query};
+use super::error::{PostgresError, SqlState};
+use super::results::{Column, ResultSet};
+
+/// The most tokens of a query, apart from white space. Those of tools have under 1,000.
+pub(super) const MAX_QUERY_TOKENS: usize = 2_000;
+/// The most rows of a result.
+const MAX_ROWS: usize = 10_000;
+
+/// A query that reads only system catalogs, in SQLite's dialect.
+#[derive(Debug, Clone, PartialEq)]
+pub(super) struct CatalogQuery {
+    sql: String,
+    output_types: Vec<Option<CellType>>,
+}
+
+impl CatalogQuery {
+    /// Returns `None` if `sql` is no query, or names the table `records`.
+    pub fn parse(sql: &str) -> Option<Self> {
+        let Statement::Query(mut query) =
+            Parser::parse_sql(&PostgreSqlDialect {}, sql).ok()?.pop()?
+        else {
+            return None;
+        };
+        let search = visit_relations(&query, |name| match get_base_name(name).as_str() {
+            "records" => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        });
+        search.is_continue().then(|| {
+            translate_query(&mut query);
+            Self { sql: query.to_string(), output_types: infer_output_types(&query) }
+        })
+    }
+
+    /// Runs the query. Its placeholders are NULL.
+    pub fn run_query(&self, content: &CatalogContent) -> Result<ResultSet, PostgresError> {
+        self.read_rows(content).map_err(|error| {
+            let reason = match error {
+                rusqlite::Error::SqlInputError { msg, .. } => msg,
+                other => other.to_string(),
+            };
+            let message = format!(
+                "the system catalogs describe only the table records and its columns, and cannot \
+                 answer this query: {reason:.200}"
+            );
+            PostgresError::new(SqlState::NotSupported, message)
+        })
+    }
+
+    fn read_rows(&self, content: &CatalogContent) -> rusqlite::Result<ResultSet> {
+        let database = create_database(content)?;
+        let mut statement = database.prepare(&self.sql)?;
+        let mut inferred_types = self.output_types.iter().copied();
+        let columns = Vec::from_iter(statement.columns().map(|column| {
+            let cell_type = match (inferred_types.next().flatten(), column.decl_type()) {
+                (Some(cell_type), _) => cell_type,
+                (_, Some("INTEGER")) => CellType::Integer,
+                (_, Some("BOOLEAN")) => CellType::Boolean,
+                _ => CellType::Text,
+            };
+            Column::new(column.name(), cell_type)
+        }));
+        let rows = statement.raw_query().mapped(|row| {
+            let cells = columns.iter().enumerate().map(|(index, column)| {
+                Ok(match (row.get_ref(index)?, column.cell_type) {
+                    (ValueRef::Null, _) => Cell::Null,
+                    (_, CellType::Boolean) => Cell::Boolean(row.get(index)?),
+                    (_, CellType::Integer) => Cell::Integer(row.get::<_, i64>(index)?.into()),
+                    (ValueRef::Integer(integer), _) => Cell::text(integer),
+                    (ValueRef::Real(number), _) => Cell::text(number),
+                    _ => Cell::text(row.get::<_, String>(index)?),
+                })
+            });
+            cells.collect()
+        });
+        let rows: Vec<_> = rows.take(MAX_ROWS + 1).collect::<Result<_, _>>()?;
+        match rows.len() {
+            0..=MAX_ROWS => Ok(ResultSet { columns, rows }),
+            _ => Err(rusqlite::Error::UserFunctionError(
+                format!("the result has over {MAX_ROWS} rows").into(),
+            )),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::base_schema::build_base_schema;
+
+    use super::*;
+
+    fn fetch_rows(sql: &str) -> Result<Vec<String>, PostgresError> {
+        let content =
+            CatalogContent { attributes: build_base_schema(), settings: Default::default() };
+        let result = CatalogQuery::parse(sql).unwrap().run_query(&content)?;
+        let format_row =
+            |row: &Vec<Cell>| Vec::from_iter(row.iter().map(Cell::to_string)).join(",");
+        Ok(result.rows.iter().map(format_row).collect())
+    }
+
+    #[test]
+    fn applies_every_condition() {
+        for (condition, expected_count) in [
+            ("relname OPERATOR(pg_catalog.~) '^(records)$' COLLATE pg_catalog.default", 1),
+            ("relname ~ '^REC'", 0),
+            ("relname ~* '^REC' AND relname !~ 'x'", 1),
+            ("relname LIKE 'REC%'", 0),
+            ("relname ILIKE 'REC%'", 1),
+            ("relname LIKE 'record\\_'", 0),
+            ("relname = E'it\\'s'", 0),
+            ("relkind = ANY (ARRAY['r'::VARCHAR, 'p'::VARCHAR])", 1),
+            ("oid = 'public.records'::regclass AND oid = '16384'", 1),
+            ("oid = 'pg_class'::pg_catalog.regclass", 0),
+            ("EXISTS (SELECT 1 FROM pg_index i WHERE i.indrelid = ANY (i.indkey))", 0),
+            ("(SELECT count(i.indkey) = 0 AND max(indkey) IS NULL FROM pg_index i)", 1),
+            ("EXISTS (SELECT * FROM (SELECT (SELECT count(*)) FROM pg_index) i)", 0),
+            ("EXISTS (SELECT * FROM (SELECT count(*) FROM pg_index) i)", 1),
+            ("0 = (SELECT count(*) FROM pg_class JOIN pg_policy p ON p.polroles = '{0}')", 1),
+        ] {
+            let rows = fetch_rows(&format!("SELECT relname FROM pg_class WHERE {condition}"));
+            assert_eq!(rows.unwrap().len(), expected_count, "{condition}");
+        }
+    }
+
+    #[test]
+    fn refuses_what_it_cannot_answer() {
+        for (sql, expected) in [
+            ("SELECT * FROM pg_stat_activity", "no such table: pg_stat_activity"),
+            ("SELECT \"relfoo\" FROM pg_class", "no such column"),
+            ("SELECT zeroblob(1 << 29) FROM pg_class", "too big"),
+            (
+                "WITH RECURSIVE t(n) AS (SELECT oid FROM pg_class UNION ALL SELECT n FROM t) \
+                 SELECT count(*) FROM t",
+                "interrupted",
+            ),
+            ("SELECT 1 FROM pg_type a, pg_type b, pg_type c, pg_type d", "over 10000 rows"),
+        ] {
+            let message = fetch_rows(sql).unwrap_err().message;
+            assert!(message.contains(expected), "{sql}: {message}");
+        }
+        let deepest_sql = format!("SELECT 1{} FROM pg_class", "::a".repeat(MAX_QUERY_TOKENS / 2));
+        assert!(fetch_rows(&deepest_sql).is_err());
+        for sql in ["SELECT COUNT(*) FROM pg_class, public.records", "DELETE FROM pg_class"] {
+            assert_eq!(CatalogQuery::parse(sql), None, "{sql}");
+        }
+    }
+}
