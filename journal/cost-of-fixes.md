@@ -17,7 +17,7 @@ vfq bench --dir net --rate 30 --warm-up 5 --seconds 35
 | Processor time of a run, with its start | 1,068 to 1,084 s | 1,045 to 1,073 s |
 
 No difference in latency exceeds the spread between runs. This load is a tenth of the peak, and its owners are too small to show
-what followers' verification of merges costs. Each `bug-*.md` file has the costs of its own fix.
+what followers' verification of merges costs. Each `bugs/*.md` file has the costs of its own fix.
 
 The same comparison after further fixes, which include writing each owner's query log before its reply:
 
@@ -39,7 +39,7 @@ A later comparison added a second run at `--rate 100` on each cluster:
 | p99 at 30 a second | 380 to 411 ms | 475 to 518 ms |
 | Answered at 100 a second, of 3,519 | All | 1,930 to 2,296 |
 
-That showed [a regression of simulated owners](bug-simulated-owners-wait-for-query-log.md). After its fix, at `--rate 100`:
+That showed [a regression of simulated owners](bugs/simulated-owners-wait-for-query-log.md). After its fix, at `--rate 100`:
 
 | | `d04b6dd` | `e7ed4f0` |
 | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 Ten known issues came from disaster recovery, and several lost confirmed writes or served revoked parties. `steward recover` let the
 nodes resume on whatever they had, and then rebuilt the lost writes by type from five partial sources: the log, the coordinators'
-memory, `secret.state`, `state.vfq` and `network.vfq`. Each kind of write needed its own rule, and the `bug-epoch-*` entries are those
+memory, `secret.state`, `state.vfq` and `network.vfq`. Each kind of write needed its own rule, and the `bugs/epoch-*` entries are those
 rules, found one at a time. The cause was that a write was confirmed while only the registry held it, and that the registry could
 sign a shortened log before the steward had looked.
 

@@ -30,7 +30,7 @@ or exclude an honest owner until the steward acts.
 
 Admitting the challenge is worse: the honest answer may exceed the transport's limit, so any analyst could exclude an honest owner
 for good. A higher limit only moves the boundary, and [a proof in several writes](audit.md) was rejected. A claim with many cells is
-[challenged in part](bug-many-cells-evade-challenge.md), but a total over a long code list has no part that the owner has claimed.
+[challenged in part](bugs/many-cells-evade-challenge.md), but a total over a long code list has no part that the owner has claimed.
 A complete fix is possible, and was not built: the leader would verify an answer as a stream, and keep its progress through a change
 of leader.
 

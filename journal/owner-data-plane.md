@@ -40,7 +40,7 @@ the later cache of the coordinator's authorization, whose lookup had 1.6% of the
 the share did not fall. The 30 short-lived allocations of a scan are the likelier cause.
 
 **The query log stays off the link's thread.** In a profile of `abfe360` the write took 1.6% and the handoff about 15%, so writing on the link's thread is the
-cheapest option. It has [excluded an owner with a slow disk](bug-slow-disk-excludes-owner.md) before. A mapped file was not tried: it would block in
+cheapest option. It has [excluded an owner with a slow disk](bugs/slow-disk-excludes-owner.md) before. A mapped file was not tried: it would block in
 its page faults instead. Batching keeps the timeout and adds at most 1 ms. The disk thread still has 8% of the profile.
 
 **The log is synced within a second,** and no reply waits for that. Simulated owners share one disk, so their interval is 50 ms times their number.

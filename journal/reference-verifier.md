@@ -100,5 +100,5 @@ development profile, from before those two changes.
 
 - It applies the group limit to the included owners, and never drops a contribution.
 - It also rejects a root of over 900 million rows.
-- Its count for `MAX_PROOF_WORDS` differed too, and was [corrected](bug-tests-cannot-fail.md).
+- Its count for `MAX_PROOF_WORDS` differed too, and was [corrected](bugs/tests-cannot-fail.md).
 - No test reaches the first two limits or halves a part of a row proof. No test gives the reference an invalid catalog under a valid seal.

@@ -40,4 +40,4 @@ state file, and tiles were still served. A new monitor got 503 for the first bun
 
 Simulation seeds 0 to 2,999 pass. Scripted scenarios remove each subset of the only current node's block files.
 
-A node with a short log still [waited for a lost tile](bug-lost-tile-blocks-recovery.md) after this change.
+A node with a short log still [waited for a lost tile](bugs/lost-tile-blocks-recovery.md) after this change.

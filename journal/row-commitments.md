@@ -47,7 +47,7 @@ The first run, with an append every 30 ms, did not finish: it measured the throt
 ## Admission
 The transition names its base, so the leader verifies it without the state, and a state rule compares that base with the logged root.
 Merges leave the ordered batches of signatures, or one would delay every other write. At first, followers did not verify them again,
-which kept merges out of the path of every checkpoint. That let [a leader admit a false transition](bug-leader-forges-writes.md).
+which kept merges out of the path of every checkpoint. That let [a leader admit a false transition](bugs/leader-forges-writes.md).
 
 ## The service
 The fan-out of tree proofs needs replies in order, so row proofs have their own relay: an owner keeps one subscription open, and
