@@ -16,6 +16,7 @@ use vfq_files::{read_secret_key, read_toml};
 use vfq_net::{Link, LinkOptions};
 use vfq_protocol::limits::EVIDENCE_BYTE_TIME;
 use vfq_replica::REQUEST_LIFETIME_MS;
+use vfq_verify::row_proof::ProofVerifier;
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 
 use crate::checks::BackgroundChecks;
@@ -83,6 +84,7 @@ struct Shared {
     background_checks: BackgroundChecks,
     row_proof_times: ProofTimes,
     proof_window: ProofWindow,
+    proof_verifier: Arc<ProofVerifier>,
     concurrency_limit: ConcurrencyLimit,
     subscriptions: Subscriptions,
     pair_keys: PairKeyCache,
@@ -133,6 +135,7 @@ impl Session {
             ),
             row_proof_times: ProofTimes::default(),
             proof_window: ProofWindow::default(),
+            proof_verifier: Arc::default(),
             concurrency_limit: ConcurrencyLimit::default(),
             subscriptions: Subscriptions::default(),
             pinned_states: PinnedStates::default(),
@@ -251,6 +254,10 @@ impl Session {
 
     pub(crate) fn row_proof_times(&self) -> &ProofTimes {
         &self.0.row_proof_times
+    }
+
+    pub(crate) fn proof_verifier(&self) -> &Arc<ProofVerifier> {
+        &self.0.proof_verifier
     }
 
     pub(crate) fn proof_window(&self) -> &ProofWindow {

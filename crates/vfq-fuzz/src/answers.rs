@@ -18,7 +18,7 @@ use vfq_verify::answer::{
     AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, MissingProofs, PROVE_ALL, Statement,
 };
 use vfq_verify::build_root_context;
-use vfq_verify::row_proof::{RowProof, RowProofInput, verify_received_proofs};
+use vfq_verify::row_proof::{ProofVerifier, ReceivedProof, RowProof, RowProofInput};
 
 use crate::Target;
 use crate::fixture::{FIXTURE, Fixture};
@@ -99,7 +99,9 @@ fn add_row_proofs(answer: &Answer) -> Answer {
             );
             let proof = RowProof::new(&scans, schema, proved.unwrap());
             let input = RowProofInput { owner, scans: scans.clone(), proof };
-            let mut results = verify_received_proofs(state, vec![(input, root.into())], 1);
+            let received =
+                ReceivedProof { input, root: root.into(), shared_scans: Default::default() };
+            let mut results = ProofVerifier::default().verify_proofs(state, &[received], 1);
             committed.add_row_proof(&results.remove(0).unwrap());
         }
     }

@@ -24,7 +24,13 @@ pub const SCAN_PROOF: Target = Target {
     check_input: |proof| {
         let (schema, scans) = (build_base_schema(), build_scans());
         VERSIONS.iter().find_map(|Version { context, proved, .. }| {
-            let claim = ScanClaim { context: *context, scans: &scans, cells: &proved.cells, proof };
+            let claim = ScanClaim {
+                context: *context,
+                scans: &scans,
+                scan_roots: &[],
+                cells: &proved.cells,
+                proof,
+            };
             verify_scans(&schema, &claim).ok()?;
             let mut false_cells = proved.cells.clone();
             false_cells[0].values_mut().for_each(|cell| cell.measures[0].sum += 1);

@@ -81,6 +81,15 @@ impl Commitment {
         }
     }
 
+    /// Returns whether one proof can read the rows of both this commitment and `other`.
+    pub fn shares_segments(&self, other: &Self) -> bool {
+        let [left, right] = [self, other].map(Self::get_row_counts);
+        self == other
+            || self.purged_count == other.purged_count
+                && left.retractions.len() + right.retractions.len() == 0
+                && (left.rows.starts_with(right.rows) || right.rows.starts_with(left.rows))
+    }
+
     pub fn count_segments(&self) -> usize {
         self.rows.segment_row_counts.len() + self.retraction_segment_row_counts.len()
     }

@@ -1,15 +1,13 @@
 //! Proves scans against the committed rows of one version, which need not be in memory.
 
-use bytes::Bytes;
 use tokio_util::sync::CancellationToken;
-use vfq_core::encoding::encode;
 use vfq_core::keys::Signed;
 use vfq_core::root::OwnerRoot;
-use vfq_core::row_scan::{CellCodec, RowScan};
+use vfq_core::row_scan::RowScan;
 use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::row_proofs::{MAX_PROVED_CELLS_BYTES, ProvedCells};
 use vfq_row_proof::{Objective, RootContext};
 use vfq_verify::VerifiedOwnerState;
+use vfq_verify::row_proof::RowProof;
 
 use crate::commitment::{Commitment, get_position};
 use crate::context::Context;
@@ -18,16 +16,16 @@ use crate::pins::LoadedPin;
 use crate::segments::SegmentStore;
 use crate::storage::commitment_history::find_commitment;
 
-/// Returns the encoded [`ProvedCells`] of `scans` at `version`, whose `root` an analyst may supply.
+/// Returns the proof of `scans` at `version`, whose `root` an analyst may supply.
 pub fn prove_version<Guard>(
     context: &Context,
     state: &VerifiedOwnerState,
     (version, pin): (u64, Option<&LoadedPin>),
     root: Option<Signed<OwnerRoot>>,
-    (scans, objective): (&[RowScan], Objective),
+    (scans, scan_roots, objective): (&[RowScan], &[RootContext], Objective),
     cancellation: &CancellationToken,
     reserve_memory: impl Fn(usize) -> Guard + Sync,
-) -> Result<Result<Bytes, MissingReason>, OwnerError> {
+) -> Result<Result<RowProof, MissingReason>, OwnerError> {
     let commitment = match pin {
         Some(pin) => Commitment::from_root(&pin.version.root),
         None => get_commitment(context, version, state.record().reset_count)?,
@@ -53,22 +51,17 @@ pub fn prove_version<Guard>(
         |_, _| true,
         |lists| {
             let is_cancelled = || cancellation.is_cancelled();
-            lists.prove_scans_with_limits(
+            lists.prove_shared_scans(
                 &root,
                 schema,
-                scans,
+                (scans, scan_roots),
                 objective,
                 is_cancelled,
                 &reserve_memory,
             )
         },
     )?;
-    let cells = scans.iter().zip(&proved.cells).map(|(scan, cells)| {
-        CellCodec::new(scan, schema).expect("the scan is valid").encode_cells(cells).into()
-    });
-    let reply = encode(&ProvedCells { cells: cells.collect(), proof: proved.proof.into() });
-    let is_deliverable = reply.len() <= MAX_PROVED_CELLS_BYTES;
-    Ok(is_deliverable.then(|| reply.into_boxed_slice().into()).ok_or(MissingReason::TooLarge))
+    Ok(Ok(RowProof::new(scans, schema, proved)))
 }
 
 /// Returns whether `commitment` holds rows whose values have been erased.

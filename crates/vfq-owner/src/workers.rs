@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -42,6 +43,9 @@ pub struct WorkerPool {
     disk: BlockingThreads,
     slow_lane: BlockingThreads,
     interactive_proof: ProofQueue,
+    small_proof: ProofQueue,
+    /// The pools of one thread that [`Queue::SmallProof`] has started, and is not using.
+    idle_threads: Arc<Mutex<Vec<Arc<ThreadPool>>>>,
     save_proof: ProofQueue,
     bulk_proof: ProofQueue,
     certificate: ProofQueue,
@@ -59,6 +63,8 @@ pub(crate) enum Queue {
     Disk,
     /// Row proofs for the default rule.
     InteractiveProof,
+    /// Those of a small table. Each runs on one thread, which keeps its heap for the next.
+    SmallProof,
     /// Row proofs for answers in which every owner must prove. They have a deadline too, so they get
     /// the same share of a processor.
     SaveProof,
@@ -84,6 +90,8 @@ impl WorkerPool {
             foreground,
             background,
             interactive_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
+            small_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
+            idle_threads: Arc::default(),
             save_proof: ProofQueue::new("owner-save", thread_count, enter_background),
             bulk_proof: ProofQueue::new("owner-bulk", thread_count, || {
                 lower_thread_priority(BULK_PROOF_NICENESS)
@@ -129,14 +137,25 @@ impl WorkerPool {
                 return result.unwrap_or_else(|error| resume_unwind(error.into_panic()));
             }
             Queue::InteractiveProof => self.interactive_proof.acquire_threads().await,
+            Queue::SmallProof => {
+                let ProofQueue { name, initialize_thread, permits, .. } = &self.small_proof;
+                let permit = acquire_permit(permits).await;
+                let idle = self.idle_threads.lock().pop();
+                (idle.unwrap_or_else(|| start_threads(name, 1, *initialize_thread)), permit)
+            }
             Queue::SaveProof => self.save_proof.acquire_threads().await,
             Queue::BulkProof => self.bulk_proof.acquire_threads().await,
             Queue::Certificate => self.certificate.acquire_threads().await,
             Queue::ChallengeProof => self.challenge_proof.acquire_threads().await,
         };
         let (sender, receiver) = oneshot::channel();
+        let reused = matches!(queue, Queue::SmallProof)
+            .then(|| (self.idle_threads.clone(), threads.clone()));
         threads.spawn(move || {
             let result = job();
+            reused
+                .into_iter()
+                .for_each(|(idle_threads, threads)| idle_threads.lock().push(threads));
             drop(permit);
             sender.send(result).ok();
         });

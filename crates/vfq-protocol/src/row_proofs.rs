@@ -69,12 +69,15 @@ pub enum RowProofOutcome {
 }
 
 /// An owner's cells for each scan of a request, and their proof.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProvedCells {
     /// For each scan, the result of [`CellCodec::encode_cells`](vfq_core::row_scan::CellCodec).
     pub cells: Vec<Bytes>,
     /// The row proof of all of `cells`.
     pub proof: Bytes,
+    /// Empty, unless the proof answers several of the analyst's requests of
+    /// [`Priority::DefaultRule`]. It is then their encoded `SharedScans`, which `cells` are of.
+    pub shared_scans: Bytes,
 }
 
 /// Identifies a task at one coordinator.

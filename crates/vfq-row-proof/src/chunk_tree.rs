@@ -81,6 +81,8 @@ pub enum ItemContent {
 #[derive(Debug, Clone)]
 pub struct ChunkHeader {
     pub list: ListKind,
+    /// The index of the segment in its list. Only a scan proof sets it.
+    pub segment_index: usize,
     /// The index of the chunk in its segment.
     pub index: usize,
     pub row_count: usize,
@@ -98,6 +100,7 @@ impl ChunkHeader {
     /// Returns the header of a full chunk that is in no segment, and so has no column group.
     pub fn without_bounds() -> Self {
         Self {
+            segment_index: 0,
             list: ListKind::Rows,
             index: 0,
             row_count: CHUNK_ROW_COUNT,
@@ -268,6 +271,7 @@ impl PrunedTree {
                     (row_count as usize).saturating_sub(index.saturating_mul(CHUNK_ROW_COUNT));
                 headers.push(ChunkHeader {
                     list: ListKind::Rows,
+                    segment_index: 0,
                     index,
                     row_count: remaining_count.min(CHUNK_ROW_COUNT),
                     bounds,

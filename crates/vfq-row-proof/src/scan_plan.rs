@@ -23,7 +23,7 @@ use crate::chunk_tree::Bounds;
 use crate::column::{ColumnFormat, Key, KeySet, count_thresholds, list_formats};
 use crate::error::{Result, VerifyError, require};
 use crate::field::{ONE, Scalar, ZERO, iterate_powers};
-use crate::layout::MAX_GROUP_COUNT;
+use crate::layout::{Layout, Lists, MAX_GROUP_COUNT, RootContext};
 use crate::marks::MarkChallenges;
 
 /// The most scans, groupings and filter nodes in one proof. Each can take 10 kB in the prover.
@@ -35,6 +35,10 @@ const CANCELLATION_ORDER: [AttributeId; 3] = [SERVICE_DATE, DRUG_CODE, DIAGNOSIS
 /// Valid scans, with their filters on keys.
 pub struct ScanPlan<'a> {
     pub scans: &'a [RowScan],
+    /// See [`crate::ScanClaim::scan_roots`].
+    pub scan_roots: &'a [RootContext],
+    /// For each scan, the number of row segments that it reads, if not all.
+    pub segment_counts: Vec<Option<usize>>,
     /// The filter of each scan.
     pub filters: Vec<Filter>,
     /// The column groups that the proof reads, ascending.
@@ -87,9 +91,35 @@ impl<'a> ScanPlan<'a> {
             Column::new(column_groups.partition_point(|&group| group < format.column_group), format)
         };
         let columns = formats.into_iter().map(create_column).collect();
-        let mut plan = Self { scans, filters: Vec::new(), column_groups, columns };
+        let mut plan = Self {
+            scans,
+            scan_roots: &[],
+            segment_counts: vec![None; scans.len()],
+            filters: Vec::new(),
+            column_groups,
+            columns,
+        };
         plan.filters = scans.iter().map(|scan| plan.encode_filter(&scan.filter)).collect();
         Ok(plan)
+    }
+
+    /// Sets `segment_counts`. `layouts` must be those of `context`.
+    pub fn locate_scan_roots(
+        &mut self,
+        context: &RootContext,
+        layouts: &Lists<Layout>,
+    ) -> Result<()> {
+        require(
+            [0, self.scans.len()].contains(&self.scan_roots.len()),
+            "it does not have one root for each scan",
+        )?;
+        for (root, segment_count) in self.scan_roots.iter().zip(&mut self.segment_counts) {
+            if (root.network, root.owner) != (context.network, context.owner) {
+                return Err(VerifyError::CommitmentMismatch);
+            }
+            *segment_count = layouts.find_prefix(root)?;
+        }
+        Ok(())
     }
 
     /// Returns the index in `columns` of an attribute that the scans read.
@@ -151,6 +181,7 @@ impl<'a> ScanPlan<'a> {
             let weight = transcript.draw_challenge();
             let (mut factors, scan_total) = self.list_factors(index, axes, cells, transcript);
             factors.extend(marks.map(|marks| marks.build_leaf(self.columns.len())));
+            factors.extend(self.segment_counts[index].map(Formula::FirstSegments));
             outputs.push((weight, Formula::from_factors(factors, false)));
             total += weight * scan_total;
         }

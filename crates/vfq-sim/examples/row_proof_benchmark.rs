@@ -438,7 +438,7 @@ impl Version {
             };
             let ((proved, prove_ms), cpu_ms) = measure_cpu_ms(|| measure_latency_ms(prove));
             let ProvedCells { cells, proof } = &proved?;
-            let claim = ScanClaim { context, scans, cells, proof };
+            let claim = ScanClaim { context, scans, scan_roots: &[], cells, proof };
             let (result, verify_ms) = measure_latency_ms(|| {
                 verify_scan_batch(&schema, &[claim], rayon::current_num_threads())
             });

@@ -1,5 +1,7 @@
 //! Verification of row proofs against the owner roots of a verified state.
 
+mod shared;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,6 +18,7 @@ use vfq_row_proof::{
     ProvedCells, RootContext, ScanClaim, VerifyError, verify_scan_batch, verify_scans,
 };
 
+pub use self::shared::{ProofVerifier, ReceivedProof, SharedScans, can_share_scan};
 use crate::MAX_SCAN_GROUPS;
 use crate::{VerifiedState, build_root_context};
 
@@ -82,6 +85,8 @@ pub enum RowProofError {
     NoCommitment,
     #[error("the proof has the cells of {actual} scans, expected {expected}")]
     ScanCount { expected: usize, actual: usize },
+    #[error("the shared proof exceeds its limits or lacks a requested scan")]
+    InvalidSharing,
     #[error(transparent)]
     Root(#[from] RootError),
     #[error(transparent)]
@@ -103,27 +108,11 @@ pub fn verify_row_proofs(
         let root = state.get_owner(input.owner).and_then(|record| record.root.clone());
         decode_input(state, input, root.ok_or(RowProofError::NoCommitment)?.into())
     };
-    verify_decoded(state, inputs.into_iter().map(decode_with_held_root).collect(), task_count)
-}
-
-/// Like [`verify_row_proofs`], for proofs that arrive with an untrusted root, which `state` may omit.
-pub fn verify_received_proofs(
-    state: &VerifiedState,
-    inputs: Vec<(RowProofInput, Arc<Signed<OwnerRoot>>)>,
-    task_count: usize,
-) -> Vec<Result<VerifiedRowProof, RowProofError>> {
-    let decoded = inputs.into_iter().map(|(input, root)| decode_input(state, input, root));
-    verify_decoded(state, decoded.collect(), task_count)
-}
-
-fn verify_decoded(
-    state: &VerifiedState,
-    decoded: Vec<Result<(VerifiedRowProof, Vec<Cells>), RowProofError>>,
-    task_count: usize,
-) -> Vec<Result<VerifiedRowProof, RowProofError>> {
+    let decoded = Vec::from_iter(inputs.into_iter().map(decode_with_held_root));
     let claims = decoded.iter().flatten().map(|(proof, cells)| ScanClaim {
         context: proof.context,
         scans: &proof.input.scans,
+        scan_roots: &[],
         cells,
         proof: &proof.input.proof.argument,
     });
@@ -155,7 +144,10 @@ impl RowProof {
         schema: &[Attribute],
     ) -> Result<Vec<Cells>, RowProofError> {
         let cells = self.decode_cells(scans, schema, context.row_count)?;
-        verify_scans(schema, &ScanClaim { context, scans, cells: &cells, proof: &self.argument })?;
+        verify_scans(
+            schema,
+            &ScanClaim { context, scans, scan_roots: &[], cells: &cells, proof: &self.argument },
+        )?;
         Ok(cells)
     }
 

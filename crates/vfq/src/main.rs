@@ -30,6 +30,9 @@ fn main() -> ExitCode {
         commands::Command::Demo => "error",
         _ => "warn,vfq=info",
     });
+    if matches!(arguments.command, commands::Command::Query(_)) {
+        process::disable_huge_pages();
+    }
     match arguments.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => failure.report(),

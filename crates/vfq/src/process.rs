@@ -35,6 +35,14 @@ pub fn initialize_process(default_log_filter: &str) {
     }
 }
 
+/// Zeroing the allocator's huge pages takes a third of the CPU time of a short process.
+pub fn disable_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::debug!(%error, "cannot disable transparent huge pages");
+    }
+}
+
 /// Runs `command` on a multi-threaded runtime, and abandons its background tasks afterwards.
 pub fn block_on<T>(command: impl Future<Output = CommandResult<T>>) -> CommandResult<T> {
     let runtime = tokio::runtime::Runtime::new()?;

@@ -12,9 +12,9 @@ use tokio_util::task::TaskTracker;
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, OwnerRecord};
-use vfq_protocol::row_proofs::HEARTBEAT_INTERVAL;
+use vfq_protocol::row_proofs::{HEARTBEAT_INTERVAL, Priority};
 use vfq_row_proof::estimate_proving_cost_us;
-use vfq_verify::answer::CommittedAnswer;
+use vfq_verify::answer::{CommittedAnswer, MissingProofs};
 use vfq_verify::fraud::{Claim, LoggedCells};
 use vfq_verify::row_proof::VerifiedRowProof;
 
@@ -75,9 +75,23 @@ impl<'a> QueryReports<'a> {
             self.fraud_reports.spawn(async move {
                 let claims = claims.await;
                 let claims = session.select_valid_claims(&state, &claims);
-                if let Some(fraud) = find_fraud(&state, &claims, &proof) {
-                    log_finding(owner, session.record_fraud(&session.state(), fraud).await);
+                let Some(mut fraud) = find_fraud(&state, &claims, &proof) else { return };
+                if proof.is_shared() {
+                    // A report is public, so it needs a proof without the other queries' scans.
+                    let scans = [fraud.claim.scan().clone()].into();
+                    let missing = [MissingProofs { scans, owners: vec![owner] }];
+                    let mut fetch = ProofFetch::new(&session, &state, &missing, Priority::Save);
+                    let stats = &mut Default::default();
+                    let fetched = timeout(RECEIPT_TIMEOUT, fetch.run(stats, drop, |_| ())).await;
+                    let proof = fetched.unwrap_or_default().proofs.pop();
+                    let Some(own) = proof.and_then(|proof| find_fraud(&state, &claims, &proof))
+                    else {
+                        let challenge = session.challenge_claim(fraud.claim).await;
+                        return log_finding(owner, Finding::Withheld(challenge));
+                    };
+                    fraud = own;
                 }
+                log_finding(owner, session.record_fraud(&session.state(), fraud).await);
             });
         }
     }

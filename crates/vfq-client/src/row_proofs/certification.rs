@@ -51,7 +51,7 @@ impl Session {
         answer: &Answer,
         options: &QueryOptions,
     ) -> Result<Answer, QueryError> {
-        if answer.is_proved() {
+        if answer.is_saved() || answer.list_saved_proofs().is_some() {
             self.replicate_checkpoints(answer).await?;
             return Ok(answer.clone());
         }

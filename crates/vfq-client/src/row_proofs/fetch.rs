@@ -8,8 +8,6 @@ use futures::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered,
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, interval, sleep_until};
 use vfq_core::ids::OwnerId;
-use vfq_core::keys::Signed;
-use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::OwnerRecord;
 use vfq_net::{LinkError, ResponseStream};
@@ -19,7 +17,7 @@ use vfq_row_proof::{RootSize, bound_proving_cost_us};
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::MissingProofs;
 use vfq_verify::row_proof::{
-    RowProof, RowProofError, RowProofInput, VerifiedRowProof, verify_received_proofs,
+    ProofVerifier, ReceivedProof, RowProof, RowProofError, RowProofInput, VerifiedRowProof,
 };
 
 use super::machine::{DeliveryId, ProofAction, ProofMachine, TaskFailure, TaskKey};
@@ -61,7 +59,8 @@ pub(crate) struct ProofFetch {
     scans: Vec<Arc<[RowScan]>>,
     replies: SelectAll<Abortable<BoxStream<'static, Reply>>>,
     requests: BTreeMap<usize, AbortHandle>,
-    unverified: BTreeMap<DeliveryId, (RowProofInput, Arc<Signed<OwnerRoot>>)>,
+    unverified: BTreeMap<DeliveryId, ReceivedProof>,
+    verifier: Arc<ProofVerifier>,
     pub start_time: Instant,
 }
 
@@ -97,6 +96,7 @@ impl ProofFetch {
             replies: SelectAll::new(),
             requests: BTreeMap::new(),
             unverified: BTreeMap::new(),
+            verifier: session.proof_verifier().clone(),
             table,
             start_time,
         }
@@ -193,7 +193,11 @@ impl ProofFetch {
             let proof = RowProof { cells: reply.cells, argument: reply.proof };
             stats.answer_bytes += proof.size_bytes() as u64;
             let input = RowProofInput { owner, scans: self.scans[index].clone(), proof };
-            self.unverified.insert(delivery, (input, root.into()));
+            // Other priorities are for proofs that are saved or reported, so a shared one is invalid.
+            let can_share = self.priority == Priority::DefaultRule;
+            let shared_scans = if can_share { reply.shared_scans } else { Default::default() };
+            self.unverified
+                .insert(delivery, ReceivedProof { input, root: root.into(), shared_scans });
         }
     }
 
@@ -204,12 +208,14 @@ impl ProofFetch {
         max_thread_count: usize,
     ) -> impl Future<Output = (Vec<Verdict>, Duration)> + use<> {
         let inputs = batch.iter().map(|id| self.unverified.remove(id).expect("the proof was kept"));
-        let (inputs, state) = (Vec::from_iter(inputs), self.state.clone());
-        let size_bytes: usize = inputs.iter().map(|(input, _)| input.proof.size_bytes()).sum();
+        let (inputs, state, verifier) =
+            (Vec::from_iter(inputs), self.state.clone(), self.verifier.clone());
+        let size_bytes: usize =
+            inputs.iter().map(|received| received.input.proof.size_bytes()).sum();
         let thread_count = max_thread_count.min(size_bytes / MIN_THREAD_PROOF_BYTES);
         let verification = run_blocking(move || {
             measure_in_pool(thread_count, |task_count| {
-                verify_received_proofs(&state, inputs.clone(), task_count)
+                verifier.verify_proofs(&state, &inputs, task_count)
             })
         });
         verification.map(|(results, cpu_time)| (batch.into_iter().zip(results).collect(), cpu_time))

@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use vfq_core::ids::OwnerId;
 
 /// Half of what a coordinator accepts from one analyst.
-const MAX_QUERIES_PER_OWNER: usize = 16;
+const MAX_QUERIES_PER_OWNER: usize = 32;
 
 /// Admits a query for all of its owners at once, so one that waits delays no other. Clones share it.
 #[derive(Clone, Default)]

@@ -20,23 +20,29 @@ use vfq_core::base_schema::{
 use vfq_core::entry::{Limits, Role};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::{Signable, Signed};
+use vfq_core::predicate::Predicate;
 use vfq_core::root::RowCommitment;
 use vfq_core::round::{RoundRequest, SubscriptionId};
 use vfq_core::row_scan::CellCodec;
+use vfq_core::row_scan::RowScan;
 use vfq_core::state::RootId;
 use vfq_core::sync::PrefixProof;
 use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::{Endpoint, Listener, Responder, Service, serve_connection};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::RoundUpdate;
-use vfq_protocol::row_proofs::{ProvedCells, RowProofOutcome, RowProofRequest, decode_scans};
+use vfq_protocol::row_proofs::{
+    Priority, ProvedCells, RowProofOutcome, RowProofRequest, decode_scans,
+};
 use vfq_protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_replica::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_row_proof::{
-    BlindingKey, CommittedRows, Layout, RootContext, SealedSegment, prove_scans, seal_segment,
+    BlindingKey, CommittedRows, Layout, Lists, Objective, RootContext, SealedSegment, seal_segment,
 };
 use vfq_rows::{Column, RowBatch};
+use vfq_verify::row_proof::SharedScans;
 use vfq_verify::{Trust, build_root_context};
 
 use crate::mock_round::{MockRound, build_content};
@@ -44,6 +50,7 @@ use crate::mock_round::{MockRound, build_content};
 pub const OWNER_COUNT: u32 = 20;
 pub const COUNT_ALL: &str = "SELECT COUNT(*) FROM records";
 pub const CODES: [&str; 3] = ["E11.9", "I10", "J45.909"];
+pub const OTHER_CODE: &str = "Z99.89";
 /// The date of each owner's first row: 2026-01-01.
 const FIRST_DATE: i64 = 20_454;
 
@@ -91,6 +98,8 @@ pub struct MockOwner {
     pub roots: BTreeMap<u64, vfq_core::keys::Signed<vfq_core::root::OwnerRoot>>,
     /// What both coordinators report in place of a row proof.
     pub row_proof_outcome: Option<RowProofOutcome>,
+    /// If set, a query's proof also counts [`OTHER_CODE`], and this changes what it claims to be of.
+    pub alter_shared_scans: Option<fn(&mut SharedScans)>,
     /// The rows from which a dishonest owner computes its results.
     pub false_rows: Option<RowBatch>,
     rows: RowBatch,
@@ -323,17 +332,30 @@ impl Backend {
             return RowProofOutcome::Missing(MissingReason::Offline);
         }
         let ((context, segment), schema) = (&mock.segments[&version], build_base_schema());
-        let (scans, _) = decode_scans(&request.scans).unwrap();
+        let (mut scans, _) = decode_scans(&request.scans).unwrap();
+        let (mut roots, mut shared_scans) = (Vec::new(), Default::default());
+        if let (Some(alter), Priority::DefaultRule) = (mock.alter_shared_scans, request.priority) {
+            let filter = Predicate::In(DIAGNOSIS_CODE, ValueSet::single(OTHER_CODE.into()));
+            scans.insert(0, RowScan { filter, ..scans[0].clone() });
+            roots.resize(scans.len(), *context);
+            let mut shared = SharedScans { scans: scans.clone(), roots: roots.clone() };
+            alter(&mut shared);
+            shared_scans = vfq_core::encoding::encode(&shared).into();
+        }
         let layout = &Layout { segments: vec![segment.summary.clone()] };
-        let mut proved =
-            prove_scans(context, &schema, CommittedRows { layout, sources: &[segment] }, &scans)
-                .unwrap();
+        let sources = &[segment as _];
+        let mut proved = Lists::from(CommittedRows { layout, sources })
+            .prove_shared_scans(context, &schema, (&scans, &roots), Objective::Size, || false, drop)
+            .unwrap();
         *proved.proof.last_mut().unwrap() ^= u8::from(behavior == Behavior::AltersProofs);
         let encode_cells =
             |(scan, cells)| CellCodec::new(scan, &schema).unwrap().encode_cells(cells).into();
         let cells = scans.iter().zip(&proved.cells).map(encode_cells).collect();
         let root = mock.roots[&version].clone().into();
-        RowProofOutcome::Proof(ProvedCells { cells, proof: proved.proof.into() }, root)
+        RowProofOutcome::Proof(
+            ProvedCells { cells, proof: proved.proof.into(), shared_scans },
+            root,
+        )
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use vfq_core::ids::MemberId;
 
 /// The most unfinished tasks of one analyst.
-const MAX_TASKS_PER_ANALYST: usize = 32;
+const MAX_TASKS_PER_ANALYST: usize = 64;
 /// With only one, an analyst that colludes with the owner could suspend the timing by a huge task.
 const TIMED_ANALYST_COUNT: usize = 2;
 /// The total delay beyond deadlines that is tolerated.

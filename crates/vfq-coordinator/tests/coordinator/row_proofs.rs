@@ -60,7 +60,7 @@ impl MockOwner {
 }
 
 fn build_last_part() -> TaskReport {
-    let bytes = encode(&ProvedCells { cells: Vec::new(), proof: Bytes::new() }).into();
+    let bytes = encode(&ProvedCells::default()).into();
     TaskReport::Part { bytes, remaining_bytes: 0 }
 }
 
@@ -96,8 +96,11 @@ async fn assembles_parts_and_reports_absent_and_silent_owners() {
     assert_eq!((task.analyst, task.version, task.priority), (MemberId(1), 1, Priority::Save));
     silent_owner.send_report(id, TaskReport::Missing(MissingReason::Declined)).await;
 
-    let expected =
-        ProvedCells { cells: vec!["cells".into()], proof: vec![7; 3 * PART_BYTES].into() };
+    let expected = ProvedCells {
+        cells: vec!["cells".into()],
+        proof: vec![7; 3 * PART_BYTES].into(),
+        ..Default::default()
+    };
     let mut reply = Bytes::from(encode(&expected));
     while !reply.is_empty() {
         let bytes = reply.split_to(PART_BYTES.min(reply.len()));
@@ -166,7 +169,7 @@ async fn waits_for_a_part_whose_bytes_arrive_slowly() {
     let (_network, host, _coordinator) = start_network(1).await;
     // The part takes 7 s.
     let shape = Some(LinkShape::new(Duration::ZERO, Some(1_000_000), None));
-    let proved = ProvedCells { cells: Vec::new(), proof: vec![7; 875_000].into() };
+    let proved = ProvedCells { proof: vec![7; 875_000].into(), ..Default::default() };
     let options = LinkOptions { shape, prover: None };
     let link = Link::new(host.endpoint.clone(), derive_key("owner", 0), options);
     let mut owner = MockOwner::subscribe(link).await;

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use vfq_core::ids::MemberId;
 
 /// The most waiting requests of one analyst in one queue.
-pub const MAX_WAITING_REQUESTS: usize = 32;
+pub const MAX_WAITING_REQUESTS: usize = 64;
 /// An analyst may exceed its share by this much before later analysts pass it.
 const TOLERATED_EXCESS: Duration = Duration::from_secs(2);
 
@@ -26,7 +26,8 @@ pub struct FairQueue(Arc<Mutex<QueueState>>);
 pub struct Slot {
     queue: FairQueue,
     analyst: MemberId,
-    start_time: Instant,
+    /// `None` once other analysts can use the slot.
+    start_time: Option<Instant>,
 }
 
 struct QueueState {
@@ -86,12 +87,18 @@ impl FairQueue {
         // The lock is released first, because a failed send drops the slot.
         let select_waiter = || self.0.lock().select_waiter();
         while let Some((analyst, waiter)) = select_waiter() {
-            waiter.send(Slot { queue: self.clone(), analyst, start_time: Instant::now() }).ok();
+            waiter
+                .send(Slot { queue: self.clone(), analyst, start_time: Some(Instant::now()) })
+                .ok();
         }
     }
 }
 
 impl QueueState {
+    fn get_account(&mut self, analyst: MemberId) -> &mut Account {
+        self.accounts.get_mut(&analyst).expect("a slot keeps its account")
+    }
+
     fn select_waiter(&mut self) -> Option<(MemberId, oneshot::Sender<Slot>)> {
         self.accounts.retain(|_, account| {
             account.waiters.retain(|waiter| !waiter.is_closed());
@@ -121,18 +128,30 @@ impl Account {
     }
 }
 
+impl Slot {
+    /// Frees the slot for other analysts at once, and for its own analyst after `pause`.
+    pub async fn release_after(mut self, pause: Duration) {
+        if !pause.is_zero() {
+            self.charge_time();
+            self.queue.grant_slots();
+            sleep(pause).await;
+        }
+    }
+
+    fn charge_time(&mut self) {
+        let Some(start_time) = self.start_time.take() else { return };
+        let (mut state, held_time) = (self.queue.0.lock(), start_time.elapsed());
+        let active_count = state.accounts.values().filter(|other| other.is_active()).count();
+        state.free_slot_count += 1;
+        state.virtual_time += held_time / active_count as u32;
+        state.get_account(self.analyst).used_time += held_time;
+    }
+}
+
 impl Drop for Slot {
     fn drop(&mut self) {
-        {
-            let mut state = self.queue.0.lock();
-            let held_time = self.start_time.elapsed();
-            let active_count = state.accounts.values().filter(|other| other.is_active()).count();
-            state.free_slot_count += 1;
-            state.virtual_time += held_time / active_count as u32;
-            let account = state.accounts.get_mut(&self.analyst).expect("a slot keeps its account");
-            account.holds_slot = false;
-            account.used_time += held_time;
-        }
+        self.charge_time();
+        self.queue.0.lock().get_account(self.analyst).holds_slot = false;
         self.queue.grant_slots();
     }
 }

@@ -6,9 +6,11 @@
 //! proofs that would be too late for their queries.
 
 mod admission;
+mod batch;
 mod fair_queue;
 mod jobs;
 mod memory_budget;
+mod pacing;
 mod transport;
 
 use std::sync::Arc;
@@ -27,25 +29,33 @@ use vfq_protocol::row_proofs::{
     MAX_PROVED_SCANS, Priority, RowProofTask, TaskReport, decode_scans,
 };
 use vfq_row_proof::{Objective, estimate_proving_cost_us};
+use vfq_verify::build_root_context;
+use vfq_verify::row_proof::can_share_scan;
 
 use self::admission::Admission;
+use self::batch::Batch;
 use self::fair_queue::FairQueue;
-use self::jobs::JobTable;
+use self::jobs::{BatchKey, JobTable};
 use self::memory_budget::MemoryBudget;
+use self::pacing::Pacer;
+use crate::commitment::Commitment;
 use crate::context::Context;
-use crate::error::OwnerError;
 use crate::link_tasks::run_on_each_link;
-use crate::version_proof::prove_version;
 use crate::workers::Queue;
 
 /// The most proofs of each [`Priority`] that run at once for one coordinator.
 const SLOT_COUNTS: [usize; 3] = [4, 2, 2];
+/// In a larger table, applying each scan to the chunks of all others costs more than sharing saves.
+const MAX_SHARING_ROW_COUNT: u64 = 1 << 16;
+/// A job that joins a batch adds about this fraction of its own cost.
+const SHARED_COST_DIVISOR: u32 = 8;
 
 struct RowProofService {
     context: Arc<Context>,
     admission: Admission,
     jobs: Arc<Mutex<JobTable>>,
     memory: Arc<MemoryBudget>,
+    pacer: Arc<Pacer>,
 }
 
 /// Serves the row-proof tasks of the owner's coordinators until the owner stops.
@@ -57,6 +67,7 @@ pub async fn serve_row_proofs(context: Arc<Context>) {
         admission,
         jobs: Arc::default(),
         memory: Arc::new(MemoryBudget::new()),
+        pacer: Arc::default(),
     };
     let links = service.context.coordinators.watch_links();
     run_on_each_link(links, |link| async move { transport::serve_link(service, &link).await }).await
@@ -73,34 +84,34 @@ impl RowProofService {
         let (scans, root) = decode_scans(&task.scans)
             .filter(|(scans, _)| (1..=MAX_PROVED_SCANS).contains(&scans.len()))
             .ok_or(MissingReason::InvalidScan)?;
-        let scans = Arc::<[RowScan]>::from(scans);
         #[cfg(feature = "simulation")]
         if self.context.withholds_row_proof(task.analyst) {
             return std::future::pending().await;
         }
         let result = self.prove_within_limits(coordinator_key, task, &scans, root, queue).await;
-        let refusal = match result {
-            Ok(_) => None,
-            Err(TaskReport::Missing(reason)) => Some(reason),
-            Err(_) => return result,
+        let (refusal, is_logged) = match result {
+            Ok((_, is_logged)) => (None, is_logged),
+            Err(TaskReport::Missing(reason)) => (Some(reason), false),
+            Err(report) => return Err(report),
         };
         if let Some(query_buffer) = &self.context.handler.query_buffer {
-            for scan in scans.iter() {
+            for scan in scans.iter().filter(|_| !is_logged) {
                 query_buffer.record_row_scan(task.analyst, task.version, scan, refusal);
             }
             query_buffer.wait_for_write().await;
         }
-        result
+        Ok(result?.0)
     }
 
+    /// Also returns whether the query log already has the request.
     async fn prove_within_limits(
         &self,
         coordinator_key: PublicKey,
         task: &RowProofTask,
-        scans: &Arc<[RowScan]>,
+        scans: &[RowScan],
         root: Option<Signed<OwnerRoot>>,
         queue: &FairQueue,
-    ) -> Result<Bytes, TaskReport> {
+    ) -> Result<(Bytes, bool), TaskReport> {
         let (context, limits) = (&self.context, &self.context.link_prover);
         limits.lease.wait_for_validity().await;
         let state = context.coordinators.wait_for_state(|_| true).await;
@@ -119,11 +130,34 @@ impl RowProofService {
         // A saved answer holds a proof of every owner, so there the size matters more.
         let is_saved = task.priority == Priority::Save;
         let objective = if is_saved { Objective::Size } else { Objective::Time };
-        let request = (task.version, state.record().reset_count, &task.scans, is_saved);
+        let (version, analyst, record) = (task.version, task.analyst, state.record());
+        let request = (version, record.reset_count, &task.scans, is_saved);
         let digest = hash_value("vfq/row-proof-job/v1", &request);
-        let job = self.jobs.lock().get_or_create_job(digest, &context.cancellation);
+        let requester = (analyst, coordinator_key, record.reset_count);
+        let key = (context.handler.served.read().get_version(version))
+            .filter(|served| {
+                task.priority == Priority::DefaultRule
+                    && pin.is_none()
+                    && served.reset_count == record.reset_count
+                    && served.root.row_count <= MAX_SHARING_ROW_COUNT
+                    && scans.iter().all(can_share_scan)
+            })
+            .and_then(|served| {
+                Some(BatchKey {
+                    requester: hash_value("vfq/row-proof-batch/v1", &requester),
+                    root: build_root_context(state.catalog().network(), &served.root)?,
+                    commitment: Commitment::from_root(&served.root)?,
+                })
+            });
+        let (job, has_batch) = {
+            let mut jobs = self.jobs.lock();
+            let job =
+                jobs.get_or_create_job((digest, analyst), (version, scans), &context.cancellation);
+            (job, key.as_ref().is_some_and(|key| jobs.has_batch(key)))
+        };
+        let divisor = if has_batch { SHARED_COST_DIVISOR } else { 1 };
         let cost = (task.priority == Priority::DefaultRule && !job.is_admitted())
-            .then(|| estimate_cost(scans, state.record().row_count()));
+            .then(|| estimate_cost(scans, record.row_count()) / divisor);
         // A coordinator accepts a refusal only from an owner that works on another of its tasks.
         if cost
             .is_some_and(|cost| queue.is_busy() && !self.admission.has_credit(task.analyst, cost))
@@ -136,45 +170,26 @@ impl RowProofService {
         if let Some(cost) = cost {
             job.set_ticket(self.admission.add_job(task.analyst, cost));
         }
+        key.iter().for_each(|key| self.jobs.lock().offer_job(key.clone(), &job));
 
         // Each request queues on its own account, and the first to get a slot starts the job.
         let slot = tokio::select! {
             biased;
-            _ = job.result.wait() => None,
+            _ = job.started.wait() => None,
             slot = slot => slot.ok().filter(|_| job.claim_start()),
         };
         if let Some(slot) = slot {
-            let (version, scans, cancellation) =
-                (task.version, scans.clone(), job.cancellation.clone());
-            let memory = self.memory.clone();
-            let proof = context.run_job(select_queue(task.priority), move |context| {
-                let reserve_memory = |size_bytes| memory.reserve_bytes(size_bytes, &cancellation);
-                let result = prove_version(
-                    context,
-                    &state,
-                    (version, pin.as_deref()),
-                    root,
-                    (&scans, objective),
-                    &cancellation,
-                    reserve_memory,
-                );
-                if let Err(OwnerError::InvalidFile(_)) = result {
-                    context.scrub_request.notify_one();
-                }
-                result
-            });
-            let (jobs, job) = (self.jobs.clone(), Arc::downgrade(&job));
-            context.spawn_task(async move {
-                let result = proof.await.unwrap_or_else(|error| Err(report_failure(&error)));
-                if let Some(job) = job.upgrade() {
-                    jobs.lock().finish_job(job, result);
-                }
-                drop(slot);
-            });
+            let queue = if key.is_some() { Queue::SmallProof } else { select_queue(task.priority) };
+            let (jobs, memory, pacer) =
+                (self.jobs.clone(), self.memory.clone(), self.pacer.clone());
+            let batch = Batch { key, analyst, state, pin, root, objective, jobs, memory, pacer };
+            let job = Arc::downgrade(&job);
+            let pause = context.run_job(queue, move |context| Ok(batch.run_jobs(context, job)));
+            context.spawn_task(async { slot.release_after(pause.await.unwrap_or_default()).await });
         }
         let reply = job.result.wait().await.clone()?;
         limits.upload_limit.borrow_bytes(reply.len()).await?;
-        Ok(reply)
+        Ok((reply, job.take_log_entry()))
     }
 
     /// Applies the disclosure limits.
@@ -197,19 +212,6 @@ fn select_queue(priority: Priority) -> Queue {
         Priority::DefaultRule => Queue::InteractiveProof,
         Priority::Save => Queue::SaveProof,
         Priority::Background => Queue::BulkProof,
-    }
-}
-
-fn report_failure(error: &OwnerError) -> MissingReason {
-    match error {
-        OwnerError::Stopped => MissingReason::Offline,
-        OwnerError::InvalidInput(_) => MissingReason::InvalidScan,
-        _ => {
-            tracing::warn!(%error, "cannot create a row proof");
-            // An error of the operating system, such as too many open files, may be transient.
-            let is_transient = matches!(error, OwnerError::Io(_));
-            if is_transient { MissingReason::Offline } else { MissingReason::DataLost }
-        }
     }
 }
 

@@ -20,6 +20,7 @@ use vfq_protocol::row_proofs::{Priority, ProvedCells, RowProofTask, TaskReport, 
 use vfq_row_proof::{ScanClaim, verify_scans};
 use vfq_rows::RowBatch;
 use vfq_verify::build_root_context;
+use vfq_verify::row_proof::SharedScans;
 
 use crate::coordinator::ANALYST;
 use crate::harness::*;
@@ -58,7 +59,8 @@ impl Network {
         let (catalog, expected) =
             (self.get_catalog(), self.assert_cells(&scans[0], &reply.cells[0], batches));
         let context = build_root_context(catalog.network(), root).unwrap();
-        let claim = ScanClaim { context, scans, cells: &[expected], proof: &reply.proof };
+        let claim =
+            ScanClaim { context, scans, scan_roots: &[], cells: &[expected], proof: &reply.proof };
         assert_eq!(verify_scans(catalog.attributes(), &claim), Ok(()));
     }
 
@@ -223,7 +225,7 @@ async fn flood_is_refused_only_to_its_analyst_and_equal_requests_share_a_proof()
         let scans = [build_scan(SEX, select_ages_from(min_age))];
         network.request_row_proof(MemberId(analyst), network.get_root().version, &scans).await
     };
-    let flood = join_all((1..100).map(|min_age| request_ages(0, min_age)));
+    let flood = join_all((0..300).map(|index| request_ages(0, 1 + index % 99)));
     let (flood, first, second) =
         tokio::join!(biased; flood, request_ages(1, 99), request_ages(2, 99));
     assert!(flood[0].is_ok() && flood.contains(&Err(TaskReport::Busy)));
@@ -293,4 +295,54 @@ async fn version_stays_provable_after_a_rotation_and_a_restore() {
         let cells = network.request_cells_of_root(scans, &root).await.unwrap();
         network.assert_cells(&scans[0], &cells[0], &batches[..batch_count]);
     }
+}
+
+#[tokio::test]
+async fn waiting_requests_of_one_analyst_share_a_proof_across_versions() {
+    let (network, batches) = (&Network::start(), [LARGE_ROW_COUNT, 300].map(generate_batch));
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    let first_root = network.get_root();
+    load_batch(&owner, &batches[1]).await.unwrap();
+    let (catalog, roots) = (network.get_catalog(), [first_root, network.get_root()]);
+    let contexts = roots.map(|root| build_root_context(catalog.network(), &root).unwrap());
+    let (mut request_count, mut has_both_versions) = (0, false);
+    // The parity of an age is its analyst. Each round has other scans, whose proofs are not cached.
+    for first_age in (0..100).step_by(12) {
+        let request_age = async |age: i64| {
+            let (scan, index) = (build_scan(SEX, select_ages_from(age)), age as usize / 2 % 2);
+            let (analyst, version) = (MemberId(age as u32 % 2), contexts[index].version);
+            let reply =
+                network.request_row_proof(analyst, version, std::slice::from_ref(&scan)).await;
+            (age, scan, contexts[index], reply.unwrap())
+        };
+        let replies = join_all((first_age..first_age + 12).map(request_age)).await;
+        request_count += replies.len();
+        for (age, scan, root, reply) in replies.iter().filter(|it| !it.3.shared_scans.is_empty()) {
+            let shared: SharedScans = vfq_core::encoding::decode(&reply.shared_scans).unwrap();
+            assert!(shared.scans.iter().zip(&shared.roots).any(|pair| pair == (scan, root)));
+            let mut others = replies.iter().filter(|(other, ..)| other % 2 != age % 2);
+            assert!(others.all(|(_, scan, ..)| !shared.scans.contains(scan)));
+            let cells = Vec::from_iter((0..shared.scans.len()).map(|index| {
+                let batches = &batches[..1 + usize::from(shared.roots[index] == contexts[1])];
+                network.assert_cells(&shared.scans[index], &reply.cells[index], batches)
+            }));
+            let (context, SharedScans { scans, roots }) =
+                (shared.find_latest_root().unwrap(), &shared);
+            let claim =
+                ScanClaim { context, scans, scan_roots: roots, cells: &cells, proof: &reply.proof };
+            assert_eq!(verify_scans(catalog.attributes(), &claim), Ok(()));
+            has_both_versions |= contexts.iter().all(|context| roots.contains(context));
+            // Another analyst's equal request must not get the cached proof.
+            let other =
+                network.request_row_proof(MemberId(2), root.version, std::slice::from_ref(scan));
+            assert!(other.await.unwrap().shared_scans.is_empty());
+            request_count += 1;
+        }
+        if has_both_versions {
+            break;
+        }
+    }
+    assert!(has_both_versions);
+    owner.shutdown().await;
+    assert_eq!(list_queries(network).len(), request_count);
 }

@@ -24,6 +24,8 @@ pub const MAX_FACTOR_COUNT: usize = 6;
 pub enum Formula {
     /// The weight of the row's chunk. A circuit with a complement requires every weight to be 1.
     One,
+    /// [`Self::One`] in this number of segments, and 0 in the later ones.
+    FirstSegments(usize),
     Leaf(Leaf),
     /// The product of 1 to [`MAX_FACTOR_COUNT`] factors, or 1 minus that product.
     Product {
@@ -194,6 +196,10 @@ impl Circuit {
             run_lookups(session, table, lookups, indexed_columns, &point, other_sum)?;
         for (formula, value) in evaluations {
             let (mut expected, mut openings) = (Linear::from_constant(mask_value), Vec::new());
+            if let &Formula::FirstSegments(count) = formula {
+                expected.constant =
+                    table.sum_public_terms(&table.create_segment_mask(count), &weights);
+            }
             if let Formula::Leaf(Leaf { steps, slot_weights }) = formula {
                 (expected, openings) =
                     (Linear::default(), table.open_slots(slot_weights, &weights));

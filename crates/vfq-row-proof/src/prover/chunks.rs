@@ -14,6 +14,7 @@ pub type Selection<'a> = (SegmentReader<'a>, Vec<Subtree>);
 /// A chunk that a proof opens.
 pub struct OpenedChunk<'a> {
     reader: SegmentReader<'a>,
+    pub segment_index: usize,
     index: usize,
     /// Empty until the chunk is first read.
     commitments: Commitments,
@@ -39,11 +40,12 @@ impl OpenedChunk<'_> {
 
 pub fn list_opened_chunks<'a>(selections: &[Selection<'a>]) -> Vec<OpenedChunk<'a>> {
     let mut chunks = Vec::new();
-    for &(reader, ref subtrees) in selections {
+    for (segment_index, &(reader, ref subtrees)) in selections.iter().enumerate() {
         let indexes = subtrees.iter().filter(|tree| tree.is_opened).map(|tree| tree.chunks.start);
         let commitments = Commitments::new;
         chunks.extend(indexes.map(|index| OpenedChunk {
             reader,
+            segment_index,
             index,
             commitments: commitments(),
             pages: None,

@@ -89,8 +89,14 @@ impl Lists<CommittedRows<'_>> {
         let (mut proof, mut cells) = (MixedProof::default(), Vec::new());
         if !other_indexes.is_empty() {
             let scans = select_items(scans, &other_indexes);
-            ProvedCells { cells, proof: proof.others } =
-                self.prove_in_pool(context, schema, &scans, objective, is_cancelled, with_memory)?;
+            ProvedCells { cells, proof: proof.others } = self.prove_in_pool(
+                context,
+                schema,
+                (&scans, &[]),
+                objective,
+                is_cancelled,
+                with_memory,
+            )?;
         }
         for index in patient_indexes {
             let plan = PatientPlan::new(schema, &scans[index], self.list_marked_groups())?;

@@ -31,7 +31,7 @@ const MAX_BATCH_PAGE_COUNT: usize = 1 << 12;
 /// time that it would save is then a small part of the proof's.
 const MAX_FAST_PAGE_COUNT: usize = 1 << 9;
 const MAX_FAST_CELL_COUNT: usize = 1 << 12;
-const MAX_FAST_NODE_COUNT: u64 = 1 << 8;
+const MAX_FAST_NODE_COUNT: u64 = 1 << 9;
 
 /// What the prover minimizes. Verifiers accept both.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -107,6 +107,26 @@ impl Lists<CommittedRows<'_>> {
         is_cancelled: impl Fn() -> bool + Sync,
         reserve_memory: impl Fn(usize) -> Guard + Sync,
     ) -> Result<ProvedCells, ProveError> {
+        self.prove_shared_scans(
+            context,
+            schema,
+            (scans, &[]),
+            objective,
+            is_cancelled,
+            reserve_memory,
+        )
+    }
+
+    /// Like [`Self::prove_scans_with_limits`], with [`crate::ScanClaim::scan_roots`].
+    pub fn prove_shared_scans<Guard>(
+        self,
+        context: &RootContext,
+        schema: &[Attribute],
+        scans: (&[RowScan], &[RootContext]),
+        objective: Objective,
+        is_cancelled: impl Fn() -> bool + Sync,
+        reserve_memory: impl Fn(usize) -> Guard + Sync,
+    ) -> Result<ProvedCells, ProveError> {
         let with_memory = |size_bytes, prove_part: &mut dyn FnMut() -> ProveResult| {
             let _reservation = reserve_memory(size_bytes);
             prove_part()
@@ -128,7 +148,7 @@ impl Lists<CommittedRows<'_>> {
         self,
         context: &RootContext,
         schema: &[Attribute],
-        scans: &[RowScan],
+        (scans, scan_roots): (&[RowScan], &[RootContext]),
         objective: Objective,
         is_cancelled: IsCancelled,
         with_memory: WithMemory,
@@ -145,7 +165,9 @@ impl Lists<CommittedRows<'_>> {
         }
         let layouts = self.map(|list| list.layout.clone());
         layouts.check_context(context)?;
-        let plan = ScanPlan::new(schema, scans, self.list_marked_groups())?;
+        let mut plan = ScanPlan::new(schema, scans, self.list_marked_groups())?;
+        plan.scan_roots = scan_roots;
+        plan.locate_scan_roots(context, &layouts)?;
         let groups = plan.column_groups.clone();
         let selections = Lists {
             rows: self.rows.select_chunks(&plan)?,
@@ -249,8 +271,11 @@ fn compute_cells(
             };
             let pages = batch.iter().map(OpenedChunk::get_pages);
             let marked = Vec::from_iter(pages.zip(marks.iter().map(Vec::as_slice)));
-            (builders.par_iter_mut())
-                .for_each(|builder| builder.add_chunks(&marked, counted_mark, &is_cancelled));
+            builders.par_iter_mut().zip(&plan.segment_counts).for_each(|(builder, count)| {
+                let end = batch
+                    .partition_point(|chunk| count.is_none_or(|count| chunk.segment_index < count));
+                builder.add_chunks(&marked[..end], counted_mark, &is_cancelled)
+            });
             if has_marks {
                 all_marks.extend(marks);
             }

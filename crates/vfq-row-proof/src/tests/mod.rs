@@ -16,6 +16,7 @@ mod retractions;
 mod rewrites;
 mod row_sums;
 mod segments;
+mod shared_scans;
 mod transitions;
 mod vectors;
 mod verifier_cost;

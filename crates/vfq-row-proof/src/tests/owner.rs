@@ -120,7 +120,13 @@ impl Owner {
     }
 
     pub fn create_claim<'a>(&self, scans: &'a [RowScan], proved: &'a ProvedCells) -> ScanClaim<'a> {
-        ScanClaim { context: self.get_context(), scans, cells: &proved.cells, proof: &proved.proof }
+        ScanClaim {
+            context: self.get_context(),
+            scans,
+            scan_roots: &[],
+            cells: &proved.cells,
+            proof: &proved.proof,
+        }
     }
 
     pub fn verify_scans(&self, scans: &[RowScan], proved: &ProvedCells) -> Result<(), VerifyError> {

@@ -54,7 +54,8 @@ fn retraction_fixture_verifies() {
     let bytes = fs::read(get_fixture_path("row-proofs-v2.bin")).unwrap();
     let RetractionVector { schema, rows, context, scans, cells, scan_proof, transitions } =
         decode(&bytes).unwrap();
-    let claim = ScanClaim { context, scans: &scans, cells: &cells, proof: &scan_proof };
+    let claim =
+        ScanClaim { context, scans: &scans, scan_roots: &[], cells: &cells, proof: &scan_proof };
     assert_eq!(verify_scans(&schema, &claim), Ok(()));
     assert_eq!(Owner::load(&schema, &rows).retract_rows(&rows.slice(0..5)).get_context(), context);
     let mut old = Owner::default().get_state();
@@ -84,7 +85,8 @@ fn row_proof_fixture_verifies() {
     let path = get_fixture_path("row-proofs-v1.bin");
     let TestVector { schema, context, scans, cells, scan_proof, transition, rows, segment } =
         decode(&fs::read(path).unwrap()).unwrap();
-    let claim = ScanClaim { context, scans: &scans, cells: &cells, proof: &scan_proof };
+    let claim =
+        ScanClaim { context, scans: &scans, scan_roots: &[], cells: &cells, proof: &scan_proof };
     assert_eq!(verify_scans(&schema, &claim), Ok(()));
     let (new, old, proof) = transition;
     let [old_state, new_state] =

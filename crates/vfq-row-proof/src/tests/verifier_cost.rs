@@ -84,7 +84,7 @@ fn stops_reading_costly_parts_after_an_invalid_one() {
     let mut arguments = vec![argument.as_slice(); 127];
     arguments.push(&argument[1..]);
     let proof = encode(&ScanProof { arguments, ..proof });
-    let claim = ScanClaim { context, scans: &scans, cells: &cells, proof: &proof };
+    let claim = ScanClaim { context, scans: &scans, scan_roots: &[], cells: &cells, proof: &proof };
     assert_eq!(verify_scans(&schema, &claim), Err(VerifyError::InvalidArgument));
 }
 
@@ -116,7 +116,7 @@ fn stops_reading_parts_of_many_column_groups_after_an_invalid_one() {
     assert_eq!(statement.parts.len(), 2);
     let argument = build_zero_argument(&statement, 0);
     let proof = encode(&ScanProof { arguments: vec![&argument, &argument[1..]], ..proof });
-    let claim = ScanClaim { context, scans: &scans, cells: &cells, proof: &proof };
+    let claim = ScanClaim { context, scans: &scans, scan_roots: &[], cells: &cells, proof: &proof };
     assert_eq!(verify_scans(&schema, &claim), Err(VerifyError::InvalidArgument));
 }
 

@@ -146,7 +146,7 @@ impl Owner {
                 unreachable!("each version has a root")
             };
             let outcome = RowProofOutcome::Proof(
-                ProvedCells { cells: Vec::new(), proof },
+                ProvedCells { proof, ..Default::default() },
                 update.root.clone().into(),
             );
             context.send_message(Party::Coordinator(index), Message::ProofOutcome(id, outcome));

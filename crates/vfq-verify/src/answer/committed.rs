@@ -54,6 +54,9 @@ impl CommittedAnswer {
             return Err(AnswerError::LegacyAnswer);
         }
         self.discard_earlier_proofs();
+        for statement in self.statements.iter_mut().filter(|_| max_unproved_share == PROVE_ALL) {
+            statement.row_proofs.retain(|_, proof| !proof.is_shared());
+        }
         Ok(Self { max_unproved_share, ..self })
     }
 

@@ -107,11 +107,14 @@ impl VerifiedAnswer {
         reasons.collect()
     }
 
-    /// Returns for each statement the row proofs of its included owners, or `None` if one is missing.
+    /// Returns for each statement the row proofs of its included owners, or `None` if one is
+    /// missing or [shared](VerifiedRowProof::is_shared).
     pub fn list_saved_proofs(&self) -> Option<Vec<Vec<&VerifiedRowProof>>> {
         let statements = self.statements().iter().zip(&self.summary.statements);
         let proofs = statements.map(|(statement, summary)| {
-            summary.owners.included.iter().map(|owner| statement.row_proofs.get(owner)).collect()
+            let proofs =
+                summary.owners.included.iter().map(|owner| statement.row_proofs.get(owner));
+            proofs.map(|proof| proof.filter(|proof| !proof.is_shared())).collect()
         });
         proofs.collect()
     }

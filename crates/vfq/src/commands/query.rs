@@ -95,7 +95,7 @@ impl QueryCommand {
         // This erases the progress line.
         drop(options);
         match result {
-            Ok(answer) if self.save.is_some() && !answer.is_proved() => {
+            Ok(answer) if self.save.is_some() && answer.list_saved_proofs().is_none() => {
                 // The answer is printed while its checkpoint is fresh, and saved even if that fails.
                 let print_result =
                     self.output.print_reports(&build_reports(&answer, self.output.min_cell_count));

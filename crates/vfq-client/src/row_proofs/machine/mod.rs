@@ -21,7 +21,7 @@ use vfq_protocol::row_proofs::{Priority, RowProofOutcome};
 pub use self::task::TaskFailure;
 use self::task::{Attempt, Relay, Task};
 pub use self::timers::ProofTimer;
-use self::timers::{MAX_BATCH_DELAY, MAX_TIMER_LAG};
+use self::timers::{MAX_BATCH_DELAY, MAX_SHARED_BATCH_DELAY, MAX_TIMER_LAG};
 
 /// The most row proofs that are verified together.
 pub const ROW_PROOF_BATCH_SIZE: usize = 64;
@@ -110,7 +110,9 @@ impl ProofMachine {
         let rank = self.tasks.get(&key)?.find_rank(id)?;
         let delivery = matches!(outcome, RowProofOutcome::Proof(..)).then_some((key, rank));
         if let Some(delivery) = delivery {
-            self.batch.get_or_insert((Vec::new(), now + MAX_BATCH_DELAY)).0.push(delivery);
+            let is_shared = matches!(outcome, RowProofOutcome::Proof(reply, _) if !reply.shared_scans.is_empty());
+            let delay = if is_shared { MAX_SHARED_BATCH_DELAY } else { MAX_BATCH_DELAY };
+            self.batch.get_or_insert((Vec::new(), now + delay)).0.push(delivery);
         }
         self.update_task(now, key, |task| task.record_outcome(now, rank, outcome));
         self.close_batch(now);

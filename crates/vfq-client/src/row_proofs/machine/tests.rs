@@ -29,7 +29,7 @@ impl Harness {
 
     fn with_settings(owner_count: u32, priority: Priority, times: ProofTimes) -> Self {
         let tasks = (0..owner_count).map(|id| ((0, OwnerId(id)), vec![0, 1], Duration::ZERO));
-        let cells = ProvedCells { cells: Vec::new(), proof: Default::default() };
+        let cells = ProvedCells::default();
         let mut registry = vfq_replica::testing::TestRegistry::new(1);
         registry.publish_root(OwnerId(0), 1, Default::default()).unwrap();
         let root = registry.state().get_owner(OwnerId(0)).unwrap().root.clone().unwrap();

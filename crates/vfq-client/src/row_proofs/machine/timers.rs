@@ -26,6 +26,8 @@ pub(super) const HEDGE_DIVISOR: u32 = 4;
 pub(super) const QUEUE_TOLERANCE: u32 = 4;
 /// The longest time for which a proof waits for others. Each batch has a fixed cost of 10 to 20 ms.
 pub(super) const MAX_BATCH_DELAY: Duration = Duration::from_millis(250);
+/// The same for a shared proof. Its owner is busy, and the others may pause before theirs.
+pub(super) const MAX_SHARED_BATCH_DELAY: Duration = Duration::from_secs(2);
 /// A timer that is handled later than this shows that the client was not running. All timeouts then
 /// restart, since replies may wait in its sockets.
 pub(super) const MAX_TIMER_LAG: Duration = HEARTBEAT_INTERVAL;

@@ -6,6 +6,7 @@ mod partial;
 mod reports;
 mod rule;
 mod saving;
+mod sharing;
 
 use std::sync::Arc;
 use std::time::Duration;
