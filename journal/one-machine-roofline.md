@@ -55,6 +55,6 @@ Each is one run with 200,000 to 600,000 rows. Equal settings differ by about 10%
 | 90%; one window | 2,697 | 1.5 s, 3.5 s | 122 ms, 640 ms |
 | 40%; a third of a window | 2,642 | 0.95 s, 2.0 s | 110 ms, 253 ms |
 
-The queue is now half a window. **The first row is unexplained.** The leader admitted more than the network served, and 0.002% of healthy owners were excluded.
+The queue is now half a window. **The first row was [explained later](slow-parties.md).** The leader admitted more than the network served, and 0.002% of healthy owners were excluded.
 The suspected cause is that a share of 40% hides lagging owners and coordinators, but the third row has the same share. The other two rows ran on a
 resumed cluster. A share of 90% was not adopted: it would let a tenth of the owners shrink everyone's window by being slow.

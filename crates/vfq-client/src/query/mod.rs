@@ -11,6 +11,7 @@ mod size_limits;
 mod subscriptions;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -27,6 +28,7 @@ pub(crate) use self::planning::require_current_format;
 use self::planning::{RefinedPlans, parse_statement};
 use self::size_limits::check_evaluation_time;
 pub(crate) use self::subscriptions::Subscriptions;
+use crate::blocking::run_blocking;
 use crate::clock::measure_cpu_time;
 use crate::row_proofs::RowProofs;
 use crate::{Answer, AnswerStats, PinError, QueryError, Session};
@@ -97,6 +99,15 @@ impl Session {
             // the longer each step takes, so the steps that wait for proofs become rarer.
             (refinement_counts.iter().filter(|(_, count)| count.is_power_of_two()))
                 .for_each(|(sql, &count)| committed.set_refinement_count(sql, count));
+            // A large table takes seconds, during which the timeout must be able to end the query.
+            let (mut committed, cpu_time) = run_blocking(move || {
+                let mut cpu_time = Duration::ZERO;
+                // The answer keeps its tables, and their errors, for `complete_answer`.
+                let _ = measure_cpu_time(&mut cpu_time, || committed.list_missing_proofs());
+                (committed, cpu_time)
+            })
+            .await;
+            stats.verify_cpu_time += cpu_time;
             let result = row_proofs.complete_answer(&mut committed, &mut stats).await?;
             if let Err(AnswerError::MissingRowProof(_)) = result {
                 continue;

@@ -16,6 +16,7 @@ use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneUpdate;
 
 use super::links::{ConnectionId, OwnerLinks};
+use super::timing::{LANE_WEIGHT, MAX_LATE_SHARE, PRIMARY_TIMEOUT};
 use super::verification::{Signer, VerificationJob};
 
 /// What the driver of the machine must do.
@@ -73,14 +74,40 @@ pub struct Context {
     pub actions: VecDeque<Action>,
     /// When each unfinished lane must next advance.
     pub wakeups: BTreeMap<LaneId, Duration>,
-    /// For each coordinator whose owners were taken over since its last entry, when that began.
-    pub silent_coordinators: BTreeMap<MemberId, Duration>,
+    /// How timely each coordinator has logged its primary owners.
+    pub primaries: BTreeMap<MemberId, PrimaryRecord>,
     /// The memory of all retained rounds.
     pub memory_bytes: usize,
     salt_key: [u8; 32],
     next_serial_number: u64,
     /// Indexed by owner.
     signers: Vec<Option<Signer>>,
+}
+
+/// The recent lanes for which one coordinator had logged no entry at the takeover.
+#[derive(Default)]
+pub struct PrimaryRecord {
+    /// Their moving share of all lanes.
+    late_share: f64,
+    /// The first takeover since a timely lane left that share below [`MAX_LATE_SHARE`].
+    late_since: Option<Duration>,
+}
+
+impl PrimaryRecord {
+    pub fn record_late_lane(&mut self, now: Duration) {
+        self.late_share += (1.0 - self.late_share) * LANE_WEIGHT;
+        self.late_since.get_or_insert(now);
+    }
+
+    pub fn record_timely_lane(&mut self) {
+        self.late_share *= 1.0 - LANE_WEIGHT;
+        self.late_since.take_if(|_| self.late_share < MAX_LATE_SHARE);
+    }
+
+    /// Returns whether the coordinator is dead or slow, so that its owners are asked at the dispatch.
+    pub fn is_late(&self, now: Duration) -> bool {
+        self.late_since.is_some_and(|time| now >= time + PRIMARY_TIMEOUT)
+    }
 }
 
 impl RoundBasis {
@@ -132,7 +159,7 @@ impl Context {
             reachability: Reachability::default(),
             actions: VecDeque::new(),
             wakeups: BTreeMap::new(),
-            silent_coordinators: BTreeMap::new(),
+            primaries: BTreeMap::new(),
             memory_bytes: 0,
             salt_key,
             next_serial_number: 0,

@@ -17,8 +17,8 @@ use super::entries::{LaneEntries, estimate_reply_memory};
 use super::links::SentRequest;
 use super::requests::{Delay, LaneRequests, Stage};
 use super::timing::{
-    HEARTBEAT_INTERVAL, MIN_STATUS_INTERVAL, PRIMARY_TIMEOUT, TAKEOVER_DELAY, TAKEOVER_FACTOR,
-    Timer, Timers, is_congestion,
+    HEARTBEAT_INTERVAL, MIN_STATUS_INTERVAL, TAKEOVER_DELAY, TAKEOVER_FACTOR, Timer, Timers,
+    is_congestion,
 };
 
 pub struct LaneRun {
@@ -69,16 +69,15 @@ impl LaneRun {
         Self { requests, entries, size_bytes, askers, takeover, has_logged, status: None }
     }
 
-    /// Asks the primary owners, and those of silent primaries, unless they are asked or in an entry.
+    /// Asks the primary owners, and those of late primaries, unless they are asked or in an entry.
     pub fn dispatch_lane(&mut self, context: &mut Context, now: Duration) {
         let LaneRequests { basis, slots, .. } = &self.requests;
-        let is_silent = |index: usize| {
-            let silence_time =
-                context.silent_coordinators.get(&basis.routes.get_coordinators()[index].id);
-            silence_time.is_some_and(|&time| now >= time + PRIMARY_TIMEOUT)
+        let is_late = |index: usize| {
+            let record = context.primaries.get(&basis.routes.get_coordinators()[index].id);
+            record.is_some_and(|record| record.is_late(now))
         };
         let indexes = Vec::from_iter((0..slots.len()).filter(|&index| {
-            (index < basis.count_primary_owners() || is_silent(basis.get_primary_index(index)))
+            (index < basis.count_primary_owners() || is_late(basis.get_primary_index(index)))
                 && slots[index].is_open()
         }));
         self.requests.ask_owners(context, indexes, true, now);
@@ -146,8 +145,11 @@ impl LaneRun {
         else {
             return;
         };
-        self.has_logged[index] = true;
-        context.silent_coordinators.remove(&entry.coordinator);
+        if !std::mem::replace(&mut self.has_logged[index], true)
+            && self.takeover != Takeover::Finished
+        {
+            context.primaries.entry(entry.coordinator).or_default().record_timely_lane();
+        }
         let owners = entry.owners.iter().filter_map(|index| routes.get_owners().get(index));
         let is_shared = |&&owner: &&_| {
             basis.routes.get_route(owner).is_some_and(|route| route.contains(&basis.own_index))
@@ -259,7 +261,7 @@ impl LaneRun {
                 indexes.extend(missing);
             } else if timers.check_deadline(Timer::Takeover, deadline, now) {
                 if !has_logged {
-                    context.silent_coordinators.entry(primary.id).or_insert(now);
+                    context.primaries.entry(primary.id).or_default().record_late_lane(now);
                 }
                 indexes.extend(missing);
             } else {

@@ -32,8 +32,11 @@ pub struct LaneRequests {
     sent_count: usize,
     /// The unanswered requests to owners that were not overdue at the last review.
     pub awaited_count: usize,
-    /// Whether one of those is from the lane's dispatch.
+    /// Whether the first entry waits for one of those, which is from the lane's dispatch.
     pub awaits_primary_owner: bool,
+    /// When it stops waiting, once only a few are left. They would delay the results of all others,
+    /// which the leader would take for overload.
+    straggler_deadline: Option<Duration>,
     /// The unanswered requests of the dispatch at the last review, overdue or not.
     unanswered_dispatch_count: usize,
     /// The longest time that a timely reply to the dispatch has taken.
@@ -112,6 +115,7 @@ impl LaneRequests {
             sent_count: 0,
             awaited_count: 0,
             awaits_primary_owner: false,
+            straggler_deadline: None,
             unanswered_dispatch_count: 0,
             peer_reply_time: None,
             has_status_change: true,
@@ -171,6 +175,8 @@ impl LaneRequests {
             let (connection, queue) = match context.links.select_connection(owner, lane, now) {
                 Ok(selected) => selected,
                 Err(reason) => {
+                    // Clients retry an owner until it has redialed, and nothing has been sent.
+                    self.slots[index].attempt_count = slot.attempt_count.max(1);
                     self.fail_owner(context, index, reason);
                     continue;
                 }
@@ -203,6 +209,7 @@ impl LaneRequests {
             (slot.stage, slot.dispatch_number) =
                 (Stage::Asked { is_dispatch, is_awaited: false }, dispatch_number);
             self.sent_count += 1;
+            self.straggler_deadline.take_if(|_| is_dispatch);
         }
         let actions =
             batches.into_values().map(|(task, targets)| Action::SendLane { lane, task, targets });
@@ -321,6 +328,14 @@ impl LaneRequests {
             self.unanswered_dispatch_count += usize::from(is_dispatch && !is_stalled);
             !is_stalled
         });
+        if self.awaits_primary_owner
+            && self.peer_reply_time.is_some()
+            && !is_congestion(self.unanswered_dispatch_count, self.sent_count)
+        {
+            let deadline = now + PRIMARY_MARGIN.max((now - self.start_time) / 2);
+            let deadline = *self.straggler_deadline.get_or_insert(deadline);
+            self.awaits_primary_owner = !timers.check_deadline(Timer::Reply, deadline, now);
+        }
         pending.shrink_to(2 * pending.len());
         self.pending = pending;
     }

@@ -44,8 +44,12 @@ pub const TAKEOVER_DELAY: Duration = Duration::from_millis(100);
 /// It also waits this multiple of the time that its own owners took. Otherwise an overload would
 /// double the load.
 pub const TAKEOVER_FACTOR: u32 = 2;
-/// A secondary asks at the dispatch once the primary has logged nothing for this time after a takeover.
+/// A secondary asks at the dispatch once the primary has been late for this time.
 pub const PRIMARY_TIMEOUT: Duration = Duration::from_millis(500);
+/// A primary is late until its entry precedes the takeover in all but this share of the lanes.
+pub const MAX_LATE_SHARE: f64 = 0.25;
+/// The weight of one lane in that share.
+pub const LANE_WEIGHT: f64 = 1.0 / 8.0;
 /// The least time between two statuses of a lane, unless blocks or a log proof follow.
 pub const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(10);
 /// The greatest time between two statuses of an unfinished lane.

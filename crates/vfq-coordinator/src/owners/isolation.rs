@@ -26,7 +26,8 @@ impl IsolationDetector {
         if activity_time.is_some_and(|time| !has_serving_owner || time + ISOLATION_TIMEOUT < now) {
             *isolation_time = Some(now);
         }
-        if has_activity && has_serving_owner {
+        // The first owner's bytes can arrive one sweep before it counts as serving.
+        if has_serving_owner && (has_activity || activity_time.is_none()) {
             *activity_time = Some(now);
         }
     }
@@ -52,5 +53,15 @@ mod tests {
             detector.is_isolated(now)
         });
         assert_eq!(Vec::from_iter(isolated_seconds), Vec::from_iter(14..25));
+    }
+
+    #[test]
+    fn owner_that_is_silent_from_its_first_serving_sweep_isolates_the_coordinator() {
+        let (detector, start_time) = (IsolationDetector::default(), Instant::now());
+        let end_time = start_time + 2 * ISOLATION_TIMEOUT;
+        detector.record_sweep(true, false, start_time);
+        detector.record_sweep(false, true, start_time);
+        detector.record_sweep(false, true, end_time);
+        assert!(detector.is_isolated(end_time));
     }
 }

@@ -107,19 +107,14 @@ impl FaultHook for LostLogProofs {
     }
 }
 
-impl Hooks for LostLogProofs {
-    fn configure_coordinator(&self, _: &str, options: &mut CoordinatorOptions) {
-        options.fault_hook = Some(Arc::<Self>::default());
-    }
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn results_without_a_log_proof_are_not_accepted_but_requested_in_a_new_round() {
-    let (settings, hooks) = (ClusterSettings::for_tests(3), Arc::<LostLogProofs>::default());
-    let cluster = InProcessCluster::start_with(settings, Default::default(), hooks).await.unwrap();
-    let session = cluster.connect_analyst(0).await.unwrap();
-    let answer = session.query(SQL, &require_coverage(0.0)).await.unwrap();
-    assert_eq!((answer.stats.round_count, answer.included().count()), (2, 3));
+    let hook = Arc::<LostLogProofs>::default();
+    let network = Network::start_with(ClusterSettings::for_tests(3), Some(hook.clone())).await;
+    let answer = network.session.query(SQL, &require_coverage(0.0)).await.unwrap();
+    let lost_round = hook.0.get().expect("a log proof was dropped");
+    assert!(answer.checkpoint().size() > lost_round.checkpoint_size());
+    assert_eq!(answer.included().count(), 3);
 }
 
 /// Makes the leader log no entry.

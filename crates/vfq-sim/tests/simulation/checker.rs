@@ -64,6 +64,7 @@ pub struct QueryRecord {
     pub round_count: usize,
     pub retry_count: usize,
     pub is_answered: bool,
+    pub is_refused_for_overload: bool,
     /// The excluded owners without a fault of their own.
     pub excluded_healthy_count: usize,
 }
@@ -152,6 +153,7 @@ impl Checker {
             round_count: 0,
             retry_count: 0,
             is_answered: false,
+            is_refused_for_overload: false,
             excluded_healthy_count: 0,
         });
         self.queries.len() - 1
@@ -235,6 +237,8 @@ impl Checker {
         let verifier = match result {
             Ok(verifier) => verifier,
             Err(error) => {
+                self.queries[index].is_refused_for_overload =
+                    matches!(error, QueryError::Overloaded(_));
                 let is_unavailable =
                     matches!(error, QueryError::Unavailable(_) | QueryError::Overloaded(_));
                 if !(excuses.has_outage()

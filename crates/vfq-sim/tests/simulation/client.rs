@@ -50,6 +50,8 @@ pub struct Client {
     /// By request id, the coordinator and the purpose of each unfinished request.
     calls: BTreeMap<u64, (usize, Call)>,
     call_count: u64,
+    /// The queries that have had an input since they last ran.
+    changed_queries: BTreeSet<usize>,
 }
 
 enum Query {
@@ -102,9 +104,17 @@ impl Client {
             }
         }
         loop {
-            Vec::from_iter(self.queries.keys().copied())
-                .into_iter()
-                .for_each(|index| self.run_query(index, context));
+            let (changed, clock) = (std::mem::take(&mut self.changed_queries), read_clock(context));
+            let is_due = |(index, query): &(&usize, &Query)| match query {
+                Query::Collecting(machine, _) if !changed.contains(index) => {
+                    machine.poll_timeout().is_none_or(|(time, _)| time <= clock)
+                }
+                _ => true,
+            };
+            for index in Vec::from_iter(self.queries.iter().filter(is_due).map(|(&index, _)| index))
+            {
+                self.run_query(index, context);
+            }
             let mut calls = self.calls.iter();
             let Some((&id, _)) = calls.find(|(_, call)| !self.links.contains_key(&call.0)) else {
                 break;
@@ -183,6 +193,9 @@ impl Client {
         if matches!((&call, &result), (Call::Subscribe | Call::Proofs(..), Some(Ok(_)))) {
             self.calls.insert(id, (coordinator, call.clone()));
         }
+        if let Call::Join(index, ..) | Call::Retry(index, _) | Call::Openings(index, _) = call {
+            self.changed_queries.insert(index);
+        }
         match (call, result) {
             (Call::Subscribe, Some(Ok(Response::Lane(update)))) => {
                 self.route_update(coordinator, update, context)
@@ -196,6 +209,7 @@ impl Client {
                 if let Some(time) = self.links.get_mut(&coordinator).filter(|_| is_down) {
                     *time = Some(context.get_time() + RESUBSCRIBE_INTERVAL);
                 }
+                self.changed_queries.extend(self.queries.keys());
                 for query in self.queries.values_mut() {
                     if let Query::Collecting(machine, _) = query {
                         machine.handle_connection(key, is_down);
@@ -277,6 +291,7 @@ impl Client {
             if let Query::Collecting(machine, digests) = query
                 && digests.contains_key(&update.request)
             {
+                self.changed_queries.insert(index);
                 context.checker.record_received_update(
                     index,
                     coordinator,

@@ -15,6 +15,7 @@ mod fixture;
 mod measurements;
 mod mirror;
 mod network;
+mod overload;
 mod owner;
 mod reachability;
 mod registry;
@@ -106,6 +107,28 @@ fn a_crashed_coordinator_soon_adds_no_latency() {
     let get_latency = |query: &QueryRecord| query.collection_end.unwrap() - query.start_time;
     let [before, after] = [0, 19].map(|index| get_latency(&world.checker.queries[index]));
     assert!(after < before.mul_f64(1.2), "{before:?} before the crash, and {after:?} after it");
+}
+
+#[test]
+fn an_offline_owner_fails_no_query_after_all_coordinators_restart() {
+    let fixture = Box::leak(Fixture::new(20, 2).into());
+    let mut world = start_world(fixture, 0, Duration::from_millis(20));
+    world.checker.thresholds = vec![0.5];
+    let interval = Duration::from_millis(250);
+    for (party, duration) in [
+        (Party::Owner(0), interval * 100),
+        (Party::Coordinator(0), interval),
+        (Party::Coordinator(1), interval),
+    ] {
+        world.network.schedule_event(START_TIME, Event::Fault(Fault::Crash(party), duration));
+    }
+    for index in 2..20 {
+        world.network.schedule_event(START_TIME + interval * index, Event::Query(0, 0));
+    }
+    world.run_until(START_TIME + interval * 20).unwrap();
+    for query in &world.checker.queries {
+        assert!(query.is_answered && query.excluded_healthy_count == 0, "{:?}", query.start_time);
+    }
 }
 
 #[test]

@@ -8,11 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use vfq_core::encoding::decode;
 use vfq_core::entry::Write;
-use vfq_core::round::Lane;
+use vfq_core::round::{Lane, LaneId};
 use vfq_core::state::RegistryState;
 use vfq_owner::{DisclosurePolicy, LaneEvaluator};
 use vfq_protocol::limits::IDLE_PING_INTERVAL;
 use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::LaneTask;
 use vfq_protocol::row_proofs::{ProvedCells, RowProofOutcome};
 
 use crate::faults::Behavior;
@@ -38,7 +39,13 @@ pub enum OwnerBehavior {
     WithholdRowProofs,
 }
 
+#[derive(Default)]
 pub struct Owner {
+    /// The time that each scan takes on the owner's one processor.
+    pub scan_time: Duration,
+    busy_until: Duration,
+    /// The end of each lane's evaluation, which a second request does not repeat.
+    lane_end_times: BTreeMap<LaneId, Duration>,
     index: usize,
     /// The roots that it has signed.
     version_count: usize,
@@ -59,9 +66,7 @@ struct Evaluation {
 
 impl Owner {
     pub fn new(index: usize) -> Self {
-        let (version_count, is_submitting, coordinators, queues, proofs, ping_time) =
-            Default::default();
-        Self { index, version_count, is_submitting, coordinators, queues, proofs, ping_time }
+        Self { index, ..Self::default() }
     }
 
     /// Appends rows unless a root is being submitted. Returns that root until `state` has it.
@@ -98,7 +103,7 @@ impl Owner {
                 Message::LaneRequest(lane, version, task),
             ) => {
                 let outcome = self.evaluate_lane(index, version, &task, behavior, context);
-                let end_time = now
+                let end_time = self.schedule_scans(&task, now)
                     + match (behavior, lane) {
                         (Some(OwnerBehavior::EvaluateSlowly), _) => {
                             context.network.draw_duration(300, 7_000)
@@ -122,6 +127,16 @@ impl Owner {
         let evaluations = self.queues.values().filter_map(VecDeque::front);
         let times = evaluations.map(|it| it.end_time.min(it.progress_time));
         times.chain(self.proofs.first().map(|proof| proof.0)).fold(self.ping_time, Duration::min)
+    }
+
+    /// Returns when the scans of the encoded `task` have had their [`Self::scan_time`].
+    fn schedule_scans(&mut self, task: &[u8], now: Duration) -> Duration {
+        let task: LaneTask<'_> = decode(task).expect("a coordinator has encoded it");
+        let end_time = self.lane_end_times.entry(task.lane).or_insert_with(|| {
+            self.busy_until = self.busy_until.max(now) + self.scan_time * task.scans.len() as u32;
+            self.busy_until
+        });
+        now.max(*end_time)
     }
 
     fn send_due_messages(&mut self, behavior: Option<OwnerBehavior>, context: &mut Context) {

@@ -66,7 +66,7 @@ pub struct World {
     hosts: BTreeMap<Party, Host>,
     nodes: Vec<RegistryNode>,
     coordinators: Vec<Coordinator>,
-    owners: Vec<Owner>,
+    pub owners: Vec<Owner>,
     clients: Vec<Client>,
     trace: DefaultHasher,
 }

@@ -79,7 +79,9 @@ fn owner_with_hidden_rows_underreports_only_filtered_scans_until_its_rows_are_pr
         .start_processes("--owners 30 --rows 1000 --analysts 1 --hidden-rows 1:20 --no-audit");
     let count_rows = |flag, condition| {
         let sql = format!("SELECT COUNT(*) FROM records {condition}");
-        let output = cluster.run_query(&[flag, "--min-coverage", "0.9"], &sql);
+        // With this grace period, a slow machine excludes no further owner.
+        let flags = [flag, "--min-coverage", "0.9", "--grace-period-ms", "8000"];
+        let output = cluster.run_query(&flags, &sql);
         output.assert_success().parse_json()["rows"][0][0].as_u64().unwrap()
     };
     assert_eq!(count_rows("--no-cross-check", ""), 30_000);

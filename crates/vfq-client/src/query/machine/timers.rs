@@ -34,6 +34,9 @@ pub(crate) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The age until which a lane waits for a coordinator that is down, if no other can supply a result.
 /// With the repeats, that exceeds the longest delay before a link reconnects.
 pub(super) const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The age until which a lane retries an owner that may still be redialing its coordinators, if no
+/// report excludes it. Coordinators excuse an owner for at most this long.
+pub(super) const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time without a result or a retry after which a lane ends. Owners abandon it by then.
 pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A coordinator is not retried for this long after bytes that precede the lane's have arrived.
@@ -75,7 +78,7 @@ pub enum Timer {
     FirstEntry,
     /// One coordinator's report suffices, because the other one is silent.
     Silence,
-    /// Results count as lost with their coordinators.
+    /// Results count as lost with their coordinators, or with the links to them.
     Reconnect,
     /// Late owners are excluded if coverage is met.
     Grace,

@@ -86,6 +86,20 @@ fn late_owner_delays_the_entry_by_30_ms_and_goes_into_a_further_one() {
 }
 
 #[test]
+fn owner_that_is_always_slow_delays_no_other_result_by_more_than_30_ms() {
+    let (mut simulation, slow_owner) = start_network();
+    simulation.owners[slow_owner.index()].reply_ms = 200;
+    for _ in 0..30 {
+        let (start_ms, query) = (simulation.now_ms, simulation.run_query(1_000));
+        let entries = simulation.verify_delivery(&query, 0, 0).entries;
+        assert_eq!(
+            (entries[0].0, &entries[1].1[..]),
+            (start_ms + 30 + LOGGED_MS, &[slow_owner][..])
+        );
+    }
+}
+
+#[test]
 fn stalled_owner_is_awaited_once_listed_by_both_and_used_again_when_it_resumes() {
     let (mut simulation, owner) = start_network();
     simulation.owners[owner.index()].fault = Some(OwnerFault::Stall);

@@ -89,6 +89,8 @@ struct LaneQueue {
     window: Window,
     /// Whether requests may wait for only half a window, which is the largest round.
     is_overloaded: bool,
+    /// Whether the previous interval has refused a request for the load of other analysts.
+    is_refusing: bool,
     /// The least length of `requests` in the previous interval and in this one.
     min_lengths: [usize; 2],
     has_refused_in_interval: bool,
@@ -105,6 +107,7 @@ impl Default for RoundQueue {
             requests: FairQueue::default(),
             window: Window::new(&limits.window),
             is_overloaded: false,
+            is_refusing: false,
             min_lengths: [0; 2],
             has_refused_in_interval: false,
             budget_time: Duration::ZERO,
@@ -139,8 +142,8 @@ impl RoundQueue {
             if is_interval_over {
                 // The backlog of a burst or of an election shrinks, and that of excess load grows.
                 let [previous, latest] = lane.min_lengths;
-                let has_refused = std::mem::take(&mut lane.has_refused_in_interval);
-                lane.is_overloaded = has_refused || (previous > 0 && latest >= previous);
+                lane.is_refusing = std::mem::take(&mut lane.has_refused_in_interval);
+                lane.is_overloaded = lane.is_refusing || (previous > 0 && latest >= previous);
                 lane.min_lengths = [latest, lane.requests.len()];
             }
         }
@@ -167,10 +170,11 @@ impl RoundQueue {
         let (lane, limits) = (&mut self.lanes[index], &LANE_LIMITS[index]);
         let cost_us =
             request.sum_mean_costs().min(limits.burst_capacity_us / MAX_REQUEST_SHARE_DIVISOR);
-        // An analyst's own batch may always wait behind itself, since that delays nobody else.
+        // An analyst's own batch delays nobody else, so it may wait until others are refused too.
         let (own_wait_us, other_wait_us) = lane.requests.compute_waits(analyst, cost_us);
         if own_wait_us + other_wait_us >= limits.burst_capacity_us
             || (lane.is_overloaded && other_wait_us >= lane.window.get_size_us() / 2)
+            || (lane.is_refusing && own_wait_us >= lane.window.get_size_us())
         {
             lane.has_refused_in_interval |= other_wait_us > own_wait_us;
             let reason = "the analyst's share of the next rounds is full";
@@ -238,6 +242,7 @@ impl RoundQueue {
             if !asked.is_empty() {
                 (load.asked_count, load.is_broad) =
                     (asked.len(), 2 * asked.len() > active_owners.len());
+                load.has_backlog = lane.is_overloaded || !lane.requests.is_empty();
                 lane.window.start_lane(RoundId(state.tree_size()), load, now);
             }
         }

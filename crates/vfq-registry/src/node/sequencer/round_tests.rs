@@ -42,6 +42,8 @@ struct Owners {
     /// and no lane of this time reaches them.
     loss_ms: Range<u64>,
     online_count: usize,
+    /// From this time on, each lane takes a time in this range longer, whatever the load.
+    delay_ms: (u64, Range<u64>),
 }
 
 #[derive(Debug, Default)]
@@ -102,6 +104,7 @@ impl Owners {
             pause_ms: 0..0,
             loss_ms: 0..0,
             online_count,
+            delay_ms: (u64::MAX, 0..1),
         }
     }
 
@@ -144,7 +147,15 @@ impl Owners {
                     if self.pause_ms.contains(&now_ms) { self.pause_ms.end } else { now_ms };
                 let service_ms = self.lane_ms + self.request_ms * round.lanes[0].len() as f64;
                 busy_until = busy_until.max(start_ms as f64) + service_ms;
-                unanswered.push_back((busy_until + self.round_trip_ms, id, round));
+                let (delay_start_ms, Range { start, end }) = self.delay_ms;
+                let random = u64::from(hash_value("delay", &(now_ms / 200)).0[0]);
+                let delay_ms =
+                    (start + random * (end - start) / 256) * u64::from(now_ms >= delay_start_ms);
+                unanswered.push_back((
+                    busy_until + self.round_trip_ms + delay_ms as f64,
+                    id,
+                    round,
+                ));
                 totals.round_count += 1;
             }
         }
@@ -266,6 +277,15 @@ fn keeps_goodput_and_bounds_the_wait_at_twice_any_capacity() {
         assert!(totals.answered_count >= 95 * capacity / 10, "{totals:?} at {capacity}");
         let max_latency_ms = (400_000 / capacity).min(500);
         assert!(totals.max_latency_ms <= max_latency_ms, "{totals:?} at {capacity}");
+    }
+}
+
+#[test]
+fn delay_that_does_not_depend_on_the_load_causes_no_refusal() {
+    for delay_ms in [100..300, 250..251, 0..500] {
+        let owners = Owners { delay_ms: (11_000, delay_ms.clone()), ..Owners::new(1_000) };
+        let totals = owners.run_load(spread_over_analysts(300));
+        assert!(totals.refused_counts.is_empty(), "{totals:?} with {delay_ms:?}");
     }
 }
 

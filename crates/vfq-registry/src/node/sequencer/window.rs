@@ -12,8 +12,17 @@ use vfq_core::round::{ROUND_LIFETIME_MS, RoundId};
 
 /// Less than any request costs. A window without a lane admits one request of any cost.
 const MIN_SIZE_US: f64 = 10.0;
-/// A lane with entries, but none for this long, has finished, even if most owners are offline.
+/// A lane's latency ends with this share of its owners. One coordinator of two has about half of them.
+const LATENCY_SHARE: f64 = 0.4;
+/// It stays in the window until it has this share of the reachable ones. Answers need most owners, so
+/// a window that followed only the faster half would let the backlog of the others grow without bound.
+const COMPLETION_SHARE: f64 = 0.9;
+/// That time adds to the latency only beyond this, so slow owners that keep up cause no refusal.
+const COMPLETION_TOLERANCE: Duration = Duration::from_millis(500);
+/// The owners that a lane lacks are unreachable after this time without its entry or any completion.
 const ENTRY_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same after a late completion, since owners that lag can take longer for one lane.
+const LAGGING_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A lane for a minority of the owners leaves the window after this time. They may all be offline.
 const NARROW_LANE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The weight of one lane in the mean queueing time, if it is above the mean and if it is below.
@@ -23,6 +32,11 @@ const FALL_WEIGHT: f64 = 1.0 / 6.0;
 /// A backlog keeps three lanes in flight. If their fixed cost alone exceeded the queueing time, the
 /// window would shrink without effect. So that time is at least twice the base latency, up to this.
 const MAX_QUEUEING_TIME: Duration = Duration::from_millis(600);
+/// Latency can rise for a cause that no refusal removes, such as a slow machine. So while every request
+/// is served, the latency that a lane may have follows the actual one, by at most this.
+const MAX_ALLOWANCE: Duration = Duration::from_millis(500);
+/// The allowance falls at this fraction of the elapsed time, so a lasting backlog has none.
+const ALLOWANCE_DECAY_DIVISOR: u32 = 6;
 /// No queueing time lengthens a round beyond this.
 pub(super) const MAX_ROUND_DURATION: Duration = Duration::from_millis(100);
 
@@ -39,9 +53,16 @@ pub(super) struct Window {
     lanes: VecDeque<UnfinishedLane>,
     /// The latency of a lane without load.
     base_latency: Option<Duration>,
+    /// When the allowance will have fallen to zero.
+    allowance_end: Duration,
     latest_latency: Duration,
     latest_start: Duration,
     latest_end: Duration,
+    /// The number of owners that the latest broad lane asks, and the share of them that is reachable.
+    asked_count: usize,
+    reachable_share: f64,
+    /// Until this time, a completion has shown those to be reachable.
+    reachable_until: Duration,
     /// The mean time by which recent lanes have exceeded `base_latency`.
     queueing_time: Duration,
 }
@@ -55,6 +76,8 @@ pub(super) struct LaneLoad {
     pub asked_count: usize,
     /// Whether those are most of the active owners. The latency of a few says nothing of the rest.
     pub is_broad: bool,
+    /// Whether other requests had to wait, or were being refused.
+    pub has_backlog: bool,
 }
 
 struct UnfinishedLane {
@@ -62,6 +85,9 @@ struct UnfinishedLane {
     load: LaneLoad,
     start_time: Duration,
     latest_entry_time: Option<Duration>,
+    logged_share: f64,
+    /// When that reached [`LATENCY_SHARE`].
+    end_time: Option<Duration>,
     /// The size of the window at `start_time`, and its cost in flight with this lane.
     window_us: f64,
     total_cost_us: u64,
@@ -78,9 +104,13 @@ impl Window {
             size_us: limits.initial_size_us,
             lanes: VecDeque::new(),
             base_latency: None,
+            allowance_end: Duration::ZERO,
             latest_latency: Duration::ZERO,
             latest_start: Duration::ZERO,
             latest_end: Duration::ZERO,
+            asked_count: 1,
+            reachable_share: 1.0,
+            reachable_until: Duration::ZERO,
             queueing_time: Duration::ZERO,
         }
     }
@@ -121,10 +151,15 @@ impl Window {
 
     pub fn start_lane(&mut self, round: RoundId, load: LaneLoad, now: Duration) {
         self.latest_start = now;
+        if load.is_broad {
+            self.asked_count = load.asked_count;
+        }
         self.lanes.push_back(UnfinishedLane {
             round,
             start_time: now,
             latest_entry_time: None,
+            logged_share: 0.0,
+            end_time: None,
             window_us: self.size_us,
             total_cost_us: self.sum_costs() + load.costs_us.values().sum::<u64>(),
             service_start: self
@@ -138,12 +173,28 @@ impl Window {
 
     /// Records an entry of `round`, after which the lane has `logged_count` owners.
     pub fn record_entry(&mut self, round: RoundId, logged_count: usize, now: Duration) {
-        let Some(index) = self.lanes.iter().position(|lane| lane.round == round) else { return };
-        self.lanes[index].latest_entry_time = Some(now);
-        // One coordinator of two has about half of the owners, and the other may be dead.
-        if 5 * logged_count >= 2 * self.lanes[index].load.asked_count {
-            self.finish_lane(index, now, Duration::ZERO);
+        let Some(index) = self.lanes.iter().position(|lane| lane.round == round) else {
+            let share = (logged_count as f64 / self.asked_count as f64).min(1.0);
+            if COMPLETION_SHARE * share > self.reachable_share {
+                (self.reachable_share, self.reachable_until) = (share, now + LAGGING_ENTRY_TIMEOUT);
+            }
+            return;
+        };
+        let lane = &mut self.lanes[index];
+        let share = logged_count as f64 / lane.load.asked_count as f64;
+        (lane.latest_entry_time, lane.logged_share) = (Some(now), share);
+        lane.end_time = lane.end_time.or((share >= LATENCY_SHARE).then_some(now));
+        let completion_time = now - lane.end_time.unwrap_or(now);
+        if lane.load.is_broad && share >= COMPLETION_SHARE * self.reachable_share {
+            let is_late = completion_time > COMPLETION_TOLERANCE / 2;
+            let timeout = if is_late { LAGGING_ENTRY_TIMEOUT } else { ENTRY_TIMEOUT };
+            self.reachable_until = self.reachable_until.max(now + timeout);
+            self.reachable_share = self.reachable_share.max(share);
+        } else if lane.load.is_broad || share < LATENCY_SHARE {
+            return;
         }
+        let idle_time = completion_time.min(COMPLETION_TOLERANCE);
+        self.finish_lane(index, now - idle_time, idle_time);
     }
 
     pub fn tick(&mut self, now: Duration) {
@@ -155,9 +206,15 @@ impl Window {
             now < lane.start_time + if lane.load.is_broad { lifetime } else { NARROW_LANE_TIMEOUT }
         });
         while let Some((index, time)) = self.lanes.iter().enumerate().find_map(|(index, lane)| {
-            Some((index, lane.latest_entry_time.filter(|&time| time + ENTRY_TIMEOUT <= now)?))
+            let time = lane.latest_entry_time?;
+            let is_awaited = lane.load.is_broad && now < self.reachable_until;
+            (time + ENTRY_TIMEOUT <= now && !is_awaited)
+                .then(|| (index, lane.end_time.unwrap_or(time)))
         }) {
-            self.finish_lane(index, time, ENTRY_TIMEOUT);
+            if self.lanes[index].load.is_broad {
+                self.reachable_share = self.lanes[index].logged_share;
+            }
+            self.finish_lane(index, time, now - time);
         }
     }
 
@@ -194,6 +251,16 @@ impl Window {
         self.latest_end = end_time;
         let max_latency =
             base_latency + (2 * base_latency).clamp(self.limits.queueing_time, MAX_QUEUEING_TIME);
+        if !lane.load.has_backlog && 2 * latency > max_latency {
+            let allowance = (2 * latency - max_latency).min(MAX_ALLOWANCE);
+            self.allowance_end =
+                self.allowance_end.max(end_time + allowance * ALLOWANCE_DECAY_DIVISOR);
+            // The cost in flight grows with the latency.
+            let factor = (max_latency + allowance).div_duration_f64(latency);
+            self.size_us = self.size_us.max(factor * self.sum_costs() as f64);
+        }
+        let max_latency =
+            max_latency + self.allowance_end.saturating_sub(end_time) / ALLOWANCE_DECAY_DIVISOR;
         let service_time = latency + (lane.start_time - lane.service_start);
         // Lanes that one fault has delayed scale the same size, so their effects do not multiply.
         let size_us = match latency > max_latency {

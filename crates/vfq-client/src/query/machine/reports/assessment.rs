@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use vfq_core::ids::OwnerId;
 use vfq_verify::answer::ReportedReason;
 
-use super::{Coordinator, LaneReports, Report, Target, list_ranks};
+use super::{Coordinator, LaneReports, REDIALING, Report, Target, list_ranks};
 use crate::query::machine::timers::*;
 
 /// The reason that a round ends without the result of an owner.
@@ -125,6 +125,9 @@ impl LaneReports {
         for &owner in &self.missing_owners {
             let target = self.targets[owner.index()].as_mut().expect("assess has pruned the list");
             for (rank, index) in list_ranks(&self.routes, owner) {
+                if target.reports[rank] == REDIALING && is_repeated[index] {
+                    retries.entry(index).or_default().push(owner);
+                }
                 if target.reports[rank] != Report::None || self.coordinators[index].is_down {
                     continue;
                 }
@@ -222,6 +225,13 @@ impl LaneReports {
             Some(reason) => Failure::Owner(reason),
             None if ranks.clone().any(|(.., coordinator)| coordinator.is_down)
                 && timer.wait_until(now, self.start + RECONNECT_TIMEOUT, Timer::Reconnect) =>
+            {
+                return None;
+            }
+            None if ranks
+                .clone()
+                .any(|(_, report, other)| report == REDIALING && !other.is_down)
+                && timer.wait_until(now, self.start + REDIAL_TIMEOUT, Timer::Reconnect) =>
             {
                 return None;
             }

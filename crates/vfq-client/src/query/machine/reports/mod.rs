@@ -31,6 +31,9 @@ pub(super) enum Report {
     Repeated { since: Instant },
 }
 
+/// The coordinator has no link to the owner, and does not blame it. A retry can succeed.
+const REDIALING: Report = Report::Missing(ReportedReason::Unreachable);
+
 /// The reports of all coordinators for one lane of one request.
 pub(super) struct LaneReports {
     start: Instant,
@@ -194,9 +197,12 @@ impl LaneReports {
                 }
             };
             let is_late = matches!(target.reports[rank], Report::Late { .. });
+            let is_redialing = target.reports[rank] == REDIALING;
             self.late_count +=
                 usize::from(is_late && !std::mem::replace(&mut target.was_late, true));
-            self.coordinators[coordinator].listed_owners.push(owner);
+            let Coordinator { listed_owners, error_end, .. } = &mut self.coordinators[coordinator];
+            listed_owners.push(owner);
+            *error_end = error_end.or(is_redialing.then_some(now + ERROR_DELAY));
         }
     }
 

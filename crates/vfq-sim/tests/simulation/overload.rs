@@ -1,0 +1,99 @@
+//! Constant load on a network that is overloaded, or has slow parties.
+
+use std::time::Duration;
+
+use crate::checker::{QueryRecord, Rule};
+use crate::faults::Fault;
+use crate::fixture::{CLIENT_COUNT, Fixture};
+use crate::map_seeds;
+use crate::network::{Event, Party};
+use crate::scenario::{START_TIME, start_world};
+use crate::world::World;
+
+/// The queries of a run. Each array has the median and the 99th percentile of their latencies.
+#[derive(Debug)]
+struct Totals {
+    answer_count: usize,
+    answer_ms: [u128; 2],
+    refusal_count: usize,
+    refusal_ms: [u128; 2],
+    failure_count: usize,
+}
+
+fn create_world(owner_count: u32) -> World {
+    let fixture = Box::leak(Fixture::new(owner_count, 4).into());
+    let mut world = start_world(fixture, 0, Duration::from_millis(20));
+    let build_statement = |age| format!("SELECT COUNT(*) FROM records WHERE age < {age}");
+    world.checker.statements = (1..120).map(build_statement).collect();
+    world.checker.thresholds = vec![0.95];
+    world
+}
+
+/// Offers `rate` statements a second for `seconds`, and counts those after the first `skipped_time`.
+fn run_load(mut world: World, rate: u32, seconds: u32, skipped_time: Duration) -> Totals {
+    for index in 0..(rate * seconds) as usize {
+        let time = START_TIME + Duration::from_secs(index as u64) / rate;
+        let query = Event::Query(index % CLIENT_COUNT, index % world.checker.statements.len());
+        world.network.schedule_event(time, query);
+    }
+    // These rules assume an idle network, so the caller judges the totals instead.
+    while let Err(violation) = world.run_until(START_TIME + Duration::from_secs(seconds.into())) {
+        use Rule::*;
+        assert!(matches!(violation.rule, Availability | Latency | Repetition), "{violation:?}");
+    }
+    let queries = world.checker.queries.iter();
+    let queries = queries.filter(|query| query.start_time >= START_TIME + skipped_time);
+    let summarize_queries = |is_match: fn(&&QueryRecord) -> bool| {
+        let get_latency =
+            |it: &QueryRecord| (it.collection_end.unwrap() - it.start_time).as_millis();
+        let mut latencies = Vec::from_iter(queries.clone().filter(is_match).map(get_latency));
+        latencies.sort();
+        let get_percentile = |percent| latencies.get(latencies.len() * percent / 100).copied();
+        (latencies.len(), [50, 99].map(|percent| get_percentile(percent).unwrap_or(0)))
+    };
+    let (answer_count, answer_ms) = summarize_queries(|query| query.is_answered);
+    let (refusal_count, refusal_ms) = summarize_queries(|query| query.is_refused_for_overload);
+    let failure_count = queries.count() - answer_count - refusal_count;
+    Totals { answer_count, answer_ms, refusal_count, refusal_ms, failure_count }
+}
+
+#[test]
+fn overload_is_refused_quickly_even_if_most_owners_keep_up() {
+    const CAPACITY: u32 = 100;
+    let cases = [(150, 0, 1_500), (150, 5, 3_500), (200, 8, 3_500)];
+    map_seeds(0..cases.len() as u64, |index| {
+        let (rate, fast_count, max_answer_ms) = cases[index as usize];
+        let mut world = create_world(10);
+        for (index, owner) in world.owners.iter_mut().enumerate() {
+            let capacity = if index < fast_count { 2 * CAPACITY } else { CAPACITY };
+            owner.scan_time = Duration::from_secs(1) / capacity;
+        }
+        let totals = run_load(world, rate, 13, Duration::from_secs(8));
+        println!("{rate}/s, {fast_count} fast owners: {totals:?}");
+        assert!(totals.failure_count == 0 && 2 * totals.answer_count >= 9 * CAPACITY as usize);
+        assert!(totals.answer_ms[1] <= max_answer_ms && totals.refusal_ms[1] <= 250);
+    });
+}
+
+/// Without faults, the median is 113 ms. The slowest queries join through the slow coordinator.
+#[test]
+fn one_slow_coordinator_adds_little_latency() {
+    map_seeds(0..3, |index| {
+        let (mut world, party) = (create_world(32), Party::Coordinator(0));
+        let mut time = START_TIME + Duration::from_secs(1);
+        while time < START_TIME + Duration::from_secs(6) {
+            let duration = world.network.draw_duration(20, 200);
+            let faults = [
+                Fault::Pause(party),
+                Fault::Delay(party, duration),
+                Fault::Delay(party, duration / 4),
+            ];
+            world.network.schedule_event(time, Event::Fault(faults[index as usize], duration));
+            time += duration + Duration::from_micros(100);
+        }
+        let totals = run_load(world, 60, 6, Duration::from_secs(2));
+        println!("{totals:?}");
+        assert_eq!(totals.refusal_count + totals.failure_count, 0);
+        assert!(totals.answer_ms[0] <= 135 && totals.answer_ms[1] <= 360);
+    });
+}
