@@ -120,6 +120,8 @@ impl Report {
             "coverage_by_kind": report.coverage_by_kind,
             "max_excluded_count": report.max_excluded_count,
             "predating_rows": report.predating_rows,
+            "patient_note": report.patients.as_ref().map(ToString::to_string),
+            "unkeyed_rows": report.patients.as_ref().and_then(|patients| patients.unkeyed_rows),
             "warnings": report.warnings,
             "stats": report.stats,
         });

@@ -32,6 +32,8 @@ class Report:
         max_excluded_count: The most that the excluded owners could add to any count.
         predating_rows: For each announced attribute that was read, the most covered rows that
             predate it and so hold NULL.
+        patient_note: With `patient_id`, says that people are counted at each site.
+        unkeyed_rows: The matching rows without a `patient_id`, if the statement counted them.
         warnings: Why the result may not be what was meant. Each is also a `ResultWarning`.
     """
 
@@ -52,6 +54,8 @@ class Report:
         self.coverage_by_kind = _parse_coverage_groups(header["coverage_by_kind"])
         self.max_excluded_count: int = header["max_excluded_count"]
         self.predating_rows: dict[str, int] = header["predating_rows"]
+        self.patient_note: str | None = header["patient_note"]
+        self.unkeyed_rows: int | None = header["unkeyed_rows"]
         self.warnings: list[str] = header["warnings"]
         self.stats = Stats(stats["answer_bytes"], stats["verify_ms"], stats["latency_ms"])
 

@@ -8,6 +8,8 @@ use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::view::ViewDefinition;
 
+use crate::cohort_limits::check_cohort;
+pub use crate::cohort_limits::{CohortError, has_cohort};
 pub use crate::narrowing::{SINGLE_AGE, SINGLE_DAY, narrows_to};
 
 /// A row scan exceeds a [`DisclosureLimit`].
@@ -22,23 +24,26 @@ pub enum DisclosureError {
          a sum or average of age needs at least 3 ages in each group"
     )]
     SingleDayAndAge,
+    #[error("by the disclosure limit, a statement on a cohort {0}")]
+    Cohort(#[from] CohortError),
 }
 
 /// Checks the dimension count of a valid `scan`, and that no alternative of its filter, together
-/// with a group, determines both the day of a date attribute and the year of age.
+/// with a group, determines both the day of a date attribute and the year of age. A cohort has
+/// further limits.
 pub fn check_scan(
     limit: DisclosureLimit,
     scan: &RowScan,
     schema: &[Attribute],
 ) -> Result<(), DisclosureError> {
-    let (dimension_count, max_dimensions) = (scan.groups.len(), limit.max_dimensions);
+    let (dimension_count, max_dimensions) = (scan.count_groupings(), limit.max_dimensions);
     if dimension_count > max_dimensions {
         return Err(DisclosureError::TooManyDimensions { dimension_count, max_dimensions });
     }
     if narrows_to(scan, schema, SINGLE_DAY | SINGLE_AGE) {
         return Err(DisclosureError::SingleDayAndAge);
     }
-    Ok(())
+    Ok(check_cohort(scan, schema)?)
 }
 
 /// Returns the scan that has the cells of the view `definition`.

@@ -1,8 +1,11 @@
 //! An owner's own limits on how finely answers describe its rows. They add to the network's limit.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use vfq_catalog::disclosure::{SINGLE_AGE, SINGLE_DAY, check_scan, narrows_to};
+use vfq_catalog::disclosure::{SINGLE_AGE, SINGLE_DAY, check_scan, has_cohort, narrows_to};
 use vfq_core::entry::DisclosureLimit;
+use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
 
@@ -38,11 +41,13 @@ impl DisclosurePolicy {
     /// Applies the settings other than `max_dimensions`.
     fn allows_attributes(&self, scan: &RowScan, schema: &[Attribute]) -> bool {
         let count_attributes = || {
-            let mut attributes = scan.filter.columns();
+            let mut attributes =
+                BTreeSet::from_iter(scan.list_filters().flat_map(Predicate::columns));
             attributes.extend(scan.groups.iter().map(|group| group.attribute));
             attributes.len()
         };
         self.max_attributes.is_none_or(|max_attributes| count_attributes() <= max_attributes)
+            && (self.allow_cohorts || !has_cohort(scan))
             && (self.allow_single_day || !narrows_to(scan, schema, SINGLE_DAY))
             && (self.allow_single_age || !narrows_to(scan, schema, SINGLE_AGE))
     }
@@ -66,7 +71,6 @@ mod tests {
     use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SERVICE_DATE, SEX, build_base_schema};
     use vfq_core::ids::AttributeId;
     use vfq_core::level::Level;
-    use vfq_core::predicate::Predicate;
     use vfq_core::row_scan::{Partition, RowGrouping};
     use vfq_core::value_set::ValueSet;
 

@@ -35,6 +35,20 @@ pub(super) fn apply_operator(
     Some(cell_type.build_cell(stored))
 }
 
+/// Returns the number at `fraction` of the way from `low` to `high`, which have one type. A decimal
+/// result is rounded down to its scale.
+pub(super) fn interpolate_cells(low: &Cell, high: &Cell, fraction: f64) -> Option<Cell> {
+    Some(match *low {
+        Cell::Null => Cell::Null,
+        Cell::Decimal { unscaled, scale } => {
+            let width = high.to_decimal()?.0.checked_sub(unscaled)?;
+            Cell::Decimal { unscaled: unscaled + (width as f64 * fraction) as i128, scale }
+        }
+        _ if fraction == 0.0 => Cell::Float(low.to_float()?),
+        _ => Cell::Float(low.to_float()? * (1.0 - fraction) + high.to_float()? * fraction),
+    })
+}
+
 /// Converts a number to `cell_type`. Any other cell is unchanged.
 pub(super) fn cast_cell(cell: &Cell, cell_type: CellType) -> Option<Cell> {
     let Some(float) = cell.to_float() else { return Some(cell.clone()) };

@@ -10,7 +10,7 @@ use super::parallel::{map_items, sort_items};
 use super::result_group::ResultGroup;
 use super::term_values::{TermError, TermValues};
 use super::{BoundPlan, Plan, Quantity, Source};
-use crate::query::{Formula, HavingColumn, Query, SortKey, Term};
+use crate::query::{Formula, HavingColumn, Query, QueryColumn, SortKey, Term};
 use crate::table::{Cell, ResultRow, ResultTable};
 use vfq_core::aggregate::Aggregate;
 use vfq_core::ids::OwnerId;
@@ -45,6 +45,24 @@ pub enum EvaluationError {
     /// A histogram is too coarse to determine an order statistic. This plan has finer ones.
     #[error("the histograms of the plan do not determine an order statistic")]
     NeedsRefinement(Plan),
+    /// SQL would treat the rows without a patient key as one more patient, or `NOT IN` as unknown.
+    #[error(
+        "{row_count} matching rows have no patient_id, which SQL treats as one more patient, and \
+         which makes NOT IN unknown: add `patient_id IS NOT NULL` to each SELECT on records"
+    )]
+    UnkeyedRows {
+        /// The number of those rows.
+        row_count: u64,
+    },
+    /// Some patients may have no index date, and scans cannot put them in a group.
+    #[error(
+        "{row_count} rows that define the index date have no service_date: add `service_date IS \
+         NOT NULL` to their condition"
+    )]
+    UndatedRows {
+        /// The number of those rows.
+        row_count: u64,
+    },
 }
 
 /// The indexes of the groups on which a result depends.
@@ -105,19 +123,54 @@ impl BoundPlan {
             }));
         }
         assert_eq!(cell_indexes.len(), self.row_scans.len(), "each scan needs its totals");
+        let failed_check = [Quantity::ForbiddenUnkeyedRows, Quantity::ForbiddenUndatedRows]
+            .into_iter()
+            .find_map(|check| {
+                Some((
+                    check,
+                    self.count_checked_rows(check, &scan_groups).filter(|&count| count > 0)?,
+                ))
+            });
+        if let Some((check, row_count)) = failed_check {
+            for &(scan_index, ..) in self.checks.iter().filter(|entry| entry.1 == check) {
+                cell_indexes[scan_index].fill(Some(0));
+            }
+            let table = Err(match check {
+                Quantity::ForbiddenUnkeyedRows => EvaluationError::UnkeyedRows { row_count },
+                _ => EvaluationError::UndatedRows { row_count },
+            });
+            return Evaluation {
+                table,
+                extreme_indexes: vec![Vec::new(); cell_indexes.len()],
+                cell_indexes,
+            };
+        }
+        let unkeyed_row_count = self.count_checked_rows(Quantity::UnkeyedRows, &scan_groups);
+        if !self.checks.is_empty() {
+            scan_groups.retain(|group| !self.sources[group.scan_index as usize].is_empty());
+        }
         let runs = self.sort_groups(&mut scan_groups);
         let mut group_runs = Vec::from_iter(runs.chunk_by(|left, right| left.keys == right.keys));
         if query.groups.is_empty() && runs.is_empty() {
             group_runs.push(&[]);
         }
-        let groups = map_items(&group_runs, |runs| self.merge_runs(runs, get_absolute_sum));
+        let mut groups = map_items(&group_runs, |runs| self.merge_runs(runs, get_absolute_sum));
+        if !self.subtracted_sources.is_empty() && !query.groups.is_empty() {
+            let has_rows =
+                |group: &ResultGroup| group.get_total(Term::CountRows, None).non_null_count > 0;
+            (groups, group_runs) =
+                groups.into_iter().zip(group_runs).filter(|pair| has_rows(&pair.0)).unzip();
+        }
 
         let (table, deciding) = match self.select_rows(&groups) {
             Ok((rows, deciding)) => {
                 let mut outer_selects = query.outer_selects.iter();
-                let rows = outer_selects.try_fold(rows, |rows, outer| outer.evaluate(&rows));
+                let are_disjoint = query.patients.is_none()
+                    || self.row_scans.iter().all(|bound| bound.scan.groups.is_empty());
+                let rows =
+                    outer_selects.try_fold(rows, |rows, outer| outer.evaluate(&rows, are_disjoint));
                 let columns = query.list_columns(&self.schema);
-                let table = rows.map(|rows| ResultTable { columns, rows });
+                let table = rows.map(|rows| ResultTable { columns, rows, unkeyed_row_count });
                 (table.map_err(|_| EvaluationError::Overflow), deciding)
             }
             Err((error, failing)) => {
@@ -157,9 +210,8 @@ impl BoundPlan {
                 let (scan_index, position) =
                     (scan_group.scan_index as usize, scan_group.group_index as usize);
                 cell_indexes[scan_index][position] = Some(index);
-                let scan = &self.row_scans[scan_index].scan;
                 let extreme = self.sources[scan_index].iter().find_map(|&source| {
-                    let key = find_histogram_key(source, scan, scan_group.key)?;
+                    let key = find_histogram_key(source, &self.keys, scan_group.key)?;
                     extremes.iter().rfind(|extreme| (extreme.0, extreme.1) == (source, key))
                 });
                 if let Some(&(_, _, is_maximum)) = extreme {
@@ -169,6 +221,17 @@ impl BoundPlan {
             }
         }
         Evaluation { table, cell_indexes, extreme_indexes }
+    }
+
+    /// Returns the number of rows that the scans of `check` count, if the plan has any.
+    fn count_checked_rows(&self, check: Quantity, groups: &[ScanGroup]) -> Option<u64> {
+        let parts = self.checks.iter().filter(|entry| entry.1 == check);
+        let counts = parts.map(|&(scan_index, _, is_subtracted)| {
+            let groups = groups.iter().filter(|group| group.scan_index as usize == scan_index);
+            let count: i128 = groups.map(|group| i128::from(group.total.count)).sum();
+            if is_subtracted { -count } else { count }
+        });
+        counts.reduce(|total, count| total + count).map(|total| total.max(0) as u64)
     }
 
     /// Applies `HAVING`, `ORDER BY`, `OFFSET` and `LIMIT` to `groups`.
@@ -267,7 +330,7 @@ impl BoundPlan {
             histogram.resolution.refine(
                 ranges,
                 group_count,
-                &self.schema[histogram.attribute.index()].value_type,
+                QueryColumn::Attribute(histogram.attribute).get_type(&self.schema),
             )
         });
         Err((EvaluationError::NeedsRefinement(Plan::Refined(resolutions.collect())), coarse_groups))

@@ -6,17 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::histogram::Resolution;
-use crate::query::{ColumnUse, Query, QueryColumn, ScalarFunction};
+use crate::PlanError;
+use crate::query::{ColumnUse, GroupExpression, Query, QueryColumn, Scalar, ScalarFunction};
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::row_scan::{Classes, Partition};
-use vfq_core::schema::{Attribute, Domain};
+use vfq_core::schema::{Attribute, Domain, ValueType};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 
 const EXACT: Partition = Partition::Level(Level::Exact);
 /// The most periods or buckets that a scan lists as ranges. With more, it groups by raw value.
 const MAX_LISTED_KEYS: i64 = 1 << 15;
+/// The most keys that are evaluated to merge those with equal results. It covers every date.
+const MAX_MERGED_KEYS: i64 = 1 << 17;
 
 /// The partition of each of some columns.
 pub(super) type Groupings = BTreeMap<QueryColumn, ColumnGrouping>;
@@ -39,11 +42,81 @@ struct Distinctions<'a> {
 }
 
 /// Returns the groupings that determine the groups of `query`.
-pub(super) fn choose_groupings(query: &Query, schema: &[Attribute]) -> Groupings {
+pub(super) fn choose_groupings(
+    query: &Query,
+    schema: &[Attribute],
+) -> Result<Groupings, PlanError> {
     let choose_grouping = |(column, distinctions): (QueryColumn, Distinctions)| {
-        (column, distinctions.choose_grouping(&column.get_type(schema).domain()))
+        let grouping = distinctions.choose_grouping(&column.get_type(schema).domain());
+        match column {
+            QueryColumn::Attribute(id)
+                if query.patients.is_some() && column.as_derived().is_none() =>
+            {
+                let attribute = || schema[id.index()].name.clone();
+                let merged = merge_equal_keys(query, schema, column, grouping);
+                Ok((
+                    column,
+                    merged.ok_or_else(|| PlanError::MergedGroups { attribute: attribute() })?,
+                ))
+            }
+            _ => Ok((column, grouping)),
+        }
     };
     list_distinctions(query, schema).into_iter().map(choose_grouping).collect()
+}
+
+/// Returns a coarsening of `grouping` in which no two keys give one result group, if it finds one.
+/// A patient can have rows with both, so their patient counts would not add up.
+fn merge_equal_keys(
+    query: &Query,
+    schema: &[Attribute],
+    column: QueryColumn,
+    grouping: ColumnGrouping,
+) -> Option<ColumnGrouping> {
+    let list_columns = |key: &GroupExpression| {
+        BTreeSet::from_iter(key.list_column_uses().into_iter().map(ColumnUse::column))
+    };
+    let keys = query.list_keys().filter(|key| list_columns(key).contains(&column));
+    let (own_keys, shared_keys): (Vec<_>, Vec<_>) =
+        keys.partition(|key| list_columns(key).len() == 1);
+    let value_type = column.get_type(schema);
+    let is_injective = |scalar: Scalar| match scalar.function {
+        ScalarFunction::Extract(_) => false,
+        ScalarFunction::Truncate(Level::Prefix(_))
+            if matches!(value_type, ValueType::Category { .. }) =>
+        {
+            false
+        }
+        _ => scalar.to_partition(schema) == grouping.partition,
+    };
+    if own_keys.iter().filter_map(|key| key.as_scalar()).any(is_injective) {
+        return Some(grouping);
+    }
+    let boundaries =
+        match (&grouping.partition, grouping.partition.apply_domain(value_type.domain())) {
+            (Partition::Classes(classes), _) => classes.boundaries.clone(),
+            (_, Domain::Enumerated(values)) => values.into_iter().map(Value::Text).collect(),
+            (_, Domain::Integers { min, max }) if max - min < MAX_MERGED_KEYS => {
+                (min..=max).map(|key| grouping.find_start(&key.into())).collect()
+            }
+            _ => return None,
+        };
+    let (mut class_by_results, mut old_keys) = (BTreeMap::new(), BTreeSet::new());
+    let mut merged = Classes { boundaries: Vec::new(), classes: Vec::new() };
+    for start in [Value::Null].into_iter().chain(boundaries) {
+        let results = Vec::from_iter(own_keys.iter().map(|key| key.evaluate(&|_| start.clone())));
+        let next_class = class_by_results.len() as u32;
+        let class = *class_by_results.entry(results).or_insert(next_class);
+        old_keys.insert(grouping.partition.apply(&start));
+        if merged.classes.last() != Some(&class) {
+            merged.boundaries.extend((!start.is_null()).then_some(start));
+            merged.classes.push(class);
+        }
+    }
+    if class_by_results.len() == old_keys.len() {
+        return Some(grouping);
+    }
+    shared_keys.is_empty().then(|| Partition::Classes(merged).into())
 }
 
 /// Returns the grouping of `attribute` in a histogram with `resolution`. Its keys ascend with the
@@ -133,7 +206,7 @@ fn list_distinctions<'a>(
     schema: &[Attribute],
 ) -> BTreeMap<QueryColumn, Distinctions<'a>> {
     let mut distinctions = BTreeMap::<_, Distinctions>::new();
-    for column_use in query.groups.iter().flat_map(|group| group.list_column_uses()) {
+    for column_use in query.list_keys().flat_map(|group| group.list_column_uses()) {
         let Distinctions { base, sets } = distinctions.entry(column_use.column()).or_default();
         match column_use {
             ColumnUse::Test(_, set) => sets.extend([set]),
@@ -143,6 +216,7 @@ fn list_distinctions<'a>(
             }
         }
     }
+    query.patients.iter().for_each(|patients| _ = distinctions.remove(&patients.key.into()));
     distinctions
 }
 

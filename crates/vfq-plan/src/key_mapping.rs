@@ -23,7 +23,7 @@ impl KeyMapping {
         schema: &[Attribute],
         resolutions: Option<&[Resolution]>,
     ) -> Result<Self, PlanError> {
-        let (groupings, sources) = (choose_groupings(query, schema), query.list_histograms());
+        let (groupings, sources) = (choose_groupings(query, schema)?, query.list_histograms());
         if resolutions.is_some_and(|resolutions| {
             resolutions.len() != sources.len() || !resolutions.iter().all(Resolution::is_valid)
         }) {
@@ -31,8 +31,9 @@ impl KeyMapping {
         }
         let histograms =
             sources.into_iter().enumerate().map(|(index, (filter_index, attribute))| {
-                let value_type = &schema[attribute.index()].value_type;
+                let value_type = QueryColumn::Attribute(attribute).get_type(schema);
                 let resolution = match resolutions {
+                    _ if query.is_per_patient() => Resolution::Exact,
                     _ if query.has_dispersion(filter_index, attribute) => Resolution::Exact,
                     Some(resolutions) => resolutions[index].clone(),
                     None => Resolution::new(value_type),

@@ -13,6 +13,7 @@ mod merging;
 mod outer_select;
 mod owner_classes;
 pub mod parallel;
+mod patient_scans;
 pub mod query;
 mod result_group;
 mod subquery;
@@ -32,7 +33,7 @@ pub use self::owner_classes::MAX_OWNER_CLASSES;
 pub use self::subquery::{Decomposition, Quantity, Subquery};
 use crate::query::Query;
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::row_scan::RowScan;
+use vfq_core::row_scan::{MAX_SUBQUERY_COUNT, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::state::RegistryState;
 use vfq_core::value::Value;
@@ -61,6 +62,10 @@ pub struct BoundPlan {
     pub row_scans: Vec<BoundRowScan>,
     /// The quantities that the result takes from each of `row_scans`.
     sources: Vec<Vec<Source>>,
+    /// Those of `sources` that are subtracted, each with its scan's index.
+    subtracted_sources: Vec<(usize, Source)>,
+    /// The quantities outside result groups, each with its scan's index and whether it is subtracted.
+    checks: Vec<(usize, Quantity, bool)>,
     query: Arc<Query>,
     schema: Arc<Vec<Attribute>>,
     partitions: Vec<Vec<Value>>,
@@ -97,6 +102,44 @@ pub enum PlanError {
         "the plan needs one resolution of at most {MAX_HISTOGRAM_BOUNDARIES} boundaries for each histogram"
     )]
     InvalidResolutions,
+    /// Several groups of a scan would make one result group.
+    #[error(
+        "this GROUP BY expression on {attribute} is not supported with patient_id, because patient \
+         counts do not add up across the values that it merges: group by a function of one column, \
+         or count each class with FILTER"
+    )]
+    #[allow(missing_docs, reason = "the message describes the field")]
+    MergedGroups { attribute: String },
+    /// Patient scans have no sums.
+    #[error(
+        "SUM and AVG of records are not supported with a condition on patient_id or on a cohort: \
+         count the records or the patients instead"
+    )]
+    SumOverPatients,
+    /// The rows without a patient key are known only as a difference of counts.
+    #[error(
+        "an aggregate other than COUNT is not supported with a condition that selects rows because \
+         they have no patient_id: add `patient_id IS NOT NULL`"
+    )]
+    StatisticOfUnkeyedRows,
+    /// A scan has one condition on rows and one on patients.
+    #[error(
+        "OR between a condition on a record and one on its patient's other records is not \
+         supported: put both in subqueries on patient_id"
+    )]
+    MixedCondition,
+    /// The days around the index date are no single range.
+    #[error(
+        "a comparison with the index date is supported only as one range of days that AND joins to \
+         the other conditions, not under OR, <> or a negated range"
+    )]
+    InvalidWindow,
+    /// One scan needs too many aggregates for each patient.
+    #[error(
+        "the cohort needs {subquery_count} aggregates for each patient; the limit is {MAX_SUBQUERY_COUNT}"
+    )]
+    #[allow(missing_docs, reason = "the message describes the field")]
+    TooManySubqueries { subquery_count: usize },
 }
 
 impl Plan {
@@ -138,6 +181,7 @@ impl BoundPlan {
         let Decomposition { subqueries, owner_classes, partitions, keys, schema } = decomposition;
         assert_eq!(scan_indexes.len(), subqueries.len(), "each subquery needs a scan");
         let (mut row_scans, mut sources) = (Vec::new(), Vec::new());
+        let (mut subtracted_sources, mut checks) = (Vec::new(), Vec::new());
         for (subquery, &index) in subqueries.iter().zip(scan_indexes) {
             let scan = subquery.build_row_scan();
             if index == row_scans.len() {
@@ -150,7 +194,13 @@ impl BoundPlan {
                 measures.sort();
                 measures.dedup();
             }
-            sources[index].push((subquery.filter_index, subquery.quantity));
+            let source = (subquery.filter_index, subquery.quantity);
+            if subquery.quantity.is_check() {
+                checks.push((index, subquery.quantity, subquery.is_subtracted));
+            } else {
+                sources[index].push(source);
+                subtracted_sources.extend(subquery.is_subtracted.then_some((index, source)));
+            }
         }
         let mut selected_owners: Vec<_> =
             owner_classes.iter().flatten().map(|&(owner, _)| owner).collect();
@@ -160,6 +210,8 @@ impl BoundPlan {
             required_attributes: query.list_attributes(),
             row_scans,
             sources,
+            subtracted_sources,
+            checks,
             query: Arc::new(query.clone()),
             schema,
             partitions,
@@ -174,9 +226,11 @@ impl BoundPlan {
 fn assign_row_scans(subqueries: &[Subquery]) -> Vec<usize> {
     let mut scans = Vec::<(_, BTreeSet<AttributeId>)>::new();
     let assign_scan = |subquery| {
-        let &Subquery { owner_class, ref filter, ref groups, quantity, .. } = subquery;
-        let rows = (owner_class, filter, groups);
+        let &Subquery { owner_class, ref filter, ref groups, quantity, ref patients, .. } =
+            subquery;
+        let rows = (owner_class, filter, groups, patients);
         let measure = if let Quantity::Measure(id) = quantity { Some(id) } else { None };
+        let measure = measure.filter(|_| patients.is_none());
         let shared_index = scans.iter().position(|(earlier, measures)| {
             *earlier == rows && (measure.is_none() || measures.len() < MAX_MEASURES)
         });

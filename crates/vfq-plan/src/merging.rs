@@ -5,6 +5,7 @@
 
 use smallvec::SmallVec;
 
+use super::key_mapping::KeyMapping;
 use super::parallel::{map_items, sort_items};
 use super::result_group::{ResultGroup, Totals};
 use super::{BoundPlan, Quantity, Source};
@@ -38,8 +39,9 @@ impl BoundPlan {
         &self,
         scan_groups: &'a mut [ScanGroup<'a>],
     ) -> Vec<KeyedRun<'a>> {
-        let histogram_indexes =
-            Vec::from_iter(self.sources.iter().map(|sources| self.keys.find_histogram(sources[0])));
+        let histogram_indexes = Vec::from_iter(
+            self.sources.iter().map(|sources| self.keys.find_histogram(*sources.first()?)),
+        );
         let get_run_key =
             |group: &ScanGroup<'a>| (histogram_indexes[group.scan_index as usize], group.key);
         // Each scan is already sorted, so this only merges them.
@@ -69,14 +71,16 @@ impl BoundPlan {
             let owner_id =
                 last_key.filter(|_| self.aggregates_owner_id).and_then(Value::as_integer);
             for &source in &self.sources[index] {
-                if !self.is_null_in_histogram(source, scan, key) {
+                if self.subtracted_sources.contains(&(index, source)) {
+                    totals.get_measure_mut(source).subtracted_count += group.total.count;
+                } else if !self.is_null_in_histogram(source, key) {
                     let get_absolute_sum = |measure_index| get_absolute_sum(group, measure_index);
                     add_cell(
                         &mut totals,
                         source,
                         scan,
                         (key, group.total),
-                        owner_id,
+                        (self, owner_id),
                         get_absolute_sum,
                     );
                 }
@@ -91,7 +95,11 @@ impl BoundPlan {
         &ScanGroup { scan_index, key, .. }: &ScanGroup,
     ) -> SmallVec<[Value; 3]> {
         let groupings = self.keys.get_groupings(self.sources[scan_index as usize][0]);
-        let get_value = |column| {
+        let get_value = |column: QueryColumn| {
+            // A query that groups by a test of the patient key selects only rows that have one.
+            if self.query.patients.as_ref().is_some_and(|patients| column == patients.key.into()) {
+                return Value::Integer(1);
+            }
             // Attributes are ordered before owner columns.
             let keys = key.values.iter().chain(&self.partitions[key.partition as usize]);
             let entry = groupings.iter().zip(keys).find(|((other, _), _)| **other == column);
@@ -103,21 +111,23 @@ impl BoundPlan {
 
     /// Returns whether `source` is a histogram, and `key` is that of NULL in it. Its filter
     /// excludes NULL, so only a false contribution has that key.
-    fn is_null_in_histogram(&self, source: Source, scan: &RowScan, key: &GroupKey) -> bool {
+    fn is_null_in_histogram(&self, source: Source, key: &GroupKey) -> bool {
         let Quantity::Histogram(attribute) = source.1 else { return false };
         let grouping = &self.keys.get_groupings(source)[&QueryColumn::Attribute(attribute)];
-        find_histogram_key(source, scan, key).is_some_and(|key| grouping.find_start(key).is_null())
+        find_histogram_key(source, &self.keys, key)
+            .is_some_and(|key| grouping.find_start(key).is_null())
     }
 }
 
 /// Returns the part of `key` that is a range of the histogram `source`, if that is a histogram.
 pub(super) fn find_histogram_key<'a>(
     source: Source,
-    scan: &RowScan,
+    keys: &KeyMapping,
     key: &'a GroupKey,
 ) -> Option<&'a Value> {
-    let mut attributes = scan.groups.iter().map(|group| group.attribute);
-    key.values.get(attributes.position(|id| source.1 == Quantity::Histogram(id))?)
+    key.values.get(keys.get_groupings(source).keys().position(|column| {
+        column.attribute().is_some_and(|id| source.1 == Quantity::Histogram(id))
+    })?)
 }
 
 /// Adds the quantity of `source` in one cell of `scan` to `totals`.
@@ -126,24 +136,26 @@ fn add_cell<'a>(
     source: Source,
     scan: &RowScan,
     (key, aggregate): (&'a GroupKey, &Aggregate),
-    owner_id: Option<i64>,
+    (plan, owner_id): (&BoundPlan, Option<i64>),
     get_absolute_sum: impl Fn(usize) -> u128,
 ) {
+    let count_patients = || aggregate.measures[0].non_null_count;
     let addend = match source.1 {
         Quantity::Histogram(_) => {
-            if let Some(key) = find_histogram_key(source, scan, key) {
+            if let Some(key) = find_histogram_key(source, &plan.keys, key) {
                 *totals.histograms.entry(source).or_default().entry(key).or_default() +=
-                    aggregate.count;
+                    if plan.query.is_per_patient() { count_patients() } else { aggregate.count };
             }
             return;
         }
-        Quantity::Measure(id) => {
+        Quantity::Patients => MeasureTotal { non_null_count: count_patients(), sum: 0 },
+        Quantity::Measure(id) if scan.patients.is_none() => {
             let index =
                 scan.measures.binary_search(&id).expect("binding gave the scan its measures");
             totals.get_measure_mut(source).absolute_sum += get_absolute_sum(index) as i128;
             aggregate.measures[index]
         }
-        Quantity::Values(_) | Quantity::Rows => {
+        _ => {
             let sum = i128::from(aggregate.count) * i128::from(owner_id.unwrap_or(0));
             MeasureTotal { non_null_count: aggregate.count, sum }
         }

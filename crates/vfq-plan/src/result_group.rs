@@ -27,6 +27,8 @@ pub(super) struct QuantityTotal {
     pub total: MeasureTotal,
     /// For a [`Quantity::Measure`], the total of the absolute values of the owners' sums.
     pub absolute_sum: i128,
+    /// The total of the subqueries that are subtracted from the count.
+    pub subtracted_count: u64,
 }
 
 impl Totals<'_> {
@@ -120,7 +122,9 @@ impl<'a> ResultGroup<'a> {
             Term::Key(index) => cell_type.convert_value(&self.keys[index]),
             Term::Constant { unscaled, .. } => cell_type.build_cell(unscaled),
             Term::Column { .. } => unreachable!("binding rejects a column of an outer SELECT"),
-            Term::CountRows | Term::Count(_) => Cell::Integer(non_null_count.into()),
+            Term::CountRows | Term::CountPatients | Term::Count(_) => {
+                Cell::Integer(non_null_count.into())
+            }
             _ if non_null_count == 0 => Cell::Null,
             Term::Sum(_) | Term::OwnerIdSum => cell_type.build_cell(sum),
             Term::OwnerIdAverage => Cell::Float(sum as f64 / non_null_count as f64),
@@ -153,13 +157,22 @@ impl<'a> ResultGroup<'a> {
                 })?;
                 Ok(formula.cell_type.convert_value(&value))
             }
+            Operation::HistogramSum { attribute, filter_index } => {
+                let source = (filter_index, Quantity::Histogram(attribute));
+                let Some((_, counts)) = self.find_histogram(source) else { return Ok(Cell::Null) };
+                let products = counts.iter().filter_map(|(value, &count)| {
+                    Some(i128::from(value.as_integer()?) * i128::from(count))
+                });
+                Ok(formula.cell_type.build_cell(products.sum()))
+            }
             Operation::Dispersion { attribute, dispersion, filter_index } => {
                 let source = (filter_index, Quantity::Histogram(attribute));
                 let Some((histogram, counts)) = self.find_histogram(source) else {
                     return Ok(Cell::Null);
                 };
-                let value_type = CellType::from(&self.plan.schema[attribute.index()].value_type);
-                let grouping = &histogram.groupings[&QueryColumn::Attribute(attribute)];
+                let column = QueryColumn::Attribute(attribute);
+                let value_type = CellType::from(column.get_type(&self.plan.schema));
+                let grouping = &histogram.groupings[&column];
                 let values = counts.iter().filter_map(|(key, &count)| {
                     Some((value_type.convert_value(&grouping.find_start(key)).to_float()?, count))
                 });
@@ -179,13 +192,17 @@ impl<'a> ResultGroup<'a> {
     fn list_record_counts(&self, operation: &Operation, formula_counts: &[u64]) -> Vec<u64> {
         match *operation {
             Operation::Filter { aggregate, filter_index } => {
-                vec![self.get_total(aggregate, Some(filter_index)).non_null_count]
+                vec![self.count_support(aggregate, Some(filter_index))]
             }
             Operation::OrderStatistic { attribute, filter_index, .. }
+            | Operation::HistogramSum { attribute, filter_index }
             | Operation::Dispersion { attribute, filter_index, .. } => {
                 let counts =
                     self.totals.histograms.get(&(filter_index, Quantity::Histogram(attribute)));
-                Vec::from_iter(counts.map(|counts| counts.values().sum()))
+                Vec::from_iter(
+                    counts
+                        .map(|counts| self.limit_to_patients(counts.values().sum(), filter_index)),
+                )
             }
             _ => (operation.list_operands().into_iter())
                 .map(|term| self.get_record_count(term, formula_counts))
@@ -197,13 +214,35 @@ impl<'a> ResultGroup<'a> {
         match term {
             Term::Formula(index) => formula_counts[index],
             Term::Key(_) | Term::Constant { .. } => 0,
-            _ => self.get_total(term, None).non_null_count,
+            _ => self.count_support(term, None),
+        }
+    }
+
+    fn count_support(&self, term: Term, filter_index: Option<usize>) -> u64 {
+        self.limit_to_patients(self.get_total(term, filter_index).non_null_count, filter_index)
+    }
+
+    /// If the query reads the patient key, masking counts patients. Rows without a key count as one.
+    fn limit_to_patients(&self, record_count: u64, filter_index: Option<usize>) -> u64 {
+        match self.plan.query.patients {
+            Some(_) => self
+                .get_total(Term::CountPatients, filter_index)
+                .non_null_count
+                .max(1)
+                .min(record_count),
+            None => record_count,
         }
     }
 
     pub fn get_total(&self, term: Term, filter_index: Option<usize>) -> MeasureTotal {
         let quantity = Quantity::for_term(term, &self.plan.schema);
-        self.totals.get_measure((filter_index, quantity)).total
+        let QuantityTotal { total, subtracted_count, .. } =
+            self.totals.get_measure((filter_index, quantity));
+        // Only false contributions can make the difference negative.
+        MeasureTotal {
+            non_null_count: total.non_null_count.saturating_sub(subtracted_count),
+            ..total
+        }
     }
 }
 

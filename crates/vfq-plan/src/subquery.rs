@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use super::key_mapping::KeyMapping;
 use super::owner_classes::OwnerClasses;
+use super::patient_scans::PatientPlanner;
 use super::{PlanError, Resolution, Source};
-use crate::query::{ColumnUse, Query, Term};
+use crate::query::{ColumnUse, Query, Term, implies};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::{RowGrouping, RowScan};
+use vfq_core::row_scan::{PatientScan, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::state::OwnerValues;
 use vfq_core::state::RegistryState;
@@ -43,6 +44,10 @@ pub struct Subquery {
     pub groups: Vec<RowGrouping>,
     /// What to total.
     pub quantity: Quantity,
+    /// Makes the scan a patient scan, of this key.
+    pub patients: Option<(AttributeId, PatientScan)>,
+    /// Whether the count is subtracted from that of the other subqueries with the same quantity.
+    pub is_subtracted: bool,
 }
 
 /// What a subquery totals.
@@ -56,6 +61,14 @@ pub enum Quantity {
     Histogram(AttributeId),
     /// The rows.
     Rows,
+    /// The distinct patients.
+    Patients,
+    /// The rows without a patient key, which the answer reports.
+    UnkeyedRows,
+    /// The rows that violate [`Patients::keyed_filter`](crate::query::Patients::keyed_filter).
+    ForbiddenUnkeyedRows,
+    /// The rows that match [`Patients::undated_filter`](crate::query::Patients::undated_filter).
+    ForbiddenUndatedRows,
 }
 
 impl Decomposition {
@@ -87,6 +100,12 @@ impl Decomposition {
             OwnerClasses::new(query, &keys.groupings, owners)?;
         let mut subqueries = Vec::new();
         for (owner_class, filters) in filters.iter().enumerate() {
+            let planner = query.patients.as_ref().map(|patients| PatientPlanner {
+                query,
+                patients,
+                filters: &filters[1 + query.aggregate_filters.len()..],
+            });
+            let mut patient_filters = Vec::new();
             for source @ (filter_index, quantity) in list_sources(query, &schema) {
                 let mut filter = filters[0].clone();
                 if let Some(index) = filter_index {
@@ -95,8 +114,34 @@ impl Decomposition {
                 if let Quantity::Values(id) | Quantity::Histogram(id) = quantity {
                     filter = Predicate::and([filter, Predicate::In(id, ValueSet::non_null())]);
                 }
-                let groups = keys.list_row_groupings(source);
-                subqueries.push(Subquery { owner_class, filter, filter_index, groups, quantity });
+                patient_filters.extend((quantity == Quantity::Patients).then(|| filter.clone()));
+                let subquery =
+                    Subquery::new(owner_class, source, filter, keys.list_row_groupings(source));
+                match &planner {
+                    Some(planner) => subqueries.extend(planner.split_subquery(subquery)?),
+                    None => subqueries.push(subquery),
+                }
+            }
+            let Some(planner) = planner else { continue };
+            subqueries.extend(planner.list_checks(owner_class)?);
+            if planner.patients.aggregates.is_empty()
+                && planner.patients.index_filter.is_false()
+                && !query.is_per_patient()
+            {
+                // One scan of each kind usually counts these rows already.
+                let filters = patient_filters.iter().map(|filter| planner.decide_key(filter, true));
+                let filters = BTreeSet::from_iter(filters);
+                let is_widest =
+                    |filter: &&Predicate<_>| filters.iter().all(|other| implies(other, filter));
+                let filter = filters
+                    .iter()
+                    .find(is_widest)
+                    .cloned()
+                    .unwrap_or_else(|| Predicate::or(filters.clone()));
+                let source = (None, Quantity::UnkeyedRows);
+                let rows =
+                    Subquery::new(owner_class, source, filter, keys.list_row_groupings(source));
+                subqueries.extend(planner.count_unkeyed_rows(rows)?);
             }
         }
         Ok(Self { subqueries, owner_classes, partitions, keys, schema })
@@ -104,23 +149,47 @@ impl Decomposition {
 }
 
 impl Subquery {
+    pub(super) fn new(
+        owner_class: usize,
+        (filter_index, quantity): Source,
+        filter: Predicate<AttributeId>,
+        groups: Vec<RowGrouping>,
+    ) -> Self {
+        Self {
+            owner_class,
+            filter,
+            filter_index,
+            groups,
+            quantity,
+            patients: None,
+            is_subtracted: false,
+        }
+    }
+
     /// Returns the row scan that totals the subquery's rows.
     pub fn build_row_scan(&self) -> RowScan {
-        let measures =
-            if let Quantity::Measure(id) = self.quantity { vec![id] } else { Vec::new() };
+        let (key, patients) = self.patients.clone().unzip();
+        let measure = if let Quantity::Measure(id) = self.quantity { Some(id) } else { None };
+        let (filter, groups) = (self.filter.clone(), self.groups.clone());
         RowScan {
-            filter: self.filter.clone(),
-            groups: self.groups.clone(),
-            measures,
-            patients: None,
+            filter,
+            groups,
+            measures: Vec::from_iter(key.or(measure)),
+            patients: patients.map(Box::new),
         }
     }
 }
 
 impl Quantity {
+    /// Returns whether the quantity belongs to no result group.
+    pub(super) fn is_check(self) -> bool {
+        matches!(self, Self::UnkeyedRows | Self::ForbiddenUnkeyedRows | Self::ForbiddenUndatedRows)
+    }
+
     /// Returns the quantity from which `term` is computed.
     pub(super) fn for_term(term: Term, schema: &[Attribute]) -> Self {
         match term.attribute() {
+            None if term == Term::CountPatients => Self::Patients,
             Some(id) if schema[id.index()].value_type.numeric_scale().is_some() => {
                 Self::Measure(id)
             }
@@ -169,5 +238,15 @@ fn list_sources(query: &Query, schema: &[Attribute]) -> BTreeSet<Source> {
     // of release 0.1.0, which had no formulas, also count rows for a constant in `HAVING`.
     let counts_rows = !query.groups.is_empty()
         || query.formulas.is_empty() && !query.list_terms().into_iter().all(Term::is_aggregate);
-    aggregates.chain(histograms).chain(counts_rows.then_some((None, Quantity::Rows))).collect()
+    let mut sources = BTreeSet::from_iter(aggregates.chain(histograms));
+    let mut group_quantity = Quantity::Rows;
+    if let Some(patients) = &query.patients {
+        // Masking needs the patients of each aggregate.
+        sources.extend(Vec::from_iter(sources.iter().map(|source| (source.0, Quantity::Patients))));
+        if !query.filter.project(patients.key.into()).contains(&Value::Null) {
+            group_quantity = Quantity::Patients;
+        }
+    }
+    sources.extend(counts_rows.then_some((None, group_quantity)));
+    sources
 }

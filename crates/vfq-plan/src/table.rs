@@ -19,6 +19,8 @@ pub struct ResultTable {
     pub columns: Vec<ResultColumn>,
     /// The rows.
     pub rows: Vec<ResultRow>,
+    /// The matching rows without a patient key, if the statement counts patients without a cohort.
+    pub unkeyed_row_count: Option<u64>,
 }
 
 /// Describes one column of a result.
@@ -39,7 +41,8 @@ pub struct ResultColumn {
 pub struct ResultRow {
     /// One cell for each column.
     pub cells: Vec<Cell>,
-    /// For each cell, the number of records that it summarizes. For a cell that is computed from
+    /// For each cell, the number of records that it summarizes, or of patients if the statement reads
+    /// their key. For a cell that is computed from
     /// several aggregates, this is the least positive one of their numbers, and of the numbers of
     /// records that remain of its differences.
     #[serde(skip)]

@@ -126,9 +126,13 @@ impl ResultGroup<'_> {
                     sums.map(|sum| sum.unwrap_or(Cell::Null))
                 })
             }
-            Operation::Arithmetic(..) | Operation::Case(_) | Operation::Dispersion { .. } => {
-                TermBounds::UNKNOWN
-            }
+            Operation::Arithmetic(..)
+            | Operation::Case(_)
+            | Operation::Dispersion { .. }
+            | Operation::HistogramSum { .. }
+            | Operation::Interpolation { .. }
+            | Operation::Apply(..)
+            | Operation::RoundToSingle(_) => TermBounds::UNKNOWN,
         }
     }
 
@@ -138,7 +142,7 @@ impl ResultGroup<'_> {
         };
         match term {
             _ if !term.is_aggregate() || cell == Cell::Null => TermBounds::from_cell(cell),
-            Term::CountRows | Term::Count(_) => {
+            Term::CountRows | Term::CountPatients | Term::Count(_) => {
                 TermBounds { range: Some([Cell::Integer(0), cell]), is_nullable: false }
             }
             Term::Sum(id) => {

@@ -5,8 +5,10 @@ use std::cell::OnceCell;
 use vfq_core::predicate::Predicate;
 use vfq_core::value::Value;
 
-use crate::arithmetic::{apply_operator, cast_cell, round_as_decimal, round_cell};
-use crate::query::{Formula, HavingColumn, Operation, Term};
+use crate::arithmetic::{
+    apply_operator, cast_cell, interpolate_cells, round_as_decimal, round_cell,
+};
+use crate::query::{Formula, HavingColumn, Operation, Rank, Term};
 use crate::table::Cell;
 
 /// The reason that a term has no value.
@@ -83,7 +85,20 @@ pub(super) trait TermValues {
                 Some(result) => cast_cell(&self.evaluate_term(result)?, cell_type),
                 None => Some(Cell::Null),
             },
+            Operation::Interpolation { neighbors: [low, high], count, parts } => {
+                let count =
+                    self.evaluate_term(count)?.to_decimal().map_or(0, |count| count.0 as u64);
+                let fraction = Rank::locate_quantile(parts, count).fract();
+                interpolate_cells(&self.evaluate_term(low)?, &self.evaluate_term(high)?, fraction)
+            }
+            Operation::Apply(function, operand) => (self.evaluate_term(operand)?.to_value())
+                .map(|value| cell_type.convert_value(&function.evaluate(&value))),
+            Operation::RoundToSingle(operand) => {
+                let number = self.evaluate_term(operand)?.to_float();
+                Some(number.map_or(Cell::Null, |number| Cell::Float((number as f32).into())))
+            }
             Operation::Filter { .. }
+            | Operation::HistogramSum { .. }
             | Operation::OrderStatistic { .. }
             | Operation::Dispersion { .. } => unreachable!("the operation reads a group's totals"),
         };

@@ -37,8 +37,8 @@ pub fn bind_statement<'a>(sql: &'a str, plan: &Plan, registry: &Registry) -> Res
 fn assign_round_scans(parts: &Decomposition) -> Vec<usize> {
     let (mut scans, mut scan_indexes) = (Vec::<(_, BTreeSet<_>)>::new(), Vec::new());
     for subquery in &parts.subqueries {
-        let RowScan { filter, groups, measures, .. } = subquery.build_row_scan();
-        let rows = (subquery.owner_class, filter, groups);
+        let RowScan { filter, groups, measures, patients } = subquery.build_row_scan();
+        let rows = (subquery.owner_class, filter, groups, patients);
         let shared_index = scans.iter().position(|(earlier_rows, earlier_measures)| {
             *earlier_rows == rows && earlier_measures.len() + measures.len() <= MAX_MEASURES
         });

@@ -14,6 +14,7 @@ use serde::{Serialize, Serializer};
 use vfq_client::{Answer, AnswerStats, Assurance, Basis, Coverage, CoverageScope, QueryError};
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::OwnerId;
+use vfq_core::schema::PATIENT_KEY_NAME;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::{
     AnswerSummary, ExclusionReason, Finality, ReportedReason, StatementSummary,
@@ -53,6 +54,8 @@ pub struct Report {
     pub coverage_by_kind: BTreeMap<String, Coverage>,
     pub max_excluded_count: u64,
     pub predating_rows: BTreeMap<String, u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub patients: Option<PatientReport>,
     pub included: IncludedOwners,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub partly_proved: Vec<OwnerId>,
@@ -87,6 +90,28 @@ impl Report {
             ));
         }
         self.reset_since = Some(owners);
+    }
+}
+
+/// What the counts of a statement with the patient key mean.
+#[derive(Debug, Clone, Serialize)]
+pub struct PatientReport {
+    /// Says that a person with records at several owners counts several times.
+    pub note: &'static str,
+    /// The matching rows without a patient key. It is unknown for a cohort, or if it is masked.
+    pub unkeyed_rows: Option<u64>,
+}
+
+impl std::fmt::Display for PatientReport {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.note)?;
+        match self.unkeyed_rows {
+            Some(count @ 1..) => write!(
+                formatter,
+                "; {count} matching rows have no patient_id, and count as no patient"
+            ),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -165,7 +190,7 @@ pub fn report_discredited_owners(
 }
 
 /// Returns one report for each statement. With `min_cell_count`, every count, sum and average
-/// over at least one but fewer than that many records is masked. A file can require a
+/// over at least one but fewer than that many records, or patients, is masked. A file can require a
 /// greater count.
 pub fn build_reports(answer: &Answer, min_cell_count: Option<u64>) -> Vec<Report> {
     let min_cell_count = min_cell_count.max(answer.min_cell_count());
@@ -176,6 +201,12 @@ pub fn build_reports(answer: &Answer, min_cell_count: Option<u64>) -> Vec<Report
     for (report, (statement, table)) in reports.iter_mut().zip(results) {
         report.saved_by =
             answer.is_saved().then(|| author.map(|record| record.enrollment.body.name.clone()));
+        if let Some((patients, count)) = report.patients.as_mut().zip(table.unkeyed_row_count) {
+            patients.unkeyed_rows =
+                Some(count).filter(|count| !(1..min_cell_count.unwrap_or(0)).contains(count));
+            // If no row lacks a key, the bound on those that predate it says nothing.
+            report.predating_rows.retain(|name, _| name != PATIENT_KEY_NAME || count > 0);
+        }
         report.table = Some(ReportTable::new(table, statement, min_cell_count));
     }
     reports
@@ -217,7 +248,9 @@ fn build_report(
             kind: record.enrollment.body.kind.to_string(),
             region: record.enrollment.body.region.to_string(),
             claimed_count: (statement.claimed_counts.get(&exclusion.owner).copied())
-                .filter(|count| !(1..min_cell_count.unwrap_or(0)).contains(count)),
+                .filter(|count| !(1..min_cell_count.unwrap_or(0)).contains(count))
+                // Many records can be one patient's.
+                .filter(|_| min_cell_count.is_none() || statement.query.patients.is_none()),
         }
     });
     let announced = statement.attributes.iter().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
@@ -268,6 +301,10 @@ fn build_report(
         coverage_by_kind: owners.compute_coverage_by(state, |owner| &owner.kind),
         max_excluded_count: owners.count_excluded_rows(),
         predating_rows: predating_rows.collect(),
+        patients: statement.query.patients.as_ref().map(|_| PatientReport {
+            note: "patients are counted at each site, so a person with records at two owners counts twice",
+            unkeyed_rows: None,
+        }),
         included: IncludedOwners {
             state: state.clone(),
             owners: owners.included.clone(),

@@ -43,10 +43,12 @@ impl Report {
                 format!("up to {row_count} covered rows predate {name} and hold NULL in it"),
             ));
         }
+        lines.extend(self.patients.iter().map(|patients| ("Note", patients.to_string())));
         lines.extend(self.describe_retractions().map(|text| ("Retracted", text)));
         if let Some(masking) = self.table.as_ref().and_then(|table| table.masking.as_ref()) {
             let (cell_count, limit) = (masking.cells.len(), masking.min_cell_count);
-            lines.push(("Masked", format!("cells of fewer than {limit} records: {cell_count}")));
+            let unit = masking.get_unit();
+            lines.push(("Masked", format!("cells of fewer than {limit} {unit}: {cell_count}")));
         }
         if let Some(owners) = &self.discredited {
             let ids: Vec<_> = owners.iter().map(|owner| owner.owner_id.0).collect();

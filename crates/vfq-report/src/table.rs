@@ -44,6 +44,16 @@ pub struct Masking {
     pub min_cell_count: u64,
     /// The row index and the column index of each masked cell.
     pub cells: Vec<(usize, usize)>,
+    /// Whether `min_cell_count` counts patients instead of records.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub counts_patients: bool,
+}
+
+impl Masking {
+    /// Returns what `min_cell_count` counts, in the plural.
+    pub fn get_unit(&self) -> &'static str {
+        if self.counts_patients { "patients" } else { "records" }
+    }
 }
 
 impl ReportTable {
@@ -53,7 +63,8 @@ impl ReportTable {
         min_cell_count: Option<u64>,
     ) -> Self {
         let mut rows: Vec<_> = table.rows.iter().map(|row| row.cells.clone()).collect();
-        let masking = min_cell_count.map(|count| find_small_cells(table, count));
+        let masking = min_cell_count
+            .map(|count| find_small_cells(table, count, statement.query.patients.is_some()));
         for &(row, column) in masking.iter().flat_map(|masking| &masking.cells) {
             rows[row][column] = Cell::Null;
         }
@@ -113,7 +124,9 @@ impl ReportTable {
 
     /// Draws the first count or sum, if there are several rows and none is negative.
     fn draw_bars(&self) -> Option<impl Iterator<Item = String>> {
-        let is_additive = |term| matches!(term, Term::CountRows | Term::Count(_) | Term::Sum(_));
+        let is_additive = |term| {
+            matches!(term, Term::CountRows | Term::CountPatients | Term::Count(_) | Term::Sum(_))
+        };
         let index = self.columns.iter().position(|column| is_additive(column.term))?;
         let values = self.rows.iter().map(move |row| row[index].to_float().unwrap_or(0.0));
         let max_value = values.clone().fold(0.0, f64::max);
@@ -134,7 +147,7 @@ fn serialize_names<S: Serializer>(
     serializer.collect_seq(columns.iter().map(|column| &column.name))
 }
 
-fn find_small_cells(table: &ResultTable, min_cell_count: u64) -> Masking {
+fn find_small_cells(table: &ResultTable, min_cell_count: u64, counts_patients: bool) -> Masking {
     let mut cells = Vec::new();
     for (row_index, row) in table.rows.iter().enumerate() {
         for (column_index, column) in table.columns.iter().enumerate() {
@@ -144,5 +157,5 @@ fn find_small_cells(table: &ResultTable, min_cell_count: u64) -> Masking {
             }
         }
     }
-    Masking { min_cell_count, cells }
+    Masking { min_cell_count, cells, counts_patients }
 }

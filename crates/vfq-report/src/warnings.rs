@@ -18,7 +18,10 @@ const ATC_SUBSTANCE_LENGTH: usize = 7;
 pub(crate) fn list_code_warnings(query: &Query, schema: &[Attribute]) -> Vec<String> {
     let mut codes = BTreeMap::<_, BTreeSet<String>>::new();
     let mut check_set = |column: QueryColumn, set: &ValueSet| {
-        if let Some(attribute) = column.attribute().map(|id| &schema[id.index()])
+        if let Some(attribute) = column
+            .attribute()
+            .filter(|_| column.as_derived().is_none())
+            .map(|id| &schema[id.index()])
             && let ValueType::Code { system, max_length } = attribute.value_type
         {
             for code in list_split_codes(set, system, max_length.into()) {
@@ -26,7 +29,7 @@ pub(crate) fn list_code_warnings(query: &Query, schema: &[Attribute]) -> Vec<Str
             }
         }
     };
-    for filter in [&query.filter].into_iter().chain(&query.aggregate_filters) {
+    for filter in query.list_filters() {
         filter.visit_sets(&mut check_set);
     }
     for column_use in query.groups.iter().flat_map(|group| group.list_column_uses()) {

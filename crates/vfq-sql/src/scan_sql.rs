@@ -4,7 +4,9 @@ use vfq_catalog::disclosure::to_row_scan;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::{Classes, Partition, RowGrouping, RowScan};
+use vfq_core::row_scan::{
+    Classes, Partition, PatientAggregate, PatientSubquery, RowGrouping, RowScan, Window,
+};
 use vfq_core::schema::{Attribute, Domain, ValueType};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
@@ -16,24 +18,81 @@ pub fn describe_view(definition: &ViewDefinition, schema: &[Attribute]) -> Strin
 }
 
 /// Returns the statement whose result is the cells of `scan`, which must be valid for `schema`.
-pub fn describe_scan(
-    RowScan { filter, groups, measures, .. }: &RowScan,
-    schema: &[Attribute],
-) -> String {
-    let keys = groups.iter().map(|grouping| describe_grouping(grouping, schema));
-    let sums = measures.iter().map(|id| format!("SUM({})", schema[id.index()].name));
-    let outputs: Vec<_> = keys.chain(["COUNT(*)".to_owned()]).chain(sums).collect();
-    let mut sql = format!("SELECT {} FROM records", outputs.join(", "));
-    if !filter.is_true() {
-        let conditions = filter.conjuncts().iter();
-        let conditions: Vec<_> =
-            conditions.map(|condition| describe_filter(condition, schema)).collect();
+pub fn describe_scan(scan: &RowScan, schema: &[Attribute]) -> String {
+    let mut outputs = Vec::from_iter(scan.groups.iter().map(|key| describe_grouping(key, schema)));
+    let (mut sql, mut conditions) = (String::new(), describe_conjuncts(&scan.filter, schema));
+    let mut sums =
+        Vec::from_iter(scan.measures.iter().map(|id| format!("SUM({})", schema[id.index()].name)));
+    let mut tables = "records".to_owned();
+    if let Some(patients) = &scan.patients {
+        sums = vec!["COUNT(DISTINCT patient_id)".into()];
+        let mut columns = patients.build_subquery_schema(schema);
+        (1..)
+            .zip(&mut columns)
+            .for_each(|(number, column)| column.name = format!("value_{number}"));
+        outputs.extend(patients.groups.iter().map(|key| describe_grouping(key, &columns)));
+        conditions.extend(patients.window.map(describe_window));
+        conditions.extend(describe_conjuncts(&patients.cohort, &columns));
+        if let Some(filter) = &patients.index_filter {
+            let filter = describe_filter(filter, schema);
+            sql = format!(
+                "WITH index_dates AS (SELECT patient_id, MIN(service_date) FILTER (WHERE {filter}) AS index_date FROM records GROUP BY patient_id) "
+            );
+            tables += " JOIN index_dates USING (patient_id)";
+        }
+        let values = patients.subqueries.iter().zip(&columns);
+        let values = Vec::from_iter(values.map(|(subquery, column)| {
+            format!("{} AS {}", describe_subquery(subquery, schema), column.name)
+        }));
+        if values.is_empty() {
+            conditions.push("patient_id IS NOT NULL".into());
+        } else {
+            tables += &format!(
+                " JOIN (SELECT patient_id, {} FROM {tables} GROUP BY patient_id) AS patients USING (patient_id)",
+                values.join(", ")
+            );
+        }
+    }
+    sql += &format!(
+        "SELECT {} FROM {tables}",
+        [outputs, vec!["COUNT(*)".into()], sums].concat().join(", ")
+    );
+    if !conditions.is_empty() {
         sql += &format!(" WHERE {}", conditions.join(" AND "));
     }
-    if !groups.is_empty() {
+    if scan.count_groupings() > 0 {
         sql += " GROUP BY ALL";
     }
     sql
+}
+
+fn describe_subquery(
+    PatientSubquery { filter, window, aggregate }: &PatientSubquery,
+    schema: &[Attribute],
+) -> String {
+    let conditions =
+        describe_conjuncts(filter, schema).into_iter().chain(window.map(describe_window));
+    let filter =
+        format!("FILTER (WHERE {})", join_conditions(conditions.collect(), " AND ", "TRUE"));
+    match *aggregate {
+        PatientAggregate::Count => format!("COUNT(*) {filter}"),
+        PatientAggregate::CountDistinct(id) => {
+            format!("COUNT(DISTINCT {}) {filter}", schema[id.index()].name)
+        }
+        PatientAggregate::Sum(id) => {
+            let Attribute { name, value_type, .. } = &schema[id.index()];
+            let factor = 10u64.pow(value_type.numeric_scale().unwrap_or(0).into());
+            format!("COALESCE(SUM({name}) {filter}, 0) * {factor}")
+        }
+    }
+}
+
+fn describe_window(Window { first_day, last_day }: Window) -> String {
+    format!("service_date - index_date BETWEEN {first_day} AND {last_day}")
+}
+
+fn describe_conjuncts(filter: &Predicate<AttributeId>, schema: &[Attribute]) -> Vec<String> {
+    filter.conjuncts().iter().map(|condition| describe_filter(condition, schema)).collect()
 }
 
 fn describe_grouping(

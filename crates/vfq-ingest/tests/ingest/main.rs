@@ -13,6 +13,7 @@ mod mappings;
 mod misreads;
 mod ordinary_files;
 mod parquet;
+mod patients;
 mod reports;
 mod support;
 mod totals;

@@ -36,8 +36,13 @@ pub fn open_reader<'a>(
 }
 
 pub fn create_settings(options: &IngestOptions) -> ReadSettings {
+    let mut attributes = list_attributes();
+    if options.mappings.iter().any(|mapping| mapping.attribute == "patient_id") {
+        let key = Attribute::new("patient_id", ValueType::PatientKey);
+        attributes.push((AttributeId(attributes.len() as u32), key));
+    }
     ReadSettings {
-        attributes: list_attributes(),
+        attributes,
         options: options.clone(),
         key_secret: KeySecret([7; _]),
         is_released_source: false,
@@ -58,7 +63,9 @@ pub fn load(
     input: &[u8],
     options: &IngestOptions,
 ) -> Result<(Vec<String>, Vec<String>), IngestError> {
-    let schema = Vec::from_iter(list_attributes().into_iter().map(|(_, attribute)| attribute));
+    let schema = Vec::from_iter(
+        create_settings(options).attributes.into_iter().map(|(_, attribute)| attribute),
+    );
     let mut reader = open_reader(input, options)?;
     let mut rows = Vec::new();
     for batch in &mut reader {

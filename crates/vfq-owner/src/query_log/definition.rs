@@ -6,7 +6,7 @@ use chrono::NaiveDate;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
+use vfq_core::row_scan::{Partition, PatientAggregate, PatientSubquery, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::value::{Value, encode_date};
 use vfq_core::value_set::ValueSet;
@@ -50,6 +50,13 @@ impl LoggedQuery {
         Some((definition, view.attributes.values().cloned().collect()))
     }
 
+    /// Returns the request, if it is a valid patient scan, and the schema that it refers to.
+    pub fn build_patient_scan(&self) -> Option<(RowScan, Vec<Attribute>)> {
+        let (scan, attributes) =
+            self.row_scan.as_ref().filter(|(scan, _)| scan.patients.is_some())?;
+        renumber_attributes(scan, attributes)
+    }
+
     /// Describes each grouping of a row scan that [`Self::build_definition`] cannot express.
     pub fn describe_other_groups(&self) -> Vec<String> {
         let Some((scan, attributes)) = &self.row_scan else { return Vec::new() };
@@ -69,20 +76,38 @@ impl LoggedQuery {
     }
 }
 
+/// Returns `scan` for the schema that has only `attributes`, and that schema, if the scan is valid.
+fn renumber_attributes(
+    scan: &RowScan,
+    attributes: &BTreeMap<AttributeId, Attribute>,
+) -> Option<(RowScan, Vec<Attribute>)> {
+    let map_attribute = |id| AttributeId(attributes.range(..id).count() as u32);
+    let mut scan = scan.clone();
+    let mut filters = vec![&mut scan.filter];
+    if let Some(patients) = scan.patients.as_deref_mut() {
+        filters.extend(&mut patients.index_filter);
+        for PatientSubquery { filter, aggregate, .. } in &mut patients.subqueries {
+            filters.push(filter);
+            if let PatientAggregate::CountDistinct(id) | PatientAggregate::Sum(id) = aggregate {
+                *id = map_attribute(*id);
+            }
+        }
+    }
+    for filter in filters {
+        *filter = filter
+            .substitute(&mut |id, set| Some(Predicate::in_set(map_attribute(id), set.clone())))?;
+    }
+    let groups = scan.groups.iter_mut().map(|group| &mut group.attribute);
+    groups.chain(&mut scan.measures).for_each(|id| *id = map_attribute(*id));
+    let schema = Vec::from_iter(attributes.values().cloned());
+    scan.validate(&schema).ok().map(|()| (scan, schema))
+}
+
 fn restate_row_scan(
     scan: &RowScan,
     attributes: &BTreeMap<AttributeId, Attribute>,
 ) -> Option<(ViewDefinition, Vec<Attribute>)> {
-    let map_attribute = |id| AttributeId(attributes.range(..id).count() as u32);
-    let mut scan = scan.clone();
-    scan.filter = scan
-        .filter
-        .substitute(&mut |id, set| Some(Predicate::in_set(map_attribute(id), set.clone())))?;
-    let groups = scan.groups.iter_mut().map(|group| &mut group.attribute);
-    groups.chain(&mut scan.measures).for_each(|id| *id = map_attribute(*id));
-    let schema = Vec::from_iter(attributes.values().cloned());
-    scan.validate(&schema).ok()?;
-    let RowScan { filter, groups, measures, .. } = scan;
+    let (RowScan { filter, groups, measures, .. }, schema) = renumber_attributes(scan, attributes)?;
     let dimensions = groups.into_iter().filter_map(|group| match group.partition {
         Partition::Level(level) => Some(Dimension::new(group.attribute, level)),
         _ => None,

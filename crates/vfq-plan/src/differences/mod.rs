@@ -145,11 +145,15 @@ impl<'a> Differences<'a> {
         Some(match *operation {
             Operation::Literal(_)
             | Operation::OrderStatistic { .. }
+            | Operation::HistogramSum { .. }
+            | Operation::Interpolation { .. }
+            | Operation::Apply(..)
             | Operation::Dispersion { .. } => return None,
             Operation::Filter { aggregate, filter_index } => {
                 Product::from_aggregate(aggregate, Some(filter_index))
             }
             Operation::Cast(operand, _)
+            | Operation::RoundToSingle(operand)
             | Operation::Round(operand, _)
             | Operation::RoundAsDecimal(operand, _) => self.get_product(operand),
             Operation::Case(ref branches) => {
@@ -241,9 +245,15 @@ impl<'a> Differences<'a> {
     fn count_remaining_records(&self, sum: &Coefficients) -> BTreeMap<Term, u64> {
         let mut kinds = BTreeMap::<Term, (f64, f64)>::new();
         for (&(term, filter_index), coefficient) in sum {
-            let record_count = self.group.get_total(term, filter_index).non_null_count;
-            if record_count > 0 {
-                let kind = if matches!(term, Term::Count(_)) { Term::CountRows } else { term };
+            let kind = if matches!(term, Term::Count(_)) { Term::CountRows } else { term };
+            // Many remaining records can belong to few remaining patients.
+            let patient_kind = (kind != Term::CountPatients).then_some(Term::CountPatients);
+            let counts = [(kind, term)].into_iter().chain(patient_kind.map(|kind| (kind, kind)));
+            for (kind, term) in counts {
+                let record_count = self.group.get_total(term, filter_index).non_null_count;
+                if record_count == 0 {
+                    continue;
+                }
                 let (total, max_coefficient) = kinds.entry(kind).or_default();
                 *total += coefficient * record_count as f64;
                 *max_coefficient = max_coefficient.max(coefficient.abs());

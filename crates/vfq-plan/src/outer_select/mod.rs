@@ -11,7 +11,12 @@ use crate::table::ResultRow;
 use crate::term_values::{TermError, TermValues};
 
 impl OuterSelect {
-    pub(crate) fn evaluate(&self, inputs: &[ResultRow]) -> Result<Vec<ResultRow>, TermError> {
+    /// `are_disjoint` says whether the record counts of `inputs` add up.
+    pub(crate) fn evaluate(
+        &self,
+        inputs: &[ResultRow],
+        are_disjoint: bool,
+    ) -> Result<Vec<ResultRow>, TermError> {
         let mut rows = Vec::new();
         for input in inputs {
             let row = Row::new(self, Some(input));
@@ -20,9 +25,9 @@ impl OuterSelect {
             }
         }
         if let Some(keys) = &self.groups {
-            rows = self.group_rows(&rows, keys)?;
+            rows = self.group_rows(&rows, keys, are_disjoint)?;
         }
-        self.fill_windows(&mut rows)?;
+        self.fill_windows(&mut rows, are_disjoint)?;
         let [offset, limit] = [self.offset, self.limit.unwrap_or(u64::MAX)]
             .map(|count| count.try_into().unwrap_or(usize::MAX));
         let indexes = sort_rows(&rows, &self.order)?.concat().into_iter().skip(offset).take(limit);
@@ -35,6 +40,7 @@ impl OuterSelect {
         &'a self,
         rows: &[Row<'a>],
         keys: &[Term],
+        are_disjoint: bool,
     ) -> Result<Vec<Row<'a>>, TermError> {
         let mut groups = partition_rows(rows, keys)?;
         if keys.is_empty() && groups.is_empty() {
@@ -46,7 +52,7 @@ impl OuterSelect {
             let mut result = members().next().cloned().unwrap_or_else(|| Row::new(self, None));
             for (cell, column) in result.columns.iter_mut().zip(&self.columns) {
                 if let OuterColumn::Aggregate(aggregate) = column {
-                    *cell = compute_aggregate(aggregate, members())?;
+                    *cell = compute_aggregate(aggregate, members(), are_disjoint)?;
                 }
             }
             result.evaluate_formulas();
@@ -58,13 +64,17 @@ impl OuterSelect {
     }
 
     /// No window reads another, so the formulas are evaluated once all have their values.
-    fn fill_windows(&self, rows: &mut [Row]) -> Result<(), TermError> {
+    fn fill_windows(&self, rows: &mut [Row], are_disjoint: bool) -> Result<(), TermError> {
         let mut has_window = false;
         for (column_index, column) in self.columns.iter().enumerate() {
             let OuterColumn::Window(aggregate, keys) = column else { continue };
             has_window = true;
             for indexes in partition_rows(rows, keys)? {
-                let cell = compute_aggregate(aggregate, indexes.iter().map(|&index| &rows[index]))?;
+                let cell = compute_aggregate(
+                    aggregate,
+                    indexes.iter().map(|&index| &rows[index]),
+                    are_disjoint,
+                )?;
                 indexes.iter().for_each(|&index| rows[index].columns[column_index] = cell.clone());
             }
         }

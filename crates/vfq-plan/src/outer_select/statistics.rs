@@ -3,15 +3,18 @@
 use std::cmp::Ordering;
 
 use super::row::{Row, TracedCell, select_least_count};
+use crate::arithmetic::interpolate_cells;
 use crate::query::{Rank, RowAggregate, Statistic};
 use crate::table::Cell;
 use crate::term_values::{TermError, TermValues};
 
 /// A sum, a mean or a dispersion rests on the records of all its values, a quantile on those of the
-/// values that it selects, and a count of rows on none.
+/// values that it selects, and a count of rows on none. Unless the rows `are_disjoint`, they can
+/// describe the same patients, so the greatest count stands for their total.
 pub fn compute_aggregate<'a, 'b: 'a>(
     RowAggregate { statistic, operand, filter }: &RowAggregate,
     rows: impl Iterator<Item = &'a Row<'b>>,
+    are_disjoint: bool,
 ) -> Result<TracedCell, TermError> {
     let mut values = Vec::new();
     for row in rows {
@@ -46,7 +49,8 @@ pub fn compute_aggregate<'a, 'b: 'a>(
             dispersion.compute(values.iter().filter_map(|value| Some((value.cell.to_float()?, 1))))
         }
     };
-    let record_count = values.iter().map(|value| value.record_count).fold(0, u64::saturating_add);
+    let combine_counts = if are_disjoint { u64::saturating_add } else { u64::max };
+    let record_count = values.iter().map(|value| value.record_count).fold(0, combine_counts);
     Ok(TracedCell { cell: cell.ok_or(TermError::Overflow)?, record_count })
 }
 
@@ -61,20 +65,10 @@ fn sum_values(values: &[TracedCell]) -> Option<Cell> {
     })
 }
 
-/// `values` are ascending numbers of one type. A decimal result is rounded down to its scale.
+/// `values` are ascending numbers of one type.
 fn interpolate(values: &[TracedCell], parts: u64) -> Option<TracedCell> {
-    let position = (values.len() - 1) as f64 * (parts as f64 / Rank::PARTS as f64);
+    let position = Rank::locate_quantile(parts, values.len() as u64);
     let [low, high] = [position.floor(), position.ceil()].map(|index| &values[index as usize]);
-    let fraction = position.fract();
-    let cell = match low.cell {
-        Cell::Decimal { unscaled, scale } => {
-            let width = high.cell.to_decimal()?.0.checked_sub(unscaled)?;
-            Cell::Decimal { unscaled: unscaled + (width as f64 * fraction) as i128, scale }
-        }
-        _ if fraction == 0.0 => Cell::Float(low.cell.to_float()?),
-        _ => {
-            Cell::Float(low.cell.to_float()? * (1.0 - fraction) + high.cell.to_float()? * fraction)
-        }
-    };
+    let cell = interpolate_cells(&low.cell, &high.cell, position.fract())?;
     Some(TracedCell { cell, record_count: select_least_count(low.record_count, high.record_count) })
 }

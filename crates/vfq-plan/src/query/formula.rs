@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{HavingColumn, Term};
+use super::{HavingColumn, ScalarFunction, Term};
 use crate::table::{Cell, CellType};
 use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
@@ -29,6 +29,14 @@ pub enum Operation {
     OrderStatistic { attribute: AttributeId, rank: Rank, filter_index: Option<usize> },
     /// The `dispersion` of the non-NULL values of `attribute`.
     Dispersion { attribute: AttributeId, dispersion: Dispersion, filter_index: Option<usize> },
+    /// The sum of the non-NULL values of `attribute`, from a histogram of patients.
+    HistogramSum { attribute: AttributeId, filter_index: Option<usize> },
+    /// The quantile of `parts` among `count` values, which lies between the two `neighbors`.
+    Interpolation { neighbors: [Term; 2], count: Term, parts: u64 },
+    /// A function of a text or a date.
+    Apply(ScalarFunction, Term),
+    /// The 32-bit float that is nearest to a number.
+    RoundToSingle(Term),
     /// An operator on two numbers.
     Arithmetic(Operator, Term, Term),
     /// A number in the formula's type. The stored integer of an exact type must be in the range.
@@ -63,6 +71,10 @@ pub enum Rank {
     Quantile(u64),
     /// The middle value, or the greater of the two middle values.
     UpperMedian,
+    /// The value at or below the interpolated quantile of this many parts.
+    Below(u64),
+    /// The value at or above it.
+    Above(u64),
 }
 
 /// A variance or a standard deviation.
@@ -99,7 +111,10 @@ impl Operation {
             Self::Literal(_)
             | Self::Filter { .. }
             | Self::OrderStatistic { .. }
+            | Self::HistogramSum { .. }
             | Self::Dispersion { .. } => Vec::new(),
+            Self::Interpolation { neighbors: [low, high], count, .. } => vec![*low, *high, *count],
+            Self::Apply(_, operand) | Self::RoundToSingle(operand) => vec![*operand],
             Self::Arithmetic(_, left, right) => vec![*left, *right],
             Self::Cast(operand, _) | Self::Round(operand, _) | Self::RoundAsDecimal(operand, _) => {
                 vec![*operand]
@@ -132,6 +147,13 @@ impl Rank {
                 (count as u64).saturating_sub(1)
             }
             Self::UpperMedian => value_count / 2,
+            Self::Below(parts) => Self::locate_quantile(parts, value_count).floor() as u64,
+            Self::Above(parts) => Self::locate_quantile(parts, value_count).ceil() as u64,
         }
+    }
+
+    /// Returns the fractional index of the interpolated quantile of `parts`.
+    pub(crate) fn locate_quantile(parts: u64, value_count: u64) -> f64 {
+        value_count.saturating_sub(1) as f64 * (parts as f64 / Self::PARTS as f64)
     }
 }

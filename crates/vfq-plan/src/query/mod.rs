@@ -3,6 +3,7 @@
 mod formula;
 mod group_expression;
 mod outer;
+mod patients;
 mod scalar;
 
 use std::collections::BTreeSet;
@@ -10,6 +11,9 @@ use std::collections::BTreeSet;
 pub use self::formula::{Dispersion, Formula, Operation, Operator, Rank};
 pub use self::group_expression::{ColumnUse, GroupExpression};
 pub use self::outer::{OuterColumn, OuterSelect, RowAggregate, Statistic};
+pub use self::patients::{
+    DerivedColumn, Patients, decide_tests, find_required_rows, implies, select_narrowest,
+};
 pub use self::scalar::{DatePart, Scalar, ScalarFunction};
 use crate::table::{CellType, ResultColumn};
 use vfq_core::ids::AttributeId;
@@ -51,12 +55,14 @@ pub struct Query {
     pub limit: Option<u64>,
     /// The `SELECT`s around this one, innermost first. Each reads the result of the one before.
     pub outer_selects: Vec<OuterSelect>,
+    /// Present if the statement reads the patient key.
+    pub patients: Option<Patients>,
 }
 
 /// A column of the `records` table.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum QueryColumn {
-    /// A column whose values are in owners' rows.
+    /// A column whose values are in owners' rows, or a [`DerivedColumn`].
     Attribute(AttributeId),
     /// A column whose value is in the owner's enrollment.
     Owner(OwnerColumn),
@@ -91,6 +97,8 @@ pub enum Term {
     Key(usize),
     /// `COUNT(*)`.
     CountRows,
+    /// `COUNT(DISTINCT patient_id)`.
+    CountPatients,
     /// `COUNT(attribute)`.
     Count(AttributeId),
     /// `SUM(attribute)`.
@@ -185,6 +193,7 @@ impl Query {
     pub fn list_histograms(&self) -> BTreeSet<(Option<usize>, AttributeId)> {
         let histograms = self.formulas.iter().filter_map(|formula| match formula.operation {
             Operation::OrderStatistic { attribute, filter_index, .. }
+            | Operation::HistogramSum { attribute, filter_index }
             | Operation::Dispersion { attribute, filter_index, .. } => {
                 Some((filter_index, attribute))
             }
@@ -216,12 +225,27 @@ impl Query {
             .chain(self.list_aggregates().into_iter().filter_map(|(_, term)| term.attribute()))
             .chain(self.list_histograms().into_iter().map(|(_, attribute)| attribute))
             .chain(self.announced_attributes.iter().copied())
+            .chain(self.patients.iter().map(|patients| patients.key))
+            .filter(|&id| DerivedColumn::from_id(id).is_none())
             .collect()
     }
 
-    /// Iterates over `filter` and then `aggregate_filters`.
+    /// Iterates over `filter`, `aggregate_filters` and [`Patients::list_filters`].
     pub fn list_filters(&self) -> impl Iterator<Item = &Predicate<QueryColumn>> {
-        [&self.filter].into_iter().chain(&self.aggregate_filters)
+        [&self.filter]
+            .into_iter()
+            .chain(&self.aggregate_filters)
+            .chain(self.patients.iter().flat_map(Patients::list_filters))
+    }
+
+    /// Iterates over the expressions that the groups of scans must determine.
+    pub fn list_keys(&self) -> impl Iterator<Item = &GroupExpression> {
+        self.groups.iter().chain(self.patients.iter().flat_map(|patients| &patients.distinct_keys))
+    }
+
+    /// Returns whether [`Patients::is_per_patient`] holds.
+    pub fn is_per_patient(&self) -> bool {
+        self.patients.as_ref().is_some_and(|patients| patients.is_per_patient)
     }
 
     /// Returns the result columns of the outermost `SELECT`.
@@ -278,7 +302,9 @@ impl Query {
             Term::Formula(index) => self.formulas[index].cell_type,
             Term::Column { cell_type, .. } => cell_type,
             Term::Sum(id) => (&schema[id.index()].value_type).into(),
-            Term::CountRows | Term::Count(_) | Term::OwnerIdSum => CellType::Integer,
+            Term::CountRows | Term::CountPatients | Term::Count(_) | Term::OwnerIdSum => {
+                CellType::Integer
+            }
             Term::Constant { scale: 0, .. } => CellType::Integer,
             Term::Constant { scale, .. } => CellType::Decimal { scale },
             Term::Average(_) | Term::OwnerIdAverage => CellType::Float,
@@ -303,11 +329,23 @@ impl Default for Query {
             offset: 0,
             limit: None,
             outer_selects: Vec::new(),
+            patients: None,
         }
     }
 }
 
+impl From<AttributeId> for QueryColumn {
+    fn from(id: AttributeId) -> Self {
+        Self::Attribute(id)
+    }
+}
+
 impl QueryColumn {
+    /// Returns the derived column, if this is one.
+    pub fn as_derived(self) -> Option<DerivedColumn> {
+        DerivedColumn::from_id(self.attribute()?)
+    }
+
     /// Returns the column called `name`.
     pub fn find(schema: &[Attribute], name: &str) -> Option<Self> {
         let owner_columns = [OwnerColumn::Id, OwnerColumn::Kind, OwnerColumn::Region];
@@ -328,6 +366,7 @@ impl QueryColumn {
     /// Returns the column's type. An attribute must be in `schema`.
     pub fn get_type(self, schema: &[Attribute]) -> &ValueType {
         match self {
+            _ if let Some(derived) = self.as_derived() => derived.get_type(schema),
             Self::Attribute(id) => &schema[id.index()].value_type,
             Self::Owner(OwnerColumn::Id) => &ValueType::Integer { min: 0, max: u32::MAX as i64 },
             Self::Owner(_) => &ValueType::Category { values: None },

@@ -52,6 +52,9 @@ impl Connection<'_> {
         if self.settings().sends_notices() {
             for report in &reports {
                 self.transport.queue_message(build_notice(describe_answer(report)));
+                if let Some(patients) = &report.patients {
+                    self.transport.queue_message(build_notice(patients.to_string()));
+                }
             }
         }
         if self.settings().sends_warnings() {

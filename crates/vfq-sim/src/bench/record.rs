@@ -10,7 +10,7 @@ use vfq_core::schema::Attribute;
 use vfq_core::state::{OwnerRecord, RootSummary};
 use vfq_files::FileFormat;
 
-use crate::oracle::{OwnerRows, check_answer};
+use crate::oracle::{OwnerRows, check_answer, check_patient_answer};
 
 /// The file format of a [`RunRecord`].
 pub const RECORD_FORMAT: FileFormat = FileFormat { magic: b"vfq-bench", version: 4 };
@@ -95,8 +95,8 @@ impl RunRecord {
         &self,
         open_rows: impl Fn(&OwnerRecord) -> anyhow::Result<OwnerRows>,
     ) -> anyhow::Result<()> {
-        let Some((schema, records)) = &self.registry else { return Ok(()) };
-        let records = BTreeMap::from_iter(records.iter().map(|record| (record.id(), record)));
+        let Some((schema, all_records)) = &self.registry else { return Ok(()) };
+        let records = BTreeMap::from_iter(all_records.iter().map(|record| (record.id(), record)));
         for answer in &self.answers {
             let owners = answer.included.iter().map(|&(owner, summary)| {
                 let mut record = OwnerRecord::clone(
@@ -106,7 +106,14 @@ impl RunRecord {
                 open_rows(&record)
             });
             let rows: Vec<_> = serde_json::from_str(&answer.rows_json)?;
-            check_answer(&answer.sql, schema, &owners.collect::<anyhow::Result<Vec<_>>>()?, &rows)?;
+            let owners = owners.collect::<anyhow::Result<Vec<_>>>()?;
+            match vfq_sql::parse_query(&answer.sql, schema) {
+                Ok(query) if query.patients.is_some() => {
+                    check_patient_answer(&query, schema, all_records, &owners, &rows)
+                        .with_context(|| format!("row scan of `{}`", answer.sql))?
+                }
+                _ => check_answer(&answer.sql, schema, &owners, &rows)?,
+            }
         }
         Ok(())
     }

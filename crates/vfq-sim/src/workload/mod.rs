@@ -41,6 +41,10 @@ pub enum QueryClass {
     FewOwners,
     /// Exact-day windows, or 5 to 6 attributes.
     AdHoc,
+    /// Distinct patients with a code list: in all, by period, or by age and sex.
+    Patients,
+    /// Patients with several conditions, or with an outcome after a first dispensing.
+    Cohorts,
 }
 
 /// One line of a workload file.
@@ -91,17 +95,21 @@ pub struct Phase {
 }
 
 impl QueryClass {
-    /// Every class.
-    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
+    /// The default mix: every class that needs no patient keys.
+    pub const ALL: &[Self] =
+        <Self as strum::VariantArray>::VARIANTS.split_last_chunk::<2>().unwrap().0;
 
-    /// Returns the percentage of arrivals. Ad hoc queries arrive on a fixed interval instead.
-    fn traffic_percent(self) -> u32 {
+    /// Returns the weight of the class among arrivals. Ad hoc queries arrive on a fixed interval instead.
+    fn traffic_weight(self) -> u32 {
         match self {
             Self::Standard => 78,
             Self::CodeSet => 12,
             Self::Wide => 7,
             Self::Heavy | Self::ByOwner | Self::FewOwners => 1,
             Self::AdHoc => 0,
+            // Together with the default mix, these are 60% of the traffic.
+            Self::Patients => 100,
+            Self::Cohorts => 50,
         }
     }
 }
@@ -167,7 +175,7 @@ fn sample_arrivals(
     rng: &mut ChaCha8Rng,
 ) -> Vec<(u64, QueryClass)> {
     let (mut arrivals, mut at_ms) = (Vec::new(), period_ms.start as f64);
-    while let Ok(&class) = classes.choose_weighted(rng, |class| class.traffic_percent()) {
+    while let Ok(&class) = classes.choose_weighted(rng, |class| class.traffic_weight()) {
         at_ms += rng.sample::<f64, _>(Exp1) * 1_000.0 / queries_per_second;
         if !(0.0..period_ms.end as f64).contains(&at_ms) {
             break;

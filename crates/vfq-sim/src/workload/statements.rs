@@ -96,7 +96,66 @@ impl StatementGenerator {
             QueryClass::ByOwner => self.generate_table_by_owner(),
             QueryClass::FewOwners => self.generate_few_owners(),
             QueryClass::AdHoc => self.generate_ad_hoc(),
+            QueryClass::Patients => {
+                let filters = [self.sample_code_list(), self.sample_years()];
+                let (shape, groups): (_, &[&str]) = match self.rng.random_range(0..4) {
+                    0 | 1 => ("count", &[]),
+                    2 => ("trend", &[self.choose(&[YEAR, QUARTER])]),
+                    _ => ("strata", &[AGE_DECADE, "sex"]),
+                };
+                format_statement(shape, "COUNT(DISTINCT patient_id) AS n", &filters, groups)
+            }
+            QueryClass::Cohorts => self.generate_patient_cohort(),
         }
+    }
+
+    /// Returns the condition of a recurring code set or of one category.
+    fn sample_code_list(&mut self) -> String {
+        match self.choose(&[None, Some(CodeColumn::Diagnosis), Some(CodeColumn::Drug)]) {
+            Some(column) => self.sample_category(column),
+            None => self.code_sets[self.rng.random_range(0..CODE_SET_COUNT)].clone(),
+        }
+    }
+
+    fn generate_patient_cohort(&mut self) -> Statement {
+        let [first, second] = [(); 2].map(|()| self.sample_code_list());
+        let years = self.sample_years();
+        let patients = format!(
+            "FROM records WHERE patient_id IS NOT NULL AND {years} AND {first} GROUP BY patient_id"
+        );
+        let (shape, sql) = match self.rng.random_range(0..4) {
+            0 => (
+                "both",
+                format!(
+                    "SELECT sex, COUNT(DISTINCT patient_id) AS n FROM records WHERE {years} AND {first} AND \
+                 patient_id IN (SELECT patient_id FROM records WHERE {second}) GROUP BY sex"
+                ),
+            ),
+            1 => (
+                "exclusion",
+                format!(
+                    "SELECT COUNT(*) AS n FROM (SELECT patient_id {patients} HAVING COUNT(*) >= 2 \
+                 EXCEPT SELECT patient_id FROM records WHERE {second}) AS cohort"
+                ),
+            ),
+            2 => (
+                "histogram",
+                format!(
+                    "SELECT record_count, COUNT(*) AS n FROM (SELECT COUNT(*) AS record_count {patients}) AS cohort \
+                 GROUP BY record_count"
+                ),
+            ),
+            _ => (
+                "outcome",
+                format!(
+                    "WITH cohort AS (SELECT patient_id, MIN(service_date) AS index_date {patients}) \
+                 SELECT COUNT(*) AS n FROM cohort c WHERE EXISTS (SELECT 1 FROM records r WHERE \
+                 r.patient_id = c.patient_id AND {second} AND \
+                 r.service_date BETWEEN c.index_date + 1 AND c.index_date + 90)"
+                ),
+            ),
+        };
+        Statement { sql, shape }
     }
 
     fn generate_standard(&mut self) -> Statement {

@@ -2,7 +2,9 @@
 
 use rust_decimal::Decimal;
 use sqlparser::ast::{Expr, Function};
-use vfq_plan::query::{Dispersion, Operation, Operator, Rank, Term};
+use vfq_core::predicate::Predicate;
+use vfq_core::value_set::ValueSet;
+use vfq_plan::query::{Dispersion, Operation, Operator, QueryColumn, Rank, Term};
 use vfq_plan::table::CellType;
 
 use super::call::Call;
@@ -44,6 +46,13 @@ impl GroupScope<'_> {
             ("quantile_disc", [Some(column), Some(fraction)]) => {
                 return select_rank(column, Rank::Quantile(self.parse_quantile(fraction)?));
             }
+            ("quantile_cont", [Some(column), Some(fraction)]) => {
+                return self.resolve_interpolation(
+                    column,
+                    self.parse_quantile(fraction)?,
+                    filter_index,
+                );
+            }
             (name, [Some(argument)]) if let Some(dispersion) = find_dispersion(name) => {
                 let attribute = self.names.resolve_numeric_column(argument)?.attribute();
                 let attribute = attribute.ok_or_else(|| reject_owner_column(argument))?;
@@ -63,12 +72,16 @@ impl GroupScope<'_> {
     /// Returns the index of `condition` among the aggregate filters.
     fn add_filter(&self, condition: &Expr) -> Translation<usize> {
         let filter = self.names.translate_filter(condition)?;
+        self.intern_filter(filter).map_err(|error| Diagnostic::at(condition, error.message))
+    }
+
+    pub fn intern_filter(&self, filter: Predicate<QueryColumn>) -> Translation<usize> {
         let index = intern_item(&mut self.query.borrow_mut().aggregate_filters, filter);
         if index >= MAX_AGGREGATE_FILTERS {
             let message = format!(
                 "a statement has at most {MAX_AGGREGATE_FILTERS} distinct FILTER conditions: group by CASE instead"
             );
-            return Err(Diagnostic::at(condition, message));
+            return Err(Diagnostic::new(message));
         }
         Ok(index)
     }
@@ -100,6 +113,28 @@ impl GroupScope<'_> {
         };
         let upper = self.resolve_order_statistic(column, Rank::UpperMedian, filter_index)?;
         self.add_formula(Operation::Arithmetic(Operator::Midpoint, lower, upper), cell_type)
+    }
+
+    fn resolve_interpolation(
+        &self,
+        syntax: &Expr,
+        parts: u64,
+        filter_index: Option<usize>,
+    ) -> Translation<Term> {
+        let has_value =
+            Predicate::In(self.names.resolve_numeric_column(syntax)?, ValueSet::non_null());
+        let [below, above] = [Rank::Below(parts), Rank::Above(parts)]
+            .map(|rank| self.resolve_order_statistic(syntax, rank, filter_index));
+        let filter = filter_index.map(|index| self.query.borrow().aggregate_filters[index].clone());
+        let (neighbors, count) = (
+            [below?, above?],
+            self.count_rows(Predicate::and(filter.into_iter().chain([has_value])))?,
+        );
+        let cell_type = match self.get_cell_type(neighbors[0]) {
+            CellType::Integer => CellType::Float,
+            decimal => decimal,
+        };
+        self.add_formula(Operation::Interpolation { neighbors, count, parts }, cell_type)
     }
 
     /// Returns the fraction `syntax` in units of [`Rank::PARTS`].

@@ -22,7 +22,10 @@ impl<'a> Call<'a> {
         match Self::parse_aggregate(function)? {
             _ if function.over.is_some() => Err(Diagnostic::misplaced_window(function)),
             (call, false) => Ok(call),
-            (_, true) => Err(Diagnostic::unsupported(function, "a call without DISTINCT")),
+            (_, true) => {
+                let expected = "DISTINCT only in COUNT(DISTINCT patient_id), once an owner has announced that key";
+                Err(Diagnostic::unsupported(function, expected).outside_rows())
+            }
         }
     }
 

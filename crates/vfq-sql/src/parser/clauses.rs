@@ -14,7 +14,7 @@ const SCHEMA_NAME: &str = "public";
 const TABLE_NAME: &str = "records";
 
 /// The most `SELECT`s of a statement.
-const MAX_SELECT_COUNT: usize = 8;
+pub(super) const MAX_SELECT_COUNT: usize = 8;
 
 /// One `SELECT` of a statement.
 pub(super) struct SelectSyntax<'a> {
@@ -36,7 +36,18 @@ pub(super) fn list_selects<'a>(
         let [TableWithJoins { relation, .. }] = select.from.as_slice() else {
             return Err(Diagnostic::new(format!("the statement needs FROM {TABLE_NAME}")));
         };
-        let (table_name, subquery) = find_source(relation, &mut definitions)?;
+        let (table_name, source) = find_table(relation, &definitions)?;
+        // Each definition is read once, the last one first, so any other order leaves one unread.
+        let subquery = match source {
+            TableSource::Records => None,
+            TableSource::Subquery(subquery) => Some(subquery),
+            TableSource::Definition(index, subquery) if index + 1 == definitions.len() => {
+                definitions.pop().and(Some(subquery))
+            }
+            TableSource::Definition(..) => {
+                return Err(Diagnostic::unsupported(relation, "the last table that WITH defines"));
+            }
+        };
         selects.insert(0, SelectSyntax { query, select, table_name });
         match (subquery, definitions.last()) {
             (Some(subquery), _) => query = subquery,
@@ -51,12 +62,19 @@ pub(super) fn list_selects<'a>(
     Err(Diagnostic::new(format!("the statement nests more than {MAX_SELECT_COUNT} SELECTs")))
 }
 
-/// Returns the name of `relation`, and its query unless it is `records`. Each of `definitions` is
-/// read once, the last one first, so any other order leaves one unread.
-fn find_source<'a>(
+/// What a table in `FROM` reads.
+pub(super) enum TableSource<'a> {
+    Records,
+    Subquery(&'a ast::Query),
+    /// The query that `WITH` defines, and the index of its definition.
+    Definition(usize, &'a ast::Query),
+}
+
+/// Returns the name of `relation`, and what it reads.
+pub(super) fn find_table<'a>(
     relation: &'a TableFactor,
-    definitions: &mut Vec<&'a Cte>,
-) -> Translation<(&'a str, Option<&'a ast::Query>)> {
+    definitions: &[&'a Cte],
+) -> Translation<(&'a str, TableSource<'a>)> {
     let get_alias = |alias: &'a Option<TableAlias>, default| match alias {
         None => Ok(default),
         Some(alias) if alias.columns.is_empty() && alias.at.is_none() => Ok(&*alias.name.value),
@@ -64,7 +82,7 @@ fn find_source<'a>(
     };
     match relation {
         TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
-            return Ok((get_alias(alias, "")?, Some(subquery)));
+            return Ok((get_alias(alias, "")?, TableSource::Subquery(subquery)));
         }
         // A table with any modifier, such as TABLESAMPLE, prints as more than its name and alias.
         TableFactor::Table { name, alias, .. }
@@ -75,24 +93,28 @@ fn find_source<'a>(
                         .as_ref()
                         .map_or(name.to_string(), |alias| format!("{name} {alias}")) =>
         {
-            let is_named = |definition: &mut &Cte| {
+            let is_named = |definition: &&Cte| {
                 parts.len() == 1 && is_table_name(&parts, &definition.alias.name.value)
             };
-            if let Some(definition) = definitions.pop_if(is_named) {
+            if let Some(index) = definitions.iter().rposition(is_named) {
+                let definition = definitions[index];
                 let Cte { alias: name, query, from: None, .. } = definition else {
                     return Err(Diagnostic::unsupported(definition, "name AS (SELECT ...)"));
                 };
                 if name.columns.is_empty() {
-                    return Ok((get_alias(alias, &name.name.value)?, Some(query)));
+                    return Ok((
+                        get_alias(alias, &name.name.value)?,
+                        TableSource::Definition(index, query),
+                    ));
                 }
                 return Err(Diagnostic::unsupported(name, "a name without column names"));
             } else if is_table_name(&parts, TABLE_NAME) {
-                return Ok((get_alias(alias, TABLE_NAME)?, None));
+                return Ok((get_alias(alias, TABLE_NAME)?, TableSource::Records));
             }
         }
         _ => {}
     }
-    let expected = "the table `records`, a subquery, or the last table that WITH defines";
+    let expected = "the table `records`, a subquery, or a table that WITH defines";
     Err(Diagnostic::unsupported(relation, expected))
 }
 
@@ -100,9 +122,19 @@ fn check_clauses<'a>(
     query: &'a ast::Query,
     tokens: &[TokenWithSpan],
 ) -> Translation<&'a ast::Select> {
+    check_query(query, tokens)?;
+    match &*query.body {
+        SetExpr::Select(select) => check_select(select, tokens, false).map(|()| &**select),
+        SetExpr::SetOperation { op, .. } => Err(report_clause(tokens, &op.to_string())),
+        other => Err(Diagnostic::unsupported(other, "SELECT")),
+    }
+}
+
+/// Checks the clauses around the body of `query`.
+pub(super) fn check_query(query: &ast::Query, tokens: &[TokenWithSpan]) -> Translation<()> {
     let ast::Query {
         with,
-        body,
+        body: _,
         order_by: _,
         limit_clause: _,
         fetch,
@@ -122,12 +154,7 @@ fn check_clauses<'a>(
             ("FORMAT", format_clause.is_some()),
             ("|>", !pipe_operators.is_empty()),
         ],
-    )?;
-    match &**body {
-        SetExpr::Select(select) => check_select(select, tokens).map(|()| &**select),
-        SetExpr::SetOperation { op, .. } => Err(report_clause(tokens, &op.to_string())),
-        other => Err(Diagnostic::unsupported(other, "SELECT")),
-    }
+    )
 }
 
 /// Returns whether `parts` are `table_name`, with or without the schema that SQL tools assume.
@@ -141,7 +168,12 @@ pub(super) fn is_table_name(parts: &[Ident], table_name: &str) -> bool {
     }
 }
 
-fn check_select(select: &ast::Select, tokens: &[TokenWithSpan]) -> Translation<()> {
+/// With `has_patients`, the caller translates `DISTINCT` and joins.
+pub(super) fn check_select(
+    select: &ast::Select,
+    tokens: &[TokenWithSpan],
+    has_patients: bool,
+) -> Translation<()> {
     let ast::Select {
         select_token: _,
         optimizer_hints: _,
@@ -171,8 +203,13 @@ fn check_select(select: &ast::Select, tokens: &[TokenWithSpan]) -> Translation<(
     reject_clauses(
         tokens,
         &[
-            ("DISTINCT", !matches!(distinct, None | Some(Distinct::All))),
-            ("JOIN", from.len() > 1 || from.iter().any(|table| !table.joins.is_empty())),
+            ("DISTINCT", !matches!(distinct, None | Some(Distinct::All)) && !has_patients),
+            ("DISTINCT ON", matches!(distinct, Some(Distinct::On(_)))),
+            (
+                "JOIN",
+                (from.len() > 1 || from.iter().any(|table| !table.joins.is_empty()))
+                    && !has_patients,
+            ),
             ("row selection", projection.is_empty()),
             ("a SELECT modifier", select_modifiers.is_some() || value_table_mode.is_some()),
             ("TOP", top.is_some()),
@@ -198,7 +235,7 @@ fn reject_clauses(tokens: &[TokenWithSpan], clauses: &[(&str, bool)]) -> Transla
 }
 
 /// The syntax tree has no positions for keywords, so the error points at the first token `name`.
-fn report_clause(tokens: &[TokenWithSpan], name: &str) -> Diagnostic {
+pub(super) fn report_clause(tokens: &[TokenWithSpan], name: &str) -> Diagnostic {
     let keyword = tokens.iter().find(|token| token.to_string().eq_ignore_ascii_case(name));
     Diagnostic::with_span(
         keyword.map_or(Span::empty(), |token| token.span),

@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 use vfq_core::predicate::{MAX_PREDICATE_DEPTH, Predicate};
 use vfq_core::value_set::ValueSet;
-use vfq_plan::query::QueryColumn;
+use vfq_plan::query::{QueryColumn, Scalar};
 
 use super::call::Call;
 use super::error::{Diagnostic, Translation};
@@ -49,6 +49,15 @@ pub(super) trait ConditionScope {
     /// Returns the predicate of a condition that has the same `value` in every row.
     fn translate_constant(&self, value: bool) -> Predicate<Self::Column> {
         if value { Predicate::TRUE } else { Predicate::FALSE }
+    }
+
+    /// Returns where `syntax`, which is `EXISTS` or `IN` without a list, has the value `truth`.
+    fn translate_subquery(
+        &self,
+        syntax: &Expr,
+        _truth: bool,
+    ) -> Translation<Predicate<Self::Column>> {
+        Err(reject_subquery(syntax))
     }
 
     /// Returns the items of `list`, the argument of `ANY` or `ALL`.
@@ -164,10 +173,7 @@ pub(super) trait ConditionScope {
                 let build_test = |item| Test::Compare(orderings, item);
                 self.translate_quantifier(left, right, is_conjunction, truth, build_test)
             }
-            Expr::In { .. } => Err(Diagnostic::at(
-                syntax,
-                "IN needs a list of literals; a subquery is not supported",
-            )),
+            Expr::In { .. } | Expr::Exists { .. } => self.translate_subquery(syntax, truth),
             Expr::Like { negated, any, expr, pattern, escape_char } => {
                 let escape = escape_char.as_deref().map(parse_escape).transpose()?;
                 let (build_test, is_match) = (|item| Test::Like(item, escape), truth != *negated);
@@ -253,12 +259,40 @@ impl ConditionScope for Scope<'_> {
         test: Test,
         truth: bool,
     ) -> Translation<Predicate<QueryColumn>> {
+        if self.patients.is_some()
+            && let Some(filter) = self.translate_patient_test(syntax, test, truth)?
+        {
+            return Ok(filter);
+        }
         let find_type =
             |operand: &Expr| Ok(self.resolve_scalar(operand)?.get_cell_type(self.schema));
         if self.record_placeholder_test(syntax, test, find_type)? {
             return Ok(Predicate::TRUE);
         }
-        let scalar = self.resolve_scalar(syntax)?;
+        self.translate_scalar_test(syntax, self.resolve_scalar(syntax)?, test, truth)
+    }
+
+    fn translate_subquery(
+        &self,
+        syntax: &Expr,
+        truth: bool,
+    ) -> Translation<Predicate<QueryColumn>> {
+        match self.patients {
+            Some(_) => self.translate_patient_subquery(syntax, truth),
+            None => Err(reject_subquery(syntax)),
+        }
+    }
+}
+
+impl Scope<'_> {
+    /// Returns where `test` of `scalar`, which is the meaning of `syntax`, has the value `truth`.
+    pub fn translate_scalar_test(
+        &self,
+        syntax: &Expr,
+        scalar: Scalar,
+        test: Test,
+        truth: bool,
+    ) -> Translation<Predicate<QueryColumn>> {
         self.recurring_field_tests
             .update(|count| count + usize::from(!scalar.function.is_monotonic()));
         if self.recurring_field_tests.get() > MAX_RECURRING_FIELD_TESTS {
@@ -268,11 +302,18 @@ impl ConditionScope for Scope<'_> {
             ));
         }
         let subject = Subject::new(syntax, scalar, self.schema);
-        Ok(Predicate::in_set(
+        self.select_values(
             scalar.column,
             subject.find_preimage(subject.select_results(test, truth, self)?),
-        ))
+        )
     }
+}
+
+fn reject_subquery(syntax: &Expr) -> Diagnostic {
+    Diagnostic::at(
+        syntax,
+        "a subquery is not supported here: only in FROM, and with IN or EXISTS on patient_id",
+    )
 }
 
 /// Returns whether the outermost operator of `syntax` makes it a condition.
@@ -287,6 +328,7 @@ pub(super) fn is_condition(syntax: &Expr) -> bool {
         | Expr::UnaryOp { op: UnaryOperator::Not, .. }
         | Expr::Between { .. }
         | Expr::In { .. }
+        | Expr::Exists { .. }
         | Expr::AnyOp { .. }
         | Expr::AllOp { .. }
         | Expr::Like { .. }

@@ -14,8 +14,8 @@ pub(super) const DATE_PART_NAMES: &str =
 /// Months and days, which are added in that order.
 #[derive(Default)]
 pub(super) struct Interval {
-    months: i64,
-    days: i64,
+    pub months: i64,
+    pub days: i64,
 }
 
 /// Returns the field that `EXTRACT` calls `name`.

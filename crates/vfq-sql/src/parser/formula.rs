@@ -18,7 +18,7 @@ use super::literal::Literal;
 use super::term::{GroupScope, build_constant};
 
 pub(super) const TERM_FORMS: &str = "a GROUP BY expression, COUNT, SUM, AVG, MIN, MAX, MEDIAN, \
-    QUANTILE_DISC, STDDEV or VARIANCE, or +, -, *, /, CAST, ROUND, NULLIF, COALESCE or CASE on those";
+    QUANTILE_DISC, QUANTILE_CONT, STDDEV or VARIANCE, or +, -, *, /, CAST, ROUND, NULLIF, COALESCE or CASE on those";
 /// The most digits of a decimal.
 const MAX_PRECISION: u8 = 38;
 /// The fractional digits of a double that is cast to `NUMERIC` in [`Dialect::PostgreSql`].
@@ -110,6 +110,12 @@ impl GroupScope<'_> {
     }
 
     fn resolve_call(&self, syntax: &Expr, function: &Function) -> Translation<Term> {
+        if self.names.patients.is_some()
+            && self.outer.is_none()
+            && let Some(term) = self.resolve_relation_aggregate(function)?
+        {
+            return Ok(term);
+        }
         let Call { name, arguments, filter } = Call::parse(function)?;
         match (name.as_str(), &arguments[..], filter) {
             ("round", [Some(number)], None) => self.resolve_round(number, None),
@@ -157,7 +163,25 @@ impl GroupScope<'_> {
         } else {
             Operation::Round
         };
-        self.add_formula(build_operation(operand, digits), cell_type)
+        let result = self.add_formula(build_operation(operand, digits), cell_type)?;
+        if self.has_single_type([operand]) { self.round_to_single(result) } else { Ok(result) }
+    }
+
+    pub fn round_to_single(&self, term: Term) -> Translation<Term> {
+        self.add_formula(Operation::RoundToSingle(term), CellType::Float)
+    }
+
+    /// Returns whether the common type of `terms` is a 32-bit float: one is, and none is a double.
+    pub fn has_single_type(&self, terms: impl IntoIterator<Item = Term>) -> bool {
+        let is_single = |term| {
+            let (scope, origin) = self.find_origin(term);
+            matches!(origin, Term::Formula(index) if matches!(scope.query.borrow().formulas[index].operation, Operation::RoundToSingle(_)))
+        };
+        let mut floats = terms
+            .into_iter()
+            .filter(|&term| self.get_cell_type(term) == CellType::Float)
+            .peekable();
+        floats.peek().is_some() && floats.all(is_single)
     }
 
     fn is_postgres_double(&self, term: Term) -> bool {
@@ -207,10 +231,20 @@ impl GroupScope<'_> {
         operand: &Expr,
         data_type: &DataType,
     ) -> Translation<Term> {
+        if matches!(
+            data_type,
+            DataType::Float(ExactNumberInfo::None) | DataType::Real | DataType::Float4
+        ) {
+            let double = self.resolve_cast(syntax, operand, &DataType::DoublePrecision)?;
+            // PostgreSQL's FLOAT has 64 bits, and DuckDB's 32.
+            let is_double = self.names.dialect == Dialect::PostgreSql
+                && matches!(data_type, DataType::Float(_));
+            return if is_double { Ok(double) } else { self.round_to_single(double) };
+        }
         let (cell_type, max) = parse_number_type(data_type).ok_or_else(|| {
             Diagnostic::unsupported(
                 syntax,
-                "a cast to DOUBLE, DECIMAL(precision, scale), INTEGER or BIGINT",
+                "a cast to DOUBLE, FLOAT, DECIMAL(precision, scale), INTEGER or BIGINT",
             )
         })?;
         // The cast fixes the type of a placeholder, which a description needs.
@@ -270,7 +304,7 @@ impl GroupScope<'_> {
         self.add_arithmetic(syntax, Operator::Multiply, factor, operand)
     }
 
-    fn add_arithmetic(
+    pub fn add_arithmetic(
         &self,
         syntax: &Expr,
         operator: Operator,
@@ -300,10 +334,18 @@ impl GroupScope<'_> {
                 format!("the product has more than {MAX_PRECISION} fractional digits"),
             ));
         }
+        if self.has_single_type([left, right]) {
+            let operation = Operation::Arithmetic(
+                operator,
+                self.round_to_single(left)?,
+                self.round_to_single(right)?,
+            );
+            return self.round_to_single(self.add_formula(operation, cell_type)?);
+        }
         self.add_formula(Operation::Arithmetic(operator, left, right), cell_type)
     }
 
-    fn add_case(
+    pub fn add_case(
         &self,
         syntax: &Expr,
         branches: impl IntoIterator<Item = Translation<(Predicate<HavingColumn>, Term)>>,
@@ -312,7 +354,9 @@ impl GroupScope<'_> {
         let is_null = |term| matches!(term, Term::Formula(index) if self.query.borrow().formulas[index].operation == Operation::Literal(Value::Null));
         let typed = branches.iter().map(|&(_, result)| result).filter(|&result| !is_null(result));
         let cell_type = unify_types(syntax, typed.map(|result| self.get_cell_type(result)))?;
-        self.add_formula(Operation::Case(branches), cell_type)
+        let is_single = self.has_single_type(branches.iter().map(|&(_, result)| result));
+        let result = self.add_formula(Operation::Case(branches), cell_type)?;
+        if is_single { self.round_to_single(result) } else { Ok(result) }
     }
 }
 

@@ -34,6 +34,7 @@ impl Scope<'_> {
             });
         }
         let branches = match strip_parentheses(syntax) {
+            _ if let Some(value) = self.resolve_patient_value(syntax)? => return Ok(value),
             Expr::Case { operand, conditions, else_result, .. } => {
                 let branches = conditions.iter().map(|CaseWhen { condition, result }| {
                     Ok((

@@ -26,7 +26,9 @@ fn format_expression(syntax: &Expr) -> String {
         Expr::Floor { expr, .. } => format!("floor({})", format_expression(expr)),
         Expr::Function(function)
             if function.within_group.is_empty()
-                && let Ok(Call { name, arguments, filter }) = Call::parse(function) =>
+                && function.over.is_none()
+                && let Ok((Call { name, arguments, filter }, is_distinct)) =
+                    Call::parse_aggregate(function) =>
         {
             let arguments: Vec<_> =
                 arguments.into_iter().flatten().map(format_expression).collect();
@@ -39,7 +41,8 @@ fn format_expression(syntax: &Expr) -> String {
             };
             let filter =
                 filter.map(|condition| format!(" FILTER (WHERE {})", format_expression(condition)));
-            format!("{name}({}){}", arguments.join(", "), filter.unwrap_or_default())
+            let quantifier = if is_distinct { "DISTINCT " } else { "" };
+            format!("{name}({quantifier}{}){}", arguments.join(", "), filter.unwrap_or_default())
         }
         other => other.to_string(),
     }

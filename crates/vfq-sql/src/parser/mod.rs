@@ -15,6 +15,7 @@ mod outer_scope;
 mod outer_select;
 mod owner_filter;
 mod parameters;
+mod patients;
 mod pattern;
 mod scalar;
 mod script;

@@ -4,8 +4,12 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use sqlparser::ast::{Expr, Function, Ident, WindowSpec, WindowType};
+use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_plan::query::{HavingColumn, OuterColumn, Output, Rank, RowAggregate, Statistic, Term};
+use vfq_plan::query::{
+    HavingColumn, Operation, OuterColumn, Output, Rank, RowAggregate, ScalarFunction, Statistic,
+    Term,
+};
 use vfq_plan::table::CellType;
 
 use super::aggregate::find_dispersion;
@@ -15,7 +19,7 @@ use super::error::{Diagnostic, Translation};
 use super::term::{GroupScope, build_constant, intern_item};
 
 const FUNCTION_NAMES: &str = "COUNT, SUM, AVG, MIN, MAX, MEDIAN, QUANTILE_CONT, QUANTILE_DISC, \
-    PERCENTILE_CONT, PERCENTILE_DISC, STDDEV, VARIANCE, ROUND, NULLIF or COALESCE in an outer SELECT";
+    PERCENTILE_CONT, PERCENTILE_DISC, STDDEV, VARIANCE, ROUND, NULLIF, COALESCE, LEFT, DATE_TRUNC or a field of a date in an outer SELECT";
 /// The most inputs, aggregates and windows of one `SELECT`.
 const MAX_COLUMN_COUNT: usize = 200;
 
@@ -47,6 +51,19 @@ impl<'a> OuterScope<'a> {
             }
         }
         match syntax {
+            _ if let Some((function, operand)) = scope.names.split_scalar(syntax)? => {
+                let term = scope.resolve_term(operand)?;
+                let cell_type = match (function, scope.get_cell_type(term)) {
+                    (ScalarFunction::Truncate(Level::Prefix(_)), CellType::Text) => CellType::Text,
+                    (ScalarFunction::Truncate(Level::Prefix(_)), _) => {
+                        return Err(Diagnostic::unsupported(operand, "text"));
+                    }
+                    (ScalarFunction::Extract(_), CellType::Date) => CellType::Integer,
+                    (_, CellType::Date) => CellType::Date,
+                    _ => return Err(Diagnostic::unsupported(operand, "a date")),
+                };
+                scope.add_formula(Operation::Apply(function, term), cell_type)
+            }
             Expr::Identifier(name) if !self.is_implicit => self.resolve_name(name),
             Expr::CompoundIdentifier(parts)
                 if let [table, name] = &parts[..]
@@ -196,10 +213,18 @@ impl<'a> OuterScope<'a> {
             .filter
             .map_or(Ok(Predicate::TRUE), |syntax| scope.translate_condition(syntax, true))?;
         let aggregate = RowAggregate { statistic, operand, filter };
+        let keep_precision = |term| match statistic {
+            Statistic::Continuous(_) if scope.has_single_type([operand]) => {
+                scope.round_to_single(term)
+            }
+            _ => Ok(term),
+        };
         let keys = match &function.over {
             None => {
                 self.check_step(scope, function, list_operands(&aggregate, &[]), Step::Aggregate)?;
-                return self.add_column(OuterColumn::Aggregate(aggregate), cell_type);
+                return keep_precision(
+                    self.add_column(OuterColumn::Aggregate(aggregate), cell_type)?,
+                );
             }
             Some(WindowType::WindowSpec(WindowSpec {
                 window_name: None,
@@ -214,7 +239,7 @@ impl<'a> OuterScope<'a> {
         };
         let keys = keys.collect::<Translation<Vec<_>>>()?;
         self.check_step(scope, function, list_operands(&aggregate, &keys), Step::Window)?;
-        self.add_column(OuterColumn::Window(aggregate, keys), cell_type)
+        keep_precision(self.add_column(OuterColumn::Window(aggregate, keys), cell_type)?)
     }
 }
 

@@ -10,6 +10,7 @@ use super::condition::ConditionScope;
 use super::error::{Diagnostic, Translation};
 use super::heading::derive_heading;
 use super::outer_scope::{OuterScope, Step, list_condition_terms};
+use super::patients::Context;
 use super::scalar::{Alias, Scope, strip_parentheses};
 use super::select::{find_position, parse_item, translate_order_and_limit, translate_query};
 use super::term::GroupScope;
@@ -27,7 +28,11 @@ pub(super) fn translate_statement(
     tokens: &[TokenWithSpan],
     names: Scope,
 ) -> Translation<Query> {
-    let selects = list_selects(syntax, tokens)?;
+    let context = Context::new(tokens, &names);
+    let (selects, names) = match &context {
+        Some(context) => context.list_selects(syntax, &names)?,
+        None => (list_selects(syntax, tokens)?, names),
+    };
     translate_query(&selects[0], tokens, names, &|innermost| {
         if innermost.window_outputs.borrow().is_empty() {
             translate_selects(&selects[1..], tokens, innermost)

@@ -42,13 +42,17 @@ impl ConditionScope for OwnerScope<'_> {
         Ok(if filter.is_false() { Predicate::TRUE } else { remove_attribute_tests(&filter) })
     }
 
+    fn translate_subquery(&self, _: &Expr, _: bool) -> Translation<Predicate<OwnerColumn>> {
+        Ok(Predicate::TRUE)
+    }
+
     fn translate_constant(&self, _: bool) -> Predicate<OwnerColumn> {
         Predicate::TRUE
     }
 }
 
 /// Replaces each test of an attribute by TRUE. A predicate has no negation, so this only widens it.
-fn remove_attribute_tests(filter: &Predicate<QueryColumn>) -> Predicate<OwnerColumn> {
+pub(super) fn remove_attribute_tests(filter: &Predicate<QueryColumn>) -> Predicate<OwnerColumn> {
     let owner_filter = filter.substitute(&mut |column, set| {
         Some(match column {
             QueryColumn::Owner(column) => Predicate::In(column, set.clone()),

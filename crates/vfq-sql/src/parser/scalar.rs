@@ -2,10 +2,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use rust_decimal::Decimal;
 use sqlparser::ast::{
-    BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, Function, Ident,
+    BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, Ident,
 };
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::AttributeId;
@@ -23,6 +24,7 @@ use super::date::{DATE_PART_NAMES, find_date_part, is_one_day};
 use super::description::ParameterTypes;
 use super::error::{Diagnostic, Translation};
 use super::literal::{Literal, scale_number};
+use super::patients::{KEY_USES, PatientScope};
 use super::spelling::LiteralRules;
 use super::suggestion::describe_unknown_column;
 
@@ -46,11 +48,11 @@ pub(super) struct Scope<'a> {
     /// The aliases of the outputs resolved so far.
     pub aliases: Vec<Alias>,
     /// The number of tests so far of a function that is not monotonic.
-    pub recurring_field_tests: Cell<usize>,
+    pub recurring_field_tests: Rc<Cell<usize>>,
     /// The number of references so far to a column, or to an alias that depends on one.
     pub column_reference_count: Cell<usize>,
     /// The announced attributes whose names were resolved so far.
-    pub announced_attributes: RefCell<BTreeSet<AttributeId>>,
+    pub announced_attributes: Rc<RefCell<BTreeSet<AttributeId>>>,
     /// How quotients and averages are rounded.
     pub dialect: Dialect,
     /// What literals mean.
@@ -61,9 +63,11 @@ pub(super) struct Scope<'a> {
     /// Whether SQLAlchemy wrote the statement, so that `/` on integers is meant to truncate.
     pub is_from_sqlalchemy: bool,
     /// The literals that were compared with owner columns so far.
-    pub owner_literals: RefCell<BTreeSet<OwnerLiteral>>,
+    pub owner_literals: Rc<RefCell<BTreeSet<OwnerLiteral>>>,
     /// Present only while a statement with placeholders is described.
     pub parameter_types: Option<&'a ParameterTypes>,
+    /// Present if the statement names the patient key. Its relation then replaces `table_name`.
+    pub patients: Option<PatientScope<'a>>,
 }
 
 impl<'a> Scope<'a> {
@@ -73,14 +77,15 @@ impl<'a> Scope<'a> {
             table_name: "",
             dialect: Dialect::default(),
             aliases: Vec::new(),
-            recurring_field_tests: Cell::default(),
+            recurring_field_tests: Rc::default(),
             column_reference_count: Cell::default(),
-            announced_attributes: RefCell::default(),
+            announced_attributes: Rc::default(),
             literal_rules: LiteralRules::Normalized,
             is_legacy: false,
             is_from_sqlalchemy: false,
-            owner_literals: RefCell::default(),
+            owner_literals: Rc::default(),
             parameter_types: None,
+            patients: None,
         }
     }
 
@@ -90,11 +95,28 @@ impl<'a> Scope<'a> {
         Self { table_name, dialect, is_from_sqlalchemy, parameter_types, ..Self::new(self.schema) }
     }
 
+    /// Returns the scope of another `SELECT` on `records` in the same statement.
+    pub fn create_patient_scope(&self, patients: PatientScope<'a>) -> Self {
+        Self {
+            patients: Some(patients),
+            recurring_field_tests: self.recurring_field_tests.clone(),
+            announced_attributes: self.announced_attributes.clone(),
+            owner_literals: self.owner_literals.clone(),
+            ..self.create_outer_scope("")
+        }
+    }
+
     /// Resolves `syntax`. A column takes precedence over an alias with its name.
     pub fn resolve_scalar(&self, syntax: &Expr) -> Translation<Scalar> {
         let reject_form = || Diagnostic::unsupported(syntax, SCALAR_FORMS).outside_rows();
         match syntax {
             Expr::Nested(inner) => self.resolve_scalar(inner),
+            _ if let Some(value) = self.resolve_patient_value(syntax)? => {
+                value.as_scalar().ok_or_else(reject_form)
+            }
+            Expr::CompoundIdentifier(_) if self.patients.is_some() => {
+                Err(Diagnostic::at(syntax, format!("no table has the column {syntax}")))
+            }
             Expr::Identifier(name) => self.resolve_name(name).or_else(|error| {
                 let output = self.find_alias(syntax).ok_or(error)?;
                 output.and_then(GroupExpression::as_scalar).ok_or_else(reject_form)
@@ -105,14 +127,18 @@ impl<'a> Scope<'a> {
             {
                 self.resolve_name(name)
             }
-            Expr::Function(function) => self.resolve_function(function)?.ok_or_else(reject_form),
-            Expr::Extract { field, syntax: _, expr } => {
-                let part = find_date_part(field.to_string().trim_matches('\''));
-                self.resolve_field(
-                    part.ok_or_else(|| Diagnostic::unsupported(syntax, DATE_PART_NAMES))?,
-                    expr,
-                )
+            _ if let Some((function, operand)) = self.split_scalar(syntax)? => {
+                let column = match function {
+                    ScalarFunction::Truncate(Level::Prefix(_)) => self.resolve_column(
+                        operand,
+                        "a code or category column",
+                        ValueType::is_text,
+                    ),
+                    _ => self.resolve_date_column(operand),
+                };
+                Ok(Scalar { column: column?, function })
             }
+            Expr::Function(function) => Call::parse(function).and(Err(reject_form())),
             Expr::BinaryOp { left, op: BinaryOperator::Multiply, right } => self
                 .resolve_bucket(left, right)?
                 .or(self.resolve_bucket(right, left)?)
@@ -129,9 +155,10 @@ impl<'a> Scope<'a> {
                 let is_date = |scalar: &Scalar| scalar.get_cell_type(self.schema) == CellType::Date;
                 Some(self.resolve_scalar(expr)?).filter(is_date).ok_or_else(reject_form)
             }
-            Expr::Subquery(_) | Expr::Exists { .. } => {
-                Err(Diagnostic::at(syntax, "a subquery is supported only in FROM"))
-            }
+            Expr::Subquery(_) | Expr::Exists { .. } => Err(Diagnostic::at(
+                syntax,
+                "a subquery is supported only in FROM, and in a condition on patient_id",
+            )),
             _ => Err(reject_form()),
         }
     }
@@ -152,7 +179,12 @@ impl<'a> Scope<'a> {
 
     fn resolve_name(&self, identifier: &Ident) -> Translation<Scalar> {
         let name = identifier.value.to_ascii_lowercase();
-        if let Some(column) = QueryColumn::find(self.schema, &name) {
+        if self.patients.is_some() {
+            return Err(self.reject_patient_name(identifier));
+        } else if let Some(column) = QueryColumn::find(self.schema, &name) {
+            if *column.get_type(self.schema) == ValueType::PatientKey {
+                return Err(Diagnostic::with_span(identifier.span, KEY_USES));
+            }
             let announced = column.attribute().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
             self.announced_attributes.borrow_mut().extend(announced);
             self.column_reference_count.update(|count| count + 1);
@@ -193,27 +225,38 @@ impl<'a> Scope<'a> {
         })
     }
 
-    /// Returns `None` if `function` is not a function of one column.
-    fn resolve_function(&self, function: &Function) -> Translation<Option<Scalar>> {
-        let Call { name, arguments, filter: None } = Call::parse(function)? else {
-            return Ok(None);
-        };
-        let scalar = match (name.as_str(), &arguments[..]) {
-            ("left", [Some(text), Some(length)]) => self.resolve_prefix(text, length),
-            ("date_trunc", [Some(unit), Some(date)]) => self.resolve_period(unit, date),
-            ("date_part", [Some(name), Some(date)]) => {
-                let part = self.parse_date_part(name)?;
-                self.resolve_field(
-                    part.ok_or_else(|| Diagnostic::unsupported(*name, DATE_PART_NAMES))?,
-                    date,
-                )
+    /// Returns the function and the operand of `syntax`, if it is a function of a text or a date.
+    pub fn split_scalar<'b>(
+        &self,
+        syntax: &'b Expr,
+    ) -> Translation<Option<(ScalarFunction, &'b Expr)>> {
+        let (call, is_distinct) = match syntax {
+            Expr::Extract { field, syntax: _, expr } => {
+                let part = find_date_part(field.to_string().trim_matches('\''));
+                let part = part.ok_or_else(|| Diagnostic::unsupported(syntax, DATE_PART_NAMES))?;
+                return Ok(Some((ScalarFunction::Extract(part), expr)));
             }
-            (name, [Some(date)]) if let Some(part) = find_date_part(name) => {
-                self.resolve_field(part, date)
-            }
+            Expr::Function(function) if function.over.is_none() => Call::parse_aggregate(function)?,
             _ => return Ok(None),
         };
-        scalar.map(Some)
+        Ok(match (call.name.as_str(), &call.arguments[..]) {
+            _ if is_distinct || call.filter.is_some() => None,
+            ("left", &[Some(text), Some(length)]) => Some((self.parse_prefix(length)?, text)),
+            ("date_trunc", &[Some(unit), Some(date)]) => Some((self.parse_period(unit)?, date)),
+            ("date_part", &[Some(name), Some(date)]) => {
+                let part = self.parse_date_part(name)?;
+                Some((
+                    ScalarFunction::Extract(
+                        part.ok_or_else(|| Diagnostic::unsupported(name, DATE_PART_NAMES))?,
+                    ),
+                    date,
+                ))
+            }
+            (name, &[Some(date)]) => {
+                find_date_part(name).map(|part| (ScalarFunction::Extract(part), date))
+            }
+            _ => None,
+        })
     }
 
     /// Parses a function's literal argument. In a description, a placeholder gets `cell_type` and
@@ -232,19 +275,18 @@ impl<'a> Scope<'a> {
         }))
     }
 
-    fn resolve_prefix(&self, text: &Expr, length_syntax: &Expr) -> Translation<Scalar> {
-        let column = self.resolve_column(text, "a code or category column", ValueType::is_text)?;
+    fn parse_prefix(&self, length_syntax: &Expr) -> Translation<ScalarFunction> {
         let length = match self.parse_argument(length_syntax, CellType::Integer)? {
             Some(Literal::Number(length)) if length.is_integer() && length >= Decimal::ONE => {
                 length.try_into().unwrap_or(u8::MAX)
             }
             _ => return Err(Diagnostic::unsupported(length_syntax, "a positive whole number")),
         };
-        Ok(Scalar::new(column, Level::Prefix(length)))
+        Ok(ScalarFunction::Truncate(Level::Prefix(length)))
     }
 
-    fn resolve_period(&self, unit: &Expr, date: &Expr) -> Translation<Scalar> {
-        let function = match self.parse_date_part(unit)? {
+    fn parse_period(&self, unit: &Expr) -> Translation<ScalarFunction> {
+        Ok(match self.parse_date_part(unit)? {
             Some(DatePart::Year) => ScalarFunction::Truncate(Level::Year),
             Some(DatePart::Quarter) => ScalarFunction::Truncate(Level::Quarter),
             Some(DatePart::Month) => ScalarFunction::Truncate(Level::Month),
@@ -256,8 +298,7 @@ impl<'a> Scope<'a> {
                     "'year', 'quarter', 'month', 'week' or 'day'",
                 ));
             }
-        };
-        Ok(Scalar { column: self.resolve_date_column(date)?, function })
+        })
     }
 
     /// Resolves `monday - 1`, or returns `None` unless `monday` is `DATE_TRUNC('week', date + 1)`.
@@ -285,18 +326,11 @@ impl<'a> Scope<'a> {
         }
     }
 
-    fn resolve_field(&self, part: DatePart, date: &Expr) -> Translation<Scalar> {
-        Ok(Scalar {
-            column: self.resolve_date_column(date)?,
-            function: ScalarFunction::Extract(part),
-        })
-    }
-
     fn resolve_date_column(&self, syntax: &Expr) -> Translation<QueryColumn> {
         self.resolve_column(syntax, "a date column", |value_type| *value_type == ValueType::Date)
     }
 
-    fn parse_date_part(&self, syntax: &Expr) -> Translation<Option<DatePart>> {
+    pub fn parse_date_part(&self, syntax: &Expr) -> Translation<Option<DatePart>> {
         let Some(Literal::Text(name)) = self.parse_argument(syntax, CellType::Text)? else {
             return Ok(None);
         };

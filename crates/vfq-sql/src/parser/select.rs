@@ -15,7 +15,7 @@ use super::condition::ConditionScope;
 use super::error::{Diagnostic, Translation};
 use super::heading::derive_heading;
 use super::literal::Literal;
-use super::owner_filter::translate_owner_filter;
+use super::owner_filter::{remove_attribute_tests, translate_owner_filter};
 use super::scalar::{Alias, Scope, strip_parentheses};
 use super::term::{GroupScope, build_constant, intern_item};
 
@@ -76,9 +76,15 @@ pub(super) fn translate_query(
     {
         return Err(Diagnostic::new("row selection is not supported: select an aggregate"));
     }
-    if let Some(condition) = &select.selection {
+    if let Some(condition) = names.find_own_selection(select.selection.as_ref()) {
         query.filter = names.translate_filter(condition)?;
         query.owner_filter = translate_owner_filter(condition, &query.filter, &names)?;
+    }
+    if names.patients.is_some() {
+        names.complete_patient_query(&mut query)?;
+        if !query.filter.is_false() {
+            query.owner_filter = remove_attribute_tests(&query.filter);
+        }
     }
     query.owner_literals = names.owner_literals.take();
     query.announced_attributes = names.announced_attributes.take();

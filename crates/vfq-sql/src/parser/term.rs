@@ -158,7 +158,7 @@ impl<'a> GroupScope<'a> {
     }
 
     /// Returns the innermost scope with a term among whose values are all those of `term`.
-    fn find_origin(&self, term: Term) -> (&GroupScope<'a>, Term) {
+    pub fn find_origin(&self, term: Term) -> (&GroupScope<'a>, Term) {
         match self.outer.as_ref().and_then(|outer| outer.find_source(self, term)) {
             Some((scope, source)) => scope.find_origin(source),
             None => (self, term),
@@ -231,16 +231,19 @@ impl<'a> GroupScope<'a> {
         test: Test,
         truth: bool,
     ) -> Translation<Predicate<HavingColumn>> {
-        let left = self.resolve_term(subject)?;
+        let mut left = self.resolve_term(subject)?;
         let (right, signs) = match test {
             Test::IsNull => (left, select_nulls(truth)),
             Test::Compare(orderings, other) => {
-                let right = match Literal::parse(other)? {
+                let mut right = match Literal::parse(other)? {
                     Some(Literal::Null) => return Ok(Predicate::FALSE),
                     Some(Literal::Number(number)) => build_constant(number),
                     _ => self.resolve_term(other)?,
                 };
                 unify_types(other, [left, right].into_iter().map(|term| self.get_cell_type(term)))?;
+                if self.has_single_type([left, right]) {
+                    (left, right) = (self.round_to_single(left)?, self.round_to_single(right)?);
+                }
                 (
                     right,
                     select_orderings(Position { start: 0.into(), end: 1.into() }, orderings, truth),

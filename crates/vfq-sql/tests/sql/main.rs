@@ -8,5 +8,6 @@ mod network;
 mod outer;
 mod parameters;
 mod parser;
+mod patients;
 mod planner;
 mod syntax;

@@ -104,7 +104,6 @@ fn errors_name_the_construct_and_point_at_it() {
         ("SELECT QUANTILE_DISC(age, ^50) FROM records", "from 0 to 1"),
         ("SELECT SUM(^CASE WHEN age > 1 THEN 1 END) FROM records", "FILTER (WHERE"),
         ("SELECT ^COUNT(*) % 2 FROM records", "operator %"),
-        ("SELECT ^COUNT(*)::FLOAT FROM records", "DOUBLE"),
         ("SELECT COUNT(*) + ^MIN(sex) FROM records", "a number"),
         ("SELECT COUNT(*) + ^age FROM records", "row selection"),
         ("SELECT CASE WHEN ^age > 1 THEN 1 END FROM records GROUP BY sex", "row selection"),

@@ -130,7 +130,7 @@ impl AcceptedStatement {
         let Evaluation { table, cell_indexes, extreme_indexes } =
             self.plan.evaluate_summaries(&groups);
         let needs_refinement = matches!(table, Err(EvaluationError::NeedsRefinement(_)));
-        let has_overflow = matches!(table, Err(EvaluationError::Overflow));
+        let has_overflow = table.is_err() && !needs_refinement;
         let table = table
             .map_err(|error| AnswerError::Evaluation { sql: self.statement.sql.clone(), error });
         if max_unproved_share == PROVE_NONE
@@ -163,7 +163,7 @@ impl AcceptedStatement {
                 .with_patients(&self.plan.row_scans[index].scan, summary);
             let extreme_rule =
                 ProofRule::for_extremes(summary, &extreme_indexes[index], max_unproved_share);
-            // Like an extreme, an overflow can rest on one false record.
+            // Like an extreme, an overflow or a failed check can rest on one false record.
             let overflow_rule = has_overflow
                 .then(|| ProofRule::for_extremes(summary, cells, max_unproved_share))
                 .flatten();

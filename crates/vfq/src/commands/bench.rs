@@ -36,7 +36,7 @@ pub struct BenchCommand {
     /// Seconds of load to send before measuring
     #[arg(long, value_name = "SECONDS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=86_400))]
     warm_up: u64,
-    /// The classes to generate
+    /// The classes to generate. Two more count people: patients and cohorts
     #[arg(long, value_delimiter = ',', default_values_t = QueryClass::ALL.to_vec())]
     classes: Vec<QueryClass>,
     /// The seed of the generated workload

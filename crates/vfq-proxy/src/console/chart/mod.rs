@@ -204,8 +204,8 @@ fn list_notes(
     }
     let cell_count = table.masked_cells().iter().filter(|cell| cell.1 == measure_index).count();
     if let Some(masking) = table.masking.as_ref().filter(|_| cell_count > 0) {
-        let limit = masking.min_cell_count;
-        notes.push(format!("Masked cells of fewer than {limit} records, not drawn: {cell_count}."));
+        let (limit, unit) = (masking.min_cell_count, masking.get_unit());
+        notes.push(format!("Masked cells of fewer than {limit} {unit}, not drawn: {cell_count}."));
     }
     if let row_count @ 1.. = table.claimed_rows.len() {
         notes.push(format!("Rows that are only their owner's own claim: {row_count}."));

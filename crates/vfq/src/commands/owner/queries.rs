@@ -5,7 +5,7 @@ use std::io;
 use chrono::{DateTime, NaiveDate, NaiveTime, SecondsFormat, Utc};
 use vfq_owner::{CHALLENGER, LoggedQuery, fetch_member_names, read_query_log};
 use vfq_report::escape_for_spreadsheet;
-use vfq_sql::describe_view;
+use vfq_sql::{describe_scan, describe_view};
 
 use super::{ConfigArgument, classify_error};
 use crate::exit::CommandResult;
@@ -80,9 +80,15 @@ fn format_query(time: DateTime<Utc>, analyst_name: &str, query: &LoggedQuery) ->
         escape_for_spreadsheet(&escape_for_terminal(analyst_name)).into_owned(),
         query.version.to_string(),
         query.refusal.map_or("answered".to_owned(), |reason| format!("refused: {reason:?}")),
-        query.build_definition().map_or(String::new(), |(definition, schema)| {
-            let parts = [vec![describe_view(&definition, &schema)], query.describe_other_groups()];
-            escape_for_terminal(&parts.concat().join(" -- also by "))
-        }),
+        escape_for_terminal(&describe_request(query).unwrap_or_default()),
     ]
+}
+
+fn describe_request(query: &LoggedQuery) -> Option<String> {
+    if let Some((scan, schema)) = query.build_patient_scan() {
+        return Some(describe_scan(&scan, &schema));
+    }
+    let (definition, schema) = query.build_definition()?;
+    let parts = [vec![describe_view(&definition, &schema)], query.describe_other_groups()];
+    Some(parts.concat().join(" -- also by "))
 }

@@ -148,8 +148,7 @@ fn start_cluster(seed: u64, columns: &[Column], rng: &mut impl Rng) -> TestClust
         "--owners {SIMULATED_OWNER_COUNT} --registry-nodes 1 --seed {seed}"
     ));
     cluster.run_cluster_command("add-owner edge").assert_success();
-    let [config, rows, answer, export] =
-        ["edge.toml", "edge.csv", "all.answer", "export.csv"].map(|name| cluster.get_path(name));
+    let [config, rows] = ["edge.toml", "edge.csv"].map(|name| cluster.get_path(name));
     for column in columns {
         if let Origin::Announcement(flags) = column.origin {
             let command = ["owner", "announce", "--config", &config, column.name];
@@ -159,12 +158,23 @@ fn start_cluster(seed: u64, columns: &[Column], rng: &mut impl Rng) -> TestClust
     write_random_rows(&rows, columns, 1_000, rng);
     run_vfq(["owner", "ingest", "--sentinel-dates=keep", "--config", &config, &rows])
         .assert_success();
+    export_rows(&cluster);
+    cluster
+}
+
+/// Writes the rows of all owners to `export.csv`.
+fn export_rows(cluster: &TestCluster) {
+    let [answer, export] = ["all.answer", "export.csv"].map(|name| cluster.get_path(name));
     let flags = ["--min-coverage", "1", "--save", &answer];
     cluster.run_query(&flags, "SELECT COUNT(*) FROM records").assert_success();
     cluster
         .run_cluster_command(&format!("export --answer {answer} --output {export}"))
         .assert_success();
-    cluster
+}
+
+/// Returns cases whose statements DuckDB runs unchanged.
+fn build_cases(statements: impl Iterator<Item = String>) -> Vec<Case> {
+    statements.map(|sql| Case { duckdb_sql: sql.clone(), sql }).collect()
 }
 
 async fn run_statements(

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use super::*;
 
 /// Dispersions and sums of doubles depend on the order of their terms.
-const TOLERANCE: f64 = 1e-9;
+pub const TOLERANCE: f64 = 1e-9;
 
 const ANALYSES: &[&str] = &[
     "SELECT LEFT(drug_code, 1) AS class, STDDEV(days_supply), VAR_POP(age) FILTER (WHERE sex = 'F'),
@@ -43,7 +43,7 @@ async fn outer_selects_match_duckdb() {
     let generated =
         (0..read_setting("VFQ_TEST_STATEMENT_COUNT").unwrap_or(60)).map(|_| generate_sql(rng));
     let statements = generated.chain(ANALYSES.iter().map(ToString::to_string));
-    let cases = Vec::from_iter(statements.map(|sql| Case { duckdb_sql: sql.clone(), sql }));
+    let cases = build_cases(statements);
     let results = run_statements(&cluster, &cases).await;
     let reference_sqls = cases.iter().map(|case| case.sql.replace("FROM records", "FROM exported"));
     let expected_results = run_duckdb(&cluster, reference_sqls);
@@ -116,6 +116,6 @@ fn generate_condition(rng: &mut ChaCha8Rng) -> &'static str {
     choose(rng, &conditions)
 }
 
-fn choose<'a>(rng: &mut ChaCha8Rng, items: &[&'a str]) -> &'a str {
+pub fn choose<'a>(rng: &mut ChaCha8Rng, items: &[&'a str]) -> &'a str {
     items.choose(rng).unwrap()
 }

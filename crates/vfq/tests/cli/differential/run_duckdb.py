@@ -10,6 +10,7 @@ import duckdb
 TYPE_NAMES = {
     "BIGINT": "integer",
     "DOUBLE": "float",
+    "FLOAT": "float",
     "HUGEINT": "integer",
     "TIMESTAMP": "date",
     "VARCHAR": "text",

@@ -1,0 +1,141 @@
+//! The further limits on a scan that selects or groups patients by their other rows.
+//!
+//! Such a cohort can be one person, whose history a fine grouping would list. The limits do not
+//! prevent differencing between statements.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::base_schema::AGE;
+use vfq_core::level::Level;
+use vfq_core::predicate::Predicate;
+use vfq_core::row_scan::{Partition, PatientAggregate, RowGrouping, RowScan, Window};
+use vfq_core::schema::{Attribute, CodeSystem, Domain, ValueType};
+use vfq_core::value_set::ValueSet;
+
+use crate::narrowing::{SINGLE_AGE, SINGLE_DAY, get_flag, list_ranges, narrows_to};
+
+const MAX_GROUPING_COUNT: usize = 2;
+const MIN_WINDOW_DAYS: i64 = 7;
+/// The length of an ICD category, and of an ATC chemical subgroup.
+const MAX_PREFIX_LENGTHS: [u8; 2] = [3, 5];
+/// The most classes of codes. A statement can count as many with `FILTER`.
+const MAX_CODE_CLASSES: usize = 32;
+
+/// A scan of a cohort exceeds a limit.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum CohortError {
+    #[error("has at most {MAX_GROUPING_COUNT} groupings, not {grouping_count}")]
+    TooManyGroupings { grouping_count: usize },
+    #[error(
+        "groups {attribute} only by a prefix, such as LEFT(diagnosis_code, 3) or LEFT(drug_code, 5), \
+         or by a CASE of at most {MAX_CODE_CLASSES} classes"
+    )]
+    ExactCodes { attribute: String },
+    #[error("cannot filter or group by a single day: use weeks, months or a range")]
+    SingleDay,
+    #[error("cannot filter or group by a single year of age, or sum ages: use bands")]
+    SingleAge,
+    #[error("has windows of at least {MIN_WINDOW_DAYS} days, not {day_count}")]
+    ShortWindow { day_count: i64 },
+}
+
+/// Returns whether `scan` selects or groups patients by their other rows.
+pub fn has_cohort(scan: &RowScan) -> bool {
+    scan.list_filters().count() > 1
+}
+
+/// Checks a valid `scan`. Only one that [`has_cohort`] can fail.
+pub(crate) fn check_cohort(scan: &RowScan, schema: &[Attribute]) -> Result<(), CohortError> {
+    let Some(patients) = scan.patients.as_ref().filter(|_| has_cohort(scan)) else { return Ok(()) };
+    // One `CASE` on several subqueries groups by a flag for each.
+    let is_flag = |grouping: &&RowGrouping| {
+        count_classes(&grouping.partition).is_some_and(|count| count <= 2)
+    };
+    let flag_count = patients.groups.iter().filter(is_flag).count();
+    let grouping_count = scan.count_groupings() - flag_count.saturating_sub(1);
+    if grouping_count > MAX_GROUPING_COUNT {
+        return Err(CohortError::TooManyGroupings { grouping_count });
+    }
+    if let Some(grouping) = scan.groups.iter().find(|grouping| lists_codes(grouping, schema)) {
+        return Err(CohortError::ExactCodes {
+            attribute: schema[grouping.attribute.index()].name.clone(),
+        });
+    }
+    // The rows of the index date give its month, or the patient's age then.
+    let reads_index_rows = scan
+        .filter
+        .columns()
+        .into_iter()
+        .chain(scan.groups.iter().map(|grouping| grouping.attribute))
+        .all(|id| {
+            !matches!(schema[id.index()].value_type, ValueType::Code { .. })
+                || patients.index_filter.as_ref().is_some_and(|index_filter| {
+                    index_filter.project(id) == scan.filter.project(id)
+                        && index_filter.columns().contains(&id)
+                })
+        });
+    let outer_window = patients
+        .window
+        .filter(|&window| !(reads_index_rows && window == Window { first_day: 0, last_day: 0 }));
+    let windows =
+        patients.subqueries.iter().filter_map(|subquery| subquery.window).chain(outer_window);
+    let day_counts = windows.map(|window| window.last_day - window.first_day + 1);
+    if let Some(day_count) = day_counts.min().filter(|&day_count| day_count < MIN_WINDOW_DAYS) {
+        return Err(CohortError::ShortWindow { day_count });
+    }
+    let sums_ages =
+        patients.subqueries.iter().any(|subquery| subquery.aggregate == PatientAggregate::Sum(AGE));
+    match [SINGLE_DAY, SINGLE_AGE].map(|flag| isolates_value(scan, schema, flag)) {
+        [true, _] => Err(CohortError::SingleDay),
+        [_, is_single_age] if is_single_age || sums_ages => Err(CohortError::SingleAge),
+        _ => Ok(()),
+    }
+}
+
+fn count_classes(partition: &Partition) -> Option<usize> {
+    let Partition::Classes(classes) = partition else { return None };
+    Some(BTreeSet::from_iter(&classes.classes).len())
+}
+
+fn lists_codes(RowGrouping { attribute, partition }: &RowGrouping, schema: &[Attribute]) -> bool {
+    let ValueType::Code { system, .. } = schema[attribute.index()].value_type else { return false };
+    match (partition, system) {
+        (&Partition::Level(Level::Prefix(length)), CodeSystem::Icd10) => {
+            length > MAX_PREFIX_LENGTHS[0]
+        }
+        (&Partition::Level(Level::Prefix(length)), _) => length > MAX_PREFIX_LENGTHS[1],
+        _ => count_classes(partition).is_none_or(|count| count > MAX_CODE_CLASSES),
+    }
+}
+
+/// Returns whether one filter of `scan`, or the intersection or the difference of two, leaves a
+/// single value of an attribute with `flag`. That is how `MIN(service_date) = day` is spelled.
+fn isolates_value(scan: &RowScan, schema: &[Attribute], flag: u8) -> bool {
+    let mut outer = RowScan::new(scan.filter.clone(), scan.groups.clone(), Vec::new());
+    // The last band stands for all the oldest people, although it has one age.
+    let has_age_bands = |grouping: &RowGrouping| {
+        grouping.attribute == AGE
+            && matches!(grouping.partition, Partition::Level(Level::Bucket(_)))
+    };
+    if let Domain::Integers { max, .. } = schema[AGE.index()].value_type.domain()
+        && scan.groups.iter().any(has_age_bands)
+    {
+        outer.filter = Predicate::and([
+            outer.filter,
+            Predicate::In(AGE, ValueSet::single(max.into()).complement()),
+        ]);
+    }
+    let subqueries = scan
+        .list_filters()
+        .skip(1)
+        .map(|filter| RowScan::new(filter.clone(), Vec::new(), Vec::new()));
+    let mut attributes = scan.attributes().into_iter().filter(|&id| get_flag(id, schema) == flag);
+    [outer].into_iter().chain(subqueries).any(|part| narrows_to(&part, schema, flag))
+        || attributes.any(|id| {
+            let sets = Vec::from_iter(scan.list_filters().filter(|filter| filter.columns().contains(&id)).map(|filter| filter.project(id)));
+            let is_single = |set: ValueSet| matches!(&list_ranges(&set, &schema[id.index()].value_type.domain())[..], [range] if range.end - range.start == 1);
+            sets.iter().any(|left| sets.iter().any(|right| is_single(left.intersection(right)) || is_single(left.intersection(&right.complement()))))
+        })
+}

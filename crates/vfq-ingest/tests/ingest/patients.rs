@@ -1,0 +1,60 @@
+//! Patient keys.
+
+use std::collections::BTreeSet;
+
+use parquet::data_type::{DoubleType, Int64Type};
+
+use crate::parquet::convert_value;
+use crate::support::*;
+
+const FLAGS: &str = "--map patient_id=patient_id";
+
+fn load_key(identifier: &str) -> Result<String, String> {
+    load_values(format!("patient_id\tsex\n{identifier}\t\n"), FLAGS).map(|rows| rows.concat())
+}
+
+#[test]
+fn spellings_of_an_identifier_have_one_key() {
+    // Owners store keys, so this value must never change.
+    let expected = "212123667361998";
+    for spelling in [
+        "1234567",
+        "001234567",
+        " 1234567 ",
+        "1234567.0",
+        "1,234,567",
+        "1.234.567,00",
+        "=\"01234567\"",
+    ] {
+        assert_eq!(load_key(spelling).as_deref(), Ok(expected), "{spelling}");
+    }
+    for line in [
+        r#"{"patient_id": 1234567}"#,
+        r#"{"patient_id": 1234567.0}"#,
+        r#"{"patient_id": "1234567"}"#,
+    ] {
+        assert_eq!(load_values(line, FLAGS).unwrap(), [expected], "{line}");
+    }
+    assert_eq!(convert_value::<Int64Type>("int64 patient_id", 1_234_567, FLAGS), expected);
+    assert_eq!(convert_value::<DoubleType>("double patient_id", 1_234_567.0, FLAGS), expected);
+    assert_eq!(load_key("ab-12"), load_key("AB-12"));
+}
+
+#[test]
+fn different_identifiers_have_different_keys() {
+    let identifiers = ["0", "1", "10", "1.1", "1.10", "11", "A1", "A01", "A-1", "12,34", "1234"];
+    let keys = BTreeSet::from_iter(identifiers.map(|identifier| load_key(identifier).unwrap()));
+    assert_eq!(keys.len(), identifiers.len());
+    assert!(!keys.contains("") && !keys.contains("0"));
+    assert_eq!(load_key("NULL").as_deref(), Ok(""));
+}
+
+#[test]
+fn damaged_identifier_is_an_error_that_omits_it() {
+    for rows in
+        ["4.17417E+11,F", "41741741741741741.0,F", "0417,F\n417,F", "a417,F\nA417,F", "417\u{1}7,F"]
+    {
+        let message = load_values(format!("patient_id,sex\n{rows}\n"), FLAGS).unwrap_err();
+        assert!(message.contains("patient_id") && !message.contains("417"), "{message}");
+    }
+}

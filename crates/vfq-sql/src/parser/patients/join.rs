@@ -1,0 +1,229 @@
+//! Translates `FROM`, with its joins on the patient key.
+//!
+//! A scan reads one record at a time. So the first table with columns of records supplies that
+//! record, and any other one only says whether the patient has a matching row.
+
+use sqlparser::ast::{self, BinaryOperator, Expr, JoinConstraint, JoinOperator};
+use vfq_core::predicate::Predicate;
+use vfq_plan::query::GroupExpression;
+
+use super::relation::{Source, is_owner_id};
+use super::{Column, Filter, NamedColumn, Relation};
+use crate::parser::error::{Diagnostic, Translation};
+use crate::parser::scalar::{Scope, strip_parentheses};
+
+const JOIN_FORMS: &str =
+    "JOIN or LEFT JOIN of subqueries on records, with an equality of patient_id";
+
+impl<'a> Scope<'a> {
+    /// Returns the meaning of the `FROM` clause of `select`, and its name if it is one table.
+    pub(super) fn translate_from(
+        &self,
+        select: &'a ast::Select,
+    ) -> Translation<(Source<'a>, &'a str)> {
+        let mut tables = Vec::new();
+        for item in &select.from {
+            tables.push((&item.relation, &JoinConstraint::None, false));
+            for join in &item.joins {
+                use JoinOperator::{CrossJoin, Inner, Join, Left, LeftOuter};
+                tables.push(match &join.join_operator {
+                    Join(constraint) | Inner(constraint) | CrossJoin(constraint) => {
+                        (&join.relation, constraint, false)
+                    }
+                    Left(constraint) | LeftOuter(constraint) => (&join.relation, constraint, true),
+                    _ => return Err(Diagnostic::unsupported(join, JOIN_FORMS)),
+                });
+            }
+        }
+        match tables[..] {
+            [] => {
+                return Err(Diagnostic::new(
+                    "the statement needs FROM records; count several cohorts with FILTER (WHERE patient_id IN (subquery))",
+                ));
+            }
+            [(table, ..)] => return self.translate_table(table),
+            _ => {}
+        }
+        let context = self.get_context();
+        let mut joined = Relation::new(Vec::new(), Predicate::TRUE, Some(Vec::new()));
+        let mut conditions = Vec::from_iter(select.selection.iter().flat_map(list_conjuncts));
+        // The numbers of the tables with columns of records. All but the first have their filters.
+        let (mut row_tables, mut filters) = (Vec::<(usize, Filter)>::new(), Vec::new());
+        for (index, (table, constraint, is_left)) in tables.into_iter().enumerate() {
+            let reject_join = || Diagnostic::unsupported(table, JOIN_FORMS);
+            let Source::Relation(mut right) = self.translate_table(table)?.0 else {
+                return Err(reject_join());
+            };
+            let number = right.columns[0].table_number;
+            let (own_conditions, shared_key) = match constraint {
+                JoinConstraint::On(condition) => (list_conjuncts(condition), None),
+                JoinConstraint::None => (Vec::new(), None),
+                JoinConstraint::Using(names) => (
+                    Vec::new(),
+                    Some(merge_columns(names, &joined, &mut right).ok_or_else(reject_join)?),
+                ),
+                _ => return Err(reject_join()),
+            };
+            let first_column = joined.columns.len();
+            joined.columns.extend(right.columns.iter().cloned());
+            let scope = self.read_relation(joined.clone());
+            let candidates = own_conditions.iter().chain(conditions.iter().filter(|_| !is_left));
+            if index > 0
+                && shared_key.is_none()
+                && !scope.links_patients(candidates.copied(), &|other| other == number)
+            {
+                return Err(Diagnostic::at(
+                    table,
+                    format!("this JOIN is not supported: expected {JOIN_FORMS}"),
+                ));
+            }
+            let is_linked = (index > 0).then(|| context.require_key());
+            right.filter = Predicate::and(
+                [right.filter.clone()].into_iter().chain(shared_key).chain(is_linked),
+            );
+            if is_left {
+                let scope = scope.select_record(Some(number));
+                let rows =
+                    own_conditions.into_iter().map(|condition| scope.translate_filter(condition));
+                let rows =
+                    rows.chain([Ok(right.filter.clone())]).collect::<Translation<Vec<_>>>()?;
+                let is_matched = context.require_member(&Predicate::and(rows))?;
+                joined.columns[first_column..]
+                    .iter_mut()
+                    .for_each(|column| self.make_optional(column, &is_matched));
+                let is_repeated = right.has_row_columns() || !right.repeated_filter.is_false();
+                joined.repeated_filter = Predicate::or(
+                    [joined.repeated_filter].into_iter().chain(is_repeated.then_some(is_matched)),
+                );
+                continue;
+            }
+            conditions.extend(own_conditions);
+            if right.has_row_columns() && !row_tables.is_empty() {
+                right.repeated_filter = Predicate::TRUE;
+                row_tables.push((number, right.filter));
+            } else {
+                if right.has_row_columns() {
+                    row_tables.push((number, Predicate::TRUE));
+                    joined.distinct_keys = right.distinct_keys;
+                }
+                filters.push(right.filter);
+            }
+            joined.repeated_filter = Predicate::or([joined.repeated_filter, right.repeated_filter]);
+        }
+        let all = self.read_relation(joined.clone());
+        let scope = all.select_record(row_tables.first().map(|table| table.0));
+        let others = row_tables.get_mut(1..).unwrap_or_default();
+        for condition in conditions {
+            let error = match scope.translate_filter(condition) {
+                Ok(filter) => {
+                    filters.push(filter);
+                    continue;
+                }
+                Err(error) => error,
+            };
+            let mut translations = others.iter_mut().filter_map(|(number, rows)| {
+                Some((rows, all.select_record(Some(*number)).translate_filter(condition).ok()?))
+            });
+            let (rows, filter) = translations.next().ok_or(error)?;
+            *rows = Predicate::and([rows.clone(), filter]);
+        }
+        for (_, rows) in others {
+            filters.push(context.require_member(rows)?);
+        }
+        let (columns, filter) =
+            (scope.get_patients().relation.columns.clone(), Predicate::and(filters));
+        Ok((Source::Relation(Relation { columns, filter, has_selection: true, ..joined }), ""))
+    }
+
+    /// Returns whether one of `conditions` equates the patient key of a table whose number
+    /// `is_selected` with that of another.
+    pub(super) fn links_patients<'b>(
+        &self,
+        mut conditions: impl Iterator<Item = &'b Expr>,
+        is_selected: &dyn Fn(usize) -> bool,
+    ) -> bool {
+        let find_side = |syntax| match self.find_column(syntax).ok()?? {
+            &NamedColumn { column: Column::Key(_), table_number, .. } => {
+                Some(is_selected(table_number))
+            }
+            _ => None,
+        };
+        conditions.any(|condition| {
+            matches!(condition, Expr::BinaryOp { left, op: BinaryOperator::Eq, right }
+                if find_side(left).zip(find_side(right)).is_some_and(|sides| sides.0 != sides.1))
+        })
+    }
+
+    /// Returns this scope, in which only the table with `table_number` has columns of records.
+    fn select_record(&self, table_number: Option<usize>) -> Self {
+        let mut relation = self.get_patients().relation.clone();
+        for column in
+            relation.columns.iter_mut().filter(|column| Some(column.table_number) != table_number)
+        {
+            *column = column.clone().hide_record(self.get_context());
+        }
+        self.read_relation(relation)
+    }
+
+    /// Makes a column of the right table of a `LEFT JOIN` NULL unless `is_matched` holds.
+    fn make_optional(&self, named: &mut NamedColumn, is_matched: &Filter) {
+        *named = named.clone().hide_record(self.get_context());
+        match &mut named.column {
+            Column::Key(condition) | Column::Sum { has_value: condition, .. } => {
+                *condition = Predicate::and([condition.clone(), is_matched.clone()]);
+            }
+            Column::Value(value) => {
+                let cell_type = value.get_cell_type(self.schema);
+                *value =
+                    GroupExpression::Case([(is_matched.clone(), value.clone())].into(), cell_type);
+            }
+            Column::OtherRecord => {}
+        }
+    }
+}
+
+/// Applies `USING (names)`. Returns the condition that both keys are present, or `None` unless the
+/// names are the patient key and any `owner_id`.
+fn merge_columns(
+    names: &[ast::ObjectName],
+    left: &Relation,
+    right: &mut Relation,
+) -> Option<Filter> {
+    let mut shared_key = None;
+    for name in names {
+        let [part] = &name.0[..] else { return None };
+        let name = &part.as_ident()?.value;
+        let is_named = |column: &NamedColumn| {
+            !column.needs_table_name && column.name.eq_ignore_ascii_case(name)
+        };
+        let [left] = Vec::from_iter(left.columns.iter().filter(|column| is_named(column)))[..]
+        else {
+            return None;
+        };
+        let right = right.columns.iter_mut().find(|column| is_named(column))?;
+        right.needs_table_name = true;
+        match (&left.column, &right.column) {
+            (Column::Key(left), Column::Key(right)) => {
+                shared_key = Some(Predicate::and([left.clone(), right.clone()]))
+            }
+            (Column::Value(left), Column::Value(right))
+                if is_owner_id(left) && is_owner_id(right) => {}
+            _ => return None,
+        }
+    }
+    shared_key
+}
+
+/// Returns the operands of `AND` in `condition`, at any depth.
+pub(super) fn list_conjuncts(condition: &Expr) -> Vec<&Expr> {
+    let (mut pending, mut conjuncts) = (vec![condition], Vec::new());
+    while let Some(syntax) = pending.pop() {
+        match strip_parentheses(syntax) {
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
+                pending.extend([&**right, &**left])
+            }
+            conjunct => conjuncts.push(conjunct),
+        }
+    }
+    conjuncts
+}

@@ -1,0 +1,76 @@
+//! What statements with the patient key refuse. The CLI's tests compare results with DuckDB.
+
+use vfq_core::base_schema::build_base_schema;
+use vfq_core::ids::OwnerId;
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_plan::Plan;
+use vfq_sql::{check_plan, parse_query};
+
+use crate::network::Network;
+
+const DIABETICS: &str = "(SELECT patient_id FROM records WHERE diagnosis_code LIKE 'E11%')";
+
+#[test]
+fn names_each_unsupported_construct() {
+    let mut schema = build_base_schema();
+    schema.push(Attribute::new("patient_id", ValueType::PatientKey));
+    for (sql, expected) in [
+        ("SELECT patient_id, COUNT(*) FROM records GROUP BY 1", "patient"),
+        ("SELECT COUNT(*) FROM records WHERE patient_id = 7", "never"),
+        ("SELECT COUNT(*) FROM records WHERE patient_id IN (1, 2)", "never"),
+        ("SELECT COUNT(*) FROM records WHERE patient_id > 0", "never"),
+        ("SELECT MAX(patient_id) FROM records", "never"),
+        ("SELECT SUM(patient_id) FROM records", "never"),
+        ("SELECT FLOOR(patient_id / 10) * 10, COUNT(*) FROM records GROUP BY 1", "never"),
+        ("SELECT MIN(p) FROM (SELECT patient_id AS p FROM records GROUP BY 1) t", "never"),
+        ("SELECT * FROM $ t", "patient"),
+        ("SELECT COUNT(DISTINCT drug_code) FROM records", "DISTINCT"),
+        ("SELECT COUNT(*) FROM records r JOIN $ d USING (patient_id)", "JOIN"),
+        ("SELECT COUNT(*) FROM $ a FULL JOIN $ b USING (patient_id)", "JOIN"),
+        ("SELECT COUNT(*) FROM ($ INTERSECT ALL $) t", "INTERSECT ALL"),
+        ("SELECT COUNT(*) FROM (SELECT patient_id FROM records GROUP BY 1 LIMIT 1) t", "LIMIT"),
+        ("SELECT COUNT(*) FROM records WHERE age IN (SELECT age FROM records)", "patient_id"),
+        ("SELECT COUNT(*) FROM records WHERE EXISTS (SELECT 1 FROM records)", "EXISTS"),
+        (
+            "SELECT COUNT(*) FROM (SELECT patient_id FROM records GROUP BY 1 HAVING AVG(age) > 1) t",
+            "AVG",
+        ),
+    ] {
+        let error = parse_query(&sql.replace('$', DIABETICS), &schema).expect_err(sql);
+        assert!(error.message.contains(expected), "{sql}: {error}");
+    }
+}
+
+#[test]
+fn cohorts_have_stricter_disclosure_limits_than_counts_of_patients() {
+    let mut network = Network::new(1);
+    let key = Attribute::new("patient_id", ValueType::PatientKey);
+    network.registry.announce_attribute(OwnerId(0), key).unwrap();
+    let plan_query = |keys: &str, condition: &str| {
+        let sql = format!(
+            "SELECT {keys}, COUNT(DISTINCT patient_id) FROM records WHERE {condition} GROUP BY ALL"
+        );
+        check_plan(&network.parse_query(&sql), Plan::OnDemand, network.registry.state()).map(drop)
+    };
+    let cohort = format!("patient_id IN {DIABETICS}");
+    for (keys, expected) in [
+        ("sex, payer, care_setting", "at most 2 groupings"),
+        ("diagnosis_code", "only by a prefix"),
+        ("LEFT(drug_code, 7)", "only by a prefix"),
+        ("service_date", "single day"),
+        ("age", "single year of age"),
+    ] {
+        plan_query(keys, "TRUE").unwrap();
+        let error = plan_query(keys, &cohort).expect_err(keys);
+        assert!(error.to_string().contains(expected), "{keys}: {error}");
+    }
+    plan_query("LEFT(diagnosis_code, 3), FLOOR(age / 10) * 10", &cohort).unwrap();
+    for subquery in [
+        "WHERE age = 47",
+        "WHERE service_date = '2026-03-04'",
+        "GROUP BY 1 HAVING MIN(service_date) = '2026-03-04'",
+    ] {
+        plan_query("sex", &format!("patient_id IN (SELECT patient_id FROM records {subquery})"))
+            .expect_err(subquery);
+    }
+}

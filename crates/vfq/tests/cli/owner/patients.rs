@@ -1,0 +1,97 @@
+//! An owner adds patient keys, allows cohorts and deletes patients.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, wait_until};
+use crate::owner::Clinic;
+
+const PATIENTS_SQL: &str =
+    "SELECT COUNT(DISTINCT patient_id), COUNT(*) FROM records WHERE owner_id = 1";
+const COHORT_SQL: &str =
+    "SELECT COUNT(DISTINCT patient_id) FROM records WHERE owner_id = 1 AND sex = 'F'
+    AND patient_id IN (SELECT patient_id FROM records WHERE drug_code LIKE 'A10%')";
+const VISITS: &str = "mrn,sex,diagnosis_code\n0070311,F,E11.9\n0070311,F,I10\n0070311,F,I10\n\
+    QX-40417,F,I10\nQX-51528,M,I10\n,M,I10\n";
+/// A spreadsheet has dropped the leading zeros.
+const DISPENSINGS: &str = "mrn,drug_code\n70311,A10BA02\nqx-51528,A10BA02\n";
+const KEY_FLAGS: &str = "--map patient_id=mrn";
+
+impl TestCluster {
+    /// Restarts the standalone owner `name` with `allow_cohorts`.
+    pub fn allow_cohorts(&self, name: &str) {
+        self.open_directory().kill_processes(&[name]).unwrap();
+        let path = self.get_path(&format!("{name}.toml"));
+        let config = fs::read_to_string(&path).unwrap();
+        fs::write(&path, config.replace("allow_cohorts = false", "allow_cohorts = true")).unwrap();
+        self.run_cluster_command(&format!("start {name}")).assert_success();
+        wait_until("all owners answer", || {
+            self.run_query(&["--min-coverage", "1"], "SELECT COUNT(*) FROM records").exit_code
+                == Some(0)
+        });
+    }
+}
+
+#[test]
+fn owner_adds_keys_allows_cohorts_and_deletes_patients() {
+    let clinic = Clinic(TestCluster::start("--owners 1 --registry-nodes 1 --patients=false"));
+    clinic.0.run_cluster_command("add-owner clinic").assert_success();
+    clinic.0.run_query(&[], PATIENTS_SQL).assert_failure(2, "patient_id");
+    clinic.assert_load("", VISITS, "loaded 6 rows");
+    clinic.run_command("announce patient_id").assert_success();
+    clinic.run_command("clear").assert_failure(2, "--confirm 6");
+    clinic.run_command("clear --confirm 6").assert_success();
+    clinic.assert_load(KEY_FLAGS, VISITS, "loaded 6 rows");
+    clinic.assert_load(&format!("{KEY_FLAGS} --source pharmacy"), DISPENSINGS, "loaded 2 rows");
+    assert_eq!(clinic.0.query_rows(PATIENTS_SQL), json!([[3, 8]]));
+
+    check_answer_report(&clinic);
+    check_cohort_permission(&clinic);
+
+    let (flags, list) = ("--mode delete --by-patient", "patient_id\n70311\nunknown\n");
+    clinic.assert_load(&format!("{flags} --dry-run"), list, "4");
+    assert_eq!(clinic.0.query_rows(PATIENTS_SQL), json!([[3, 8]]));
+    clinic.assert_load(flags, list, "4 retracted");
+    assert_eq!(clinic.0.query_rows(PATIENTS_SQL), json!([[2, 4]]));
+    let headless_list = clinic.ingest_text(flags, "QX-40417\nQX-51528\n");
+    assert!(!headless_list.assert_exit_code(2).stderr.contains("40417"), "{headless_list:?}");
+    clinic.run_command("audit").assert_success();
+
+    fs::remove_file(clinic.0.get_path("rows.csv")).unwrap();
+    for entry in walkdir::WalkDir::new(clinic.0.get_path("")).into_iter().flatten() {
+        let content = fs::read(entry.path()).unwrap_or_default().to_ascii_lowercase();
+        assert!(!content.windows(8).any(|bytes| bytes == b"qx-40417"), "{entry:?}");
+    }
+}
+
+/// The simulated owner has no keys, and one row of the clinic has none.
+fn check_answer_report(clinic: &Clinic) {
+    let sql =
+        "SELECT sex, COUNT(*), COUNT(DISTINCT patient_id) FROM records GROUP BY sex ORDER BY sex";
+    let run_query = |flags: &[&str]| {
+        let flags = [&["--min-coverage", "0"], flags].concat();
+        clinic.0.run_query(&flags, sql).assert_success().parse_json()
+    };
+    let answer = run_query(&[]);
+    assert_eq!(answer["rows"], json!([["F", 4, 2], ["M", 2, 1], [null, 2, 2]]));
+    assert_eq!(answer["excluded"][0]["reason"], "missing_attribute", "{answer}");
+    assert_eq!(answer["patients"]["unkeyed_rows"], 1);
+    assert!(answer["patients"]["note"].as_str().unwrap().contains("counted at each site"));
+    let masked = run_query(&["--min-cell-count", "3"]);
+    assert!(masked["rows"][0][1].as_u64().is_none(), "4 records of 2 patients: {masked}");
+    assert_eq!(masked["patients"]["unkeyed_rows"], Value::Null);
+}
+
+fn check_cohort_permission(clinic: &Clinic) {
+    let refusal = clinic.0.run_query(&[], COHORT_SQL);
+    assert!(
+        refusal.exit_code != Some(0) && format!("{refusal:?}").contains("refused"),
+        "{refusal:?}"
+    );
+    clinic.0.allow_cohorts("clinic");
+    assert_eq!(clinic.0.query_rows(COHORT_SQL), json!([[1]]));
+    wait_until("the cohort's subquery is logged", || {
+        clinic.run_command("queries").stdout.contains("A10")
+    });
+}
