@@ -95,7 +95,7 @@ impl Default for ClusterSettings {
             owners_per_process: MAX_OWNERS_PER_PROCESS,
             registry_node_count: 5,
             coordinator_count: 2,
-            certifier_count: 0,
+            certifier_count: 5,
             uncertified_share: 0.0,
             analyst_count: 800,
             is_instrumented: false,
