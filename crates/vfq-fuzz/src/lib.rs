@@ -9,6 +9,7 @@ mod fixture;
 mod lane_replies;
 mod legacy;
 mod messages;
+mod pins;
 mod registry;
 mod rounds;
 mod row_proofs;
@@ -38,6 +39,7 @@ pub const TARGETS: &[Target] = &[
     registry::LOG_LEAF,
     registry::STATE_UPDATE,
     registry::CHECKPOINT_NOTE,
+    pins::PINNED_STATE,
     legacy::LEGACY_ANSWER,
     legacy::LEGACY_FRAUD_PROOF,
     row_scans::ROW_SCAN,

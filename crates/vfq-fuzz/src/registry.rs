@@ -64,6 +64,11 @@ pub fn build_writes() -> Vec<Write> {
             catalog,
             &steward,
         ),
+        Write::sign_request(
+            Action::CreatePin { name: "a".into(), lifetime_ms: 7 },
+            catalog,
+            &steward,
+        ),
         Write::sign_request(Action::ResetOwner(OWNER), catalog, &steward),
     ];
     writes.extend(catalog.attributes().iter().map(|attribute| {

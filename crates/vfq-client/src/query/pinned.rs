@@ -89,10 +89,8 @@ impl Session {
             if let Some(owners) = &options.owners {
                 require_owners(&mut verifier, owners, &snapshot.state)?;
             }
-            // A refusal for coverage needs no result.
-            let is_covered = verifier.is_coverage_met(|_| true);
+            verifier.skip_results_if_refused();
             let mut missing = list_missing_owners(&verifier);
-            missing.retain(|_, _| is_covered);
             // Otherwise a round shows the events that precede the query.
             if missing.is_empty() && !std::mem::replace(&mut is_fresh, true) {
                 self.synchronizer().sync().await?;

@@ -94,7 +94,9 @@ impl RegistryState {
 
     /// Returns each pinned state as the changes since the previous one.
     pub fn list_pinned_deltas(&self) -> Vec<StateDelta> {
-        let known_sizes = [0].into_iter().chain(self.list_pinned_states().map(Self::tree_size));
+        // A pinned state lacks the change that its seal makes to the pin's own record.
+        let seal_indexes = self.list_pinned_states().map(|state| state.tree_size() - 1);
+        let known_sizes = [0].into_iter().chain(seal_indexes);
         let states = self.list_pinned_states().zip(known_sizes);
         states.map(|(state, known_size)| state.delta_since(known_size)).collect()
     }

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{RootUpdate, Write};
 use vfq_core::hash::hash_value;
-use vfq_core::ids::MemberId;
+use vfq_core::ids::{MemberId, PinId};
 use vfq_core::round::{Lane, LaneId, ResultLeaf, RoundId};
 use vfq_net::frame::FrameError;
 use vfq_net::{Connection, Listener, RequestAssembler};
@@ -132,11 +132,21 @@ impl Coordinators {
         version: u64,
         scan: &[u8],
     ) -> ScanResult {
+        self.request_pinned_result(indexes, (None, version), scan).await
+    }
+
+    /// Like [`Self::request_result_through`], in a round that names `pin`.
+    pub async fn request_pinned_result(
+        &self,
+        indexes: &[usize],
+        (pin, version): (Option<PinId>, u64),
+        scan: &[u8],
+    ) -> ScanResult {
         let round = RoundId(self.round_count.fetch_add(1, Ordering::Relaxed));
         let askers = [(ANALYST, derive_key("analyst", 0).public_key())][..].into();
         let scan = &compress_scan(scan);
         let task = LaneTask {
-            pin: None,
+            pin,
             lane: LaneId { round, lane: Lane::Fast },
             manifest: hash_value("manifest", &round),
             scan_count: 1,
@@ -352,6 +362,14 @@ impl Coordinators {
             Request::RelayToCertifier(request) => {
                 Some(self.relay.lock().as_ref()?(index, *request))
             }
+            Request::GetPinnedState(pin, scope) => self.read_registry(|registry| {
+                // The first coordinator passes off the current state as the pinned one.
+                let state = registry.state().select_root_state(Some(pin).filter(|_| index > 0));
+                let delta = state.and_then(|state| scope.build_delta(state, 0));
+                Some(
+                    delta.map(|it| Response::PinnedState(it.into())).ok_or(RequestError::Forbidden),
+                )
+            }),
             Request::ListMembers => Some(Ok(Response::Members(self.read_registry(|registry| {
                 registry.state().members().map(|member| member.enrollment.clone()).collect()
             })))),

@@ -16,8 +16,8 @@ use crate::harness::*;
 use crate::restore::{add_column, announce_integer};
 use crate::retractions::{Model, start_model};
 
-const HOUR: Duration = Duration::from_hours(1);
-const DAY: Duration = Duration::from_hours(24);
+pub const HOUR: Duration = Duration::from_hours(1);
+pub const DAY: Duration = Duration::from_hours(24);
 /// The code of the row with the index `RARE_ROW`, and of no other.
 const RARE_CODE: &str = "Q87.41";
 const RARE_ROW: u64 = 7_000;
@@ -51,7 +51,7 @@ impl Network {
     }
 
     /// Advances the clock, and returns once `owner` has had a state with that time.
-    async fn pass_time(&self, owner: &OwnerHandle, interval: Duration) {
+    pub async fn pass_time(&self, owner: &OwnerHandle, interval: Duration) {
         self.jump_clock(interval);
         let clock_ms = self.get_catalog().clock_ms();
         wait_until(|| {
@@ -61,7 +61,7 @@ impl Network {
     }
 
     /// Waits until the owner has recorded the time of a compaction.
-    async fn wait_for_recorded_compaction(&self) {
+    pub async fn wait_for_recorded_compaction(&self) {
         self.wait_for_compaction().await;
         wait_until(|| self.get_path("compactions").exists()).await;
     }
@@ -72,7 +72,7 @@ impl Network {
 }
 
 /// Lets background jobs that are due finish, by waiting for a load's publication.
-async fn publish_row(owner: &OwnerHandle, model: &mut Model) {
+pub async fn publish_row(owner: &OwnerHandle, model: &mut Model) {
     for _ in 0..3 {
         model.load(owner, generate_batch(1), []).await.unwrap();
     }

@@ -13,6 +13,7 @@ mod limits;
 mod load_modes;
 mod loads;
 mod network_faults;
+mod pins;
 mod publication_limits;
 mod query_log;
 mod recovery;

@@ -73,7 +73,9 @@ impl Network {
         owner.shutdown().await;
         for entry in fs::read_dir(&self.config.data_directory).unwrap().map(Result::unwrap) {
             if !kept_names.iter().any(|&name| entry.file_name() == name) {
-                fs::remove_file(entry.path()).unwrap();
+                fs::remove_file(entry.path())
+                    .or_else(|_| fs::remove_dir_all(entry.path()))
+                    .unwrap();
             }
         }
         self.start_loaded_owner(&[]).await

@@ -264,7 +264,7 @@ impl Network {
         self.owners.insert(owner, Arc::new(Owner { claimed_rows, layouts, segments }));
     }
 
-    fn enroll_again(&mut self, owner: OwnerId, edit: fn(&mut OwnerEnrollment)) {
+    pub fn enroll_again(&mut self, owner: OwnerId, edit: fn(&mut OwnerEnrollment)) {
         let state = self.registry.state();
         let mut enrollment = state.get_owner(owner).unwrap().enrollment.body.clone();
         enrollment.sequence += 1;

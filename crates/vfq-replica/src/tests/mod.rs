@@ -4,6 +4,7 @@ mod challenges;
 mod challenges_v1;
 mod enrollments;
 mod known_issues;
+mod pins;
 mod replay;
 mod restorations;
 mod retractions;

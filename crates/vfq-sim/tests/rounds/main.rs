@@ -6,6 +6,7 @@ mod forks;
 mod isolation;
 mod limits;
 mod owners;
+mod pins;
 mod positions;
 mod quantiles;
 

@@ -48,6 +48,14 @@ impl AnswerVerifier {
         self.round_scans.iter_mut().for_each(|scan| scan.retain_targets(&is_requested));
     }
 
+    /// Expects no result if even all of them would not reach the threshold. The refusal then lists
+    /// only the exclusions that cause it.
+    pub fn skip_results_if_refused(&mut self) {
+        if !self.is_coverage_met(|_| true) {
+            self.round_scans.iter_mut().for_each(|scan| scan.retain_targets(|_| false));
+        }
+    }
+
     /// Iterates over the selected owners that are excluded whatever they send.
     pub fn list_exclusions(&self) -> impl Iterator<Item = (OwnerId, ExclusionReason)> {
         let owners = self.statements.iter().flat_map(|(_, plan)| &plan.selected_owners);

@@ -16,6 +16,7 @@ mod owner;
 mod owner_files;
 mod owner_limits;
 mod owner_restore;
+mod pins;
 mod query;
 mod registry;
 mod row_commitment;
