@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use vfq_catalog::scan_cost::{estimate_scan_cost, estimate_sorted_share};
+use vfq_catalog::scan_cost::{counts_population, estimate_scan_cost, estimate_sorted_share};
 use vfq_core::base_schema::{AGE, SERVICE_DATE};
 use vfq_core::ids::{AttributeId, MemberId, PinId};
 use vfq_core::predicate::Predicate;
@@ -33,6 +33,9 @@ const OPENED_ROW_NS: u64 = 4_000;
 const THRESHOLD_NS: u64 = 500;
 const PIECE_NS: u64 = 50_000;
 const RESULT_BYTE_NS: u64 = 180;
+/// Counts of the population need no rows, until thousands of sets of ages exceed the prover's memory.
+/// Then a row costs this many times [`ROW_NS`], and the owner's own budget sees none of them.
+const POPULATION_ROW_FACTOR: u64 = 3;
 /// The prover keeps a table for each distinct set of ages, which counts as this many pieces.
 const AGE_SET_PIECE_COUNT: u64 = 16;
 
@@ -158,8 +161,9 @@ impl Job {
             }
             _ => max_count,
         };
-        let [time_ns, max_time_ns] =
-            [count, max_count].map(|count| estimate_row_time_ns(count, scan.measures.len()));
+        let factor = if counts_population(scan) { POPULATION_ROW_FACTOR } else { 1 };
+        let [time_ns, max_time_ns] = [count, max_count]
+            .map(|count| estimate_row_time_ns(factor * count, scan.measures.len()));
         Self { hash, time_ns, max_time_ns }
     }
 }
