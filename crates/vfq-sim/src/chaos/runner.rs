@@ -10,10 +10,14 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
+use vfq_core::attestation::CERTIFIERS_PER_OWNER;
 use vfq_registry::NodeRole;
 
 use super::analyst::Analyst;
-use super::check::{DEFAULT_MAX_SCANNED_ROW_COUNT, RECOVERY_TIMEOUT_MS, Report, check_history};
+use super::check::{
+    DEFAULT_MAX_SCANNED_ROW_COUNT, MIN_ATTESTATION_TIMEOUT_MS, RECOVERY_TIMEOUT_MS, Report,
+    check_history,
+};
 use super::faults::{Fault, Injector, Testbed};
 use super::history::{Event, FaultRecord, History};
 use super::network::RelayedNetwork;
@@ -28,6 +32,8 @@ const MIN_OWNER_HOST_COUNT: u32 = 3;
 const ATTRIBUTE_INTERVAL_SECONDS: u32 = 4;
 /// Runs are short, and faults should meet retractions and compactions.
 const RETRACTION_PERIOD_MS: u64 = 1_000;
+/// Short enough for the least deadline, and long enough that each has a small share of the CPU.
+const CERTIFIED_PERIOD_MS: u64 = 8_000;
 
 /// Everything that determines a run, apart from the scheduling of its processes.
 #[derive(Debug, Clone)]
@@ -79,6 +85,10 @@ fn create_cluster(path: &Path, config: &ChaosConfig) -> Result<ClusterDirectory>
     if config.retraction_share > 0.0 {
         settings.limits.period_ms = RETRACTION_PERIOD_MS;
     }
+    if config.faults.iter().any(|fault| fault.needs_certifiers()) {
+        (settings.certifier_count, settings.limits.period_ms) =
+            (CERTIFIERS_PER_OWNER, CERTIFIED_PERIOD_MS);
+    }
     settings.dataset.seed = config.recorder.seed;
     let load = LoadSettings {
         update_rate: config.update_rate,
@@ -122,6 +132,10 @@ fn record_history(
         run_faults(&testbed, &faults, &mut rng)?;
         testbed.sleep(Duration::from_millis(RECOVERY_TIMEOUT_MS) + OBSERVATION_DURATION)?;
         check_processes(&testbed).with_context(|| format!("after {faults:?}"))?;
+    }
+    if directory.settings().certifier_count > 0 {
+        // The answers during the last fault reach their deadline.
+        testbed.sleep(Duration::from_millis(MIN_ATTESTATION_TIMEOUT_MS))?;
     }
     runtime.block_on(recorder.finish())
 }

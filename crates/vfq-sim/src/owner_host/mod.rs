@@ -93,6 +93,7 @@ impl OwnerHost {
                 link_shape: Some(link_shape.clone()),
                 workers: Some(workers.clone()),
                 control_socket: false,
+                certifies: directory.settings().is_certifying(id),
                 ..defaults.clone()
             };
             let (settings, data) = (directory.settings(), directory.dataset().owner(id));

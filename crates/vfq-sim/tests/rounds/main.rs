@@ -1,5 +1,6 @@
 //! Rounds on a whole network in one process.
 
+mod certification;
 mod exclusions;
 mod faults;
 mod forks;

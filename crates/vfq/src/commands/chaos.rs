@@ -81,7 +81,7 @@ enum Step {
 
 #[derive(clap::Args)]
 struct RunArguments {
-    /// Faults from `vfq chaos list`, or roles: registry, coordinator, owner, client [default: all]
+    /// Faults from `vfq chaos list`, or roles: registry, coordinator, certifier, owner, client [default: all]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     faults: Vec<String>,
     /// The most faults in force at once, each on another role

@@ -21,7 +21,7 @@ pub(super) struct ScannedAnswer {
     /// The owners that the default rule names, and that the answer does not list as proved.
     unproved_owners: Vec<OwnerId>,
     /// The owners whose false contributions the answer counts.
-    false_contributors: Vec<OwnerId>,
+    pub false_contributors: Vec<OwnerId>,
 }
 
 /// Scans every answer, or an evenly spaced sample if they exceed `max_row_count` rows in all.

@@ -3,6 +3,7 @@
 //! The checkers trust nothing that a client reported. They compare it with the registry's final
 //! log, which they replay themselves, and with rows that they regenerate from the seed.
 
+mod certification;
 mod contributions;
 mod liveness;
 mod promises;
@@ -18,6 +19,7 @@ use serde::Serialize;
 use vfq_core::state::OwnerRecord;
 use vfq_verify::Trust;
 
+pub(super) use self::certification::MIN_ATTESTATION_TIMEOUT_MS;
 use self::contributions::{ScannedAnswer, scan_answers};
 pub(super) use self::liveness::RECOVERY_TIMEOUT_MS;
 use self::replay::ReplayedLog;
@@ -60,6 +62,10 @@ pub enum Check {
     /// Service is complete, except during a fault that permits it and for 10 s afterwards.
     #[strum(to_string = "liveness")]
     Liveness,
+    /// No lie is attested, and every healthy owner is in time. It needs certifiers, and a
+    /// recording that outlasts a period's deadline.
+    #[strum(to_string = "certification")]
+    Certification,
 }
 
 /// The result of every [`Check`].
@@ -142,6 +148,7 @@ fn run_checks(
             Check::Coverage => promises::check_coverage,
             Check::Values => contributions::check_values,
             Check::Liveness => liveness::check_liveness,
+            Check::Certification => certification::check_certification,
         };
         let mut result =
             CheckResult { check, assertion_count: 0, violation_count: 0, violations: Vec::new() };
@@ -151,7 +158,10 @@ fn run_checks(
         }
         result
     };
-    Ok(Report { checks: <Check as strum::VariantArray>::VARIANTS.iter().map(run_check).collect() })
+    let certifies = certification::is_checkable(&evidence);
+    let checks = <Check as strum::VariantArray>::VARIANTS.iter();
+    let checks = checks.filter(|&&check| certifies || check != Check::Certification);
+    Ok(Report { checks: checks.map(run_check).collect() })
 }
 
 impl Report {

@@ -3,7 +3,8 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, bail};
-use vfq_core::entry::{Entry, EntryDecoder, Write};
+use vfq_core::attestation::Attestation;
+use vfq_core::entry::{Action, Entry, EntryDecoder, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::merkle::{Frontier, LogHasher, TreeHasher};
@@ -16,6 +17,9 @@ pub(super) struct ReplayedLog {
     states: HashMap<u64, Replica>,
     /// The roots of each owner, in log order.
     owner_roots: HashMap<OwnerId, Vec<LoggedRoot>>,
+    pub attestations: Vec<Attestation>,
+    /// The owners of the steward's waivers.
+    pub waived_owners: HashSet<OwnerId>,
     pub final_state: Replica,
 }
 
@@ -35,6 +39,7 @@ impl ReplayedLog {
         let leaf_hashes: Vec<Hash> = leaves.iter().map(|leaf| LogHasher::hash_leaf(leaf)).collect();
         let (mut sealed_roots, mut states) = (HashMap::new(), HashMap::new());
         let mut owner_roots = HashMap::<_, Vec<_>>::new();
+        let (mut attestations, mut waived_owners) = (Vec::new(), HashSet::new());
         let mut frontier = Frontier::<LogHasher>::new();
         for (size, (leaf, &leaf_hash)) in (1..).zip(leaves.iter().zip(&leaf_hashes)) {
             frontier.push(leaf_hash);
@@ -50,12 +55,29 @@ impl ReplayedLog {
                 let root = LoggedRoot { log_size: size, reset_count, change_count };
                 owner_roots.entry(record.id()).or_default().push(root);
             }
+            match &entry {
+                Some(Entry::Write(Write::Attest(signed))) => attestations.push(signed.body.clone()),
+                Some(Entry::Write(Write::Request(request)))
+                    if let Action::WaivePeriod { owners, .. } = &request.body.action =>
+                {
+                    waived_owners.extend(owners.iter());
+                }
+                _ => {}
+            }
             if let Some(Entry::Seal(_)) = entry {
                 sealed_roots.insert(size, frontier.root());
                 states.extend(state_sizes.contains(&size).then(|| (size, state.clone())));
             }
         }
-        Ok(Self { leaf_hashes, sealed_roots, states, owner_roots, final_state: state })
+        Ok(Self {
+            leaf_hashes,
+            sealed_roots,
+            states,
+            owner_roots,
+            attestations,
+            waived_owners,
+            final_state: state,
+        })
     }
 
     /// Returns whether the log holds `leaves` from `first_index` on.

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use serde_json::json;
+use vfq_core::attestation::Attestation;
 use vfq_core::base_schema::AGE;
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
-use vfq_core::ids::OwnerId;
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::keys::Signed;
+use vfq_core::round::{Lane, LaneId, Round};
 use vfq_owner::Publication;
 use vfq_registry::NodeRole;
-use vfq_replica::testing::{TestRegistry, derive_key};
+use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_rows::RowSource;
 
 use super::promises::describe_root;
@@ -40,7 +43,11 @@ struct HistoryBuilder {
 impl HistoryBuilder {
     /// Starts with one append by each owner, and one query.
     fn new(owner_count: u32) -> Self {
-        let (registry, sql) = (TestRegistry::new(owner_count), COUNT_SQL.into());
+        Self::from_registry(TestRegistry::new(owner_count))
+    }
+
+    fn from_registry(registry: TestRegistry) -> Self {
+        let (owner_count, sql) = (registry.state().owners().len() as u32, COUNT_SQL.into());
         let mut builder = Self { registry, events: Vec::new(), time_ms: 1, sql };
         (0..owner_count).for_each(|owner_index| builder.append_rows(owner_index));
         builder.add_answer(|_| {});
@@ -213,9 +220,10 @@ fn accepts_a_correct_history_with_permitted_losses_of_service() {
 
 #[test]
 fn rejects_a_history_with_nothing_to_check() {
-    assert_failed_checks(<Check as strum::VariantArray>::VARIANTS, |history| {
-        history.events.clear()
-    });
+    let mut checks = <Check as strum::VariantArray>::VARIANTS.to_vec();
+    // The network has no certifiers.
+    checks.retain(|&check| check != Check::Certification);
+    assert_failed_checks(&checks, |history| history.events.clear());
 }
 
 #[test]
@@ -600,6 +608,41 @@ fn detects_a_write_that_is_late_refused_or_acknowledged_by_another_process() {
             {
                 (*time_ms, *process) = (*time_ms + delay_ms, name_process(returning_process));
                 *result = refusal.map_or(result.clone(), |message| Err(message.into()));
+            }
+        });
+    }
+}
+
+#[test]
+fn detects_an_attested_lie_and_a_healthy_owner_without_three_attestations() {
+    let violation = &[Check::Certification][..];
+    for (first_owner, certifiers, expected) in
+        [(1, 4..7, &[][..]), (0, 4..7, violation), (1, 4..6, violation)]
+    {
+        assert_failed_checks(expected, |history| {
+            let mut genesis = build_genesis(21);
+            genesis.limits.period_ms = 1_000;
+            *history = HistoryBuilder::from_registry(TestRegistry::from_genesis(genesis));
+            (4..7).for_each(|id| history.registry.enroll_test_certifier(MemberId(id), false));
+            history.sql = format!("{COUNT_SQL} WHERE diagnosis_code = '{FALSE_CODE}'");
+            history.add_behavior(build_false_rows(1));
+            history.add_unproved_answer(json!([[1]]));
+            let registry = &mut history.registry;
+            let period = registry.state().catalog().get_period();
+            let lane = LaneId { round: registry.log_round(&Round::default()).0, lane: Lane::Fast };
+            let blocks = registry.sign_blocks(lane, MemberId(2), (0..21).map(OwnerId), Hash::ZERO);
+            registry.log_blocks(blocks).unwrap();
+            registry.advance_clock(1_000);
+            for id in certifiers {
+                let template = TestRegistry::build_test_attestation(registry.log(), MemberId(id));
+                let body = Attestation {
+                    period,
+                    owners: (first_owner..21).map(OwnerId).collect(),
+                    ..template
+                };
+                let signed =
+                    Signed::sign(body, registry.state().network(), &derive_key("certifier", id));
+                registry.submit(&Write::Attest(signed.into())).unwrap();
             }
         });
     }

@@ -1,5 +1,6 @@
 //! The catalog of faults. Each is a procedure that injects it, holds it and repairs it.
 
+mod certifier;
 mod client;
 mod coordinator;
 mod injector;
@@ -84,6 +85,16 @@ pub enum Fault {
     ClientSuspend,
     /// Kills `vfq query` calls at random points while others use the same session file.
     ClientKill,
+    /// Kills two certifiers for longer than a period.
+    CertifierKill,
+    /// Pauses one certifier.
+    CertifierPause,
+    /// Restarts two certifiers on empty disks.
+    CertifierEmptyDisk,
+    /// Kills every certifier.
+    CertifierRestartAll,
+    /// Has an owner misreport one row, until the network excludes it.
+    OwnerOneFalseRow,
 }
 
 impl Fault {
@@ -109,6 +120,11 @@ impl Fault {
     /// Returns the affected role, such as `registry`.
     pub fn role(self) -> &'static str {
         self.name().split('-').next().unwrap_or_default()
+    }
+
+    /// Returns whether a run with this fault has certifiers.
+    pub fn needs_certifiers(self) -> bool {
+        self.role() == "certifier" || self == Self::OwnerOneFalseRow
     }
 
     /// Returns a sentence that describes the fault.
@@ -153,6 +169,11 @@ impl Fault {
             Self::OwnerWithheldProofs => owner_lies::withhold_row_proofs,
             Self::ClientSuspend => client::suspend_session,
             Self::ClientKill => client::kill_calls,
+            Self::CertifierKill => certifier::kill_two,
+            Self::CertifierPause => certifier::pause_one,
+            Self::CertifierEmptyDisk => certifier::erase_two_disks,
+            Self::CertifierRestartAll => certifier::restart_all,
+            Self::OwnerOneFalseRow => owner_lies::falsify_one_row,
         };
         procedure(injector)
     }

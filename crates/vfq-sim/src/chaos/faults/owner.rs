@@ -129,6 +129,10 @@ pub fn cycle_dishonest_behaviors(injector: &mut Injector) -> Result<Impact> {
         expect_exclusion(injector, dishonest_owners, Some(vec![build_probe_request().sql]))?;
     }
     injector.inject_faults(&[host], InjectedFaults::default())?;
+    if injector.directory.settings().certifier_count > 0 {
+        // They could never certify the false cells that they have signed.
+        reset_owners(injector, &owners)?;
+    }
     wait_for_appends(injector, &owners)?;
     Ok(Impact::Owners(owners))
 }

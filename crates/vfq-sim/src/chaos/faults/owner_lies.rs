@@ -61,10 +61,38 @@ pub fn withhold_row_proofs(injector: &mut Injector) -> Result<Impact> {
     Ok(Impact::Owners(vec![owners[0]]))
 }
 
-/// The owner builds its row index again after each reset: first from false rows, and then from true ones.
 pub fn falsify_rows(injector: &mut Injector) -> Result<Impact> {
+    hold_false_rows(injector, FALSE_ROW_COUNT, |injector, owner| {
+        let sql = format!("SELECT COUNT(*) FROM records WHERE diagnosis_code = '{FALSE_CODE}'");
+        expect_exclusion(injector, owner, &[format!("{sql} AND {NARROW_CONDITION}"), sql])
+    })
+}
+
+pub fn falsify_one_row(injector: &mut Injector) -> Result<Impact> {
+    hold_false_rows(injector, 1, |injector, owner| {
+        let sql = format!("SELECT COUNT(*) FROM records WHERE diagnosis_code <> '{FALSE_CODE}'");
+        injector.wait_for_answer(&QueryRequest { sql, min_coverage: 0.5 })?;
+        // A row proof that the load needs can refute the lie first.
+        injector.wait_until("the exclusion", || {
+            let status = read_status(injector, owner);
+            matches!(status, Some(OwnerStatus::CertificateOverdue | OwnerStatus::Suspended))
+        })
+    })
+}
+
+fn read_status(injector: &Injector, owner: OwnerId) -> Option<OwnerStatus> {
+    let state = injector.runtime.block_on(injector.probe.session.sync()).ok()?;
+    Some(state.get_owner(owner)?.get_status())
+}
+
+/// The owner builds its row index again after each reset: first from false rows, and then from true ones.
+fn hold_false_rows(
+    injector: &mut Injector,
+    row_count: u64,
+    detect_lie: impl FnOnce(&mut Injector, OwnerId) -> Result<()>,
+) -> Result<Impact> {
     let ((host, owners), testbed) = (choose_host(injector)?, injector.testbed);
-    let false_rows = FalseRows::new(&testbed.directory.dataset().owner(owners[0]), FALSE_ROW_COUNT);
+    let false_rows = FalseRows::new(&testbed.directory.dataset().owner(owners[0]), row_count);
     let (owner, behavior) = (owners[0], OwnerBehavior::FalsifyRows(false_rows?));
     let rebuild_owners = |injector: &mut Injector, faults: InjectedFaults| {
         injector.restart_processes(&[host], |_| {
@@ -76,12 +104,10 @@ pub fn falsify_rows(injector: &mut Injector) -> Result<Impact> {
     let start_ms = read_unix_time_ms();
     rebuild_owners(injector, InjectedFaults::for_owner(owner, behavior))?;
     injector.wait_until("a false root", || {
-        let state = injector.runtime.block_on(injector.probe.session.sync()).ok();
-        let status = state.and_then(|state| Some(state.get_owner(owner)?.get_status()));
+        let status = read_status(injector, owner);
         status.is_some_and(|status| status != OwnerStatus::NoRoot)
     })?;
-    let sql = format!("SELECT COUNT(*) FROM records WHERE diagnosis_code = '{FALSE_CODE}'");
-    expect_exclusion(injector, owner, &[format!("{sql} AND {NARROW_CONDITION}"), sql])?;
+    detect_lie(injector, owner)?;
     rebuild_owners(injector, InjectedFaults::default())?;
     wait_for_appends(injector, &owners)?;
     let period_ms = start_ms..read_unix_time_ms();
