@@ -16,9 +16,18 @@ pub fn decode_cells(
     schema: &[Attribute],
     row_count: u64,
 ) -> Result<Cells> {
-    let domains = Vec::from_iter(scan.groups.iter().map(|group| {
+    let get_domain = |group: &RowGrouping, schema: &[Attribute]| {
         group.partition.apply_domain(schema[group.attribute.index()].value_type.domain())
-    }));
+    };
+    let mut groups = Vec::from_iter(&scan.groups);
+    let mut domains = Vec::from_iter(scan.groups.iter().map(|group| get_domain(group, schema)));
+    let mut ranges = list_measure_ranges(&scan.measures, schema);
+    if let Some(patients) = &scan.patients {
+        let schema = patients.build_subquery_schema(schema);
+        groups.extend(&patients.groups);
+        domains.extend(patients.groups.iter().map(|group| get_domain(group, &schema)));
+        ranges = vec![(0, 0)];
+    }
     if bytes.is_empty() {
         return Ok(Cells::new());
     }
@@ -35,16 +44,18 @@ pub fn decode_cells(
         "bits follow the cells"
     );
 
-    let (mut cells, ranges) = (Cells::new(), list_measure_ranges(&scan.measures, schema));
+    let mut cells = Cells::new();
     for (digits, totals) in counts.into_keys().zip(totals) {
         let (mut key, mut digits) = (Vec::new(), digits.into_iter());
-        for (domain, group) in domains.iter().zip(&scan.groups) {
+        for (domain, group) in domains.iter().zip(&groups) {
             let value = decode_value(domain, &mut digits)?;
             let is_class = matches!(group.partition, Partition::Classes(_));
             ensure!(!(is_class && value.is_null()), "a class is NULL");
             key.push(value);
         }
         check_totals(&totals, &ranges)?;
+        let lacks_patients = scan.patients.is_some() && totals.measures[0].non_null_count == 0;
+        ensure!(!lacks_patients, "a cell has rows but no patient");
         cells.insert(key, totals);
     }
     Ok(cells)

@@ -32,4 +32,5 @@ pub use checkpoint::Trust;
 #[doc(hidden)]
 pub mod steps {
     pub use crate::cells::decode_cells;
+    pub use crate::row_proof::verify_scans;
 }

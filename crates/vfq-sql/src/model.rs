@@ -8,7 +8,9 @@ pub use vfq_core::aggregate::{Aggregate, MeasureTotal};
 pub use vfq_core::ids::{AttributeId, OwnerId};
 pub use vfq_core::level::Level;
 pub use vfq_core::predicate::Predicate;
-pub use vfq_core::row_scan::{Cells, Partition, RowGrouping, RowScan};
+pub use vfq_core::row_scan::{
+    Cells, Partition, PatientAggregate, PatientScan, PatientSubquery, RowGrouping, RowScan, Window,
+};
 pub use vfq_core::scan::{GroupKey, GroupTotals};
 pub use vfq_core::schema::{Attribute, CodeSystem, Domain, ValueType};
 pub use vfq_core::state::OwnerValues;

@@ -77,7 +77,7 @@ impl Table {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Argument<'a> {
     /// The slots of a page in the proof's version.
     pub slot_count: usize,
@@ -92,6 +92,8 @@ pub struct Argument<'a> {
     unread: &'a [u8],
     hasher: blake3::Hasher,
     variable_count: usize,
+    /// The variables from here on have no message yet.
+    committed_count: usize,
     /// The commitment to each range of variables.
     messages: Vec<(Range<usize>, RistrettoPoint)>,
     /// Each function plus its openings must be zero.
@@ -133,16 +135,21 @@ impl<'a> Argument<'a> {
         Scalar::from_canonical_bytes(self.read_bytes()?).into_option().context("invalid scalar")
     }
 
-    /// Returns variable 0 and its own message.
-    pub fn read_total(&mut self) -> Result<(Affine, RistrettoPoint)> {
-        let total = self.allocate();
-        self.read_messages()?;
-        Ok((total, self.messages[0].1))
+    /// Returns variable 0, whose message only [`Self::read_reserved_total`] reads.
+    pub fn reserve_total(&mut self) -> Affine {
+        self.committed_count = 1;
+        self.allocate()
+    }
+
+    pub fn read_reserved_total(&mut self) -> Result<RistrettoPoint> {
+        let commitment = self.read_point()?;
+        self.messages.push((0..1, commitment));
+        Ok(commitment)
     }
 
     /// Reads the commitments to the variables that have none, one for each block.
     fn read_messages(&mut self) -> Result<()> {
-        let mut start = self.messages.last().map_or(0, |(variables, _)| variables.end);
+        let mut start = std::mem::replace(&mut self.committed_count, self.variable_count);
         while start < self.variable_count {
             let end =
                 (start + 1).next_multiple_of(self.get_vector_length()).min(self.variable_count);

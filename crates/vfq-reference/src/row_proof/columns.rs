@@ -12,10 +12,14 @@ pub const DATE: AttributeId = AttributeId(0);
 pub const DIAGNOSIS: AttributeId = AttributeId(1);
 pub const DRUG: AttributeId = AttributeId(2);
 
+/// In group 0.
+pub const PATIENT_SLOT: usize = 9;
+
 /// Words from 0 to `max_word`, the most significant first.
 pub type Key = Vec<u64>;
 pub type Columns = BTreeMap<AttributeId, Column>;
 
+#[derive(Clone)]
 pub struct Column {
     pub attribute: AttributeId,
     pub value_type: ValueType,
@@ -37,16 +41,18 @@ pub fn locate_columns(schema: &[Attribute], attributes: &BTreeSet<AttributeId>) 
             ValueType::Category { values: None } => (8, u64::MAX),
             _ => (1, list_radixes(&value_type.domain())[0] - 1),
         };
-        if slot + word_count > ATTRIBUTE_SLOTS {
+        let is_patient = *value_type == ValueType::PatientKey;
+        if !is_patient && slot + word_count > ATTRIBUTE_SLOTS {
             (group, slot) = (group + 1, 0);
         }
         if attributes.contains(&attribute) {
             let (value_type, piece_starts) = (value_type.clone(), [vec![0; word_count]].into());
+            let (group, slot) = if is_patient { (0, PATIENT_SLOT) } else { (group, slot) };
             let column =
                 Column { attribute, value_type, group, slot, word_count, max_word, piece_starts };
             columns.insert(attribute, column);
         }
-        slot += word_count;
+        slot += if is_patient { 0 } else { word_count };
     }
     columns
 }

@@ -15,7 +15,7 @@ use crate::hashing::Hash;
 
 const MAX_SEGMENT_ROWS: usize = 1 << 22;
 const MIN_SORTED_ROWS: usize = 16_384;
-const FULL_BOUNDS: Bounds = [[0, (1 << 21) - 1], [0, (1 << 35) - 1], [0, 285]];
+pub const FULL_BOUNDS: Bounds = [[0, (1 << 21) - 1], [0, (1 << 35) - 1], [0, 285]];
 
 /// The least and the greatest prefix of the diagnosis, of the drug and of the date.
 pub type Bounds = [[u64; 2]; 3];

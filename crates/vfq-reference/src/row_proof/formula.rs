@@ -17,8 +17,8 @@ const MAX_FACTORS: usize = 6;
 #[derive(Clone)]
 pub enum Formula {
     One,
-    /// The sum of the terms.
-    Leaf(Vec<Term>),
+    /// The sum of the terms, and of the word in each slot times its weight.
+    Leaf(Vec<Term>, Vec<(usize, Scalar)>),
     /// A complement is 1 minus the product.
     Product {
         factors: Vec<Formula>,
@@ -26,12 +26,11 @@ pub enum Formula {
     },
 }
 
-/// `steps(key) + key_weight key`, for the key of `attribute`.
+/// `steps(key)`, for the key of `attribute`.
 #[derive(Clone)]
 pub struct Term {
     pub attribute: AttributeId,
     pub steps: Steps,
-    pub key_weight: Option<Scalar>,
 }
 
 /// A function of a column's key: the value from each listed key on. The key 0 is always listed.
@@ -42,7 +41,7 @@ impl Formula {
     pub fn list_leaves(&self) -> Vec<&[Term]> {
         match self {
             Self::One => vec![&[]],
-            Self::Leaf(terms) => vec![terms],
+            Self::Leaf(terms, _) => vec![terms],
             Self::Product { factors, .. } => factors.iter().flat_map(Self::list_leaves).collect(),
         }
     }
@@ -60,13 +59,14 @@ pub fn build_formula(
     marks: Option<&MarkChallenges>,
     transcript: &mut Argument,
 ) -> Result<(Formula, Scalar)> {
-    let (mut factors, mut terms) = (Vec::new(), Vec::new());
+    let (mut factors, mut terms, mut slot_weights) = (Vec::new(), Vec::new(), Vec::new());
     let mut cell_sums = Vec::from_iter(cells.values().map(|totals| Scalar::from(totals.count)));
     for (index, &attribute) in scan.measures.iter().enumerate() {
         let (count_weight, key_weight) = (transcript.draw()?, transcript.draw()?);
         let constant = Scalar::from(u8::from(index == 0));
         let steps = Steps::from([(vec![0], constant), (vec![1], constant + count_weight)]);
-        terms.push(Term { attribute, steps, key_weight: Some(key_weight) });
+        terms.push(Term { attribute, steps });
+        slot_weights.push((columns[&attribute].find_slot(), key_weight));
         let Domain::Integers { min, .. } = columns[&attribute].value_type.domain() else {
             unreachable!("a statement sums only numeric attributes");
         };
@@ -78,7 +78,7 @@ pub fn build_formula(
         }
     }
     if !scan.measures.is_empty() {
-        factors.push(Formula::Leaf(terms));
+        factors.push(Formula::Leaf(terms, slot_weights));
     }
 
     let mut conjuncts = scan.filter.conjuncts().to_vec();
@@ -98,13 +98,13 @@ pub fn build_formula(
             }
             _ => true,
         });
-        factors.push(Formula::Leaf(vec![Term { attribute: *attribute, steps, key_weight: None }]));
+        factors.push(Formula::Leaf(vec![Term { attribute: *attribute, steps }], Vec::new()));
     }
     factors.extend(conjuncts.iter().map(|conjunct| convert_filter(conjunct, false, columns)));
     if let Some(marks) = marks {
         let values = [Scalar::ONE, Scalar::ZERO, Scalar::ZERO, marks.unmatched_weight];
         let steps = (0..).map(|mark| vec![mark]).zip(values).collect();
-        factors.push(Formula::Leaf(vec![Term { attribute: MARK, steps, key_weight: None }]));
+        factors.push(Formula::Leaf(vec![Term { attribute: MARK, steps }], Vec::new()));
     }
     Ok((build_product(factors, false), cell_sums.iter().sum()))
 }
@@ -115,7 +115,7 @@ fn convert_filter(filter: &Predicate<AttributeId>, is_negated: bool, columns: &C
         Predicate::Or(operands) => (operands, true),
         Predicate::In(attribute, set) => {
             let steps = build_set_steps(&columns[attribute], set, is_negated);
-            return Formula::Leaf(vec![Term { attribute: *attribute, steps, key_weight: None }]);
+            return Formula::Leaf(vec![Term { attribute: *attribute, steps }], Vec::new());
         }
     };
     let factors = operands.iter().map(|operand| convert_filter(operand, is_disjunction, columns));
@@ -123,7 +123,7 @@ fn convert_filter(filter: &Predicate<AttributeId>, is_negated: bool, columns: &C
 }
 
 /// Returns a product of 1 to `MAX_FACTORS` factors.
-fn build_product(mut factors: Vec<Formula>, is_complement: bool) -> Formula {
+pub fn build_product(mut factors: Vec<Formula>, is_complement: bool) -> Formula {
     if factors.is_empty() {
         factors.push(Formula::One);
     }

@@ -26,14 +26,38 @@ pub fn sum_fractions(argument: &mut Argument, mut series: Vec<Series>) -> Result
     for end in 1..=series.len() {
         leaf_count += series[end - 1].table.count_positions();
         if leaf_count == MAX_TABLE_CHUNKS * CHUNK_ROWS || end == series.len() {
-            sum = sum + sum_tree(argument, &series[start..end], leaf_count)?;
+            let (tree_sum, claims, point) = reduce_tree(argument, leaf_count)?;
+            // Step 3.
+            for ((extension, openings), claim) in
+                extend_leaves(&series[start..end], &point).into_iter().zip(claims)
+            {
+                argument.constrain(extension - &claim, openings);
+            }
+            sum = sum + tree_sum;
             (start, leaf_count) = (end, 0);
         }
     }
     Ok(sum)
 }
 
-fn sum_tree(argument: &mut Argument, series: &[Series], leaf_count: usize) -> Result<Affine> {
+/// Ignores the numerators of `series`. Returns the sum, and the claim on the true numerators with its
+/// point.
+pub fn sum_formula_fractions(
+    argument: &mut Argument,
+    series: Series,
+) -> Result<(Affine, Affine, Vec<Scalar>)> {
+    let (sum, [numerator, denominator], point) =
+        reduce_tree(argument, series.table.count_positions())?;
+    let [_, (extension, openings)] = extend_leaves(&[series], &point);
+    argument.constrain(extension - &denominator, openings);
+    Ok((sum, numerator, point))
+}
+
+/// Returns the sum, and the claims on the numerators and the denominators of the leaves at a point.
+fn reduce_tree(
+    argument: &mut Argument,
+    leaf_count: usize,
+) -> Result<(Affine, [Affine; 2], Vec<Scalar>)> {
     // Step 1.
     let (mut total, mut numerators, mut denominators) = (Affine::default(), Vec::new(), Vec::new());
     for _ in 0..8 {
@@ -60,14 +84,7 @@ fn sum_tree(argument: &mut Argument, series: &[Series], leaf_count: usize) -> Re
         denominator = sum_weighted(&[q0, q1], &compute_eq_table(&[coordinate]));
         point.insert(0, coordinate);
     }
-
-    // Step 3.
-    for ((extension, openings), claim) in
-        extend_leaves(series, &point).into_iter().zip([numerator, denominator])
-    {
-        argument.constrain(extension - &claim, openings);
-    }
-    Ok(total)
+    Ok((total, [numerator, denominator], point))
 }
 
 /// Returns the extensions of the numerators and of the denominators at `point`, with their openings.

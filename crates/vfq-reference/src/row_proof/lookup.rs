@@ -29,10 +29,10 @@ pub struct Lookup {
     key_table: Option<(KeyTable, Vec<Affine>)>,
 }
 
-impl Part<'_> {
-    /// Returns the intervals of each column, with weights that are constrained to be true. With
-    /// marks, also constrains `mark_sum` to be the sum of their fractions.
-    pub fn run_lookup(&mut self, mark_sum: Affine) -> Result<BTreeMap<AttributeId, Lookup>> {
+impl Part<'_, '_> {
+    /// Returns the intervals of each column, with weights that are constrained to be true. Also
+    /// constrains `series_sum` to be the sum of the part's `series`.
+    pub fn run_lookup(&mut self, series_sum: Affine) -> Result<BTreeMap<AttributeId, Lookup>> {
         let mut lookups = BTreeMap::new();
         for (&attribute, column) in self.columns {
             lookups.insert(attribute, self.read_lookup(column)?);
@@ -71,11 +71,11 @@ impl Part<'_> {
             }
         }
         right_side.extend(limb_counts.into_iter().zip((0u64..).map(|limb| t + Scalar::from(limb))));
-        series.extend(self.marks.map(|marks| marks.build_series(self.table, self.chunks)));
+        series.extend(std::mem::take(&mut self.series) as Vec<Series>);
         series.extend(entry_series);
         let left_side = sum_fractions(&mut self.argument, series)?;
         let quotients = right_side.iter().map(|(numerator, divisor)| numerator * divisor.invert());
-        self.argument.constrain(quotients.sum::<Affine>() + mark_sum - &left_side, Vec::new());
+        self.argument.constrain(quotients.sum::<Affine>() + series_sum - &left_side, Vec::new());
         Ok(lookups)
     }
 

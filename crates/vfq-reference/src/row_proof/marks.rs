@@ -14,10 +14,11 @@ use super::fractions::Series;
 use super::{CHUNK_ROWS, GROUP_SLOTS};
 
 /// Identifies the column of marks, which follows those of all attributes.
-pub const MARK: AttributeId = AttributeId(u32::MAX);
+pub const MARK: AttributeId = AttributeId(u32::MAX - 1);
 
 pub struct MarkChallenges {
     pub unmatched_weight: Scalar,
+    group: usize,
     z: Scalar,
     alpha: Scalar,
 }
@@ -61,7 +62,7 @@ pub fn add_marks(
     };
     columns.insert(MARK, column);
     let (unmatched_weight, z, alpha) = (transcript.draw()?, transcript.draw()?, transcript.draw()?);
-    Ok(Some(MarkChallenges { unmatched_weight, z, alpha }))
+    Ok(Some(MarkChallenges { unmatched_weight, group, z, alpha }))
 }
 
 impl MarkChallenges {
@@ -74,9 +75,9 @@ impl MarkChallenges {
                 fractions.push(((-Scalar::from(offset)).into(), self.z));
             }
         }
-        let ((mark_group, _), groups) = table.groups.split_last().expect("the marks are a group");
+        let groups = &table.groups[..table.groups.partition_point(|it| it.0 < self.group)];
         let slots = groups.iter().flat_map(|(group, _)| (GROUP_SLOTS * group..).take(GROUP_SLOTS));
         let slot_weights = slots.zip(list_powers(self.alpha, GROUP_SLOTS * groups.len())).collect();
-        Series { table, fractions, numerator_slot: Some(GROUP_SLOTS * mark_group), slot_weights }
+        Series { table, fractions, numerator_slot: Some(GROUP_SLOTS * self.group), slot_weights }
     }
 }

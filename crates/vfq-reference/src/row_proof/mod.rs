@@ -9,20 +9,24 @@ mod fractions;
 mod key_table;
 mod lookup;
 mod marks;
+mod patients;
 mod products;
+mod witness_tables;
 
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use serde::Deserialize;
-use vfq_sql::model::{Cells, OwnerId, Predicate, RowScan};
+use vfq_sql::model::{Attribute, Cells, OwnerId, Predicate, RowScan};
 
 use self::argument::{Argument, GENERATORS, Table};
 use self::columns::{Column, Columns, locate_columns};
 use self::commitment::{Chunk, PrunedTree};
-use self::formula::build_formula;
-use self::marks::{MarkChallenges, add_marks, list_validated_attributes};
+use self::formula::{Formula, build_formula};
+use self::fractions::Series;
+use self::marks::{add_marks, list_validated_attributes};
+use self::patients::{PatientProof, verify_patient_proof};
 use crate::cells::MAX_SCAN_GROUPS;
 use crate::hashing::{Hash, hash_value};
 use crate::state::Registry;
@@ -46,14 +50,27 @@ enum ScanProof<'a> {
     Fast([Vec<PrunedTree>; 2], Vec<[u8; 32]>, #[serde(borrow)] Vec<&'a [u8]>),
 }
 
+/// A [`ScanProof`] of any version.
+struct DecodedProof<'a> {
+    /// The index of its variant.
+    version: u8,
+    trees: [Vec<PrunedTree>; 2],
+    marks: Vec<[u8; 32]>,
+    arguments: Vec<&'a [u8]>,
+}
+
+/// The network, the owner, and the version, the `row_count` and the row commitment of its root.
+pub type Context = (Hash, OwnerId, u64, u64, Hash);
+
 /// Some of the opened chunks, and the argument about their rows.
-struct Part<'a> {
-    argument: Argument<'a>,
+struct Part<'a, 'b> {
+    argument: Argument<'b>,
     columns: &'a Columns,
     chunks: &'a [Chunk],
     /// The pages of `chunks` that hold `columns`.
     table: &'a Table,
-    marks: Option<&'a MarkChallenges>,
+    /// Further fractions, which share the trees of the lookup.
+    series: Vec<Series<'a>>,
     /// The point of the current claims.
     point: Vec<Scalar>,
 }
@@ -70,33 +87,138 @@ pub fn verify_row_proof(
     else {
         bail!("no row commitment")
     };
-    let decoded: (ScanProof, _) = postcard::take_from_bytes(proof)?;
-    let is_fast = matches!(decoded.0, ScanProof::Fast(..));
-    let (slot_count, trees, marks, arguments) = match decoded {
-        (ScanProof::Version1(trees, arguments), []) => {
-            (ATTRIBUTE_SLOTS, [trees, Vec::new()], Vec::new(), arguments)
-        }
-        (
-            ScanProof::Version2(trees, marks, arguments) | ScanProof::Fast(trees, marks, arguments),
-            [],
-        ) => (GROUP_SLOTS, trees, marks, arguments),
-        _ => bail!("the proof has trailing bytes"),
-    };
-    let node_counts = scans.iter().map(|scan| 1 + scan.groups.len() + count_nodes(&scan.filter));
-    ensure!(node_counts.sum::<usize>() <= MAX_NODE_COUNT, "the scans have too many nodes");
-    ensure!(cells.iter().all(|cells| cells.len() <= MAX_SCAN_GROUPS), "a scan has too many cells");
+    let version = root.version.get_number()?;
+    let context = (registry.trust.network(), owner, version, root.row_count, *commitment);
+    verify_scans(proof, &context, scans, cells, &registry.schema)
+}
 
-    // Step 1.
+/// Verifies that `cells`, which have the shapes of the valid `scans`, are their results.
+pub fn verify_scans(
+    proof: &[u8],
+    context: &Context,
+    scans: &[&RowScan],
+    cells: &[Cells],
+    schema: &[Attribute],
+) -> Result<()> {
+    check_node_count(scans)?;
+    for cells in cells {
+        ensure!(cells.len() <= MAX_SCAN_GROUPS, "a scan has too many cells");
+        let count: u128 = cells.values().map(|totals| u128::from(totals.count)).sum();
+        ensure!(count <= context.3.into(), "a scan counts {count} rows, above row_count");
+    }
+    let claims = scans.iter().copied().zip(cells);
+    let (patient_claims, others): (Vec<_>, Vec<_>) = claims.partition(|it| it.0.patients.is_some());
+    if patient_claims.is_empty() {
+        return verify_ordinary_scans(proof, context, others, schema);
+    }
+    let ((other_proof, proofs), []): ((&[u8], Vec<PatientProof>), _) =
+        postcard::take_from_bytes(proof)?
+    else {
+        bail!("the proof has trailing bytes")
+    };
+    ensure!(proofs.len() == patient_claims.len(), "expected a proof for each patient scan");
+    for (proof, (scan, cells)) in proofs.iter().zip(patient_claims) {
+        verify_patient_proof(proof, context, scan, cells, schema)?;
+    }
+    if others.is_empty() && other_proof.is_empty() {
+        return Ok(());
+    }
+    ensure!(!others.is_empty(), "the proof is also of other scans");
+    verify_ordinary_scans(other_proof, context, others, schema)
+}
+
+fn verify_ordinary_scans(
+    proof: &[u8],
+    context: &Context,
+    claims: Vec<(&RowScan, &Cells)>,
+    schema: &[Attribute],
+) -> Result<()> {
+    let (proof, (scans, cells)): (_, (Vec<_>, Vec<_>)) =
+        (DecodedProof::new(proof)?, claims.into_iter().unzip());
+    let (mut columns, mut groups, mut chunks) =
+        open_trees(&proof.trees, context, &scans, BTreeSet::new(), schema)?;
+
+    // Step 2.
+    let formats = columns.values().map(|column| (&column.value_type, column.group, column.slot));
+    let claim = (context, Vec::from_iter(formats), &scans, &cells);
+    let digest = match proof.version {
+        0 => hash_named("scans", (claim, &proof.trees[0])),
+        1 => hash_named("marked-scans", (claim, &proof.trees, &proof.marks)),
+        _ => hash_named("fast-scans", (claim, &proof.trees, &proof.marks)),
+    };
+
+    // Steps 3 and 4.
+    let mut transcript = Argument::new(digest, &[], GROUP_SLOTS);
+    let marks = add_marks(&proof.marks, &mut chunks, &mut columns, &mut groups, &mut transcript)?;
+    let (mut formulas, mut total) = (Vec::new(), Scalar::ZERO);
+    for (scan, cells) in scans.iter().zip(cells) {
+        let weight = transcript.draw()?;
+        let (formula, sum) = build_formula(scan, cells, &columns, marks.as_ref(), &mut transcript)?;
+        formulas.push((weight, formula));
+        total += weight * sum;
+    }
+    add_pieces(&formulas, &mut columns);
+
+    // Steps 5 and 6.
+    let parts = divide_chunks(&chunks, &formulas, groups.len(), &columns);
+    ensure!(proof.arguments.len() == parts.len(), "expected {} arguments", parts.len());
+    let mut committed_total = RistrettoPoint::default();
+    for (index, chunks) in parts.into_iter().enumerate() {
+        let mut argument = proof.start_argument(digest, index);
+        let part_total = argument.reserve_total();
+        committed_total += argument.read_reserved_total()?;
+        let table = &build_table(chunks, &groups);
+        let series = Vec::from_iter(marks.iter().map(|marks| marks.build_series(table, chunks)));
+        let mut part =
+            Part { argument, columns: &columns, chunks, table, series, point: Vec::new() };
+        part.constrain_sum(part_total, &formulas)?;
+        part.argument.verify_final_relation()?;
+    }
+    ensure!(committed_total == total * GENERATORS[0], "the parts do not add up to the cells");
+    Ok(())
+}
+
+impl<'a> DecodedProof<'a> {
+    fn new(bytes: &'a [u8]) -> Result<Self> {
+        let (version, trees, marks, arguments) = match postcard::take_from_bytes(bytes)? {
+            (ScanProof::Version1(trees, arguments), []) => {
+                (0, [trees, Vec::new()], Vec::new(), arguments)
+            }
+            (ScanProof::Version2(trees, marks, arguments), []) => (1, trees, marks, arguments),
+            (ScanProof::Fast(trees, marks, arguments), []) => (2, trees, marks, arguments),
+            _ => bail!("the proof has trailing bytes"),
+        };
+        Ok(Self { version, trees, marks, arguments })
+    }
+
+    fn start_argument(&self, digest: Hash, index: usize) -> Argument<'a> {
+        let slot_count = if self.version == 0 { ATTRIBUTE_SLOTS } else { GROUP_SLOTS };
+        let seed = hash_named("part", (digest, index));
+        let mut argument = Argument::new(seed, self.arguments[index], slot_count);
+        argument.is_fast = self.version == 2;
+        argument
+    }
+}
+
+/// Step 1. Returns the columns and the groups that the proof reads, and the opened chunks. The groups
+/// include `groups`.
+fn open_trees(
+    trees: &[Vec<PrunedTree>; 2],
+    &(.., row_count, commitment): &Context,
+    scans: &[&RowScan],
+    mut groups: BTreeSet<usize>,
+    schema: &[Attribute],
+) -> Result<(Columns, BTreeSet<usize>, Vec<Chunk>)> {
     ensure!(trees.iter().flatten().count() <= MAX_SEGMENT_COUNT, "the proof has too many segments");
     let mut attributes = BTreeSet::from_iter(scans.iter().flat_map(|scan| scan.attributes()));
-    let mut groups = BTreeSet::new();
     if !trees[1].is_empty() {
         attributes.extend(list_validated_attributes(scans));
         let listed = trees.iter().flatten().flat_map(|tree| &tree.column_groups);
-        groups.extend(listed.map(|&group| group as usize));
-        ensure!(groups.len() <= MAX_GROUP_COUNT, "the segments have too many column groups");
+        let listed = BTreeSet::from_iter(listed.map(|&group| group as usize));
+        ensure!(listed.len() <= MAX_GROUP_COUNT, "the segments have too many column groups");
+        groups.extend(listed);
     }
-    let mut columns = locate_columns(&registry.schema, &attributes);
+    let columns = locate_columns(schema, &attributes);
     groups.extend(columns.values().map(|column| column.group));
     let (mut chains, mut row_counts, mut chunks) =
         ([hash_named("no-rows", ()); 2], [0, 0], Vec::new());
@@ -110,60 +232,29 @@ pub fn verify_row_proof(
         }
     }
     let layout = if trees[1].is_empty() { chains[0] } else { hash_named("retractions", chains) };
-    ensure!(layout == *commitment, "the chunk trees do not match the row commitment");
-    let row_count = root.row_count;
+    ensure!(layout == commitment, "the chunk trees do not match the row commitment");
     ensure!(
         row_counts[0].checked_sub(row_counts[1]) == Some(row_count),
         "the rows and retractions of the segments, {row_counts:?}, do not leave row_count"
     );
+    Ok((columns, groups, chunks))
+}
 
-    // Step 2.
-    let context = (registry.trust.network(), owner, root.version.get_number()?, row_count, layout);
-    let formats = columns.values().map(|column| (&column.value_type, column.group, column.slot));
-    let claim = (context, Vec::from_iter(formats), scans, cells);
-    let digest = match slot_count {
-        ATTRIBUTE_SLOTS => hash_named("scans", (claim, &trees[0])),
-        _ if is_fast => hash_named("fast-scans", (claim, &trees, &marks)),
-        _ => hash_named("marked-scans", (claim, &trees, &marks)),
-    };
-    for cells in cells {
-        let count: u128 = cells.values().map(|totals| u128::from(totals.count)).sum();
-        ensure!(count <= row_count.into(), "a scan counts {count} rows, above row_count");
-    }
-
-    // Steps 3 and 4.
-    let mut transcript = Argument::new(digest, &[], slot_count);
-    let marks = add_marks(&marks, &mut chunks, &mut columns, &mut groups, &mut transcript)?;
-    let (mut formulas, mut total) = (Vec::new(), Scalar::ZERO);
-    for (scan, cells) in scans.iter().zip(cells) {
-        let weight = transcript.draw()?;
-        let (formula, sum) = build_formula(scan, cells, &columns, marks.as_ref(), &mut transcript)?;
-        formulas.push((weight, formula));
-        total += weight * sum;
-    }
-    let leaves = Vec::from_iter(formulas.iter().flat_map(|(_, formula)| formula.list_leaves()));
-    for term in leaves.iter().copied().flatten() {
+/// Starts a piece at each step of `formulas`.
+fn add_pieces(formulas: &[(Scalar, Formula)], columns: &mut Columns) {
+    for term in formulas.iter().flat_map(|(_, formula)| formula.list_leaves()).flatten() {
         let column = columns.get_mut(&term.attribute).expect("each attribute has a column");
         column.piece_starts.extend(term.steps.keys().cloned());
     }
+}
 
-    // Steps 5 and 6.
-    let parts = divide_chunks(&chunks, leaves.len(), groups.len(), &columns);
-    ensure!(arguments.len() == parts.len(), "expected {} arguments", parts.len());
-    let mut committed_total = RistrettoPoint::default();
-    for (index, (chunks, bytes)) in parts.into_iter().zip(arguments).enumerate() {
-        let mut argument = Argument::new(hash_named("part", (digest, index)), bytes, slot_count);
-        argument.is_fast = is_fast;
-        let (part_total, message) = argument.read_total()?;
-        committed_total += message;
-        let table = &build_table(chunks, &groups);
-        let marks = marks.as_ref();
-        let mut part =
-            Part { argument, columns: &columns, chunks, table, marks, point: Vec::new() };
-        part.constrain_sum(part_total, &formulas)?;
-        part.argument.verify_final_relation()?;
+fn check_node_count(scans: &[&RowScan]) -> Result<()> {
+    let mut node_count = 0;
+    for scan in scans {
+        let filters = scan.list_filters().chain(scan.patients.iter().map(|it| &it.cohort));
+        node_count += scan.count_groupings() + filters.map(|it| 1 + count_nodes(it)).sum::<usize>();
     }
-    ensure!(committed_total == total * GENERATORS[0], "the parts do not add up to the cells");
+    ensure!(node_count <= MAX_NODE_COUNT, "the scans have too many nodes");
     Ok(())
 }
 
@@ -174,10 +265,11 @@ fn count_nodes<C>(filter: &Predicate<C>) -> usize {
 
 fn divide_chunks<'a>(
     all: &'a [Chunk],
-    leaf_count: usize,
+    formulas: &[(Scalar, Formula)],
     group_count: usize,
     columns: &Columns,
 ) -> Vec<&'a [Chunk]> {
+    let leaf_count: usize = formulas.iter().map(|(_, formula)| formula.list_leaves().len()).sum();
     let mut width = 1 + 5 * leaf_count + ATTRIBUTE_SLOTS * group_count;
     for column in columns.values().filter(|column| column.has_key_table()) {
         width += 16 + key_table::count_slots(column);

@@ -5,19 +5,45 @@ use curve25519_dalek::Scalar;
 
 use super::affine::{Affine, compute_position_weights, list_powers, sum_weighted};
 use super::formula::{Formula, Term, evaluate_steps};
+use super::fractions::{Series, sum_formula_fractions};
 use super::{CHUNK_ROWS, Part};
 
 /// A factor, and the variable that holds its value at the current point.
 type Factor = (Formula, Affine);
 
-impl Part<'_> {
+impl Part<'_, '_> {
     /// Constrains `total` to be the sum of the weighted `formulas` over the rows of the part, and of
-    /// the fractions of any marks.
+    /// its `series`.
     pub fn constrain_sum(&mut self, total: Affine, formulas: &[(Scalar, Formula)]) -> Result<()> {
         let position_count = self.table.count_positions() as u64;
         self.point = vec![Scalar::from(2u8).invert(); position_count.ilog2() as usize];
-        let mark_sum = self.marks.map(|_| self.argument.allocate()).unwrap_or_default();
-        let claim = &(total - &mark_sum) * Scalar::from(position_count).invert();
+        let series_sum =
+            if self.series.is_empty() { Affine::default() } else { self.argument.allocate() };
+        let claim = &(total - &series_sum) * Scalar::from(position_count).invert();
+        self.constrain_claim(claim, formulas, series_sum)
+    }
+
+    /// Returns the sum of the weighted `formulas` over the denominators of `quotients`, and of the
+    /// part's `series`.
+    pub fn sum_quotients(
+        &mut self,
+        formulas: &[(Scalar, Formula)],
+        quotients: Series,
+    ) -> Result<Affine> {
+        let (sum, claim);
+        (sum, claim, self.point) = sum_formula_fractions(&mut self.argument, quotients)?;
+        let series_sum = self.argument.allocate();
+        self.constrain_claim(claim, formulas, series_sum.clone())?;
+        Ok(sum + series_sum)
+    }
+
+    /// Steps 2 to 4: constrains `claim` to be the extension of the weighted `formulas`.
+    fn constrain_claim(
+        &mut self,
+        claim: Affine,
+        formulas: &[(Scalar, Formula)],
+        series_sum: Affine,
+    ) -> Result<()> {
         let mut factors = self.reduce_claim(claim, formulas.to_vec())?;
         while factors.iter().any(|(factor, _)| matches!(factor, Formula::Product { .. })) {
             let weights = list_powers(self.argument.draw()?, factors.len());
@@ -25,7 +51,7 @@ impl Part<'_> {
             let claim = sum_weighted(&values, &weights);
             factors = self.reduce_claim(claim, weights.into_iter().zip(formulas).collect())?;
         }
-        self.constrain_leaves(factors, mark_sum)
+        self.constrain_leaves(factors, series_sum)
     }
 
     /// Step 2: reduces `claim` on the weighted formulas in `sum` to their factors at a new point.
@@ -33,7 +59,7 @@ impl Part<'_> {
         let (mut products, mut complement_weight) = (Vec::new(), Scalar::ZERO);
         for (weight, formula) in sum {
             products.push(match formula {
-                Formula::One | Formula::Leaf(_) => (weight, vec![formula]),
+                Formula::One | Formula::Leaf(..) => (weight, vec![formula]),
                 Formula::Product { factors, is_complement: false } => (weight, factors),
                 Formula::Product { factors, is_complement: true } => {
                     complement_weight += weight;
@@ -61,21 +87,19 @@ impl Part<'_> {
     }
 
     /// Step 4. No factor is a product.
-    fn constrain_leaves(&mut self, factors: Vec<Factor>, mark_sum: Affine) -> Result<()> {
-        let lookups = self.run_lookup(mark_sum)?;
+    fn constrain_leaves(&mut self, factors: Vec<Factor>, series_sum: Affine) -> Result<()> {
+        let lookups = self.run_lookup(series_sum)?;
         for (factor, value) in factors {
-            let Formula::Leaf(terms) = factor else {
+            let Formula::Leaf(terms, slot_weights) = factor else {
                 self.argument.constrain(Affine::from(self.extend_one()) - &value, Vec::new());
                 continue;
             };
-            let (mut extension, mut slot_weights) = (Affine::default(), Vec::new());
-            for Term { attribute, steps, key_weight } in terms {
+            let mut extension = Affine::default();
+            for Term { attribute, steps } in terms {
                 // The first interval is the padding's.
                 for (interval, weight) in &lookups[&attribute].intervals[1..] {
                     extension = extension + weight * evaluate_steps(&steps, &interval.first);
                 }
-                let slot = self.columns[&attribute].find_slot();
-                slot_weights.extend(key_weight.map(|weight| (slot, weight)));
             }
             self.argument
                 .constrain(extension - &value, self.table.open(&slot_weights, &self.point));

@@ -5,6 +5,7 @@ mod commitments;
 mod false_contributions;
 mod mutations;
 mod network;
+mod patients;
 mod pins;
 mod proof_rule;
 mod valid_answers;

@@ -275,7 +275,7 @@ impl Network {
 }
 
 /// The last 9 rows, which form a segment, have no value of an announced attribute.
-fn generate_rows(schema: &[Attribute], owner: OwnerId, seed: u64) -> RowBatch {
+pub fn generate_rows(schema: &[Attribute], owner: OwnerId, seed: u64) -> RowBatch {
     let mut random = ChaCha8Rng::seed_from_u64(100 * seed + u64::from(owner.0));
     let row_count = if owner == LARGE_OWNER { 17_000 } else { 30 + owner.index() * 370 % 900 };
     let attributes = schema.iter().take(if owner.0 < HOLDER_COUNT { schema.len() } else { 9 });

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use vfq_core::ids::AttributeId;
-use vfq_core::row_scan::Cells;
-use vfq_core::schema::ValueType;
+use vfq_core::row_scan::{Cells, RowGrouping};
+use vfq_core::schema::{Domain, ValueType};
 use vfq_core::value::Value;
 
 use super::plan::PatientPlan;
@@ -22,6 +22,9 @@ use crate::generators::PAGE_SLOT_COUNT;
 
 /// The patient of a table's last row. Every padding row has one above all patient keys.
 pub const LAST_PATIENT: u64 = 1 << 49;
+/// With more combinations of exponents, a key would exceed 128 bits.
+pub const MAX_RADIX: u128 = 1 << 78;
+const TOO_MANY_GROUPS: &str = "the groups of a patient scan can have over 2^78 combinations";
 /// A column of such limbs needs no key table.
 pub const GAP_LIMB_BITS: usize = 9;
 /// Identifies every column that a proof adds, apart from the marks. No chunk has bounds on it.
@@ -57,7 +60,7 @@ pub fn list_table_formats(plan: &PatientPlan, axis_lengths: &[usize]) -> Result<
         strides.push(radix);
         radix = radix.saturating_mul(length as u128 + 1);
     }
-    require(radix <= 1 << 64, "the groups have over 2^64 combinations")?;
+    require(radix <= MAX_RADIX, TOO_MANY_GROUPS)?;
     let has_index_date = plan.has_windows();
     let create =
         |value_count, strides, radix| TableFormat { value_count, strides, radix, has_index_date };
@@ -67,6 +70,21 @@ pub fn list_table_formats(plan: &PatientPlan, axis_lengths: &[usize]) -> Result<
     let radixes = plan.list_distinct_subqueries().map(|(_, it)| u128::from(it.max_word()) + 1);
     formats.extend(radixes.map(|radix| create(1, vec![1], radix)));
     Ok(formats)
+}
+
+/// Fails if [`list_table_formats`] can fail for up to 2^20 cells, which no verifier exceeds.
+pub fn check_group_count(plan: &PatientPlan) -> Result<()> {
+    let count_exponents = |RowGrouping { attribute, partition }: &RowGrouping| {
+        let value_count =
+            match partition.apply_domain(plan.schema[attribute.index()].value_type.domain()) {
+                Domain::Integers { min, max } => max.abs_diff(min) + 1,
+                Domain::Enumerated(values) => values.len() as u64,
+                Domain::Texts { .. } => 1 << 20,
+            };
+        u128::from((value_count + 1).min(1 << 20) + 1)
+    };
+    let radix = plan.scan.groups.iter().map(count_exponents).fold(1, u128::saturating_mul);
+    require(radix <= MAX_RADIX, TOO_MANY_GROUPS)
 }
 
 /// Returns the column at `slot` with the keys 0 to `max_key`, and pieces from each of `starts`.

@@ -180,3 +180,19 @@ fn rejects_malformed_patient_proofs() {
     with_sum.cells[0].values_mut().for_each(|cell| cell.measures[0].sum = 1);
     assert_eq!(owner.verify_scans(&scans, &with_sum), Err(VerifyError::InvalidCells));
 }
+
+/// Whether an honest owner can prove a scan must not depend on its rows.
+#[test]
+fn refuses_groups_that_could_have_too_many_combinations() {
+    let validate = |attributes: &[u32]| {
+        let create_grouping = |&id| RowGrouping {
+            attribute: AttributeId(id),
+            partition: Partition::Level(Level::Exact),
+        };
+        let groups = attributes.iter().map(create_grouping).collect();
+        let scan = RowScan { groups, ..count_patients(Predicate::TRUE, PatientScan::default()) };
+        validate_scans(&build_patient_schema(), &[scan])
+    };
+    assert_eq!(validate(&[0, 1, 2, 5, 6, 7, 8]), Ok(()));
+    assert!(matches!(validate(&[0, 1, 2, 3, 4]), Err(VerifyError::Malformed(_))));
+}
