@@ -213,6 +213,13 @@ impl VerifiedRowProof {
         let schema = state.catalog().attributes();
         let pairs = self.read_cells(schema).into_iter().zip(claimed);
         let cells = self.input.scans.iter().zip(pairs).map(|(scan, (proved, claimed))| {
+            if scan
+                .patients
+                .as_ref()
+                .is_some_and(|patients| patients.list_filters().next().is_some())
+            {
+                return compare_cohort_cells(claimed, &proved, row_count);
+            }
             subtract_cells(scan, schema, claimed, &proved)
                 .filter(|cells| cells.values().map(|cell| cell.count).sum::<u64>() <= row_count)
         });
@@ -265,6 +272,26 @@ pub(crate) fn decode_scan_cells(
     Ok(codec.decode_cells(bytes, row_count)?)
 }
 
+/// Returns the absolute differences between the cells of a cohort, unless `appended_count` rows
+/// cannot cause them. Each of those can add, move or remove one patient, with any number of rows.
+fn compare_cohort_cells(later: &Cells, earlier: &Cells, appended_count: u64) -> Option<Cells> {
+    let mut differences = Cells::new();
+    for key in later.keys().chain(earlier.keys()) {
+        let get_counts = |cells: &Cells| {
+            cells.get(key).map_or([0, 0], |cell| [cell.count, cell.measures[0].non_null_count])
+        };
+        let [new, old] = [later, earlier].map(get_counts);
+        let [count, non_null_count] = [0, 1].map(|index| new[index].abs_diff(old[index]));
+        if non_null_count > appended_count || count > 0 && appended_count == 0 {
+            return None;
+        }
+        let measures = [MeasureTotal { non_null_count, sum: 0 }][..].into();
+        differences.insert(key.clone(), Aggregate { count: count.max(non_null_count), measures });
+    }
+    differences.retain(|_, cell| cell.count > 0);
+    Some(differences)
+}
+
 /// Returns the cells of the valid rows that turn `earlier` into `later`, if any rows can.
 fn subtract_cells(
     scan: &RowScan,
@@ -277,8 +304,10 @@ fn subtract_cells(
         let old = earlier.get(key).unwrap_or(&empty);
         let mut cell = Aggregate { count: new.count.checked_sub(old.count)?, ..Aggregate::zero(0) };
         for ((new, old), id) in new.measures.iter().zip(&old.measures).zip(&scan.measures) {
-            let Domain::Integers { min, max } = schema[id.index()].value_type.domain() else {
-                unreachable!("a valid scan has only numeric measures")
+            let (min, max) = match schema[id.index()].value_type.domain() {
+                _ if scan.patients.is_some() => (0, 0),
+                Domain::Integers { min, max } => (min, max),
+                _ => unreachable!("a valid scan has only numeric measures"),
             };
             let non_null_count = new.non_null_count.checked_sub(old.non_null_count)?;
             let [min, max] = [min, max].map(|bound| i128::from(bound) * i128::from(non_null_count));
@@ -320,6 +349,39 @@ mod tests {
         };
         assert_eq!(count_decoded_cells(MAX_SCAN_GROUPS), Ok(MAX_SCAN_GROUPS));
         assert_eq!(count_decoded_cells(MAX_SCAN_GROUPS + 1), Err(CellError::TooManyCells.into()));
+    }
+
+    fn build_patient_cells(cells: &[(i64, u64, u64)]) -> Cells {
+        let create_cell = |&(key, count, non_null_count): &(i64, u64, u64)| {
+            let measures = [MeasureTotal { non_null_count, sum: 0 }][..].into();
+            (vec![key.into()], Aggregate { count, measures })
+        };
+        cells.iter().map(create_cell).collect()
+    }
+
+    #[test]
+    fn appended_rows_add_at_most_one_patient_each() {
+        let schema = [Attribute::new("patient_id", vfq_core::schema::ValueType::PatientKey)];
+        let scan = RowScan::new(Predicate::TRUE, Vec::new(), vec![vfq_core::ids::AttributeId(0)]);
+        let scan = RowScan { patients: Some(Default::default()), ..scan };
+        let subtract = |count, patient_count| {
+            let later = build_patient_cells(&[(0, count, patient_count)]);
+            subtract_cells(&scan, &schema, &later, &build_patient_cells(&[(0, 30, 10)]))
+        };
+        assert_eq!(subtract(33, 12), Some(build_patient_cells(&[(0, 3, 2)])));
+        assert_eq!([subtract(33, 14), subtract(33, 9), subtract(30, 11)], [None, None, None]);
+    }
+
+    #[test]
+    fn appended_rows_can_move_or_remove_as_many_members_of_a_cohort() {
+        let earlier = build_patient_cells(&[(0, 300, 10), (1, 40, 1), (2, 5, 5)]);
+        let later = build_patient_cells(&[(0, 342, 12), (2, 5, 5)]);
+        let expected = build_patient_cells(&[(0, 42, 2), (1, 40, 1)]);
+        assert_eq!(compare_cohort_cells(&later, &earlier, 2), Some(expected));
+        assert_eq!(compare_cohort_cells(&later, &earlier, 1), None);
+        assert_eq!(compare_cohort_cells(&earlier, &earlier, 0), Some(Cells::new()));
+        let [more_rows, fewer_rows] = [6, 5].map(|count| build_patient_cells(&[(0, count, 5)]));
+        assert_eq!(compare_cohort_cells(&more_rows, &fewer_rows, 0), None);
     }
 
     /// The owner proves 10 rows, then replaces some, and claims that its count has not fallen.
