@@ -176,7 +176,7 @@ def test_saves_the_answer_shown_after_the_network_has_changed(page, cluster):
     saved = json.loads(cluster.verify_answer(path, "json"))
     assert (saved["rows"], saved["assurance"]) == ([[int(total)]], "proved")
     assert saved["checkpoint"]["root"] in summary
-    expect(page.get_by_role("note")).to_contain_text("never masked")
+    expect(page.get_by_role("note")).to_contain_text("whatever the mask")
 
 
 def test_failed_save_keeps_the_answer_and_downloads_nothing(page):

@@ -18,7 +18,7 @@ use crate::values::convert_rows;
 #[pyclass(frozen, module = "vfq._native")]
 pub struct Answer {
     pub answer: vfq_client::Answer,
-    min_cell_count: Option<u64>,
+    pub min_cell_count: Option<u64>,
     /// The included owners that have been reset since, if a later state was checked.
     reset_owners: Option<Vec<OwnerId>>,
 }
@@ -84,7 +84,7 @@ impl Answer {
 
     fn save(&self, python: Python<'_>, path: PathBuf) -> PyResult<()> {
         python
-            .detach(|| self.answer.save(&path))
+            .detach(|| self.answer.clone().with_masking(self.min_cell_count).save(&path))
             .map_err(|error| report_failure(ErrorKind::Other, error))
     }
 }
@@ -111,6 +111,7 @@ impl Report {
             "min_coverage": report.min_coverage,
             "basis": report.basis,
             "assurance": report.assurance,
+            "values_changed": report.values_changed,
             "max_unproved_share": report.max_unproved_share,
             "saved_by": report.saved_by,
             "checkpoint": report.checkpoint,

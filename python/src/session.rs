@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
-use vfq_client::{ClientConfig, Progress, QueryError, QueryOptions, QuerySettings};
+use vfq_client::{ClientConfig, Progress, QueryError, QueryOptions, QuerySettings, parse_timeout};
 use vfq_core::ids::OwnerId;
 use vfq_report::{list_attributes, list_owners, list_pins};
 
@@ -62,6 +62,43 @@ impl Session {
         let session = self.get_open_session()?;
         fetch_answer(python, options, &on_progress, |options| async move {
             session.certify_answer(&answer.get().answer, &options).await
+        })
+    }
+
+    fn prepare_pending_answer(&self, python: Python<'_>, answer: Py<Answer>) -> PyResult<Answer> {
+        let (session, min_cell_count) = (self.get_open_session()?, answer.get().min_cell_count);
+        let prepare = async move { session.prepare_pending_answer(&answer.get().answer).await };
+        let pending = wait_for_future(python, prepare)?.map_err(convert_query_error)?;
+        Ok(Answer::new(pending, min_cell_count))
+    }
+
+    fn finalize_answer(
+        &self,
+        python: Python<'_>,
+        answer: Py<Answer>,
+        options: Keywords<'_>,
+        timeout: Option<f64>,
+        on_progress: Bound<'_, PyAny>,
+    ) -> PyResult<Answer> {
+        let session = self.get_open_session()?;
+        let timeout = timeout.map(parse_timeout).transpose().map_err(report_usage_error)?;
+        fetch_answer(python, options, &on_progress, |options| async move {
+            session.finalize_answer(&answer.get().answer, timeout, options.on_progress).await
+        })
+    }
+
+    fn finalize_file(
+        &self,
+        python: Python<'_>,
+        path: PathBuf,
+        options: Keywords<'_>,
+        timeout: Option<f64>,
+        on_progress: Bound<'_, PyAny>,
+    ) -> PyResult<Answer> {
+        let session = self.get_open_session()?;
+        let timeout = timeout.map(parse_timeout).transpose().map_err(report_usage_error)?;
+        fetch_answer(python, options, &on_progress, |options| async move {
+            session.finalize_file(&path, None, timeout, options.on_progress).await
         })
     }
 

@@ -1,23 +1,19 @@
 """A statement's verified result."""
 
 import warnings
-from collections.abc import Callable
 from dataclasses import asdict
 from functools import cached_property
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal
 
 from . import _native
 from ._report import Report
-from ._types import FilePath, Progress, Row
+from ._source import ProgressCallback, Source, wrap_callback
+from ._types import FilePath, Row
 from .errors import ResultWarning, UsageError, translate_failures
 
 if TYPE_CHECKING:
     import pandas as pd
-
-ProgressCallback: TypeAlias = Callable[[Progress], object] | None
-Certifier: TypeAlias = Callable[[_native.Answer, ProgressCallback], _native.Answer]
-"""Adds the row proofs that an answer lacks."""
 
 _MAX_PRINTED_ROWS = 60
 _HEADING_LINE_COUNT = 2
@@ -32,12 +28,12 @@ class Answer(Report):
     """
 
     def __init__(
-        self, report: _native.Report, proofs: _native.Answer, index: int, certify: Certifier | None
+        self, report: _native.Report, proofs: _native.Answer, index: int, source: Source | None
     ) -> None:
         super().__init__(report)
         self._proofs = proofs
         self._index = index
-        self._certify = certify
+        self._source = source
         columns = report.list_columns()
         self.columns = [name for name, _ in columns]
         self.column_types = [column_type for _, column_type in columns]
@@ -98,9 +94,9 @@ class Answer(Report):
     ) -> None:
         """Writes the evidence of this statement for `vfq.verify`. The values never change.
 
-        This first fetches a row proof from every included owner, and waits for offline owners until
-        the query's timeout. The answer keeps the proofs that arrive, so a retry asks only the other
-        owners. The file shows each owner's exact cells, so only its creator can read it.
+        Unless the answer is Certified, this first fetches a row proof from every included owner,
+        and waits for offline owners until the query's timeout. A retry asks only for the missing
+        proofs. The file shows each owner's exact cells, so only its creator can read it.
 
         Args:
             path: The file to write.
@@ -113,9 +109,49 @@ class Answer(Report):
         """
         with translate_failures():
             proofs = self._proofs if include_group else self._proofs.select_statement(self._index)
-            if self._certify is not None:
-                proofs = self._certify(proofs, on_progress)
+            if self._source is not None:
+                session, options = self._source.open_session(), self._source.options
+                proofs = session.certify_answer(proofs, options, wrap_callback(on_progress))
             proofs.save(path)
+
+    def save_pending(self, path: FilePath, *, include_group: bool = False) -> None:
+        """Like `save`, but at once and without row proofs, for a later `Session.finalize`."""
+        with translate_failures():
+            proofs = self._proofs if include_group else self._proofs.select_statement(self._index)
+            if self._source is not None:
+                proofs = self._source.open_session().prepare_pending_answer(proofs)
+            proofs.save(path)
+
+    def finalize(
+        self, *, timeout: float | None = None, on_progress: ProgressCallback = None
+    ) -> "Answer":
+        """Waits for the certifiers, and returns the Certified answer.
+
+        Owners without attestations after `timeout` are excluded as `uncertified`. If that changes
+        a value, `values_changed` is true, with a `ResultWarning`. The statements of one group keep
+        the same owners.
+
+        Args:
+            timeout: In seconds. The default ends five minutes and one period after the query.
+            on_progress: Called on this thread while attestations arrive.
+
+        Raises:
+            CoverageError: The certified owners cover less than `min_coverage`.
+            UnavailableError: No owner is certified yet, or the query must be repeated.
+            UsageError: The network has no certifiers, or certificates do not cover a statement.
+        """
+        source = self._source
+        if source is None:
+            if self.assurance == "committed":
+                raise UsageError("the answer is from a file: pass that to Session.finalize")
+            return self
+        if source.certified is None:
+            with translate_failures():
+                source.certified = source.open_session().finalize_answer(
+                    self._proofs, source.options, timeout, wrap_callback(on_progress)
+                )
+        report = source.certified.build_reports()[self._index]
+        return Answer(report, source.certified, self._index, None)
 
     def __repr__(self) -> str:
         lines = self._report.format_table().splitlines()

@@ -25,7 +25,9 @@ class Report:
         min_coverage: The coverage that was required.
         basis: Which contributions have row proofs: `on_demand_exact`, `on_demand_bounded` or
             `on_demand`. Only an old saved answer has `standing`.
-        assurance: `proved` if every included owner has a row proof, and otherwise `committed`.
+        assurance: `proved` if every included owner has a row proof, `certified` if each has three
+            attestations, and otherwise `committed`.
+        values_changed: For a Certified result, whether it differs from the Committed one.
         max_unproved_share: The share of a value that an owner without a row proof could add.
         saved_by: For a saved answer, the name of the analyst who signed it.
         pin: The pin of a historical answer, and otherwise `None`.
@@ -45,6 +47,7 @@ class Report:
         self.min_coverage: float = header["min_coverage"]
         self.basis: Basis = header["basis"]
         self.assurance: Assurance = header["assurance"]
+        self.values_changed: bool | None = header["values_changed"]
         self.max_unproved_share: float = header["max_unproved_share"]
         self.saved_by: str | None = header["saved_by"]
         self.checkpoint = Checkpoint(**header["checkpoint"])

@@ -1,13 +1,14 @@
 """Sessions, and the verification of saved answers."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Self, Unpack
 
 from . import _native
-from ._answer import Answer, ProgressCallback
+from ._answer import Answer
 from ._parameters import Parameters, normalize_parameters
-from ._types import Attribute, FilePath, Owner, Pin, Progress, QueryOptions
+from ._source import ProgressCallback, Source, wrap_callback
+from ._types import Attribute, FilePath, Owner, Pin, QueryOptions
 from .errors import translate_failures
 
 
@@ -63,18 +64,23 @@ class Session:
             raise TypeError("statements must be a list of strings, not one string")
         options = self._default_options | options
         values = normalize_parameters(parameters)
-        report_progress = _wrap_callback(on_progress)
+        report_progress = wrap_callback(on_progress)
         with translate_failures():
             proofs = self._session.run_query(list(statements), values, options, report_progress)
+        return _list_answers(proofs, Source(self._session, self._config_file, options))
 
-        def certify_answer(answer: _native.Answer, callback: ProgressCallback) -> _native.Answer:
-            session = self._session
-            if not session.is_open():
-                session = _native.Session(self._config_file, options)
-            return session.certify_answer(answer, options, _wrap_callback(callback))
-
-        reports = enumerate(proofs.build_reports())
-        return [Answer(report, proofs, index, certify_answer) for index, report in reports]
+    def finalize(
+        self,
+        answer_file: FilePath,
+        *,
+        timeout: float | None = None,
+        on_progress: ProgressCallback = None,
+    ) -> list[Answer]:
+        """Like `Answer.finalize`, for a file of `save_pending`. It is replaced only on success."""
+        options, report_progress = self._default_options, wrap_callback(on_progress)
+        with translate_failures():
+            proofs = self._session.finalize_file(answer_file, options, timeout, report_progress)
+        return _list_answers(proofs, None)
 
     def list_attributes(self) -> list[Attribute]:
         """Returns the columns that can be queried."""
@@ -130,19 +136,9 @@ def verify(
     native_session = session._session if session else None
     with translate_failures():
         proofs = _native.verify_answer(answer_file, trust_file, min_cell_count, native_session)
+    return _list_answers(proofs, None)
+
+
+def _list_answers(proofs: _native.Answer, source: Source | None) -> list[Answer]:
     reports = enumerate(proofs.build_reports())
-    return [Answer(report, proofs, index, certify=None) for index, report in reports]
-
-
-def _wrap_callback(on_progress: ProgressCallback) -> Callable[[str, float], None]:
-    """Returns a function that passes each change of progress to `on_progress`."""
-    last_progress = None
-
-    def report_progress(message: str, fraction: float) -> None:
-        nonlocal last_progress
-        progress = Progress(message, fraction)
-        if on_progress is not None and progress != last_progress:
-            last_progress = progress
-            on_progress(progress)
-
-    return report_progress
+    return [Answer(report, proofs, index, source) for index, report in reports]

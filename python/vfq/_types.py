@@ -7,7 +7,7 @@ from typing import Any, Literal, TypeAlias, TypedDict
 
 FilePath: TypeAlias = str | PathLike[str]
 Basis: TypeAlias = Literal["standing", "on_demand", "on_demand_bounded", "on_demand_exact"]
-Assurance: TypeAlias = Literal["committed", "proved"]
+Assurance: TypeAlias = Literal["committed", "certified", "proved"]
 ColumnType: TypeAlias = Literal["integer", "decimal", "float", "text", "date", "boolean"]
 Row: TypeAlias = tuple[Any, ...]
 """Each value is an `int`, `Decimal`, `float`, `str`, `date`, `bool` or `None`."""

@@ -19,6 +19,7 @@ mod period;
 mod rebuild;
 mod retention;
 mod server;
+mod summaries;
 mod uploads;
 
 use std::io;

@@ -21,6 +21,7 @@ use vfq_replica::Replica;
 use crate::context::Context;
 use crate::peers::answer_peer;
 use crate::period::ClosedPeriod;
+use crate::summaries::{SummaryLimits, is_analyst, serve_analyst};
 
 /// With an older checkpoint, the certifier may have missed a revocation, and discloses nothing.
 const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(10);
@@ -31,25 +32,30 @@ const MAX_CONCURRENT_REQUESTS: usize = 8;
 
 type RequestResult = Result<Response, RequestError>;
 
-/// Admits coordinators and certifiers.
+/// Admits coordinators, certifiers and analysts.
 pub fn admit_key(context: &Context, key: &PublicKey) -> Result<(), Refusal> {
     match context.get_latest().ok_or(Refusal::NotReady)?.state.find_principal(key) {
-        Some(Principal::Coordinator(_) | Principal::Certifier(_)) => Ok(()),
+        Some(Principal::Coordinator(_) | Principal::Certifier(_) | Principal::Analyst(_)) => Ok(()),
         _ => Err(Refusal::NotEnrolled),
     }
 }
 
 /// Runs until the future is dropped.
 pub async fn accept_connections(context: Arc<Context>, mut listener: Listener<()>) {
-    let mut connections = JoinSet::new();
+    let (mut connections, summary_limits) = (JoinSet::new(), SummaryLimits::default());
     loop {
         let (connection, ()) = listener.accept().await;
         while connections.try_join_next().is_some() {}
         let (context, key) = (context.clone(), connection.peer_key());
+        if is_analyst(&context, &key) {
+            connections.spawn(serve_analyst(context, summary_limits.clone(), connection));
+            continue;
+        }
         let slots = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
-        connections.spawn(serve_requests(connection, move |request, _| {
+        let serving = serve_requests(connection, move |request, _| {
             execute_request(context.clone(), key, slots.clone(), request)
-        }));
+        });
+        connections.spawn(async { drop(serving.await) });
     }
 }
 

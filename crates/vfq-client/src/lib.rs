@@ -37,7 +37,7 @@ pub use rounds::AuditedRound;
 pub use row_proofs::machine as proof_machine;
 pub use session::{Session, SessionOptions};
 pub use session_file::FORK_EVIDENCE_FORMAT;
-pub use settings::{MAX_TIMEOUT_SECONDS, QuerySettings, SettingError};
+pub use settings::{MAX_TIMEOUT_SECONDS, QuerySettings, SettingError, parse_timeout};
 pub use synchronizer::SyncStats;
 pub use vfq_verify::answer::{
     AnswerError, Assurance, Basis, Coverage, CoverageScope, Exclusion, ExclusionReason, Finality,

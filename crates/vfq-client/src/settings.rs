@@ -76,9 +76,6 @@ impl QuerySettings {
         if let Some(share) = self.max_unproved_share.filter(|share| !(0.0..=1.0).contains(share)) {
             return Err(SettingError::MaxUnprovedShare(share));
         }
-        if !(0.001..=MAX_TIMEOUT_SECONDS as f64).contains(&self.timeout) {
-            return Err(SettingError::Timeout(self.timeout));
-        }
         Ok(QueryOptions {
             min_coverage: self.min_coverage,
             coverage_scope: if self.holders_only {
@@ -87,9 +84,17 @@ impl QuerySettings {
                 CoverageScope::All
             },
             max_unproved_share: self.get_max_unproved_share(),
-            timeout: Duration::from_secs_f64(self.timeout),
+            timeout: parse_timeout(self.timeout)?,
             pin: self.pin.clone(),
             ..QueryOptions::default()
         })
+    }
+}
+
+/// Checks and converts a timeout of `seconds`.
+pub fn parse_timeout(seconds: f64) -> Result<Duration, SettingError> {
+    match (0.001..=MAX_TIMEOUT_SECONDS as f64).contains(&seconds) {
+        true => Ok(Duration::from_secs_f64(seconds)),
+        false => Err(SettingError::Timeout(seconds)),
     }
 }

@@ -8,7 +8,7 @@ use vfq_core::attestation::PeriodNumber;
 use vfq_core::encoding::decode;
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::{MemberId, NetworkId, OwnerId};
-use vfq_core::keys::{PublicKey, Signable, Signed};
+use vfq_core::keys::{PublicKey, Signable, Signature, Signed};
 use vfq_core::merkle::MultiproofLayout;
 use vfq_core::root::OwnerRoot;
 use vfq_core::round::{ResultBlocks, ResultLeaf, ResultRoot, Round, RoundId, hash_encoded_scan};
@@ -37,6 +37,25 @@ pub enum CertifierRequest {
     Owner(Box<Signed<OwnerRequest>>),
     /// From another certifier, in an encoding of `vfq-certifier`.
     Peer(Bytes),
+    /// From an analyst. The result is `Response::Done`, or after the file's last part
+    /// [`CertifierResponse::SummarySignature`].
+    Summarize(FilePart),
+}
+
+/// The largest file that a certifier summarizes.
+pub const MAX_SUMMARIZED_BYTES: u64 = 512 << 20;
+
+/// The next bytes of the answer file that a connection uploads.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FilePart {
+    /// The position of `bytes`. With 0, they replace an incomplete upload.
+    pub offset: u64,
+    /// The size of the file.
+    pub total_bytes: u64,
+    /// The content.
+    pub bytes: Bytes,
+    /// The masking of the summary, unless the file requires more.
+    pub min_cell_count: Option<u64>,
 }
 
 /// All that rebuilds one entry.
@@ -98,6 +117,8 @@ pub enum CertifierResponse {
     Replies(Vec<SignedReply>),
     /// To another certifier, in an encoding of `vfq-certifier`.
     Peer(Bytes),
+    /// To an analyst: the signature of the uploaded file's summary.
+    SummarySignature(Signature),
 }
 
 /// One certifier's view of an owner's obligations.

@@ -78,6 +78,7 @@ import { getMinCellCount } from "./settings.js";
  * @property {string | null} answer_id
  * @property {number | null} min_cell_count
  * @property {string | null} note
+ * @property {boolean} can_finalize
  * @property {Statement[]} statements
  * @property {Failure | null} error
  */
@@ -104,6 +105,17 @@ export async function fetchNetwork() {
  */
 export function sendQuery(query, signal, onProgress) {
   return runOperation("query", query, signal, onProgress);
+}
+
+/**
+ * Waits until an answer is Certified. The outcome is a new answer.
+ * @param {Outcome} outcome
+ * @param {Settings} settings
+ * @param {AbortSignal} signal
+ * @param {ProgressHandler} onProgress
+ */
+export function finalizeAnswer(outcome, settings, signal, onProgress) {
+  return runOperation(`answers/${outcome.answer_id}/certified`, settings, signal, onProgress);
 }
 
 /**

@@ -2,7 +2,7 @@
 
 import { reportErrors, runRequest, showError, showNote } from "./activity.js";
 import { createStatementCard } from "./answer.js";
-import { fetchAnswerPart, prepareAnswerFile } from "./api.js";
+import { fetchAnswerPart, finalizeAnswer, prepareAnswerFile } from "./api.js";
 import { createButton, downloadFile, getElement } from "./dom.js";
 import { getSql } from "./editor.js";
 import { getMinCellCount, getSettings } from "./settings.js";
@@ -11,8 +11,12 @@ import { getMinCellCount, getSettings } from "./settings.js";
 /** @typedef {{outcome: Outcome, query: Query | null}} Shown A saved answer has no `query`. */
 
 const SAVE_ADVICE =
-  "A saved answer is never masked: it shows each owner's exact cells. Give it only to people " +
+  "A saved answer holds each owner's exact cells, whatever the mask. Give it only to people " +
   "who could be analysts.";
+
+const FINALIZE_ADVICE =
+  "Certifiers check every contribution, usually within 15 minutes. Owners that fail are " +
+  "excluded, which can change the values.";
 
 const statementList = getElement("statements", HTMLElement);
 
@@ -91,6 +95,10 @@ function createCard({ outcome, query }, index) {
     });
     actions.push(createButton("Save answer", handleClick, { title: SAVE_ADVICE }));
   }
+  if (query && outcome.can_finalize) {
+    const handleClick = reportErrors(() => waitForCertified(outcome, query));
+    actions.push(createButton("Wait for Certified", handleClick, { title: FINALIZE_ADVICE }));
+  }
   chartSelections[index] ??= {};
   return createStatementCard(statements[index], {
     showsSql: query === null || statements.length > 1,
@@ -115,6 +123,19 @@ async function saveAnswer(outcome, query) {
   downloadFile(content, `${nameFile(outcome.statements[0])}.vfq`);
   const count = outcome.statements.length;
   showNote(count > 1 ? `The file holds all ${count} statements. ${SAVE_ADVICE}` : SAVE_ADVICE);
+}
+
+/**
+ * @param {Outcome} outcome
+ * @param {Query} query
+ */
+async function waitForCertified(outcome, query) {
+  const settings = { ...query.settings, min_cell_count: getMinCellCount() };
+  const certified = await runRequest("Waiting for the certifiers", (signal, onProgress) =>
+    finalizeAnswer(outcome, settings, signal, onProgress),
+  );
+  if (certified.error) return showError({ ...certified.error, title: "The answer is not Certified" });
+  await showOutcome(certified, query);
 }
 
 /** @param {Outcome["statements"][number]} statement */

@@ -6,11 +6,12 @@ mod listing;
 mod pins;
 mod summary;
 mod table;
+pub mod third_party;
 mod warnings;
 
 use std::collections::BTreeMap;
 
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 use vfq_client::{Answer, AnswerStats, Assurance, Basis, Coverage, CoverageScope, QueryError};
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::OwnerId;
@@ -116,7 +117,7 @@ impl std::fmt::Display for PatientReport {
 }
 
 /// The checkpoint of an answer.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are the documented JSON members")]
 pub struct CheckpointReport {
     pub size: u64,

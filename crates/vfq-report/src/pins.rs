@@ -5,7 +5,7 @@ use std::path::Path;
 
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
-use vfq_client::{ANSWER_FORMAT, QueryError, verify_saved_answer};
+use vfq_client::{ANSWER_FORMAT, LOGGED_ANSWER_FORMAT, QueryError, verify_saved_answer};
 use vfq_core::ids::OwnerId;
 use vfq_core::state::{Catalog, Pin};
 use vfq_files::FileError;
@@ -16,7 +16,7 @@ use vfq_verify::{Trust, VerifiedState};
 use crate::Listing;
 
 /// The pin of a historical answer. `size` and `timestamp_ms` are those of the pinned checkpoint.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are the documented JSON members")]
 pub struct PinReport {
     pub name: String,
@@ -86,7 +86,8 @@ pub fn read_included_owners(path: &Path, trust: &Trust) -> Result<BTreeSet<Owner
     }
     let content =
         std::fs::read(path).map_err(FileError::with_path(path)).map_err(QueryError::Input)?;
-    if content.starts_with(ANSWER_FORMAT.magic) {
+    if [ANSWER_FORMAT, LOGGED_ANSWER_FORMAT].iter().any(|format| content.starts_with(format.magic))
+    {
         let answer = verify_saved_answer(path, trust)?;
         let statements = answer.summary().statements.iter();
         return Ok(statements.flat_map(|statement| &statement.owners.included).copied().collect());

@@ -5,28 +5,26 @@ use std::iter::{once, repeat};
 
 use chrono::DateTime;
 use vfq_client::{Assurance, Basis, Coverage, CoverageScope, MAX_CHECKPOINT_AGE, PROVE_NONE};
+use vfq_core::ids::OwnerId;
 use vfq_verify::answer::{Finality, MAX_UNPROVED_RECORDS};
 
-use crate::{CLAIM_LABEL, Report, escape_for_terminal};
+use crate::{CLAIM_LABEL, CheckpointReport, Report, escape_for_terminal};
 
 impl Report {
     /// Returns the summary as aligned lines that are safe to print to a terminal.
     pub fn format_summary(&self) -> String {
-        let lines = self.list_summary_lines().into_iter();
-        lines.map(|(label, text)| format!("{label:<11} {}\n", escape_for_terminal(&text))).collect()
+        format_lines(self.list_summary_lines())
     }
 
     /// Returns the label and the text of each line. A line without a label continues the last one.
     pub fn list_summary_lines(&self) -> Vec<(&'static str, String)> {
         let Self { checkpoint, stats, .. } = self;
-        let time = DateTime::from_timestamp((checkpoint.timestamp_ms / 1000) as i64, 0);
-        let time = time.unwrap_or_default();
         let scope = match self.coverage_scope {
             CoverageScope::All => "",
             CoverageScope::Holders => ", among the owners that hold the attributes",
         };
         let mut lines = vec![
-            ("Checkpoint", format!("size {}, root {}, {time}", checkpoint.size, checkpoint.root)),
+            ("Checkpoint", checkpoint.describe()),
             ("Coverage", format!("{}{scope}", self.coverage)),
         ];
         lines.splice(..0, self.pin.as_ref().map(|pin| ("Historical", pin.describe())));
@@ -72,11 +70,7 @@ impl Report {
 
     /// Returns the name of the level.
     pub fn get_assurance_label(&self) -> &'static str {
-        match self.assurance {
-            Assurance::Proved => "Verified",
-            Assurance::Certified => "Certified",
-            Assurance::Committed => "Committed",
-        }
+        get_assurance_label(self.assurance)
     }
 
     /// Says who has a row proof, and what the others could have done.
@@ -166,6 +160,41 @@ impl Report {
     }
 }
 
+impl CheckpointReport {
+    pub(crate) fn describe(&self) -> String {
+        let time = DateTime::from_timestamp((self.timestamp_ms / 1000) as i64, 0);
+        format!("size {}, root {}, {}", self.size, self.root, time.unwrap_or_default())
+    }
+}
+
+pub(crate) fn format_lines(lines: Vec<(&str, String)>) -> String {
+    let lines = lines.into_iter();
+    lines.map(|(label, text)| format!("{label:<11} {}\n", escape_for_terminal(&text))).collect()
+}
+
+pub(crate) fn get_assurance_label(assurance: Assurance) -> &'static str {
+    match assurance {
+        Assurance::Proved => "Verified",
+        Assurance::Certified => "Certified",
+        Assurance::Committed => "Committed",
+    }
+}
+
+/// Returns a line for each reason of `exclusions`, which also say whether it is verified.
+pub(crate) fn describe_reasons<'a>(
+    exclusions: impl Iterator<Item = (OwnerId, &'a str, bool)>,
+) -> Vec<String> {
+    let mut ids_by_reason = BTreeMap::<_, Vec<_>>::new();
+    for (owner, reason, is_verified) in exclusions {
+        let source = if is_verified { "verified" } else { "reported" };
+        ids_by_reason.entry((reason, source)).or_default().push(owner.0);
+    }
+    let lines = ids_by_reason.iter();
+    lines
+        .map(|((reason, source), ids)| format!("{reason} ({source}): {}", format_ids(ids)))
+        .collect()
+}
+
 fn describe_groups(key_name: &str, groups: &BTreeMap<String, Coverage>) -> String {
     let parts = groups.iter().map(|(name, Coverage { included, in_scope, .. })| {
         format!("{name} {}/{}", included.owner_count, in_scope.owner_count)
@@ -174,14 +203,9 @@ fn describe_groups(key_name: &str, groups: &BTreeMap<String, Coverage>) -> Strin
 }
 
 fn describe_exclusions(report: &Report) -> Vec<String> {
-    let mut ids_by_reason = BTreeMap::<_, Vec<_>>::new();
-    for owner in &report.excluded {
-        let source = if owner.reason_verified { "verified" } else { "reported" };
-        ids_by_reason.entry((&owner.reason, source)).or_default().push(owner.owner_id.0);
-    }
-    let mut lines: Vec<_> = (ids_by_reason.iter())
-        .map(|((reason, source), ids)| format!("{reason} ({source}): {}", format_ids(ids)))
-        .collect();
+    let excluded = report.excluded.iter();
+    let mut lines =
+        describe_reasons(excluded.map(|it| (it.owner_id, &*it.reason, it.reason_verified)));
     lines.extend(report.excluded.iter().filter_map(|owner| {
         Some(format!("owner {} had claimed a count of {}", owner.owner_id, owner.claimed_count?))
     }));

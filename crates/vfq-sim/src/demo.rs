@@ -21,6 +21,11 @@ pub const LYING_OWNER: OwnerId = OwnerId(23);
 /// Three owners of the largest size are still under 5% of the rows.
 const OWNER_COUNT: u32 = 100;
 
+/// The period of [`DemoNetwork::start_certifying`]. A real one is 10 minutes.
+pub const PERIOD_MS: u64 = 2_000;
+/// The size of that network. Each owner has under 5% of its rows, so none needs a row proof.
+const CERTIFYING_OWNER_COUNT: u32 = 30;
+
 /// A running network. Dropping it stops it and deletes its files.
 pub struct DemoNetwork {
     /// The parties.
@@ -39,6 +44,7 @@ impl DemoNetwork {
         ClusterSettings {
             owner_count: OWNER_COUNT,
             analyst_count: 1,
+            certifier_count: 0,
             dataset,
             false_rows,
             ..defaults
@@ -54,6 +60,19 @@ impl DemoNetwork {
             InProcessCluster::start_with(settings, LoadSettings::default(), hooks).await?;
         cluster.owners.set_availability(OFFLINE_OWNER, Availability::Offline);
         Ok(Self { cluster, forger })
+    }
+
+    /// Starts a second network, with certifiers, in which [`LYING_OWNER`] misreports one row.
+    pub async fn start_certifying() -> anyhow::Result<InProcessCluster> {
+        let mut settings = ClusterSettings {
+            owner_count: CERTIFYING_OWNER_COUNT,
+            certifier_count: ClusterSettings::default().certifier_count,
+            false_rows: vec![(LYING_OWNER, 1)],
+            ..Self::build_settings()
+        };
+        (settings.dataset.min_rows, settings.dataset.max_rows) = (1_000, 1_200);
+        settings.limits.period_ms = PERIOD_MS;
+        InProcessCluster::start(settings).await
     }
 
     /// Has [`FORGING_OWNER`] sign results that count rows which its logged root does not.

@@ -1,6 +1,7 @@
 //! Waits for the attestations of a pending answer, and excludes the owners that get none.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -9,6 +10,7 @@ use vfq_core::attestation::LoggedAttestation;
 use vfq_core::ids::OwnerId;
 use vfq_core::round::RoundId;
 use vfq_core::state::{Catalog, OwnerStatus};
+use vfq_files::FileError;
 use vfq_protocol::certification::MAX_ATTESTED_ROUNDS;
 use vfq_verify::answer::logged::{Certification, CountedEntry, LoggedAnswer, LoggedGroup};
 use vfq_verify::answer::{Finality, ReportedReason};
@@ -16,7 +18,10 @@ use vfq_verify::{VerifiedCheckpoint, VerifiedState};
 
 use super::log_proofs::Attestations;
 use super::{FinalizationError, convert_error, needs_refinement};
-use crate::{Answer, ErrorKind, Progress, ProgressCallback, QueryError, Session};
+use crate::blocking::run_blocking;
+use crate::{
+    Answer, ErrorKind, Progress, ProgressCallback, QueryError, Session, verify_saved_answer,
+};
 
 /// The default time that owners and certifiers get after a period of the network's length.
 const PROVING_TIME: Duration = Duration::from_secs(300);
@@ -89,6 +94,34 @@ impl Session {
         }
     }
 
+    /// Finalizes the file at `path`, and returns what a verifier then reads in it. The file is
+    /// replaced atomically and only on success, with at least the masking `min_cell_count`.
+    pub async fn finalize_file(
+        &self,
+        path: &Path,
+        min_cell_count: Option<u64>,
+        timeout: Option<Duration>,
+        on_progress: Option<ProgressCallback>,
+    ) -> Result<Answer, QueryError> {
+        let read_answer = || {
+            let (path, trust) = (path.to_owned(), self.trust().clone());
+            run_blocking(move || verify_saved_answer(&path, &trust))
+        };
+        let pending = read_answer().await?;
+        // A link must still lead to the answer afterwards.
+        let path = path.canonicalize().map_err(FileError::with_path(path))?;
+        let answer = self.finalize_answer(&pending, timeout, on_progress).await?;
+        if answer.is_saved() {
+            return Ok(answer);
+        }
+        // The wait is long, and a later query may have written its own answer to the path.
+        if std::fs::read(&path).ok().as_deref() != pending.encode_file().as_deref() {
+            return Err(FileError::invalid(&path, "the file changed while it was finalized").into());
+        }
+        answer.with_masking(min_cell_count.max(pending.min_cell_count())).save(&path)?;
+        read_answer().await
+    }
+
     /// Returns the evidence of `answer`, or `None` if it is final.
     async fn extract_pending_answer(
         &self,
@@ -146,7 +179,8 @@ impl<'a> Search<'a> {
     ) -> Result<(), QueryError> {
         let (session, catalog, known_size) = (self.session, self.catalog, self.checkpoint.size());
         let interval = (get_period_length(catalog) / POLLS_PER_PERIOD).max(MIN_POLL_INTERVAL);
-        while !self.certification.uncertified.is_empty() {
+        report_progress(self.certification.uncertified.len());
+        while let uncertified_count @ 1.. = self.certification.uncertified.len() {
             let rounds = self.select_rounds();
             let request = |link| session.request_attestations(link, catalog, &rounds, known_size);
             if Instant::now() >= deadline || self.is_exhausted().await {
@@ -171,8 +205,10 @@ impl<'a> Search<'a> {
                 Err(error) if error.kind() == ErrorKind::Unavailable => tracing::debug!("{error}"),
                 Err(error) => return Err(error),
             }
-            if !self.certification.uncertified.is_empty() {
+            if self.certification.uncertified.len() < uncertified_count {
                 report_progress(self.certification.uncertified.len());
+            }
+            if !self.certification.uncertified.is_empty() {
                 sleep_until(next_poll_time.min(deadline)).await;
             }
         }

@@ -3,6 +3,7 @@
 mod finalization;
 mod log_proofs;
 mod study;
+mod summary;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,13 +1,17 @@
 //! Runs many statements at one pin, into one Certified answer.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::panic::resume_unwind;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use tokio::task::JoinSet;
+use vfq_core::ids::AttributeId;
 use vfq_sql::PlanningError;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::logged::{LoggedError, LoggedGroup, MAX_FILE_STATEMENTS};
-use vfq_verify::answer::{AnswerError, MAX_STATEMENTS, list_pin_events};
+use vfq_verify::answer::{AnswerError, MAX_STATEMENTS, PROVE_NONE, list_pin_events};
 
 use super::{FinalizationError, convert_error};
 use crate::query::QueryPlan;
@@ -15,6 +19,8 @@ use crate::{Answer, Progress, QueryError, QueryOptions, Session, verify_saved_an
 
 /// The pending file is rewritten once the queries since have taken this multiple of its last write.
 const WRITE_INTERVAL_FACTOR: u32 = 4;
+/// Each query waits for every owner, so in sequence each would wait for another outage.
+const MAX_CONCURRENT_QUERIES: usize = 32;
 /// The most times that statements are repeated because certifiers could not rebuild their entries.
 const MAX_REPEAT_COUNT: usize = 3;
 
@@ -32,12 +38,16 @@ pub struct Study<'a> {
     pub pending_file: &'a Path,
 }
 
-/// The results so far, in the order of the study.
+#[derive(Default)]
 struct Results {
-    groups: Vec<LoggedGroup>,
-    /// The latest answer, whose state applies to all of `groups`.
+    /// By the index of the first statement.
+    groups: BTreeMap<usize, LoggedGroup>,
+    /// The answer with the latest checkpoint, whose state applies to all of `groups`.
     latest: Option<Answer>,
 }
+
+/// The result of `AnswerVerifier::classify_statements`. Only statements of one class share a query.
+type Class = (bool, Vec<AttributeId>);
 
 impl Session {
     /// Returns the answer to `study`. Its statements are Certified if certificates cover them and
@@ -67,7 +77,7 @@ impl Session {
                 Err(QueryError::Finalization(FinalizationError::Exception(indexes)))
                     if repeat_count < MAX_REPEAT_COUNT =>
                 {
-                    results.groups.retain(|group| {
+                    results.groups.retain(|_, group| {
                         let mut entries = group.rounds.iter().flat_map(|(_, entries)| entries);
                         !entries.any(|entry| indexes.contains(&entry.index))
                     });
@@ -88,67 +98,95 @@ impl Session {
     /// Returns the groups of the pending file that the study still has, at the same pin and owners.
     fn read_results(&self, study: &Study, state: &VerifiedState) -> Result<Results, QueryError> {
         if !study.pending_file.exists() {
-            return Ok(Results { groups: Vec::new(), latest: None });
+            return Ok(Results::default());
         }
         let answer = verify_saved_answer(study.pending_file, self.trust())?;
-        let (earlier, mut start) = (answer.summary(), 0);
-        let logged = answer.get_logged().filter(|logged| {
+        let (earlier, mut end) = (&answer.summary().state, 0);
+        let Some(logged) = answer.get_logged().filter(|logged| {
             logged.author == self.key().public_key()
-                && earlier.state.has_same_roots(state)
-                && list_pin_events(&earlier.state) == list_pin_events(state)
+                && earlier.has_same_roots(state)
+                && list_pin_events(earlier) == list_pin_events(state)
+        }) else {
+            return Ok(Results::default());
+        };
+        let groups = logged.groups.iter().filter(|group| !group.is_certified).filter_map(|group| {
+            let sqls = Vec::from_iter(group.statements.iter().map(|it| it.sql.as_str()));
+            let start =
+                end + study.statements[end..].windows(sqls.len()).position(|it| it == sqls)?;
+            end = start + sqls.len();
+            Some((start, group.clone()))
         });
-        let mut groups = logged.map_or(Vec::new(), |logged| logged.groups.clone());
-        groups.retain_mut(|group| {
-            group.is_certified = false;
-            find_group(study.statements, group, start).map(|range| start = range.end).is_some()
-        });
-        Ok(Results { groups, latest: Some(answer) })
+        Ok(Results { groups: groups.collect(), latest: Some(answer.clone()) })
     }
 
-    /// Runs the statements that `results` lacks. Only those of one class share a query.
+    /// Runs the statements that `results` lacks, and writes the pending file.
     async fn complete_results(
         &self,
         study: &Study<'_>,
-        classes: &[impl PartialEq],
+        classes: &[Class],
         results: &mut Results,
     ) -> Result<Answer, QueryError> {
-        let (mut max_size, mut next_write_time) = (MAX_STATEMENTS, Instant::now());
-        while let Some((position, gap)) = find_gap(study.statements, &results.groups) {
-            let done_count = results.groups.iter().map(|group| group.statements.len()).sum();
-            let progress = Progress::for_subject("statements", done_count, study.statements.len());
+        let (mut queries, mut queue) = (JoinSet::new(), VecDeque::new());
+        let mut next_write_time = Instant::now();
+        loop {
+            if queries.is_empty() && queue.is_empty() {
+                queue = results.list_missing_batches(classes);
+            }
+            while queries.len() < MAX_CONCURRENT_QUERIES
+                && let Some(batch) = queue.pop_front()
+            {
+                let query = self.start_batch(study, batch.clone(), &classes[batch.start]);
+                queries.spawn(async { (batch, query.await) });
+            }
+            let done_count = results.groups.values().map(|group| group.statements.len()).sum();
+            let progress = Progress::for_subject("statements", done_count, classes.len());
             study.options.on_progress.iter().for_each(|on_progress| on_progress(progress));
-            let class = &classes[gap.start];
-            let size =
-                classes[gap.clone()].iter().take(max_size).take_while(|it| *it == class).count();
-            let statements = &study.statements[gap.start..gap.start + size];
-            let answer = match self.query_group(statements, &study.options).await {
-                Err(error) if size > 1 && is_too_large(&error) => {
-                    max_size = size / 2;
-                    continue;
+            let Some(joined) = queries.join_next().await else {
+                return self.write_results(study, results).await;
+            };
+            match joined.unwrap_or_else(|error| resume_unwind(error.into_panic())) {
+                (batch, Ok(answer)) => results.add_answer(batch.start, answer),
+                (batch, Err(error)) if batch.len() > 1 && is_too_large(&error) => {
+                    let middle = batch.start.midpoint(batch.end);
+                    queue.extend([batch.start..middle, middle..batch.end]);
                 }
-                Err(error) => {
-                    if !results.groups.is_empty() {
-                        self.write_results(study, results).await?;
-                    }
+                (_, Err(error)) => {
+                    self.write_progress(study, results).await;
                     return Err(error);
                 }
-                Ok(answer) => answer,
-            };
-            max_size = MAX_STATEMENTS.min(max_size + max_size.div_ceil(4));
-            let list_events = |answer: &Answer| list_pin_events(&answer.summary().state);
-            // All tables have the same owners, so a logged event starts the study again.
-            if results.latest.as_ref().is_some_and(|it| list_events(it) != list_events(&answer)) {
-                results.groups.clear();
             }
-            results.groups.insert(position.min(results.groups.len()), LoggedGroup::new(&answer));
-            results.latest = Some(answer);
             let start = Instant::now();
             if start >= next_write_time {
-                self.write_results(study, results).await?;
+                self.write_progress(study, results).await;
                 next_write_time = Instant::now() + WRITE_INTERVAL_FACTOR * start.elapsed();
             }
         }
-        self.write_results(study, results).await
+    }
+
+    fn start_batch(
+        &self,
+        study: &Study,
+        batch: Range<usize>,
+        &(is_covered, _): &Class,
+    ) -> impl Future<Output = Result<Answer, QueryError>> + use<> {
+        let sqls = Vec::from_iter(study.statements[batch].iter().map(|&sql| sql.to_owned()));
+        let (session, mut options) = (self.clone(), study.options.clone());
+        // Nothing is shown before it is Certified, so row proofs would add only cost.
+        if is_covered && self.state().catalog().has_certification() {
+            options.max_unproved_share = PROVE_NONE;
+        }
+        async move {
+            session.query_group(&Vec::from_iter(sqls.iter().map(String::as_str)), &options).await
+        }
+    }
+
+    /// The results stay in memory, so a failure costs nothing unless the study is interrupted.
+    async fn write_progress(&self, study: &Study<'_>, results: &Results) {
+        if !results.groups.is_empty()
+            && let Err(error) = self.write_results(study, results).await
+        {
+            tracing::warn!("cannot store the study's progress: {error}");
+        }
     }
 
     async fn write_results(
@@ -157,7 +195,8 @@ impl Session {
         results: &Results,
     ) -> Result<Answer, QueryError> {
         let latest = results.latest.as_ref().expect("each group comes from an answer");
-        let mut logged = self.build_logged_answer(latest, results.groups.clone()).await?;
+        let mut logged =
+            self.build_logged_answer(latest, results.groups.values().cloned().collect()).await?;
         (logged.policy, logged.min_cell_count) = (study.options.get_policy(), study.min_cell_count);
         let (pending, _) =
             self.accept_logged_answer(logged, latest).await.map_err(convert_error)?;
@@ -166,24 +205,40 @@ impl Session {
     }
 }
 
-/// Returns the first range of `statements`, from `start` on, that `group` answers.
-fn find_group(statements: &[&str], group: &LoggedGroup, start: usize) -> Option<Range<usize>> {
-    let sqls = Vec::from_iter(group.statements.iter().map(|statement| statement.sql.as_str()));
-    let start = start + statements[start..].windows(sqls.len()).position(|it| it == sqls)?;
-    Some(start..start + sqls.len())
-}
-
-/// Returns the first `statements` that `groups` lack, and the index at which their group belongs.
-fn find_gap(statements: &[&str], groups: &[LoggedGroup]) -> Option<(usize, Range<usize>)> {
-    let mut start = 0;
-    for (position, group) in groups.iter().enumerate() {
-        let range = find_group(statements, group, start).expect("the study has each group");
-        if range.start > start {
-            return Some((position, start..range.start));
+impl Results {
+    fn list_missing_batches(&self, classes: &[Class]) -> VecDeque<Range<usize>> {
+        let (mut batches, mut start) = (VecDeque::new(), 0);
+        while start < classes.len() {
+            let size = self.groups.get(&start).map(|group| group.statements.len());
+            start += size.unwrap_or_else(|| {
+                let indexes = (start..classes.len()).take(MAX_STATEMENTS);
+                let is_alike =
+                    |&it: &usize| classes[it] == classes[start] && !self.groups.contains_key(&it);
+                let size = indexes.take_while(is_alike).count();
+                batches.push_back(start..start + size);
+                size
+            });
         }
-        start = range.end;
+        batches
     }
-    (start < statements.len()).then_some((groups.len(), start..statements.len()))
+
+    /// All tables have the same owners, so a logged event discards the results that precede it.
+    fn add_answer(&mut self, start: usize, answer: Answer) {
+        let latest = self.latest.as_ref().unwrap_or(&answer);
+        let [events, latest_events] =
+            [&answer, latest].map(|it| list_pin_events(&it.summary().state));
+        let is_latest = answer.checkpoint().size() >= latest.checkpoint().size();
+        if events != latest_events {
+            if !is_latest {
+                return;
+            }
+            self.groups.clear();
+        }
+        self.groups.insert(start, LoggedGroup::new(&answer));
+        if is_latest {
+            self.latest = Some(answer);
+        }
+    }
 }
 
 fn is_too_large(error: &QueryError) -> bool {

@@ -72,7 +72,7 @@ impl Progress {
 
     /// Returns the part of the work that is done.
     pub fn compute_fraction(self) -> f64 {
-        self.finished_count as f64 / self.proof_count as f64
+        self.finished_count as f64 / self.proof_count.max(1) as f64
     }
 }
 

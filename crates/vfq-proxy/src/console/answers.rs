@@ -81,6 +81,11 @@ impl RetainedAnswer {
         Outcome {
             answer_id: Some(self.id.clone()),
             min_cell_count,
+            can_finalize: !self.answer.is_saved()
+                && self.answer.get_logged().is_none()
+                && !self.answer.is_proved()
+                && self.saved.get().is_none()
+                && self.answer.check_certifiable().is_ok(),
             statements: (reports.iter().zip(&self.answer.summary().statements))
                 .map(|(report, statement)| StatementView::new(report, Some(&statement.query)))
                 .collect(),

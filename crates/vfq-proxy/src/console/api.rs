@@ -14,7 +14,9 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use vfq_client::{ErrorKind, QueryError, QueryOptions, QuerySettings, verify_answer_file};
+use vfq_client::{
+    ErrorKind, MAX_TIMEOUT_SECONDS, QueryError, QueryOptions, QuerySettings, verify_answer_file,
+};
 use vfq_plan::table::Cell;
 use vfq_report::{escape_for_terminal, list_attributes, list_pins, report_discredited_owners};
 use vfq_sql::{MAX_ANSWER_BYTES, MAX_SQL_BYTES, split_statements};
@@ -82,6 +84,25 @@ impl Console {
         })
     }
 
+    /// Waits until the answer `id` is Certified. The outcome is a new answer, whose values can differ.
+    pub(super) async fn start_finalization(
+        self: Arc<Self>,
+        id: &str,
+        body: Incoming,
+    ) -> HttpResult {
+        let retained = self.answers.find_answer(id)?;
+        let settings: QuerySettings = read_json(body).await?;
+        let min_cell_count = settings.min_cell_count;
+        // The wait has its own limit, which follows from the network's period.
+        let settings = QuerySettings { timeout: MAX_TIMEOUT_SECONDS as f64, ..settings };
+        stream_operation(settings, move |options| async move {
+            let session = &self.backend.session;
+            let answer =
+                session.finalize_answer(&retained.answer, None, options.on_progress).await?;
+            Ok(self.answers.insert_answer(RetainedAnswer::new(answer), min_cell_count))
+        })
+    }
+
     /// Verifies a saved answer, and looks for later fraud proofs against its owners.
     pub(super) async fn verify_upload(
         &self,
@@ -126,7 +147,10 @@ impl Console {
         if let Some(error) = ErrorView::from_discredited(&discredited) {
             return Ok(error.into());
         }
-        let answer = self.backend.session.certify_answer(&retained.answer, options).await?;
+        let answer = match retained.answer.get_logged() {
+            Some(_) => retained.answer.clone(),
+            None => self.backend.session.certify_answer(&retained.answer, options).await?,
+        };
         retained.saved.get_or_init(|| answer);
         Ok(Outcome::default())
     }

@@ -31,6 +31,8 @@ pub(super) struct Outcome {
     pub answer_id: Option<String>,
     /// The masking that `statements` have.
     pub min_cell_count: Option<u64>,
+    /// Whether the answer is Committed, and can become Certified.
+    pub can_finalize: bool,
     pub statements: Vec<StatementView>,
     pub error: Option<ErrorView>,
     pub note: Option<String>,

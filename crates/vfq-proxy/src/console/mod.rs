@@ -23,7 +23,6 @@ use hyper::service::service_fn;
 use hyper::{Method, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpStream;
-use vfq_client::Answer;
 
 use self::answers::{AnswerStore, RetainedAnswer};
 use self::api::run_blocking;
@@ -73,6 +72,9 @@ impl Console {
             (&Method::POST, ["query"]) => self.start_query(body).await,
             (&Method::POST, ["verify"]) => self.verify_upload(body, min_cell_count).await,
             (&Method::POST, ["answers", id, "saved"]) => self.start_saving(id, body).await,
+            (&Method::POST, ["answers", id, "certified"]) => {
+                self.start_finalization(id, body).await
+            }
             (&Method::GET, ["answers", id, part @ ..]) => {
                 serve_answer_part(self.answers.find_answer(id)?, part, min_cell_count).await
             }
@@ -90,8 +92,9 @@ async fn serve_answer_part(
     match part {
         ["outcome"] => Ok(build_json_response(&retained.build_outcome(min_cell_count))),
         ["saved"] => {
-            let content =
-                run_blocking(move || retained.saved.get().and_then(Answer::encode_file)).await;
+            let encode_file =
+                move || retained.saved.get()?.clone().with_masking(min_cell_count).encode_file();
+            let content = run_blocking(encode_file).await;
             Ok(build_response(
                 "application/octet-stream",
                 content.ok_or_else(HttpError::not_found)?,

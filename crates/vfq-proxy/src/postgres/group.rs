@@ -12,7 +12,7 @@ use super::results::ResultSet;
 /// The result of a query that was answered with an earlier one, and has not been executed yet.
 pub(super) struct PendingResult {
     sql: String,
-    settings: QuerySettings,
+    settings: (QuerySettings, bool),
     result: ResultSet,
 }
 
@@ -24,7 +24,7 @@ impl Connection<'_> {
         build_typed_sql: impl Fn(usize) -> Option<String>,
         locate_error: impl Fn(usize, SqlError) -> PostgresError,
     ) -> Result<(), PostgresError> {
-        let settings = self.settings().query.clone();
+        let settings = self.settings().get_result_settings();
         let results =
             self.answer_queries(sqls, build_typed_sql, locate_error).await?.into_iter().zip(sqls);
         self.pending_results = VecDeque::from_iter(results.map(|(result, &sql)| PendingResult {
@@ -38,8 +38,9 @@ impl Connection<'_> {
     /// Returns the group's next result, which must be that of `sql` with the current settings.
     pub fn take_result(&mut self, sql: &str) -> Result<ResultSet, PostgresError> {
         let pending = self.pending_results.pop_front();
-        let pending =
-            pending.filter(|next| next.sql == sql && next.settings == self.settings().query);
+        let pending = pending.filter(|next| {
+            next.sql == sql && next.settings == self.settings().get_result_settings()
+        });
         pending.map(|next| next.result).ok_or_else(report_split_group)
     }
 }

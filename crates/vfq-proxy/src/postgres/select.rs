@@ -84,7 +84,15 @@ impl Connection<'_> {
         options.on_progress = Some(Arc::new(move |progress| {
             progress_sender.send_replace(progress.to_string());
         }));
-        let mut query = pin!(self.server.backend.session.query_group(sqls, &options));
+        let (session, is_final) =
+            (&self.server.backend.session, self.settings().waits_for_certification);
+        let mut query = pin!(async {
+            let answer = session.query_group(sqls, &options).await?;
+            if !is_final || answer.is_proved() {
+                return Ok(answer);
+            }
+            session.finalize_answer(&answer, None, options.on_progress.clone()).await
+        });
         let mut next_notice_time = Instant::now();
         loop {
             tokio::select! {

@@ -40,6 +40,8 @@ const STORED_SETTINGS: [(&str, &str); 9] = [
 #[derive(Clone, PartialEq)]
 pub(super) struct Settings {
     pub query: QuerySettings,
+    /// Whether a query waits until its answer is Certified.
+    pub waits_for_certification: bool,
     /// Whether text values are made safe for terminals and spreadsheets.
     pub escapes_text: bool,
     stored: BTreeMap<&'static str, String>,
@@ -53,6 +55,7 @@ impl Settings {
     ) -> Result<Self, PostgresError> {
         let mut settings = Self {
             query,
+            waits_for_certification: false,
             escapes_text: parameters.get("application_name").is_some_and(|name| name == "psql"),
             stored: STORED_SETTINGS.map(|(name, value)| (name, value.to_owned())).into(),
         };
@@ -65,6 +68,11 @@ impl Settings {
             }
         }
         Ok(settings)
+    }
+
+    /// Returns the settings that can change a query's result.
+    pub fn get_result_settings(&self) -> (QuerySettings, bool) {
+        (self.query.clone(), self.waits_for_certification)
     }
 
     pub fn sends_warnings(&self) -> bool {
@@ -82,6 +90,7 @@ impl Settings {
         let query = &self.query;
         let values = [
             ("statement_timeout", format!("{}s", query.timeout)),
+            ("vfq.certified", format_flag(self.waits_for_certification).to_owned()),
             ("vfq.cross_check", query.cross_check.map_or("auto", format_flag).to_owned()),
             ("vfq.escape_text", format_flag(self.escapes_text).to_owned()),
             ("vfq.holders_only", format_flag(query.holders_only).to_owned()),
@@ -122,6 +131,7 @@ impl Settings {
         let (query, lowercase) = (&mut self.query, value.to_ascii_lowercase());
         match (name, lowercase.as_str()) {
             ("statement_timeout", text) => query.timeout = parse_timeout(text)?,
+            ("vfq.certified", text) => self.waits_for_certification = parse_flag(text)?,
             ("vfq.cross_check", "auto" | "first_use") => query.cross_check = None,
             ("vfq.cross_check", text) => query.cross_check = Some(parse_flag(text)?),
             ("vfq.escape_text", text) => self.escapes_text = parse_flag(text)?,

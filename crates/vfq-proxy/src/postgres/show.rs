@@ -32,6 +32,7 @@ const ANSWER_COLUMNS: Columns = &[
     ("latency_ms", Float),
     ("sql", Text),
     ("assurance", Text),
+    ("values_changed", Boolean),
     ("pin", Text),
     ("pin_size", Integer),
 ];
@@ -135,6 +136,7 @@ fn summarize_report(report: &Report) -> Listing {
         Cell::Float(report.stats.latency_ms),
         Cell::text(&report.sql),
         Cell::text(serde_json::json!(report.assurance).as_str().unwrap_or_default()),
+        report.values_changed.map_or(Cell::Null, Cell::Boolean),
         report.pin.as_ref().map_or(Cell::Null, |pin| Cell::text(&pin.name)),
         report.pin.as_ref().map_or(Cell::Null, |pin| Cell::Integer(pin.size.into())),
     ];

@@ -3,6 +3,7 @@
 mod certification;
 mod exclusions;
 mod faults;
+mod finalization;
 mod forks;
 mod isolation;
 mod limits;

@@ -49,7 +49,7 @@ pub enum Basis {
 }
 
 /// What is known about the contributions to a result.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Assurance {
     /// Each is authenticated and logged. Some have no row proof, or there is no contribution.

@@ -1,13 +1,17 @@
-//! `vfq demo`: starts a network, queries it, shows a lie and a forgery rejected, and cleans up.
+//! `vfq demo`: starts a network, queries it, shows two lies and a forgery rejected, and cleans up.
 
 use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use tokio::time::timeout;
 use vfq_client::{Answer, ErrorKind, ExclusionReason, QueryOptions, Session};
 use vfq_core::ids::OwnerId;
 use vfq_report::build_reports;
-use vfq_sim::demo::{DemoNetwork, FORGED_ROW_COUNT, FORGING_OWNER, LYING_OWNER, OFFLINE_OWNER};
+use vfq_sim::cluster::InProcessCluster;
+use vfq_sim::demo::{
+    DemoNetwork, FORGED_ROW_COUNT, FORGING_OWNER, LYING_OWNER, OFFLINE_OWNER, PERIOD_MS,
+};
 use vfq_sim::false_rows::FALSE_CODE;
 use vfq_verify::answer::ReportedReason;
 
@@ -21,6 +25,8 @@ const HISTOGRAM_SQL: &str = "SELECT FLOOR(age / 10) * 10 AS decade, COUNT(*) AS 
     WHERE diagnosis_code LIKE 'E11%' GROUP BY decade ORDER BY decade";
 /// All parties share this machine, so any owner can be slow.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+const CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub fn run_demo() -> CommandResult {
     let settings = DemoNetwork::build_settings();
@@ -33,6 +39,10 @@ pub fn run_demo() -> CommandResult {
             let network = DemoNetwork::start().await?;
             let outcome = run_queries(&network).await;
             network.cluster.shutdown().await?;
+            outcome?;
+            let cluster = DemoNetwork::start_certifying().await?;
+            let outcome = certify_answer(&cluster).await;
+            cluster.shutdown().await?;
             outcome
         };
         // Dropping the network also deletes its files.
@@ -43,7 +53,7 @@ pub fn run_demo() -> CommandResult {
     })?;
     Ok(writeln!(
         io::stdout(),
-        "\nThe network is stopped and its files are deleted. `vfq cluster up` starts one that \
+        "\nThe networks are stopped and their files are deleted. `vfq cluster up` starts one that \
          stays."
     )?)
 }
@@ -60,9 +70,8 @@ async fn run_queries(network: &DemoNetwork) -> CommandResult {
     print_heading(format!(
         "2. Owner {LYING_OWNER} signs results that give {FORGED_ROW_COUNT} of its rows the diagnosis {FALSE_CODE}"
     ))?;
-    let sql = format!("SELECT COUNT(*) AS n FROM records WHERE diagnosis_code = '{FALSE_CODE}'");
     require_exclusion(
-        &print_answer(&session, &sql).await?,
+        &print_answer(&session, &build_false_code_sql()).await?,
         LYING_OWNER,
         ExclusionReason::CrossCheckFailed,
     )?;
@@ -98,10 +107,52 @@ async fn run_queries(network: &DemoNetwork) -> CommandResult {
     print_heading("5. Ask again with --min-coverage 0.99")?;
     match session.query(COUNT_SQL, &QueryOptions { min_coverage: 0.99, ..Default::default() }).await
     {
-        Err(error) if error.kind() == ErrorKind::Refused => Ok(writeln!(io::stdout(), "{error}")?),
+        Err(error) if error.kind() == ErrorKind::Refused => {
+            Ok(writeln!(io::stdout(), "{error}\n")?)
+        }
         Err(error) => Err(error.into()),
         Ok(_) => Err(anyhow!("the query was answered below its coverage threshold").into()),
     }
+}
+
+async fn certify_answer(cluster: &InProcessCluster) -> CommandResult {
+    print_heading(format!(
+        "6. In a network with certifiers, owner {LYING_OWNER} gives only one row that diagnosis"
+    ))?;
+    let session = cluster.connect_analyst(0).await?;
+    let committed = print_answer(&session, &build_false_code_sql()).await?;
+    print_heading(format!(
+        "7. Wait for Certified: every {} s, each owner must prove all of its results",
+        PERIOD_MS / 1_000
+    ))?;
+    // No timeout suits every machine, so the wait lasts until only one owner is missing.
+    let wait_for_others = async {
+        loop {
+            match session.finalize_answer(&committed, Some(POLL_TIMEOUT), None).await {
+                Ok(answer) if answer.excluded().len() <= committed.excluded().len() + 1 => {
+                    return Ok(answer);
+                }
+                Err(error)
+                    if !matches!(error.kind(), ErrorKind::Refused | ErrorKind::Unavailable) =>
+                {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+    };
+    let certified = timeout(CERTIFICATION_TIMEOUT, wait_for_others).await;
+    let certified = certified.context("the honest owners were not certified")??;
+    AnswerOutput::default().print_reports(&build_reports(&certified, None))?;
+    require_exclusion(&certified, LYING_OWNER, ReportedReason::Uncertified.into())?;
+    Ok(writeln!(
+        io::stdout(),
+        "\nNo certificate exists for a result that is wrong by even one record."
+    )?)
+}
+
+fn build_false_code_sql() -> String {
+    format!("SELECT COUNT(*) AS n FROM records WHERE diagnosis_code = '{FALSE_CODE}'")
 }
 
 async fn print_answer(session: &Session, sql: &str) -> CommandResult<Answer> {

@@ -1,9 +1,8 @@
 //! `vfq finalize`: makes a pending answer Certified.
 
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::path::PathBuf;
 
-use vfq_client::{Answer, QueryError, QuerySettings, Session, verify_saved_answer};
+use vfq_client::parse_timeout;
 use vfq_report::{build_refusal_reports, build_reports};
 
 use super::session::{ConfigArgument, open_session};
@@ -27,15 +26,14 @@ pub struct FinalizeCommand {
 
 impl FinalizeCommand {
     pub fn run(self) -> CommandResult {
-        let timeout = self.timeout.map(parse_timeout).transpose()?;
+        let timeout = self.timeout.map(parse_timeout).transpose().map_err(Failure::usage)?;
+        let (output, path) =
+            (AnswerOutput { shows_statement: true, ..self.output }, self.answer_file);
         block_on(async {
             let session = open_session(&self.config.path, None).await?;
-            let pending = verify_saved_answer(&self.answer_file, session.trust())?;
-            let min_cell_count = self.output.min_cell_count.max(pending.min_cell_count());
-            let output = AnswerOutput { shows_statement: true, ..self.output };
-            match finalize_file(&session, &pending, &self.answer_file, timeout, min_cell_count)
-                .await
-            {
+            let (min_cell_count, on_progress) =
+                (output.min_cell_count, Some(ProgressDisplay::create_callback()));
+            match session.finalize_file(&path, min_cell_count, timeout, on_progress).await {
                 Ok(answer) => Ok(output.print_reports(&build_reports(&answer, min_cell_count))?),
                 Err(error) => {
                     if let Some(reports) = build_refusal_reports(&error, min_cell_count) {
@@ -49,26 +47,4 @@ impl FinalizeCommand {
             }
         })
     }
-}
-
-/// Replaces the file `path`, which holds `pending`, and returns what `vfq verify` now reads in it.
-pub async fn finalize_file(
-    session: &Session,
-    pending: &Answer,
-    path: &Path,
-    timeout: Option<Duration>,
-    min_cell_count: Option<u64>,
-) -> Result<Answer, QueryError> {
-    let on_progress = Some(ProgressDisplay::create_callback());
-    let answer = session.finalize_answer(pending, timeout, on_progress).await?;
-    if answer.is_saved() {
-        return Ok(answer);
-    }
-    answer.with_masking(min_cell_count).save(path)?;
-    verify_saved_answer(path, session.trust())
-}
-
-pub fn parse_timeout(timeout: f64) -> CommandResult<Duration> {
-    let options = QuerySettings { timeout, ..QuerySettings::default() }.to_options();
-    Ok(options.map_err(Failure::usage)?.timeout)
 }

@@ -28,6 +28,7 @@ mod removed;
 mod session;
 mod steward;
 mod study;
+mod summarize;
 mod verify;
 
 use crate::exit::CommandResult;
@@ -40,6 +41,8 @@ pub enum Command {
     Finalize(finalize::FinalizeCommand),
     /// Run a file of statements at one pin, into a Certified file and CSV tables
     Study(study::StudyCommand),
+    /// Have certifiers sign an answer's masked tables, for third parties
+    Summarize(summarize::SummarizeCommand),
     /// Verify a saved answer offline
     Verify(verify::VerifyCommand),
     /// Serve verified answers to PostgreSQL clients and to a web console
@@ -104,6 +107,7 @@ impl Command {
             Self::Query(command) => command.run(),
             Self::Finalize(command) => command.run(),
             Self::Study(command) => command.run(),
+            Self::Summarize(command) => command.run(),
             Self::Verify(command) => command.run(),
             Self::Proxy(command) => command.run(),
             Self::Explain(command) => command.run(),

@@ -1,13 +1,13 @@
 //! `vfq study`: runs a file of statements at one pin, into a Certified file and CSV tables.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::{fs, io};
 
-use vfq_client::{Assurance, QueryOptions, QuerySettings, Study};
+use vfq_client::{Assurance, QueryOptions, QuerySettings, Study, parse_timeout};
 use vfq_files::{FileError, create_private_directory, write_atomically};
 use vfq_report::{Field, Grid, Report, build_refusal_reports, build_reports};
 
-use super::finalize::parse_timeout;
 use super::session::{ConfigArgument, open_session};
 use crate::exit::{CommandResult, Failure};
 use crate::output::{AnswerOutput, ProgressDisplay, locate_sql_error, print_diagnostic};
@@ -73,7 +73,11 @@ impl StudyCommand {
                 ..settings.to_options().map_err(Failure::usage)?
             },
             min_cell_count: self.min_cell_count,
-            certification_timeout: self.timeout.map(parse_timeout).transpose()?,
+            certification_timeout: self
+                .timeout
+                .map(parse_timeout)
+                .transpose()
+                .map_err(Failure::usage)?,
             pending_file: &self.output_directory.join(PENDING_FILE),
         };
         create_private_directory(&self.output_directory).map_err(Failure::usage)?;
@@ -137,6 +141,11 @@ impl StudyCommand {
             notes
                 .iter()
                 .for_each(|note| print_diagnostic(format!("warning: table {number}: {note}")));
+        }
+        let excluded = reports.iter().flat_map(|report| &report.excluded);
+        let excluded = BTreeSet::from_iter(excluded.map(|it| (it.owner_id, &it.reason)));
+        for (owner, reason) in excluded.into_iter().filter(|it| it.1 != "missing_attribute") {
+            print_diagnostic(format!("note: the study excludes owner {owner}: {reason}"));
         }
         let (count, directory) = (reports.len(), self.output_directory.display());
         Ok(writeln!(

@@ -2,8 +2,10 @@
 
 use std::io::{self, BufWriter, Write};
 
+use serde::Serialize;
 use vfq_report::Report;
 use vfq_report::escape_for_terminal;
+use vfq_report::third_party::VerifiedSummary;
 
 use super::{Format, write_json};
 
@@ -23,20 +25,11 @@ pub struct AnswerOutput {
 
 impl AnswerOutput {
     pub fn print_reports(&self, reports: &[Report]) -> io::Result<()> {
-        let mut output = BufWriter::new(io::stdout().lock());
-        match (self.format, reports) {
-            (Format::Json, [report]) => write_json(report, &mut output)?,
-            (Format::Json, _) => write_json(&reports, &mut output)?,
-            _ => {
-                for (index, report) in reports.iter().enumerate() {
-                    if index > 0 {
-                        writeln!(output)?;
-                    }
-                    self.write_report(report, &mut output)?;
-                }
-            }
-        }
-        output.flush()?;
+        self.print_results(reports, |index, is_csv| {
+            let (report, table) = (&reports[index], reports[index].table.as_ref());
+            let rows = table.map(|it| if is_csv { it.format_csv() } else { it.format_table() });
+            (&report.sql, rows, report.format_summary())
+        })?;
         // The other formats have them in the summary.
         if self.format == Format::Json {
             for warning in reports.iter().flat_map(|report| &report.warnings) {
@@ -46,21 +39,49 @@ impl AnswerOutput {
         Ok(())
     }
 
-    fn write_report(&self, report: &Report, output: &mut impl Write) -> io::Result<()> {
-        let statement =
-            if self.shows_statement { format_statement(&report.sql) } else { String::new() };
-        let summary = statement + &report.format_summary();
-        if self.format == Format::Csv {
-            if let Some(table) = &report.table {
-                write!(output, "{}", table.format_csv())?;
+    pub fn print_summary(&self, verified: &VerifiedSummary) -> io::Result<()> {
+        let tables = &verified.summary().tables;
+        let json = Vec::from_iter(tables.iter().map(|table| verified.build_json(table)));
+        self.print_results(&json, |index, is_csv| {
+            let table = &tables[index];
+            let rows = match is_csv {
+                true => table.build_grid("NA").format_csv(),
+                false => table.build_grid("*").format_table(),
+            };
+            (&table.sql, Some(rows), verified.format_summary(table))
+        })
+    }
+
+    /// `format_result` returns the statement, the rows and the summary of the item of `json` at an
+    /// index. Its second parameter selects CSV.
+    fn print_results<'a>(
+        &self,
+        json: &[impl Serialize],
+        format_result: impl Fn(usize, bool) -> (&'a String, Option<String>, String),
+    ) -> io::Result<()> {
+        let mut output = BufWriter::new(io::stdout().lock());
+        match (self.format, json) {
+            (Format::Json, [item]) => write_json(item, &mut output)?,
+            (Format::Json, _) => write_json(&json, &mut output)?,
+            _ => {
+                for index in 0..json.len() {
+                    if index > 0 {
+                        writeln!(output)?;
+                    }
+                    let (sql, rows, summary) = format_result(index, self.format == Format::Csv);
+                    let statement = self.shows_statement.then(|| format_statement(sql));
+                    let summary = statement.unwrap_or_default() + &summary;
+                    if self.format == Format::Csv {
+                        write!(output, "{}", rows.unwrap_or_default())?;
+                        output.flush()?;
+                        write!(io::stderr(), "{summary}")?;
+                    } else {
+                        write!(output, "{}{summary}", rows.map_or(String::new(), |it| it + "\n"))?;
+                    }
+                }
             }
-            output.flush()?;
-            return write!(io::stderr(), "{summary}");
         }
-        if let Some(table) = &report.table {
-            writeln!(output, "{}", table.format_table())?;
-        }
-        write!(output, "{summary}")
+        output.flush()
     }
 }
 

@@ -14,9 +14,16 @@ const COUNT_SQL: &str = "SELECT COUNT(*) FROM records";
 fn demo_shows_answers_a_suspended_owner_a_rejected_forgery_and_a_refusal() {
     let output = run_vfq(["demo"]);
     let stdout = &output.assert_success().stdout;
-    for expected in
-        ["checkpoint", "offline", "cross_check_failed", "suspended", "invalid_proof", "refused"]
-    {
+    for expected in [
+        "checkpoint",
+        "offline",
+        "cross_check_failed",
+        "suspended",
+        "invalid_proof",
+        "refused",
+        "uncertified (reported): 23",
+        "values differ",
+    ] {
         assert!(stdout.to_lowercase().contains(expected), "{stdout}");
     }
 }

@@ -2,6 +2,7 @@
 
 mod attributes;
 mod bench;
+mod certified;
 mod certified_faults;
 mod cluster;
 mod deployment;

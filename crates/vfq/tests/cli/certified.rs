@@ -1,0 +1,214 @@
+//! Pending and Certified files, studies and summaries, on running clusters.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use vfq_client::{ClientConfig, LOGGED_ANSWER_FORMAT};
+use vfq_core::ids::MemberId;
+use vfq_core::keys::{Signable, Signed};
+use vfq_files::{read_secret_key, read_toml};
+use vfq_report::third_party::{SUMMARY_FORMAT, SignedSummary, SummaryCell};
+use vfq_verify::Trust;
+use vfq_verify::answer::logged::LoggedAnswer;
+
+use crate::harness::{Output, TestCluster, wait_until};
+
+const FLAGS: &str = "--owners 6 --registry-nodes 1 --period 2 --no-audit";
+const FALSE_SQL: &str = "SELECT COUNT(*) FROM records WHERE diagnosis_code = 'A00.0'";
+const SEX_SQL: &str =
+    "SELECT sex, COUNT(*) FROM records WHERE sex IS NOT NULL GROUP BY 1 ORDER BY 1";
+
+impl TestCluster {
+    fn save_pending(&self, name: &str, flags: &[&str], sql: &str) -> Output {
+        let path = self.get_path(name);
+        self.run_query(&[&["--no-cross-check", "--save-pending", &path], flags].concat(), sql)
+    }
+
+    fn finalize_file(&self, name: &str, timeout_seconds: u32) -> Output {
+        let flags = format!("--format json --timeout {timeout_seconds}");
+        self.run_command(&format!("finalize --config DIR/analyst.toml {flags} DIR/{name}"))
+    }
+
+    fn verify_file(&self, name: &str) -> Output {
+        self.run_command(&format!("verify --trust DIR/trust.toml --format json DIR/{name}"))
+    }
+
+    fn read_file(&self, name: &str) -> Vec<u8> {
+        fs::read(self.get_path(name)).unwrap()
+    }
+
+    /// Waits until finalization fails with `expected_code` and `expected_text`. It must leave the file.
+    fn wait_for_finalization_failure(&self, name: &str, expected_code: i32, expected_text: &str) {
+        let pending = self.read_file(name);
+        wait_until(expected_text, || {
+            let output = self.finalize_file(name, 1);
+            assert_eq!(self.read_file(name), pending, "{output:?}");
+            output.exit_code == Some(expected_code) && output.stderr.contains(expected_text)
+        });
+    }
+
+    /// Returns the level of each statement according to the reference verifier.
+    fn list_reference_levels(&self, name: &str) -> Vec<&'static str> {
+        let trust = read_toml(self.get_path("trust.toml").as_ref()).unwrap();
+        let answer = vfq_reference::verify_answer(&self.read_file(name), &trust).unwrap();
+        answer.statements.iter().map(|statement| statement.assurance).collect()
+    }
+}
+
+#[test]
+fn finalization_removes_a_lie_of_one_record_or_else_keeps_the_file() {
+    let cluster = TestCluster::start(&format!("{FLAGS} --false-rows 1:1"));
+    cluster.run_command("pin create --config DIR/steward.toml paper").assert_success();
+    let others = "--min-coverage=0.7";
+    cluster.save_pending("strict.vfq", &["--min-coverage=1"], FALSE_SQL).assert_success();
+    let median_sql = "SELECT MEDIAN(dispense_amount) FROM records WHERE owner_id < 3";
+    cluster
+        .save_pending("median.vfq", &["--min-coverage=0.1", median_sql], FALSE_SQL)
+        .assert_success();
+    cluster.save_pending("pinned.vfq", &[others, "--pin=paper"], FALSE_SQL).assert_success();
+    let live =
+        cluster.save_pending("pending.vfq", &[others], FALSE_SQL).assert_success().parse_json();
+    let pending = cluster.verify_file("pending.vfq").assert_success().parse_json();
+    for report in [&live, &pending] {
+        assert_eq!((&report["rows"], &report["assurance"]), (&json!([[1]]), &json!("committed")));
+    }
+    let summarize = "summarize --config DIR/analyst.toml --output DIR/summary.vfq DIR/pending.vfq";
+    cluster.run_command(summarize).assert_failure(2, "still pending");
+    let as_auditor = "finalize --config DIR/auditor.toml DIR/pending.vfq";
+    cluster.run_command(as_auditor).assert_failure(2, "only the analyst who signed");
+
+    let mut certified = Value::Null;
+    wait_until("only the lying owner is uncertified", || {
+        fs::copy(cluster.get_path("pending.vfq"), cluster.get_path("answer.vfq")).unwrap();
+        let output = cluster.finalize_file("answer.vfq", 1);
+        certified = serde_json::from_str(&output.stdout).unwrap_or_default();
+        output.exit_code == Some(0) && certified["included"].as_array().unwrap().len() == 5
+    });
+    assert_eq!((&certified["rows"], &certified["assurance"]), (&json!([[0]]), &json!("certified")));
+    let excluded = &certified["excluded"][0];
+    assert_eq!((&excluded["owner_id"], &excluded["reason"]), (&json!(1), &json!("uncertified")));
+    assert_eq!(certified["values_changed"], true);
+    assert_eq!(certified["checkpoint"], live["checkpoint"]);
+    assert_eq!(cluster.list_reference_levels("answer.vfq"), ["certified"]);
+    let content = cluster.read_file("answer.vfq");
+    for output in [cluster.verify_file("answer.vfq"), cluster.finalize_file("answer.vfq", 1)] {
+        let mut report = output.assert_success().parse_json();
+        report["stats"] = certified["stats"].clone();
+        assert_eq!((&report, &cluster.read_file("answer.vfq")), (&certified, &content));
+    }
+
+    cluster.wait_for_finalization_failure("strict.vfq", 3, "5 of 6 owners");
+    cluster.wait_for_finalization_failure("pinned.vfq", 5, "still pending: 1\n");
+    cluster.wait_for_finalization_failure("median.vfq", 5, "repeat the query");
+}
+
+#[test]
+fn network_without_certifiers_says_so_at_once_and_files_keep_their_masking() {
+    let cluster = TestCluster::start(&format!("{FLAGS} --certifiers 0"));
+    let (expected, mask) = ("fewer than 3 certifiers", "--min-cell-count=1000");
+    let output = cluster.save_pending("pending.vfq", &[mask], SEX_SQL);
+    output.assert_failure(0, expected);
+    cluster.finalize_file("pending.vfq", 1_000).assert_failure(2, expected);
+    cluster.run_query(&[mask, "--save", &cluster.get_path("saved.vfq")], SEX_SQL).assert_success();
+    for name in ["pending.vfq", "saved.vfq"] {
+        let flags = "--trust DIR/trust.toml --format json --min-cell-count 0";
+        let report = cluster.run_command(&format!("verify {flags} DIR/{name}")).parse_json();
+        assert_eq!(report["rows"], output.parse_json()["rows"]);
+        assert_eq!(report["rows"][2], json!(["U", null]));
+    }
+}
+
+#[test]
+fn study_resumes_repeats_its_tables_and_has_a_summary() {
+    let cluster = TestCluster::start(FLAGS);
+    cluster.run_command("pin create --config DIR/steward.toml paper").assert_success();
+    let run_study = |directory: &str, statements: &[String]| {
+        fs::write(cluster.get_path("study.sql"), statements.join(";\n")).unwrap();
+        let flags = format!("--pin paper --min-cell-count 1000 --output DIR/{directory}");
+        cluster.run_command(&format!("study --config DIR/analyst.toml {flags} DIR/study.sql"))
+    };
+    let mut statements = Vec::from_iter(
+        (0..70).map(|age| format!("SELECT COUNT(*) FROM records WHERE age > {age}")),
+    );
+    let terms = Vec::from_iter((0..17).map(|age| format!("age = {age} AND days_supply = {age}")));
+    let uncovered_sql = format!("SELECT COUNT(*) FROM records WHERE {}", terms.join(" OR "));
+    statements.splice(3..3, [SEX_SQL.to_owned(), uncovered_sql]);
+    let invalid = [&statements[..], &["SELECT colour FROM records".into()]].concat();
+    run_study("first", &invalid).assert_failure(2, "colour");
+
+    // The study has been interrupted after one statement.
+    cluster.save_pending("first/pending.vfq", &["--pin=paper"], SEX_SQL).assert_success();
+    let read_groups = |name| {
+        LOGGED_ANSWER_FORMAT
+            .decode::<Signed<LoggedAnswer>>(&cluster.read_file(name))
+            .unwrap()
+            .body
+            .groups
+    };
+    let earlier = read_groups("first/pending.vfq");
+    let output = run_study("first", &statements);
+    output.assert_failure(0, "table 5: it stays Committed");
+    assert!(output.stdout.starts_with("71 of 72 tables are Certified"), "{output:?}");
+    assert_eq!(read_groups("first/study.vfq")[1].rounds[0].0, earlier[0].rounds[0].0);
+    assert!(!fs::exists(cluster.get_path("first/pending.vfq")).unwrap());
+    let mut expected_levels = ["certified"; 72];
+    expected_levels[4] = "committed";
+    assert_eq!(cluster.list_reference_levels("first/study.vfq"), expected_levels);
+    let reports = cluster.verify_file("first/study.vfq").assert_success().parse_json();
+    assert_eq!(reports[5]["rows"], cluster.query_rows(&statements[5]));
+    assert!(cluster.read_file("first/table-0004.csv").ends_with(b"U,NA\n"));
+
+    cluster.run_cluster_command("down").assert_success();
+    cluster.run_cluster_command("up --update-rate 20").assert_success();
+    wait_until("owners have appended", || cluster.query_rows(&statements[5]) != reports[5]["rows"]);
+    run_study("second", &statements).assert_success();
+    for name in (1..=72).map(|number| format!("table-{number:04}.csv")).chain(["index.csv".into()])
+    {
+        let [first, second] =
+            ["first", "second"].map(|it| cluster.read_file(&format!("{it}/{name}")));
+        assert_eq!(first, second, "{name}");
+    }
+    check_summary(&cluster, &reports);
+}
+
+fn check_summary(cluster: &TestCluster, reports: &Value) {
+    let summarize = |output: &str, input: &str| {
+        cluster.run_command(&format!(
+            "summarize --config DIR/analyst.toml --output DIR/{output} DIR/{input}"
+        ))
+    };
+    summarize("first/study.vfq", "first/study.vfq").assert_failure(2, "is no summary");
+    let by_owner = "SELECT owner_id, COUNT(*) FROM records GROUP BY 1";
+    cluster.run_query(&["--save", &cluster.get_path("owners.vfq")], by_owner).assert_success();
+    summarize("summary.vfq", "owners.vfq").assert_failure(2, "single owner");
+    summarize("summary.vfq", "first/study.vfq").assert_success();
+    let tables = cluster.verify_file("summary.vfq").assert_success().parse_json();
+    for (table, report) in tables.as_array().unwrap().iter().zip(reports.as_array().unwrap()) {
+        for name in ["sql", "assurance", "pin", "coverage", "columns", "rows", "masking"] {
+            assert_eq!(table[name], report[name], "{name}");
+        }
+    }
+
+    let valid: SignedSummary = SUMMARY_FORMAT.decode(&cluster.read_file("summary.vfq")).unwrap();
+    let trust: Trust = read_toml(cluster.get_path("trust.toml").as_ref()).unwrap();
+    let config = ClientConfig::read(cluster.get_path("analyst.toml").as_ref()).unwrap();
+    let digest = valid.summary.compute_digest(trust.network());
+    let analyst_signature = read_secret_key(&config.key_file).unwrap().sign_bytes(&digest.0);
+    let assert_rejected = |expected: &str, edit: &dyn Fn(&mut SignedSummary)| {
+        let mut forged = valid.clone();
+        edit(&mut forged);
+        SUMMARY_FORMAT.write(cluster.get_path("forged.vfq").as_ref(), &forged).unwrap();
+        cluster.verify_file("forged.vfq").assert_failure(4, expected);
+    };
+    assert_rejected("edited", &|it| it.summary.tables[0].rows[0][0] = SummaryCell::Integer(7));
+    assert_rejected("edited", &|it| it.summary.tables.truncate(1));
+    assert_rejected("2 certifiers have signed", &|it| _ = it.signatures.pop_first());
+    assert_rejected("not an unrevoked certifier", &|it| {
+        it.signatures.pop_first();
+        it.signatures.insert(MemberId(0), analyst_signature);
+    });
+    assert_rejected("precedes the summary's checkpoint", &|it| {
+        it.summary.checkpoint.size = it.state.checkpoint.size() + 1;
+    });
+    assert_rejected("signatures", &|it| it.state.checkpoint.signed.signatures.clear());
+}
