@@ -101,11 +101,6 @@ impl OwnerRoot {
     pub fn view_count(&self) -> u32 {
         self.legacy_views.as_ref().map_or(0, |views| views.view_count)
     }
-
-    /// Returns [`LegacyViews::slots`], or empty slots.
-    pub fn view_slots(&self) -> [Hash; VIEW_SLOT_COUNT] {
-        self.legacy_views.as_ref().map_or([Hash::ZERO; VIEW_SLOT_COUNT], |views| views.slots)
-    }
 }
 
 impl RowCounters {

@@ -42,7 +42,7 @@ pub struct ViewDefinition {
 pub struct View {
     /// The registry's identifier.
     pub id: ViewId,
-    /// The index into [`OwnerRoot::view_slots`](crate::root::OwnerRoot::view_slots).
+    /// The index into [`LegacyViews::slots`](crate::root::LegacyViews::slots).
     pub slot: u8,
     /// The definition.
     pub definition: ViewDefinition,

@@ -129,11 +129,6 @@ impl CheckedBlocks {
         })
     }
 
-    /// Returns whether `inclusion` names the entry of these blocks. It verifies no proof.
-    pub fn is_proved_by(&self, inclusion: &EntryInclusion) -> bool {
-        self.compare_entry(inclusion).is_ok()
-    }
-
     /// Verifies that the log commits to the blocks, after which an answer can count their results.
     /// `history` must be of the same round.
     pub fn verify_inclusion(

@@ -177,10 +177,10 @@ fn rejects_a_logged_entry_of_another_lane_manifest_coordinator_or_content() {
         |entry| entry.root = Hash::ZERO,
     ];
     for edit in edits {
-        let (checked, mut entry) = check_counts(&round, &[OWNER]);
+        let (_, mut entry) = check_counts(&round, &[OWNER]);
         edit(&mut entry);
         let inclusion = round.clone().log_entry(entry);
-        assert!(!checked.is_proved_by(&inclusion) && verify_inclusion(&round, &inclusion).is_err());
+        assert!(verify_inclusion(&round, &inclusion).is_err());
     }
 }
 
