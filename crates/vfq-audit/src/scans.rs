@@ -10,7 +10,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
-use vfq_core::schema::Attribute;
+use vfq_core::schema::{Attribute, find_patient_key};
 use vfq_core::state::{Catalog, OwnerRecord};
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::Dimension;
@@ -45,10 +45,12 @@ pub(super) struct AuditScans {
 impl AuditScans {
     /// Returns the total, and the distributions of random attributes over all rows. The first
     /// distribution is repeated for a random range of ages, because an owner can hide or add rows
-    /// only under a filter.
+    /// only under a filter. The patient key has no distribution.
     pub fn draw(catalog: &Catalog, record: &OwnerRecord, rng: &mut impl Rng) -> Self {
         let (schema, root_size) = (catalog.attributes(), get_root_size(record));
-        let attributes = (0..).map(AttributeId).take(schema.len());
+        let patient_key = find_patient_key(schema);
+        let attributes =
+            (0..).map(AttributeId).take(schema.len()).filter(|&id| Some(id) != patient_key);
         let attributes = Vec::from_iter(attributes.filter(|&id| record.has_attribute(id)));
         let mut audit = Self { scans: vec![build_total_scan(Predicate::TRUE)], root_size };
         let mut chosen = Vec::from_iter(attributes.choose_multiple(rng, MAX_ATTRIBUTE_COUNT));

@@ -113,29 +113,33 @@ fn lists_codes(RowGrouping { attribute, partition }: &RowGrouping, schema: &[Att
 /// Returns whether one filter of `scan`, or the intersection or the difference of two, leaves a
 /// single value of an attribute with `flag`. That is how `MIN(service_date) = day` is spelled.
 fn isolates_value(scan: &RowScan, schema: &[Attribute], flag: u8) -> bool {
-    let mut outer = RowScan::new(scan.filter.clone(), scan.groups.clone(), Vec::new());
     // The last band stands for all the oldest people, although it has one age.
-    let has_age_bands = |grouping: &RowGrouping| {
+    let has_age_bands = scan.groups.iter().any(|grouping| {
         grouping.attribute == AGE
             && matches!(grouping.partition, Partition::Level(Level::Bucket(_)))
-    };
-    if let Domain::Integers { max, .. } = schema[AGE.index()].value_type.domain()
-        && scan.groups.iter().any(has_age_bands)
-    {
-        outer.filter = Predicate::and([
-            outer.filter,
+    });
+    let restrict_ages = |filter: &Predicate<_>| match schema[AGE.index()].value_type.domain() {
+        Domain::Integers { max, .. } if has_age_bands => Predicate::and([
+            filter.clone(),
             Predicate::In(AGE, ValueSet::single(max.into()).complement()),
-        ]);
-    }
-    let subqueries = scan
-        .list_filters()
-        .skip(1)
-        .map(|filter| RowScan::new(filter.clone(), Vec::new(), Vec::new()));
+        ]),
+        _ => filter.clone(),
+    };
+    let filters = Vec::from_iter(scan.list_filters().map(restrict_ages));
+    let outer = RowScan::new(filters[0].clone(), scan.groups.clone(), Vec::new());
+    let subqueries =
+        filters[1..].iter().map(|filter| RowScan::new(filter.clone(), Vec::new(), Vec::new()));
     let mut attributes = scan.attributes().into_iter().filter(|&id| get_flag(id, schema) == flag);
     [outer].into_iter().chain(subqueries).any(|part| narrows_to(&part, schema, flag))
         || attributes.any(|id| {
-            let sets = Vec::from_iter(scan.list_filters().filter(|filter| filter.columns().contains(&id)).map(|filter| filter.project(id)));
-            let is_single = |set: ValueSet| matches!(&list_ranges(&set, &schema[id.index()].value_type.domain())[..], [range] if range.end - range.start == 1);
-            sets.iter().any(|left| sets.iter().any(|right| is_single(left.intersection(right)) || is_single(left.intersection(&right.complement()))))
+            let sets = Vec::from_iter(filters.iter().map(|filter| filter.project(id)));
+            let domain = schema[id.index()].value_type.domain();
+            let is_single = |set: ValueSet| {
+                matches!(&list_ranges(&set, &domain)[..], [range] if range.end - range.start == 1)
+            };
+            let mut pairs = sets.iter().flat_map(|left| sets.iter().map(move |right| (left, right)));
+            pairs.any(|(left, right)| {
+                is_single(left.intersection(right)) || is_single(left.intersection(&right.complement()))
+            })
         })
 }

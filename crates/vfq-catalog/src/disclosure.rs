@@ -25,7 +25,7 @@ pub enum DisclosureError {
     )]
     SingleDayAndAge,
     #[error("by the disclosure limit, a statement on a cohort {0}")]
-    Cohort(#[from] CohortError),
+    Cohort(CohortError),
 }
 
 /// Checks the dimension count of a valid `scan`, and that no alternative of its filter, together
@@ -43,7 +43,7 @@ pub fn check_scan(
     if narrows_to(scan, schema, SINGLE_DAY | SINGLE_AGE) {
         return Err(DisclosureError::SingleDayAndAge);
     }
-    Ok(check_cohort(scan, schema)?)
+    check_cohort(scan, schema).map_err(DisclosureError::Cohort)
 }
 
 /// Returns the scan that has the cells of the view `definition`.

@@ -1,12 +1,13 @@
 //! The patient key: a keyed hash of a site's patient identifier.
 //!
-//! Spreadsheets and data frames change an identifier's case, leading zeros and number format. The key
+//! Spreadsheets and data frames change an identifier's case, Unicode form, leading zeros and number format. The key
 //! ignores those, so a person has one key in all files. Owners store keys, so the computation must
 //! never change.
 
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
+use unicode_normalization::UnicodeNormalization;
 use vfq_core::schema::MAX_PATIENT_KEY;
 use vfq_core::value::Value;
 
@@ -54,7 +55,10 @@ impl PatientHasher {
     }
 
     fn hash_identifier(&self, identifier: &str) -> u64 {
-        let text = remove_number_format(identifier).to_ascii_lowercase();
+        let text = match identifier.is_ascii() {
+            true => remove_number_format(identifier).to_ascii_lowercase(),
+            false => remove_number_format(&String::from_iter(identifier.nfkc())).to_lowercase(),
+        };
         self.hash_text(if is_digits(&text) { text.trim_start_matches('0') } else { &text })
     }
 

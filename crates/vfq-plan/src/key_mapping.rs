@@ -34,7 +34,7 @@ impl KeyMapping {
                 let value_type = QueryColumn::Attribute(attribute).get_type(schema);
                 let resolution = match resolutions {
                     _ if query.is_per_patient() => Resolution::Exact,
-                    _ if query.has_dispersion(filter_index, attribute) => Resolution::Exact,
+                    _ if query.needs_each_value(filter_index, attribute) => Resolution::Exact,
                     Some(resolutions) => resolutions[index].clone(),
                     None => Resolution::new(value_type),
                 };

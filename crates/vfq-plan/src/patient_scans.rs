@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 
 use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{
-    MAX_SUBQUERY_COUNT, MAX_WINDOW_DAYS, PatientAggregate, PatientScan, PatientSubquery,
+    MAX_SUBQUERY_COUNT, MAX_WINDOW_DAYS, Partition, PatientAggregate, PatientScan, PatientSubquery,
     RowGrouping, Window,
 };
 use vfq_core::value::Value;
@@ -16,7 +17,7 @@ use vfq_core::value_set::ValueSet;
 
 use crate::query::{
     DerivedColumn, Patients, Query, Term, decide_tests, find_required_rows, implies,
-    select_narrowest,
+    select_narrowest, separate_conditions,
 };
 use crate::{PlanError, Quantity, Subquery};
 
@@ -45,10 +46,10 @@ impl PatientPlanner<'_> {
         match whole.quantity {
             Quantity::Patients => {
                 let counts_rows = aggregates.contains(&(filter_index, Term::CountRows));
-                return Ok(vec![self.count_patients(keyed, counts_rows)?]);
+                return self.count_parts(keyed, counts_rows);
             }
             Quantity::Histogram(_) if self.patients.is_per_patient => {
-                return Ok(vec![self.count_patients(keyed, false)?]);
+                return self.count_parts(keyed, false);
             }
             _ if keyed.filter == unkeyed && !has_derived_column => return Ok(vec![keyed]),
             Quantity::Measure(id) => {
@@ -65,7 +66,7 @@ impl PatientPlanner<'_> {
             }
             _ => {}
         }
-        let mut parts = vec![self.count_patients(keyed, true)?];
+        let mut parts = self.count_parts(keyed, true)?;
         if !unkeyed.is_false() {
             if matches!(whole.quantity, Quantity::Histogram(_))
                 || self.query.aggregates_owner_id()
@@ -95,21 +96,43 @@ impl PatientPlanner<'_> {
         Ok([rows.clone(), Subquery { is_subtracted: true, ..self.count_patients(rows, true)? }])
     }
 
+    /// Like `count_patients`, for a filter that can put another cohort condition on each group's rows.
+    fn count_parts(&self, rows: Subquery, counts_rows: bool) -> Result<Vec<Subquery>, PlanError> {
+        let is_aggregate = |id| find_aggregate(id).is_some();
+        let mut filters = separate_conditions(&rows.filter, &|id| !is_aggregate(id), &is_aggregate)
+            .ok_or(PlanError::MixedCondition)?;
+        if filters.is_empty() {
+            filters.push(Predicate::FALSE);
+        }
+        // Counts of patients add up only if no group has rows of two parts.
+        for (index, filter) in filters.iter().enumerate() {
+            let is_separate = |other: &Filter| {
+                rows.groups.iter().any(|RowGrouping { attribute, partition }| {
+                    has_disjoint_keys(
+                        partition,
+                        [filter, other].map(|part| part.project(*attribute)),
+                    )
+                })
+            };
+            if !filters[..index].iter().all(is_separate) {
+                return Err(PlanError::MixedCondition);
+            }
+        }
+        filters
+            .into_iter()
+            .map(|filter| self.count_patients(Subquery { filter, ..rows.clone() }, counts_rows))
+            .collect()
+    }
+
     /// Returns `rows`, whose filter does not test the key, as a patient scan. Unless it
     /// `counts_rows`, the scan can select fewer rows of the same patients.
     fn count_patients(&self, rows: Subquery, counts_rows: bool) -> Result<Subquery, PlanError> {
         let filter = decide_tests(&rows.filter, |id, set| self.decide_constant_test(id, set));
-        let (mut cohort, mut row_conditions) = (Vec::new(), Vec::new());
-        for conjunct in filter.conjuncts().iter().cloned() {
-            let kinds = BTreeSet::from_iter(
-                conjunct.columns().into_iter().map(|id| find_aggregate(id).is_some()),
-            );
-            match kinds.len() {
-                2 => return Err(PlanError::MixedCondition),
-                _ if kinds.contains(&true) => cohort.push(conjunct),
-                _ => row_conditions.push(conjunct),
-            }
-        }
+        let has_aggregate = |conjunct: &Filter| {
+            conjunct.columns().into_iter().any(|id| find_aggregate(id).is_some())
+        };
+        let (mut cohort, row_conditions): (Vec<_>, Vec<_>) =
+            filter.conjuncts().iter().cloned().partition(has_aggregate);
         let (count_groups, groups): (Vec<_>, Vec<_>) =
             rows.groups.into_iter().partition(|grouping| is_derived(grouping.attribute));
         let mut filter = Predicate::and(row_conditions);
@@ -213,6 +236,33 @@ impl PatientPlanner<'_> {
         let key = if has_key { Value::Integer(1) } else { Value::Null };
         decide_tests(filter, |id, set| (id == self.patients.key).then(|| set.contains(&key)))
     }
+}
+
+/// Returns true only if no key of `partition` has values in both `sets`.
+fn has_disjoint_keys(partition: &Partition, sets: [ValueSet; 2]) -> bool {
+    if let Partition::Classes(classes) = partition {
+        let [left, right] = sets.map(|set| {
+            let values = set
+                .boundaries()
+                .iter()
+                .chain(&classes.boundaries)
+                .filter(|value| set.contains(value));
+            BTreeSet::from_iter(values.map(|value| partition.apply(value)))
+        });
+        return left.is_disjoint(&right);
+    }
+    let starts_key = |boundary: &Value| match (boundary, partition) {
+        (_, Partition::Level(Level::Exact)) | (Value::Null | Value::Integer(i64::MIN), _) => true,
+        (&Value::Integer(value), _) => {
+            partition.apply(&(value - 1).into()) != partition.apply(boundary)
+        }
+        (Value::Text(text), &Partition::Level(Level::Prefix(length))) => {
+            text.chars().count() <= length.into()
+        }
+        _ => false,
+    };
+    sets[0].intersection(&sets[1]).is_empty()
+        && sets.iter().any(|set| set.boundaries().iter().all(starts_key))
 }
 
 fn is_derived(id: AttributeId) -> bool {

@@ -38,6 +38,7 @@ fn spellings_of_an_identifier_have_one_key() {
     assert_eq!(convert_value::<Int64Type>("int64 patient_id", 1_234_567, FLAGS), expected);
     assert_eq!(convert_value::<DoubleType>("double patient_id", 1_234_567.0, FLAGS), expected);
     assert_eq!(load_key("ab-12"), load_key("AB-12"));
+    assert_eq!(load_key("zo\u{eb}-12"), load_key("ZOE\u{308}-\u{ff11}2"));
 }
 
 #[test]

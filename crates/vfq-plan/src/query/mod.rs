@@ -12,7 +12,8 @@ pub use self::formula::{Dispersion, Formula, Operation, Operator, Rank};
 pub use self::group_expression::{ColumnUse, GroupExpression};
 pub use self::outer::{OuterColumn, OuterSelect, RowAggregate, Statistic};
 pub use self::patients::{
-    DerivedColumn, Patients, decide_tests, find_required_rows, implies, select_narrowest,
+    DerivedColumn, MAX_PART_COUNT, Patients, decide_tests, find_required_rows, implies,
+    select_narrowest, separate_conditions,
 };
 pub use self::scalar::{DatePart, Scalar, ScalarFunction};
 use crate::table::{CellType, ResultColumn};
@@ -202,10 +203,11 @@ impl Query {
         histograms.collect()
     }
 
-    /// Returns whether a dispersion reads this histogram, which must then count each value.
-    pub fn has_dispersion(&self, filter_index: Option<usize>, attribute: AttributeId) -> bool {
+    /// Returns whether a sum or a dispersion reads this histogram, which must then count each value.
+    pub fn needs_each_value(&self, filter_index: Option<usize>, attribute: AttributeId) -> bool {
         self.formulas.iter().any(|formula| {
             matches!(formula.operation, Operation::Dispersion { attribute: other, filter_index: index, .. }
+                | Operation::HistogramSum { attribute: other, filter_index: index }
                 if (other, index) == (attribute, filter_index))
         })
     }

@@ -16,6 +16,8 @@ const KIND_SHIFT: u32 = 29;
 /// Its index follows from this bit on, above the attribute of an extreme.
 const INDEX_SHIFT: u32 = 20;
 const MAX_SUM: i64 = MAX_MAGNITUDE * MAX_ROW_COUNT as i64;
+/// The most scans into which [`separate_conditions`] divides one.
+pub const MAX_PART_COUNT: usize = 24;
 
 /// The part of a query that reads the patient key. Conditions test the key only for NULL.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -132,6 +134,47 @@ pub fn decide_tests<C: Copy + Ord>(
         })
     });
     filter.expect("every column has a replacement")
+}
+
+/// Divides `filter` into filters on disjoint rows, in which no conjunct tests both a row and an
+/// aggregate. Returns `None` if that takes more than [`MAX_PART_COUNT`].
+pub fn separate_conditions<C: Copy + Ord>(
+    filter: &Predicate<C>,
+    is_row_column: &impl Fn(C) -> bool,
+    is_aggregate: &impl Fn(C) -> bool,
+) -> Option<Vec<Predicate<C>>> {
+    let (mut pending, mut parts) = (vec![filter.clone()], Vec::new());
+    for _ in 0..8 * MAX_PART_COUNT {
+        let Some(filter) = pending.pop() else {
+            return (parts.len() <= MAX_PART_COUNT).then_some(parts);
+        };
+        let mut row_test = None;
+        for conjunct in
+            filter.conjuncts().iter().filter(|it| it.columns().into_iter().any(is_aggregate))
+        {
+            conjunct.visit_sets(&mut |column, set| {
+                row_test = row_test.or(is_row_column(column).then_some((column, set)))
+            });
+        }
+        let Some((column, set)) = row_test else {
+            parts.push(filter);
+            continue;
+        };
+        for values in
+            [set.complement(), set.clone()].map(|set| set.intersection(&filter.project(column)))
+        {
+            let rest = decide_tests(&filter, |other, set| {
+                let is_true = values.is_subset(set);
+                (other == column && (is_true || values.intersection(set).is_empty()))
+                    .then_some(is_true)
+            });
+            pending.extend(
+                Some(Predicate::and([Predicate::in_set(column, values), rest]))
+                    .filter(|part| !part.is_false()),
+            );
+        }
+    }
+    None
 }
 
 /// Returns true only if `conclusion` holds wherever `premise` does.

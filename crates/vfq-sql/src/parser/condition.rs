@@ -166,6 +166,11 @@ pub(super) trait ConditionScope {
                     !truth,
                 )
             }
+            Expr::AnyOp { right, .. } | Expr::AllOp { right, .. }
+                if matches!(**right, Expr::Subquery(_)) =>
+            {
+                self.translate_subquery(syntax, truth)
+            }
             Expr::AnyOp { left, compare_op, right, .. }
             | Expr::AllOp { left, compare_op, right } => {
                 let (orderings, _) = parse_comparison(compare_op, syntax)?;

@@ -1,5 +1,6 @@
 //! Resolves the expressions by which rows can be grouped: scalars, conditions and `CASE`.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use sqlparser::ast::{CaseWhen, Expr};
@@ -62,6 +63,28 @@ impl Scope<'_> {
                     _ => self.resolve_result(second)?,
                 };
                 vec![(condition, result), (Predicate::TRUE, default)]
+            }
+            Expr::Function(function)
+                if let Call { name, arguments, filter: None } = Call::parse(function)?
+                    && let ("least" | "greatest", &[Some(first), Some(second)]) =
+                        (name.as_str(), &arguments[..]) =>
+            {
+                let (value, bound) = if Literal::parse(first)?.is_some() {
+                    (second, first)
+                } else {
+                    (first, second)
+                };
+                if Literal::require(bound)? == Literal::Null {
+                    return Err(Diagnostic::unsupported(bound, "a literal other than NULL"));
+                }
+                let orderings: &[_] =
+                    if name == "least" { &[Ordering::Less] } else { &[Ordering::Greater] };
+                let is_within =
+                    self.translate_test(value, Test::Compare(orderings, bound), true)?;
+                vec![
+                    (is_within, self.resolve_result(value)?),
+                    (Predicate::TRUE, self.resolve_result(bound)?),
+                ]
             }
             condition if is_condition(condition) => {
                 let build_branch = |truth| -> Translation<Branch> {

@@ -39,6 +39,7 @@ pub(super) fn translate_query(
 ) -> Translation<Query> {
     let mut names = Scope { table_name, ..names };
     let items = list_items(select, tokens, &mut names)?;
+    names.inspect_selection(select.selection.as_ref());
     let scope = GroupScope::new(&names, translate_groups(&select.group_by, &items, &names)?);
     for (index, Item { syntax, alias, expression, .. }) in items.into_iter().enumerate() {
         let key = expression.and_then(|expression| scope.find_key(&expression));

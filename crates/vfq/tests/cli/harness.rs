@@ -83,12 +83,13 @@ impl TestCluster {
         Self::new().start_processes(&format!("--rows 1000..2000 --analysts 8 {flags}"))
     }
 
-    /// Runs the first `cluster up` with the space-separated `flags`.
+    /// Runs the first `cluster up` with the space-separated `flags`. Rows have no patients by default.
     ///
     /// That command reserves its block of ports by binding the port before those that it assigns.
     /// This takes over the reservation, so that no other test gets the ports of a stopped server.
     pub fn start_processes(mut self, flags: &str) -> Self {
-        self.run_cluster_command(&format!("up {flags}")).assert_success();
+        let default_flags = if flags.contains("--patients") { "" } else { "--patients=false" };
+        self.run_cluster_command(&format!("up {flags} {default_flags}")).assert_success();
         let config = RegistryConfig::load(self.get_path("registry-0.toml").as_ref()).unwrap();
         let first_address: SocketAddr = config.listen_address.parse().unwrap();
         wait_until("the block of ports is reserved", || {

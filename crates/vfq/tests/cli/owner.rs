@@ -1,6 +1,7 @@
 //! A standalone owner: ingest, announcements, status, audit, the query log and recovery.
 
 mod modes;
+mod patients;
 mod watch;
 
 use std::fs;

@@ -2,12 +2,14 @@
 
 use std::cmp::Ordering;
 
-use sqlparser::ast::{self, Expr, InTarget, SetExpr};
+use sqlparser::ast::{self, BinaryOperator, Expr, InTarget, SetExpr};
 use vfq_core::predicate::Predicate;
 use vfq_core::schema::{MAX_MAGNITUDE, ValueType};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
-use vfq_plan::query::{DerivedColumn, GroupExpression, QueryColumn, ScalarFunction};
+use vfq_plan::query::{
+    DerivedColumn, GroupExpression, MAX_PART_COUNT, QueryColumn, ScalarFunction,
+};
 use vfq_plan::table::CellType;
 
 use super::join::list_conjuncts;
@@ -34,21 +36,16 @@ impl<'a> Scope<'a> {
     ) -> Translation<Filter> {
         let context = self.get_context();
         let (is_member, truth) = match syntax {
-            Expr::In { expr, target: InTarget::Subquery(query), negated, global: false } => {
-                let truth = truth != *negated;
-                let has_key = match self.resolve_patient_column(expr)? {
-                    Some(Column::Key(has_key)) => has_key,
-                    _ => {
-                        return Err(Diagnostic::unsupported(
-                            &**expr,
-                            "patient_id before IN (subquery)",
-                        ));
-                    }
-                };
+            _ if let Some((expr, query, is_negated)) = parse_membership(syntax) => {
+                let truth = truth != is_negated;
+                let (has_key, expected_flags) =
+                    (self.resolve_identity(expr)?).ok_or_else(|| {
+                        Diagnostic::unsupported(expr, "patient_id before IN (subquery)")
+                    })?;
                 let scope = self.enter_subquery(truth);
                 let (relation, key_flags) =
                     scope.translate_patient_list(scope.translate_source(query)?)?;
-                if key_flags.len() > 1 {
+                if key_flags != expected_flags {
                     return Err(Diagnostic::at(
                         syntax,
                         "the subquery of IN must select only patient_id",
@@ -58,7 +55,7 @@ impl<'a> Scope<'a> {
                     context.needs_keys.set(true);
                     if has_key != context.require_key() {
                         return Err(Diagnostic::unsupported(
-                            &**expr,
+                            expr,
                             "the patient_id of the left table before NOT IN",
                         ));
                     }
@@ -103,7 +100,7 @@ impl<'a> Scope<'a> {
                     && let (output @ Expr::Function(_), _) =
                         parse_item(item, context.tokens, self)? =>
             {
-                scope.group_by_patient(true).resolve_patient_column(output)?
+                scope.group_by_patient(Vec::new(), true).resolve_patient_column(output)?
             }
             _ => None,
         };
@@ -187,6 +184,20 @@ impl<'a> Scope<'a> {
             (None, Expr::Function(function)) if Call::parse(function)?.name == "coalesce" => {
                 Column::Value(self.resolve_argument(syntax)?)
             }
+            (None, Expr::BinaryOp { .. })
+                if let Ok(results) =
+                    self.select_results(syntax, CellType::Integer, test, truth)
+                    && let cap = results
+                        .boundaries()
+                        .last()
+                        .and_then(Value::as_integer)
+                        .unwrap_or(0)
+                        .max(0)
+                    && cap < MAX_PART_COUNT as i64
+                    && let Some(sum) = self.enumerate_formula(syntax, Some(cap)) =>
+            {
+                Column::Value(sum)
+            }
             _ => return Ok(None),
         };
         let other = match test {
@@ -231,17 +242,21 @@ impl<'a> Scope<'a> {
             }
             _ if self.record_placeholder_test(syntax, test, find_type)? => Predicate::TRUE,
             (Column::Value(value), _) => self.translate_value_test(syntax, value, test, truth)?,
-            (Column::Sum { column, attribute, has_value }, _) => {
+            (Column::Sum { attribute, branches }, _) => {
                 let cell_type = CellType::from(&self.schema[attribute.index()].value_type);
                 let sums = self.select_results(syntax, cell_type, test, truth)?;
+                let has_value = Predicate::or(branches.iter().map(|branch| branch.0.clone()));
                 let is_null = sums.contains(&Value::Null).then(|| has_value.complement());
                 let sums = sums.intersection(&ValueSet::non_null());
-                Predicate::or(
-                    is_null.into_iter().chain([Predicate::and([
-                        Predicate::in_set(*column, sums),
-                        has_value.clone(),
-                    ])]),
-                )
+                let alternatives = branches.iter().map(|(condition, column)| match column {
+                    Some(column) => Predicate::and([
+                        Predicate::in_set(*column, sums.clone()),
+                        condition.clone(),
+                    ]),
+                    None if sums.contains(&0.into()) => condition.clone(),
+                    None => Predicate::FALSE,
+                });
+                Predicate::or(alternatives.chain(is_null))
             }
             (Column::Key(_) | Column::OtherRecord, _) => {
                 return self.resolve_patient_value(syntax).map(|_| None);
@@ -346,6 +361,22 @@ impl<'a> Scope<'a> {
             ]));
         }
         Ok(Predicate::or(alternatives))
+    }
+}
+
+/// Returns the operands of `IN`, `= ANY` or `<> ALL` with a subquery, and whether it is negated.
+fn parse_membership(syntax: &Expr) -> Option<(&Expr, &ast::Query, bool)> {
+    match syntax {
+        Expr::In { expr, target: InTarget::Subquery(query), negated, global: false } => {
+            Some((expr, query, *negated))
+        }
+        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
+        | Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right }
+            if let Expr::Subquery(query) = &**right =>
+        {
+            Some((left, query, matches!(syntax, Expr::AllOp { .. })))
+        }
+        _ => None,
     }
 }
 

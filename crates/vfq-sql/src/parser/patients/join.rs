@@ -15,6 +15,14 @@ use crate::parser::scalar::{Scope, strip_parentheses};
 const JOIN_FORMS: &str =
     "JOIN or LEFT JOIN of subqueries on records, with an equality of patient_id";
 
+#[derive(Clone, Copy, PartialEq)]
+enum JoinKind {
+    Inner,
+    Left,
+    Semi,
+    Anti,
+}
+
 impl<'a> Scope<'a> {
     /// Returns the meaning of the `FROM` clause of `select`, and its name if it is one table.
     pub(super) fn translate_from(
@@ -23,14 +31,18 @@ impl<'a> Scope<'a> {
     ) -> Translation<(Source<'a>, &'a str)> {
         let mut tables = Vec::new();
         for item in &select.from {
-            tables.push((&item.relation, &JoinConstraint::None, false));
+            tables.push((&item.relation, &JoinConstraint::None, JoinKind::Inner));
             for join in &item.joins {
-                use JoinOperator::{CrossJoin, Inner, Join, Left, LeftOuter};
+                use JoinOperator::{Anti, CrossJoin, Inner, Join, Left, LeftOuter, Semi};
                 tables.push(match &join.join_operator {
                     Join(constraint) | Inner(constraint) | CrossJoin(constraint) => {
-                        (&join.relation, constraint, false)
+                        (&join.relation, constraint, JoinKind::Inner)
                     }
-                    Left(constraint) | LeftOuter(constraint) => (&join.relation, constraint, true),
+                    Left(constraint) | LeftOuter(constraint) => {
+                        (&join.relation, constraint, JoinKind::Left)
+                    }
+                    Semi(constraint) => (&join.relation, constraint, JoinKind::Semi),
+                    Anti(constraint) => (&join.relation, constraint, JoinKind::Anti),
                     _ => return Err(Diagnostic::unsupported(join, JOIN_FORMS)),
                 });
             }
@@ -49,7 +61,7 @@ impl<'a> Scope<'a> {
         let mut conditions = Vec::from_iter(select.selection.iter().flat_map(list_conjuncts));
         // The numbers of the tables with columns of records. All but the first have their filters.
         let (mut row_tables, mut filters) = (Vec::<(usize, Filter)>::new(), Vec::new());
-        for (index, (table, constraint, is_left)) in tables.into_iter().enumerate() {
+        for (index, (table, constraint, kind)) in tables.into_iter().enumerate() {
             let reject_join = || Diagnostic::unsupported(table, JOIN_FORMS);
             let Source::Relation(mut right) = self.translate_table(table)?.0 else {
                 return Err(reject_join());
@@ -67,7 +79,8 @@ impl<'a> Scope<'a> {
             let first_column = joined.columns.len();
             joined.columns.extend(right.columns.iter().cloned());
             let scope = self.read_relation(joined.clone());
-            let candidates = own_conditions.iter().chain(conditions.iter().filter(|_| !is_left));
+            let candidates =
+                own_conditions.iter().chain(conditions.iter().filter(|_| kind == JoinKind::Inner));
             if index > 0
                 && shared_key.is_none()
                 && !scope.links_patients(candidates.copied(), &|other| other == number)
@@ -81,13 +94,22 @@ impl<'a> Scope<'a> {
             right.filter = Predicate::and(
                 [right.filter.clone()].into_iter().chain(shared_key).chain(is_linked),
             );
-            if is_left {
+            if kind != JoinKind::Inner {
                 let scope = scope.select_record(Some(number));
                 let rows =
                     own_conditions.into_iter().map(|condition| scope.translate_filter(condition));
                 let rows =
                     rows.chain([Ok(right.filter.clone())]).collect::<Translation<Vec<_>>>()?;
                 let is_matched = context.require_member(&Predicate::and(rows))?;
+                if kind != JoinKind::Left {
+                    joined.columns.truncate(first_column);
+                    filters.push(if kind == JoinKind::Semi {
+                        is_matched
+                    } else {
+                        is_matched.complement()
+                    });
+                    continue;
+                }
                 joined.columns[first_column..]
                     .iter_mut()
                     .for_each(|column| self.make_optional(column, &is_matched));
@@ -168,9 +190,13 @@ impl<'a> Scope<'a> {
     /// Makes a column of the right table of a `LEFT JOIN` NULL unless `is_matched` holds.
     fn make_optional(&self, named: &mut NamedColumn, is_matched: &Filter) {
         *named = named.clone().hide_record(self.get_context());
+        let restrict = |condition: &mut Filter| {
+            *condition = Predicate::and([condition.clone(), is_matched.clone()])
+        };
         match &mut named.column {
-            Column::Key(condition) | Column::Sum { has_value: condition, .. } => {
-                *condition = Predicate::and([condition.clone(), is_matched.clone()]);
+            Column::Key(condition) => restrict(condition),
+            Column::Sum { branches, .. } => {
+                branches.iter_mut().for_each(|branch| restrict(&mut branch.0))
             }
             Column::Value(value) => {
                 let cell_type = value.get_cell_type(self.schema);

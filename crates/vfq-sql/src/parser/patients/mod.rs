@@ -6,6 +6,7 @@
 //! is then translated like one on `records`.
 
 mod condition;
+mod enumeration;
 mod join;
 mod patient_aggregate;
 mod relation;
@@ -26,7 +27,7 @@ use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_plan::query::{
     ColumnUse, DerivedColumn, GroupExpression, Patients, QueryColumn, Scalar, decide_tests,
-    find_required_rows,
+    find_required_rows, separate_conditions,
 };
 
 use self::relation::Source;
@@ -52,6 +53,12 @@ pub(super) struct Context<'a> {
     index_date: Cell<Option<usize>>,
     /// The number of tables so far, which also numbers them.
     table_count: Cell<usize>,
+    /// The number of operators that [`Scope::enumerate_formula`] has tried.
+    operator_count: Cell<usize>,
+    /// Whether the aggregated rows depend on the key or on a patient's other records.
+    selects_patients: Cell<bool>,
+    /// Whether a tuple has the key, so that SQL would not skip the rows without one.
+    has_key_tuple: Cell<bool>,
     /// Whether a condition does not describe the rows without a key exactly.
     needs_keys: Cell<bool>,
     /// Whether the statement has `COUNT(DISTINCT patient_id)`,
@@ -77,6 +84,8 @@ pub(super) struct PatientScope<'a> {
 #[derive(Clone)]
 struct PatientGroup {
     rows: Filter,
+    /// The other group keys. A group has only the rows with the scanned record's values of these.
+    keys: Vec<GroupExpression>,
     can_be_empty: bool,
 }
 
@@ -109,11 +118,10 @@ enum Column {
     /// The patient key. It is NULL unless the condition holds.
     Key(Filter),
     Value(GroupExpression),
-    /// A sum for each patient. It is NULL unless `has_value` holds.
+    /// A sum for each patient. At most one condition holds, and selects a column or else 0.
     Sum {
-        column: QueryColumn,
         attribute: AttributeId,
-        has_value: Filter,
+        branches: Vec<(Filter, Option<QueryColumn>)>,
     },
     /// A value of a record other than the one that is scanned.
     OtherRecord,
@@ -131,6 +139,9 @@ impl<'a> Context<'a> {
             extremes: RefCell::default(),
             index_date: Cell::default(),
             table_count: Cell::default(),
+            operator_count: Cell::default(),
+            selects_patients: Cell::default(),
+            has_key_tuple: Cell::default(),
             needs_keys: Cell::default(),
             counts_patients: Cell::default(),
             aggregates_rows: Cell::default(),
@@ -215,10 +226,28 @@ impl<'a> Context<'a> {
 
     /// Returns the condition that a patient has a record that matches `filter`.
     fn require_member(&self, filter: &Filter) -> Translation<Filter> {
-        let (rows, cohort) = self.split_filter(filter);
-        let has_row =
-            if self.reads_rows(&rows) { self.require_row(rows)? } else { Predicate::TRUE };
-        Ok(Predicate::and([cohort, has_row]))
+        let require_part = |part: &Filter| {
+            let (rows, cohort) = self.split_filter(part);
+            let has_row =
+                if self.reads_rows(&rows) { self.require_row(rows)? } else { Predicate::TRUE };
+            Ok(Predicate::and([cohort, has_row]))
+        };
+        self.separate_conditions(filter)
+            .iter()
+            .map(require_part)
+            .collect::<Translation<Vec<_>>>()
+            .map(Predicate::or)
+    }
+
+    fn separate_conditions(&self, filter: &Filter) -> Vec<Filter> {
+        let parts =
+            separate_conditions(filter, &|column| self.is_row_column(column), &is_aggregate_column);
+        parts.unwrap_or_else(|| vec![filter.clone()])
+    }
+
+    /// Returns whether `column` is the key or a derived column.
+    fn is_patient_column(&self, column: QueryColumn) -> bool {
+        column == self.key || column.as_derived().is_some()
     }
 
     /// Makes the statement fail if rows without a key could satisfy `filter`, alone or as one group.
@@ -336,8 +365,14 @@ impl<'a> Scope<'a> {
     fn resolve_patient_column(&self, syntax: &Expr) -> Translation<Option<Column>> {
         let Some(patients) = &self.patients else { return Ok(None) };
         let column = match strip_parentheses(syntax) {
+            Expr::Function(function) if let Some(sum) = self.resolve_coalesced_sum(function) => {
+                return Ok(Some(sum));
+            }
             Expr::Function(function) if let Some(group) = &patients.group => {
-                return self.resolve_patient_aggregate(function, group);
+                return self.resolve_patient_aggregate(syntax, function, group);
+            }
+            Expr::BinaryOp { .. } => {
+                return Ok(self.enumerate_formula(syntax, None).map(Column::Value));
             }
             Expr::Subquery(query) => return self.resolve_scalar_subquery(syntax, query).map(Some),
             _ => self.find_column(syntax)?.map(|named| named.column.clone()),

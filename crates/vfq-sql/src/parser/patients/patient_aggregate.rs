@@ -5,13 +5,15 @@ use std::collections::BTreeMap;
 use sqlparser::ast::{CastKind, Expr, Function};
 use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::PatientAggregate;
+use vfq_core::row_scan::{MAX_SUBQUERY_COUNT, PatientAggregate};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
-use vfq_plan::query::{DerivedColumn, GroupExpression, Scalar, ScalarFunction};
+use vfq_plan::query::{DerivedColumn, GroupExpression, MAX_PART_COUNT, Scalar, ScalarFunction};
 use vfq_plan::table::CellType;
 
 use super::condition::{MAX_RESULT_COUNT, list_results};
+use super::enumeration::count_conditions;
+use super::relation::is_owner_id;
 use super::{Column, Filter, PatientGroup, check_index};
 use crate::parser::call::Call;
 use crate::parser::condition::ConditionScope;
@@ -86,12 +88,7 @@ impl Scope<'_> {
     /// under which it is not NULL.
     pub(super) fn resolve_key(&self, syntax: &Expr) -> Translation<Option<Filter>> {
         let Expr::Case { operand, conditions, else_result, .. } = strip_parentheses(syntax) else {
-            let column = self.find_column(syntax)?.map(|named| &named.column);
-            return Ok(if let Some(Column::Key(has_key)) = column {
-                Some(has_key.clone())
-            } else {
-                None
-            });
+            return Ok(self.resolve_identity(syntax)?.map(|identity| identity.0));
         };
         let branches = conditions.iter().map(|branch| (Some(&branch.condition), &branch.result));
         let (mut alternatives, mut remaining) = (Vec::new(), Predicate::TRUE);
@@ -117,6 +114,35 @@ impl Scope<'_> {
         (!alternatives.is_empty())
             .then(|| self.normalize_filter(&Predicate::or(alternatives)))
             .transpose()
+    }
+
+    /// If `syntax` is the patient key, or a tuple of that and `owner_id`, returns the condition under
+    /// which the key is not NULL, and for each item whether it is the key.
+    pub(super) fn resolve_identity(
+        &self,
+        syntax: &Expr,
+    ) -> Translation<Option<(Filter, Vec<bool>)>> {
+        let items = match strip_parentheses(syntax) {
+            Expr::Tuple(items) => &items[..],
+            single => std::slice::from_ref(single),
+        };
+        let (context, mut condition, mut key_flags) = (self.get_context(), None, Vec::new());
+        for item in items {
+            match self.find_column(item)?.map(|named| &named.column) {
+                Some(Column::Key(has_key))
+                    if items.len() == 1 || *has_key == context.require_key() =>
+                {
+                    condition = Some(has_key.clone());
+                    key_flags.push(true);
+                }
+                Some(Column::Value(value)) if is_owner_id(value) => key_flags.push(false),
+                _ => return Ok(None),
+            }
+        }
+        context
+            .has_key_tuple
+            .update(|has_tuple| has_tuple || condition.is_some() && items.len() > 1);
+        Ok(condition.map(|condition| (condition, key_flags)))
     }
 
     /// Divides `value`, which is the meaning of `syntax`, into its results.
@@ -154,20 +180,92 @@ impl Scope<'_> {
     /// Returns `None` if `function` is no aggregate.
     pub(super) fn resolve_patient_aggregate(
         &self,
+        syntax: &Expr,
         function: &Function,
         group: &PatientGroup,
     ) -> Translation<Option<Column>> {
-        let (Call { name, arguments, filter }, is_distinct) = Call::parse_aggregate(function)?;
-        let reject = || Diagnostic::unsupported(function, AGGREGATE_FORMS);
-        match &*name {
+        match &*Call::parse_aggregate(function)?.0.name {
             "count" | "count_if" | "sum" | "min" | "max" | "bool_or" | "bool_and"
                 if function.over.is_none() => {}
-            "coalesce" | "left" | "date_trunc" | "date_part" | "date_diff" | "datediff" => {
+            "coalesce" | "least" | "greatest" | "left" | "date_trunc" | "date_part"
+            | "date_diff" | "datediff" => {
                 return Ok(None);
             }
             name if find_date_part(name).is_some() => return Ok(None),
-            _ => return Err(reject()),
+            _ => return Err(Diagnostic::unsupported(function, AGGREGATE_FORMS)),
         }
+        if group.keys.is_empty() {
+            return self.aggregate_rows(function, group).map(Some);
+        }
+        let mut classes = vec![Predicate::TRUE];
+        for key in &group.keys {
+            let values = self.enumerate_values(syntax, key, &group.rows)?;
+            let values = values.filter(|values| values.len() * classes.len() <= MAX_PART_COUNT).ok_or_else(|| {
+                Diagnostic::at(function, format!(
+                    "with an aggregate, the keys beside patient_id in GROUP BY can have at most \
+                     {MAX_PART_COUNT} values: limit them in WHERE"
+                ))
+            })?;
+            let refine = |class: &Filter| {
+                Vec::from_iter(
+                    values.values().map(|value| Predicate::and([class.clone(), value.clone()])),
+                )
+            };
+            classes = classes.iter().flat_map(refine).collect();
+        }
+        let (mut values, mut sums, mut summed_attribute) = (Vec::new(), Vec::new(), None);
+        for class in classes {
+            let rows = Predicate::and([group.rows.clone(), class.clone()]);
+            match self
+                .aggregate_rows(function, &PatientGroup { rows, keys: Vec::new(), ..*group })?
+            {
+                Column::Value(value) => values.push((class, value)),
+                Column::Sum { attribute, branches } => {
+                    summed_attribute = Some(attribute);
+                    sums.extend(branches.into_iter().map(|(has_value, column)| {
+                        (Predicate::and([class.clone(), has_value]), column)
+                    }));
+                }
+                _ => unreachable!("an aggregate is a value or a sum"),
+            }
+        }
+        let cell_type =
+            values.first().map_or(CellType::Integer, |branch| branch.1.get_cell_type(self.schema));
+        Ok(Some(match summed_attribute {
+            Some(attribute) => Column::Sum { attribute, branches: sums },
+            None => Column::Value(GroupExpression::Case(values.into(), cell_type)),
+        }))
+    }
+
+    /// Resolves `function` if it is `COALESCE` of a patient's sum and 0.
+    pub(super) fn resolve_coalesced_sum(&self, function: &Function) -> Option<Column> {
+        let Call { name, arguments, filter } = Call::parse(function).ok()?;
+        let ("coalesce", &[Some(sum), Some(default)], None) = (&*name, &arguments[..], filter)
+        else {
+            return None;
+        };
+        let is_zero = Literal::parse(default).ok()??.to_value()?.0 == 0.into();
+        let is_coalesce =
+            |function| Call::parse(function).is_ok_and(|call| call.name == "coalesce");
+        if !is_zero || matches!(strip_parentheses(sum), Expr::Function(inner) if is_coalesce(inner))
+        {
+            return None;
+        }
+        let Column::Sum { attribute, mut branches } = self.resolve_patient_column(sum).ok()??
+        else {
+            return None;
+        };
+        branches.push((
+            Predicate::or(branches.iter().map(|branch| branch.0.clone())).complement(),
+            None,
+        ));
+        Some(Column::Sum { attribute, branches })
+    }
+
+    /// Resolves an aggregate over a `group` that has no other keys.
+    fn aggregate_rows(&self, function: &Function, group: &PatientGroup) -> Translation<Column> {
+        let (Call { name, arguments, filter }, is_distinct) = Call::parse_aggregate(function)?;
+        let reject = || Diagnostic::unsupported(function, AGGREGATE_FORMS);
         let (context, relation) = (self.get_context(), &self.get_patients().relation);
         let scope = self.read_relation(relation.clone());
         let counts_rows = name == "count" && !is_distinct;
@@ -230,7 +328,7 @@ impl Scope<'_> {
         let is_flag = argument.scalars.is_empty()
             && has_only(&[0, 1])
             && matches!(argument.cell_type, CellType::Integer | CellType::Boolean);
-        Ok(Some(match (&*name, attribute) {
+        Ok(match (&*name, attribute) {
             ("count", Some((id, condition))) if is_distinct && has_only(&[]) => {
                 let aggregate = Some(PatientAggregate::CountDistinct(id))
                     .filter(|aggregate| aggregate.is_valid_for(self.schema));
@@ -238,6 +336,24 @@ impl Scope<'_> {
                     context
                         .add_aggregate(select_rows(&condition)?, aggregate.ok_or_else(reject)?)?,
                 )
+            }
+            ("count", _) if is_distinct && let [Some(syntax)] = arguments[..] => {
+                let rows = select_rows(&Predicate::TRUE)?;
+                let values =
+                    scope.enumerate_values(syntax, &scope.resolve_argument(syntax)?, &rows)?;
+                let reject = || {
+                    Diagnostic::unsupported(
+                        function,
+                        "the distinct values of a column, or of an expression with at most 8",
+                    )
+                };
+                let values =
+                    values.ok_or_else(reject)?.into_iter().filter(|entry| !entry.0.is_null());
+                let flags =
+                    values.map(|(_, condition)| context.require_row(select_rows(&condition)?));
+                let flags = Some(flags.collect::<Translation<Vec<_>>>()?)
+                    .filter(|flags| flags.len() <= MAX_SUBQUERY_COUNT);
+                Column::Value(flags.and_then(count_conditions).ok_or_else(reject)?)
             }
             _ if is_distinct => return Err(reject()),
             ("count", _) => Column::from_column(add_count(&argument.has_value)?),
@@ -263,7 +379,7 @@ impl Scope<'_> {
                 let has_value = Predicate::In(attribute.into(), ValueSet::non_null());
                 let rows = select_rows(&Predicate::and([condition, has_value]))?;
                 let column = context.add_aggregate(rows, PatientAggregate::Sum(attribute))?;
-                Column::Sum { column, attribute, has_value: require_value()? }
+                Column::Sum { attribute, branches: vec![(require_value()?, Some(column))] }
             }
             ("min" | "max", Some((attribute, condition))) if has_only(&[]) => {
                 let extreme = (select_rows(&condition)?, name == "max");
@@ -297,6 +413,6 @@ impl Scope<'_> {
                 ))
             }
             _ => return Err(reject()),
-        }))
+        })
     }
 }

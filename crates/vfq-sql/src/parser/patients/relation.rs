@@ -8,7 +8,7 @@ use vfq_core::predicate::Predicate;
 use vfq_core::schema::OWNER_COLUMN_NAMES;
 use vfq_plan::query::{GroupExpression, OwnerColumn, QueryColumn, Scalar, ScalarFunction};
 
-use super::{Column, NamedColumn, PatientGroup, PatientScope, Relation};
+use super::{Column, NamedColumn, PatientGroup, PatientScope, Relation, is_aggregate_column};
 use crate::parser::clauses::{
     MAX_SELECT_COUNT, SelectSyntax, TableSource, check_query, check_select, find_table,
     report_clause,
@@ -276,11 +276,11 @@ impl<'a> Scope<'a> {
     }
 
     /// Returns this scope, in which aggregates are over the rows of one patient.
-    pub(super) fn group_by_patient(&self, can_be_empty: bool) -> Self {
+    pub(super) fn group_by_patient(&self, keys: Vec<GroupExpression>, can_be_empty: bool) -> Self {
         let patients = self.get_patients().clone();
         let rows = self.get_context().split_filter(&patients.relation.filter).0;
         self.create_patient_scope(PatientScope {
-            group: Some(PatientGroup { rows, can_be_empty }),
+            group: Some(PatientGroup { rows, keys, can_be_empty }),
             ..patients
         })
     }
@@ -294,16 +294,9 @@ impl<'a> Scope<'a> {
         let group_keys = group_keys.collect::<Translation<Vec<_>>>()?;
         let mut keys = rows.list_row_keys(group_keys.iter())?;
         let is_grouped = !group_keys.is_empty();
-        let scope = if is_grouped && keys.is_empty() { rows.group_by_patient(false) } else { rows };
-        let explain_grouping = |error: Diagnostic| match error.is_outside_rows && !keys.is_empty() {
-            true => Diagnostic::with_span(
-                error.span,
-                "an aggregate is not supported with GROUP BY patient_id and a column of records: group \
-                 by patient_id alone, and select records with patient_id IN (subquery)",
-            ),
-            false => Diagnostic { is_outside_rows: false, ..error },
-        };
-        let columns = scope.list_outputs(select).map_err(explain_grouping)?;
+        let scope = if is_grouped { rows.group_by_patient(keys.clone(), false) } else { rows };
+        let explain_error = |error| Diagnostic { is_outside_rows: false, ..error };
+        let columns = scope.list_outputs(select).map_err(explain_error)?;
         let outputs = scope.list_row_keys(columns.iter().map(|named| &named.column));
         let mut relation = Relation { columns, has_selection: false, ..input };
         let mut having = Predicate::TRUE;
@@ -313,19 +306,23 @@ impl<'a> Scope<'a> {
             having = scope
                 .create_patient_scope(patients)
                 .translate_filter(condition)
-                .map_err(explain_grouping)?;
-            if !is_grouped || context.reads_rows(&having) {
+                .map_err(explain_error)?;
+            let uses = Vec::from_iter(keys.iter().flat_map(GroupExpression::list_column_uses));
+            let is_ungrouped = |column| {
+                context.is_row_column(column) && uses.iter().all(|usage| usage.column() != column)
+            };
+            if !is_grouped || having.columns().into_iter().any(is_ungrouped) {
                 return Err(Diagnostic::unsupported(
                     condition,
                     "a condition on aggregates, after GROUP BY patient_id",
                 ));
             }
         }
-        if is_grouped
-            && !outputs
-                .as_ref()
-                .map_or(true, |outputs| outputs.iter().all(|output| keys.contains(output)))
-        {
+        let is_grouped_output = |output: &GroupExpression| {
+            keys.contains(output)
+                || output.list_column_uses().iter().any(|usage| is_aggregate_column(usage.column()))
+        };
+        if is_grouped && !outputs.iter().flatten().all(is_grouped_output) {
             return Err(Diagnostic::new(
                 "a column of records must be in GROUP BY or inside an aggregate",
             ));

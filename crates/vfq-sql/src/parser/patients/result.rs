@@ -7,12 +7,12 @@ use vfq_core::schema::Domain;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_plan::query::{
-    ColumnUse, DerivedColumn, GroupExpression, HavingColumn, Operation, Operator, Query,
-    QueryColumn, Scalar, Term, find_required_rows, implies,
+    ColumnUse, DerivedColumn, GroupExpression, HavingColumn, MAX_PART_COUNT, Operation, Operator,
+    Query, QueryColumn, Scalar, Term, find_required_rows, implies,
 };
 use vfq_plan::table::CellType;
 
-use super::{Filter, is_aggregate_column};
+use super::{Filter, PatientScope, is_aggregate_column};
 use crate::parser::call::Call;
 use crate::parser::error::{Diagnostic, Translation};
 use crate::parser::scalar::Scope;
@@ -58,7 +58,24 @@ impl GroupScope<'_> {
             }
             _ => return Ok(None),
         };
-        if !is_per_patient
+        // A patient scan has no sums, so it counts each value.
+        let reads_patients = |filter: Filter| {
+            filter.columns().into_iter().any(|column| context.is_patient_column(column))
+        };
+        let uses = Vec::from_iter(
+            self.query
+                .borrow()
+                .groups
+                .iter()
+                .flat_map(GroupExpression::list_column_uses)
+                .map(ColumnUse::column),
+        );
+        let has_histogram = is_per_patient
+            || name != "count"
+                && (context.selects_patients.get()
+                    || uses.into_iter().any(|column| context.is_patient_column(column))
+                    || reads_patients(select_rows(Predicate::TRUE)?));
+        if !has_histogram
             && value.as_scalar().is_some_and(|scalar| scalar.column.as_derived().is_none())
         {
             return Ok(None);
@@ -95,7 +112,7 @@ impl GroupScope<'_> {
         }
         if !argument.scalars.is_empty() {
             let (attribute, condition) =
-                argument.find_attribute().filter(|_| is_per_patient).ok_or_else(reject)?;
+                argument.find_attribute().filter(|_| has_histogram).ok_or_else(reject)?;
             let operation = Operation::HistogramSum {
                 attribute,
                 filter_index: self.add_row_filter(select_rows(condition)?)?,
@@ -155,6 +172,19 @@ impl Scope<'_> {
         })
     }
 
+    /// Records whether the relation, or the `WHERE` condition `selection`, depends on patients.
+    pub(in crate::parser) fn inspect_selection(&self, selection: Option<&Expr>) {
+        let Some(PatientScope { context, relation, .. }) = &self.patients else { return };
+        let counts = [&context.table_count, &context.operator_count, &self.recurring_field_tests]
+            .map(|count| (count, count.get()));
+        let filter = self
+            .find_own_selection(selection)
+            .and_then(|syntax| self.translate_filter(syntax).ok());
+        let mut columns = filter.iter().chain([&relation.filter]).flat_map(Predicate::columns);
+        context.selects_patients.set(columns.any(|column| context.is_patient_column(column)));
+        counts.into_iter().for_each(|(count, value)| count.set(value));
+    }
+
     /// Adds the relation to `query`, which has the other clauses of the `SELECT` that reads it.
     pub(in crate::parser) fn complete_patient_query(&self, query: &mut Query) -> Translation<()> {
         let (context, relation) = (self.get_context(), &self.get_patients().relation);
@@ -189,6 +219,13 @@ impl Scope<'_> {
                 ));
             }
         }
+        let reads_rows = query.groups.iter().any(|group| context.is_row_expression(group))
+            || query.aggregate_filters.iter().any(|filter| context.reads_rows(filter));
+        if !aggregates_rows && !reads_rows && context.separate_conditions(&filter).len() > 1 {
+            // A patient can have rows in several parts of the filter.
+            filter = context.require_member(&filter)?;
+            context.needs_keys.set(true);
+        }
         let mut index_rows = Predicate::TRUE;
         for group in &mut query.groups {
             *group = self.replace_extremes(group, &filter, &mut index_rows)?;
@@ -197,8 +234,9 @@ impl Scope<'_> {
             query.groups.iter().flat_map(GroupExpression::list_column_uses).map(ColumnUse::column);
         let groups_patients =
             grouped_columns.any(|column| column == context.key || is_aggregate_column(column));
-        if groups_patients || is_per_patient || context.needs_keys.get() {
-            if aggregates_rows || !query.groups.is_empty() {
+        let has_tuple = context.has_key_tuple.get();
+        if groups_patients || is_per_patient || has_tuple || context.needs_keys.get() {
+            if aggregates_rows || has_tuple || !query.groups.is_empty() {
                 context.forbid_unkeyed_rows(&filter);
             }
             filter = Predicate::and([filter, context.require_key()]);
@@ -214,7 +252,7 @@ impl Scope<'_> {
     }
 
     /// Returns `group` without a patient's minimum or maximum. That of a listed category becomes a
-    /// `CASE`. The index date becomes the date of the rows on that day, which `index_rows` selects.
+    /// `CASE`. Any other becomes the value of the rows that attain it, which `index_rows` selects.
     fn replace_extremes(
         &self,
         group: &GroupExpression,
@@ -269,22 +307,50 @@ impl Scope<'_> {
             .iter()
             .any(|conjunct| implies(&find_required_rows(conjunct, &get_filter), &rows));
         let days = DerivedColumn::DaysSinceIndex.into();
-        if attribute != SERVICE_DATE
-            || is_maximum
-            || rows.columns().contains(&days)
-            || self.get_patients().relation.has_row_columns()
-            || !(has_index_row || rows.is_true())
-        {
-            return Err(Diagnostic::new(
-                "GROUP BY a patient's MIN or MAX is supported only for a category, and for MIN(service_date) \
-                 if each patient has that date and one row: group by a CASE with conditions on it instead",
-            ));
+        let reject = || {
+            Diagnostic::new(format!(
+                "GROUP BY a patient's MIN or MAX is supported only for one that each patient has, if it is \
+                 MIN(service_date) or has at most {MAX_PART_COUNT} groups: group by a CASE with conditions on it instead"
+            ))
+        };
+        if self.get_patients().relation.has_row_columns() || !(has_index_row || rows.is_true()) {
+            return Err(reject());
         }
-        self.set_index_date(index)?;
-        let is_undated = Predicate::In(SERVICE_DATE.into(), ValueSet::single(Value::Null));
-        context.patients.borrow_mut().undated_filter =
-            Predicate::and([context.decide_key(&rows, true), is_undated]);
-        *index_rows = Predicate::and([rows, Predicate::In(days, ValueSet::single(0.into()))]);
-        Ok(GroupExpression::Scalar(Scalar { column: SERVICE_DATE.into(), ..scalar }))
+        let scalar = Scalar { column: attribute.into(), ..scalar };
+        let attaining_rows =
+            if attribute == SERVICE_DATE && !is_maximum && !rows.columns().contains(&days) {
+                self.set_index_date(index)?;
+                let is_undated = Predicate::In(SERVICE_DATE.into(), ValueSet::single(Value::Null));
+                context.patients.borrow_mut().undated_filter =
+                    Predicate::and([context.decide_key(&rows, true), is_undated]);
+                Predicate::In(days, ValueSet::single(0.into()))
+            } else {
+                let classes = self.list_classes(scalar, &rows.project(scalar.column));
+                let mut classes =
+                    classes.filter(|_| scalar.function.is_monotonic()).ok_or_else(reject)?;
+                // Rows of an earlier class take precedence. NULL is the extreme only without a value.
+                if is_maximum {
+                    classes.reverse();
+                }
+                classes.sort_by_key(|class| class.0.is_null());
+                let (mut alternatives, mut earlier) = (Vec::new(), ValueSet::empty());
+                for (_, set) in classes {
+                    let earlier_rows = Predicate::and([
+                        rows.clone(),
+                        Predicate::in_set(scalar.column, earlier.clone()),
+                    ]);
+                    let is_first = context.require_row(earlier_rows)?.complement();
+                    earlier = earlier.union(&set);
+                    alternatives
+                        .push(Predicate::and([Predicate::in_set(scalar.column, set), is_first]));
+                }
+                Predicate::or(alternatives)
+            };
+        let attaining_rows = Predicate::and([rows, attaining_rows]);
+        if !index_rows.is_true() && *index_rows != attaining_rows {
+            return Err(reject());
+        }
+        *index_rows = attaining_rows;
+        Ok(GroupExpression::Scalar(scalar))
     }
 }

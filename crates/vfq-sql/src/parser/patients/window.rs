@@ -5,9 +5,11 @@ use std::cmp::Ordering;
 use sqlparser::ast::{BinaryOperator, Expr};
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::predicate::Predicate;
-use vfq_plan::query::{DatePart, DerivedColumn, QueryColumn, Scalar, ScalarFunction};
+use vfq_plan::query::{
+    DatePart, DerivedColumn, GroupExpression, QueryColumn, Scalar, ScalarFunction,
+};
 
-use super::Filter;
+use super::{Column, Filter};
 use crate::parser::call::Call;
 use crate::parser::date::Interval;
 use crate::parser::error::{Diagnostic, Translation};
@@ -21,6 +23,8 @@ struct DateSum {
     dates: Vec<(i64, QueryColumn)>,
     day_count: i64,
     has_months: bool,
+    /// The sum is NULL unless these hold, as with the right table of a `LEFT JOIN`.
+    conditions: Vec<Filter>,
 }
 
 impl Scope<'_> {
@@ -70,10 +74,11 @@ impl Scope<'_> {
             truth,
         );
         let column = DerivedColumn::DaysSinceIndex.into();
-        Ok(Some(match date.as_derived() {
+        let window = match date.as_derived() {
             Some(DerivedColumn::Extreme(index, _)) => self.select_extremes(index, column, &days)?,
             _ => Predicate::in_set(column, days),
-        }))
+        };
+        Ok(Some(Predicate::and(sum.conditions.into_iter().chain([window]))))
     }
 
     /// Makes the minimum of `service_date` with `index` the statement's index date.
@@ -119,9 +124,16 @@ impl Scope<'_> {
             }
             Expr::Value(_) | Expr::TypedString(_) => None,
             date => {
-                let Scalar { column, function: ScalarFunction::IDENTITY } =
-                    self.resolve_scalar(date).ok()?
-                else {
+                let scalar = match self.find_column(date).ok()?.map(|named| &named.column) {
+                    Some(Column::Value(GroupExpression::Case(branches, _)))
+                        if let [(condition, value)] = &branches[..] =>
+                    {
+                        sum.conditions.push(condition.clone());
+                        value.as_scalar()?
+                    }
+                    _ => self.resolve_scalar(date).ok()?,
+                };
+                let Scalar { column, function: ScalarFunction::IDENTITY } = scalar else {
                     return None;
                 };
                 let is_date = column == SERVICE_DATE.into()

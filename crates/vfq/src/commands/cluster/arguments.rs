@@ -59,7 +59,7 @@ pub struct NetworkArguments {
     /// The fraction of their appended rows that owners retract, in batches [default: 0.03]
     #[arg(long, value_name = "FRACTION")]
     retraction_share: Option<f64>,
-    /// Give rows a patient_id, with about 30 correlated records for each patient [default: false]
+    /// Give rows a patient_id, with about 30 correlated records each [default: true, unless --record-history]
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     patients: Option<bool>,
     #[arg(long = "catalog", hide = true, value_parser = reject_view_flag)]
@@ -130,7 +130,9 @@ impl NetworkArguments {
         placement: &Placement,
     ) -> anyhow::Result<ClusterDirectory> {
         let load = self.override_load(LoadSettings::default());
-        let mut settings = self.override_settings(ClusterSettings::default())?;
+        let mut defaults = ClusterSettings::default();
+        defaults.dataset.has_patients = !self.record_history;
+        let mut settings = self.override_settings(defaults)?;
         settings.dataset.diagnosis_codes = self.diagnosis_codes;
         settings.dataset.drug_codes = self.drug_codes;
         ClusterDirectory::create(path, settings, load, placement)

@@ -78,7 +78,14 @@ impl Arguments {
             )?;
             Ok(())
         });
-        operation.await
+        operation.await?;
+        if self.name == PATIENT_KEY_NAME {
+            print_diagnostic(format_args!(
+                "note: rows that are already loaded have no key. To add it, run `vfq owner clear` and load \
+                 their files again"
+            ));
+        }
+        Ok(())
     }
 
     /// As an ordinary attribute, `patient_id` would let analysts list each person's history.

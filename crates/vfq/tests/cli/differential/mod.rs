@@ -6,6 +6,7 @@
 mod columns;
 mod generator;
 mod outer;
+mod patients;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -257,11 +258,15 @@ fn build_reference_sql(case: &Case, excluded_owners: &[usize], columns: &[Column
 }
 
 fn run_duckdb(cluster: &TestCluster, queries: impl Iterator<Item = String>) -> Vec<Value> {
+    let path = cluster.get_path("export.csv");
+    let has_announced =
+        csv::Reader::from_path(&path).unwrap().headers().unwrap().iter().any(|name| name == "dose");
+    let announced_types =
+        if has_announced { ", dose: 'DECIMAL(18, 3)', lab_code: 'TEXT'" } else { "" };
     let setup = format!(
         "SET threads = 1;
-         CREATE TABLE exported AS FROM read_csv('{}', quote = '\"', sample_size = -1, types = {{
-             dispense_amount: 'DECIMAL(18, 2)', dose: 'DECIMAL(18, 3)', lab_code: 'TEXT'}})",
-        cluster.get_path("export.csv")
+         CREATE TABLE exported AS FROM read_csv('{path}', quote = '\"', sample_size = -1, types = {{
+             dispense_amount: 'DECIMAL(18, 2)'{announced_types}}})"
     );
     let input_path = cluster.get_path("statements.json");
     fs::write(&input_path, Value::from_iter([setup].into_iter().chain(queries)).to_string())

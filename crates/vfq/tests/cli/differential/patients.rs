@@ -76,6 +76,31 @@ const TEMPLATES: &[&str] = &[
     "WITH x AS (SELECT patient_id, MIN(service_date) AS start FROM {r} WHERE {a} GROUP BY patient_id)
      SELECT DATE_TRUNC('month', start) AS month, COUNT(DISTINCT x.patient_id) AS n, COUNT(DISTINCT r.patient_id) AS m
      FROM x LEFT JOIN records r ON r.patient_id = x.patient_id AND {b} AND r.service_date > start GROUP BY 1 ORDER BY 1",
+    "SELECT sex, COUNT(*) AS n FROM (SELECT patient_id, sex FROM {r} WHERE {a} GROUP BY patient_id, sex
+     HAVING COUNT(*) >= {n} AND COUNT(*) FILTER (WHERE {b}) < 2) t GROUP BY sex ORDER BY sex",
+    "SELECT COUNT(*) AS n FROM (SELECT patient_id, DATE_TRUNC('quarter', service_date) AS q, SUM(days_supply) AS days
+     FROM {r} WHERE service_date BETWEEN '2025-10-01' AND '2026-12-31' GROUP BY 1, 2) t WHERE COALESCE(days, 0) < {n}0",
+    "SELECT COUNT(DISTINCT patient_id) AS p FROM (SELECT patient_id, payer FROM {r} GROUP BY ALL HAVING COUNT(*) > {n}) t",
+    "SELECT FLOOR(oldest / 20) * 20 AS band, COUNT(*) AS n FROM (SELECT patient_id, MAX(age) AS oldest FROM {r}
+     WHERE {a} GROUP BY 1) t GROUP BY 1 ORDER BY 1",
+    "SELECT LEAST(n, {n}) AS k, COUNT(*) AS p FROM (SELECT patient_id, COUNT(*) AS n FROM {r} WHERE {a} GROUP BY 1) t
+     GROUP BY 1 ORDER BY 1",
+    "SELECT COUNT(*) AS n FROM (SELECT patient_id FROM {r} GROUP BY 1
+     HAVING COUNT(*) FILTER (WHERE {a}) + COUNT(*) FILTER (WHERE {b}) > {n}) t",
+    "SELECT x + y AS score, COUNT(*) AS n, SUM(x * y) AS m FROM (SELECT patient_id, MAX(CASE WHEN {a} THEN 1 ELSE 0 END) AS x,
+     MAX(({b})::INT) AS y FROM {r} GROUP BY 1) t GROUP BY 1 ORDER BY 1",
+    "SELECT COUNT(*) AS n FROM (SELECT patient_id FROM {r} WHERE LEFT(diagnosis_code, 3) IN ('E11', 'I10', 'Z99')
+     GROUP BY 1 HAVING COUNT(DISTINCT LEFT(diagnosis_code, 3)) = 2) t",
+    "SELECT payer, SUM(dispense_amount) AS s, AVG(days_supply) AS m, COUNT(*) AS n FROM records
+     WHERE {a} AND patient_id = ANY (SELECT patient_id FROM records WHERE {b}) GROUP BY 1 ORDER BY 1",
+    "SELECT COUNT(DISTINCT patient_id) AS p FROM records WHERE {a} OR patient_id IN (SELECT patient_id FROM records WHERE {b})",
+    "SELECT COUNT(DISTINCT (owner_id, patient_id)) AS p FROM {r}
+     WHERE (owner_id, patient_id) IN (SELECT owner_id, patient_id FROM records WHERE {a})",
+    "SELECT COUNT(*) AS n FROM records r ANTI JOIN (SELECT patient_id FROM records WHERE {a}) x USING (patient_id)
+     SEMI JOIN records y ON y.patient_id = r.patient_id AND y.drug_code IS NOT NULL",
+    "WITH x AS (SELECT patient_id, MIN(service_date) AS day FROM {r} WHERE {a} GROUP BY 1),
+     y AS (SELECT patient_id, MIN(service_date) AS day FROM {r} WHERE {b} GROUP BY 1)
+     SELECT COUNT(*) AS n, COUNT(*) FILTER (WHERE y.day > x.day) AS m FROM x LEFT JOIN y USING (patient_id)",
     "SELECT YEAR(m) AS y, LEFT(c, 1) AS c, SUM(n)::float / 7 AS n FROM (SELECT DATE_TRUNC('month', service_date) AS m,
      LEFT(drug_code, 3) AS c, COUNT(*) AS n FROM records WHERE {a} GROUP BY 1, 2) t GROUP BY 1, 2 ORDER BY 1, 2",
     "SELECT {k} AS k, PERCENTILE_CONT(0.25) WITHIN GROUP (ORDER BY days_supply) AS q FROM records GROUP BY 1 ORDER BY 1",
@@ -118,7 +143,7 @@ const GROUP_KEYS: &[&str] = &[
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "needs DuckDB; scripts/test runs it"]
 async fn patient_statements_match_duckdb() {
-    let seed = read_setting("VFQ_TEST_SEED").unwrap_or(1);
+    let seed = read_setting("VFQ_TEST_SEED").unwrap_or(4);
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let cluster = start_patient_cluster(seed);
     load_standalone_owner(&cluster, rng);
@@ -159,7 +184,7 @@ async fn patient_statements_match_duckdb() {
 #[test]
 #[ignore = "needs DuckDB; scripts/test runs it"]
 fn nineteen_analyses_of_real_networks_run_and_verify() {
-    let cluster = start_patient_cluster(2);
+    let cluster = start_patient_cluster(4);
     export_rows(&cluster);
     let cases = build_cases(
         include_str!("analyses.sql").split_terminator(";\n").map(|sql| format!("\n{sql}")),
@@ -173,7 +198,7 @@ fn nineteen_analyses_of_real_networks_run_and_verify() {
             is_equivalent(&answer["rows"], &expected["rows"], TOLERANCE),
             "{sql}\n{answer:.900}\n{expected:.900}"
         );
-        let verification = format!("verify --format json --config DIR/analyst.toml {path}");
+        let verification = format!("verify --format json --trust DIR/trust.toml {path}");
         assert_eq!(
             cluster.run_command(&verification).assert_success().parse_json()["rows"],
             answer["rows"]

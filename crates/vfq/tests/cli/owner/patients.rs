@@ -12,11 +12,10 @@ const PATIENTS_SQL: &str =
 const COHORT_SQL: &str =
     "SELECT COUNT(DISTINCT patient_id) FROM records WHERE owner_id = 1 AND sex = 'F'
     AND patient_id IN (SELECT patient_id FROM records WHERE drug_code LIKE 'A10%')";
-const VISITS: &str = "mrn,sex,diagnosis_code\n0070311,F,E11.9\n0070311,F,I10\n0070311,F,I10\n\
+const VISITS: &str = "patient_id,sex,diagnosis_code\n0070311,F,E11.9\n0070311,F,I10\n0070311,F,I10\n\
     QX-40417,F,I10\nQX-51528,M,I10\n,M,I10\n";
 /// A spreadsheet has dropped the leading zeros.
-const DISPENSINGS: &str = "mrn,drug_code\n70311,A10BA02\nqx-51528,A10BA02\n";
-const KEY_FLAGS: &str = "--map patient_id=mrn";
+const DISPENSINGS: &str = "patient_id,drug_code\n70311,A10BA02\nqx-51528,A10BA02\n";
 
 impl TestCluster {
     /// Restarts the standalone owner `name` with `allow_cohorts`.
@@ -35,15 +34,14 @@ impl TestCluster {
 
 #[test]
 fn owner_adds_keys_allows_cohorts_and_deletes_patients() {
-    let clinic = Clinic(TestCluster::start("--owners 1 --registry-nodes 1 --patients=false"));
-    clinic.0.run_cluster_command("add-owner clinic").assert_success();
+    let clinic = Clinic::start();
     clinic.0.run_query(&[], PATIENTS_SQL).assert_failure(2, "patient_id");
     clinic.assert_load("", VISITS, "loaded 6 rows");
     clinic.run_command("announce patient_id").assert_success();
     clinic.run_command("clear").assert_failure(2, "--confirm 6");
     clinic.run_command("clear --confirm 6").assert_success();
-    clinic.assert_load(KEY_FLAGS, VISITS, "loaded 6 rows");
-    clinic.assert_load(&format!("{KEY_FLAGS} --source pharmacy"), DISPENSINGS, "loaded 2 rows");
+    clinic.assert_load("", VISITS, "loaded 6 rows");
+    clinic.assert_load("--source pharmacy", DISPENSINGS, "loaded 2 rows");
     assert_eq!(clinic.0.query_rows(PATIENTS_SQL), json!([[3, 8]]));
 
     check_answer_report(&clinic);

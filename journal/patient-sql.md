@@ -1,0 +1,29 @@
+# Patients in SQL
+
+## The problem
+
+Fifteen of 25 published analyses needed a patient's identity. Analysts spell one cohort with `HAVING`, `IN`, `EXISTS`, joins or set
+operations, while owners prove one kind of scan: a filter on rows, and a condition on up to eight aggregates for each patient.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Match known statement shapes | Each combination of spellings needs its own pattern. Not built |
+| Translate every table to a filter on `records` and named expressions | Chosen. A patient's aggregates are derived columns, so the existing conditions, `CASE` and groupings apply to them. `MIN`, `MAX` and flags become tests of counts |
+
+## Decisions
+
+- **Distinct counts never add across a patient's rows.** A `CASE` on one column becomes one partition. A filter is divided into
+  several scans only if a grouping separates them. Any other plan is refused.
+- **Rows without a key.** Scans skip them, while SQL makes them one patient. Instead of refusing every statement without
+  `IS NOT NULL`, the plan counts the rows that would matter, and evaluation fails if there is one.
+- **Sums over a cohort** come from a histogram, because a patient scan has no measures. That makes the column count as grouped.
+- **Identifiers.** The hash ignores case and number formats, since a spreadsheet that drops leading zeros would otherwise split a
+  person silently. That can merge two people, which ingest detects only within one file.
+
+## Result
+
+Nineteen of the 25 analyses run as one statement, verify from a saved answer and equal DuckDB
+(`crates/vfq/tests/cli/differential/analyses.sql`). Four of those omit their observation periods, and one its count of encounters.
+The other six need observation periods, list sizes or episodes for their result itself.
