@@ -20,10 +20,15 @@ the retry to 7 s, and leaves the other coordinator 1 s. So the limit is never le
 
 ## Open
 
-- A coordinator or the leader can invent scans that use up an honest owner's time or limits. Owners receive no signed request, and
-  verifying one for each asker would cost more than most scans. The earlier path had the same gap.
-- An owner and its coordinator can fail every query by never logging a validly tagged result. The client cannot tell that from a
-  leader that omits an honest owner's result, and the rule that logging failures never exclude takes precedence.
+- A coordinator can invent scans that use up an honest owner's time or limits. The leader could too, until coordinators checked each
+  asker's signature, age and number of rounds. That costs one signature check for each request and coordinator, and an owner nothing.
+  Certificates hold only the replies that certifiers have checked against a round. Rejected for the remainder:
+  - A signature check at the owner costs twice a typical scan. Sampling it needs the analysts' enrollments and a replay filter at every owner,
+    a signature for each scan, since owners must not see one another's, and signed row-proof tasks.
+  - A limit for each link either doubles what an analyst may ask, or halves it while one coordinator is down.
+- An owner and its coordinator can fail every query by never logging a validly tagged result. The client receives the same messages as from a
+  leader that omits an honest owner's result while the other coordinator lies, and the rule that logging failures never exclude takes precedence.
+  To tell them apart, the client would need the signed entry, and have the other coordinator submit it and prove its inclusion.
 - One coordinator can delay every query by 7 s with unverified bytes, as [rounds](../docs/rounds.md#failures) states.
 
 ## Ruled out by reading

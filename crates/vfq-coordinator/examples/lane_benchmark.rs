@@ -54,7 +54,7 @@ async fn main() {
     for &scan_count in scan_counts {
         let scans = Vec::from_iter((0..scan_count).map(|index| vec![index as u8; 80]));
         let run_lane = async |_| {
-            let query = network.open_scans(&scans);
+            let query = network.open_scans(&scans, |_| ());
             let (outcomes, ()) = tokio::join!(
                 collect_outcomes(&analyst, query),
                 tokio::time::sleep(2 * ROUND_DURATION)

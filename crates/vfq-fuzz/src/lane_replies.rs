@@ -30,7 +30,11 @@ static PLAN: LazyLock<LanePlan> = LazyLock::new(|| {
         let askers = (0..asker_count).map(build_asker).collect();
         RoundScan { scan: vec![asker_count].into(), owners: OwnerSet::all(), askers }
     };
-    let round = Round { pin: None, lanes: [vec![build_scan(2), build_scan(1)], Vec::new()] };
+    let round = Round {
+        pin: None,
+        requests: Vec::new(),
+        lanes: [vec![build_scan(2), build_scan(1)], Vec::new()],
+    };
     let (id, manifest) = (LaneId { round: RoundId(7), lane: Lane::Fast }, round.to_manifest());
     LanePlan::new(id, Arc::new(round), &manifest).unwrap()
 });

@@ -107,7 +107,7 @@ fn build_server_messages() -> Vec<Vec<u8>> {
         request: Hash::ZERO,
     }];
     let scans = vec![RoundScan { scan: "scan".into(), owners: OwnerSet::all(), askers }];
-    let content = Round { pin: None, lanes: [scans, Vec::new()] }.into();
+    let content = Round { pin: None, requests: Vec::new(), lanes: [scans, Vec::new()] }.into();
     let responses = [
         Response::State(registry.build_update(SyncScope::Owner(OWNER), 2).into()),
         Response::Receipt(registry.clone().submit(&build_writes()[0]).unwrap().into()),

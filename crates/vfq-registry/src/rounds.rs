@@ -46,6 +46,8 @@ pub(crate) struct RecentRounds(Arc<VecDeque<(RoundId, Arc<Round>)>>);
 /// A request with a valid signature of an analyst, and valid, distinct scans.
 pub(crate) struct AuthenticatedRequest {
     pub asker: Asker,
+    /// `None` only in a simulation without coordinators.
+    pub signed: Option<Signed<RoundRequest>>,
     pub is_exclusive: bool,
     pub pin: Option<PinId>,
     pub scans: Vec<ClassifiedScan>,
@@ -118,7 +120,7 @@ pub(crate) fn authenticate_request(
     }
     let digest = request.body.compute_digest(state.network());
     let RoundRequest { analyst, issued_at_ms, subscription, is_exclusive, pin, scans, .. } =
-        request.body;
+        request.body.clone();
     let member = state.get_member(analyst).ok_or(Rejection::InvalidSignature)?;
     let key = member.enrollment.body.public_key;
     if state.find_principal(&key) != Some(Principal::Analyst(analyst)) {
@@ -161,7 +163,14 @@ pub(crate) fn authenticate_request(
     // The fast lane stays free for current queries.
     classified.iter_mut().filter(|_| pin.is_some()).for_each(|scan| scan.lane = Lane::Slow);
     let asker = Asker { analyst, subscription, request: digest };
-    Ok(AuthenticatedRequest { asker, is_exclusive, pin, scans: classified, certificate_load })
+    Ok(AuthenticatedRequest {
+        asker,
+        signed: Some(request),
+        is_exclusive,
+        pin,
+        scans: classified,
+        certificate_load,
+    })
 }
 
 fn classify_scan(

@@ -32,7 +32,7 @@ pub struct QueryOptions {
     /// The timeout of the whole query, including its row proofs.
     pub timeout: Duration,
     /// The least time to wait for an owner that both of its coordinators report as overdue, from the
-    /// first report. Owners that coverage needs get longer.
+    /// first report, and for a silent coordinator. Owners that coverage needs get longer.
     pub grace_period: Duration,
     /// The meaning of the statements. A saved answer is always read in the default dialect.
     pub dialect: Dialect,

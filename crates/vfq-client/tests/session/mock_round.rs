@@ -49,7 +49,7 @@ pub fn build_content(registry: &TestRegistry, request: &RoundRequest) -> Round {
     let askers = vec![Asker { analyst, subscription, request: digest }];
     let scans = request.scans.iter().cloned();
     let scans = scans.map(|(scan, owners)| RoundScan { scan, owners, askers: askers.clone() });
-    Round { pin: None, lanes: [scans.collect(), Vec::new()] }
+    Round { pin: None, requests: Vec::new(), lanes: [scans.collect(), Vec::new()] }
 }
 
 impl MockRound {

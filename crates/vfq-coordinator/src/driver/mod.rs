@@ -19,13 +19,15 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::SecretKey;
 use vfq_core::round::{Manifest, Round, RoundId, SubscriptionId};
-use vfq_protocol::rounds::LaneUpdate;
+use vfq_protocol::rounds::{LaneUpdate, RoundProposal};
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::SealedReplica;
 
 use self::clock::{FeedDelay, RunningClock};
 use crate::backend::Backend;
-use crate::lanes::{Action, LaneMachine, RoundEntry, VerificationJob, VerifiedReplies};
+use crate::lanes::{
+    Action, LaneMachine, RoundAuthenticator, RoundEntry, VerificationJob, VerifiedReplies,
+};
 use crate::limits::{MAX_MIRROR_AGE, MAX_RESULT_MEMORY_BYTES, POLL_INTERVAL, SWEEP_INTERVAL};
 use crate::mirror::RoundEvents;
 use crate::owners::OwnerEvent;
@@ -62,6 +64,7 @@ pub struct Driver {
     pub now: Duration,
     pub subscriptions: FxHashMap<(MemberId, SubscriptionId), mpsc::UnboundedSender<LaneUpdate>>,
     backend: Arc<Backend>,
+    authenticator: RoundAuthenticator,
     feed_delay: FeedDelay,
     queued_jobs: VecDeque<VerificationJob>,
     running_jobs: JoinSet<VerifiedReplies>,
@@ -106,6 +109,7 @@ pub async fn run_lanes(
         now: Duration::ZERO,
         subscriptions: FxHashMap::default(),
         backend: backend.clone(),
+        authenticator: RoundAuthenticator::default(),
         feed_delay: FeedDelay::default(),
         queued_jobs: VecDeque::new(),
         running_jobs: JoinSet::new(),
@@ -162,7 +166,7 @@ pub async fn follow_proposals(backend: Arc<Backend>) {
             let mut responses = link.send_request(Request::FollowProposals);
             while let Ok(Response::Proposal(proposal)) = responses.receive_response().await {
                 let call = |driver: &mut Driver| {
-                    driver.machine.handle_proposal(driver.now, proposal);
+                    driver.handle_proposal(proposal);
                     Ok(())
                 };
                 let _ = backend.lanes.call_driver(call).await;
@@ -222,7 +226,15 @@ impl Driver {
         }
     }
 
-    fn handle_checkpoint(&mut self, RoundEvents { sealed, entries }: RoundEvents) {
+    fn handle_proposal(&mut self, proposal: RoundProposal) {
+        if let Some(sealed) = self.backend.mirror.get_latest()
+            && self.authenticator.admit_round(&proposal.content, &sealed.state, false)
+        {
+            self.machine.handle_proposal(self.now, proposal);
+        }
+    }
+
+    fn handle_checkpoint(&mut self, RoundEvents { sealed, mut entries }: RoundEvents) {
         self.backend.lanes.open_rounds.send_if_modified(|rounds| {
             while rounds.first_key_value().is_some_and(|(id, _)| !sealed.state.is_round_open(*id)) {
                 rounds.pop_first();
@@ -245,6 +257,15 @@ impl Driver {
         // A mirror that lags may have missed the revocation of a subscriber.
         let is_recent =
             age < MAX_UNREQUESTED_ROUND_AGE && self.backend.mirror.get_max_lag() <= MAX_MIRROR_AGE;
+        // The askers of an unserved round still learn of it, and then repeat their requests.
+        entries.retain(|entry| {
+            let RoundEntry::Round { id, content, state, .. } = entry else { return true };
+            let is_admitted = self.authenticator.admit_round(content, state, true);
+            if !is_admitted {
+                tracing::warn!(round = %id, "the round has a scan without a valid, recent request");
+            }
+            is_admitted
+        });
         let log = self.backend.mirror.lock_log();
         self.machine.handle_checkpoint(self.now, &sealed, entries, &log, is_recent);
     }

@@ -10,6 +10,7 @@
 //!
 //! Nothing here must survive: owners give the same results again, and clients can join a new round.
 
+mod authentication;
 mod context;
 mod cost;
 mod entries;
@@ -38,6 +39,7 @@ use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{OpeningsRequest, RetryRequest, RoundProposal};
 use vfq_replica::SealedReplica;
 
+pub use self::authentication::RoundAuthenticator;
 pub use self::context::{Action, Reachability};
 use self::context::{Context, RoundBasis};
 use self::entries::estimate_reply_memory;

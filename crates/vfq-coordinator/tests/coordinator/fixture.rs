@@ -6,6 +6,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::task::{AbortHandle, JoinSet};
@@ -14,11 +15,14 @@ use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
 use vfq_core::assignment::Routes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::keys::SecretKey;
+use vfq_core::keys::{SecretKey, Signable, Signed};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{Asker, Block, Lane, LaneId, Round, RoundScan, ScanResult, SubscriptionId};
+use vfq_core::round::{
+    Asker, Block, Lane, LaneId, ListedRequest, Round, RoundRequest, RoundScan, ScanResult,
+    SubscriptionId,
+};
 use vfq_core::state::RegistryState;
-use vfq_core::sync::PrefixProof;
+use vfq_core::sync::{Nonce, PrefixProof};
 use vfq_net::{
     Endpoint, Link, LinkError, LinkOptions, Listener, Prover, Responder, serve_requests,
 };
@@ -111,22 +115,44 @@ impl Network {
 
     /// Logs a round in which both analysts ask every owner for `scan`.
     pub fn open_round(&self, scan: &[u8]) -> Query {
-        self.open_scans(&[scan.to_vec()])
+        self.open_scans(&[scan.to_vec()], |_| ())
     }
 
-    /// Like [`Self::open_round`]. Only the second analyst asks for the scans after the first.
-    pub fn open_scans(&self, scans: &[Vec<u8>]) -> Query {
-        let (subscription, request) = (SubscriptionId(rand::random()), Hash(rand::random()));
-        let askers = [0, 1].map(|id| Asker { analyst: MemberId(id), subscription, request });
-        let build_scan = |(index, scan): (usize, &Vec<u8>)| {
-            let askers = askers[index.min(1)..].into();
-            RoundScan { scan: scan.clone().into(), owners: OwnerSet::all(), askers }
-        };
-        let content = Arc::new(Round {
-            pin: None,
-            lanes: [scans.iter().enumerate().map(build_scan).collect(), Vec::new()],
-        });
+    /// Like [`Self::open_round`], with a leader that applies `alter_round`. Only the second analyst
+    /// asks for the scans after the first.
+    pub fn open_scans(&self, scans: &[Vec<u8>], alter_round: impl FnOnce(&mut Round)) -> Query {
         let MockRegistry { log, rounds, .. } = &mut *self.registry.lock();
+        let (subscription, network) = (SubscriptionId(rand::random()), log.state().network());
+        let scans =
+            Vec::from_iter(scans.iter().map(|scan| (Bytes::from(scan.clone()), OwnerSet::all())));
+        let mut content = Round::default();
+        let askers = [0, 1].map(|index| {
+            let scan_count = if index == 0 { 1 } else { scans.len() };
+            let request = RoundRequest {
+                analyst: MemberId(index),
+                nonce: Nonce(rand::random()),
+                issued_at_ms: log.state().catalog().clock_ms(),
+                subscription,
+                is_exclusive: false,
+                pin: None,
+                scans: scans[..scan_count].into(),
+            };
+            let digest = request.compute_digest(network);
+            let mut signed = Signed::sign(request, network, &derive_key("analyst", index));
+            signed.body.scans.clear();
+            let positions = (0..scan_count as u32).map(|position| (Lane::Fast, position)).collect();
+            content.requests.push(ListedRequest { signed, positions });
+            Asker { analyst: MemberId(index), subscription, request: digest }
+        });
+        for (index, (scan, owners)) in scans.into_iter().enumerate() {
+            content.lanes[0].push(RoundScan {
+                scan,
+                owners,
+                askers: askers[index.min(1)..].into(),
+            });
+        }
+        alter_round(&mut content);
+        let (content, requests) = (Arc::new(content), askers.map(|asker| asker.request));
         // Each seal advances the registry clock, by which earlier rounds would expire.
         log.timestamp_ms -= SEAL_INTERVAL.as_millis() as u64;
         let (round, _) = log.log_round(&content);
@@ -135,7 +161,8 @@ impl Network {
             (LaneId { round, lane: Lane::Fast }, Routes::default().update(log.state()));
         Query {
             subscription,
-            retry: RetryRequest { request, lane, owners: OwnerSet::all() },
+            retry: RetryRequest { request: requests[0], lane, owners: OwnerSet::all() },
+            requests,
             routes,
         }
     }
@@ -256,12 +283,14 @@ pub struct Query {
     subscription: SubscriptionId,
     /// Names every owner, so that the one running coordinator asks them all at once.
     pub retry: RetryRequest,
+    /// By analyst. `retry` has the first.
+    requests: [Hash; 2],
     routes: Routes,
 }
 
 impl Query {
     pub fn build_subscription(&self) -> Request {
-        Request::Subscribe { id: self.subscription, replayed_requests: vec![self.retry.request] }
+        Request::Subscribe { id: self.subscription, replayed_requests: self.requests.into() }
     }
 }
 
@@ -279,7 +308,14 @@ pub async fn collect_updates(
 ) -> Result<(Outcomes, LaneStatus), LinkError> {
     let mut responses = link.send_request(query.build_subscription());
     run_with_timeout(responses.receive_response()).await?;
-    run_with_timeout(link.call(Request::RetryOwners(query.retry.clone()))).await?;
+    let retry_owners = |request| {
+        let retry = RetryRequest { request, ..query.retry.clone() };
+        run_with_timeout(link.call(Request::RetryOwners(retry)))
+    };
+    match retry_owners(query.requests[0]).await {
+        Err(LinkError::Request(RequestError::Forbidden)) => retry_owners(query.requests[1]).await?,
+        result => result?,
+    };
     let routes = &query.routes.get_coordinators()[0];
     let (mut outcomes, mut status) = (Outcomes::new(), LaneStatus::default());
     loop {

@@ -3,6 +3,7 @@
 mod access;
 mod fan_out;
 mod fixture;
+mod forged_rounds;
 mod lanes;
 mod mirror;
 mod mock_owner;

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Lane, SubscriptionId, hash_encoded_scan};
+use super::{Assignment, Lane, RoundRequest, SubscriptionId, hash_encoded_scan};
 use crate::hash::{Hash, hash_value};
 use crate::ids::{MemberId, OwnerId, PinId};
+use crate::keys::Signed;
 use crate::owner_set::OwnerSet;
 
 /// The scans of a round. Registry nodes and coordinators hold it briefly; the log does not.
@@ -15,6 +16,17 @@ pub struct Round {
     pub lanes: [Vec<RoundScan>; Lane::ALL.len()],
     /// The pin that every request of the round names.
     pub pin: Option<PinId>,
+    /// The request of each asker. The manifest omits them, and only coordinators check them.
+    pub requests: Vec<ListedRequest>,
+}
+
+/// A signed request whose scans are stored in its [`Round`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedRequest {
+    /// The request, without its scans.
+    pub signed: Signed<RoundRequest>,
+    /// The lane and the position of each of them.
+    pub positions: Vec<(Lane, u32)>,
 }
 
 /// One scan of a [`Round`].
@@ -41,8 +53,8 @@ pub struct Asker {
 
 /// What an analyst learns of a [`Round`]. The round's log entry is the digest of this.
 ///
-/// It commits to every field of the round, so coordinators need no signed request: an analyst that
-/// finds its own asker digest knows what they were told.
+/// It commits to every scan and asker, so an analyst that finds its own asker digest knows what
+/// coordinators were told.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The scans of each lane, by position.

@@ -17,7 +17,9 @@ use serde::{Deserialize, Serialize};
 pub use self::block::{Block, BlockBody, ScanResult, compute_context};
 pub use self::delivery::{CheckpointLink, EntryBlocks, EntryInclusion, OwnerOpening, TaggedBlock};
 pub use self::entry::{LoggedBlocks, ResultBlocks, ResultRoots};
-pub use self::manifest::{Asker, Manifest, ManifestScan, Round, RoundProof, RoundScan};
+pub use self::manifest::{
+    Asker, ListedRequest, Manifest, ManifestScan, Round, RoundProof, RoundScan,
+};
 pub use self::result::{
     Assignment, Opening, Refusal, ResultEvidence, ResultLeaf, ResultRoot, Salt,
 };

@@ -196,6 +196,7 @@ fn new_leader_puts_no_logged_request_in_another_round() {
         let asker =
             Asker { analyst: MemberId(0), subscription: Default::default(), request: Hash::ZERO };
         let request = AuthenticatedRequest {
+            signed: None,
             certificate_load: None,
             asker,
             is_exclusive: false,

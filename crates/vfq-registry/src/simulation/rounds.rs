@@ -50,6 +50,7 @@ impl Cluster {
             let scans = vec![ClassifiedScan { scan, owners, lane, cost_us: 1, mean_cost_us: 1 }];
             let asker = Asker { analyst: MemberId(0), subscription: Default::default(), request };
             let request = AuthenticatedRequest {
+                signed: None,
                 certificate_load: None,
                 asker,
                 is_exclusive: false,

@@ -142,7 +142,13 @@ async fn serves_no_checkpoint_while_the_epoch_is_closed() {
     let mut key_set = cluster.genesis.key_set.body.clone();
     (key_set.sequence, key_set.epoch.is_closed) = (1, true);
     let signed = Signed::sign(key_set, cluster.genesis.network(), &derive_key("steward", 0));
-    submit_write(&cluster.connect_client("steward"), &Write::InstallKeySet(signed)).await.unwrap();
+    let (steward, write) = (cluster.connect_client("steward"), Write::InstallKeySet(signed));
+    cluster.nodes[0].wait_for_status(|status| status.checkpoint_size.is_some()).await;
+    // Once the epoch is closed, a request that has timed out gets no receipt by being repeated.
+    tokio::select! {
+        result = submit_write(&steward, &write) => drop(result.unwrap()),
+        _ = cluster.nodes[0].wait_for_status(|status| status.checkpoint_size.is_none()) => {}
+    }
     cluster.nodes[0].wait_for_status(|status| status.checkpoint_size.is_none()).await;
     let endpoint = cluster.nodes[0].get_endpoint();
     assert!(connect(&endpoint, &derive_key("analyst", 0)).await.is_err());

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use vfq_coordinator::lanes::timing::RESUBMIT_INTERVAL;
-use vfq_coordinator::lanes::{Action, ConnectionId, LaneMachine, Reachability, RoundEntry};
+use vfq_coordinator::lanes::{
+    Action, ConnectionId, LaneMachine, Reachability, RoundAuthenticator, RoundEntry,
+};
 use vfq_coordinator::{FaultHook, Interception};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
@@ -40,6 +42,7 @@ pub struct Coordinator {
     pub paused_time: Duration,
     index: usize,
     machine: LaneMachine,
+    authenticator: RoundAuthenticator,
     hook: DishonestCoordinator,
     /// Survives a crash, as the copy of the log does.
     mirror: Mirror,
@@ -87,6 +90,7 @@ impl Coordinator {
             paused_time: Duration::ZERO,
             index,
             machine: LaneMachine::new(derive_key("coordinator", index as u32), salt_key, 1 << 30),
+            authenticator: RoundAuthenticator::default(),
             hook: DishonestCoordinator::default(),
             mirror,
             registry: RegistryCalls::new(salt_key[0].into()),
@@ -210,7 +214,8 @@ impl Coordinator {
         self.tracker.checkpoint_time = now;
         self.rounds.retain(|&id, _| sealed.state.is_round_open(id));
         for entry in &entries {
-            if let RoundEntry::Round { id, content, manifest, .. } = entry {
+            if let RoundEntry::Round { id, content, manifest, state } = entry {
+                assert!(self.authenticator.admit_round(content, state, true), "no leader forges");
                 let askers = content.lanes.iter().flatten().flat_map(|scan| &scan.askers);
                 let requests = askers.map(|asker| asker.request).collect();
                 let sealed =

@@ -155,7 +155,8 @@ fn hashes_match_the_vectors() {
         owners: owners.clone(),
         askers: vec![OTHER_ASKER],
     }];
-    let manifest = Round { pin: None, lanes: [scans, Vec::new()] }.to_manifest();
+    let manifest =
+        Round { pin: None, requests: Vec::new(), lanes: [scans, Vec::new()] }.to_manifest();
     let leaves = [
         ResultLeaf::Cells([3; 16], b"cells"),
         ResultLeaf::Refused([3; 16], Refusal::Declined),

@@ -77,17 +77,14 @@ fn export_has_the_live_rows_of_an_answer_while_simulated_owners_retract_and_comp
 fn owner_with_hidden_rows_underreports_only_filtered_scans_until_its_rows_are_proved() {
     let cluster = TestCluster::new()
         .start_processes("--owners 30 --rows 1000 --analysts 1 --hidden-rows 1:20 --no-audit");
-    let count_rows = |flag, condition| {
+    let count_rows = |flag, min_coverage, condition| {
         let sql = format!("SELECT COUNT(*) FROM records {condition}");
-        // With this grace period, a slow machine excludes no further owner.
-        let flags = [flag, "--min-coverage", "0.9", "--grace-period-ms", "8000"];
-        let output = cluster.run_query(&flags, &sql);
+        let output = cluster.run_query(&[flag, "--min-coverage", min_coverage], &sql);
         output.assert_success().parse_json()["rows"][0][0].as_u64().unwrap()
     };
-    assert_eq!(count_rows("--no-cross-check", ""), 30_000);
-    let [young, old] = ["WHERE age < 50", "WHERE age >= 50"]
-        .map(|condition| count_rows("--no-cross-check", condition));
-    assert_eq!(young + old, 29_980);
-    count_rows("--cross-check", "WHERE age < 80");
-    wait_until("the owner is suspended", || count_rows("--no-cross-check", "") == 29_000);
+    let [all, young, old] = ["", "WHERE age < 50", "WHERE age >= 50"]
+        .map(|condition| count_rows("--no-cross-check", "1", condition));
+    assert_eq!([all, young + old], [30_000, 29_980]);
+    count_rows("--cross-check", "0.96", "WHERE age < 80");
+    wait_until("the owner is suspended", || count_rows("--no-cross-check", "0.96", "") == 29_000);
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use vfq_client::ErrorKind;
 use vfq_client::machine::Timer;
+use vfq_client::{ErrorKind, QueryOptions};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{LaneEvent, LaneStatus, OwnerDelay};
 
@@ -142,6 +142,20 @@ fn paused_coordinator_delays_an_answer_with_an_offline_owner_by_300_ms() {
     harness.deliver_owners(1, &others);
     assert_eq!(harness.fire_timer(), (Timer::Silence, 300));
     assert_eq!(harness.take_exclusions(), Ok(vec![(owner, "offline".into())]));
+}
+
+#[test]
+fn coordinator_that_is_silent_within_the_grace_period_lets_the_other_exclude_no_owner() {
+    let grace_period = Duration::from_secs(3);
+    let mut harness =
+        Harness::start_with(QueryOptions { min_coverage: 0.1, grace_period, ..Default::default() });
+    harness.open_round(|_| ());
+    let owners = harness.round().list_primary_owners(0);
+    harness.send_status(1, &Vec::from_iter(owners.iter().map(|&owner| (owner, OFFLINE))));
+    harness.deliver_primaries(1, &[]);
+    harness.advance_time(2_900);
+    harness.deliver_primaries(0, &[]);
+    assert_eq!(harness.take_exclusions(), Ok(vec![]));
 }
 
 #[test]

@@ -61,12 +61,15 @@ pub fn get_key(coordinator: usize) -> PublicKey {
 impl Harness {
     /// Starts a query that has sent its first request.
     pub fn start(min_coverage: f64) -> Self {
+        Self::start_with(QueryOptions { min_coverage, ..Default::default() })
+    }
+
+    pub fn start_with(options: QueryOptions) -> Self {
         let (registry, now) = (REGISTRY.0.clone(), Instant::now());
         let trust = Trust::from_catalog(registry.state().catalog());
         let state =
             VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Full, 0))
                 .unwrap();
-        let options = QueryOptions { min_coverage, ..Default::default() };
         let (plan, _) =
             QueryPlan::new(vec![COUNT_ALL.into()], Default::default(), options, &state).unwrap();
         let analyst = Analyst {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use vfq_core::round::{Lane, Round, RoundScan};
+use vfq_core::round::{Lane, ListedRequest, Round, RoundScan};
 use vfq_protocol::rounds::MAX_LANE_SCANS;
 
 use super::window::LaneLoad;
@@ -56,6 +56,13 @@ impl RoundBuilder {
             *load.costs_us.entry(request.asker.analyst).or_default() += scan.mean_cost_us;
             load.request_count +=
                 usize::from(!std::mem::replace(&mut is_lane_used[known.lane_index], true));
+        }
+        if let Some(mut signed) = request.signed.clone() {
+            let positions = std::mem::take(&mut signed.body.scans).into_iter().map(|(scan, _)| {
+                let ScanPosition { lane_index, position, .. } = self.positions[&scan];
+                (Lane::ALL[lane_index], position as u32)
+            });
+            self.round.requests.push(ListedRequest { signed, positions: positions.collect() });
         }
     }
 }

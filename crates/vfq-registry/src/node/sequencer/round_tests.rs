@@ -172,6 +172,7 @@ pub(super) fn build_request(
     let request = hash_value("request", &(analyst, scan));
     let (scan, owners) = (encode(&scan).into(), OwnerSet::all());
     AuthenticatedRequest {
+        signed: None,
         pin: None,
         asker: Asker { analyst: MemberId(analyst), subscription: Default::default(), request },
         is_exclusive: false,

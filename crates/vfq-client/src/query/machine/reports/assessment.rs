@@ -255,6 +255,7 @@ impl LaneReports {
         let timeout = lane_time.map_or(SILENCE_TIMEOUT, |median| {
             (2 * (median - self.start)).clamp(MIN_SILENCE_TIMEOUT, SILENCE_TIMEOUT)
         });
+        let timeout = timeout.max(self.grace_period);
         coordinator.last_contact.map(|time| time + timeout).max(coordinator.transfer_end)
     }
 
