@@ -54,6 +54,9 @@ struct Options {
     /// Measure statements sampled from this file of `vfq bench --workload` instead.
     #[arg(long)]
     workload: Option<PathBuf>,
+    /// The number of the workload's statements that share each proof.
+    #[arg(long, default_value_t = 1)]
+    shared: usize,
     #[arg(long, default_value_t = 1)]
     threads: usize,
     /// The number of proofs in a batch of the verifier.
@@ -168,7 +171,8 @@ fn measure_statements(
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     println!("| Scan | Prove, ms | Its CPU, ms | kB | Verify, ms | CPU in a batch, ms |");
     if let Some(path) = &options.workload {
-        let statements = sample_statements(path, options.samples, &mut rng)?;
+        let statements = sample_statements(path, options.samples * options.shared, &mut rng)?;
+        let statements = statements.chunks(options.shared).map(<[_]>::concat).collect();
         let mut samples = version.measure_scans(statements, options)?;
         for percentile in [10, 50, 75, 90, 99] {
             print_percentile(&format!("Workload, p{percentile}"), &mut samples, percentile);

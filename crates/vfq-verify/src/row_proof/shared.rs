@@ -4,7 +4,7 @@
 //! answer or fraud report can reveal another statement. `journal/shared-proofs.md` has the gain.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -50,9 +50,15 @@ pub struct ReceivedProof {
 /// Verifies received proofs, and each shared one only for the first query that receives it.
 #[derive(Debug, Default)]
 pub struct ProofVerifier {
-    /// The digests of valid shared proofs, newest first.
-    verified: Mutex<VecDeque<Hash>>,
+    /// The digest and the verdict of recent shared proofs, newest first.
+    verdicts: Mutex<VecDeque<(Hash, Verdict)>>,
 }
+
+/// Set by the first call that has received the proof. The others wait for it.
+type Verdict = Arc<OnceLock<Result<(), RowProofError>>>;
+
+/// Sets its verdict to a failure if it is dropped before it has set another.
+struct VerdictWriter(Verdict);
 
 /// The claim of a received argument, which has no `scan_roots` unless it is shared.
 struct Claim {
@@ -105,6 +111,11 @@ impl SharedScans {
         scans.iter().zip(&self.roots).zip(&proof.cells).map(decode_cells).collect()
     }
 
+    fn build_claim(self, proof: &RowProof) -> Option<Claim> {
+        let (context, cells) = (self.find_latest_root()?, self.decode_cells(proof)?);
+        Some(Claim { context, scans: self.scans.into(), scan_roots: self.roots, cells })
+    }
+
     fn is_within_limits(&self) -> bool {
         self.scans.len() <= MAX_SCAN_COUNT
             && count_encoded_bytes(self) <= MAX_SCAN_BYTES
@@ -117,85 +128,90 @@ impl SharedScans {
 }
 
 impl ProofVerifier {
-    /// Like [`super::verify_row_proofs`], against the received roots. A call with a shared proof
-    /// waits for other such calls.
+    /// Like [`super::verify_row_proofs`], against the received roots. It blocks while another call
+    /// verifies one of the shared proofs.
     pub fn verify_proofs(
         &self,
         state: &VerifiedState,
         proofs: &[ReceivedProof],
         task_count: usize,
     ) -> Vec<Result<VerifiedRowProof, RowProofError>> {
-        let digests = Vec::from_iter(proofs.iter().map(ReceivedProof::compute_shared_digest));
-        let mut cache = (digests.iter().any(Option::is_some))
-            .then(|| self.verified.lock().unwrap_or_else(PoisonError::into_inner));
-        let decoded = Vec::from_iter(proofs.iter().zip(&digests).map(|(proof, digest)| {
-            let entry = digest.as_ref().zip(cache.as_ref());
-            proof.decode(state, entry.is_some_and(|(digest, cache)| cache.contains(digest)))
-        }));
-        let claims = decoded.iter().zip(proofs).filter_map(|(decoded, received)| {
-            let Claim { context, scans, scan_roots, cells } = decoded.as_ref().ok()?.1.as_ref()?;
-            let proof = &received.input.proof.argument;
-            Some(ScanClaim { context: *context, scans, scan_roots, cells, proof })
-        });
-        let schema = state.catalog().attributes();
-        let mut results =
-            verify_scan_batch(schema, &Vec::from_iter(claims), task_count).into_iter();
-        let accept_proof = |(decoded, digest): (Result<_, RowProofError>, Option<Hash>)| {
-            let (proof, claim): (_, Option<Claim>) = decoded?;
-            if claim.is_some() {
-                results.next().expect("each claim has a result")?;
-                if let Some((digest, cache)) = digest.zip(cache.as_mut()) {
-                    cache.push_front(digest);
-                    cache.truncate(MAX_CACHED_DIGEST_COUNT);
-                }
+        let mut pending = Vec::new();
+        let decoded = Vec::from_iter(proofs.iter().map(|received| {
+            let RowProofInput { proof, .. } = &received.input;
+            if received.shared_scans.is_empty() {
+                let (verified, cells) =
+                    decode_input(state, received.input.clone(), received.root.clone())?;
+                let (scans, verdict) = (received.input.scans.clone(), Verdict::default());
+                let claim =
+                    Claim { context: verified.context, scans, scan_roots: Vec::new(), cells };
+                pending.push((claim, &proof.argument, VerdictWriter(verdict.clone())));
+                return Ok((verified, verdict));
             }
-            Ok(proof)
+            let (shared, input) =
+                received.select_requested_cells(state).ok_or(RowProofError::InvalidSharing)?;
+            let (verified, _) = decode_input(state, input, received.root.clone())?;
+            let digest = hash_value("vfq/shared-row-proof/v1", &(&received.shared_scans, proof));
+            let (verdict, writer) = self.get_verdict(digest);
+            if let Some(writer) = writer {
+                pending.extend(
+                    shared.build_claim(proof).map(|claim| (claim, &proof.argument, writer)),
+                );
+            }
+            Ok((verified, verdict))
+        }));
+        let claims = Vec::from_iter(pending.iter().map(|(claim, proof, _)| {
+            let Claim { context, scans, scan_roots, cells } = claim;
+            ScanClaim { context: *context, scans, scan_roots, cells, proof }
+        }));
+        let results = verify_scan_batch(state.catalog().attributes(), &claims, task_count);
+        for ((_, _, writer), result) in pending.into_iter().zip(results) {
+            writer.0.get_or_init(|| Ok(result?));
+        }
+        let accept_proof = |decoded: Result<(_, Verdict), RowProofError>| {
+            decoded.and_then(|(proof, verdict)| verdict.wait().clone().map(|()| proof))
         };
-        decoded.into_iter().zip(digests).map(accept_proof).collect()
+        decoded.into_iter().map(accept_proof).collect()
+    }
+
+    /// Returns the verdict on the proof with `digest`, and to the first caller also its writer.
+    fn get_verdict(&self, digest: Hash) -> (Verdict, Option<VerdictWriter>) {
+        let mut verdicts = self.verdicts.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, verdict)) = verdicts.iter().find(|(other, _)| *other == digest) {
+            return (verdict.clone(), None);
+        }
+        let verdict = Verdict::default();
+        verdicts.push_front((digest, verdict.clone()));
+        verdicts.truncate(MAX_CACHED_DIGEST_COUNT);
+        (verdict.clone(), Some(VerdictWriter(verdict)))
+    }
+}
+
+impl Drop for VerdictWriter {
+    fn drop(&mut self) {
+        self.0.get_or_init(|| Err(RowProofError::InvalidSharing));
     }
 }
 
 impl ReceivedProof {
-    /// Returns the hash of all that the validity of a shared proof depends on.
-    fn compute_shared_digest(&self) -> Option<Hash> {
-        let content = (&self.shared_scans, &self.input.proof);
-        (!self.shared_scans.is_empty()).then(|| hash_value("vfq/shared-row-proof/v1", &content))
-    }
-
-    /// Returns the proof of the requested scans, and the claim that it depends on unless `is_verified`.
-    fn decode(
+    /// Returns the shared scans, and the input with only the requested cells and no argument.
+    fn select_requested_cells(
         &self,
         state: &VerifiedState,
-        is_verified: bool,
-    ) -> Result<(VerifiedRowProof, Option<Claim>), RowProofError> {
+    ) -> Option<(SharedScans, RowProofInput)> {
         let Self { input, root, shared_scans } = self;
-        if shared_scans.is_empty() {
-            let (proof, cells) = decode_input(state, input.clone(), root.clone())?;
-            let (context, scans, scan_roots) = (proof.context, input.scans.clone(), Vec::new());
-            return Ok((proof, Some(Claim { context, scans, scan_roots, cells })));
-        }
-        let decode_shared = || {
-            let bytes = Some(shared_scans).filter(|bytes| bytes.len() <= MAX_SCAN_BYTES)?;
-            let shared: SharedScans = decode(bytes).ok()?;
-            let context = build_root_context(state.network(), &root.body)?;
-            let find_cells =
-                |scan| input.proof.cells.get(shared.find_scan(scan, &context)?).cloned();
-            let cells = input.scans.iter().map(find_cells).collect::<Option<_>>()?;
-            if is_verified {
-                return Some((cells, None));
-            }
-            let claim = Claim {
-                context: shared.find_latest_root()?,
-                cells: shared.decode_cells(&input.proof)?,
-                scans: shared.scans.into(),
-                scan_roots: shared.roots,
-            };
-            Some((cells, Some(claim)))
+        let bytes = Some(shared_scans).filter(|bytes| bytes.len() <= MAX_SCAN_BYTES)?;
+        let shared: SharedScans = decode(bytes).ok()?;
+        let context = build_root_context(state.network(), &root.body)?;
+        // A slice would keep the whole reply in memory.
+        let copy_cells = |scan| {
+            Some(Bytes::copy_from_slice(input.proof.cells.get(shared.find_scan(scan, &context)?)?))
         };
-        let (cells, claim) = decode_shared().ok_or(RowProofError::InvalidSharing)?;
-        let input =
-            RowProofInput { proof: RowProof { cells, argument: Bytes::new() }, ..input.clone() };
-        Ok((decode_input(state, input, root.clone())?.0, claim))
+        let cells = input.scans.iter().map(copy_cells).collect::<Option<_>>()?;
+        Some((
+            shared,
+            RowProofInput { proof: RowProof { cells, argument: Bytes::new() }, ..input.clone() },
+        ))
     }
 }
 
