@@ -1,12 +1,13 @@
 //! The GKR protocol for a sum of fractions, with one fraction for each position of some tables.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use super::session::{Linear, Session};
 use super::sumcheck::run_sumcheck;
 use super::table::{LANE_BITS, RowFunction, Table, split_point};
 use crate::error::Result;
-use crate::field::{ONE, Scalar, build_eq_table, compute_dot_product, evaluate_eq};
+use crate::field::{ONE, Scalar, ZERO, build_eq_table, compute_dot_product, evaluate_eq};
 use crate::generators::CHUNK_ROW_BITS;
 use crate::prover::{FractionTree, Packed};
 
@@ -127,6 +128,7 @@ fn constrain_leaves(
         let table = run[0].1.table;
         let weights = table.compute_weights(point);
         let (mut numerator_slots, mut denominator_slots) = (Vec::new(), Vec::new());
+        let mut variable_scales = BTreeMap::new();
         let table_weight: Scalar = weights.chunks.iter().sum();
         for (first_chunk, series) in run {
             let bits =
@@ -148,13 +150,17 @@ fn constrain_leaves(
                         * compute_dot_product(&weights.rows, &other.rows)
                 }
                 &Numerator::Variables { start, offset, .. } => {
-                    let products = (weights.chunks.iter().map(|weight| scale * weight))
-                        .flat_map(|weight| weights.rows.iter().map(move |row| weight * row));
-                    numerator.terms.extend((start..).zip(products));
+                    *variable_scales.entry(start).or_insert(ZERO) += scale;
                     offset * table_weight
                 }
             };
             numerator.constant += scale * public_sum;
+        }
+        for (start, scale) in variable_scales {
+            for (chunk, weight) in weights.chunks.iter().map(|weight| scale * weight).enumerate() {
+                let products = weights.rows.iter().map(|row| weight * row);
+                numerator.terms.extend((start + chunk * weights.rows.len()..).zip(products));
+            }
         }
         numerator_openings.extend(table.open_slots(&numerator_slots, &weights));
         denominator_openings.extend(table.open_slots(&denominator_slots, &weights));
