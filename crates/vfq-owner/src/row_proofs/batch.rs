@@ -53,7 +53,9 @@ impl Batch {
             prove();
             return Duration::ZERO;
         };
-        let is_concurrent = self.pacer.measure_wait(prove) > 1 || self.jobs.lock().has_batch(key);
+        let job_count = self.pacer.measure_wait(prove);
+        tracing::debug!(analyst = self.analyst.0, job_count, "finished a batch of row proofs");
+        let is_concurrent = job_count > 1 || self.jobs.lock().has_batch(key);
         if is_concurrent { self.pacer.get_pause() } else { Duration::ZERO }
     }
 

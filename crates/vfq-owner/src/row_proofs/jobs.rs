@@ -54,8 +54,8 @@ enum Audience {
 /// Decides which jobs can share a proof.
 #[derive(Clone)]
 pub struct BatchKey {
-    /// The hash of the analyst, the coordinator and the owner's number of resets.
-    pub requester: Hash,
+    /// The analyst, and the owner's number of resets.
+    pub requester: (MemberId, u32),
     pub root: RootContext,
     pub commitment: Commitment,
 }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use vfq_catalog::scan_cost::estimate_sorted_share;
 use vfq_core::hash::hash_value;
@@ -46,7 +47,7 @@ use crate::workers::Queue;
 /// The most proofs of each [`Priority`] that run at once for one coordinator.
 const SLOT_COUNTS: [usize; 3] = [4, 2, 2];
 /// In a larger table, applying each scan to the chunks of all others costs more than sharing saves.
-const MAX_SHARING_ROW_COUNT: u64 = 1 << 16;
+const MAX_SHARING_ROW_COUNT: u64 = 1 << 17;
 /// A job that joins a batch adds about this fraction of its own cost.
 const SHARED_COST_DIVISOR: u32 = 8;
 
@@ -133,7 +134,6 @@ impl RowProofService {
         let (version, analyst, record) = (task.version, task.analyst, state.record());
         let request = (version, record.reset_count, &task.scans, is_saved);
         let digest = hash_value("vfq/row-proof-job/v1", &request);
-        let requester = (analyst, coordinator_key, record.reset_count);
         let key = (context.handler.served.read().get_version(version))
             .filter(|served| {
                 task.priority == Priority::DefaultRule
@@ -144,7 +144,7 @@ impl RowProofService {
             })
             .and_then(|served| {
                 Some(BatchKey {
-                    requester: hash_value("vfq/row-proof-batch/v1", &requester),
+                    requester: (analyst, record.reset_count),
                     root: build_root_context(state.catalog().network(), &served.root)?,
                     commitment: Commitment::from_root(&served.root)?,
                 })
@@ -173,19 +173,28 @@ impl RowProofService {
         key.iter().for_each(|key| self.jobs.lock().offer_job(key.clone(), &job));
 
         // Each request queues on its own account, and the first to get a slot starts the job.
-        let slot = tokio::select! {
+        let start_job = async {
+            let slot = slot.await.ok()?;
+            let turn =
+                OptionFuture::from(key.is_some().then(|| self.pacer.wait_for_turn(analyst))).await;
+            job.claim_start().then_some((slot, turn))
+        };
+        let permits = tokio::select! {
             biased;
             _ = job.started.wait() => None,
-            slot = slot => slot.ok().filter(|_| job.claim_start()),
+            permits = start_job => permits,
         };
-        if let Some(slot) = slot {
+        if let Some((slot, turn)) = permits {
             let queue = if key.is_some() { Queue::SmallProof } else { select_queue(task.priority) };
             let (jobs, memory, pacer) =
                 (self.jobs.clone(), self.memory.clone(), self.pacer.clone());
             let batch = Batch { key, analyst, state, pin, root, objective, jobs, memory, pacer };
             let job = Arc::downgrade(&job);
             let pause = context.run_job(queue, move |context| Ok(batch.run_jobs(context, job)));
-            context.spawn_task(async { slot.release_after(pause.await.unwrap_or_default()).await });
+            context.spawn_task(async {
+                slot.release_after(pause.await.unwrap_or_default()).await;
+                drop(turn);
+            });
         }
         let reply = job.result.wait().await.clone()?;
         limits.upload_limit.borrow_bytes(reply.len()).await?;
