@@ -1,7 +1,8 @@
 //! Admits the row proofs that queries wait for, by the time that this owner needs for them.
 //!
 //! Analysts share the processor equally. So a job waits for its analyst's earlier jobs, and for as
-//! much of each other analyst's work, however much more that analyst has asked for.
+//! much of each other analyst's work, however much more that analyst has asked for. Those keep
+//! asking meanwhile, so each is expected to repeat its last request for each of the analyst's earlier jobs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,6 +32,8 @@ pub struct Ticket {
 struct Ledger {
     /// By order of admission.
     jobs: BTreeMap<u64, AdmittedJob>,
+    /// The time and the estimated cost of each analyst's last request within [`MAX_DELAY`].
+    last_requests: BTreeMap<MemberId, (Instant, Duration)>,
     admitted_count: u64,
     update_time: Instant,
     /// The weighted sums of the actual and of the estimated times of finished jobs.
@@ -49,7 +52,13 @@ impl Admission {
     pub fn new(core_count: u32) -> Self {
         let prior = Duration::from_millis(100);
         let (jobs, measured) = (BTreeMap::new(), [prior / core_count, prior]);
-        let ledger = Ledger { jobs, admitted_count: 0, update_time: Instant::now(), measured };
+        let ledger = Ledger {
+            jobs,
+            last_requests: BTreeMap::new(),
+            admitted_count: 0,
+            update_time: Instant::now(),
+            measured,
+        };
         Self(Arc::new(Mutex::new(ledger)))
     }
 
@@ -65,7 +74,21 @@ impl Admission {
         }
         let cost = estimated_cost.mul_f64(slowdown);
         let own_time = backlogs.get(&analyst).copied().unwrap_or_default() + cost;
-        let wait: Duration = backlogs.into_values().map(|backlog| backlog.min(own_time)).sum();
+        let earlier_count =
+            ledger.jobs.values().filter(|job| job.analyst == analyst).count() as u32;
+        let now = ledger.update_time;
+        ledger.last_requests.retain(|_, (time, _)| now - *time < MAX_DELAY);
+        for (&other, (_, cost)) in
+            ledger.last_requests.iter().filter(|&(&other, _)| other != analyst)
+        {
+            *backlogs.entry(other).or_default() += cost.mul_f64(slowdown) * earlier_count;
+        }
+        ledger.last_requests.insert(analyst, (now, estimated_cost));
+        // The other coordinator's first job is always admitted, so one more runs beside a queue.
+        let others = backlogs.iter().filter(|&(&other, _)| other != analyst && earlier_count > 0);
+        let extra = others.map(|(_, &backlog)| backlog).max();
+        let wait: Duration =
+            backlogs.into_values().chain(extra).map(|backlog| backlog.min(own_time)).sum();
         wait < TOLERATED_WAIT || wait + cost <= MAX_DELAY
     }
 
@@ -156,6 +179,15 @@ mod tests {
             }
             assert_eq!(fill_queue(&admission, 0..100, SECOND).len(), expected_count);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queue_of_one_analyst_leaves_time_for_the_others_that_have_just_asked() {
+        let admission = Admission::new(1);
+        assert!((1..3).all(|analyst| admission.has_credit(MemberId(analyst), SECOND)));
+        assert_eq!(fill_queue(&admission, [0; 16].into_iter(), SECOND).len(), 2);
+        advance(MAX_DELAY).await;
+        assert_eq!(fill_queue(&admission, [0; 16].into_iter(), SECOND).len(), 8);
     }
 
     #[tokio::test(start_paused = true)]

@@ -48,8 +48,6 @@ use crate::workers::Queue;
 const SLOT_COUNTS: [usize; 3] = [4, 2, 2];
 /// In a larger table, applying each scan to the chunks of all others costs more than sharing saves.
 const MAX_SHARING_ROW_COUNT: u64 = 1 << 17;
-/// A job that joins a batch adds about this fraction of its own cost.
-const SHARED_COST_DIVISOR: u32 = 8;
 
 struct RowProofService {
     context: Arc<Context>,
@@ -155,9 +153,9 @@ impl RowProofService {
                 jobs.get_or_create_job((digest, analyst), (version, scans), &context.cancellation);
             (job, key.as_ref().is_some_and(|key| jobs.has_batch(key)))
         };
-        let divisor = if has_batch { SHARED_COST_DIVISOR } else { 1 };
-        let cost = (task.priority == Priority::DefaultRule && !job.is_admitted())
-            .then(|| estimate_cost(scans, record.row_count()) / divisor);
+        // A job that joins a batch ends with it, and so needs no credit of its own.
+        let cost = (task.priority == Priority::DefaultRule && !job.is_admitted() && !has_batch)
+            .then(|| estimate_cost(scans, record.row_count()));
         // A coordinator accepts a refusal only from an owner that works on another of its tasks.
         if cost
             .is_some_and(|cost| queue.is_busy() && !self.admission.has_credit(task.analyst, cost))
