@@ -20,7 +20,7 @@ No existing variant or field changes its encoding. New entries, writes, actions 
 | Result blocks | The entry `ResultBlocks`: (round, lane, manifest digest, coordinator, owners, root over the block digests), signed by the coordinator, and `repeated_owners`, which nodes compute. One for each coordinator, lane and seal. `ResultRoots` is refused. A manifest lists each scan's requests, and a request has `is_exclusive` | Open rounds keep their manifest digest, their routes, the owners in entries and each coordinator's latest entry, outside the state root | Yes |
 | Smaller sync | None | An owner's row commits separately to the root's summary and digest and to the retraction limits, and no longer to the root's signature. A flag in the record's extension selects that form, and the upgrade sets it in every row. See [root summaries](root-summaries.md) | Yes |
 | Claims | A claim is a logged root, a signed result root and an opening, without an entry. The key must be the owner's current one, and the subject of a challenge or fraud report names it. See [checks and evidence](result-evidence.md) | None | Yes |
-| Certificates | The role `Certifier`. The write `Attest`: (certifier, checkpoint hash, [(owner, log range)], exceptions), signed. The steward's `WaivePeriod`. `Challenge` and `AnswerChallenge` are refused once certifiers replace them | For each owner, the start of its period and the end of its attested range for each certifier. The status `certificate_overdue`. Clients do not synchronize attestations | Only the [prover and verifier](certificates.md), as a library |
+| Certificates | The role `Certifier`. The write `Attest`: (certifier, key, period, log range, checkpoint, exceptions, owners), signed. The steward's `WaivePeriod`. `Challenge` is refused | Certifiers in the catalog's table of coordinators. A ledger of periods outside the state root. A flag in the owner's record for `certificate_overdue`. See [certifiers](certifiers.md) | Yes |
 | Patients | None: `patient_id` is a reserved announced attribute, in slot 9 of proof version 2 | None | Yes |
 | Pins | The steward's `Pin { name, expires_at_ms }`, at most 16. An owner's `DropPin`. A round request can name a pin | A table `pins` in the catalog: name, expiry, and the size that the next seal writes. Dropped pins in the owner's record | No |
 | Membership | `InstallKeySet` can add or remove one key, and names each node by a stable identifier instead of its position | The key set | No |

@@ -1,8 +1,7 @@
 //! Remote audits: row proofs of samples of each owner's results.
 //!
 //! An auditor is an ordinary analyst, and nobody trusts it. It can only submit fraud proofs, which
-//! the registry verifies, and challenges, which an honest owner can always answer.
-//! `docs/audit.md` describes what audits detect.
+//! the registry verifies. `docs/audit.md` describes what audits detect.
 
 mod disclosure;
 mod owner_audit;
@@ -20,14 +19,14 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 use vfq_client::{AnswerStats, AuditedRound, Finding, QueryError, Session};
 use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::round::RoundId;
 use vfq_core::row_scan::RowScan;
-use vfq_core::state::{ChallengeStatus, OwnerRecord, OwnerStatus};
+use vfq_core::state::{OwnerRecord, OwnerStatus};
 use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::VerifiedState;
 use vfq_verify::fraud::Claim;
@@ -35,7 +34,7 @@ use vfq_verify::fraud::Claim;
 use self::sample_schedule::schedule_samples;
 use self::throttle::Throttle;
 
-/// The most audits in progress. Half of them can be waiting for the answer to a challenge.
+/// The most audits in progress.
 const MAX_CONCURRENT_AUDITS: usize = 16;
 /// The least time between the starts of two sweeps over all owners.
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(45);
@@ -43,7 +42,6 @@ const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(45);
 const ROUND_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 /// The time for which the auditor remembers a request of its own.
 const OWN_REQUEST_RETENTION: Duration = Duration::from_secs(30);
-const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The settings of an [`Auditor`].
 #[derive(Debug, Clone)]
@@ -102,11 +100,8 @@ pub struct AuditReport {
 /// How an audit has ended.
 #[derive(Debug)]
 pub enum AuditOutcome {
-    /// The owner's claims were checked. [`Finding::Withheld`] with a log index means that the owner
-    /// has missed the deadline of that challenge.
+    /// The owner's claims were checked.
     Checked(Finding),
-    /// The owner gave no row proof, but answered the challenge at this log index.
-    ChallengeAnswered(u64),
     /// The owner proved its claims. It made none for this number of scans, which disclosure limits
     /// can explain.
     PartlyAnswered(usize),
@@ -202,38 +197,9 @@ impl Auditor {
         let outcome = match finding {
             Finding::InvalidClaims(count) => AuditOutcome::MissingResults(missing_count + count),
             Finding::Proved if missing_count > 0 => AuditOutcome::MissingResults(missing_count),
-            Finding::Withheld(Ok(index)) => match self.wait_for_challenge(owner, index).await? {
-                // Coordinators notice a silent failure of the link only after the challenge has begun.
-                AuditOutcome::Checked(_)
-                    if self.session.is_owner_disconnected(state, &claims[0]).await =>
-                {
-                    AuditOutcome::Unreachable
-                }
-                outcome => outcome,
-            },
             Finding::Unreachable => AuditOutcome::Unreachable,
             finding => AuditOutcome::Checked(finding),
         };
         Ok(AuditReport { owner, outcome, downloaded_bytes })
-    }
-
-    async fn wait_for_challenge(
-        &self,
-        owner: OwnerId,
-        index: u64,
-    ) -> Result<AuditOutcome, QueryError> {
-        loop {
-            let state = self.session.sync().await?;
-            let record = state.get_owner(owner).expect("an audited owner is enrolled");
-            let mut challenges = record.challenges.list_open();
-            let challenge = challenges.find(|challenge| challenge.entry_index == index);
-            match (challenge.map(|challenge| challenge.status), record.get_status()) {
-                (Some(ChallengeStatus::Pending), _) => {}
-                (Some(_), _) => return Ok(AuditOutcome::Checked(Finding::Withheld(Ok(index)))),
-                (None, OwnerStatus::Active) => return Ok(AuditOutcome::ChallengeAnswered(index)),
-                (None, status) => return Ok(AuditOutcome::Excluded(status)),
-            }
-            sleep(CHALLENGE_POLL_INTERVAL).await;
-        }
     }
 }

@@ -87,7 +87,7 @@ pub async fn close_periods(context: Arc<Context>) {
                         std::fs::remove_dir_all(context.periods_directory.join(number.to_string()));
                     let retry_time =
                         Instant::now() + divide_period(state, PEER_WAIT_DIVISOR, MIN_PEER_WAIT);
-                    let may_retry = !state.is_past_deadline(number);
+                    let may_retry = !state.is_period_expired(number);
                     context.retry_times.lock().insert(number, may_retry.then_some(retry_time));
                 }
             }

@@ -18,6 +18,7 @@ mod peers;
 mod period;
 mod rebuild;
 mod retention;
+mod sampling;
 mod server;
 mod summaries;
 mod uploads;

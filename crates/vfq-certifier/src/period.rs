@@ -24,6 +24,7 @@ use vfq_protocol::certification::{Listing, REPLY_PAGE_BYTES, ReplyItem, SignedRe
 use vfq_row_proof::SegmentSummary;
 
 use crate::files::write_at;
+use crate::sampling::is_sample_proved;
 use crate::uploads::Uploads;
 
 const FORMAT: FileFormat = FileFormat { magic: b"vfq-period", version: 1 };
@@ -56,6 +57,8 @@ pub struct StoredListing {
     pub listing: Listing,
     /// One for each span.
     pub details: Vec<SpanDetails>,
+    /// For each sample, the position of its [`StoredReply`] and its cells.
+    pub samples: Vec<(Extent, Bytes)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,6 +81,24 @@ pub struct StoredReply {
     pub scan_count: u32,
     /// The position, the scan's index and the encoded leaf.
     pub items: Vec<(u32, u32, Bytes)>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum UploadError {
+    #[error(transparent)]
+    Certificate(#[from] VerifyError),
+    #[error("the row proof of a sampled result does not prove its signed cells")]
+    UnprovedSample,
+}
+
+impl StoredReply {
+    /// Iterates over the position, the scan's index and the cells of each result that has cells.
+    pub fn list_cells(&self) -> impl Iterator<Item = (u32, usize, &[u8])> {
+        self.items.iter().filter_map(|(position, index, leaf)| match decode(leaf) {
+            Ok(ResultLeaf::Cells(_, cells)) => Some((*position, *index as usize, cells)),
+            _ => None,
+        })
+    }
 }
 
 pub fn get_owner_path(directory: &Path, owner: OwnerId, extension: &str) -> PathBuf {
@@ -147,7 +168,7 @@ impl ClosedPeriod {
         digests: &[Hash],
         catalog: &Catalog,
     ) -> Result<Vec<SignedReply>, FileError> {
-        let (StoredListing { listing, details }, scans) =
+        let (StoredListing { listing, details, samples }, scans) =
             (self.read_listing(owner)?, self.load_scans(catalog)?);
         let reader = RecordReader::open(&get_owner_path(&self.directory, owner, "replies"))?;
         let (mut replies, mut size_bytes) = (Vec::new(), 0);
@@ -155,6 +176,8 @@ impl ClosedPeriod {
             let mut spans = listing.spans.iter().zip(&details);
             let extent = spans
                 .find_map(|(span, it)| Some(it.extents[span.replies.binary_search(digest).ok()?]));
+            let mut sampled = listing.samples.iter().zip(&samples);
+            let extent = extent.or_else(|| Some(sampled.find(|(it, _)| it.reply == *digest)?.1.0));
             let Some(extent) = extent.filter(|_| size_bytes < REPLY_PAGE_BYTES) else { break };
             let StoredReply { root, scan_count, items, .. } = read_reply(&reader, extent, digest)?;
             let items = Vec::from_iter(items.into_iter().map(|(position, index, leaf)| {
@@ -173,34 +196,38 @@ impl ClosedPeriod {
         owner: OwnerId,
         upload: &[u8],
         catalog: &Catalog,
-    ) -> Result<Result<(), VerifyError>, FileError> {
-        let (StoredListing { listing, details }, scans) =
+    ) -> Result<Result<(), UploadError>, FileError> {
+        let (StoredListing { listing, details, samples }, scans) =
             (self.read_listing(owner)?, self.load_scans(catalog)?);
         let reader = RecordReader::open(&get_owner_path(&self.directory, owner, "replies"))?;
         let certificates = decode::<Vec<&[u8]>>(upload).unwrap_or_default();
-        if certificates.len() != listing.spans.len() {
-            return Ok(Err(VerifyError::Malformed));
+        if certificates.len() != listing.spans.len() + samples.len() {
+            return Ok(Err(VerifyError::Malformed.into()));
+        }
+        let mut proofs =
+            listing.samples.iter().zip(&samples).zip(&certificates[listing.spans.len()..]);
+        if !proofs
+            .all(|((sample, (_, cells)), proof)| is_sample_proved(sample, cells, proof, catalog))
+        {
+            return Ok(Err(UploadError::UnprovedSample));
         }
         for ((span, details), certificate) in listing.spans.iter().zip(details).zip(certificates) {
             let Some(mut rows) = SpanRows::new(catalog.network(), &span.roots[0].body) else {
-                return Ok(Err(VerifyError::Malformed));
+                return Ok(Err(VerifyError::Malformed.into()));
             };
             let later_roots = span.roots[1..].iter().zip(&details.appended);
             later_roots.for_each(|(root, appended)| rows.push_root(&root.body, appended));
             let replies = span.replies.iter().zip(details.extents);
             let replies = replies.map(|(digest, extent)| read_reply(&reader, extent, digest));
             let replies = replies.collect::<Result<Vec<_>, _>>()?;
-            let results = replies.iter().flat_map(|StoredReply { root, items, .. }| {
-                items.iter().filter_map(|(_, index, leaf)| match decode(leaf) {
-                    Ok(ResultLeaf::Cells(_, cells)) => {
-                        Some((root.body.owner_root, scans[*index as usize].1.as_ref()?, cells))
-                    }
-                    _ => None,
+            let results = replies.iter().flat_map(|reply| {
+                reply.list_cells().filter_map(|(_, index, cells)| {
+                    Some((reply.root.body.owner_root, scans[index].1.as_ref()?, cells))
                 })
             });
             let statement = rows.build_statement(self.number(), results).map_err(VerifyError::from);
             if let Err(error) = statement.and_then(|it| verify_certificate(&it, certificate)) {
-                return Ok(Err(error));
+                return Ok(Err(error.into()));
             }
         }
         Ok(Ok(()))

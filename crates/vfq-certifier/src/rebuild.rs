@@ -18,7 +18,7 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::round::{ResultLeaf, ResultRoot};
 use vfq_files::record_log::{Extent, scan_records};
 use vfq_files::{FileError, create_private_directory};
-use vfq_protocol::certification::{EntryReplies, Listing, Span, compute_reply_digest};
+use vfq_protocol::certification::{EntryReplies, Listing, Sample, Span, compute_reply_digest};
 use vfq_protocol::lane::{LanePlan, OwnerReply};
 use vfq_row_proof::SegmentSummary;
 
@@ -27,6 +27,7 @@ use crate::history::{History, LoggedEntry};
 use crate::period::{
     ClosedPeriod, Manifest, SpanDetails, StoredListing, StoredReply, get_owner_path,
 };
+use crate::sampling::{MAX_CANDIDATE_COUNT, SampleBudget, compute_rank};
 
 /// The size at which an owner's buffered replies are written.
 const FLUSH_BYTES: usize = 64 << 10;
@@ -49,9 +50,10 @@ pub struct PeriodBuilder {
 
 struct ScanTable {
     cache: ScanCache,
-    /// By encoded scan, its index in `scans` and whether certificates cover it.
-    indexes: HashMap<Bytes, (u32, bool)>,
+    /// By encoded scan, its index in `scans` and `is_covered`.
+    indexes: HashMap<Bytes, u32>,
     scans: Vec<Bytes>,
+    is_covered: Vec<bool>,
 }
 
 impl PeriodBuilder {
@@ -65,7 +67,12 @@ impl PeriodBuilder {
         let create_file = |owner| RecordFile::create(get_owner_path(&directory, owner, "replies"));
         let owners = owners.iter().map(|&owner| (owner, Mutex::new(create_file(owner)))).collect();
         let cache = ScanCache::new(history.state.catalog().attributes());
-        let scans = Mutex::new(ScanTable { cache, indexes: HashMap::new(), scans: Vec::new() });
+        let scans = Mutex::new(ScanTable {
+            cache,
+            indexes: HashMap::new(),
+            scans: Vec::new(),
+            is_covered: Vec::new(),
+        });
         Ok(Self { history, directory, owners, scans, pinned_roots: Mutex::default() })
     }
 
@@ -80,7 +87,7 @@ impl PeriodBuilder {
             let with_cells =
                 leaves.iter().filter(|(_, leaf)| matches!(leaf, ResultLeaf::Cells(..)));
             let positions = Vec::from_iter(with_cells.map(|&(position, _)| position));
-            if !positions.iter().any(|&position| scans[position as usize].1) {
+            if positions.is_empty() {
                 continue;
             }
             let state = logged.round.0.select_root_state(plan.pin());
@@ -91,7 +98,7 @@ impl PeriodBuilder {
                 self.pinned_roots.lock().insert((reply.owner, version), owner_root.clone());
             }
             let items =
-                leaves.iter().map(|(at, leaf)| (*at, scans[*at as usize].0, encode(leaf).into()));
+                leaves.iter().map(|(at, leaf)| (*at, scans[*at as usize], encode(leaf).into()));
             let stored = encode(&StoredReply {
                 digest: compute_reply_digest(&root.body, &positions),
                 is_pinned: plan.pin().is_some(),
@@ -110,8 +117,12 @@ impl PeriodBuilder {
     /// Writes the listings and the manifest. `failed` has the indexes in [`History::entries`] that
     /// [`Self::add_entry`] has not accepted.
     pub fn finish(&self, failed: &BTreeSet<usize>) -> Result<ClosedPeriod, FileError> {
+        let ScanTable { scans, is_covered, .. } = &*self.scans.lock();
         let listings = self.owners.par_iter().map(|(&owner, file)| {
-            Ok::<_, FileError>((owner, self.write_listing(owner, &mut file.lock())?))
+            Ok::<_, FileError>((
+                owner,
+                self.write_listing(owner, &mut file.lock(), (scans, is_covered))?,
+            ))
         });
         let History { period, log_range, state, log_root, entries, .. } = &self.history;
         let outcomes = entries.iter().enumerate();
@@ -131,23 +142,36 @@ impl PeriodBuilder {
                 owners: OwnerSet::default(),
             },
         };
-        ClosedPeriod::create(&self.directory, manifest, &self.scans.lock().scans)
+        ClosedPeriod::create(&self.directory, manifest, scans)
     }
 
-    /// Returns the digest of the listing, or `None` if the owner has no covered result.
+    /// Returns the digest of the listing, or `None` if the owner has nothing to prove.
     fn write_listing(
         &self,
         owner: OwnerId,
         file: &mut RecordFile,
+        (scans, is_covered): (&[Bytes], &[bool]),
     ) -> Result<Option<Hash>, FileError> {
         file.flush_records(0)?;
         let (mut versions, mut end) = (BTreeMap::<_, Replies>::new(), 0);
+        let mut candidates = BTreeMap::new();
         scan_records(&file.path, |extent, payload| {
-            if let Ok(StoredReply { digest, is_pinned, version, .. }) = decode(payload)
-                && extent.byte_range().start == end
-            {
-                versions.entry((is_pinned, version)).or_default().insert(digest, extent);
-                end = extent.byte_range().end;
+            let reply = decode::<StoredReply>(payload).ok();
+            let Some(reply) = reply.filter(|_| extent.byte_range().start == end) else {
+                return Ok(());
+            };
+            end = extent.byte_range().end;
+            let (digest, root_key) = (reply.digest, (reply.is_pinned, reply.version));
+            for (position, index, cells) in reply.list_cells() {
+                if is_covered[index] {
+                    versions.entry(root_key).or_default().insert(digest, extent);
+                } else {
+                    let rank = compute_rank(&self.history.log_root, &digest, position);
+                    candidates.insert(rank, (digest, extent, root_key, index, cells.to_vec()));
+                    if candidates.len() > MAX_CANDIDATE_COUNT {
+                        candidates.pop_last();
+                    }
+                }
             }
             Ok(())
         })?;
@@ -161,11 +185,30 @@ impl PeriodBuilder {
                 (Span { roots, replies }, SpanDetails { appended, extents })
             });
         let (spans, details): (Vec<_>, _) = spans.unzip();
-        if spans.is_empty() {
+        let mut budget = SampleBudget::new(self.history.state.catalog());
+        let samples =
+            candidates.into_values().filter_map(|(reply, extent, root_key, index, cells)| {
+                let sample = Sample {
+                    root: self.get_root(owner, root_key),
+                    reply,
+                    scan: scans[index].clone(),
+                };
+                let is_added = budget.add_sample(&sample.root.body, &sample.scan, &cells);
+                is_added.then(|| (sample, (extent, cells.into())))
+            });
+        let (samples, sampled_cells): (Vec<_>, _) = samples.unzip();
+        if spans.is_empty() && samples.is_empty() {
             return Ok(None);
         }
-        let listing = Listing { owner, period: self.history.period, spans };
-        StoredListing { listing, details }.write(&self.directory).map(Some)
+        let listing = Listing { owner, period: self.history.period, spans, samples };
+        StoredListing { listing, details, samples: sampled_cells }.write(&self.directory).map(Some)
+    }
+
+    fn get_root(&self, owner: OwnerId, (is_pinned, version): (bool, u64)) -> Signed<OwnerRoot> {
+        match is_pinned {
+            true => self.pinned_roots.lock()[&(owner, version)].clone(),
+            false => self.history.roots[&(owner, version)].root.clone(),
+        }
     }
 
     /// Forms the spans of the replies at each version. Those at a pin, which come last, form their own.
@@ -177,13 +220,7 @@ impl PeriodBuilder {
         let get_logged = |version| &self.history.roots[&(owner, version)];
         let mut spans = Vec::<SpanParts>::new();
         for ((is_pinned, version), replies) in versions {
-            if is_pinned {
-                spans.push((
-                    vec![self.pinned_roots.lock()[&(owner, version)].clone()],
-                    Vec::new(),
-                    replies,
-                ));
-            } else if let Some((roots, appended, all_replies)) = spans.last_mut()
+            if let Some((roots, appended, all_replies)) = spans.last_mut().filter(|_| !is_pinned)
                 && let later = (roots[roots.len() - 1].body.version + 1..=version).map(get_logged)
                 && let Some(segments) =
                     later.clone().map(|it| it.appended.clone()).collect::<Option<Vec<_>>>()
@@ -192,7 +229,7 @@ impl PeriodBuilder {
                 appended.extend(segments);
                 all_replies.extend(replies);
             } else {
-                spans.push((vec![get_logged(version).root.clone()], Vec::new(), replies));
+                spans.push((vec![self.get_root(owner, (is_pinned, version))], Vec::new(), replies));
             }
         }
         spans
@@ -200,10 +237,11 @@ impl PeriodBuilder {
 }
 
 impl ScanTable {
-    fn add_scan(&mut self, scan: &Bytes) -> (u32, bool) {
+    fn add_scan(&mut self, scan: &Bytes) -> u32 {
         *self.indexes.entry(scan.clone()).or_insert_with(|| {
             self.scans.push(scan.clone());
-            (self.scans.len() as u32 - 1, self.cache.prepare_scan(scan).is_some())
+            self.is_covered.push(self.cache.prepare_scan(scan).is_some());
+            self.scans.len() as u32 - 1
         })
     }
 }

@@ -25,6 +25,10 @@ pub async fn delete_obsolete_files(context: Arc<Context>) {
         let (latest, context) = (context.wait_for_size(0).await, context.clone());
         let interval = divide_period(&latest.state, PASSES_PER_PERIOD, MIN_INTERVAL);
         let pass = tokio::task::spawn_blocking(move || {
+            // With a replaced key, nothing seems to be needed until the restart with the new one.
+            if context.find_own_id(&latest.state).is_none() {
+                return;
+            }
             delete_sources(&context, &latest.state);
             let period_bytes = delete_periods(&context, &latest.state);
             let log_bytes = measure_directory(&context.log_directory);
@@ -35,7 +39,7 @@ pub async fn delete_obsolete_files(context: Arc<Context>) {
     }
 }
 
-/// Keeps the log and the feed of a period until its deadline, for peers that have lost theirs.
+/// Keeps the log and the feed of a period until it expires, for peers that have lost theirs.
 fn delete_sources(context: &Context, state: &Replica) {
     let has_room = context.feed.count_bytes() < context.max_disk_bytes / 4;
     let needed = state.list_periods().filter(|(number, _, owners)| {
@@ -43,7 +47,7 @@ fn delete_sources(context: &Context, state: &Replica) {
             || !context.periods.lock().contains_key(number)
                 && context.retry_times.lock().get(number) != Some(&None)
                 && owners.iter().any(|owner| context.needs_certificate(state, *number, owner));
-        is_pending || has_room && !state.is_past_deadline(*number)
+        is_pending || has_room && !state.is_period_expired(*number)
     });
     let first_round =
         needed.map(|(_, rounds, _)| *rounds.start()).fold(state.get_first_open_round(), Ord::min);

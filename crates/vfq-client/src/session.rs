@@ -19,7 +19,7 @@ use vfq_replica::REQUEST_LIFETIME_MS;
 use vfq_verify::row_proof::ProofVerifier;
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 
-use crate::checks::BackgroundChecks;
+use crate::checks::UnreportedFraud;
 use crate::clock::{Clock, DualClock};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
@@ -48,8 +48,6 @@ pub struct SessionOptions {
     /// A simulated delay and rate limit for all of the session's connections.
     #[cfg(feature = "simulation")]
     pub link_shape: Option<vfq_net::LinkShape>,
-    /// The least mean delay between row proofs of random contributions, which no query waits for.
-    pub check_interval: Option<Duration>,
     /// Where the keys shared with the owners are stored, instead of beside the session file.
     pub pair_key_file: Option<PathBuf>,
 }
@@ -62,7 +60,6 @@ impl Default for SessionOptions {
             clock: Arc::new(DualClock::default()),
             #[cfg(feature = "simulation")]
             link_shape: None,
-            check_interval: Some(Duration::from_secs(60)),
             pair_key_file: None,
         }
     }
@@ -81,7 +78,7 @@ struct Shared {
     /// The size of the latest checkpoint that acknowledged one of the session's writes.
     acknowledged_size: AtomicU64,
     routes: Mutex<Routes>,
-    background_checks: BackgroundChecks,
+    unreported_fraud: UnreportedFraud,
     row_proof_times: ProofTimes,
     proof_window: ProofWindow,
     proof_verifier: Arc<ProofVerifier>,
@@ -129,10 +126,7 @@ impl Session {
             synchronizer,
             acknowledged_size: AtomicU64::new(0),
             routes: Mutex::default(),
-            background_checks: BackgroundChecks::new(
-                options.check_interval,
-                config.session_file.as_deref(),
-            ),
+            unreported_fraud: UnreportedFraud::load(config.session_file.as_deref()),
             row_proof_times: ProofTimes::default(),
             proof_window: ProofWindow::default(),
             proof_verifier: Arc::default(),
@@ -264,8 +258,8 @@ impl Session {
         &self.0.proof_window
     }
 
-    pub(crate) fn background_checks(&self) -> &BackgroundChecks {
-        &self.0.background_checks
+    pub(crate) fn unreported_fraud(&self) -> &UnreportedFraud {
+        &self.0.unreported_fraud
     }
 
     pub(crate) fn synchronizer(&self) -> &Synchronizer {

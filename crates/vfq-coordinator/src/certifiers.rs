@@ -23,6 +23,8 @@ use crate::mirror::Mirror;
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 /// The size at which a request takes no further entry.
 const BATCH_BYTES: usize = 16 << 20;
+/// No larger entry is sent. With a batch, it fits the memory in which a server assembles a request.
+const MAX_ENTRY_BYTES: usize = 64 << 20;
 const PART_BYTES: usize = 4 << 20;
 /// The least time between two requests of the feed, which keeps their number low.
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -71,11 +73,13 @@ impl CertifierLinks {
 
     /// Queues `entry` for every certifier whose queue has room.
     pub fn feed_entry(&self, entry: EntryReplies) {
-        let (size_bytes, entry) = (entry.estimate_bytes() as u32, Arc::new(entry));
+        let (size_bytes, entry) = (entry.estimate_bytes(), Arc::new(entry));
         for CertifierLink { queue, free_bytes, .. } in self.0.read().values() {
-            match free_bytes.clone().try_acquire_many_owned(size_bytes) {
-                Ok(permit) => drop(queue.send((entry.clone(), permit))),
-                Err(_) => counter!("vfq_coordinator_unfed_entries_total").increment(1),
+            match free_bytes.clone().try_acquire_many_owned(size_bytes as u32) {
+                Ok(permit) if size_bytes <= MAX_ENTRY_BYTES => {
+                    drop(queue.send((entry.clone(), permit)))
+                }
+                _ => counter!("vfq_coordinator_unfed_entries_total").increment(1),
             }
         }
     }

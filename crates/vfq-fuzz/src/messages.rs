@@ -5,11 +5,16 @@ use serde::de::DeserializeOwned;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
-use vfq_core::keys::PublicKey;
+use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{Asker, Block, Lane, LaneId, Round, RoundId, RoundScan, SubscriptionId};
+use vfq_core::round::{
+    Asker, Block, Lane, LaneId, ResultBlocks, Round, RoundId, RoundScan, SubscriptionId,
+};
 use vfq_core::sync::{Nonce, SealedState, SyncScope};
 use vfq_owner::fuzzing::{build_control_requests, check_control_request};
+use vfq_protocol::certification::{
+    AttestationRequest, CertifierRequest, EntryReplies, OwnerOperation, OwnerRequest,
+};
 use vfq_protocol::lane::LanePlan;
 use vfq_protocol::proofs::{MissingReason, Outcome, decode_items};
 use vfq_protocol::rounds::{
@@ -23,6 +28,7 @@ use vfq_protocol::{
 };
 use vfq_registry::fuzzing::{check_copy_message, check_peer_message, record_cluster};
 use vfq_replica::Rejection;
+use vfq_replica::testing::derive_key;
 
 use crate::Target;
 use crate::fixture::{FIXTURE, OWNER};
@@ -74,6 +80,33 @@ fn build_client_messages() -> Vec<Vec<u8>> {
         }),
         Request::GetOpenings(OpeningsRequest { lane: LANE, position: 1, owners }),
     ];
+    let operation = OwnerOperation::GetReplies(3, vec![Hash::ZERO]);
+    let relayed = Signed::sign(
+        OwnerRequest { owner: OWNER, operation },
+        FIXTURE.registry.state().network(),
+        &derive_key("owner", 0),
+    );
+    let entry = ResultBlocks {
+        lane: LANE,
+        manifest: Hash::ZERO,
+        coordinator: MemberId(2),
+        owners: [0].into_iter().collect(),
+        root: Hash::ZERO,
+    };
+    let fed = EntryReplies {
+        entry,
+        round: Default::default(),
+        salt_seed: Hash::ZERO,
+        replies: vec!["reply".into()],
+    };
+    let lane_requests = lane_requests.into_iter().chain([
+        Request::Certifier(CertifierRequest::Feed(vec![fed])),
+        Request::RelayToCertifier((MemberId(4), relayed).into()),
+        Request::GetAttestations(AttestationRequest {
+            rounds: vec![LANE.round],
+            known_sizes: vec![9],
+        }),
+    ]);
     let submissions = build_writes().into_iter().map(|write| Request::Submit(write.into()));
     let requests = submissions.chain([Request::Sync(sync)]).chain(lane_requests);
     let outcomes = OwnerMessage::LaneOutcomes(Lane::Fast, encode(&OUTCOMES).into());

@@ -58,7 +58,11 @@ pub fn build_writes() -> Vec<Write> {
         root_update,
         Write::EnrollMember(Signed::sign(new_member, network, &steward)),
         Write::EnrollOwner(Signed::sign(new_owner, network, &steward)),
-        Write::sign_request(Action::Challenge(registry.build_challenge(OWNER)), catalog, &analyst),
+        Write::sign_request(
+            Action::ReportDetachedFraud(registry.build_subject(OWNER)),
+            catalog,
+            &analyst,
+        ),
         Write::sign_request(
             Action::SetRetractionQuota { owner: OWNER, row_count: Some(7) },
             catalog,

@@ -188,7 +188,7 @@ fn reports_invalid_leaves_that_quorum_signed() {
     if let Write::UpdateRoot(update) = &mut forged {
         update.root.body.row_log_root = Hash([1; 32]);
     }
-    let subject = registry.build_challenge(OwnerId(0)).subject;
+    let subject = registry.build_subject(OwnerId(0));
     let report = Action::ReportFraud { subject, evidence: Default::default() };
     let report = Write::sign_request(report, registry.state().catalog(), &derive_key("analyst", 0));
     let false_seal = Seal { state_root: Hash::ZERO, nonce_roots: Vec::new(), timestamp_ms: 0 };

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use tokio::time::Instant;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::Write;
-use vfq_core::state::CONCURRENT_CHALLENGE_COUNT;
 use vfq_core::sync::Receipt;
 
 use crate::{Link, LinkError};
@@ -16,7 +15,7 @@ use vfq_protocol::limits::{MAX_EVIDENCE_BYTES, SERVER_IDLE_TIMEOUT};
 use vfq_protocol::{ClientMessage, Request, RequestError, RequestId, RequestPart, Response};
 
 /// The memory for the incomplete requests of one connection.
-const MAX_BUFFERED_BYTES: usize = CONCURRENT_CHALLENGE_COUNT * MAX_EVIDENCE_BYTES + (4 << 20);
+const MAX_BUFFERED_BYTES: usize = 2 * MAX_EVIDENCE_BYTES + (4 << 20);
 const MAX_INCOMPLETE_REQUESTS: usize = 64;
 /// The size of the parts of an [`UploadQueue`].
 pub(crate) const UPLOAD_PART_BYTES: usize = 16 << 10;

@@ -1,7 +1,6 @@
 //! Decides when the values of retracted rows leave the disk. Every time is the registry's clock.
 //!
-//! A retraction is erased once it can no longer be undone, no provable version holds its row, and
-//! no open challenge names such a version.
+//! A retraction is erased once it can no longer be undone, and no provable version holds its row.
 
 use std::ops::Range;
 use std::path::Path;
@@ -14,7 +13,6 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::state::OwnerState;
 use vfq_files::FileFormat;
 use vfq_store::StoredRows;
-use vfq_verify::fraud::ChallengeTask;
 
 use crate::commitment::Commitment;
 use crate::context::Context;
@@ -27,8 +25,8 @@ pub const FILE_NAME: &str = "compactions";
 pub const FORMAT: FileFormat = FileFormat { magic: b"vfq-compactions\n", version: 1 };
 
 const DAY_MS: u64 = 86_400_000;
-/// The age of a compaction from which the versions before it need not be provable. The registry
-/// admits challenges of them for one day.
+/// The age of a compaction from which the versions before it need not be provable. Analysts can
+/// ask for their row proofs for one day.
 const MIN_COMPACTION_AGE_MS: u64 = 2 * DAY_MS;
 /// An erasure waits until a retraction is this much older than `undo_days`. It then takes all that
 /// are older than `undo_days`, so `rows` is rewritten about once a day at most.
@@ -140,12 +138,7 @@ fn count_due_retractions(
         compactions.filter(|compaction| clock_ms - compaction.clock_ms >= MIN_COMPACTION_AGE_MS);
     let compacted_count =
         old_compactions.map(|compaction| compaction.purged_count).max().unwrap_or(0);
-    let challenged_counts = (state.record().challenges.list_open())
-        .filter_map(|challenge| ChallengeTask::decrypt(challenge, &context.identity.key))
-        .map(|task| task.counters.purged_count);
-    let max_count = challenged_counts.fold(compacted_count, u64::min);
-
-    let max_count = max_count.min(pinned_count.unwrap_or(u64::MAX));
+    let max_count = compacted_count.min(pinned_count.unwrap_or(u64::MAX));
 
     let undo_ms = u64::from(context.config.undo_days) * DAY_MS;
     let count_older = |age_ms| {

@@ -13,7 +13,6 @@ use vfq_store::LoadId;
 use vfq_verify::VerifiedOwnerState;
 
 use crate::certification::certify_periods;
-use crate::challenge::answer_challenges;
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::context::{Context, Progress};
 use crate::control::ControlListener;
@@ -64,7 +63,6 @@ pub async fn start_owner(
     context.spawn_task(serve_pins(context.clone()));
     context.spawn_task(erase_when_due(context.clone()));
     context.spawn_task(certify_periods(context.clone()));
-    context.spawn_task(answer_challenges(context.clone()));
     Ok(OwnerHandle { _stop_on_drop: Arc::new(context.cancellation.clone().drop_guard()), context })
 }
 

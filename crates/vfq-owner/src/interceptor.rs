@@ -40,7 +40,7 @@ pub trait Interceptor: Send + Sync {
         None
     }
 
-    /// Returns whether to give `analyst`, which can be [`CHALLENGER`](crate::CHALLENGER), no row proof.
+    /// Returns whether to give `analyst` no row proof.
     fn withholds_row_proof(&self, _analyst: MemberId) -> bool {
         false
     }

@@ -14,7 +14,6 @@
 
 mod audit;
 mod certification;
-mod challenge;
 mod clock;
 mod commitment;
 mod config;
@@ -50,7 +49,6 @@ mod version_proof;
 mod workers;
 
 pub use audit::{AuditReport, Finding, audit_owner};
-pub use challenge::CHALLENGER;
 #[cfg(feature = "simulation")]
 pub use config::Availability;
 pub use config::{OwnerConfig, OwnerOptions};
@@ -63,6 +61,7 @@ pub use identity::read_fingerprint_key;
 pub use interceptor::Interceptor;
 pub use limits::ResourceLimits;
 pub use load::LoadSchema;
+pub use query_log::CHALLENGER;
 pub use query_log::{LoggedQuery, LoggedView, fetch_member_names, read_query_log};
 pub use rounds::LaneEvaluator;
 pub use status::{

@@ -24,7 +24,7 @@ use crate::rounds::{PairKeys, RecentLanes};
 use crate::version::ServedVersions;
 use crate::workers::WorkerPool;
 
-/// What every kind of request needs, challenges included.
+/// What every kind of request needs.
 pub struct RequestHandler {
     /// The versions to answer from.
     pub served: RwLock<ServedVersions>,
@@ -46,7 +46,7 @@ impl RequestHandler {
     }
 }
 
-/// What the provers of the owner's connections share. Audit challenges do not pass through it.
+/// What the provers of the owner's connections share.
 pub struct LinkProver {
     pub handler: Arc<RequestHandler>,
     pub identity: Arc<Identity>,

@@ -49,7 +49,6 @@ pub struct WorkerPool {
     save_proof: ProofQueue,
     bulk_proof: ProofQueue,
     certificate: ProofQueue,
-    challenge_proof: ProofQueue,
 }
 
 /// Selects the threads that run a job.
@@ -72,8 +71,6 @@ pub(crate) enum Queue {
     BulkProof,
     /// Certificates. They have the priority of the proofs with deadlines, so no analyst starves them.
     Certificate,
-    /// The row proofs that answer challenges. No request of an analyst occupies these threads.
-    ChallengeProof,
 }
 
 impl WorkerPool {
@@ -96,7 +93,6 @@ impl WorkerPool {
             bulk_proof: ProofQueue::new("owner-bulk", thread_count, || {
                 lower_thread_priority(BULK_PROOF_NICENESS)
             }),
-            challenge_proof: ProofQueue::new("owner-challenge", thread_count, enter_background),
             certificate: ProofQueue::new("owner-certify", thread_count, enter_background),
             disk: BlockingThreads::new("owner-disk", DISK_THREAD_COUNT, || {}),
             slow_lane: BlockingThreads::new(
@@ -146,7 +142,6 @@ impl WorkerPool {
             Queue::SaveProof => self.save_proof.acquire_threads().await,
             Queue::BulkProof => self.bulk_proof.acquire_threads().await,
             Queue::Certificate => self.certificate.acquire_threads().await,
-            Queue::ChallengeProof => self.challenge_proof.acquire_threads().await,
         };
         let (sender, receiver) = oneshot::channel();
         let reused = matches!(queue, Queue::SmallProof)

@@ -21,6 +21,8 @@ use crate::rounds::MAX_LANE_SCANS;
 pub const REPLY_PAGE_BYTES: usize = 256 << 10;
 /// The most bytes of one owner's encoded certificates for one period.
 pub const MAX_UPLOAD_BYTES: u32 = 256 << 20;
+/// The most [`Listing::samples`].
+pub const MAX_SAMPLE_COUNT: usize = 6;
 /// The most [`CertifierStatus::due_periods`].
 pub const MAX_DUE_PERIODS: usize = 16;
 /// The most digests in [`OwnerOperation::GetReplies`].
@@ -89,7 +91,8 @@ pub enum OwnerOperation {
     GetListing(PeriodNumber),
     /// The result is [`CertifierResponse::Replies`], for the first of these listed digests.
     GetReplies(PeriodNumber, Vec<Hash>),
-    /// A part of the encoded `Vec<Bytes>` with one certificate for each of [`Listing::spans`]. The
+    /// A part of the encoded `Vec<Bytes>` with a certificate for each of [`Listing::spans`], and
+    /// then the argument of a row proof for each of its samples. The
     /// result is `Response::Done`. The certifier verifies them after the last part, and its status
     /// lists the period again if they fail or are lost.
     Upload {
@@ -144,6 +147,19 @@ pub struct Listing {
     pub period: PeriodNumber,
     /// Each span has one statement and one certificate.
     pub spans: Vec<Span>,
+    /// Random results that certificates do not cover. Each needs a row proof.
+    pub samples: Vec<Sample>,
+}
+
+/// One result of an owner.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    /// The owner's root.
+    pub root: Signed<OwnerRoot>,
+    /// The result of [`compute_reply_digest`] for the reply that has the result.
+    pub reply: Hash,
+    /// The encoded [`RowScan`](vfq_core::row_scan::RowScan).
+    pub scan: Bytes,
 }
 
 /// Roots of consecutive versions, of which only the first may retract or clear rows, and the
@@ -202,6 +218,12 @@ impl EntryReplies {
 }
 
 impl Listing {
+    /// Iterates over the digests of the spans' and the samples' replies.
+    pub fn list_replies(&self) -> impl Iterator<Item = &Hash> {
+        let spans = self.spans.iter().flat_map(|span| &span.replies);
+        spans.chain(self.samples.iter().map(|sample| &sample.reply))
+    }
+
     /// Returns a digest that is equal for the listings of different certifiers.
     pub fn compute_content_digest(&self) -> Hash {
         hash_value("vfq/listing-content/v1", self)

@@ -1,8 +1,8 @@
 //! The checks on a write that precede [`Replica::apply_write`].
 //!
 //! They need no exclusive access to the state, so they can run in parallel on any recent state.
-//! They depend only on facts that never change, such as the scan of the challenge at a log index.
-//! `apply_write` checks what can change, such as whether that challenge is still open.
+//! They depend only on facts that never change, such as an owner's root at a checkpoint.
+//! `apply_write` checks what can change, such as whether that owner has been reset since.
 
 use vfq_core::encoding::decode;
 use vfq_core::entry::{Action, EvidenceSubject, Request, RootUpdate, Write};
@@ -11,9 +11,8 @@ use vfq_core::keys::Signed;
 use vfq_core::state::{Catalog, RegistryState};
 use vfq_row_proof::verify_transition;
 use vfq_verify::Trust;
-use vfq_verify::fraud::{AnswerEvidence, ChallengeEvidence, EvidenceError, FraudProof, LoggedRoot};
+use vfq_verify::fraud::{EvidenceError, FraudProof};
 
-use crate::challenge_rules::check_challenged_root;
 use crate::{Rejection, Replica};
 
 /// Verifies the signature of `write` and any evidence that it carries.
@@ -23,7 +22,7 @@ pub fn authenticate_write(state: &RegistryState, write: &Write) -> Result<(), Re
     verify_evidence(state, write)
 }
 
-/// Verifies the proofs in a root update, a fraud report or a challenge answer.
+/// Verifies the proofs in a root update, a fraud report or an old challenge answer.
 ///
 /// A caller that checks signatures with `Write::queue_signature` must also call this.
 pub fn verify_evidence(state: &RegistryState, write: &Write) -> Result<(), Rejection> {
@@ -63,23 +62,9 @@ pub fn verify_detached_evidence(
     let catalog = state.catalog();
     match write {
         Write::Request(Signed {
-            body: Request { action: Action::Challenge(request), .. }, ..
-        }) => {
-            let evidence: ChallengeEvidence = decode(evidence).map_err(reject_evidence)?;
-            let LoggedRoot { signed, checkpoint, .. } = &evidence.claim.root;
-            check_challenged_root(state, &signed.body, checkpoint.seal.timestamp_ms)?;
-            let derived =
-                evidence.derive_request(&Trust::from_catalog(catalog), catalog, request.owner_key);
-            check_match(derived.map(|derived| derived == *request))
-        }
-        Write::Request(Signed {
             body: Request { action: Action::ReportDetachedFraud(subject), .. },
             ..
         }) => verify_fraud_proof(catalog, subject, evidence),
-        Write::AnswerChallenge(answer) => {
-            let evidence: AnswerEvidence = decode(evidence).map_err(reject_evidence)?;
-            evidence.verify(&answer.body, catalog).map_err(reject_evidence)
-        }
         _ => Err(reject_evidence("the write has no detached evidence")),
     }
 }

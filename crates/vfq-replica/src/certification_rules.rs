@@ -101,6 +101,11 @@ impl Replica {
         self.catalog().clock_ms() >= self.compute_deadline_ms(period, 1)
     }
 
+    /// Returns whether twice the deadline's delay has passed. Only overdue owners are attested then.
+    pub fn is_period_expired(&self, period: PeriodNumber) -> bool {
+        self.catalog().clock_ms() >= self.compute_deadline_ms(period, 2)
+    }
+
     /// Returns whether an attestation of `owner` by `certifier` would be new in `period`.
     pub fn awaits_attestation(
         &self,
@@ -112,7 +117,7 @@ impl Replica {
         self.ledger.periods.get(&period).is_some_and(|known| {
             known.owners.contains(owner)
                 && known.attested.get(&certifier).is_none_or(|owners| !owners.contains(owner))
-                && (catalog.clock_ms() < self.compute_deadline_ms(period, 2)
+                && (!self.is_period_expired(period)
                     || known.overdue.as_ref().is_some_and(|overdue| overdue.contains(owner)))
         }) && !self.ledger.is_waived(owner, period)
             && (catalog.certifiers().count() <= CERTIFIERS_PER_OWNER
@@ -204,13 +209,12 @@ impl Replica {
             let ended = self.edit_ledger().periods.entry(previous_period);
             ended.and_modify(|period| period.rounds = *period.rounds.start()..=last_round);
         }
-        let clock_ms = self.catalog().clock_ms();
         let find_change = |(&number, period): (&PeriodNumber, &Period)| match &period.overdue {
             None if self.is_past_deadline(number) => {
                 Some((number, Some(self.find_overdue_owners(number, period))))
             }
             Some(overdue) if overdue.is_empty() => {
-                (clock_ms >= self.compute_deadline_ms(number, 2)).then_some((number, None))
+                self.is_period_expired(number).then_some((number, None))
             }
             _ => None,
         };

@@ -10,9 +10,9 @@
 mod authentication;
 mod catalog_rules;
 mod certification_rules;
-mod challenge_rules;
 mod enrollment_rules;
 mod error;
+mod fraud_rules;
 mod legacy;
 mod owner_rules;
 mod pin_rules;
@@ -50,7 +50,6 @@ use self::round_rules::{OpenRounds, require_rounds};
 
 pub use self::authentication::{authenticate_write, verify_detached_evidence, verify_evidence};
 pub use self::catalog_rules::MAX_ATTRIBUTES;
-pub use self::challenge_rules::CHALLENGES_PER_MINUTE;
 pub use self::enrollment_rules::MAX_ADDRESS_BYTES;
 pub use self::error::{Rejection, ReplayError};
 pub use self::owner_rules::MAX_ATTRIBUTES_PER_AUTHOR;

@@ -1,4 +1,4 @@
-//! The admission rules for roots, announcements, resets, suspensions and challenges.
+//! The admission rules for roots, announcements, resets and upgrades.
 
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::entry::{Announcement, RootUpdate};
@@ -119,7 +119,7 @@ impl Replica {
     }
 
     /// Raises the format version. After version 1, every current root lacks its row commitment.
-    /// Version 4 rewrites every owner's row.
+    /// Version 4 rewrites every owner's row, and ends its challenges.
     pub(crate) fn upgrade_format(&mut self, version: FormatVersion) -> Result<(), Rejection> {
         let was_v1 = self.catalog().format_version() == FormatVersion::V1;
         catalog_rules::upgrade_format(self.state.catalog_mut(), version)?;
@@ -131,7 +131,8 @@ impl Replica {
                     ..record.clone()
                 });
             } else if version >= FormatVersion::V4 && !record.commits_to_summary {
-                self.state.set_owner(record.clone());
+                self.state
+                    .set_owner(OwnerRecord { challenges: Challenges::None, ..record.clone() });
             }
         }
         Ok(())

@@ -10,8 +10,8 @@ mod views;
 
 use vfq_core::checkpoint::{Checkpoint, NodeSignature, SignedCheckpoint, VerifierKey};
 use vfq_core::entry::{
-    Action, ChallengeRequest, EvidenceSubject, Genesis, MemberEnrollment, OwnerEnrollment, Role,
-    RootUpdate, RowTransition, Write,
+    Action, EvidenceSubject, Genesis, MemberEnrollment, OwnerEnrollment, Role, RootUpdate,
+    RowTransition, Write,
 };
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::{Hash, hash_value};
@@ -267,24 +267,30 @@ impl TestRegistry {
         Write::UpdateRoot(Box::new(RootUpdate { root, public_key, row_log_proof, row_transition }))
     }
 
-    /// Builds a challenge to `owner` that no evidence justifies, so only this registry admits it.
-    pub fn build_challenge(&self, owner: OwnerId) -> ChallengeRequest {
-        let record = self.state.get_owner(owner).expect("owner is enrolled");
-        let (reset_count, views) = (record.reset_count, Vec::new());
+    /// Returns the subject of a fraud report against `owner`.
+    pub fn build_subject(&self, owner: OwnerId) -> EvidenceSubject {
+        let reset_count = self.state.get_owner(owner).expect("owner is enrolled").reset_count;
         let key_set_sequence = self.state.catalog().key_set().body.sequence;
-        ChallengeRequest {
-            subject: EvidenceSubject {
-                owner,
-                reset_count,
-                signing_key: None,
-                views,
-                key_set_sequence,
-            },
-            owner_key: record.enrollment.body.public_key,
-            encrypted_task: vec![0].into(),
-            claim_digest: Hash::ZERO,
-            proving_time_ms: 0,
+        EvidenceSubject {
+            owner,
+            reset_count,
+            signing_key: None,
+            views: Vec::new(),
+            key_set_sequence,
         }
+    }
+
+    /// Returns a report without evidence, which only this registry admits, from any analyst.
+    pub fn build_fraud_report(&self, owner: OwnerId) -> Action {
+        Action::ReportFraud { subject: self.build_subject(owner), evidence: vec![0].into() }
+    }
+
+    /// Flags `owner` as `certificate_overdue`, and seals. The log no longer replays.
+    pub fn mark_overdue(&mut self, owner: OwnerId) {
+        let mut record = self.state.get_owner(owner).expect("owner is enrolled").clone();
+        record.is_certificate_overdue = true;
+        self.state.state.set_owner(record);
+        self.seal(Vec::new());
     }
 
     /// Logs and seals an `entry` of network format 2 or 3.

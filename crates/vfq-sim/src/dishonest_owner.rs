@@ -66,7 +66,7 @@ pub enum OwnerBehavior {
     SignTwoRoots,
     /// Builds its row index from false rows. It takes effect when the owner starts.
     FalsifyRows(FalseRows),
-    /// Accepts requests for row proofs, and answers neither those nor challenges.
+    /// Accepts requests for row proofs, and answers none.
     WithholdRowProofs,
 }
 

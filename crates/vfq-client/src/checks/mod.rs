@@ -1,28 +1,24 @@
-//! Checks owners' claims against row proofs, and takes each failure to the registry.
+//! Checks owners' claims against row proofs, and reports contradictions to the registry.
 
-mod background;
 mod openings;
 mod query_reports;
-mod stored_schedule;
 mod unreported_fraud;
 
 use std::sync::Arc;
 
-use rand::seq::IteratorRandom;
 use vfq_core::encoding::{count_encoded_bytes, encode};
 use vfq_core::entry::{Action, MAX_WRITE_BYTES, Write};
 use vfq_core::row_scan::RowScan;
 use vfq_protocol::row_proofs::Priority;
-use vfq_replica::Rejection;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::MissingProofs;
-use vfq_verify::fraud::{ChallengeEvidence, Claim, Contradiction, FraudProof, VerifiedClaim};
+use vfq_verify::fraud::{Claim, Contradiction, FraudProof, VerifiedClaim};
 use vfq_verify::row_proof::VerifiedRowProof;
 
-pub(crate) use self::background::BackgroundChecks;
-use self::background::log_finding;
 pub(crate) use self::openings::OpeningsQuery;
-pub(crate) use self::query_reports::{PendingProofs, QueryReports};
+pub(crate) use self::query_reports::QueryReports;
+pub(crate) use self::unreported_fraud::UnreportedFraud;
+use self::unreported_fraud::log_finding;
 use crate::clock::measure_cpu_time;
 use crate::row_proofs::{FetchedProofs, ProofFetch};
 use crate::{AnswerStats, QueryError, Session};
@@ -47,26 +43,13 @@ pub enum Finding {
         /// The log index of the report that has suspended the owner, or why there is none.
         report: Result<u64, QueryError>,
     },
-    /// The owner gave no row proof. This is the log index of the challenge, or why there is none.
-    Withheld(Result<u64, QueryError>),
-    /// The owner or its coordinators gave no opening, or were offline when the row proof was requested.
+    /// The owner was connected, and gave no row proof. Nobody else can verify that.
+    Withheld,
+    /// The owner or its coordinators gave no opening, or were offline or overloaded.
     Unreachable,
 }
 
 impl Session {
-    /// Requires the owner of `claim` to prove it to the registry, and returns the log index.
-    pub async fn challenge_claim(&self, claim: Claim) -> Result<u64, QueryError> {
-        let (state, owner) = (self.get_recent_snapshot().await?.state, claim.owner());
-        let record = state.get_owner(owner).ok_or(Rejection::UnknownOwner(owner));
-        let owner_key = record.map_err(QueryError::Rejected)?.enrollment.body.public_key;
-        let evidence = ChallengeEvidence { claim, salt: rand::random(), contradiction: None };
-        let request = evidence.derive_request(self.trust(), state.catalog(), owner_key);
-        let request = request
-            .map_err(|error| QueryError::Rejected(Rejection::InvalidEvidence(error.to_string())))?;
-        let write = Write::sign_request(Action::Challenge(request), state.catalog(), self.key());
-        Ok(self.submit_with_evidence(write, encode(&evidence).into()).await?.index())
-    }
-
     /// Has the registry suspend the owner that `proof` is against, and returns the log index.
     pub async fn report_fraud(&self, proof: &FraudProof) -> Result<u64, QueryError> {
         if count_encoded_bytes(proof) <= MAX_FRAUD_PROOF_BYTES {
@@ -85,7 +68,7 @@ impl Session {
         claims: &[Claim],
         stats: &mut AnswerStats,
     ) -> Finding {
-        for proof in self.background_checks().unreported_fraud.take_proofs() {
+        for proof in self.unreported_fraud().take_proofs() {
             log_finding(proof.claim.owner(), self.record_fraud(state, proof).await);
         }
         let claim_count = claims.len();
@@ -100,7 +83,7 @@ impl Session {
         let mut fetched =
             self.fetch_claim_proofs(state, requested.chunks(claims.len()), stats).await;
         if fetched.proofs.is_empty() && claims.len() > 1 {
-            // A challenge names one claim, so it must be one that the owner does not prove.
+            // The owner's limits may allow each claim's proof, but not one of all.
             fetched = self.fetch_claim_proofs(state, requested.chunks(1), stats).await;
         }
         let proofs = &fetched.proofs;
@@ -111,31 +94,23 @@ impl Session {
             return self.record_fraud(state, proof).await;
         }
         let proved_scans = Vec::from_iter(proofs.iter().flat_map(|proof| &*proof.input().scans));
-        let unproved = requested.into_iter().filter(|claim| !proved_scans.contains(&claim.scan()));
-        let Some(claim) = unproved.choose(&mut rand::rng()) else {
+        if requested.iter().all(|claim| proved_scans.contains(&claim.scan())) {
             return if invalid_count > 0 {
                 Finding::InvalidClaims(invalid_count)
             } else {
                 Finding::Proved
             };
-        };
-        if fetched.is_disconnected() && self.background_checks().excuse_disconnection(claim.owner())
-        {
-            return Finding::Unreachable;
         }
-        Finding::Withheld(self.challenge_claim(claim.clone()).await)
-    }
-
-    /// Returns whether a request for the row proof of `claim` finds its owner disconnected.
-    pub async fn is_owner_disconnected(&self, state: &VerifiedState, claim: &Claim) -> bool {
-        let groups = std::slice::from_ref(&claim).chunks(1);
-        self.fetch_claim_proofs(state, groups, &mut AnswerStats::default()).await.is_disconnected()
+        // Coordinators can take longer to notice a failed link than the owner has for its proof.
+        let is_withheld = fetched.is_withheld()
+            && self.fetch_claim_proofs(state, requested.chunks(1), stats).await.is_withheld();
+        if is_withheld { Finding::Withheld } else { Finding::Unreachable }
     }
 
     /// Reports `proof`, which is valid in `state`, and returns it as a finding. If that fails, the
     /// session's next query or check reports it again.
     pub async fn record_fraud(&self, state: &VerifiedState, proof: FraudProof) -> Finding {
-        let unreported = &self.background_checks().unreported_fraud;
+        let unreported = self.unreported_fraud();
         if let Err(error) = unreported.store_proof(&proof) {
             tracing::warn!(%error, "cannot store a fraud proof");
         }

@@ -3,22 +3,27 @@
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
+use tokio_util::task::TaskTracker;
+use vfq_core::ids::OwnerId;
 use vfq_files::{FileError, FileFormat, create_private_directory};
 use vfq_legacy::fraud::version2;
 use vfq_replica::Rejection;
 use vfq_verify::fraud::FraudProof;
 
-use crate::QueryError;
+use super::Finding;
+use crate::{QueryError, Session};
 
 const FORMAT: FileFormat = FileFormat { magic: b"vfq-unreported-fraud", version: 2 };
 const LEGACY_FORMAT: FileFormat = FileFormat { version: 1, ..FORMAT };
 const EXTENSION: &str = "proof";
 
 /// The fraud proofs without a receipt. With a session file, they outlast the process.
-pub(super) struct UnreportedFraud {
+pub(crate) struct UnreportedFraud {
     directory: Option<PathBuf>,
     /// Those that are not being submitted.
     proofs: Mutex<Vec<FraudProof>>,
+    /// The repeated submissions.
+    submissions: TaskTracker,
 }
 
 impl UnreportedFraud {
@@ -33,7 +38,10 @@ impl UnreportedFraud {
                 .inspect_err(|error| tracing::warn!(%error, "cannot read a fraud proof"))
                 .ok()
         });
-        Self { proofs: Mutex::new(proofs.collect()), directory }
+        // A closed tracker still accepts tasks, and its `wait` returns whenever it has none.
+        let submissions = TaskTracker::new();
+        submissions.close();
+        Self { proofs: Mutex::new(proofs.collect()), directory, submissions }
     }
 
     /// Returns the proofs that the caller must submit again.
@@ -51,9 +59,7 @@ impl UnreportedFraud {
     /// Keeps `proof` if a later submission may succeed where one has failed with `error`.
     pub fn record_submission(&self, proof: &FraudProof, error: Option<&QueryError>) {
         let is_final = error.is_none_or(|error| match error {
-            QueryError::Rejected(
-                Rejection::RequestExpired { .. } | Rejection::RecentChallenge { .. },
-            ) => false,
+            QueryError::Rejected(Rejection::RequestExpired { .. }) => false,
             QueryError::Rejected(rejection) => rejection.retry_after_ms().is_none(),
             _ => false,
         });
@@ -63,6 +69,39 @@ impl UnreportedFraud {
             // A file that stays is submitted again, and then rejected.
             std::fs::remove_file(get_path(directory, proof)).ok();
         }
+    }
+}
+
+impl Session {
+    /// Waits until each stored fraud proof that a query has submitted again has a receipt or has
+    /// failed. No query waits for them, so a program can call this before it exits.
+    pub async fn wait_for_stored_reports(&self) {
+        self.unreported_fraud().submissions.wait().await;
+    }
+
+    /// Starts to submit the fraud proofs that earlier queries could not report.
+    pub(super) fn start_stored_reports(&self) {
+        for proof in self.unreported_fraud().take_proofs() {
+            let session = self.clone();
+            self.unreported_fraud().submissions.spawn(async move {
+                log_finding(
+                    proof.claim.owner(),
+                    session.record_fraud(&session.state(), proof).await,
+                );
+            });
+        }
+    }
+}
+
+pub(super) fn log_finding(owner: OwnerId, finding: Finding) {
+    match finding {
+        Finding::Fraud { report: Ok(log_index), .. } => {
+            tracing::info!(%owner, log_index, "reported a contribution that a row proof contradicts");
+        }
+        Finding::Fraud { report: Err(error), .. } => {
+            tracing::warn!(%owner, %error, "cannot report a false contribution");
+        }
+        _ => {}
     }
 }
 

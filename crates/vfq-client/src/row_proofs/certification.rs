@@ -17,7 +17,7 @@ use vfq_verify::row_proof::VerifiedRowProof;
 use super::ProofFetch;
 use super::limits::{check_circuit_limits, check_proof_limits, check_request_size};
 use super::machine::TaskFailure;
-use crate::checks::{PendingProofs, QueryReports};
+use crate::checks::QueryReports;
 use crate::clock::measure_cpu_time;
 use crate::{Answer, AnswerStats, Progress, QueryError, QueryOptions, Session};
 
@@ -134,15 +134,14 @@ impl Certification<'_> {
             let progress = Progress::for_proofs(finished_count, proof_count);
             options.on_progress.iter().for_each(|on_progress| on_progress(progress));
         };
-        let fetch = ProofFetch::new(session, state, missing, Priority::Save);
-        let mut pending = PendingProofs { reports, answer: committed, fetch };
+        let mut fetch = ProofFetch::new(session, state, missing, Priority::Save);
         let add_proof = |proof: &VerifiedRowProof| {
-            measure_cpu_time(&mut cpu_time, || reports.add_row_proof(pending.answer, proof));
+            measure_cpu_time(&mut cpu_time, || reports.add_row_proof(committed, proof));
             answer.kept_proofs.lock().push(proof.clone());
             finished_count.fetch_add(1, Ordering::Relaxed);
         };
-        let mut failures = pending.fetch.run(stats, report_progress, add_proof).await.failures;
-        drop(pending);
+        let mut failures = fetch.run(stats, report_progress, add_proof).await.failures;
+        drop(fetch);
         stats.verify_cpu_time += cpu_time;
         reports.wait_for_fraud_reports().await;
 
@@ -152,8 +151,6 @@ impl Certification<'_> {
                 check_circuit_limits(state.catalog().attributes(), &missing[index].scans)?;
             }
         }
-        let scans = failures.keys().map(|&(index, owner)| (owner, missing[index].scans.clone()));
-        reports.challenge_owners(committed, scans.collect());
         for ((index, owner), failure) in failures {
             let TaskFailure::Owner(reason) = failure else { continue };
             if reason == MissingReason::TooLarge {

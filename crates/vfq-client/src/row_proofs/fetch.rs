@@ -43,10 +43,11 @@ pub(crate) struct FetchedProofs {
 }
 
 impl FetchedProofs {
-    /// Returns whether tasks have failed, and all of them through a lost connection.
-    pub fn is_disconnected(&self) -> bool {
-        !self.failures.is_empty()
-            && self.failures.values().all(|failure| failure.is_disconnection())
+    /// Returns whether a connected owner has failed by itself.
+    pub fn is_withheld(&self) -> bool {
+        let mut failures = self.failures.values();
+        failures
+            .any(|failure| matches!(failure, TaskFailure::Owner(_)) && !failure.is_disconnection())
     }
 }
 
@@ -61,7 +62,7 @@ pub(crate) struct ProofFetch {
     requests: BTreeMap<usize, AbortHandle>,
     unverified: BTreeMap<DeliveryId, ReceivedProof>,
     verifier: Arc<ProofVerifier>,
-    pub start_time: Instant,
+    start_time: Instant,
 }
 
 impl ProofFetch {
@@ -145,18 +146,6 @@ impl ProofFetch {
         }
         self.replies.clear();
         FetchedProofs { proofs, failures: self.machine.take_failures() }
-    }
-
-    /// Returns the owner and scans of each task that a cancelled [`Self::run`] has left without a
-    /// proof, and how long after the start the owner was last known to be connected. It omits owners
-    /// that never were, since coordinators take several seconds to report a failed link.
-    pub fn list_unproved_tasks(
-        &self,
-    ) -> impl Iterator<Item = (OwnerId, &Arc<[RowScan]>, Duration)> {
-        let tasks = self.machine.list_unproved_tasks(read_clock());
-        tasks.map(|((index, owner), time)| {
-            (owner, &self.scans[index], time - self.start_time.into_std())
-        })
     }
 
     /// Returns the batch to verify, if `action` is one.

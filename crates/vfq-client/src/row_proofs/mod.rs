@@ -11,13 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use vfq_core::ids::OwnerId;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::Priority;
-use vfq_verify::answer::{
-    AnswerError, CommittedAnswer, MissingProofs, PROVE_ALL, PROVE_NONE, ReportedReason,
-};
+use vfq_verify::answer::{AnswerError, CommittedAnswer, MissingProofs, PROVE_ALL, ReportedReason};
 use vfq_verify::row_proof::VerifiedRowProof;
 
 pub(crate) use self::fetch::{FetchedProofs, ProofFetch};
@@ -26,7 +24,7 @@ pub(crate) use self::machine::{ProofTimes, ROW_PROOF_BATCH_SIZE};
 use self::machine::{TaskFailure, TaskKey};
 pub(crate) use self::window::ProofWindow;
 use self::window::Reservation;
-use crate::checks::{PendingProofs, QueryReports};
+use crate::checks::QueryReports;
 use crate::clock::measure_cpu_time;
 use crate::query::PendingOwners;
 use crate::{AnswerStats, DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryError, QueryOptions, Session};
@@ -34,17 +32,9 @@ use crate::{AnswerStats, DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryError, Query
 /// A query that has waited longer to ask for proofs first moves to a new checkpoint, which costs
 /// owners far less than proofs that outlast the old one.
 const MAX_WINDOW_DELAY: Duration = Duration::from_secs(2);
-/// One in this many refusals for a backlog leads to a challenge. A backlog excuses no claim, or a
-/// false one could block queries forever. But each challenge adds a whole proof to that backlog.
-const BACKLOGS_PER_CHALLENGE: u32 = 100;
 
 /// A query fails once valid proofs have outlasted the checkpoints of this many attempts.
 const MAX_EXPIRED_ATTEMPTS: usize = 3;
-
-/// The longest time for which a query waits for the row proof of a random check.
-const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A query with a shorter timeout waits for no random check, which could make it fail.
-const MIN_SAMPLING_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What the attempts of one query have learned, so that a later attempt need not wait for it again.
 pub(crate) struct RowProofs<'a> {
@@ -175,10 +165,6 @@ impl<'a> RowProofs<'a> {
             }
             let proof_count = missing.iter().map(|missing| missing.owners.len()).sum();
             if proof_count == 0 {
-                if self.find_false_sample(answer, stats).await {
-                    continue;
-                }
-                session.sample_contribution(answer);
                 return Ok(Ok(()));
             }
             missing.iter().try_for_each(|missing| check_request_size(&missing.scans))?;
@@ -197,16 +183,13 @@ impl<'a> RowProofs<'a> {
                     *last_progress.lock().insert(Progress::for_proofs(finished_count, proof_count));
                 options.on_progress.iter().for_each(|on_progress| on_progress(progress));
             };
-            let fetch = ProofFetch::new(session, &state, &missing, priority);
-            let mut pending = PendingProofs { reports: &self.reports, answer, fetch };
+            let mut fetch = ProofFetch::new(session, &state, &missing, priority);
             let mut cpu_time = Duration::ZERO;
             let add_proof = |proof: &_| {
-                measure_cpu_time(&mut cpu_time, || {
-                    self.reports.add_row_proof(pending.answer, proof)
-                })
+                measure_cpu_time(&mut cpu_time, || self.reports.add_row_proof(answer, proof))
             };
-            let fetched = pending.fetch.run(stats, report_progress, add_proof).await;
-            drop(pending);
+            let fetched = fetch.run(stats, report_progress, add_proof).await;
+            drop(fetch);
             *last_progress.lock() = None;
             stats.verify_cpu_time += cpu_time;
             self.verified.extend(fetched.proofs);
@@ -236,53 +219,6 @@ impl<'a> RowProofs<'a> {
         declined.map(|(&(_, owner), _)| owner).find(|&owner| reservation.record_backlog(owner))
     }
 
-    /// Makes the random check that the session file's schedule has due, and returns whether that
-    /// has excluded an owner from `answer`. A missing proof is only challenged.
-    async fn find_false_sample(
-        &mut self,
-        answer: &mut CommittedAnswer,
-        stats: &mut AnswerStats,
-    ) -> bool {
-        if self.options.max_unproved_share == PROVE_NONE
-            || self.options.timeout < MIN_SAMPLING_TIMEOUT
-        {
-            return false;
-        }
-        let Some(sample) = self.session.background_checks().take_due_sample(answer).await else {
-            return false;
-        };
-        let mut groups =
-            answer.statements().iter().flat_map(|statement| statement.group_owners([sample.owner]));
-        let Some((scans, owners)) = groups.find(|(scans, _)| scans.contains(&sample.scan)) else {
-            return false;
-        };
-        let missing = &[MissingProofs { scans: scans.clone(), owners }];
-        let mut fetch =
-            ProofFetch::new(self.session, answer.state(), missing, Priority::DefaultRule);
-        let fetched = timeout(SAMPLE_TIMEOUT, fetch.run(stats, drop, |_| ())).await;
-        let is_owner_connected = match &fetched {
-            Ok(fetched) => !fetched.is_disconnected(),
-            Err(_) => fetch.list_unproved_tasks().next().is_some(),
-        };
-        drop(fetch);
-        let Some(proof) = fetched.unwrap_or_default().proofs.pop() else {
-            if is_owner_connected {
-                self.reports.challenge_owners(answer, [(sample.owner, scans)].into());
-                self.reports.wait_for_receipts().await;
-            }
-            return false;
-        };
-        // A true sample leaves the answer unchanged.
-        let mut checked = answer.clone();
-        self.reports.add_row_proof(&mut checked, &proof);
-        let is_false = checked.get_exclusion(sample.owner).is_some();
-        if is_false {
-            *answer = checked;
-            self.verified.push(proof);
-        }
-        is_false
-    }
-
     /// Records the owners that have failed themselves. Any other failure ends the query.
     async fn handle_failures(
         &mut self,
@@ -295,10 +231,6 @@ impl<'a> RowProofs<'a> {
                 check_circuit_limits(answer.state().catalog().attributes(), &missing[index].scans)?;
             }
         }
-        let unexcused =
-            failures.iter().filter(|&(_, &failure)| is_challenged(failure, &mut rand::rng()));
-        let scans = unexcused.map(|(&(index, owner), _)| (owner, missing[index].scans.clone()));
-        self.reports.challenge_owners(answer, scans.collect());
         for ((index, owner), failure) in failures {
             match failure {
                 TaskFailure::Owner(MissingReason::TooLarge) => {
@@ -320,34 +252,6 @@ impl<'a> RowProofs<'a> {
             self.expired_attempt_count = 0;
             self.missing_owners.insert(owner);
         }
-        self.reports.wait_for_receipts().await;
         Ok(())
-    }
-}
-
-/// Draws whether the claim of an owner whose task has ended in `failure` is challenged.
-fn is_challenged(failure: TaskFailure, rng: &mut impl rand::Rng) -> bool {
-    match failure {
-        TaskFailure::Backlogged => rng.random_ratio(1, BACKLOGS_PER_CHALLENGE),
-        _ => !failure.is_disconnection(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-    use rand::rngs::StdRng;
-
-    use super::*;
-
-    #[test]
-    fn backlog_is_challenged_rarely_and_a_withheld_proof_always() {
-        let (rng, stalled) = (&mut StdRng::seed_from_u64(1), MissingReason::Stalled);
-        let failures =
-            [TaskFailure::Backlogged, TaskFailure::Overloaded, TaskFailure::Owner(stalled)];
-        let [backlogged, others @ ..] =
-            failures.map(|failure| (0..10_000).filter(|_| is_challenged(failure, rng)).count());
-        assert!((70..130).contains(&backlogged), "{backlogged}");
-        assert_eq!(others, [10_000; 2]);
     }
 }

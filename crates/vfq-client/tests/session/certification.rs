@@ -58,7 +58,6 @@ async fn waits_for_owners_that_are_never_online_together() {
     };
     let saved = verify_answer_file(certified.encode_file().unwrap(), session.trust()).unwrap();
     assert_eq!((saved.is_proved(), saved.tables()), (true, answer.tables()));
-    assert_eq!(network.lock().challenge_count, 0);
 }
 
 #[tokio::test]
@@ -92,7 +91,6 @@ async fn fails_before_its_timeout_if_an_owner_refuses() {
         Some(RowProofOutcome::Missing(MissingReason::Declined));
     let error = session.certify_answer(&answer, &QueryOptions::default()).await.unwrap_err();
     assert!(error.to_string().ends_with(": owner 1 gave no row proof"), "{error}");
-    assert!(network.lock().challenge_count > 0);
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use vfq_client::{ErrorKind, FORK_EVIDENCE_FORMAT, MAX_CHECKPOINT_AGE, QueryError};
 use vfq_core::checkpoint::{Epoch, RegistryKeySet};
-use vfq_core::entry::{Action, Write};
+use vfq_core::entry::Write;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
 use vfq_files::write_toml;
@@ -185,8 +185,8 @@ async fn detects_a_fork_between_concurrent_users_of_a_session_file() {
 async fn detects_a_fork_in_a_receipt() {
     let network = MockNetwork::start();
     let session = fork_around(&network, network.connect()).await;
-    let challenge = network.lock().registry.build_challenge(OwnerId(0));
-    let result = session.submit_action(Action::Challenge(challenge)).await;
+    let report = network.lock().registry.build_fraud_report(OwnerId(0));
+    let result = session.submit_action(report).await;
     assert!(matches!(result, Err(QueryError::Fork { .. })));
 }
 

@@ -129,8 +129,6 @@ pub struct Backend {
     pub sync_count: usize,
     /// Whether both coordinators refuse to submit writes.
     pub refuses_writes: bool,
-    /// The number of requests that carried a challenge.
-    pub challenge_count: usize,
     first_registry: TestRegistry,
     rounds: Vec<(SubscriptionId, MockRound)>,
     /// By coordinator and identifier.
@@ -180,7 +178,6 @@ impl MockNetwork {
             after_next_sync: None,
             sync_count: 0,
             refuses_writes: false,
-            challenge_count: 0,
         }));
         (0..OWNER_COUNT).for_each(|owner| backend.lock().set_rows(owner, get_row_count(owner)));
         let servers = (0..).zip(sockets).map(|(index, socket)| {
@@ -450,10 +447,6 @@ fn handle_request(
         (_, Request::ProveConsistency { old_size, new_size }) => {
             let proof = PrefixProof::build(backend.registry.log(), old_size, new_size);
             Some(Ok(Response::Consistency(proof.unwrap())))
-        }
-        (_, Request::SubmitWithEvidence(..)) => {
-            backend.challenge_count += 1;
-            Some(Err(RequestError::Forbidden))
         }
         (_, Request::Submit(write)) if !backend.refuses_writes => {
             let receipt = backend.registry.submit(&write).map_err(RequestError::Rejected);

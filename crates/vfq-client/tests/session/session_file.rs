@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use vfq_client::{ErrorKind, QueryError};
-use vfq_core::entry::Action;
 use vfq_core::ids::OwnerId;
 use vfq_files::FileFormat;
 
@@ -108,8 +107,8 @@ async fn answers_at_no_earlier_checkpoint_than_another_process_has_stored() {
 async fn detects_the_loss_of_a_confirmed_write() {
     for network in [MockNetwork::start(), MockNetwork::start().with_session_file()] {
         let session = network.connect().await;
-        let challenge = network.lock().registry.build_challenge(OwnerId(0));
-        fork_around(&network, session.submit_action(Action::Challenge(challenge))).await.unwrap();
+        let report = network.lock().registry.build_fraud_report(OwnerId(0));
+        fork_around(&network, session.submit_action(report)).await.unwrap();
         assert!(matches!(session.sync().await, Err(QueryError::Fork { .. })));
     }
 }

@@ -27,8 +27,8 @@ pub struct Subscriptions {
     next_task_id: AtomicU64,
 }
 
-/// Tells a failed link from a withheld proof, long before the connection's idle timeout. Clients
-/// challenge only the latter. An owner gains nothing by silence, since it could close the socket.
+/// Tells a failed link from a withheld proof, long before the connection's idle timeout. Audits
+/// report only the latter. An owner gains nothing by silence, since it could close the socket.
 #[derive(Default)]
 pub struct ConnectionActivity {
     /// When bytes last arrived, or `None` if a task has since found the connection silent.

@@ -52,7 +52,7 @@ pub struct Limits {
     pub view_lifetime_ms: u64,
     /// The time after its last renewal during which an on-demand view cannot be evicted.
     pub min_view_lifetime_ms: u64,
-    /// The time that an owner has to answer a challenge.
+    /// Before format version 4, the time that an owner has to answer a challenge.
     pub challenge_timeout_ms: u64,
     /// The finest views that can be declared.
     pub disclosure: DisclosureLimit,

@@ -42,7 +42,7 @@ pub enum Write {
     AnswerChallengeV1(Signed<ChallengeAnswerV1>),
     /// An analyst or the steward asks for an [`Action`].
     Request(Signed<Request>),
-    /// An owner has proved a challenged claim.
+    /// Format versions 2 and 3 only: an owner has proved a challenged claim.
     AnswerChallenge(Signed<ChallengeAnswer>),
     /// From format version 4 on: a certifier has verified certificates.
     Attest(Box<Signed<Attestation>>),
@@ -144,7 +144,7 @@ pub enum Action {
     ResetOwner(OwnerId),
     /// Steward only: raises the network's format version to this one.
     Upgrade(FormatVersion),
-    /// Requires an owner to prove one of its claims, or be excluded.
+    /// Format versions 2 and 3 only: requires an owner to prove one of its claims, or be excluded.
     Challenge(ChallengeRequest),
     /// Suspends an owner that has contradicted one of its claims.
     ReportFraud {

@@ -5,7 +5,7 @@
 //! by clients.
 
 mod batch;
-mod encryption;
+mod shared_secret;
 
 use std::fmt;
 use std::str::FromStr;

@@ -1,4 +1,4 @@
-//! The challenges in an owner's record.
+//! The challenges in an owner's record, which format version 4 has removed.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

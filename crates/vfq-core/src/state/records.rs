@@ -129,7 +129,7 @@ pub enum OwnerStatus {
     /// The owner has published no root since its enrollment or its last reset, or none with the
     /// rows of a lost root.
     NoRoot,
-    /// The owner has ignored a challenge.
+    /// Before format version 4: the owner has ignored a challenge.
     ChallengeOverdue,
     /// A fraud proof discredits the owner's roots.
     Suspended,

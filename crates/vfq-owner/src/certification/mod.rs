@@ -50,6 +50,8 @@ enum CertificationError {
     InvalidListing(&'static str),
     #[error("the rows of version {0} have been erased")]
     ErasedVersion(u64),
+    #[error("a sampled result of version {0} has no row proof: {1:?}")]
+    UnprovedSample(u64, vfq_protocol::proofs::MissingReason),
     #[error("a minority of certifiers lists more than the owner proves within {0:?}")]
     Timeout(Duration),
     #[error(transparent)]

@@ -1,4 +1,4 @@
-//! Proves the spans of a listing. This blocks.
+//! Proves the spans and the samples of a listing. This blocks.
 //!
 //! Segments are a function of the stored rows, so the owner retains none for a period. It seals
 //! those again that a merge or a compaction has replaced.
@@ -8,9 +8,11 @@ use tokio_util::sync::CancellationToken;
 use vfq_certificate::{
     PeriodSegments, ProveError, ProverLimits, ScanCache, SpanRows, prove_statement,
 };
+use vfq_core::encoding::decode;
+use vfq_core::keys::Signable;
 use vfq_core::root::OwnerRoot;
-use vfq_protocol::certification::{Listing, Span};
-use vfq_row_proof::{Layout, ListKind, SealedSegment, SegmentSource};
+use vfq_protocol::certification::{Listing, MAX_SAMPLE_COUNT, Sample, Span};
+use vfq_row_proof::{Layout, ListKind, Objective, SealedSegment, SegmentSource};
 use vfq_verify::VerifiedOwnerState;
 
 use super::CertificationError::{self, ErasedVersion, InvalidListing};
@@ -19,9 +21,10 @@ use crate::commitment::{Commitment, PurgedRows, get_position};
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::segments::{PinnedSegments, SegmentStore, select_rows};
-use crate::version_proof::is_erased;
+use crate::version_proof::{is_erased, prove_version};
 
-/// Returns the certificate of each span. `replies` must have all that `listing` names.
+/// Returns the certificate of each span, and then the row proof of each sample. `replies` must have
+/// all that `listing` names.
 pub fn prove_spans(
     context: &Context,
     state: &VerifiedOwnerState,
@@ -79,7 +82,22 @@ pub fn prove_spans(
         );
         Ok(certificate??.into())
     };
-    listing.spans.iter().map(prove_span).collect()
+    let prove_sample = |Sample { root, reply, scan }: &Sample| {
+        let reply = &replies[reply];
+        let is_signed = reply.owner_root == root.body.compute_digest(network)
+            && reply.results.iter().any(|(signed_scan, _)| signed_scan == scan);
+        let scan = decode(scan).ok().filter(|_| is_signed);
+        let scans = [scan.ok_or(InvalidListing("the owner has not signed a sample"))?];
+        let (version, scans) = (root.body.version, (&scans[..], &[][..], Objective::Size));
+        let root = Some(root.clone());
+        let proof =
+            prove_version(context, state, (version, None), root, scans, cancellation, drop)?;
+        Ok(proof.map_err(|reason| CertificationError::UnprovedSample(version, reason))?.argument)
+    };
+    if listing.samples.len() > MAX_SAMPLE_COUNT {
+        return Err(InvalidListing("it has too many samples"));
+    }
+    listing.spans.iter().map(prove_span).chain(listing.samples.iter().map(prove_sample)).collect()
 }
 
 /// Seals the segments that `root` has appended to `previous`. A stored one may have the same

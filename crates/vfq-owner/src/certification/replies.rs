@@ -60,8 +60,7 @@ pub async fn collect_replies<'a>(
         }
     };
     let read_journal = context.run_job(Queue::Background, move |context| {
-        let listed = listing.spans.iter().flat_map(|span| &span.replies);
-        let mut missing = HashSet::from_iter(listed.copied());
+        let mut missing = HashSet::from_iter(listing.list_replies().copied());
         let replies = context.link_prover.journal.find_replies(&mut missing);
         Ok((listing, replies, Vec::from_iter(missing)))
     });

@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::time::{Instant, timeout};
 use vfq_core::entry::Write;
 use vfq_core::sync::Receipt;
@@ -37,19 +36,17 @@ impl Coordinators {
     /// Sends `write` through one coordinator after the other until one returns a valid receipt. The
     /// error is a rejection only if every coordinator reports one.
     pub async fn submit_write(&self, write: &Write) -> Result<Receipt, CallError> {
-        self.submit_within(write, &Bytes::new(), Duration::ZERO).await
+        self.submit_within(write, Duration::ZERO).await
     }
 
-    /// Like [`Self::submit_write`], with the detached `evidence` of `write`, which can be empty. The
-    /// caller passes the same `upload_time` to each retry.
+    /// Like [`Self::submit_write`]. The caller passes the same `upload_time` to each retry.
     pub async fn submit_large_write(
         &self,
         write: &Write,
-        evidence: &Bytes,
         upload_time: &mut UploadTime,
     ) -> Result<Receipt, CallError> {
         let start_time = Instant::now();
-        let result = self.submit_within(write, evidence, upload_time.current).await;
+        let result = self.submit_within(write, upload_time.current).await;
         // The error does not show a slow upload: it can be that of the other coordinator, or of a
         // connection that the hedged copy has starved.
         if start_time.elapsed() >= REQUEST_TIMEOUT + upload_time.current {
@@ -62,11 +59,10 @@ impl Coordinators {
     async fn submit_within(
         &self,
         write: &Write,
-        evidence: &Bytes,
         upload_time: Duration,
     ) -> Result<Receipt, CallError> {
         let submit_through = move |link: Link| async move {
-            let submission = link.submit_with_evidence(write.clone(), evidence.clone());
+            let submission = link.submit(write.clone());
             let receipt = timeout(REQUEST_TIMEOUT + 4 * upload_time, submission).await??;
             verify_receipt(&self.identity.trust, write, &receipt)?;
             Ok::<_, CallError>(receipt)

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, pending};
 use tokio::time::{Instant, sleep};
@@ -93,11 +92,9 @@ impl Head {
 /// verified state can make the publisher abandon the root.
 async fn submit_root(context: Arc<Context>, update: RootUpdate) -> Publication {
     let write = Write::UpdateRoot(Box::new(update.clone()));
-    let (evidence, mut upload_time) =
-        (Bytes::new(), UploadTime::new(update.row_transition.proof.len()));
+    let mut upload_time = UploadTime::new(update.row_transition.proof.len());
     loop {
-        let submission =
-            context.coordinators.submit_large_write(&write, &evidence, &mut upload_time);
+        let submission = context.coordinators.submit_large_write(&write, &mut upload_time);
         let error = match submission.await {
             Ok(receipt) => return Publication { update, receipt },
             Err(error) => error,

@@ -32,6 +32,9 @@ pub(crate) use self::buffer::{QueryBuffer, sync_query_log};
 pub use self::names::fetch_member_names;
 pub(crate) use self::queue::WriteQueue;
 
+/// In the log of an earlier release, stands for the analyst of a challenge.
+pub const CHALLENGER: MemberId = MemberId(u32::MAX);
+
 /// The name of the current file, and the start of the previous one's.
 pub(crate) const FILE_NAME: &str = "queries";
 const PREVIOUS_FILE_NAME: &str = "queries.old";

@@ -84,6 +84,7 @@ impl Certifiers {
                     owner: OWNER,
                     period: PERIOD,
                     spans: Vec::new(),
+                    samples: Vec::new(),
                 }))
             }
             OwnerOperation::GetReplies(_, digests) => {
@@ -191,8 +192,10 @@ impl CertifiedNetwork {
             span.replies.extend(replies.map(|(_, reply)| reply.compute_digest()));
         }
         let (spans, rows) = spans.into_iter().unzip();
-        let (listing, mut certifiers) =
-            (Listing { owner: OWNER, period: PERIOD, spans }, self.certifiers.lock());
+        let (listing, mut certifiers) = (
+            Listing { owner: OWNER, period: PERIOD, spans, samples: Vec::new() },
+            self.certifiers.lock(),
+        );
         certifiers
             .replies
             .extend(self.replies.iter().map(|(_, reply)| (reply.compute_digest(), reply.clone())));

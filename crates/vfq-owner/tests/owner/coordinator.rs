@@ -59,8 +59,6 @@ pub struct Coordinators {
     pub submission_count: AtomicUsize,
     /// Stands for the time in which a write is uploaded.
     pub receipt_delay: Mutex<Duration>,
-    /// Stands for the time in which detached evidence is uploaded. A cancellation discards its write.
-    pub evidence_delay: Mutex<Duration>,
     /// Stands for the time in which a slow registry seals a nonce.
     pub nonce_delay: Mutex<Duration>,
     /// The number of further requests with row-proof reports that get no response.
@@ -89,7 +87,6 @@ impl Coordinators {
             write_handling: Mutex::new([WriteHandling::Forward; 2]),
             submission_count: AtomicUsize::new(0),
             receipt_delay: Mutex::default(),
-            evidence_delay: Mutex::default(),
             nonce_delay: Mutex::default(),
             ignored_report_count: AtomicUsize::new(0),
             relay: Mutex::default(),
@@ -244,10 +241,8 @@ impl Coordinators {
         let (mut reply_senders, mut outcomes) = (VecDeque::new(), Vec::new());
         let (command_sender, mut commands) = mpsc::unbounded_channel();
         let (mut subscription, mut delayed_messages) = (None, JoinSet::new());
-        let (mut upload_id, mut uploads) = (None, JoinSet::new());
         loop {
             let message = tokio::select! {
-                Some(message) = uploads.join_next() => message.unwrap(),
                 Some((id, command)) = commands.recv() => {
                     ServerMessage::Partial(subscription.unwrap(), Response::RowProofCommand(id, command))
                 }
@@ -274,13 +269,6 @@ impl Coordinators {
                     }
                     ClientMessage::Request(id, part @ Request::Part(_)) => {
                         let result = match assembler.complete_request(part).unwrap() {
-                            Some(Request::SubmitWithEvidence(write, _)) => {
-                                let (delay, this) = (tokio::time::sleep(*self.evidence_delay.lock()), self.clone());
-                                let result = delay.map(move |()| this.handle_write(WriteHandling::Forward, &write));
-                                uploads.spawn(result.map(move |result| ServerMessage::Final(id, result)));
-                                upload_id = Some(id);
-                                continue;
-                            }
                             Some(request) => self.handle_request(index, request),
                             None => Some(Ok(Response::Done)),
                         };
@@ -296,10 +284,6 @@ impl Coordinators {
                         Some(result) => ServerMessage::Final(id, result),
                         None => continue,
                     },
-                    ClientMessage::Cancel(id) if upload_id == Some(id) => {
-                        uploads = JoinSet::new();
-                        continue;
-                    }
                     ClientMessage::Owner(OwnerMessage::SetServing(is_serving)) => {
                         connection.is_serving.store(is_serving, Ordering::Relaxed);
                         continue;

@@ -144,30 +144,6 @@ async fn five_percent_are_compacted_at_once_and_erased_after_undo_days() {
 }
 
 #[tokio::test]
-async fn open_challenge_delays_the_erasure_of_its_version() {
-    let mut network = Network::start();
-    network.config.undo_days = 0;
-    let (owner, mut model) = start_model(&network, 100).await;
-    model.retract(&owner, [0]).await.unwrap();
-    let (root, rows) = (network.get_root(), model.list_live_rows());
-    model.retract(&owner, 1..20).await.unwrap();
-    network.wait_for_recorded_compaction().await;
-
-    network.set_write_handling(WriteHandling::Drop);
-    let mut cells = Default::default();
-    rows.iter().for_each(|batch| batch.add_to_cells(&group_by(&[SEX]), &mut cells));
-    network.log_challenge(&root, group_by(&[SEX]), &cells);
-    network.pass_time(&owner, 3 * DAY).await;
-    // The restarted owner must prove the challenged version from `rows` again.
-    owner.shutdown().await;
-    assert_eq!(network.count_erased(), 0);
-    network.set_write_handling(WriteHandling::Forward);
-    let _owner = network.start_owner().await;
-    wait_until(|| network.count_erased() == 20).await;
-    assert_eq!(network.get_record().challenges.list_open().count(), 0);
-}
-
-#[tokio::test]
 async fn compaction_of_several_parts_continues_through_loads_and_a_restart() {
     let network = Network::start();
     network.set_quota(1 << 20);

@@ -41,7 +41,7 @@ pub const DISHONEST_OWNER: OwnerId = OwnerId(5);
 const HOLDER_COUNT: u32 = 8;
 const OFFLINE_OWNER: OwnerId = OwnerId(12);
 const SUSPENDED_OWNER: OwnerId = OwnerId(13);
-const CHALLENGED_OWNER: OwnerId = OwnerId(14);
+const OVERDUE_OWNER: OwnerId = OwnerId(14);
 const RESET_OWNER: OwnerId = OwnerId(15);
 const REVOKED_OWNER: OwnerId = OwnerId(16);
 const EMPTY_OWNER: OwnerId = OwnerId(17);
@@ -96,15 +96,15 @@ impl Network {
         network.enroll_again(ROTATED_OWNER, |enrollment| {
             enrollment.public_key = derive_key("rotated", 0).public_key();
         });
-        let subject = network.registry.build_challenge(SUSPENDED_OWNER).subject;
+        let subject = network.registry.build_subject(SUSPENDED_OWNER);
         for action in [
             Action::ResetOwner(RESET_OWNER),
             Action::ReportFraud { subject, evidence: vec![0].into() },
-            Action::Challenge(network.registry.build_challenge(CHALLENGED_OWNER)),
         ] {
             network.registry.submit_action(action, &steward).unwrap();
         }
         network.registry.advance_clock(120_000);
+        network.registry.mark_overdue(OVERDUE_OWNER);
         network
     }
 

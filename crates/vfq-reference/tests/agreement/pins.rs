@@ -43,7 +43,7 @@ fn logged_events_exclude_owners_and_later_roots_do_not() {
     assert_eq!(actual.statements, expected.statements);
 
     network.enroll_again(OwnerId(2), |owner| owner.is_revoked = true);
-    let subject = network.registry.build_challenge(OwnerId(6)).subject;
+    let subject = network.registry.build_subject(OwnerId(6));
     submit_action(&mut network, Action::ReportFraud { subject, evidence: vec![0].into() });
     [4, 6].into_iter().for_each(|id| submit_action(&mut network, Action::ResetOwner(OwnerId(id))));
     network.registry.submit_action(Action::DropPin(PIN), &derive_key("owner", 7)).unwrap();

@@ -32,7 +32,7 @@ fn row_proofs_give_equal_results() {
     }
     assert_eq!(
         Vec::from_iter(reasons).join(" "),
-        "challenge_overdue missing_attribute no_root offline suspended"
+        "certificate_overdue missing_attribute no_root offline suspended"
     );
 }
 

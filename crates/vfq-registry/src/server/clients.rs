@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use metrics::{counter, histogram};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 use tokio::task::{JoinError, JoinSet};
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
@@ -50,7 +50,7 @@ pub(super) fn accept_clients(
     })?;
     Ok(async move {
         let mut connections = JoinSet::new();
-        let mut authenticators = BTreeMap::new();
+        let (mut authenticators, attestation_lock) = (BTreeMap::new(), Arc::<Mutex<()>>::default());
         loop {
             let (connection, ()) = listener.accept().await;
             while connections.try_join_next().is_some() {}
@@ -62,6 +62,7 @@ pub(super) fn accept_clients(
                 driver.clone(),
                 authenticator.clone(),
                 rounds,
+                attestation_lock.clone(),
                 connection,
             ));
         }
@@ -90,6 +91,7 @@ async fn serve_client(
     driver: DriverHandle,
     authenticator: Authenticator,
     rounds: RoundService,
+    attestation_lock: Arc<Mutex<()>>,
     connection: Connection,
 ) {
     let (client_key, mut latest_log) = (connection.peer_key(), driver.latest_log.clone());
@@ -101,7 +103,9 @@ async fn serve_client(
         _ if is_certifier && !is_certifier_request(&request) => {
             ready(Err(RequestError::Forbidden)).boxed()
         }
-        Request::GetAttestations(request) => get_attestations(&driver, request).boxed(),
+        Request::GetAttestations(request) => {
+            get_attestations(&driver, attestation_lock.clone(), request).boxed()
+        }
         Request::LogCopy(bytes) => copies.answer_request(bytes).boxed(),
         Request::Submit(write) if write.needs_detached_evidence() => {
             ready(Err(RequestError::Invalid("the write needs detached evidence".into()))).boxed()
@@ -143,9 +147,16 @@ fn is_certifier_request(request: &Request) -> bool {
     )
 }
 
-async fn get_attestations(driver: &DriverHandle, request: AttestationRequest) -> RequestResult {
+/// Under `lock`, analysts occupy one core of a node at most. Coordinators then ask the other nodes.
+async fn get_attestations(
+    driver: &DriverHandle,
+    lock: Arc<Mutex<()>>,
+    request: AttestationRequest,
+) -> RequestResult {
+    let guard = lock.lock_owned().await;
     let log = driver.get_latest_log().ok_or_else(build_out_of_service_error)?;
-    let proofs = tokio::task::spawn_blocking(move || prove_attestations(&log, &request)).await;
+    let proofs =
+        tokio::task::spawn_blocking(move || (prove_attestations(&log, &request), guard).0).await;
     Ok(Response::Attestations(proofs.map_err(|_| build_out_of_service_error())??.into()))
 }
 

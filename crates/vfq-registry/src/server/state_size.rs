@@ -1,7 +1,7 @@
 //! Keeps the state small enough for one frame, so that every party can always download it.
 //!
 //! The leader refuses each kind of growth above its own limit, so announcements cannot crowd out
-//! challenges, and nothing crowds out ordinary roots, revocations or fraud reports. These are no
+//! enrollments, and nothing crowds out ordinary roots, revocations or fraud reports. These are no
 //! rules of the state, so every existing log replays.
 
 use std::cell::LazyCell;

@@ -55,7 +55,7 @@ fn build_unproved_root(state: &Replica) -> Write {
 
 /// Builds a fraud report with an analyst's signature, and no evidence.
 fn build_unproved_report(state: &Replica) -> Write {
-    let subject = TestRegistry::new(1).build_challenge(OWNER).subject;
+    let subject = TestRegistry::new(1).build_subject(OWNER);
     let action = Action::ReportFraud { subject, evidence: vec![7; 100].into() };
     Write::sign_request(action, state.catalog(), &derive_key("analyst", 0))
 }

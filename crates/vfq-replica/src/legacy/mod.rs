@@ -3,6 +3,7 @@
 
 mod attribute_views;
 pub(crate) mod challenge_rules;
+pub(crate) mod challenge_rules_v2;
 mod restoration_rules;
 pub(crate) mod round_rules;
 pub(crate) mod view_rules;

@@ -1,6 +1,21 @@
+//! The challenges of format versions 2 and 3.
+
 use vfq_core::entry::{ChallengeAnswer, ChallengeRequest};
 
 use super::*;
+use crate::legacy::challenge_rules_v2::CHALLENGES_PER_MINUTE;
+
+impl TestRegistry {
+    pub(super) fn build_challenge(&self, owner: OwnerId) -> ChallengeRequest {
+        ChallengeRequest {
+            subject: self.build_subject(owner),
+            owner_key: self.state().get_owner(owner).unwrap().enrollment.body.public_key,
+            encrypted_task: vec![0].into(),
+            claim_digest: Hash::ZERO,
+            proving_time_ms: 0,
+        }
+    }
+}
 
 fn sign_challenge(registry: &TestRegistry, analyst: u32, request: ChallengeRequest) -> Write {
     let (action, key) = (Action::Challenge(request), derive_key("analyst", analyst));
@@ -56,7 +71,8 @@ fn deadlines_queue_behind_all_but_one_challenge_and_exclude_the_owner_until_it_a
 
 #[test]
 fn quota_bounds_the_challenges_and_bytes_of_one_analyst_only() {
-    let mut registry = TestRegistry::new(CHALLENGES_PER_MINUTE + 1);
+    let mut registry =
+        TestRegistry::with_format_version(CHALLENGES_PER_MINUTE + 1, FormatVersion::V3);
     let sign_sized = |registry: &TestRegistry, analyst, owner, size_bytes| {
         let (encrypted_task, base) = (vec![0; size_bytes].into(), registry.build_challenge(owner));
         sign_challenge(registry, analyst, ChallengeRequest { encrypted_task, ..base })
@@ -86,27 +102,14 @@ fn quota_bounds_the_challenges_and_bytes_of_one_analyst_only() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the quota lasts for the proving time")]
-fn known_issue_answered_challenge_frees_its_quota_after_a_minute() {
-    let mut registry = TestRegistry::new(2);
-    let (encrypted_task, base) = (vec![0; 32 << 10].into(), registry.build_challenge(OWNER));
-    let request = ChallengeRequest { encrypted_task, proving_time_ms: 300_000, ..base };
-    let index = registry.submit(&sign_challenge(&registry, 0, request)).unwrap().index;
-    registry.submit_with_retry(sign_answer(&registry, index, Hash::ZERO));
-    registry.advance_clock(61_000);
-    let result =
-        registry.submit(&sign_challenge(&registry, 0, registry.build_challenge(OwnerId(1))));
-    assert!(result.is_ok(), "known issue: the quota lasts for the proving time");
-}
-
-#[test]
-fn challenge_ends_once_a_reset_or_a_new_key_makes_it_unanswerable() {
-    let mut registry = TestRegistry::new(1);
+fn challenge_ends_once_a_reset_or_a_new_key_makes_it_unanswerable_and_at_the_upgrade() {
+    let mut registry = TestRegistry::with_format_version(1, FormatVersion::V3);
     let request = registry.build_challenge(OWNER);
     registry.submit(&sign_challenge(&registry, 0, request.clone())).unwrap();
     registry.submit(&registry.sign_owner_change(|body| body.region = "south".into())).unwrap();
     assert_status_after(&mut registry, 40_000, OwnerStatus::ChallengeOverdue);
     for write in [
+        registry.sign_action("steward", Action::Upgrade(FormatVersion::V4)),
         registry.sign_action("steward", Action::ResetOwner(OWNER)),
         registry.sign_owner_change(|body| body.public_key = derive_key("new", 0).public_key()),
     ] {
@@ -116,7 +119,7 @@ fn challenge_ends_once_a_reset_or_a_new_key_makes_it_unanswerable() {
         assert_rejected!(
             registry,
             sign_challenge(&registry, 1, request.clone()),
-            Rejection::OutOfSequence { .. } | Rejection::Unauthorized(_)
+            Rejection::OutOfSequence { .. } | Rejection::Unauthorized(_) | Rejection::Malformed(_)
         );
     }
 }

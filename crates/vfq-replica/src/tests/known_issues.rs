@@ -3,13 +3,14 @@
 use super::*;
 
 #[test]
-#[should_panic(expected = "known issue: a monitor accepts a challenge without evidence")]
-fn known_issue_monitor_rejects_a_challenge_that_no_claim_justifies() {
+#[should_panic(expected = "known issue: a monitor accepts a fraud report without evidence")]
+fn known_issue_monitor_rejects_a_detached_report_that_no_fraud_justifies() {
     let registry = TestRegistry::new(1);
-    let write = registry.sign_action("analyst", Action::Challenge(registry.build_challenge(OWNER)));
+    let write =
+        registry.sign_action("analyst", Action::ReportDetachedFraud(registry.build_subject(OWNER)));
     assert!(
         authenticate_write(registry.state(), &write).is_err(),
-        "known issue: a monitor accepts a challenge without evidence"
+        "known issue: a monitor accepts a fraud report without evidence"
     );
 }
 
@@ -17,7 +18,7 @@ fn known_issue_monitor_rejects_a_challenge_that_no_claim_justifies() {
 #[should_panic(expected = "known issue: a request expires while its evidence is in transit")]
 fn known_issue_fraud_report_outlives_the_upload_of_its_evidence() {
     let mut registry = TestRegistry::new(1);
-    let subject = registry.build_challenge(OWNER).subject;
+    let subject = registry.build_subject(OWNER);
     let report = registry.sign_action("analyst", Action::ReportDetachedFraud(subject));
     registry.clone().submit(&report).unwrap();
     // The upload of 8 MB at 1 Mbit/s.

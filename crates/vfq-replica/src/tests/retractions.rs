@@ -219,22 +219,6 @@ fn rejects_a_root_that_states_no_pages_or_a_genesis_with_views() {
     assert!(matches!(Replica::from_genesis(&genesis), Err(Rejection::Malformed(_))));
 }
 
-#[test]
-fn compacted_root_can_be_challenged_for_a_day() {
-    let (mut registry, key) = (TestRegistry::with_rows(1_000), derive_key("owner", 0));
-    let root = registry.get_record().current_root().unwrap().clone();
-    let is_admitted = |registry: &TestRegistry, age_ms| {
-        let timestamp_ms = registry.state().catalog().timestamp_ms() - age_ms;
-        challenge_rules::check_challenged_root(registry.state(), &root, timestamp_ms).is_ok()
-    };
-    registry.submit(&registry.sign_change(0, 10)).unwrap();
-    assert!(is_admitted(&registry, 100 * DAY_MS));
-    registry
-        .submit(&registry.sign_root(990, &key, |root| root.counters.purged_count = 10))
-        .unwrap();
-    assert!(is_admitted(&registry, DAY_MS) && !is_admitted(&registry, DAY_MS + 1));
-}
-
 /// The row log of format version 1 is salted with the owner's secret, so no node can compare them.
 #[test]
 fn only_the_first_row_commitment_is_not_bound_to_earlier_rows() {

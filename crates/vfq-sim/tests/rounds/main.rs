@@ -1,6 +1,7 @@
 //! Rounds on a whole network in one process.
 
 mod certification;
+mod certifiers;
 mod exclusions;
 mod faults;
 mod finalization;

@@ -23,7 +23,7 @@ pub struct Exclusion {
 pub enum ExclusionReason {
     /// A logged fraud proof discredits the owner's roots.
     Suspended,
-    /// The owner has ignored a logged challenge.
+    /// In a saved answer before version 4, the owner has ignored a logged challenge.
     ChallengeOverdue,
     /// The steward has revoked the owner since the answer's pin.
     Revoked,

@@ -1,12 +1,12 @@
-//! Fraud proofs and challenges. `docs/audit.md` describes them.
+//! Fraud proofs. `docs/audit.md` describes them.
 //!
 //! A logged root fixes an owner's rows, and so the cells of every scan. A [`Claim`] is the owner's
 //! own commitment to such cells. A fraud proof shows that the owner has proved or claimed other
 //! cells for the same root and scan, which an honest owner never does.
 
-mod challenge;
 mod claim;
 mod logged_root;
+mod reply_size;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::encode;
@@ -14,9 +14,9 @@ use vfq_core::entry::{Action, EvidenceSubject};
 use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::state::Catalog;
 
-pub use self::challenge::{AnswerEvidence, ChallengeEvidence, ChallengeTask, bound_reply_bytes};
 pub use self::claim::{Claim, LoggedCells, VerifiedClaim};
 pub use self::logged_root::LoggedRoot;
+pub use self::reply_size::bound_reply_bytes;
 use crate::results::RoundError;
 use crate::row_proof::{RowProof, RowProofError};
 use crate::{SyncError, Trust};
@@ -46,7 +46,7 @@ pub struct VerifiedFraud {
     other_cells: Cells,
 }
 
-/// The reason that a fraud proof, a challenge or its answer proves nothing.
+/// The reason that a fraud proof proves nothing.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants and their fields")]
 pub enum EvidenceError {
@@ -60,10 +60,6 @@ pub enum EvidenceError {
     UnrelatedCells,
     #[error("the evidence does not match its write")]
     UnrelatedWrite,
-    #[error("the row proof can have {0} bytes, which is more than a challenge may require")]
-    AnswerTooLarge(u64),
-    #[error("the owner's key is not a curve point")]
-    InvalidOwnerKey,
     #[error(transparent)]
     Result(#[from] RoundError),
     #[error(transparent)]

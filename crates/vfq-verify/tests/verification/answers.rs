@@ -126,11 +126,8 @@ fn counts_only_active_owners_and_leaves_revoked_ones_out_of_coverage() {
     let revocation = OwnerEnrollment { sequence: 1, is_revoked: true, ..enrollment };
     let revocation = Signed::sign(revocation, registry.state().network(), &steward_key);
     registry.submit(&Write::EnrollOwner(revocation)).unwrap();
-    let challenge = Action::Challenge(registry.build_challenge(OwnerId(2)));
-    for action in [challenge, Action::ResetOwner(OwnerId(3))] {
-        registry.submit_action(action, &steward_key).unwrap();
-    }
-    registry.advance_clock(11 * registry.state().catalog().limits().challenge_timeout_ms);
+    registry.submit_action(Action::ResetOwner(OwnerId(3)), &steward_key).unwrap();
+    registry.mark_overdue(OwnerId(2));
 
     let entries = run_round(&mut registry, &ranges);
     let results = list_results(&entries);
@@ -139,7 +136,7 @@ fn counts_only_active_owners_and_leaves_revoked_ones_out_of_coverage() {
         results.iter().filter(|&&result| verifier.add_block_result(0, result).is_err());
     assert_eq!(Vec::from_iter(rejections.map(|result| result.owner().0)), [1, 2, 3]);
     let answer = verifier.finish().unwrap();
-    assert_eq!(list_exclusions(&answer), ["2 challenge_overdue", "3 no_root"]);
+    assert_eq!(list_exclusions(&answer), ["2 certificate_overdue", "3 no_root"]);
     assert_eq!((answer.coverage().owners, answer.coverage().rows), (1.0 / 3.0, 0.125));
     assert_eq!(Vec::from_iter(answer.table().rows.iter().map(|row| row.record_counts[0])), [1]);
 }

@@ -1,4 +1,4 @@
-//! `vfq audit`: audits owners remotely, and submits fraud proofs and challenges.
+//! `vfq audit`: audits owners remotely, and submits fraud proofs.
 
 use std::io::{Write, stdout};
 use std::num::{NonZeroU32, NonZeroU64};
@@ -170,11 +170,8 @@ impl AuditCommand {
         summary.audit_count += 1;
         summary.downloaded_bytes += report.downloaded_bytes;
         summary.violation_count +=
-            u64::from(matches!(outcome, Checked(Finding::Fraud { .. } | Finding::Withheld(Ok(_)))));
-        summary.unfinished_count += u64::from(matches!(
-            outcome,
-            Unreachable | MissingResults(_) | Checked(Finding::Withheld(Err(_)))
-        ));
+            u64::from(matches!(outcome, Checked(Finding::Fraud { .. } | Finding::Withheld)));
+        summary.unfinished_count += u64::from(matches!(outcome, Unreachable | MissingResults(_)));
         summary.excluded_count += u64::from(matches!(outcome, Excluded(_)));
         let line = describe_outcome(session, outcome, &self.evidence_directory)?;
         let is_routine =
@@ -208,9 +205,7 @@ fn describe_outcome(
     outcome: &AuditOutcome,
     evidence_directory: &Path,
 ) -> CommandResult<String> {
-    use AuditOutcome::{
-        ChallengeAnswered, Checked, Excluded, MissingResults, PartlyAnswered, Unreachable,
-    };
+    use AuditOutcome::{Checked, Excluded, MissingResults, PartlyAnswered, Unreachable};
     Ok(match outcome {
         Checked(Finding::Proved) => "consistent".into(),
         Checked(Finding::Fraud { proof, state, report }) => {
@@ -222,15 +217,7 @@ fn describe_outcome(
             let contradiction = describe_fraud(session.trust(), state.catalog(), proof)?;
             format!("fraud: {contradiction}; {report}; {evidence}")
         }
-        Checked(Finding::Withheld(Ok(index))) => {
-            format!("ignored the challenge at log index {index}")
-        }
-        Checked(Finding::Withheld(Err(error))) => {
-            format!("gave no row proof; the challenge was not logged: {error}")
-        }
-        ChallengeAnswered(index) => {
-            format!("gave no row proof, but answered the challenge at log index {index}")
-        }
+        Checked(Finding::Withheld) => "gave no row proof, although it was connected".into(),
         PartlyAnswered(scan_count) => {
             format!("consistent, with {scan_count} of its scans unanswered")
         }

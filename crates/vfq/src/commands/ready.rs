@@ -14,7 +14,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct ReadyCommand {
-    /// The configuration of a registry node, a coordinator or an owner
+    /// The configuration of a registry node, a coordinator, a certifier or an owner
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// How long to wait. With 0 the server is asked once

@@ -1,7 +1,6 @@
-//! Sessions and auditors find lies that no answer needs a row proof for.
+//! Auditors find lies that no answer needs a row proof for.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use vfq_audit::{AuditOutcome, AuditReport};
 use vfq_client::{Finding, SessionOptions};
@@ -11,7 +10,7 @@ use vfq_core::state::OwnerStatus;
 use vfq_verify::fraud::{Contradiction, FraudProof};
 
 use crate::commands::run_command;
-use crate::network::{CODE_SQL, GROUPED_SQL, Network, OWNER, query_unproved, wait_for};
+use crate::network::{GROUPED_SQL, Network, OWNER, query_unproved, wait_for};
 use crate::owners::{AlteredResults, EmptyResults, Forger};
 
 /// Audits `OWNER` until a sample holds its lie.
@@ -70,22 +69,11 @@ async fn first_audit_finds_an_owner_that_lies_only_about_its_total() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn background_check_of_a_session_suspends_the_owner() {
-    for sql in [CODE_SQL, GROUPED_SQL] {
-        let mut network = Network::start(1).await;
-        network.corrupt_owner(Forger::recode_rows(1)).await;
-        let options = SessionOptions { check_interval: Some(Duration::ZERO), ..Default::default() };
-        assert!(!query_unproved(&network.connect_analyst(1, options).await, sql).await.is_proved());
-        network.wait_for_record(|record| record.get_status() == OwnerStatus::Suspended).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn audit_of_a_round_finds_a_false_result_for_another_analyst() {
     let mut network = Network::start(1).await;
     network.corrupt_owner(Forger::recode_rows(1)).await;
     let (auditor, analyst) =
-        (network.create_auditor(), network.connect_analyst(1, Network::build_options()).await);
+        (network.create_auditor(), network.connect_analyst(1, Default::default()).await);
     let audit = async {
         loop {
             let (report, _) =
@@ -118,10 +106,10 @@ async fn auditor_samples_none_of_its_own_scans() {
 async fn auditor_samples_a_round_between_its_own() {
     let network = Network::start(1).await;
     // Only its own rounds advance the auditor's state.
-    let options = SessionOptions { sync_interval: None, ..Network::build_options() };
+    let options = SessionOptions { sync_interval: None, ..Default::default() };
     let session = network.connect_analyst(0, options).await;
     let auditor = vfq_audit::Auditor::new(session, vfq_audit::AuditOptions::for_foreground());
-    let analyst = network.connect_analyst(1, Network::build_options()).await;
+    let analyst = network.connect_analyst(1, Default::default()).await;
     let alternate_rounds = async {
         for days in 0.. {
             auditor.audit_owner(OWNER).await.unwrap();
@@ -143,10 +131,10 @@ async fn auditor_samples_a_round_between_its_own() {
 #[tokio::test(flavor = "multi_thread")]
 async fn auditor_samples_a_scan_again_right_after_it_has_repeated_it() {
     let network = Network::start(1).await;
-    let options = SessionOptions { sync_interval: None, ..Network::build_options() };
+    let options = SessionOptions { sync_interval: None, ..Default::default() };
     let session = network.connect_analyst(0, options).await;
     let auditor = vfq_audit::Auditor::new(session, vfq_audit::AuditOptions::for_foreground());
-    let analyst = network.connect_analyst(1, Network::build_options()).await;
+    let analyst = network.connect_analyst(1, Default::default()).await;
     let is_sampled = async |days: u32| {
         let sql = format!("SELECT SUM(age) FROM records WHERE days_supply < {days}");
         query_unproved(&analyst, &sql).await;
@@ -166,12 +154,12 @@ async fn auditor_samples_a_scan_again_right_after_it_has_repeated_it() {
 #[tokio::test(flavor = "multi_thread")]
 async fn sample_does_not_wait_for_the_cost_of_a_sweep() {
     let network = Network::start(1).await;
-    let session = network.connect_analyst(0, Network::build_options()).await;
+    let session = network.connect_analyst(0, Default::default()).await;
     // At this rate, one audit delays the next by hours.
     let options =
         vfq_audit::AuditOptions { bytes_per_second: 1.try_into().unwrap(), ..Default::default() };
     let auditor = vfq_audit::Auditor::new(session, options);
-    let analyst = network.connect_analyst(1, Network::build_options()).await;
+    let analyst = network.connect_analyst(1, Default::default()).await;
     assert!(auditor.audit_owner(OWNER).await.unwrap().downloaded_bytes > 3_600);
     let take_sample = async || {
         tokio::join!(auditor.audit_next_round(), query_unproved(&analyst, GROUPED_SQL)).0.unwrap()

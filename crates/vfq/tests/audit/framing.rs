@@ -142,12 +142,8 @@ async fn holder_of_a_replaced_key_can_forge_neither_a_result_nor_a_root() {
         matches!(result, Err(QueryError::Rejected(Rejection::InvalidEvidence(_)))),
         "{result:?}"
     );
-    for result in [session.report_fraud(&proof).await, session.challenge_claim(proof.claim).await] {
-        assert!(
-            matches!(result, Err(QueryError::Rejected(Rejection::Unauthorized(_)))),
-            "{result:?}"
-        );
-    }
+    let result = session.report_fraud(&proof).await;
+    assert!(matches!(result, Err(QueryError::Rejected(Rejection::Unauthorized(_)))), "{result:?}");
 
     let mut forged = claim;
     forged.root.signed.body.row_count += 1;

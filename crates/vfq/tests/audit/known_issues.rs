@@ -7,11 +7,10 @@ use vfq_client::{Finding, QueryOptions};
 use vfq_core::base_schema::SEX;
 use vfq_core::ids::MemberId;
 use vfq_core::row_scan::RowScan;
-use vfq_owner::{Availability, Interceptor};
+use vfq_owner::Interceptor;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneRequest;
-use vfq_replica::testing::derive_key;
-use vfq_verify::fraud::{ChallengeTask, Contradiction, FraudProof};
+use vfq_verify::fraud::{Contradiction, FraudProof};
 
 use crate::network::{
     CODE_SQL, GROUPED_SQL, Network, OWNER, ROW_COUNT, UNPROVED_OWNER_COUNT, query_unproved,
@@ -50,22 +49,6 @@ async fn known_issue_log_hides_the_scan_of_a_fraud_proof() {
     );
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: challenges have no forward secrecy")]
-async fn known_issue_owner_key_alone_decrypts_no_answered_challenge() {
-    let network = Network::start(1).await;
-    let claim = network.get_claim(CODE_SQL).await;
-    network.owners[OWNER.index()].set_availability(Availability::Offline);
-    network.session.challenge_claim(claim).await.unwrap();
-    let logged = network.get_record().await.challenges.as_slice()[0].clone();
-    network.owners[OWNER.index()].set_availability(Availability::Online);
-    network.wait_for_record(|record| record.challenges.list_open().count() == 0).await;
-    assert!(
-        ChallengeTask::decrypt(&logged, &derive_key("owner", OWNER.0)).is_none(),
-        "known issue: challenges have no forward secrecy"
-    );
-}
-
 /// Declines groups only in the auditor's lanes, as `max_dimensions = 0` would in all.
 #[derive(Default)]
 struct HiddenGroups {
@@ -95,7 +78,7 @@ impl Interceptor for HiddenGroups {
 async fn known_issue_audit_passes_no_owner_with_stricter_limits_for_the_auditor() {
     let mut network = Network::start(1).await;
     network.corrupt_owner(HiddenGroups::default()).await;
-    query_unproved(&network.connect_analyst(1, Network::build_options()).await, GROUPED_SQL).await;
+    query_unproved(&network.connect_analyst(1, Default::default()).await, GROUPED_SQL).await;
     let auditor = network.create_auditor();
     for _ in 0..10 {
         let outcome = auditor.audit_owner(OWNER).await.unwrap().outcome;

@@ -95,7 +95,6 @@ impl Network {
 
         let mut genesis = build_genesis(owner_count);
         let (network, steward_key) = (genesis.network(), derive_key("steward", 0));
-        genesis.limits.challenge_timeout_ms = 10_000;
         genesis.key_set.body.keys.truncate(1);
         genesis.key_set = Signed::sign(genesis.key_set.body, network, &steward_key);
         for (member, Endpoint { address, .. }) in
@@ -153,7 +152,7 @@ impl Network {
             session_file: None,
         };
         write_toml(&build_path("analyst.toml"), &config).unwrap();
-        let session = Session::connect_with(&config, Self::build_options()).await.unwrap();
+        let session = Session::connect_with(&config, Default::default()).await.unwrap();
         let dataset = Dataset::new(DatasetConfig {
             min_rows: ROW_COUNT,
             max_rows: ROW_COUNT,
@@ -196,11 +195,6 @@ impl Network {
             .owner(owner)
             .generate_appended_rows(handle.get_status().stored_row_count, row_count);
         wait_for(handle.append_rows(rows)).await.unwrap();
-    }
-
-    /// Returns the options of a session that does nothing by itself.
-    pub fn build_options() -> SessionOptions {
-        SessionOptions { check_interval: None, ..Default::default() }
     }
 
     pub async fn connect_analyst(&self, index: u32, options: SessionOptions) -> Session {

@@ -10,7 +10,7 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
 use vfq_core::value::Value;
-use vfq_owner::{CHALLENGER, Interceptor};
+use vfq_owner::Interceptor;
 use vfq_rows::{Column, RowBatch};
 
 /// Misreports one attribute of its first rows.
@@ -19,21 +19,11 @@ pub struct Forger {
     pub row_count: u64,
     pub attribute: AttributeId,
     pub alter_value: fn(Value) -> Value,
-    /// Whether to give no row proof, which would show the true values.
-    pub withholds_proofs: bool,
 }
 
-/// Has true values, but gives analysts no row proof.
-pub struct ProofWithholdingOwner {
-    pub answers_challenges: bool,
-}
-
-/// Answers only challenges, and counts the analysts' tasks.
+/// Gives no row proof, and counts the analysts' tasks.
 #[derive(Clone, Default)]
 pub struct TaskCounter(pub Arc<AtomicUsize>);
-
-/// Finishes the proof for its first challenge only once the sender is dropped.
-pub struct SlowFirstChallenge(pub Mutex<Option<mpsc::Receiver<()>>>);
 
 /// Gives analysts no row proof. It reports their first task, and ends it once the report is dropped.
 pub struct PausedFirstTask(pub Mutex<Option<oneshot::Sender<mpsc::Sender<()>>>>);
@@ -50,7 +40,7 @@ pub struct DeclinedScans(pub fn(&RowScan) -> bool);
 
 impl Forger {
     pub fn new(row_count: u64, attribute: AttributeId, alter_value: fn(Value) -> Value) -> Self {
-        Self { row_count, attribute, alter_value, withholds_proofs: false }
+        Self { row_count, attribute, alter_value }
     }
 
     pub fn recode_rows(row_count: u64) -> Self {
@@ -77,42 +67,24 @@ impl Interceptor for Forger {
     fn alter_index_rows(&self, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
         self.alter_rows(first_row, batch)
     }
-
-    fn withholds_row_proof(&self, analyst: MemberId) -> bool {
-        self.withholds_proofs && analyst != CHALLENGER
-    }
-}
-
-impl Interceptor for ProofWithholdingOwner {
-    fn withholds_row_proof(&self, analyst: MemberId) -> bool {
-        !(self.answers_challenges && analyst == CHALLENGER)
-    }
 }
 
 impl Interceptor for TaskCounter {
-    fn withholds_row_proof(&self, analyst: MemberId) -> bool {
-        self.0.fetch_add(usize::from(analyst != CHALLENGER), Ordering::SeqCst);
-        analyst != CHALLENGER
-    }
-}
-
-impl Interceptor for SlowFirstChallenge {
-    fn withholds_row_proof(&self, analyst: MemberId) -> bool {
-        let receiver = self.0.lock().unwrap().take_if(|_| analyst == CHALLENGER);
-        receiver.into_iter().flatten().for_each(drop);
-        analyst != CHALLENGER
+    fn withholds_row_proof(&self, _: MemberId) -> bool {
+        self.0.fetch_add(1, Ordering::SeqCst);
+        true
     }
 }
 
 impl Interceptor for PausedFirstTask {
-    fn withholds_row_proof(&self, analyst: MemberId) -> bool {
+    fn withholds_row_proof(&self, _: MemberId) -> bool {
         let mut reporter = self.0.lock().unwrap();
         if let Some(reporter) = reporter.take() {
             let (report, resumption) = mpsc::channel();
             reporter.send(report).unwrap();
             resumption.into_iter().for_each(drop);
         }
-        analyst != CHALLENGER
+        true
     }
 }
 

@@ -20,14 +20,14 @@ use crate::network::{CODE_SQL, GROUPED_SQL, Network, wait_for};
 use crate::owners::{EmptyResults, PausedFirstTask, TaskCounter};
 
 #[tokio::test(flavor = "multi_thread")]
-async fn owner_that_answers_only_challenges_is_excluded_until_it_gives_row_proofs_again() {
+async fn owner_that_withholds_row_proofs_is_excluded_until_it_gives_them_again() {
     let (mut network, counter) = (Network::start(1).await, TaskCounter::default());
     network.corrupt_owner(counter.clone()).await;
     network.enroll_analyst(2).await;
     network.get_claim(CODE_SQL).await;
     let take_task_count = || counter.0.swap(0, Ordering::SeqCst);
     for index in [1, 2] {
-        let session = network.connect_analyst(index, Network::build_options()).await;
+        let session = network.connect_analyst(index, Default::default()).await;
         let result = session.query(CODE_SQL, &QueryOptions::default()).await;
         assert!(matches!(result, Err(QueryError::Refused { .. })));
         assert!(take_task_count() > 0, "analyst {index}");
@@ -49,7 +49,7 @@ async fn burst_of_six_analysts_excludes_no_honest_owner() {
     network.get_claim(CODE_SQL).await;
     for index in 2..8 {
         network.enroll_analyst(index).await;
-        sessions.push(network.connect_analyst(index, Network::build_options()).await);
+        sessions.push(network.connect_analyst(index, Default::default()).await);
     }
     let query_count = async |index: usize| {
         let sql = format!("SELECT COUNT(*) FROM records WHERE diagnosis_code <> 'A00.{index}'");
@@ -94,8 +94,7 @@ async fn result_that_contradicts_the_row_proof_of_an_earlier_attempt_is_reported
     network.corrupt_owner(UncachedResults(results.clone())).await;
     network.get_claim(CODE_SQL).await;
     let clock = Arc::new(StepClock(results.0.clone()));
-    let session =
-        network.connect_analyst(1, SessionOptions { clock, ..Network::build_options() }).await;
+    let session = network.connect_analyst(1, SessionOptions { clock, ..Default::default() }).await;
     let options = QueryOptions {
         on_progress: Some(Arc::new(move |_| results.0.store(true, Ordering::SeqCst))),
         ..Default::default()
@@ -123,14 +122,14 @@ async fn owner_limits_admit_the_row_proof_of_an_admitted_contribution() {
             })
             .await;
         network.get_claim(CODE_SQL).await;
-        let session = network.connect_analyst(1, Network::build_options()).await;
+        let session = network.connect_analyst(1, Default::default()).await;
         let answer = session.query(sql, &QueryOptions::default()).await.unwrap();
         assert!(answer.is_proved(), "{sql}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn statement_above_the_node_limit_of_a_proof_neither_excludes_nor_challenges() {
+async fn statement_above_the_node_limit_of_a_proof_is_a_usage_error() {
     let network = Network::start(1).await;
     network.get_claim(CODE_SQL).await;
     let terms = (0..800)
@@ -140,7 +139,6 @@ async fn statement_above_the_node_limit_of_a_proof_neither_excludes_nor_challeng
     let sql = format!("SELECT {counts} FROM records WHERE {terms}");
     let error = network.session.query(&sql, &QueryOptions::default()).await.err().unwrap();
     assert_eq!(error.kind(), ErrorKind::Usage, "{error}");
-    assert!(network.get_record().await.challenges.as_slice().is_empty(), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -150,7 +148,7 @@ async fn key_that_is_newer_than_an_answer_cannot_certify_it() {
     let options = QueryOptions { max_unproved_share: PROVE_NONE, ..Default::default() };
     let answer = network.session.query(CODE_SQL, &options).await.unwrap();
     network.enroll_analyst(2).await;
-    let session = network.connect_analyst(2, Network::build_options()).await;
+    let session = network.connect_analyst(2, Default::default()).await;
     assert!(session.certify_answer(&answer, &options).await.is_err());
 }
 

@@ -4,6 +4,7 @@ mod attributes;
 mod bench;
 mod certified;
 mod certified_faults;
+mod certifiers;
 mod cluster;
 mod deployment;
 mod differential;

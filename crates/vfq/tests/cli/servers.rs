@@ -1,4 +1,4 @@
-//! What the three servers share: monitoring endpoints, logs, shutdown and safe addresses.
+//! What the servers share: monitoring endpoints, logs, shutdown and safe addresses.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -20,7 +20,7 @@ fn fetch_endpoint(cluster: &TestCluster, name: &str, path: &str) -> (u16, String
 
 #[test]
 fn server_that_cannot_read_its_disk_exits_with_a_code_that_is_retried() {
-    for role in ["registry", "coordinator", "owner"] {
+    for role in ["registry", "coordinator", "certifier", "owner"] {
         // Reading the speed of the loopback device fails with EINVAL.
         for (path, expected) in [("/sys/class/net/lo/speed", 1), ("/missing.toml", 2)] {
             let output = run_vfq([role, "run", "--config", path]);
@@ -73,9 +73,12 @@ fn logs_json_and_exits_successfully_on_sigterm() {
     let cluster = TestCluster::start("--owners 1 --registry-nodes 1");
     cluster.run_cluster_command("add-owner clinic").assert_success();
     cluster.run_cluster_command("down").assert_success();
-    for (role, name) in
-        [("registry", "registry-0"), ("coordinator", "coordinator-0"), ("owner", "clinic")]
-    {
+    for (role, name) in [
+        ("registry", "registry-0"),
+        ("coordinator", "coordinator-0"),
+        ("certifier", "certifier-0"),
+        ("owner", "clinic"),
+    ] {
         let mut command = Command::new(env!("CARGO_BIN_EXE_vfq"));
         command.args([role, "run", "--config", &cluster.get_path(&format!("{name}.toml"))]);
         let mut server =

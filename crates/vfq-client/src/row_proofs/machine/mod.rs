@@ -190,15 +190,6 @@ impl ProofMachine {
         std::mem::take(&mut self.failures)
     }
 
-    /// Iterates over the tasks without a proof whose owners have been connected, each with the last
-    /// time at which that was known.
-    pub fn list_unproved_tasks(&self, now: Instant) -> impl Iterator<Item = (TaskKey, Instant)> {
-        let pending =
-            self.tasks.iter().filter_map(|(&key, task)| Some((key, task.last_online_time?)));
-        let failed = self.failures.iter().filter(|(_, failure)| !failure.is_disconnection());
-        pending.chain(failed.map(move |(&key, _)| (key, now)))
-    }
-
     /// Applies `change` to a pending task, and then the rules.
     fn update_task(&mut self, now: Instant, key: TaskKey, change: impl FnOnce(&mut Task)) {
         if self.poll_timeout().is_some_and(|(time, _)| time + MAX_TIMER_LAG < now) {

@@ -31,8 +31,6 @@ pub(super) struct Task {
     is_awaited: bool,
     /// Whether the owner has gone offline once after it had accepted the task.
     was_dropped: bool,
-    /// When a reply last showed that the owner was connected.
-    pub last_online_time: Option<Instant>,
     pub timer: Option<(Instant, ProofTimer)>,
 }
 
@@ -92,7 +90,6 @@ impl Task {
             timeout: BASE_PROOF_TIMEOUT + cost * COST_TOLERANCE,
             is_awaited: priority != Priority::Background,
             was_dropped: false,
-            last_online_time: None,
             timer: None,
         }
     }
@@ -107,15 +104,13 @@ impl Task {
     }
 
     pub fn record_outcome(&mut self, now: Instant, rank: usize, outcome: &RowProofOutcome) {
-        use RowProofOutcome::{Accepted, Backlogged, Busy, Missing, Proof, Unconfirmed};
+        use RowProofOutcome::{Accepted, Backlogged, Missing, Proof, Unconfirmed};
         let Attempt::Sent { request_id, is_accepted } = self.relays[rank].attempt else { return };
         let is_offline = matches!(outcome, Missing(Offline) | Unconfirmed(Offline));
         if is_offline && is_accepted && !std::mem::replace(&mut self.was_dropped, true) {
             for relay in &mut self.relays {
                 relay.reconnect_end = relay.reconnect_end.max(now + RESUBSCRIBE_TIMEOUT);
             }
-        } else if !is_offline && !matches!(outcome, Busy | Backlogged) {
-            self.last_online_time = Some(now);
         }
         let relay = &mut self.relays[rank];
         relay.attempt = match *outcome {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use vfq_client::{
     ANSWER_FORMAT, Answer, AnswerStats, Assurance, ErrorKind, MAX_CHECKPOINT_AGE, PROVE_ALL,
-    PROVE_NONE, QueryOptions, SavedAnswer, SessionOptions, verify_answer_file,
+    PROVE_NONE, QueryOptions, SavedAnswer, verify_answer_file,
 };
 use vfq_core::base_schema::{DAYS_SUPPLY, DIAGNOSIS_CODE, build_base_schema};
 use vfq_core::ids::{AttributeId, OwnerId};

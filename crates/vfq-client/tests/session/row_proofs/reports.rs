@@ -1,9 +1,9 @@
-//! The fraud reports, challenges and random checks that follow from row proofs.
+//! The exclusions and fraud reports that follow from row proofs.
 
 use super::*;
 
 #[tokio::test]
-async fn owner_without_a_row_proof_is_excluded_and_challenged_unless_it_is_offline() {
+async fn owner_without_a_row_proof_is_excluded() {
     use MissingReason::{InvalidScan, Offline, RateLimit, Stalled, TooLarge};
     for reason in [Stalled, TooLarge, InvalidScan, RateLimit, Offline] {
         let network = MockNetwork::start();
@@ -13,7 +13,6 @@ async fn owner_without_a_row_proof_is_excluded_and_challenged_unless_it_is_offli
         let options = QueryOptions { min_coverage: 0.1, ..require_share(SHARE) };
         let answer = session.query(&sql, &options).await.unwrap();
         assert_eq!(list_exclusions(&answer), ["1 no_row_proof"], "{reason:?}");
-        assert_eq!(network.lock().challenge_count > 0, reason != Offline, "{reason:?}");
     }
 }
 
@@ -47,61 +46,17 @@ async fn next_session_submits_a_fraud_proof_that_has_no_receipt() {
 }
 
 #[tokio::test]
-async fn first_query_of_a_process_makes_the_random_check_that_is_due() {
-    let network = MockNetwork::start().with_session_file();
-    for owner in 0..OWNER_COUNT {
-        let rows = alter_rows(ROW_COUNT, DIAGNOSIS_CODE, "A00.0".into(), 1);
-        network.lock().owners[owner as usize].false_rows = Some(rows);
-        network.lock().set_rows(owner, ROW_COUNT);
-    }
-    let options = SessionOptions { check_interval: Some(Duration::ZERO), ..Default::default() };
-    let earlier = network.connect_with(options).await.unwrap();
-    earlier.query(COUNT_ALL, &require_share(SHARE)).await.unwrap();
-
-    let options =
-        SessionOptions { check_interval: Some(Duration::from_secs(3600)), ..Default::default() };
-    let mut exclusion_counts = Vec::new();
-    for _ in 0..2 {
-        let session = network.connect_with(options.clone()).await.unwrap();
-        let answer = session.query(COUNT_CHOLERA, &require_share(SHARE)).await.unwrap();
-        exclusion_counts.push(answer.excluded().len());
-    }
-    let suspended_count = (0..OWNER_COUNT).filter(|&owner| is_suspended(&network, owner)).count();
-    // On a slow machine, the check can end in a challenge instead.
-    if network.lock().challenge_count == 0 {
-        assert_eq!((exclusion_counts, suspended_count), (vec![1, 1], 1));
-    }
-}
-
-#[tokio::test]
-async fn random_check_challenges_no_owner_that_its_request_has_not_reached() {
-    let network = MockNetwork::start().with_session_file();
-    for owner in 0..OWNER_COUNT {
-        network.lock().set_rows(owner, ROW_COUNT);
-        // Coordinators reply so while they wait for an owner to reconnect.
-        network.lock().owners[owner as usize].row_proof_outcome = Some(RowProofOutcome::Busy);
-    }
-    // The first session makes the check of the second one due.
-    for (interval_s, sql) in
-        [(0, format!("{COUNT_ALL} WHERE owner_id > 99")), (3600, COUNT_CHOLERA.into())]
-    {
-        let check_interval = Some(Duration::from_secs(interval_s));
-        let session = network.connect_with(SessionOptions { check_interval, ..Default::default() });
-        session.await.unwrap().query(&sql, &require_share(SHARE)).await.unwrap();
-    }
-    assert_eq!(network.lock().challenge_count, 0);
-}
-
-#[tokio::test]
-async fn check_challenges_an_offline_owner_only_the_second_time() {
+async fn check_tells_a_withheld_proof_from_an_offline_owner() {
     let network = MockNetwork::start();
     let session = network.connect().await;
     let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
     let claims = session.fetch_claims(&answer.to_committed().list_logged_cells(OwnerId(1))).await;
-    network.lock().owners[1].is_offline = true;
-    for expected in [false, true] {
-        session.check_claims(&answer.summary().state, &claims, &mut AnswerStats::default()).await;
-        assert_eq!(network.lock().challenge_count > 0, expected);
+    for (reason, expected) in
+        [(MissingReason::Stalled, "Withheld"), (MissingReason::Offline, "Unreachable")]
+    {
+        network.lock().owners[1].row_proof_outcome = Some(RowProofOutcome::Missing(reason));
+        let (state, stats) = (&answer.summary().state, &mut AnswerStats::default());
+        assert_eq!(format!("{:?}", session.check_claims(state, &claims, stats).await), expected);
     }
 }
 

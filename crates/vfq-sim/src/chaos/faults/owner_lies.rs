@@ -49,7 +49,6 @@ pub fn withhold_row_proofs(injector: &mut Injector) -> Result<Impact> {
     hold_behavior(injector, host, owners[0], OwnerBehavior::WithholdRowProofs, |injector| {
         expect_exclusion(injector, owners[0], &[format!("{sql} AND {NARROW_CONDITION}"), sql])
     })?;
-    // The owner returns to the challenges that it has ignored only when it starts.
     let start_ms = read_unix_time_ms();
     injector.restart_processes(&[host], |_| Ok(()))?;
     injector.recorder.append_event(&Event::Fault(FaultRecord {

@@ -1,59 +1,25 @@
-//! The admission rules for fraud reports, challenges and their answers.
+//! The admission rules for the challenges of format versions 2 and 3, and for their answers.
 
 use bytes::Bytes;
-use vfq_core::entry::{ChallengeAnswer, ChallengeRequest, EvidenceSubject};
-use vfq_core::ids::ViewId;
+use vfq_core::entry::{ChallengeAnswer, ChallengeRequest};
 use vfq_core::keys::PublicKey;
-use vfq_core::root::OwnerRoot;
 use vfq_core::state::{
-    CONCURRENT_CHALLENGE_COUNT, Challenge, ChallengeStatus, Challenges, OwnerRecord, RegistryState,
-    Suspension,
+    CONCURRENT_CHALLENGE_COUNT, Challenge, ChallengeStatus, Challenges, OwnerRecord,
 };
 
-use crate::error::{check_limit, check_sequence};
-use crate::legacy::view_rules::require_view;
-use crate::owner_rules::{authorize_owner, check_not_suspended};
+use crate::error::check_limit;
+use crate::owner_rules::authorize_owner;
 use crate::{Admission, REQUEST_LIFETIME_MS, Rejection, Replica};
 
 /// The most challenges of one challenger in a minute. Large ones count as several.
-pub const CHALLENGES_PER_MINUTE: u32 = 8;
+pub(crate) const CHALLENGES_PER_MINUTE: u32 = 8;
 /// The size that every challenge counts as, at least.
 const MIN_CHARGED_BYTES: u64 = 4_096;
 const QUOTA_BYTES: u64 = CHALLENGES_PER_MINUTE as u64 * MIN_CHARGED_BYTES;
 /// The largest task. It holds the scan of a statement with 20,000 codes.
 const MAX_TASK_BYTES: u64 = 512 << 10;
 
-/// The time for which a root can be challenged although a compaction has replaced its segments.
-const COMPACTED_ROOT_LIFETIME_MS: u64 = 86_400_000;
-
-/// Fails if the owner may have erased rows of `root`, which was current at `timestamp_ms`. An owner
-/// erases rows only two days after their compaction.
-pub(crate) fn check_challenged_root(
-    state: &RegistryState,
-    root: &OwnerRoot,
-    timestamp_ms: u64,
-) -> Result<(), Rejection> {
-    let current = state.get_owner(root.owner).and_then(OwnerRecord::current_root);
-    if current.is_none_or(|current| current.counters.purged_count <= root.counters.purged_count) {
-        return Ok(());
-    }
-    let age_ms = state.catalog().timestamp_ms().abs_diff(timestamp_ms);
-    check_limit("the age in ms of a claim on a compacted root", age_ms, COMPACTED_ROOT_LIFETIME_MS)
-}
-
 impl Replica {
-    pub(crate) fn suspend_owner(
-        &mut self,
-        subject: &EvidenceSubject<impl AsRef<[ViewId]>>,
-    ) -> Result<(), Rejection> {
-        let mut record = self.check_subject(subject)?.clone();
-        let (entry_index, reset_count) = (self.tree_size(), record.reset_count);
-        record.suspensions.push(Suspension { entry_index, reset_count });
-        record.challenges = Challenges::None;
-        self.state.set_owner(record);
-        Ok(())
-    }
-
     /// The time of a challenge starts once at most one earlier deadline lies ahead. So an owner that
     /// answers two at a time, in order, meets every deadline, however many analysts challenge it.
     pub(crate) fn challenge_owner(
@@ -61,6 +27,9 @@ impl Replica {
         challenger: PublicKey,
         request: &ChallengeRequest,
     ) -> Result<(), Rejection> {
+        if self.has_result_blocks() {
+            return Err(Rejection::Malformed("format version 4 has no challenges".into()));
+        }
         let (record, clock_ms) = (self.check_subject(&request.subject)?, self.catalog().clock_ms());
         authorize_owner(record, &request.owner_key)?;
         let charged_bytes = MIN_CHARGED_BYTES.max(request.encrypted_task.len() as u64);
@@ -116,6 +85,9 @@ impl Replica {
 
     /// Marks the challenges past their deadline as overdue, and removes the expired answered ones.
     pub(crate) fn expire_challenges(&mut self) {
+        if self.has_result_blocks() {
+            return;
+        }
         let clock_ms = self.catalog().clock_ms();
         let update_challenge = |challenge: &Challenge| match challenge.status {
             ChallengeStatus::Pending if clock_ms > challenge.deadline_ms => {
@@ -136,30 +108,6 @@ impl Replica {
                 self.state.set_owner(OwnerRecord { challenges, ..record.clone() });
             }
         }
-    }
-
-    fn check_subject(
-        &self,
-        subject: &EvidenceSubject<impl AsRef<[ViewId]>>,
-    ) -> Result<&OwnerRecord, Rejection> {
-        let record = self.require_owner(subject.owner)?;
-        check_not_suspended(record)?;
-        check_sequence("reset_count", subject.reset_count.into(), record.reset_count.into())?;
-        // Whoever obtains a replaced key of the owner could sign any result.
-        if let Some(key) = &subject.signing_key {
-            authorize_owner(record, key)?;
-        }
-        // Whoever obtains replaced registry keys could sign a state with a root that was never logged.
-        let key_set_sequence = self.catalog().key_set().body.sequence;
-        check_sequence(
-            "key_set_sequence",
-            subject.key_set_sequence.into(),
-            key_set_sequence.into(),
-        )?;
-        for &id in subject.views.as_ref() {
-            require_view(self.catalog(), id)?;
-        }
-        Ok(record)
     }
 
     fn check_challenge_quota(&self, challenger: PublicKey) -> Result<(), Rejection> {

@@ -1,0 +1,32 @@
+# Certifiers
+
+## The problem
+
+Owners, certifiers and the registry must agree on what each certificate proves, although owners do not follow the log, coordinators can lose or alter
+what they send, and any certifier can lose its disk. The [manual](../docs/certifiers.md) has the result.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Whose period? | One log range for all owners, from the registry clock. An attestation is then a range and a set of owners | A range for each owner. It spreads the load, but needs a position for each owner and certifier in the state. The price of one range is a burst: certifiers need about twice the mean cores to finish within five minutes (estimated) |
+| By round or by entry? | By round. A period closes up to 10 s late | By entry index. The roots at a round just before the boundary would need the previous period's log |
+| What does the owner prove? | Exactly one certifier's listing. Equal listings share a proof | The union of all listings, with an upload of digests and missing replies. One dishonest certifier could then inflate the statement that the honest ones wait for |
+| When does a certifier verify replies? | At the close, from files of raw records. A restart, a wiped disk and normal operation share that code, and an open period costs only appends | On arrival. It saves the time of the close, and needs a second path for recovery |
+| Who proves old attestations? | Registry nodes, from the archive, with an index in the ledger | Coordinators or certifiers, which lose their part of the log at a restart or with a disk |
+| Where is the ledger? | Outside the state root, under the admission digest | In owners' records. Each would be sent to every session twice a period |
+| How are uncovered results sampled? | In the listing, by the log's root at the close. A missing proof makes the owner overdue | As `vfq audit` does, through a session. Without challenges, a liar would just withhold that proof. The price is that a sampled liar is overdue after three periods instead of suspended at once |
+
+## Wrong first versions
+
+- Exceptions were plain log ranges. Above the limit they must be merged, so one coordinator's alternating junk entries would have excepted every other's. They now name the coordinator.
+- "Fewer than three attestations" made an owner overdue. With three certifiers, one could then exclude it. The rule is now a majority of its certifiers.
+- One partial upload for each owner let a coordinator restart it for ever, by replaying the signed first part. There is one for each coordinator.
+- A fallback stood down at any three attestations, so one that excepts everything would have blocked every answer. It now needs three equal ones.
+- A coordinator could have sent an entry to one certifier after the others had asked for it, and so made owners prove several listings. A certifier now ends a period's feed before it answers peers.
+  A coordinator that colludes with a certifier can still do this.
+
+## Challenges
+
+They were the only penalty for a withheld row proof. A false covered result now makes its owner overdue without any, and samples reach the rest.
+Their removal ended three known issues. In a network without certifiers, an owner that withholds proofs is only excluded from each answer that needs one, and reported by `vfq audit`.
