@@ -80,11 +80,13 @@ impl Session {
             return Finding::InvalidClaims(invalid_count);
         }
         let requested = Vec::from_iter(claims.iter().map(|&(claim, _)| claim));
-        let mut fetched =
-            self.fetch_claim_proofs(state, requested.chunks(claims.len()), stats).await;
-        if fetched.proofs.is_empty() && claims.len() > 1 {
-            // The owner's limits may allow each claim's proof, but not one of all.
-            fetched = self.fetch_claim_proofs(state, requested.chunks(1), stats).await;
+        let groups = requested.chunks(claims.len());
+        let mut fetched = self.fetch_claim_proofs(state, groups, Priority::Background, stats).await;
+        if fetched.proofs.is_empty() {
+            // Only this priority has a deadline that excludes the time in the owner's queue. The
+            // owner's limits may also allow each claim's proof, but not one of all.
+            fetched =
+                self.fetch_claim_proofs(state, requested.chunks(1), Priority::Save, stats).await;
         }
         let proofs = &fetched.proofs;
         let find_fraud = |proof| find_fraud(state, claims, proof);
@@ -101,10 +103,7 @@ impl Session {
                 Finding::Proved
             };
         }
-        // Coordinators can take longer to notice a failed link than the owner has for its proof.
-        let is_withheld = fetched.is_withheld()
-            && self.fetch_claim_proofs(state, requested.chunks(1), stats).await.is_withheld();
-        if is_withheld { Finding::Withheld } else { Finding::Unreachable }
+        if fetched.is_withheld() { Finding::Withheld } else { Finding::Unreachable }
     }
 
     /// Reports `proof`, which is valid in `state`, and returns it as a finding. If that fails, the
@@ -124,14 +123,14 @@ impl Session {
         &self,
         state: &VerifiedState,
         groups: std::slice::Chunks<'_, &Claim>,
+        priority: Priority,
         stats: &mut AnswerStats,
     ) -> FetchedProofs {
         let missing = groups.map(|claims| {
             let scans: Arc<[RowScan]> = claims.iter().map(|claim| claim.scan().clone()).collect();
             MissingProofs { scans, owners: vec![claims[0].owner()] }
         });
-        let mut fetch =
-            ProofFetch::new(self, state, &Vec::from_iter(missing), Priority::Background);
+        let mut fetch = ProofFetch::new(self, state, &Vec::from_iter(missing), priority);
         fetch.run(stats, drop, |_| ()).await
     }
 

@@ -23,7 +23,7 @@ fn certifiers_that_are_enrolled_later_certify_the_owners_without_a_waiver() {
         TestCluster::start("--owners 3 --registry-nodes 1 --certifiers 0 --period 2 --no-audit");
     cluster.query_rows(SQL);
     let waive_command = "steward waive-period --config DIR/steward.toml 2 --indefinitely";
-    cluster.run_command(waive_command).assert_failure(1, "the network has no certifiers");
+    cluster.run_command(waive_command).assert_failure(2, "the network has no certifiers");
 
     let (mut ports, names) = (PortAllocator::default(), ["a", "b", "c"]);
     let metrics_ports = names.map(|name| {
