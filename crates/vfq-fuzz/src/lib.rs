@@ -9,6 +9,7 @@ mod fixture;
 mod lane_replies;
 mod legacy;
 mod messages;
+mod patients;
 mod pins;
 mod registry;
 mod rounds;
@@ -43,6 +44,8 @@ pub const TARGETS: &[Target] = &[
     legacy::LEGACY_ANSWER,
     legacy::LEGACY_FRAUD_PROOF,
     row_scans::ROW_SCAN,
+    patients::PATIENT_SCAN,
+    patients::PATIENT_PROOF,
     rounds::ROUND_RESULTS,
     answers::SAVED_ANSWER,
     answers::LOGGED_ANSWER,

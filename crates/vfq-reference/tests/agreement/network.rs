@@ -307,6 +307,7 @@ pub fn generate_rows(schema: &[Attribute], owner: OwnerId, seed: u64) -> RowBatc
                 ("dispense_amount", _) => {
                     (random.random_range(-50..900) << random.random_range(0..12)).into()
                 }
+                ("patient_id", _) => (random.random_range(1..60) << 40).into(),
                 ("days_supply", _) => random.random_range(-3..40).into(),
                 (_, Domain::Enumerated(texts)) => {
                     Value::Text(texts.choose(&mut random).unwrap().clone())

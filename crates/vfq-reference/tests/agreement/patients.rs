@@ -4,17 +4,17 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_core::hash::Hash;
-use vfq_core::ids::{AttributeId, OwnerId};
+use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::{CellCodec, Cells, RowScan};
 use vfq_core::schema::{Attribute, PATIENT_KEY_NAME, ValueType};
 use vfq_reference::steps;
+use vfq_replica::testing::TestRegistry;
 use vfq_row_proof::*;
 use vfq_rows::testing::sample_patient_scan;
-use vfq_rows::{Column, NULL_INTEGER};
 
-use crate::mutate_byte;
-use crate::network::{NETWORK, generate_rows};
+use crate::network::{NETWORK, Network, OWNER_COUNT, generate_rows};
 use crate::valid_answers::plan_statements;
+use crate::{compare_verifiers, mutate_byte};
 
 /// Returns whether both verifiers accept `claim`, and panics if they disagree.
 fn compare_on_claim(schema: &[Attribute], claim: ScanClaim, seed: u64) -> bool {
@@ -31,10 +31,7 @@ fn compare_on_claim(schema: &[Attribute], claim: ScanClaim, seed: u64) -> bool {
 fn check_seed(schema: &[Attribute], ordinary_scans: &[RowScan], seed: u64) {
     let (random, network) =
         (&mut ChaCha8Rng::seed_from_u64(seed), NETWORK.registry.state().network());
-    let (owner, mut rows) = (OwnerId(1), generate_rows(schema, OwnerId(1), seed));
-    let keys = (0..rows.row_count).map(|_| [NULL_INTEGER, random.random_range(1..60) << 40]);
-    let keys = Vec::from_iter(keys.enumerate().map(|(row, keys)| keys[usize::from(row % 9 > 0)]));
-    rows.columns.insert(AttributeId(schema.len() as u32 - 2), Column::Integers(keys));
+    let (owner, rows) = (OwnerId(1), generate_rows(schema, OwnerId(1), seed));
     let (key, retracted_count) = (BlindingKey::derive(&[7; 32], network, owner), 40 * (seed % 2));
     let seal_rows = |list, row_count| {
         let location = SegmentLocation { list, ..(0..row_count).into() };
@@ -98,4 +95,27 @@ fn patient_proofs_get_equal_outcomes() {
             });
         }
     });
+}
+
+/// Owner 2 has pending retractions, and owner 9 has no patient key.
+#[test]
+fn saved_answers_of_patient_statements_give_equal_results() {
+    let mut network = Network { registry: TestRegistry::new(OWNER_COUNT), ..NETWORK.clone() };
+    for owner in [1, 2].map(OwnerId) {
+        let key = Attribute::new(PATIENT_KEY_NAME, ValueType::PatientKey);
+        network.registry.announce_attribute(owner, key).unwrap();
+    }
+    [1, 2, 9].into_iter().for_each(|owner| network.publish_root(OwnerId(owner)));
+    let statements = [
+        "SELECT sex, COUNT(*), COUNT(DISTINCT patient_id) FROM records WHERE owner_id IN (1, 2, 9) GROUP BY 1",
+        "SELECT drugs, COUNT(*) FROM (SELECT patient_id, COUNT(DISTINCT drug_code) AS drugs FROM records \
+         WHERE patient_id IS NOT NULL GROUP BY 1 HAVING COUNT(*) >= 2) AS patients GROUP BY 1",
+    ];
+    let saved =
+        network.collect_answer(statements.map(|sql| network.plan_statement(sql)).into(), &[1, 2]);
+    for result in compare_verifiers(&saved, "patients").unwrap().statements {
+        assert_eq!(result.included, [1, 2].map(OwnerId));
+        assert!(result.excluded.contains(&(OwnerId(9), "missing_attribute".into())));
+        assert!(result.table.rows.len() > 1);
+    }
 }

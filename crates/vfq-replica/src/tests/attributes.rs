@@ -100,3 +100,35 @@ fn announcement_copies_no_category_values_of_a_cloned_state() {
     assert!(!list_addresses(&original).is_empty());
     assert_eq!(list_addresses(registry.state()), list_addresses(&original));
 }
+
+#[test]
+fn patient_key_needs_format_4_and_a_free_name_and_is_never_retired() {
+    use vfq_core::format_version::FormatVersion;
+    use vfq_core::schema::{PATIENT_KEY_NAME, ValueType, find_patient_key};
+
+    let key = Attribute::new(PATIENT_KEY_NAME, ValueType::PatientKey);
+    let mut registry = crate::testing::TestRegistry::with_format_version(1, FormatVersion::V3);
+    let find_key = |registry: &crate::testing::TestRegistry| {
+        find_patient_key(registry.state().catalog().attributes())
+    };
+    assert!(matches!(
+        registry.announce_attribute(OWNER, key.clone()),
+        Err(Rejection::Malformed(_))
+    ));
+    registry.announce_attribute(OWNER, build_attribute(PATIENT_KEY_NAME, 9)).unwrap();
+    let ordinary_id =
+        find_attribute(registry.state().catalog().attributes(), PATIENT_KEY_NAME).unwrap();
+    let steward = derive_key("steward", 0);
+    registry.submit_action(Action::Upgrade(FormatVersion::V4), &steward).unwrap();
+    let result = registry.announce_attribute(OWNER, key.clone());
+    assert!(
+        matches!(result, Err(Rejection::AttributeConflict { .. })) && find_key(&registry).is_none()
+    );
+
+    registry.submit_action(Action::RetireAttributes([ordinary_id].into()), &steward).unwrap();
+    let misnamed = Attribute::new("person", ValueType::PatientKey);
+    assert!(matches!(registry.announce_attribute(OWNER, misnamed), Err(Rejection::Malformed(_))));
+    registry.announce_attribute(OWNER, key).unwrap();
+    let retirement = Action::RetireAttributes([find_key(&registry).unwrap()].into());
+    assert!(matches!(registry.submit_action(retirement, &steward), Err(Rejection::Malformed(_))));
+}

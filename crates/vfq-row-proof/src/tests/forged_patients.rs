@@ -195,6 +195,24 @@ fn rejects_a_limb_outside_its_range() {
     });
 }
 
+/// So many conditions leave a part of the patient table at most 16 of its 20 chunks. One patient's
+/// exclusion is hidden in a second row, which is the last of the first part.
+#[test]
+fn rejects_a_patient_that_is_repeated_in_another_part() {
+    let rows = Vec::from_iter((1..=4_200).map(|patient| (patient, "A", 0, "F", 0)));
+    let owner = Owner::load(&build_patient_schema(), &build_batch(&rows));
+    let mut patients = build_cohort("A", PatientAggregate::Count, 1);
+    patients.cohort = Predicate::And(vec![patients.cohort.complement(); 1_700]);
+    let scan = count_patients(Predicate::TRUE, patients);
+    owner.assert_proves(&build_batch(&rows), std::slice::from_ref(&scan));
+    assert_forgery_fails(&owner, &rows, &scan, |secret| {
+        if let Secret::Subqueries(PatientWitness { patients, .. }) = secret {
+            let values = std::mem::replace(&mut patients[2_559].values, vec![0]);
+            patients.insert(2_559, PatientValues { patient: 2_560, row_count: 0, values });
+        }
+    });
+}
+
 #[test]
 fn rejects_false_membership_and_false_groups_of_patients() {
     let patients = build_cohort("A", PatientAggregate::Count, 2);

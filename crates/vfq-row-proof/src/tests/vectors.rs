@@ -156,3 +156,25 @@ fn compare_commitments() {
         assert_eq!(commit_scalars(scalars.iter().copied().enumerate()), commit(&scalars));
     }
 }
+
+/// The root also has a row that it has retracted, so `rows` are only the live ones.
+#[test]
+fn patient_fixture_verifies() {
+    type Proved = (RowScan, Cells, Vec<u8>);
+    let bytes = fs::read(get_fixture_path("patient-proof.bin")).unwrap();
+    let (schema, rows, context, proofs): (Vec<Attribute>, RowBatch, _, [Proved; 2]) =
+        decode(&bytes).unwrap();
+    let all_rows = RowBatch::concatenate(vec![rows.clone(), rows.slice(0..1)]);
+    assert_eq!(
+        Owner::load(&schema, &all_rows).retract_rows(&rows.slice(0..1)).get_context(),
+        context
+    );
+    for (scan, cells, proof) in proofs {
+        let mut expected = Cells::new();
+        rows.add_to_cells(&scan, &mut expected);
+        assert!(cells == expected && !cells.is_empty());
+        let claim =
+            ScanClaim { context, scans: &[scan], scan_roots: &[], cells: &[cells], proof: &proof };
+        assert_eq!(verify_scans(&schema, &claim), Ok(()));
+    }
+}

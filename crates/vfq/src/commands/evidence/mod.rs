@@ -12,6 +12,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::row_scan::{Cells, Partition, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
+use vfq_core::schema::ValueType;
 use vfq_core::state::Catalog;
 use vfq_core::sync::{StateUpdate, SyncScope};
 use vfq_core::value::{Value, format_decimal};
@@ -115,7 +116,9 @@ impl Finding<'_> {
         let filters = filter_columns
             .map(|id| format!("a condition on {}", catalog.attributes()[id.index()].name));
         let other_source = if *has_row_proof { "its row proof" } else { "another of its results" };
-        let rows = describe_rows(groups.chain(filters));
+        let has_cohort = scan.list_filters().count() > 1;
+        let rows =
+            describe_rows(groups.chain(filters).chain(has_cohort.then(|| "a cohort".into())));
         format!(
             "for {rows}, {source} at version {version} ({claimed}) contradicts {other_source} ({other})"
         )
@@ -150,6 +153,9 @@ fn describe_group(catalog: &Catalog, group: &RowGrouping, key: &Value) -> String
 fn describe_total(catalog: &Catalog, measures: &[AttributeId], total: &Aggregate) -> String {
     let sums = measures.iter().zip(&total.measures).map(|(id, measure)| {
         let attribute = &catalog.attributes()[id.index()];
+        if attribute.value_type == ValueType::PatientKey {
+            return format!(", {} patients", measure.non_null_count);
+        }
         let sum = format_decimal(measure.sum, attribute.value_type.numeric_scale().unwrap_or(0));
         format!(", {} sum {sum} of {} values", attribute.name, measure.non_null_count)
     });
