@@ -1,5 +1,5 @@
 //! Estimates what a scan adds to the cost of a certificate, and divides a period's capacity among
-//! analysts. `journal/certificate-admission.md` compares the rates with measurements.
+//! analysts. `journal/certificates-at-the-owner.md` compares the rates with measurements.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
@@ -35,7 +35,7 @@ const PIECE_NS: u64 = 50_000;
 const RESULT_BYTE_NS: u64 = 180;
 /// Counts of the population need no rows, until thousands of sets of ages exceed the prover's memory.
 /// Then a row costs this many times [`ROW_NS`], and the owner's own budget sees none of them.
-const POPULATION_ROW_FACTOR: u64 = 3;
+const POPULATION_ROW_FACTOR: u64 = 4;
 /// The prover keeps a table for each distinct set of ages, which counts as this many pieces.
 const AGE_SET_PIECE_COUNT: u64 = 16;
 

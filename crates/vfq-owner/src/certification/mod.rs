@@ -34,8 +34,10 @@ use crate::workers::Queue;
 
 /// The shortest time between two polls of one certifier is this fraction of a period,
 const POLLS_PER_PERIOD: u32 = 60;
-/// and at least this.
+/// at least this,
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// and so long that all owners together poll a certifier at most this often.
+const MAX_NETWORK_POLLS_PER_SECOND: u32 = 1_024;
 /// The most time from the end of a period until its last round closes, with some slack.
 const CLOSING_TIME: Duration = Duration::from_secs(15);
 /// However short the period, an unproved reply stays in the journal for this time.
@@ -65,6 +67,8 @@ enum CertificationError {
 struct Settings {
     certifiers: Vec<(MemberId, PublicKey)>,
     period: Duration,
+    /// Rounded up to a power of two, since each change restarts the tasks.
+    owner_count: u32,
 }
 
 /// Certifies periods until the owner stops.
@@ -101,11 +105,17 @@ impl Settings {
             .filter(|certifier| catalog.has_certification() && selected.contains(&certifier.member))
             .map(|certifier| (certifier.member, certifier.public_key));
         let period = Duration::from_millis(catalog.limits().period_ms.max(1));
-        Self { certifiers: certifiers.collect(), period }
+        Self {
+            certifiers: certifiers.collect(),
+            period,
+            owner_count: state.owner_count().next_power_of_two(),
+        }
     }
 
     fn get_min_poll_interval(&self) -> Duration {
-        (self.period / POLLS_PER_PERIOD).max(MIN_POLL_INTERVAL)
+        let network_interval =
+            Duration::from_secs(self.owner_count.into()) / MAX_NETWORK_POLLS_PER_SECOND;
+        (self.period / POLLS_PER_PERIOD).max(MIN_POLL_INTERVAL).max(network_interval)
     }
 
     /// Polls are frequent while a period closes, and then back off. A wrong wall clock only delays

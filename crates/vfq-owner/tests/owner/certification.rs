@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -26,6 +27,7 @@ use vfq_replica::testing::{build_versioned_genesis, derive_key};
 use vfq_row_proof::list_appended_segments;
 
 use crate::coordinator::ANALYST;
+use crate::erasure::publish_row;
 use crate::harness::*;
 use crate::restore::{add_column, announce_integer};
 use crate::retractions::start_model;
@@ -250,7 +252,7 @@ async fn certifies_across_merges_attributes_retractions_compaction_and_a_new_key
     certified.run_round(&group_by(&[attribute])).await;
     model.load(&owner, generate_batch(30), [3, 20_001]).await.unwrap();
     certified.run_round(&group_by(&[AGE])).await;
-    certified.network.jump_clock(std::time::Duration::from_hours(30 * 24));
+    certified.network.jump_clock(Duration::from_hours(30 * 24));
     certified.network.wait_for_compaction().await;
     model.load(&owner, generate_batch(40), []).await.unwrap();
     certified.run_round(&group_by(&[AGE, SEX])).await;
@@ -320,4 +322,25 @@ async fn withholds_a_result_that_it_cannot_certify_within_a_period() {
         network.request_cells(network.get_root().version).await,
         Err(MissingReason::RateLimit)
     );
+}
+
+#[tokio::test]
+async fn erasure_waits_until_the_last_results_are_attested_or_overdue() {
+    let network = CertifiedNetwork::start(600_000).network;
+    let (owner, mut model) = start_model(&network, 500).await;
+    model.retract(&owner, [3]).await.unwrap();
+    network.pass_time(&owner, Duration::from_hours(30 * 24)).await;
+    network.wait_for_recorded_compaction().await;
+    for interval in [Duration::from_hours(3 * 24), Duration::from_mins(45)] {
+        network.pass_time(&owner, interval).await;
+        publish_row(&owner, &mut model).await;
+        assert_eq!(network.count_erased(), 0);
+    }
+    await_with_timeout(async {
+        while network.count_erased() == 0 {
+            network.pass_time(&owner, Duration::from_mins(6)).await;
+            sleep_between_polls().await;
+        }
+    })
+    .await;
 }
