@@ -4,11 +4,10 @@ import json
 
 import psycopg
 import pytest
+import vfq
 from console_page import download_file, run_query
 from harness import TIMEOUT_SECONDS, Cluster, start_proxy
 from playwright.sync_api import expect
-
-import vfq
 
 LIAR_ID = 1
 FALSE_SQL = "SELECT COUNT(*) FROM records WHERE diagnosis_code = 'A00.0'"

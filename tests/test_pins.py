@@ -2,12 +2,11 @@
 
 import psycopg
 import pytest
+import vfq
 from console_page import run_query
 from harness import CLINIC_ID, OFFLINE_ID, VFQ, run_program
 from playwright.sync_api import expect
 from psycopg.rows import dict_row
-
-import vfq
 
 PIN = "Study-1"
 SQL = f"SELECT COUNT(*) FROM records WHERE owner_id <> {OFFLINE_ID}"

@@ -134,7 +134,8 @@ async function waitForCertified(outcome, query) {
   const certified = await runRequest("Waiting for the certifiers", (signal, onProgress) =>
     finalizeAnswer(outcome, settings, signal, onProgress),
   );
-  if (certified.error) return showError({ ...certified.error, title: "The answer is not Certified" });
+  if (certified.error)
+    return showError({ ...certified.error, title: "The answer is not Certified" });
   await showOutcome(certified, query);
 }
 

@@ -77,7 +77,9 @@ export function showPins(pins) {
   const labels = new Map([["", "current"]]);
   if (selected) labels.set(selected, `pin ${selected} (removed)`);
   for (const { name, created_at } of pins) labels.set(name, `pin ${name} (${created_at})`);
-  pin.replaceChildren(...[...labels].map(([value, text]) => createElement("option", { value }, text)));
+  pin.replaceChildren(
+    ...[...labels].map(([value, text]) => createElement("option", { value }, text)),
+  );
   pin.value = selected;
   getElement("pin-label", HTMLLabelElement).hidden = labels.size === 1;
 }

@@ -172,7 +172,7 @@ impl<'a> RowProofs<'a> {
                 let owners = missing.iter().flat_map(|missing| missing.owners.iter().copied());
                 let (start, window) = (Instant::now(), session.proof_window());
                 self.reservation = Some(window.reserve_owners(owners.collect()).await);
-                if start.elapsed() > MAX_WINDOW_DELAY {
+                if start.elapsed() > MAX_WINDOW_DELAY && state.get_pin().is_none() {
                     return Ok(Err(AnswerError::MissingRowProof(missing[0].owners[0])));
                 }
             }
@@ -194,7 +194,9 @@ impl<'a> RowProofs<'a> {
             stats.verify_cpu_time += cpu_time;
             self.verified.extend(fetched.proofs);
             let mut failures = fetched.failures;
-            if let Some(owner) = self.find_own_backlog(&failures) {
+            if let Some(owner) = self.find_own_backlog(&failures)
+                && state.get_pin().is_none()
+            {
                 self.reservation = None;
                 return Ok(Err(AnswerError::MissingRowProof(owner)));
             }

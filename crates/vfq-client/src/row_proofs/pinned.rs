@@ -25,7 +25,7 @@ impl RowProofs<'_> {
     /// Returns once the owners with `failures` can be asked again. Returns one of them if a logged
     /// event has changed the pin's owners, so that the query must start a new attempt.
     pub(super) async fn wait_for_pinned_owners(
-        &self,
+        &mut self,
         answer: &CommittedAnswer,
         missing: &[MissingProofs],
         failures: BTreeMap<TaskKey, TaskFailure>,
@@ -45,6 +45,8 @@ impl RowProofs<'_> {
             }
         }
         let Some(&(_, owner)) = failures.keys().next() else { return Ok(None) };
+        // An outage can last minutes, during which the session's other queries need these owners.
+        self.reservation = None;
         sleep(RETRY_DELAY).await;
         Ok(self.session.has_new_pin_events(answer.state()).await?.then_some(owner))
     }
