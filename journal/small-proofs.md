@@ -4,7 +4,7 @@
 
 Three fault tests failed liveness on a machine of 32 virtual cores. Each of their 12 owners must prove each of 23 queries a second, on a table
 that grows from 1,500 to over 10,000 rows in up to 48 unsorted segments. The aim was to pass on 5 cores without AVX-512, which allows about 10 ms a proof.
-**That aim was missed:** such a machine needs 20 cores.
+**That aim was missed:** such a machine needed 20 cores, until [shared proofs](shared-proofs.md).
 
 A profile of seed 3, in the test build and with AVX-512:
 

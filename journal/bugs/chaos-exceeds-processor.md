@@ -8,11 +8,11 @@
 and 4.6 s at the client: 0.51 s each, and 34 ms for each proof. The run sends over 20 queries a second, which is 10 cores before any
 fault. Queries wait up to 10 s for an outage to end, and that backlog must clear in 10 s, which needs about as much again.
 
-**Fix:** None. The check permits no refusal later than 10 s after a fault, so admission cannot pass it. Only cheaper proofs can.
+**Fix:** [Shared proofs](../shared-proofs.md). The reproduction's command now passes on five cores. The check permits no refusal later than 10 s after a fault, so admission alone could not pass it.
 
-**Tests:** `known_issue_load_of_twelve_owners_fits_five_cores` compares the estimated cost of the load with five cores.
+**Tests:** The fault tests, and those of shared proofs in `vfq-row-proof`, `vfq-owner` and `vfq-client`.
 
-**A later attempt.** On 32 shared cores, the load of the chaos tests takes 16 to 18 cores, with `abfe360` and after it. While other
+**An earlier attempt.** On 32 shared cores, the load of the chaos tests takes 16 to 18 cores, with `abfe360` and after it. While other
 programs were busy, a fifth of that time went to TLB shootdowns, and each proof started and ended a pool of threads. Reusing the pools,
 with one thread for each 15 ms of estimated cost, changed nothing on a quiet machine (349 against 347 s of CPU), so it was not kept.
 Turning off mimalloc's purging saved 7% in one run.

@@ -15,6 +15,7 @@ mod registry;
 mod rounds;
 mod row_proofs;
 mod row_scans;
+mod shared_proofs;
 mod stored_files;
 mod text;
 
@@ -50,6 +51,7 @@ pub const TARGETS: &[Target] = &[
     answers::SAVED_ANSWER,
     answers::LOGGED_ANSWER,
     row_proofs::SCAN_PROOF,
+    shared_proofs::SHARED_PROOF,
     row_proofs::TRANSITION_PROOF,
     certificates::CERTIFICATE,
     text::SQL,

@@ -88,30 +88,3 @@ fn generate_schedule(
         Some(Arrival { offset, session_index, request })
     }))
 }
-
-#[cfg(test)]
-mod tests {
-    use vfq_core::predicate::Predicate;
-    use vfq_core::row_scan::RowScan;
-    use vfq_row_proof::estimate_proving_cost_us;
-
-    /// `vfq chaos --owners 12 --rate 10` permits no refusal, and each owner proves each query of its
-    /// two schedules. The estimate is the same on every machine.
-    #[test]
-    #[should_panic(expected = "known issue: the row proofs of the load exceed five cores")]
-    fn known_issue_load_of_twelve_owners_fits_five_cores() {
-        let (owner_count, queries_per_second, row_count) = (12, 2 * 10, 1_000);
-        let scan = RowScan {
-            filter: Predicate::TRUE,
-            groups: Vec::new(),
-            measures: Vec::new(),
-            patients: None,
-        };
-        let cost_us = estimate_proving_cost_us(&[scan], row_count);
-        let core_count = (cost_us * owner_count * queries_per_second) as f64 / 1e6;
-        assert!(
-            core_count <= 5.0,
-            "known issue: the row proofs of the load exceed five cores: {core_count}"
-        );
-    }
-}
