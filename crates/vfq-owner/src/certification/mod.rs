@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use vfq_core::encoding::encode;
 use vfq_core::ids::MemberId;
@@ -27,7 +28,6 @@ pub(crate) use self::journal::{JournalItem, JournalMemory, ReplyJournal};
 use self::relay::{Route, RouteError};
 pub(crate) use self::schedule::Schedule;
 use self::schedule::{DuePeriod, Job, Quorum};
-use crate::clock::read_wall_clock_ms;
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::workers::Queue;
@@ -71,29 +71,51 @@ struct Settings {
     owner_count: u32,
 }
 
+/// The registry's clock in the latest state, which can be a minute old, and when that arrived.
+struct RegistryClock(Mutex<(u64, Instant)>);
+
 /// Certifies periods until the owner stops.
 pub async fn certify_periods(context: Arc<Context>) {
     let (mut states, journal) = (context.coordinators.watch_state(), &context.link_prover.journal);
     loop {
-        let settings = Settings::from_state(&context.coordinators.wait_for_state(|_| true).await);
+        let state = context.coordinators.wait_for_state(|_| true).await;
+        let (settings, clock) = (Settings::from_state(&state), RegistryClock::new(&state));
+        drop(state);
         let is_enabled = context.options.certifies && !settings.certifiers.is_empty();
         journal.set_enabled(is_enabled);
         context.certification.send_replace(Schedule::default());
         let run_tasks = async {
-            let poll_certifier = |&certifier| follow_certifier(&context, &settings, certifier);
+            let poll_certifier =
+                |&certifier| follow_certifier(&context, &settings, &clock, certifier);
             tokio::join!(
                 join_all(settings.certifiers.iter().map(poll_certifier)),
                 prove_listings(&context, &settings, Quorum::Majority),
                 prove_listings(&context, &settings, Quorum::Minority),
             )
         };
-        let is_changed = |state: &Option<_>| {
-            state.as_ref().is_some_and(|it| Settings::from_state(it) != settings)
+        let is_changed = |state: &Option<VerifiedOwnerState>| {
+            let state = state.as_ref().inspect(|state| clock.record_state(state));
+            state.is_some_and(|state| Settings::from_state(state) != settings)
         };
         tokio::select! {
             _ = run_tasks, if is_enabled => {}
             _ = async { drop(states.wait_for(is_changed).await) } => {}
         }
+    }
+}
+
+impl RegistryClock {
+    fn new(state: &VerifiedOwnerState) -> Self {
+        Self(Mutex::new((state.catalog().clock_ms(), Instant::now())))
+    }
+
+    fn record_state(&self, state: &VerifiedOwnerState) {
+        *self.0.lock() = (state.catalog().clock_ms(), Instant::now());
+    }
+
+    fn estimate_clock_ms(&self) -> u64 {
+        let (clock_ms, arrival_time) = *self.0.lock();
+        clock_ms + arrival_time.elapsed().as_millis() as u64
     }
 }
 
@@ -118,10 +140,9 @@ impl Settings {
         (self.period / POLLS_PER_PERIOD).max(MIN_POLL_INTERVAL).max(network_interval)
     }
 
-    /// Polls are frequent while a period closes, and then back off. A wrong wall clock only delays
-    /// a certificate by a quarter of a period.
-    fn get_poll_interval(&self) -> Duration {
-        let age = Duration::from_millis(read_wall_clock_ms() % self.period.as_millis() as u64);
+    /// Polls are frequent while a period closes, and then back off. `clock_ms` is the registry's.
+    fn get_poll_interval(&self, clock_ms: u64) -> Duration {
+        let age = Duration::from_millis(clock_ms % self.period.as_millis() as u64);
         let interval = (age.saturating_sub(CLOSING_TIME) / 2).min(self.period / 4);
         interval.min(self.period - age).max(self.get_min_poll_interval())
     }
@@ -136,6 +157,7 @@ impl Settings {
 async fn follow_certifier(
     context: &Context,
     settings: &Settings,
+    clock: &RegistryClock,
     certifier: (MemberId, PublicKey),
 ) {
     let schedule = &context.certification;
@@ -145,7 +167,8 @@ async fn follow_certifier(
         let links = context.coordinators.get_links();
         let link = links.get(attempt % links.len().max(1)).cloned();
         let route = link.map(|link| Route { context, link, certifier });
-        let mut next_poll_time = Instant::now() + settings.get_poll_interval();
+        let mut next_poll_time =
+            Instant::now() + settings.get_poll_interval(clock.estimate_clock_ms());
         let result = async {
             let route = route.ok_or(RouteError::NotConnected)?;
             let due_periods = route.fetch_due_periods().await?;
@@ -249,4 +272,17 @@ async fn prove_listing(
         context.link_prover.journal.remove_through(round);
     }
     Ok(encode(&certificates).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn polls_back_off_within_a_period_and_are_frequent_again_at_its_end() {
+        let settings =
+            Settings { certifiers: Vec::new(), period: Duration::from_secs(600), owner_count: 8 };
+        let get_seconds = |clock: u64| settings.get_poll_interval(1_000 * clock).as_secs();
+        assert_eq!([600, 630, 715, 1_000, 1_170].map(get_seconds), [10, 10, 50, 150, 30]);
+    }
 }
