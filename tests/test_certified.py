@@ -8,6 +8,7 @@ import vfq
 from console_page import download_file, run_query
 from harness import TIMEOUT_SECONDS, Cluster, start_proxy
 from playwright.sync_api import expect
+from psycopg.rows import dict_row
 
 LIAR_ID = 1
 FALSE_SQL = "SELECT COUNT(*) FROM records WHERE diagnosis_code = 'A00.0'"
@@ -75,7 +76,8 @@ def test_proxy_and_console_wait_for_certified(certifying, browser):
             connection.execute("SET vfq.certified = on")
             rows = connection.execute(HONEST_SQL).fetchall()
             assert notices[-1].startswith("certified at checkpoint")
-            assert connection.execute("SHOW vfq.answer").fetchone()[-2:] == ("certified", False)
+            [report] = connection.cursor(row_factory=dict_row).execute("SHOW vfq.answer")
+            assert (report["assurance"], report["values_changed"]) == ("certified", False)
             with pytest.raises(psycopg.Error, match="16 alternatives"):
                 connection.execute(UNCOVERED_SQL)
 
