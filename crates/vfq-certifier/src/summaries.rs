@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
-use vfq_client::verify_answer_file;
+use vfq_client::verify_limited_file;
 use vfq_core::keys::{PublicKey, Signable};
 use vfq_core::state::Principal;
 use vfq_net::{Connection, serve_requests};
@@ -20,6 +20,9 @@ use crate::context::Context;
 
 /// The time after which an analyst's connection is closed, which frees its upload.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(3_600);
+
+/// The most groups in all scans of a file. Each takes a few hundred bytes of memory.
+const MAX_GROUP_COUNT: usize = 1 << 22;
 
 /// The resources that all analysts share.
 #[derive(Clone)]
@@ -67,7 +70,7 @@ pub async fn serve_analyst(context: Arc<Context>, limits: SummaryLimits, connect
             (context.clone(), limits.verification.clone().acquire_owned().await);
         let verification = tokio::task::spawn_blocking(move || {
             let (Upload { content, permit: _bytes }, _permit) = (upload, permit);
-            let answer = verify_answer_file(content.into(), &context.trust);
+            let answer = verify_limited_file(content.into(), &context.trust, Some(MAX_GROUP_COUNT));
             let answer = answer.map_err(|error| error.to_string())?;
             let summary =
                 Summary::new(&answer, part.min_cell_count).map_err(|it| it.to_string())?;

@@ -17,8 +17,8 @@ use vfq_files::{FileError, FileFormat, write_atomically};
 use vfq_sql::parse_query;
 use vfq_verify::answer::logged::LoggedAnswer;
 use vfq_verify::answer::{
-    AnswerVerifier, CoveragePolicy, ReportedReason, RowProofVerifier, Statement, VerifiedAnswer,
-    validate_request,
+    AnswerVerifier, CoveragePolicy, GroupBudget, ReportedReason, RowProofVerifier, Statement,
+    VerifiedAnswer, validate_request,
 };
 use vfq_verify::row_proof::{
     RowProof, RowProofError, RowProofInput, VerifiedRowProof, verify_row_proofs,
@@ -101,8 +101,20 @@ pub fn verify_saved_answer(path: &Path, trust: &Trust) -> Result<Answer, QueryEr
     verify_answer_file(content.map_err(QueryError::Input)?.into(), trust)
 }
 
-/// Verifies the state and every row proof or attestation, and computes the results. Needs no network and no clock.
+/// Verifies the state and every row proof or attestation, and computes the results. Needs no
+/// network and no clock.
 pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, QueryError> {
+    verify_limited_file(content, trust, None)
+}
+
+/// Like [`verify_answer_file`]. With `max_group_count`, it rejects a file whose scans have more
+/// groups, and any of an earlier format.
+pub fn verify_limited_file(
+    content: Bytes,
+    trust: &Trust,
+    max_group_count: Option<usize>,
+) -> Result<Answer, QueryError> {
+    let budget = max_group_count.map_or(GroupBudget::UNLIMITED, GroupBudget::new);
     let start = Instant::now();
     let mut stats = AnswerStats { answer_bytes: content.len() as u64, ..AnswerStats::default() };
     let mut worker_cpu_time = Duration::ZERO;
@@ -114,21 +126,22 @@ pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, Query
             let (state, author) =
                 verify_state(trust, &file.state, file.pin.as_ref(), &file.author)?;
             let (verified, _) =
-                file.verify(trust, &state, &parse_logged_query).map_err(report_invalid)?;
+                file.verify(trust, &state, &parse_logged_query, budget).map_err(report_invalid)?;
             (min_cell_count, logged) = (file.min_cell_count, Some(Arc::new(file)));
             return Ok((verified, Some(author)));
         }
         let mut verify_proofs = |state: &VerifiedState, inputs: &[RowProofInput]| {
             verify_in_parallel(state, inputs, &mut worker_cpu_time)
         };
-        if let Some(result) =
-            vfq_legacy::answer::verify_answer_file(&content, trust, &mut verify_proofs)
+        if max_group_count.is_none()
+            && let Some(result) =
+                vfq_legacy::answer::verify_answer_file(&content, trust, &mut verify_proofs)
         {
             return result.map_err(|error| report_invalid(format!("{error:#}")));
         }
         let file = decode_file(ANSWER_FORMAT, &content, trust, |it: &SavedAnswer| it.author)?;
         min_cell_count = file.min_cell_count;
-        let (verified, author) = file.verify(trust, &mut verify_proofs)?;
+        let (verified, author) = file.verify(trust, &mut verify_proofs, budget)?;
         Ok((verified, Some(author)))
     })?;
     stats.verify_cpu_time += worker_cpu_time;
@@ -162,6 +175,7 @@ impl SavedAnswer {
         self,
         trust: &Trust,
         verify_proofs: RowProofVerifier,
+        budget: GroupBudget,
     ) -> Result<(VerifiedAnswer, MemberId), QueryError> {
         let Self { author, state, policy, statements, exclusions, row_proofs, pin, .. } = self;
         validate_request(policy, statements.len()).map_err(report_invalid)?;
@@ -171,8 +185,9 @@ impl SavedAnswer {
             query.map(|query| (statement, query)).map_err(report_invalid)
         };
         let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;
-        let answer = AnswerVerifier::new(&state, policy, statements)
-            .and_then(|verifier| verifier.verify_saved(&exclusions, &row_proofs, verify_proofs));
+        let answer = AnswerVerifier::new(&state, policy, statements).and_then(|verifier| {
+            verifier.verify_saved(&exclusions, &row_proofs, verify_proofs, budget)
+        });
         Ok((answer.map_err(report_invalid)?, author))
     }
 }

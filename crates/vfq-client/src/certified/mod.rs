@@ -15,10 +15,10 @@ use vfq_core::schema::Attribute;
 use vfq_files::FileFormat;
 use vfq_plan::EvaluationError;
 use vfq_plan::query::Query;
-use vfq_verify::answer::AnswerError;
 use vfq_verify::answer::logged::{
     CountedEntry, LoggedAnswer, LoggedError, LoggedGroup, Uncertifiable,
 };
+use vfq_verify::answer::{AnswerError, GroupBudget};
 
 pub use self::study::Study;
 use crate::answer::Origin;
@@ -121,7 +121,7 @@ impl Session {
                 )
             };
             let (verified, entries) = measure_cpu_time(&mut stats.verify_cpu_time, || {
-                logged.verify(&trust, &summary.state, &parse)
+                logged.verify(&trust, &summary.state, &parse, GroupBudget::UNLIMITED)
             })?;
             let min_cell_count = logged.min_cell_count;
             let origin = Origin::Logged { logged: Arc::new(logged), key: key.into() };

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use vfq_client::{LOGGED_ANSWER_FORMAT, verify_answer_file};
+use vfq_client::{LOGGED_ANSWER_FORMAT, verify_answer_file, verify_limited_file};
 use vfq_core::attestation::Attestation;
 use vfq_core::encoding::encode;
 use vfq_core::entry::Action;
@@ -19,7 +19,7 @@ use vfq_verify::answer::{AnswerVerifier, ReportedReason, VerifiedAnswer};
 
 use crate::mutations::run_seeded_cases;
 use crate::network::{NETWORK, Network, OWNER_COUNT, POLICY};
-use crate::{Errors, build_trust, compare_on_file, mutate_byte, sign_file_as};
+use crate::{Errors, build_trust, compare_on_file, mutate_byte, sign_file, sign_file_as};
 
 const STATEMENTS: [&str; 2] = [
     "SELECT sex, COUNT(*), SUM(days_supply) FROM records WHERE age > 40 OR sex = 'F' GROUP BY 1",
@@ -337,6 +337,21 @@ fn groups_of_a_study_have_their_own_levels_and_owners() {
     assert!(levels.step_by(2).eq([("certified", true), ("committed", false)]));
     logged.groups.clear();
     assert_rejected(&logged, ["0 statements"; 2]);
+}
+
+#[test]
+fn certifier_limits_the_groups_of_all_statements() {
+    // The statements share one block for each entry, and each has the four groups of `sex`.
+    let sql = "SELECT sex, COUNT(*) FROM records WHERE owner_id < 3 GROUP BY 1";
+    let mut logged = Case::new(&[sql; 2]).build_certified();
+    logged.groups.push(logged.groups[0].clone());
+    let saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(sql); 4], &[1]);
+    let saved = sign_file(&encode(&saved), &derive_key("analyst", 0));
+    for file in [sign_body(&encode(&logged)), saved] {
+        let verify = |count| verify_limited_file(file.clone().into(), &build_trust(), Some(count));
+        assert!(verify(16).is_ok());
+        assert!(verify(15).unwrap_err().to_string().contains("more than 15 groups"));
+    }
 }
 
 #[test]

@@ -30,7 +30,7 @@ pub use participants::{Participant, Participants};
 pub use pinned::list_pin_events;
 pub use proof_rule::{MAX_UNPROVED_RECORDS, PROVE_ALL, PROVE_NONE};
 pub use saved::RowProofVerifier;
-pub use scan_results::{RoundContributions, ScanResults};
+pub use scan_results::{GroupBudget, RoundContributions, ScanResults};
 pub use slots::{ContributionError, ScanContributions, Slots};
 pub use verified::{
     AnswerSummary, Assurance, Basis, Finality, Statement, StatementSummary, VerifiedAnswer,

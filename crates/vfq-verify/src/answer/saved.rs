@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use vfq_core::ids::OwnerId;
 
 use super::{
-    AcceptedStatement, AnswerError, AnswerVerifier, ContributionError, ExclusionReason, PROVE_ALL,
-    ReportedReason, VerifiedAnswer,
+    AcceptedStatement, AnswerError, AnswerVerifier, ContributionError, ExclusionReason,
+    GroupBudget, PROVE_ALL, ReportedReason, VerifiedAnswer,
 };
 use crate::VerifiedState;
 use crate::row_proof::{RowProof, RowProofError, RowProofInput, VerifiedRowProof};
@@ -29,6 +29,7 @@ impl AnswerVerifier {
         exclusions: &BTreeMap<OwnerId, ReportedReason>,
         row_proofs: &[BTreeMap<OwnerId, RowProof>],
         verify_row_proofs: RowProofVerifier,
+        mut budget: GroupBudget,
     ) -> Result<VerifiedAnswer, AnswerError> {
         let (expected, actual) = (self.statements.len(), row_proofs.len());
         if actual != expected {
@@ -46,14 +47,14 @@ impl AnswerVerifier {
                 return Err(AnswerError::MissingRowProof(owner));
             }
             for (&owner, proof) in proofs {
-                let reject = |error| AnswerError::Contribution { owner, error };
+                let error = ContributionError::Unexpected;
                 included
                     .binary_search(&owner)
-                    .map_err(|_| reject(ContributionError::Unexpected))?;
+                    .map_err(|_| AnswerError::Contribution { owner, error })?;
                 let targets = scans.iter_mut().filter(|scan| scan.slots.is_missing(owner));
                 // The verification of the proof rejects a wrong number of cells.
                 for (scan, cells) in targets.zip(&proof.cells) {
-                    scan.add_cells(owner, cells.clone()).map_err(reject)?;
+                    scan.add_saved_cells(owner, cells.clone(), &mut budget)?;
                 }
             }
         }

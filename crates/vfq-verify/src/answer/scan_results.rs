@@ -10,7 +10,7 @@ use vfq_plan::BoundRowScan;
 
 use super::scan_summary::ScanSummary;
 use super::slots::Slots;
-use super::{ContributionError, ScanContributions};
+use super::{AnswerError, ContributionError, ScanContributions};
 use crate::MAX_SCAN_GROUPS;
 use crate::VerifiedState;
 use crate::results::{BlockResult, LoggedEntry, ResultStatus};
@@ -44,6 +44,24 @@ impl RoundContributions {
     /// Iterates over the entry of each owner with cells.
     pub(super) fn list_entries(&self) -> impl Iterator<Item = &LoggedEntry> {
         self.entries.iter().map(|(_, entry)| &**entry)
+    }
+}
+
+/// Limits the groups of all scans of a file, and so the memory of its verification. A few bytes of
+/// cells can be a group in each of many statements.
+#[derive(Debug, Clone, Copy)]
+pub struct GroupBudget {
+    max_count: usize,
+    used_count: usize,
+}
+
+impl GroupBudget {
+    /// The budget of a verifier that runs for its own user.
+    pub const UNLIMITED: Self = Self::new(usize::MAX);
+
+    /// Allows `max_count` groups.
+    pub const fn new(max_count: usize) -> Self {
+        Self { max_count, used_count: 0 }
     }
 }
 
@@ -191,6 +209,22 @@ impl ScanResults {
             }
         }
         other.slots.list_failures().for_each(|(id, reason)| self.slots.report_failure(id, reason));
+    }
+
+    /// Like [`Self::add_cells`], and charges the scan's new groups to `budget`.
+    pub(super) fn add_saved_cells(
+        &mut self,
+        owner: OwnerId,
+        cells: Bytes,
+        budget: &mut GroupBudget,
+    ) -> Result<(), AnswerError> {
+        let earlier_count = self.count_groups();
+        self.add_cells(owner, cells).map_err(|error| AnswerError::Contribution { owner, error })?;
+        budget.used_count += self.count_groups().saturating_sub(earlier_count);
+        match budget.used_count <= budget.max_count {
+            true => Ok(()),
+            false => Err(AnswerError::GroupBudget(budget.max_count)),
+        }
     }
 
     pub(super) fn count_groups(&self) -> usize {

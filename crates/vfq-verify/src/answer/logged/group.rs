@@ -13,8 +13,8 @@ use super::log::VerifiedLog;
 use super::{LoggedError, Parser};
 use crate::VerifiedState;
 use crate::answer::{
-    AnswerError, AnswerVerifier, ContributionError, CoveragePolicy, ExclusionReason,
-    ReportedReason, Statement, VerifiedAnswer,
+    AnswerVerifier, CoveragePolicy, ExclusionReason, GroupBudget, ReportedReason, Statement,
+    VerifiedAnswer,
 };
 use crate::results::LoggedEntry;
 
@@ -164,6 +164,7 @@ impl LoggedGroup {
         state: &VerifiedState,
         policy: CoveragePolicy,
         parse_query: Parser,
+        budget: &mut GroupBudget,
         is_excluded: impl Fn(ReportedReason) -> bool,
     ) -> Result<(VerifiedAnswer, Vec<CountedEntry>), LoggedError> {
         let statements = self.statements.iter().map(|statement| {
@@ -179,7 +180,7 @@ impl LoggedGroup {
         let mut counted = Vec::new();
         for (manifest, entries) in &self.rounds {
             for entry in entries {
-                counted.push(entry.add_cells(manifest, &mut verifier)?);
+                counted.push(entry.add_cells(manifest, &mut verifier, budget)?);
             }
         }
         let participants = verifier.participants.clone();
@@ -231,6 +232,7 @@ impl SavedEntry {
         &self,
         manifest: &Manifest,
         AnswerVerifier { round_scans, participants, .. }: &mut AnswerVerifier,
+        budget: &mut GroupBudget,
     ) -> Result<CountedEntry, LoggedError> {
         let (index, entry) = (self.index, self.logged.entry.body.clone());
         let lane = entry.lane;
@@ -248,9 +250,7 @@ impl SavedEntry {
                     continue;
                 }
                 for scan in scans.iter_mut().filter(|scan| scan.slots.is_missing(owner)) {
-                    let reject =
-                        |error: ContributionError| AnswerError::Contribution { owner, error };
-                    scan.add_cells(owner, block.body.slice_ref(cells)).map_err(reject)?;
+                    scan.add_saved_cells(owner, block.body.slice_ref(cells), budget)?;
                     counted.owners.insert(owner);
                 }
             }

@@ -23,8 +23,8 @@ pub use self::attestations::{Certification, verify_attestation};
 pub use self::group::{CountedEntry, LoggedGroup, SavedBlock, SavedEntry};
 use self::log::VerifiedLog;
 use super::{
-    AnswerError, AnswerVerifier, Basis, CoveragePolicy, Finality, PROVE_ALL, PROVE_NONE,
-    ReportedReason, VerifiedAnswer,
+    AnswerError, AnswerVerifier, Basis, CoveragePolicy, Finality, GroupBudget, PROVE_ALL,
+    PROVE_NONE, ReportedReason, VerifiedAnswer,
 };
 use crate::{SyncError, Trust, VerifiedState};
 
@@ -135,6 +135,7 @@ impl LoggedAnswer {
         trust: &Trust,
         state: &VerifiedState,
         parse_query: Parser,
+        mut budget: GroupBudget,
     ) -> Result<(VerifiedAnswer, Vec<CountedEntry>), LoggedError> {
         let statement_count = self.groups.iter().map(|group| group.statements.len()).sum();
         if !(1..=MAX_FILE_STATEMENTS).contains(&statement_count) {
@@ -147,8 +148,9 @@ impl LoggedAnswer {
         let (mut certified_entries, mut pending_entries) = (Vec::new(), Vec::new());
         for group in &self.groups {
             group.verify_blocks(state, &log)?;
+            let earlier_budget = budget;
             let (mut results, entries) =
-                group.compute_results(state, self.policy, parse_query, |_| true)?;
+                group.compute_results(state, self.policy, parse_query, &mut budget, |_| true)?;
             if !(PROVE_ALL..=PROVE_NONE).contains(&group.max_unproved_share) {
                 return Err(AnswerError::InvalidShare(group.max_unproved_share).into());
             }
@@ -164,7 +166,7 @@ impl LoggedAnswer {
                 (Err(reason), true) => return Err(reason.into()),
                 (Err(reason), false) => Finality::Uncertifiable(reason),
             };
-            label_results(&mut results, finality, group, parse_query);
+            label_results(&mut results, finality, group, parse_query, earlier_budget);
             match &mut answer {
                 Some(answer) => answer.append_results(results),
                 None => answer = Some(results),
@@ -186,10 +188,13 @@ fn label_results(
     finality: Finality,
     group: &LoggedGroup,
     parse_query: Parser,
+    mut budget: GroupBudget,
 ) {
     let is_earlier = |reason| reason != ReportedReason::Uncertified;
     let pending = (!group.exclusions.values().copied().all(is_earlier)).then(|| {
-        group.compute_results(&summary.state, summary.policy, parse_query, is_earlier).ok()
+        group
+            .compute_results(&summary.state, summary.policy, parse_query, &mut budget, is_earlier)
+            .ok()
     });
     // The file has no row proof, so only attestations bound a contribution.
     let share = if finality == Finality::Certified { group.max_unproved_share } else { PROVE_NONE };
