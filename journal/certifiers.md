@@ -30,3 +30,13 @@ what they send, and any certifier can lose its disk. The [manual](../docs/certif
 
 They were the only penalty for a withheld row proof. A false covered result now makes its owner overdue without any, and samples reach the rest.
 Their removal ended three known issues. In a network without certifiers, an owner that withholds proofs is only excluded from each answer that needs one, and reported by `vfq audit`.
+
+## Measurements
+
+One run each, with a development build on a loaded machine, 12 owners and five certifiers.
+
+- With two appends a second and no queries, a certifier used about 1% of a core and 55 MB. After it had verified certificates, it used 298 MB.
+- With `--period 20 --certified-share 0.75 --hidden-rows 3:1`, and one certifier paused for 20 s, the eight honest owners that prove were certified.
+  The three waived owners were still active after the deadline. A fraud proof suspended owner 3.
+
+Not tested: eviction at `max_disk_mib`, separate hosts, the systemd unit, a new epoch while periods are due, and the full number of owners.
