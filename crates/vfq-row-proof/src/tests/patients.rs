@@ -94,6 +94,17 @@ fn omits_chunks_and_proves_that_no_patient_matches() {
     }
 }
 
+#[test]
+fn proves_that_a_cohort_without_subqueries_is_empty() {
+    let rows = add_patients(build_rows(AGE, [7; 9]), |row| 1 + row % 3);
+    let patients = PatientScan { cohort: Predicate::FALSE, ..PatientScan::default() };
+    let owner = Owner::load(&build_patient_schema(), &rows);
+    assert!(
+        owner.assert_proves(&rows, &[count_patients(Predicate::TRUE, patients)]).cells[0]
+            .is_empty()
+    );
+}
+
 /// The exponents need a key table, and the entries of one patient are in different chunks.
 #[test]
 fn proves_patients_in_many_groups() {
