@@ -55,12 +55,16 @@ pages fell from 10.0 to 0.6 CPU s in `vfq query`.
 
 ## Result
 
+**The aim of five cores is missed for seeds 1 and 2,** at least on busy cores. No idle ones were available.
+
 | Run | Cores | Slowest query | Liveness |
 | --- | --- | --- | --- |
-| Seed 1 | 5 | 12.5 and 13.7 s, during outages | Passes once, and once has 4 violations |
-| Seed 2 | 8 | 5.1 s | Passes |
-| Seed 2 | 5 | | **Fails** from second 36, at about 20,000 rows |
-| Seed 3 | 5 | 4.0 to 6.0 s in three runs | Passes |
+| Seed 1 | 6 | 9.9 s, during an outage | Passes |
+| Seed 1 | 5 | 12.5 to 15.5 s, during outages | Passes twice, and twice has 1 to 4 violations |
+| Seed 2 | 8 | 5.1 and 5.2 s | Passes twice |
+| Seed 2 | 5 and 6 | | **Fails** from second 36 to 56, at 20,000 to 30,000 rows |
+| Seed 3 | 4 and 5 | 4.0 to 8.4 s | Passes |
+| Seed 4 | 4 | 3.2 and 7.9 s | Passes twice |
 | Seed 61204, `registry-majority-loss` | 5 | 9.2 s, during the outage | Passes |
 
 Seed 1 on five cores and seed 3 on four failed badly in one further attempt, in which a third of the CPU time was the kernel's. On five busy cores, the servers and analysts
@@ -86,3 +90,5 @@ argument, so saving and fraud reports need a separate proof. The owner logs ever
 With four analysts and one core for 2 million rows, 7 of 90 queries took over 10 s. The optimistic prior was suspected, wrongly: a proof had been measured by then. Admission had
 assumed that no other analyst asks again while a queued job waits. Expecting each to repeat its last request left 4. Also counting the job that the second coordinator always gets admitted left none,
 but the run then answered 21 queries instead of 30.
+
+That model also refused two queries of seed 4 on four cores, although none took over 5.2 s: it scaled one scan's estimate by a whole batch's time. A batch is now refused only while an admitted job is late.

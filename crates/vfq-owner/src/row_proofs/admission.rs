@@ -42,6 +42,7 @@ struct Ledger {
 
 struct AdmittedJob {
     analyst: MemberId,
+    admission_time: Instant,
     estimated_cost: Duration,
     /// Its share of the time since it became the oldest job of its analyst.
     used_time: Duration,
@@ -92,14 +93,27 @@ impl Admission {
         wait < TOLERATED_WAIT || wait + cost <= MAX_DELAY
     }
 
+    /// Like [`Self::has_credit`], for a job that starts a batch. Its own cost says little about that
+    /// batch's, so it is refused only while an admitted job is late.
+    pub fn has_batch_credit(&self) -> bool {
+        self.0
+            .lock()
+            .jobs
+            .values()
+            .next()
+            .is_none_or(|job| job.admission_time.elapsed() <= MAX_DELAY)
+    }
+
     pub fn add_job(&self, analyst: MemberId, estimated_cost: Duration) -> Ticket {
         let mut ledger = self.0.lock();
         ledger.charge_elapsed_time();
         ledger.admitted_count += 1;
         let number = ledger.admitted_count;
-        ledger
-            .jobs
-            .insert(number, AdmittedJob { analyst, estimated_cost, used_time: Duration::ZERO });
+        let admission_time = ledger.update_time;
+        ledger.jobs.insert(
+            number,
+            AdmittedJob { analyst, admission_time, estimated_cost, used_time: Duration::ZERO },
+        );
         Ticket { admission: self.clone(), number }
     }
 }
@@ -188,6 +202,18 @@ mod tests {
         assert_eq!(fill_queue(&admission, [0; 16].into_iter(), SECOND).len(), 2);
         advance(MAX_DELAY).await;
         assert_eq!(fill_queue(&admission, [0; 16].into_iter(), SECOND).len(), 8);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn batch_is_refused_only_while_a_job_is_late() {
+        let admission = Admission::new(1);
+        let ticket = admission.add_job(MemberId(0), 60 * SECOND);
+        advance(MAX_DELAY).await;
+        assert!(admission.has_batch_credit());
+        advance(SECOND).await;
+        assert!(!admission.has_batch_credit());
+        drop(ticket);
+        assert!(admission.has_batch_credit());
     }
 
     #[tokio::test(start_paused = true)]

@@ -156,10 +156,12 @@ impl RowProofService {
         // A job that joins a batch ends with it, and so needs no credit of its own.
         let cost = (task.priority == Priority::DefaultRule && !job.is_admitted() && !has_batch)
             .then(|| estimate_cost(scans, record.row_count()));
+        let has_credit = |cost| match key {
+            Some(_) => self.admission.has_batch_credit(),
+            None => self.admission.has_credit(analyst, cost),
+        };
         // A coordinator accepts a refusal only from an owner that works on another of its tasks.
-        if cost
-            .is_some_and(|cost| queue.is_busy() && !self.admission.has_credit(task.analyst, cost))
-        {
+        if cost.is_some_and(|cost| queue.is_busy() && !has_credit(cost)) {
             return Err(TaskReport::Backlogged);
         }
         let slot = queue.request_slot(task.analyst).ok_or(TaskReport::Busy)?;
