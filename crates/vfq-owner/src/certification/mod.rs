@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use vfq_core::encoding::encode;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::PublicKey;
+use vfq_net::Link;
 use vfq_verify::VerifiedOwnerState;
 
 pub(crate) use self::budget::ProvingBudget;
@@ -85,12 +86,16 @@ pub async fn certify_periods(context: Arc<Context>) {
         journal.set_enabled(is_enabled);
         context.certification.send_replace(Schedule::default());
         let run_tasks = async {
-            let poll_certifier =
-                |&certifier| follow_certifier(&context, &settings, &clock, certifier);
+            let (context, settings, clock) = (&context, &settings, &clock);
+            let poll_certifier = |&certifier| {
+                let follow =
+                    move |links| follow_certifier(context, settings, clock, certifier, links);
+                context.coordinators.run_on_current_links(follow)
+            };
             tokio::join!(
                 join_all(settings.certifiers.iter().map(poll_certifier)),
-                prove_listings(&context, &settings, Quorum::Majority),
-                prove_listings(&context, &settings, Quorum::Minority),
+                prove_listings(context, settings, Quorum::Majority),
+                prove_listings(context, settings, Quorum::Minority),
             )
         };
         let is_changed = |state: &Option<VerifiedOwnerState>| {
@@ -159,12 +164,12 @@ async fn follow_certifier(
     settings: &Settings,
     clock: &RegistryClock,
     certifier: (MemberId, PublicKey),
+    links: Vec<Link>,
 ) {
     let schedule = &context.certification;
     let (mut changes, mut failure_count) = (schedule.subscribe(), 0);
     // The coordinators take turns, because one can drop an upload and still acknowledge it.
     for attempt in certifier.0.0 as usize.. {
-        let links = context.coordinators.get_links();
         let link = links.get(attempt % links.len().max(1)).cloned();
         let route = link.map(|link| Route { context, link, certifier });
         let mut next_poll_time =

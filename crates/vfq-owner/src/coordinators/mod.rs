@@ -231,7 +231,7 @@ impl Coordinators {
     }
 
     /// Runs `operation`, and restarts it whenever the links change, which releases the old ones.
-    async fn run_on_current_links<F: Future>(
+    pub async fn run_on_current_links<F: Future>(
         &self,
         operation: impl Fn(Vec<Link>) -> F,
     ) -> F::Output {
