@@ -131,7 +131,7 @@ impl Session {
             if answer.is_saved() {
                 return Ok(None);
             }
-            answer.check_certifiable().map_err(FinalizationError::from)?;
+            answer.check_certifiable().map_err(FinalizationError::Uncertifiable)?;
             return Ok(Some(
                 self.build_logged_answer(answer, vec![LoggedGroup::new(answer)]).await?,
             ));
@@ -146,7 +146,7 @@ impl Session {
                 Ok(Some(LoggedAnswer { min_cell_count: answer.min_cell_count, ..logged.clone() }))
             }
             Some(Finality::Uncertifiable(reason)) if !has_finality(Finality::Certified) => {
-                Err(FinalizationError::from(reason).into())
+                Err(FinalizationError::Uncertifiable(reason).into())
             }
             _ => Ok(None),
         }

@@ -36,7 +36,7 @@ pub const LOGGED_ANSWER_FORMAT: FileFormat =
 #[allow(missing_docs, reason = "the messages describe the variants and their fields")]
 pub enum FinalizationError {
     #[error("the answer stays Committed, because {0}; row proofs can make it Verified")]
-    Uncertifiable(#[from] Uncertifiable),
+    Uncertifiable(Uncertifiable),
     #[error("only the analyst who signed the pending answer can finalize it")]
     OtherAuthor,
     #[error(

@@ -118,7 +118,10 @@ impl QueryCommand {
                 if let Some(path) = &self.save_pending {
                     session.prepare_pending_answer(&answer).await?.save(path)?;
                     if let Err(reason) = answer.check_certifiable() {
-                        print_diagnostic(format!("warning: {}", FinalizationError::from(reason)));
+                        print_diagnostic(format!(
+                            "warning: {}",
+                            FinalizationError::Uncertifiable(reason)
+                        ));
                     }
                 }
                 let reports = build_reports(&answer, self.output.min_cell_count);
