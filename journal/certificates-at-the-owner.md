@@ -47,3 +47,23 @@ Three guesses were wrong:
 
 The owner's budget is half of its cores. Certificates have the priority of row proofs, but no reserved cores: an unprivileged process cannot raise a
 thread's priority again, and at normal priority they would delay rounds.
+
+At 1,000 realistic statements a second, the leader charges 346 s of a period's 600.
+
+## A running network
+
+Four owners of 3 million rows with one thread each, five certifiers, the default period, and realistic statements at 300 a second without the proof rule.
+Release build without LTO, single runs on one shared machine.
+
+| | Without retractions | With the simulator's 3% |
+| --- | --- | --- |
+| Load average on 32 cores | 100 to 210 | 300 to 400 |
+| Statements in the period | 179,165, all answered | About 100,000, of which a tenth failed for other reasons |
+| From the period's first answer until it is Certified | 678 s | About 930 s, computed from the period's end |
+| An owner's proof | 41 to 52 CPU s, 0.8 GiB more memory, 1.0 MB | 99 to 218 s of wall time, 1.4 to 8.3 MB |
+| A certifier | 42 CPU s during the period, and 21 to 30 after it; 0.9 GiB | |
+| A Certified file | 109 kB | 113 kB |
+
+The second column was measured first. Owners timed their polls by the wall clock, whereas periods follow the registry's, and lost 100 s. The first column's
+run aligned the two clocks, and owners now use the registry's. The sizes suggest the other cause: each retracting root starts a span with its own fixed cost,
+and a new owner may log eight at once.
