@@ -34,3 +34,10 @@ The runs show three faults of the product:
 1. A slow machine with 4% of the owners delays every coordinator's first entry. The leader takes that for queueing and shrinks its window, although less load does not shorten it.
 2. A slow coordinator is replaced too late.
 3. Even on quiet machines, row proofs would break the p99. Statements on a few owners are 2.3% of the traffic, and 96% of them need proofs. Page faults are a large part of the provers' time.
+
+## Second question
+
+Do [the changes for slow parties](slow-parties.md) end the refusals at full size, and can five certifiers take in everything without slowing queries?
+The first fault showed only on separate machines. Each certifier receives over 100 MB/s at peak load, which one machine cannot give five of them beside the owners.
+The same cluster with five more machines of 8 cores answers both: first with the certifiers stopped, then with them. Their disks of 32 GB allow a period of only 90 s, so only
+2% of the owners prove.
