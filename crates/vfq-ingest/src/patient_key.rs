@@ -68,9 +68,11 @@ impl PatientHasher {
     }
 }
 
-/// Returns `1234567` for `1,234,567` and `1234567.00`. Any other text is unchanged.
+/// Returns `1234567` for `1,234,567`, `'1234567` and `1234567.00`. Any other text is unchanged.
 fn remove_number_format(identifier: &str) -> String {
-    let integer = remove_zero_fraction(identifier);
+    // An apostrophe makes a spreadsheet keep a number as text.
+    let digits = identifier.strip_prefix('\'').filter(|digits| is_digits(digits));
+    let integer = digits.unwrap_or_else(|| remove_zero_fraction(identifier));
     let groups = Vec::from_iter(integer.split(GROUP_SEPARATORS));
     let has_group_size = |(index, group): (usize, &&str)| {
         is_digits(group) && (group.len() == 3 || index == 0 && group.len() < 3)
@@ -78,10 +80,14 @@ fn remove_number_format(identifier: &str) -> String {
     if groups.iter().enumerate().all(has_group_size) { groups.concat() } else { integer.into() }
 }
 
+/// Removes a fraction of zeros, of any scale. Three zeros that can be a digit group are one.
 fn remove_zero_fraction(identifier: &str) -> &str {
-    let mut integers =
-        [".0", ".00", ",0", ",00"].into_iter().flat_map(|end| identifier.strip_suffix(end));
-    integers.find(|integer| integer.split(GROUP_SEPARATORS).all(is_digits)).unwrap_or(identifier)
+    let Some(index) = identifier.rfind(['.', ',']) else { return identifier };
+    let (integer, (separator, fraction)) = (&identifier[..index], identifier[index..].split_at(1));
+    let is_group = fraction.len() == 3 && integer.split(separator).all(|group| group.len() <= 3);
+    let is_zero = !fraction.is_empty() && fraction.bytes().all(|byte| byte == b'0');
+    let is_number = integer.split(GROUP_SEPARATORS).all(is_digits);
+    if is_number && is_zero && !is_group { integer } else { identifier }
 }
 
 fn is_digits(text: &str) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use parquet::data_type::{DoubleType, Int64Type};
+use parquet::data_type::{ByteArray, DoubleType, FixedLenByteArrayType, Int64Type};
 
 use crate::parquet::convert_value;
 use crate::support::*;
@@ -22,6 +22,10 @@ fn spellings_of_an_identifier_have_one_key() {
         "001234567",
         " 1234567 ",
         "1234567.0",
+        "1234567.000",
+        "1234567.0000",
+        "1,234,567.000",
+        "'01234567",
         "1,234,567",
         "1.234.567,00",
         "=\"01234567\"",
@@ -37,6 +41,13 @@ fn spellings_of_an_identifier_have_one_key() {
     }
     assert_eq!(convert_value::<Int64Type>("int64 patient_id", 1_234_567, FLAGS), expected);
     assert_eq!(convert_value::<DoubleType>("double patient_id", 1_234_567.0, FLAGS), expected);
+    assert_eq!(load_key("1.234.000"), load_key("1234000"));
+    let (field, uuid) =
+        ("fixed_len_byte_array(16) patient_id (UUID)", ByteArray::from(Vec::from_iter(0..16)));
+    assert_eq!(
+        convert_value::<FixedLenByteArrayType>(field, uuid.into(), FLAGS),
+        load_key("00010203-0405-0607-0809-0A0B0C0D0E0F").unwrap()
+    );
     assert_eq!(load_key("ab-12"), load_key("AB-12"));
     assert_eq!(load_key("zo\u{eb}-12"), load_key("ZOE\u{308}-\u{ff11}2"));
 }

@@ -20,6 +20,8 @@ const SECONDS_PER_DAY: i64 = 86_400;
 pub enum ColumnType {
     /// Strings, and booleans as `true` or `false`.
     Text,
+    /// 16 bytes that stand for their hyphenated text.
+    Uuid,
     /// An `i64` that is multiplied by `10^scale`.
     Integer {
         scale: u8,
@@ -71,6 +73,7 @@ impl ColumnType {
             (_, UINT_8 | UINT_16 | UINT_32 | UINT_64, _) => Self::Unsigned,
             (_, INT_8 | INT_16 | INT_32 | INT_64, _) => Self::Integer { scale: 0 },
             (_, UTF8 | ENUM, _) => Self::Text,
+            (Some(LogicalType::Uuid), ..) => Self::Uuid,
             (None | Some(LogicalType::Unknown), NONE, physical_type) => match physical_type {
                 Type::INT32 | Type::INT64 => Self::Integer { scale: 0 },
                 Type::FLOAT => Self::Float,
@@ -114,6 +117,11 @@ impl ColumnType {
             |days, precision| Field::Date(ParsedDate { date: decode_date(days), precision });
         Ok(match self {
             Self::Text => Field::decode_text(bytes)?,
+            Self::Uuid => {
+                let bytes: [u8; 16] = read_array(bytes)?;
+                let parts = [0..4, 4..6, 6..8, 8..10, 10..16].map(|part| hex::encode(&bytes[part]));
+                Field::Text(parts.join("-").into())
+            }
             Self::Integer { scale } => build_decimal(read_integer()?.into(), *scale),
             Self::Unsigned => build_decimal(read_integer()?.cast_unsigned().into(), 0),
             Self::WideDecimal { scale } => {

@@ -15,8 +15,7 @@ pub enum KeyEncoding {
     Text,
     /// Written in hexadecimal.
     Binary,
-    Uuid,
-    /// A number or a date.
+    /// A number, a date or a UUID.
     Typed(ColumnType),
     Timestamp {
         units_per_second: i64,
@@ -49,7 +48,6 @@ impl KeyEncoding {
                     Self::Timestamp { units_per_second, is_utc: zone.is_none() }
                 }
                 (Ok(column_type), ..) => Self::Typed(column_type),
-                (_, Some(LogicalType::Uuid), _) => Self::Uuid,
                 (_, Some(LogicalType::Time(time)), _) if time.unit == TimeUnit::NANOS => {
                     Self::TimeOfDay { units_per_second: NANOSECONDS_PER_SECOND }
                 }
@@ -74,9 +72,6 @@ impl KeyEncoding {
             _ if bytes.is_empty() => return bytes.into(),
             Self::Text => return bytes.into(),
             Self::Binary => None,
-            Self::Uuid => (bytes.len() == 16).then(|| {
-                [0..4, 4..6, 6..8, 8..10, 10..16].map(|range| hex::encode(&bytes[range])).join("-")
-            }),
             Self::Typed(ColumnType::Integer { scale: 0 }) => {
                 bytes.try_into().ok().map(|bytes| i64::from_le_bytes(bytes).to_string())
             }

@@ -205,10 +205,10 @@ fn add_unmapped_column(
         Ok(ColumnType::Timestamp { units_per_second, .. }) => {
             ColumnType::Timestamp { units_per_second, zone: None, converts_sentinels: false }
         }
+        // The bytes of a UUID are no text, so they cannot be a label.
+        Ok(ColumnType::Uuid) => ColumnType::Date,
         Ok(column_type) => column_type,
         Err(_) if is_time => ColumnType::Unsigned,
-        // The bytes of a UUID are no text, so they cannot be a label.
-        Err(_) if matches!(column.logical_type_ref(), Some(LogicalType::Uuid)) => ColumnType::Date,
         Err(_) => ColumnType::Text,
     };
     match is_time || matches!(column_type, ColumnType::Timestamp { .. }) {
