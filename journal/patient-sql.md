@@ -19,6 +19,8 @@ operations, while owners prove one kind of scan: a filter on rows, and a conditi
 - **Rows without a key.** Scans skip them, while SQL makes them one patient. Instead of refusing every statement without
   `IS NOT NULL`, the plan counts the rows that would matter, and evaluation fails if there is one.
 - **Sums over a cohort** come from a histogram, because a patient scan has no measures. That makes the column count as grouped.
+- **Masking** first used the patients of a value's filter. That showed the sum of one person's 15 refills in a group of 31 patients,
+  since the other 30 had NULL. Each aggregated attribute now has its own count of patients, which can cost one more scan.
 - **Identifiers.** The hash ignores case and number formats, since a spreadsheet that drops leading zeros would otherwise split a
   person silently. That can merge two people, which ingest detects only within one file.
 

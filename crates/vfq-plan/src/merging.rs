@@ -148,7 +148,11 @@ fn add_cell<'a>(
             }
             return;
         }
-        Quantity::Patients => MeasureTotal { non_null_count: count_patients(), sum: 0 },
+        Quantity::Patients | Quantity::PatientsWithValue(_) => {
+            let max_cell_count = &mut totals.get_measure_mut(source).max_cell_count;
+            *max_cell_count = count_patients().max(*max_cell_count);
+            MeasureTotal { non_null_count: count_patients(), sum: 0 }
+        }
         Quantity::Measure(id) if scan.patients.is_none() => {
             let index =
                 scan.measures.binary_search(&id).expect("binding gave the scan its measures");

@@ -48,6 +48,7 @@ impl PatientPlanner<'_> {
                 let counts_rows = aggregates.contains(&(filter_index, Term::CountRows));
                 return self.count_parts(keyed, counts_rows);
             }
+            Quantity::PatientsWithValue(_) => return self.count_parts(keyed, true),
             Quantity::Histogram(_) if self.patients.is_per_patient => {
                 return self.count_parts(keyed, false);
             }
@@ -176,7 +177,7 @@ impl PatientPlanner<'_> {
         }
         let build_subquery = |&id: &AttributeId| {
             let (filter, aggregate) =
-                self.get_aggregate(find_aggregate(id).ok_or(PlanError::InvalidQuery)?);
+                self.get_aggregate(find_aggregate(id).ok_or(PlanError::InvalidWindow)?);
             split_window(&filter).map(|(filter, window)| PatientSubquery {
                 filter,
                 window,

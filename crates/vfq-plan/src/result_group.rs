@@ -29,6 +29,8 @@ pub(super) struct QuantityTotal {
     pub absolute_sum: i128,
     /// The total of the subqueries that are subtracted from the count.
     pub subtracted_count: u64,
+    /// For a count of patients, the most that one group of a scan has.
+    pub max_cell_count: u64,
 }
 
 impl Totals<'_> {
@@ -197,11 +199,10 @@ impl<'a> ResultGroup<'a> {
             Operation::OrderStatistic { attribute, filter_index, .. }
             | Operation::HistogramSum { attribute, filter_index }
             | Operation::Dispersion { attribute, filter_index, .. } => {
-                let counts =
-                    self.totals.histograms.get(&(filter_index, Quantity::Histogram(attribute)));
+                let source = (filter_index, Quantity::Histogram(attribute));
+                let counts = self.totals.histograms.get(&source);
                 Vec::from_iter(
-                    counts
-                        .map(|counts| self.limit_to_patients(counts.values().sum(), filter_index)),
+                    counts.map(|counts| self.limit_to_patients(counts.values().sum(), source)),
                 )
             }
             _ => (operation.list_operands().into_iter())
@@ -219,18 +220,25 @@ impl<'a> ResultGroup<'a> {
     }
 
     fn count_support(&self, term: Term, filter_index: Option<usize>) -> u64 {
-        self.limit_to_patients(self.get_total(term, filter_index).non_null_count, filter_index)
+        let source = (filter_index, Quantity::for_term(term, &self.plan.schema));
+        self.limit_to_patients(self.get_total(term, filter_index).non_null_count, source)
     }
 
     /// If the query reads the patient key, masking counts patients. Rows without a key count as one.
-    fn limit_to_patients(&self, record_count: u64, filter_index: Option<usize>) -> u64 {
+    fn limit_to_patients(&self, record_count: u64, source: Source) -> u64 {
         match self.plan.query.patients {
-            Some(_) => self
-                .get_total(Term::CountPatients, filter_index)
-                .non_null_count
-                .max(1)
-                .min(record_count),
+            Some(_) => self.count_patients(source).max(1).min(record_count),
             None => record_count,
+        }
+    }
+
+    /// Returns a lower bound on the patients who contribute to `quantity`. It is exact unless a
+    /// patient counts once for each of several keys.
+    pub fn count_patients(&self, (filter_index, quantity): Source) -> u64 {
+        let count = self.totals.get_measure((filter_index, quantity.to_patients()));
+        match &self.plan.query.patients {
+            Some(patients) if !patients.distinct_keys.is_empty() => count.max_cell_count,
+            _ => count.total.non_null_count,
         }
     }
 

@@ -7,7 +7,7 @@ use super::key_mapping::KeyMapping;
 use super::owner_classes::OwnerClasses;
 use super::patient_scans::PatientPlanner;
 use super::{PlanError, Resolution, Source};
-use crate::query::{ColumnUse, Query, Term, implies};
+use crate::query::{ColumnUse, DerivedColumn, Query, Term, implies};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{PatientScan, RowGrouping, RowScan};
@@ -63,6 +63,8 @@ pub enum Quantity {
     Rows,
     /// The distinct patients.
     Patients,
+    /// Those with a non-NULL value of an attribute. The subquery's filter excludes NULL.
+    PatientsWithValue(AttributeId),
     /// The rows without a patient key, which the answer reports.
     UnkeyedRows,
     /// The rows that violate [`Patients::keyed_filter`](crate::query::Patients::keyed_filter).
@@ -111,10 +113,13 @@ impl Decomposition {
                 if let Some(index) = filter_index {
                     filter = Predicate::and([filter, filters[1 + index].clone()]);
                 }
-                if let Quantity::Values(id) | Quantity::Histogram(id) = quantity {
+                patient_filters.extend(quantity.counts_patients().then(|| filter.clone()));
+                if let Quantity::Values(id)
+                | Quantity::Histogram(id)
+                | Quantity::PatientsWithValue(id) = quantity
+                {
                     filter = Predicate::and([filter, Predicate::In(id, ValueSet::non_null())]);
                 }
-                patient_filters.extend((quantity == Quantity::Patients).then(|| filter.clone()));
                 let subquery =
                     Subquery::new(owner_class, source, filter, keys.list_row_groupings(source));
                 match &planner {
@@ -186,6 +191,22 @@ impl Quantity {
         matches!(self, Self::UnkeyedRows | Self::ForbiddenUnkeyedRows | Self::ForbiddenUndatedRows)
     }
 
+    fn counts_patients(self) -> bool {
+        matches!(self, Self::Patients | Self::PatientsWithValue(_))
+    }
+
+    /// Returns the quantity that counts the patients who contribute to this one.
+    pub(super) fn to_patients(self) -> Self {
+        match self {
+            Self::Measure(id) | Self::Values(id) | Self::Histogram(id)
+                if DerivedColumn::from_id(id).is_none() =>
+            {
+                Self::PatientsWithValue(id)
+            }
+            _ => Self::Patients,
+        }
+    }
+
     /// Returns the quantity from which `term` is computed.
     pub(super) fn for_term(term: Term, schema: &[Attribute]) -> Self {
         match term.attribute() {
@@ -242,7 +263,9 @@ fn list_sources(query: &Query, schema: &[Attribute]) -> BTreeSet<Source> {
     let mut group_quantity = Quantity::Rows;
     if let Some(patients) = &query.patients {
         // Masking needs the patients of each aggregate.
-        sources.extend(Vec::from_iter(sources.iter().map(|source| (source.0, Quantity::Patients))));
+        sources.extend(Vec::from_iter(
+            sources.iter().map(|source| (source.0, source.1.to_patients())),
+        ));
         if !query.filter.project(patients.key.into()).contains(&Value::Null) {
             group_quantity = Quantity::Patients;
         }

@@ -13,6 +13,7 @@ mod linear_factors;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::Quantity;
 use super::result_group::ResultGroup;
 use crate::query::{Operation, Operator, Term};
 use crate::term_values::TermValues;
@@ -247,10 +248,11 @@ impl<'a> Differences<'a> {
         for (&(term, filter_index), coefficient) in sum {
             let kind = if matches!(term, Term::Count(_)) { Term::CountRows } else { term };
             // Many remaining records can belong to few remaining patients.
-            let patient_kind = (kind != Term::CountPatients).then_some(Term::CountPatients);
-            let counts = [(kind, term)].into_iter().chain(patient_kind.map(|kind| (kind, kind)));
-            for (kind, term) in counts {
-                let record_count = self.group.get_total(term, filter_index).non_null_count;
+            let source = (filter_index, Quantity::for_term(term, &self.group.plan.schema));
+            let patients = (kind != Term::CountPatients)
+                .then(|| (Term::CountPatients, self.group.count_patients(source)));
+            let records = (kind, self.group.get_total(term, filter_index).non_null_count);
+            for (kind, record_count) in [records].into_iter().chain(patients) {
                 if record_count == 0 {
                     continue;
                 }

@@ -12,8 +12,8 @@ const PATIENTS_SQL: &str =
 const COHORT_SQL: &str =
     "SELECT COUNT(DISTINCT patient_id) FROM records WHERE owner_id = 1 AND sex = 'F'
     AND patient_id IN (SELECT patient_id FROM records WHERE drug_code LIKE 'A10%')";
-const VISITS: &str = "patient_id,sex,diagnosis_code\n0070311,F,E11.9\n0070311,F,I10\n0070311,F,I10\n\
-    QX-40417,F,I10\nQX-51528,M,I10\n,M,I10\n";
+const VISITS: &str = "patient_id,sex,diagnosis_code,days_supply\n0070311,F,E11.9,30\n\
+    0070311,F,I10,30\n0070311,F,I10,30\nQX-40417,F,I10,\nQX-51528,M,I10,\n,M,I10,\n";
 /// A spreadsheet has dropped the leading zeros.
 const DISPENSINGS: &str = "patient_id,drug_code\n70311,A10BA02\nqx-51528,A10BA02\n";
 
@@ -45,6 +45,7 @@ fn owner_adds_keys_allows_cohorts_and_deletes_patients() {
     assert_eq!(clinic.0.query_rows(PATIENTS_SQL), json!([[3, 8]]));
 
     check_answer_report(&clinic);
+    check_masking_of_one_patient(&clinic);
     check_cohort_permission(&clinic);
 
     let (flags, list) = ("--mode delete --by-patient", "patient_id\n70311\nunknown\n");
@@ -79,6 +80,24 @@ fn check_answer_report(clinic: &Clinic) {
     let masked = run_query(&["--min-cell-count", "3"]);
     assert!(masked["rows"][0][1].as_u64().is_none(), "4 records of 2 patients: {masked}");
     assert_eq!(masked["patients"]["unkeyed_rows"], Value::Null);
+}
+
+/// Of the two women, one has all three values of `days_supply`, and two diagnoses.
+fn check_masking_of_one_patient(clinic: &Clinic) {
+    let women = "FROM records WHERE owner_id = 1 AND sex = 'F'";
+    let query_row = |sql: String| {
+        let output = clinic.0.run_query(&["--min-cell-count", "2"], &sql);
+        output.assert_success().parse_json()["rows"][0].clone()
+    };
+    let aggregates = "COUNT(days_supply), SUM(days_supply), MAX(days_supply)";
+    assert_eq!(
+        query_row(format!("SELECT COUNT(DISTINCT patient_id), {aggregates} {women}")),
+        json!([2, null, null, null])
+    );
+    let pairs = format!("SELECT DISTINCT patient_id, diagnosis_code {women}");
+    let count_pairs = |condition| query_row(format!("SELECT COUNT(*) FROM ({pairs}{condition}) t"));
+    assert_eq!(count_pairs(""), json!([3]));
+    assert_eq!(count_pairs(" AND days_supply = 30"), json!([null]));
 }
 
 fn check_cohort_permission(clinic: &Clinic) {
