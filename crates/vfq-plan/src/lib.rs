@@ -116,6 +116,12 @@ pub enum PlanError {
          count the records or the patients instead"
     )]
     SumOverPatients,
+    /// Patient scans group only by counts.
+    #[error(
+        "GROUP BY a condition on a patient's SUM is not supported: count each range with \
+         FILTER (WHERE condition)"
+    )]
+    GroupedSum,
     /// The rows without a patient key are known only as a difference of counts.
     #[error(
         "an aggregate other than COUNT is not supported with a condition that selects rows because \

@@ -170,6 +170,10 @@ impl PatientPlanner<'_> {
         mut groups: Vec<RowGrouping>,
         window: Option<Window>,
     ) -> Result<PatientScan, PlanError> {
+        let is_sum = |id| matches!(DerivedColumn::from_id(id), Some(DerivedColumn::Sum(_)));
+        if groups.iter().any(|grouping| is_sum(grouping.attribute)) {
+            return Err(PlanError::GroupedSum);
+        }
         let mut ids = cohort.columns();
         ids.extend(groups.iter().map(|grouping| grouping.attribute));
         if ids.len() > MAX_SUBQUERY_COUNT {

@@ -76,15 +76,18 @@ fn cohorts_have_stricter_disclosure_limits_than_counts_of_patients() {
 }
 
 #[test]
-fn group_by_a_window_is_an_error_that_names_the_index_date() {
+fn names_each_group_that_scans_do_not_support() {
     let mut network = Network::new(1);
     let key = Attribute::new("patient_id", ValueType::PatientKey);
     network.registry.announce_attribute(OwnerId(0), key).unwrap();
-    let query = network.parse_query(
-        "SELECT service_date > first_day, COUNT(*) FROM records JOIN (
-        SELECT patient_id, MIN(service_date) AS first_day FROM records GROUP BY 1) t
-        USING (patient_id) GROUP BY 1",
-    );
-    let error = check_plan(&query, Plan::OnDemand, network.registry.state()).map(drop).unwrap_err();
-    assert!(error.to_string().contains("index date"), "{error}");
+    for (group, expected) in [("service_date > first_day", "index date"), ("total > 90", "SUM")] {
+        let query = network.parse_query(&format!(
+            "SELECT {group}, COUNT(*) FROM records JOIN (
+            SELECT patient_id, MIN(service_date) AS first_day, SUM(days_supply) AS total
+            FROM records GROUP BY 1) t USING (patient_id) GROUP BY 1"
+        ));
+        let result = check_plan(&query, Plan::OnDemand, network.registry.state());
+        let error = result.map(drop).expect_err(group);
+        assert!(error.to_string().contains(expected), "{group}: {error}");
+    }
 }
