@@ -35,13 +35,7 @@ impl Report {
         for (index, text) in describe_exclusions(self).into_iter().enumerate() {
             lines.push((if index == 0 { "Excluded" } else { "" }, text));
         }
-        for (name, row_count) in self.predating_rows.iter().filter(|(_, count)| **count > 0) {
-            lines.push((
-                "Note",
-                format!("up to {row_count} covered rows predate {name} and hold NULL in it"),
-            ));
-        }
-        lines.extend(self.patients.iter().map(|patients| ("Note", patients.to_string())));
+        lines.extend(self.list_notes().map(|note| ("Note", note)));
         lines.extend(self.describe_retractions().map(|text| ("Retracted", text)));
         if let Some(masking) = self.table.as_ref().and_then(|table| table.masking.as_ref()) {
             let (cell_count, limit) = (masking.cells.len(), masking.min_cell_count);
@@ -66,6 +60,15 @@ impl Report {
             lines.extend(labels.zip(self.describe_assurance()));
         }
         lines
+    }
+
+    /// Describes the covered rows that lack an attribute or a patient key.
+    pub(crate) fn list_notes(&self) -> impl Iterator<Item = String> {
+        let predating = self.predating_rows.iter().filter(|(_, count)| **count > 0);
+        let notes = predating.map(|(name, row_count)| {
+            format!("up to {row_count} covered rows predate {name} and hold NULL in it")
+        });
+        notes.chain(self.patients.iter().map(ToString::to_string))
     }
 
     /// Returns the name of the level.

@@ -15,7 +15,7 @@ use vfq_verify::answer::{AnswerError, MAX_STATEMENTS, PROVE_NONE, list_pin_event
 
 use super::{FinalizationError, convert_error};
 use crate::query::QueryPlan;
-use crate::{Answer, Progress, QueryError, QueryOptions, Session, verify_saved_answer};
+use crate::{Answer, ErrorKind, Progress, QueryError, QueryOptions, Session, verify_saved_answer};
 
 /// The pending file is rewritten once the queries since have taken this multiple of its last write.
 const WRITE_INTERVAL_FACTOR: u32 = 4;
@@ -100,7 +100,14 @@ impl Session {
         if !study.pending_file.exists() {
             return Ok(Results::default());
         }
-        let answer = verify_saved_answer(study.pending_file, self.trust())?;
+        let answer = match verify_saved_answer(study.pending_file, self.trust()) {
+            Err(error) if error.kind() == ErrorKind::Verification => {
+                let path = study.pending_file.display();
+                tracing::warn!("{path} is invalid, so every statement runs again: {error}");
+                return Ok(Results::default());
+            }
+            result => result?,
+        };
         let (earlier, mut end) = (&answer.summary().state, 0);
         let Some(logged) = answer.get_logged().filter(|logged| {
             logged.author == self.key().public_key()

@@ -161,7 +161,9 @@ fn study_resumes_repeats_its_tables_and_has_a_summary() {
     cluster.run_cluster_command("down").assert_success();
     cluster.run_cluster_command("up --update-rate 20").assert_success();
     wait_until("owners have appended", || cluster.query_rows(&statements[5]) != reports[5]["rows"]);
-    run_study("second", &statements).assert_success();
+    fs::create_dir(cluster.get_path("second")).unwrap();
+    fs::write(cluster.get_path("second/pending.vfq"), "damaged").unwrap();
+    run_study("second", &statements).assert_failure(0, "pending.vfq is invalid");
     for name in (1..=72).map(|number| format!("table-{number:04}.csv")).chain(["index.csv".into()])
     {
         let [first, second] =
@@ -178,9 +180,34 @@ fn check_summary(cluster: &TestCluster, reports: &Value) {
         ))
     };
     summarize("first/study.vfq", "first/study.vfq").assert_failure(2, "is no summary");
-    let by_owner = "SELECT owner_id, COUNT(*) FROM records GROUP BY 1";
-    cluster.run_query(&["--save", &cluster.get_path("owners.vfq")], by_owner).assert_success();
-    summarize("summary.vfq", "owners.vfq").assert_failure(2, "single owner");
+    let summarize_statement = |sql: &str| {
+        let flags = ["--holders-only", "--save", &cluster.get_path("owners.vfq")];
+        cluster.run_query(&flags, sql).assert_success();
+        summarize("summary.vfq", "owners.vfq")
+    };
+    for sql in [
+        "SELECT owner_id, COUNT(*) FROM records GROUP BY 1",
+        "SELECT COUNT(*) FILTER (WHERE owner_id = 1) FROM records",
+        "SELECT owner_id = 1, COUNT(*) FROM records GROUP BY 1",
+        "SELECT SUM(owner_id), COUNT(*) FROM records WHERE owner_id < 2",
+        "SELECT sex, COUNT(*) FROM records WHERE owner_id = 1 OR sex = 'F' GROUP BY 1",
+    ] {
+        summarize_statement(sql).assert_failure(2, "single owner");
+    }
+    summarize_statement("SELECT owner_id < 2, COUNT(*) FROM records GROUP BY 1").assert_success();
+    fs::write(cluster.get_path("rows.csv"), "age\n40\n41\n").unwrap();
+    for name in ["north", "south"] {
+        cluster.run_cluster_command(&format!("add-owner {name}")).assert_success();
+        for (command, argument) in [("ingest", "DIR/rows.csv"), ("announce", "patient_id")] {
+            let arguments = format!("owner {command} --config DIR/{name}.toml {argument}");
+            cluster.run_command(&arguments).assert_success();
+        }
+    }
+    summarize_statement("SELECT COUNT(DISTINCT patient_id) FROM records").assert_success();
+    let warnings = cluster.verify_file("summary.vfq").parse_json()["warnings"].to_string();
+    for expected in ["rows predate patient_id", "matching rows have no patient_id"] {
+        assert!(warnings.contains(expected), "{warnings}");
+    }
     summarize("summary.vfq", "first/study.vfq").assert_success();
     let tables = cluster.verify_file("summary.vfq").assert_success().parse_json();
     for (table, report) in tables.as_array().unwrap().iter().zip(reports.as_array().unwrap()) {
