@@ -37,19 +37,21 @@ pub struct LoggedScopes(Mutex<BTreeMap<PeriodNumber, AttestedOwners>>);
 type AttestedOwners = BTreeMap<(MemberId, Hash), OwnerSet>;
 
 impl LoggedScopes {
-    pub fn record_attestation(&self, attestation: Attestation) {
-        let Attestation { log_range, checkpoint_size, checkpoint_root, exceptions, .. } =
-            attestation;
+    /// `state` must include `attestation`.
+    pub fn record_attestation(&self, attestation: Attestation, state: &Replica) {
+        let Attestation {
+            certifier, log_range, checkpoint_size, checkpoint_root, exceptions, ..
+        } = attestation;
+        // Answers from before the enrollment of a key ignore its attestations, so those equal no other.
+        let enrollment_index = state.get_member(certifier).map(|record| record.enrollment_index);
+        let late_enrollment = enrollment_index.filter(|&index| index > log_range.start);
         let scope = hash_value(
             "vfq/attestation-scope/v1",
-            &(log_range, checkpoint_size, checkpoint_root, exceptions),
+            &(log_range, checkpoint_size, checkpoint_root, exceptions, late_enrollment),
         );
         let mut periods = self.0.lock();
-        let owners = periods
-            .entry(attestation.period)
-            .or_default()
-            .entry((attestation.certifier, scope))
-            .or_default();
+        let owners =
+            periods.entry(attestation.period).or_default().entry((certifier, scope)).or_default();
         *owners = owners.union(&attestation.owners);
     }
 

@@ -101,9 +101,9 @@ impl Follower {
                             }
                         })?;
                     next.verify_checkpoint(&self.context.trust)?;
-                    attestations
-                        .into_iter()
-                        .for_each(|it| self.context.scopes.record_attestation(it));
+                    for attestation in attestations {
+                        self.context.scopes.record_attestation(attestation, &next.sealed.state);
+                    }
                     let get_period = |replay: &Replay| replay.sealed.state.catalog().get_period();
                     self.segment.take_if(|_| get_period(&next) != get_period(previous));
                     self.append_record(&LogRecord::Entries(leaves, checkpoint));

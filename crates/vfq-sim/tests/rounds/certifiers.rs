@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use vfq_client::{Answer, ExclusionReason, QueryError, Session};
 use vfq_core::attestation::Attestation;
-use vfq_core::entry::Write;
+use vfq_core::entry::{MemberEnrollment, Role, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::owner_set::OwnerSet;
@@ -13,8 +13,9 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
 use vfq_core::state::OwnerStatus;
-use vfq_files::read_secret_key;
+use vfq_files::{read_secret_key, write_secret_key};
 use vfq_owner::{Interceptor, OwnerOptions};
+use vfq_replica::testing::derive_key;
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
 use vfq_sim::hooks::Hooks;
 
@@ -101,6 +102,33 @@ async fn wiped_certifier_and_fallbacks_certify_despite_a_dead_and_a_dishonest_on
         files.filter(|file| file.path().extension().is_some_and(|it| it == "replies")).count()
     };
     wait_until(async || count_replies() == 0).await;
+}
+
+/// The answer's checkpoint lacks the new key, so its attestations must not relieve a fallback.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answer_is_certified_although_a_certifier_rotates_its_key_in_the_period() {
+    let mut settings = build_settings(4, 4);
+    settings.limits.period_ms = 10_000;
+    let mut cluster = InProcessCluster::start(settings).await.unwrap();
+    let session = cluster.connect_analyst(0).await.unwrap();
+    cluster.certifiers.remove(0).shutdown().await;
+    let answer = session.query(SQL, &skip_row_proofs(1.0)).await.unwrap();
+
+    let (catalog, new_key) = (answer.summary().state.catalog(), derive_key("replacement", 0));
+    let member = catalog.certifiers().next().unwrap().member;
+    let role = Role::Certifier { address: catalog.certifiers().next().unwrap().address.into() };
+    let mut enrollment = MemberEnrollment::new(member, new_key.public_key(), "certifier-0", role);
+    enrollment.sequence += 1;
+    let key_directory = cluster.directory.path().join("keys");
+    let steward_key = read_secret_key(&key_directory.join("steward.key")).unwrap();
+    let write = Write::EnrollMember(Signed::sign(enrollment, catalog.network(), &steward_key));
+    let steward = Session::connect(&cluster.directory.get_steward_config()).await.unwrap();
+    steward.submit(write).await.unwrap();
+    write_secret_key(&key_directory.join("certifier-0.key"), &new_key).unwrap();
+    cluster.certifiers.push(cluster.directory.start_certifier("certifier-0").await.unwrap());
+
+    let certified = session.finalize_answer(&answer, Some(TIMEOUT), None).await.unwrap();
+    assert_eq!((certified.table(), certified.excluded().len()), (answer.table(), 0));
 }
 
 /// Makes [`LIAR`] report no patients. Its record-level results are true.
