@@ -52,6 +52,11 @@ pub fn compute_entry_key(entry: &ResultBlocks) -> Hash {
     hash_value("vfq/fed-entry/v1", entry)
 }
 
+/// Returns each coordinator's share of `max_bytes`.
+fn compute_quota(latest: &Replica, max_bytes: u64) -> u64 {
+    max_bytes / latest.catalog().coordinators().count().max(1) as u64
+}
+
 impl FeedStore {
     pub fn open(directory: PathBuf) -> Result<Self, FileError> {
         let mut state = State::default();
@@ -74,13 +79,12 @@ impl FeedStore {
         latest: &Replica,
         max_bytes: u64,
     ) -> Result<(), FileError> {
-        let quota_bytes = max_bytes / latest.catalog().coordinators().count().max(1) as u64;
+        let quota_bytes = compute_quota(latest, max_bytes);
         for fed in entries {
             let (entry, payload) = (&fed.entry, encode(fed));
             let mut state = self.state.lock();
-            let used =
-                state.segments.values().filter_map(|it| it.charged_bytes.get(&entry.coordinator));
-            let outcome = if used.sum::<u64>() + payload.len() as u64 > quota_bytes {
+            let used_bytes = state.count_charged_bytes(entry.coordinator);
+            let outcome = if used_bytes + payload.len() as u64 > quota_bytes {
                 "over_quota"
             } else if entry.lane.round.0 < state.first_accepted_round {
                 "late"
@@ -146,6 +150,12 @@ impl FeedStore {
         self.state.lock().first_accepted_round = 0;
     }
 
+    /// Returns whether every coordinator uses less than half of its share of `max_bytes`.
+    pub fn has_room(&self, latest: &Replica, max_bytes: u64) -> bool {
+        let (state, limit_bytes) = (self.state.lock(), compute_quota(latest, max_bytes) / 2);
+        latest.catalog().coordinators().all(|it| state.count_charged_bytes(it.member) < limit_bytes)
+    }
+
     /// Returns an upper bound on the size of the files.
     pub fn count_bytes(&self) -> u64 {
         self.state.lock().segments.values().flat_map(|it| it.charged_bytes.values()).sum()
@@ -174,6 +184,10 @@ impl FeedStore {
 }
 
 impl State {
+    fn count_charged_bytes(&self, coordinator: MemberId) -> u64 {
+        self.segments.values().filter_map(|it| it.charged_bytes.get(&coordinator)).sum()
+    }
+
     fn find_entry(&self, key: &Hash) -> Option<(u64, Extent)> {
         self.segments.iter().rev().find_map(|(&number, it)| Some((number, *it.extents.get(key)?)))
     }
@@ -186,5 +200,38 @@ impl Segment {
         let size_bytes = extent.byte_range().end - extent.byte_range().start;
         *self.charged_bytes.entry(entry.coordinator).or_default() +=
             size_bytes.max(MIN_CHARGED_BYTES);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::round::{Lane, LaneId, Round};
+    use vfq_replica::testing::{TestRegistry, build_genesis};
+
+    use super::*;
+
+    #[test]
+    fn has_no_room_well_before_it_refuses_the_entries_of_a_single_coordinator() {
+        const MAX_BYTES: u64 = 256 << 10;
+        let (registry, directory) =
+            (TestRegistry::from_genesis(build_genesis(1)), tempfile::tempdir().unwrap());
+        let (state, feed) = (registry.state(), FeedStore::open(directory.path().into()).unwrap());
+        let coordinator = state.catalog().coordinators().next().unwrap().member;
+        let store_entry = |round| {
+            let entry = ResultBlocks {
+                lane: LaneId { round: RoundId(round), lane: Lane::Fast },
+                manifest: Hash::ZERO,
+                coordinator,
+                owners: Default::default(),
+                root: Hash::ZERO,
+            };
+            let (key, replies) = (compute_entry_key(&entry), vec![vec![0; 10_000].into()]);
+            let round = Round::default().into();
+            let fed = EntryReplies { entry, round, salt_seed: Hash::ZERO, replies };
+            feed.store_fed_entries(&[fed], state, MAX_BYTES).unwrap();
+            feed.read_entry(&key).map(|_| feed.has_room(state, MAX_BYTES))
+        };
+        let has_room = Vec::from_iter((0..).map_while(store_entry));
+        assert_eq!(has_room, [[true; 6], [false; 6]].concat());
     }
 }

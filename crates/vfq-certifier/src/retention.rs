@@ -41,7 +41,7 @@ pub async fn delete_obsolete_files(context: Arc<Context>) {
 
 /// Keeps the log and the feed of a period until it expires, for peers that have lost theirs.
 fn delete_sources(context: &Context, state: &Replica) {
-    let has_room = context.feed.count_bytes() < context.max_disk_bytes / 4;
+    let has_room = context.feed.has_room(state, context.max_disk_bytes / 2);
     let needed = state.list_periods().filter(|(number, _, owners)| {
         let is_pending = !state.is_period_closed(*number)
             || !context.periods.lock().contains_key(number)
