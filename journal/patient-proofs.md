@@ -54,4 +54,12 @@ Patient numbers add 5.4 to 5.7 bytes a row, the map from keys included. Scans of
 
 - The witness tables are not part of the prover's memory reservation. At worst each takes about 60 bytes a row.
 - The map from keys to numbers keeps the key of a deleted patient until the owner restarts.
-- A cohort's cells carry over appended rows by their absolute differences. As for every scan, a retraction requires a new proof.
+- As for every scan, a retraction requires a new proof.
+
+## Earlier proofs
+
+A cohort's cells first carried over appended rows by their absolute differences. A review found that an owner could then prove 1,000 patients without an outcome, append that outcome
+for each, and repeat its count with no difference at all. An append acts on such a cohort like a retraction. So each appended row now leaves one proved patient of each cell unproved,
+unless the cohort can only grow. The cost is another proof for small cells at an owner that appends more than 25 rows during a slow one. That was not measured.
+
+The records of those patients still count as proved. One patient can have nearly all records of a cell, so a sound rule would need a new proof after any append.
