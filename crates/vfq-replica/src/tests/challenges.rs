@@ -108,19 +108,24 @@ fn challenge_ends_once_a_reset_or_a_new_key_makes_it_unanswerable_and_at_the_upg
     registry.submit(&sign_challenge(&registry, 0, request.clone())).unwrap();
     registry.submit(&registry.sign_owner_change(|body| body.region = "south".into())).unwrap();
     assert_status_after(&mut registry, 40_000, OwnerStatus::ChallengeOverdue);
-    for write in [
+    for (index, write) in (0..).zip([
         registry.sign_action("steward", Action::Upgrade(FormatVersion::V4)),
         registry.sign_action("steward", Action::ResetOwner(OWNER)),
         registry.sign_owner_change(|body| body.public_key = derive_key("new", 0).public_key()),
-    ] {
+    ]) {
         let mut registry = registry.clone();
         registry.submit(&write).unwrap();
         assert_eq!(registry.get_record().challenges, Challenges::None);
-        assert_rejected!(
-            registry,
-            sign_challenge(&registry, 1, request.clone()),
-            Rejection::OutOfSequence { .. } | Rejection::Unauthorized(_) | Rejection::Malformed(_)
-        );
+        let challenge = sign_challenge(&registry, 1, request.clone());
+        if index == 0 {
+            assert_rejected!(registry, challenge, Rejection::Malformed(_));
+        } else {
+            assert_rejected!(
+                registry,
+                challenge,
+                Rejection::OutOfSequence { .. } | Rejection::Unauthorized(_)
+            );
+        }
     }
 }
 

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use vfq_client::{
-    Clock, ErrorKind, MAX_CHECKPOINT_AGE, PROVE_NONE, QueryError, QueryOptions, SessionOptions,
+    Clock, ErrorKind, MAX_CHECKPOINT_AGE, PROVE_ALL, PROVE_NONE, QueryError, QueryOptions,
+    SessionOptions,
 };
 use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
 use vfq_core::state::OwnerStatus;
-use vfq_owner::Interceptor;
+use vfq_owner::{Availability, Interceptor};
 
 use crate::commands::{parse_report, run_command};
 use crate::network::{CODE_SQL, GROUPED_SQL, Network, wait_for};
@@ -57,6 +58,49 @@ async fn burst_of_six_analysts_excludes_no_honest_owner() {
         assert!(answer.unwrap().is_proved());
     };
     join_all((0..300).map(query_count)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flood_of_proof_requests_excludes_no_honest_owner() {
+    let network = Network::start(1).await;
+    let attacker = &network.connect_analyst(1, Default::default()).await;
+    network.get_claim(CODE_SQL).await;
+    let finished_count = &tokio::sync::Semaphore::new(0);
+    let request_proofs = async |age: u32| {
+        let max_unproved_share = [PROVE_ALL, 0.05][age as usize % 2];
+        for supply in (0..300).cycle() {
+            let sql = format!(
+                "SELECT COUNT(*) FROM records WHERE age > {age} AND days_supply <> {supply}"
+            );
+            let options = QueryOptions { max_unproved_share, ..Default::default() };
+            attacker.query(&sql, &options).await.ok();
+            finished_count.add_permits(1);
+        }
+    };
+    let query_during_flood = async {
+        wait_for(finished_count.acquire_many(8)).await.unwrap().forget();
+        network.session.query(GROUPED_SQL, &QueryOptions::default()).await
+    };
+    tokio::select! {
+        _ = join_all((0..48).map(request_proofs)) => unreachable!("the flood has no end"),
+        answer = query_during_flood => assert!(answer.unwrap().is_proved()),
+    }
+    assert_eq!(network.get_record().await.get_status(), OwnerStatus::Active);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_reports_no_violation_of_an_owner_that_goes_offline_during_its_proof() {
+    let (mut network, (reporter, report)) =
+        (Network::start(1).await, tokio::sync::oneshot::channel());
+    network.corrupt_owner(PausedFirstTask(Some(reporter).into())).await;
+    network.get_claim(CODE_SQL).await;
+    let disconnect_owner = async {
+        let _pause = wait_for(report).await.unwrap();
+        network.owners[0].set_availability(Availability::Offline);
+    };
+    let audit = run_command(&network, "audit --config analyst.toml --once", 5);
+    let (output, ()) = tokio::join!(audit, disconnect_owner);
+    assert!(output.contains("owner 0: unreachable"), "{output}");
 }
 
 /// Evaluates a repeated scan again, so that its result can change at the same root.
