@@ -26,7 +26,8 @@ pending, and those did not fit.
   restored from an old backup, and one certifier was wiped. It caught up once it had repeated its loads.
 - Pending answers became Certified after `cluster down` and `up`, also 70 s later, since the registry clock stands still. They did too after the loss of all
   registry disks and `steward recover`.
-- A network of `abfe360` was upgraded, enrolled certifiers by the manual's steps, and certified its first period of ten minutes.
+- Networks of `abfe360` and `d04b6dd` were upgraded, enrolled certifiers by the manual's steps, and certified their first period of ten minutes.
+- With two liars among four owners and `max_disk_mib = 1`, a certifier deleted its oldest unsettled period. Later answers were Certified without the liars.
 
 ## Remaining limits
 
@@ -34,4 +35,4 @@ pending, and those did not fit.
 - A wiped certifier cannot rebuild an expired period. After three such losses, an overdue owner needs `waive-period`.
 - A reset waives the rest of its period too, so answers of that time are Certified only without the owner.
 
-Not tried: the eviction of closed periods, separate hosts, and owners large enough for costly samples. Compaction and an owner's new key have only the owner's own test.
+Not tried: separate hosts, and owners large enough for costly samples. Compaction and an owner's new key have only the owner's own test.

@@ -39,4 +39,4 @@ One run each, with a development build on a loaded machine, 12 owners and five c
 - With `--period 20 --certified-share 0.75 --hidden-rows 3:1`, and one certifier paused for 20 s, the eight honest owners that prove were certified.
   The three waived owners were still active after the deadline. A fraud proof suspended owner 3.
 
-Not tested: eviction at `max_disk_mib`, separate hosts, the systemd unit, a new epoch while periods are due, and the full number of owners.
+Not tested: separate hosts, the systemd unit, and the full number of owners. A [review](certifiers-review.md) tried eviction and a new epoch.
