@@ -7,11 +7,14 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 use vfq_core::ids::AttributeId;
 use vfq_sql::PlanningError;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::logged::{LoggedError, LoggedGroup, MAX_FILE_STATEMENTS};
-use vfq_verify::answer::{AnswerError, MAX_STATEMENTS, PROVE_NONE, list_pin_events};
+use vfq_verify::answer::{
+    AnswerError, ExclusionReason, MAX_STATEMENTS, PROVE_NONE, list_pin_events,
+};
 
 use super::{FinalizationError, convert_error};
 use crate::query::QueryPlan;
@@ -23,6 +26,7 @@ const WRITE_INTERVAL_FACTOR: u32 = 4;
 const MAX_CONCURRENT_QUERIES: usize = 32;
 /// The most times that statements are repeated because certifiers could not rebuild their entries.
 const MAX_REPEAT_COUNT: usize = 3;
+const OVERDUE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Statements that each have the result that they would have alone at the pin.
 pub struct Study<'a> {
@@ -66,9 +70,11 @@ impl Session {
             Ok(planned?.1.classify_statements())
         });
         let classes = classes.collect::<Result<Vec<_>, QueryError>>()?;
+        let deadline = Instant::now() + study.options.timeout;
+        let state = self.wait_for_overdue_owners(&study.options, deadline).await?;
         let (mut results, mut repeat_count) = (self.read_results(study, &state)?, 0);
         loop {
-            let pending = self.complete_results(study, &classes, &mut results).await?;
+            let pending = self.complete_results(study, &classes, deadline, &mut results).await?;
             let (timeout, on_progress) = (study.certification_timeout, &study.options.on_progress);
             match self.finalize_answer(&pending, timeout, on_progress.clone()).await {
                 Err(QueryError::Finalization(FinalizationError::Uncertifiable(_))) => {
@@ -92,6 +98,31 @@ impl Session {
                 }
                 result => return result,
             }
+        }
+    }
+
+    /// Returns the pin's state once it has no overdue owner, or at `deadline`. An outage can make an
+    /// owner overdue, and must not change the tables.
+    async fn wait_for_overdue_owners(
+        &self,
+        options: &QueryOptions,
+        deadline: Instant,
+    ) -> Result<VerifiedState, QueryError> {
+        let pin = options.pin.as_deref().expect("a study names its pin");
+        loop {
+            let state = self.get_pinned_state(pin).await?;
+            let (overdue_count, owner_count) =
+                (count_overdue_owners(&state), state.owners().count());
+            if overdue_count == 0 || Instant::now() >= deadline {
+                return Ok(state);
+            }
+            let progress = Progress::for_subject(
+                "owners that are not overdue",
+                owner_count - overdue_count,
+                owner_count,
+            );
+            options.on_progress.iter().for_each(|on_progress| on_progress(progress));
+            sleep(OVERDUE_POLL_INTERVAL).await;
         }
     }
 
@@ -131,6 +162,7 @@ impl Session {
         &self,
         study: &Study<'_>,
         classes: &[Class],
+        deadline: Instant,
         results: &mut Results,
     ) -> Result<Answer, QueryError> {
         let (mut queries, mut queue) = (JoinSet::new(), VecDeque::new());
@@ -142,7 +174,7 @@ impl Session {
             while queries.len() < MAX_CONCURRENT_QUERIES
                 && let Some(batch) = queue.pop_front()
             {
-                let query = self.start_batch(study, batch.clone(), &classes[batch.start]);
+                let query = self.start_batch(study, batch.clone(), &classes[batch.start], deadline);
                 queries.spawn(async { (batch, query.await) });
             }
             let done_count = results.groups.values().map(|group| group.statements.len()).sum();
@@ -175,6 +207,7 @@ impl Session {
         study: &Study,
         batch: Range<usize>,
         &(is_covered, _): &Class,
+        deadline: Instant,
     ) -> impl Future<Output = Result<Answer, QueryError>> + use<> {
         let sqls = Vec::from_iter(study.statements[batch].iter().map(|&sql| sql.to_owned()));
         let (session, mut options) = (self.clone(), study.options.clone());
@@ -183,7 +216,21 @@ impl Session {
             options.max_unproved_share = PROVE_NONE;
         }
         async move {
-            session.query_group(&Vec::from_iter(sqls.iter().map(String::as_str)), &options).await
+            let sqls = Vec::from_iter(sqls.iter().map(String::as_str));
+            loop {
+                let result = session.query_group(&sqls, &options).await;
+                let overdue_count = match &result {
+                    Ok(answer) => count_overdue_owners(&answer.summary().state),
+                    Err(QueryError::Refused { summary, .. }) => {
+                        count_overdue_owners(&summary.state)
+                    }
+                    Err(_) => 0,
+                };
+                if overdue_count == 0 || Instant::now() >= deadline {
+                    return result;
+                }
+                session.wait_for_overdue_owners(&options, deadline).await?;
+            }
         }
     }
 
@@ -246,6 +293,11 @@ impl Results {
             self.latest = Some(answer);
         }
     }
+}
+
+fn count_overdue_owners(state: &VerifiedState) -> usize {
+    let events = list_pin_events(state).into_iter();
+    events.filter(|(_, reason)| *reason == ExclusionReason::CertificateOverdue).count()
 }
 
 fn is_too_large(error: &QueryError) -> bool {
