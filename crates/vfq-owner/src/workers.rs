@@ -76,11 +76,25 @@ pub(crate) enum Queue {
 impl WorkerPool {
     /// Creates a pool with `thread_count` threads at each priority, or one per core if it is 0.
     pub fn new(thread_count: usize) -> Arc<Self> {
+        Self::with_certificate_limit(thread_count, None)
+    }
+
+    /// Like [`Self::new`]. With `max_certificate_count`, at most so many certificates are proved at
+    /// once, each on one thread.
+    pub fn with_certificate_limit(
+        thread_count: usize,
+        max_certificate_count: Option<usize>,
+    ) -> Arc<Self> {
         let foreground = JobQueue::new("owner-work", thread_count, || {});
         let thread_count = foreground.threads.current_num_threads();
         let enter_background = || lower_thread_priority(BACKGROUND_NICENESS);
         let background = JobQueue::new("owner-merge", thread_count, enter_background);
         background.threads.spawn(vfq_row_proof::prepare_prover);
+        let mut certificate = ProofQueue::new("owner-certify", thread_count, enter_background);
+        if let Some(permit_count) = max_certificate_count {
+            let permits = Arc::new(Semaphore::new(permit_count));
+            certificate = ProofQueue { thread_count: 1, permit_count, permits, ..certificate };
+        }
         Arc::new(Self {
             log_queue: WriteQueue::default(),
             journal_memory: JournalMemory::default(),
@@ -93,7 +107,7 @@ impl WorkerPool {
             bulk_proof: ProofQueue::new("owner-bulk", thread_count, || {
                 lower_thread_priority(BULK_PROOF_NICENESS)
             }),
-            certificate: ProofQueue::new("owner-certify", thread_count, enter_background),
+            certificate,
             disk: BlockingThreads::new("owner-disk", DISK_THREAD_COUNT, || {}),
             slow_lane: BlockingThreads::new(
                 "owner-slow-lane",
@@ -105,7 +119,7 @@ impl WorkerPool {
 
     /// Returns the number of threads at each priority.
     pub(crate) fn get_thread_count(&self) -> usize {
-        self.certificate.thread_count
+        self.interactive_proof.thread_count
     }
 
     /// Returns the runtime whose blocking threads evaluate the slow lane, at a low priority.
