@@ -39,4 +39,22 @@ One run each, with a development build on a loaded machine, 12 owners and five c
 - With `--period 20 --certified-share 0.75 --hidden-rows 3:1`, and one certifier paused for 20 s, the eight honest owners that prove were certified.
   The three waived owners were still active after the deadline. A fraud proof suspended owner 3.
 
-Not tested: separate hosts, the systemd unit, and the full number of owners. A [review](certifiers-review.md) tried eviction and a new epoch.
+Not tested: separate hosts and the systemd unit. A [review](certifiers-review.md) tried eviction and a new epoch.
+
+### 4,000 owners on one machine
+
+Release builds on 32 cores, 60,000 to 180,000 rows for each owner, and the realistic workload at 80 queries/s.
+
+| Condition | p50 |
+| --- | --- |
+| The first run after the start, in which the VM's host stole 31 s of CPU time | 319 ms |
+| Later runs, certifiers paused | 235 and 234 ms |
+| Later runs, certifiers running | 249 and 252 ms |
+| `--period 130`, while certifiers close on two threads each | 0.4 to 0.7 s, and 4 s in one interval of 6 s |
+| The same run, once up to 64 threads of the owners prove | 1.1 to 2.2 s, with 10% to 70% unanswered in each interval |
+
+- The feed costs the coordinators 7% more CPU time, nearly all in the kernel. A run in which 6.6 GB were written back was no slower than one with 0.8 GB, which speaks against the registry's `fsync` as the cause.
+- With larger owners, one first run had 437 ms against 277 ms without certifiers. The first use of the VM's memory for the feed's page cache may explain it. That is not established.
+- Niceness does not protect the servers. Each process has its own session, and Linux's autogroups share the CPU equally among sessions.
+- A large local cluster therefore limits threads: a third of the cores for certifiers, and a quarter for certificates. With all cores, closing had a p50 of 2.3 s for 10 s, with larger owners.
+  The limit for certificates is not in this table. It makes certification slower: one certificate took roughly 3 s of CPU time.
