@@ -17,8 +17,8 @@ use super::entries::{LaneEntries, estimate_reply_memory};
 use super::links::SentRequest;
 use super::requests::{Delay, LaneRequests, Stage};
 use super::timing::{
-    HEARTBEAT_INTERVAL, MIN_STATUS_INTERVAL, TAKEOVER_DELAY, TAKEOVER_FACTOR, Timer, Timers,
-    is_congestion,
+    HEARTBEAT_INTERVAL, MAX_STATUS_DELAY, MIN_STATUS_INTERVAL, STATUS_INTERVAL_DIVISOR,
+    TAKEOVER_DELAY, TAKEOVER_FACTOR, Timer, Timers, is_congestion,
 };
 
 pub struct LaneRun {
@@ -281,7 +281,9 @@ impl LaneRun {
         let get_send_time = |lane: &Self| lane.status.as_ref().map(|sent| sent.time);
         if self.requests.has_status_change
             && get_send_time(self).is_none_or(|time| {
-                timers.check_deadline(Timer::Status, time + MIN_STATUS_INTERVAL, now)
+                let age = time.saturating_sub(self.requests.start_time);
+                let interval = (age / STATUS_INTERVAL_DIVISOR).max(MIN_STATUS_INTERVAL);
+                timers.check_deadline(Timer::Status, time + interval.min(MAX_STATUS_DELAY), now)
             })
         {
             self.send_changed_status(context, now);

@@ -52,6 +52,11 @@ pub const MAX_LATE_SHARE: f64 = 0.25;
 pub const LANE_WEIGHT: f64 = 1.0 / 8.0;
 /// The least time between two statuses of a lane, unless blocks or a log proof follow.
 pub const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(10);
+/// That time is at least the lane's age divided by this. The list of late owners changes with each
+/// of their replies, and every asker receives all of it.
+pub const STATUS_INTERVAL_DIVISOR: u32 = 4;
+/// The longest time for which that rule delays a change.
+pub const MAX_STATUS_DELAY: Duration = Duration::from_millis(100);
 /// The greatest time between two statuses of an unfinished lane.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 
