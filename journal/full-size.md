@@ -41,3 +41,24 @@ Do [the changes for slow parties](slow-parties.md) end the refusals at full size
 The first fault showed only on separate machines. Each certifier receives over 100 MB/s at peak load, which one machine cannot give five of them beside the owners.
 The same cluster with five more machines of 8 cores answers both: first with the certifiers stopped, then with them. Their disks of 32 GB allow a period of only 90 s, so only
 2% of the owners prove.
+
+## Second runs
+
+Commit `71270b4d`, with patients. These VMs had **no AVX-512** and were about half as fast, so the figures are not comparable with the first ones. The owners were ready after 275 s to over 330 s,
+and their machines were 44 to 69% busy. Each row is one run, and no answer was compared with a row scan.
+
+| Run | Sent | Refused as overload | p50 | p99 | Mean kB |
+| --- | --- | --- | --- | --- | --- |
+| Seed 9102, certifiers stopped, as the last owners started | 14,115 | None | 1,158 ms | 4,621 ms | 1,497 |
+| Its first 35 s again | 7,070 | None | 509 ms | 1,501 ms | 452 |
+| Seed 9102, certifiers running | 14,115 | None | 358 ms | 1,621 ms | 387 |
+| Seed 9104 for 120 s, with bursts, the end of a period and the change below | 36,351 | 3, for one owner's row proofs | 768 ms | 4,039 ms | 680 |
+
+**The leader no longer refuses queries because of slow machines, but they wait instead.** The hosts' noise still exceeds any effect of the certifiers, so that part of the question is open.
+
+**A slow lane's statuses outweighed its results.** A table of about 0.1 MB took 950 kB if it waited about a second. Each of 8 coordinators sent its whole list of late owners every 10 ms.
+The interval now grows with the lane's age, and such answers took 517 kB in the last run. The third run had 463 kB for 12 such answers without the change, so the gain is uncertain.
+The rest is probably entries: a lane had about 45 in the second run.
+
+A certifier used 3.2 to 4.5 cores, and closed a period in 15 s on average. It verified a certificate in 1.8 s, and no owner became overdue. Its 11 GB for entries were too few:
+it refused 44% of those fed, so **the time to Certified at full size is not measured.** That needs machines with larger disks.
