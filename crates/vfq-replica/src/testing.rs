@@ -23,6 +23,7 @@ use vfq_core::merkle::{
 use vfq_core::root::{LegacyViews, OwnerRoot, RowCommitment, VIEW_SLOT_COUNT};
 use vfq_core::round::ResultRoots;
 use vfq_core::schema::{Attribute, MAX_ROW_COUNT};
+use vfq_core::state::{Challenge, ChallengeStatus, Challenges};
 use vfq_core::sync::{
     Nonce, NonceBatch, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope,
 };
@@ -289,6 +290,24 @@ impl TestRegistry {
     pub fn mark_overdue(&mut self, owner: OwnerId) {
         let mut record = self.state.get_owner(owner).expect("owner is enrolled").clone();
         record.is_certificate_overdue = true;
+        self.state.state.set_owner(record);
+        self.seal(Vec::new());
+    }
+
+    /// Gives `owner` an overdue challenge, as in a released format, and seals. The log no longer
+    /// replays.
+    pub fn mark_challenge_overdue(&mut self, owner: OwnerId) {
+        let mut record = self.state.get_owner(owner).expect("owner is enrolled").clone();
+        record.challenges = Challenges::V2(vec![Challenge {
+            entry_index: 1,
+            challenger: derive_key("steward", 0).public_key(),
+            encrypted_task: vec![0].into(),
+            claim_digest: Hash::ZERO,
+            deadline_ms: 0,
+            charged_bytes: 0,
+            expires_at_ms: 0,
+            status: ChallengeStatus::Overdue,
+        }]);
         self.state.state.set_owner(record);
         self.seal(Vec::new());
     }

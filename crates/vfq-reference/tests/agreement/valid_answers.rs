@@ -36,6 +36,17 @@ fn row_proofs_give_equal_results() {
     );
 }
 
+#[test]
+fn overdue_challenge_excludes_its_owner() {
+    let mut network = NETWORK.clone();
+    network.registry.mark_challenge_overdue(OwnerId(2));
+    let sql = "SELECT COUNT(*) FROM records WHERE owner_id IN (1, 2)";
+    let saved = network.collect_answer(vec![network.plan_statement(sql)], &[1]);
+    let result = compare_verifiers(&saved, sql).unwrap().statements.remove(0);
+    assert_eq!(result.included, [OwnerId(1)]);
+    assert_eq!(result.excluded, [(OwnerId(2), "challenge_overdue".to_owned())]);
+}
+
 /// The 70 chunks of the large owner form one part up to a width of 2,048, and two parts above it.
 #[test]
 fn row_proofs_are_divided_into_parts_at_the_same_width() {
