@@ -62,4 +62,6 @@ A cohort's cells first carried over appended rows by their absolute differences.
 for each, and repeat its count with no difference at all. An append acts on such a cohort like a retraction. So each appended row now leaves one proved patient of each cell unproved,
 unless the cohort can only grow. The cost is another proof for small cells at an owner that appends more than 25 rows during a slow one. That was not measured.
 
-The records of those patients still count as proved. One patient can have nearly all records of a cell, so a sound rule would need a new proof after any append.
+The records of those patients at first still counted as proved. One patient can have nearly all records of a cell, so any append now leaves all records of such a cohort unproved.
+Doing so for every statement would have ended the carry-over of patient counts too, because the proof rule also applies to records. So it applies only if the result uses the scan's
+record counts. Such a statement needs a proof that finishes while its checkpoint is fresh, or an owner that appends nothing meanwhile. How often that fails was not measured.

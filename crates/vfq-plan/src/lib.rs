@@ -173,6 +173,17 @@ pub fn bind_plan(
 }
 
 impl BoundPlan {
+    /// Returns `false` only if the result takes nothing but patient counts from the scan.
+    pub fn uses_record_counts(&self, scan_index: usize) -> bool {
+        let counts_patients = |source: &Source| match source.1 {
+            Quantity::Patients | Quantity::PatientsWithValue(_) => true,
+            Quantity::Histogram(_) => self.query.is_per_patient(),
+            _ => false,
+        };
+        !self.sources[scan_index].iter().all(counts_patients)
+            || self.checks.iter().any(|check| check.0 == scan_index)
+    }
+
     /// Returns the plan in which subqueries share row scans where they can.
     pub fn from_decomposition(query: &Query, decomposition: Decomposition) -> Self {
         let scan_indexes = assign_row_scans(&decomposition.subqueries);

@@ -201,11 +201,13 @@ impl VerifiedRowProof {
 
     /// Subtracts the proved cells from the `claimed` cells of each scan. Returns `None` unless the
     /// rows that the owner has appended up to `state` can yield the difference, and it has
-    /// retracted none.
+    /// retracted none. `uses_record_counts` takes an index of `claimed`, and returns whether the
+    /// result depends on the record counts of that scan.
     pub(crate) fn subtract_from_claim(
         &self,
         claimed: &[Cells],
         state: &RegistryState,
+        uses_record_counts: impl Fn(usize) -> bool,
     ) -> Option<AppendedRows> {
         let (root, _) = find_root(state, self.input.owner).filter(|(_, history)| {
             (state.network(), *history) == (self.context.network, self.history)
@@ -213,13 +215,14 @@ impl VerifiedRowProof {
         })?;
         let row_count = root.row_count.checked_sub(self.context.row_count)?;
         let schema = state.catalog().attributes();
-        let pairs = self.read_cells(schema).into_iter().zip(claimed);
-        let cells = self.input.scans.iter().zip(pairs).map(|(scan, (proved, claimed))| {
+        let pairs = self.read_cells(schema).into_iter().zip(claimed).enumerate();
+        let cells = self.input.scans.iter().zip(pairs).map(|(scan, (index, (proved, claimed)))| {
             if let Some(patients) = &scan.patients
                 && patients.list_filters().next().is_some()
             {
-                let can_shrink = can_lose_members(patients);
-                return compare_cohort_cells(claimed, &proved, row_count, can_shrink);
+                let (can_shrink, uses_records) =
+                    (can_lose_members(patients), uses_record_counts(index));
+                return compare_cohort_cells(claimed, &proved, row_count, can_shrink, uses_records);
             }
             subtract_cells(scan, schema, claimed, &proved)
                 .filter(|cells| cells.values().map(|cell| cell.count).sum::<u64>() <= row_count)
@@ -288,12 +291,14 @@ fn can_lose_members(patients: &PatientScan) -> bool {
 /// cannot cause them. Each of those can add, move or remove one patient, with any number of rows.
 ///
 /// If `can_shrink`, `later` may be false although it repeats `earlier`. So a difference also
-/// includes the claimed patients that those rows could have removed.
+/// includes the claimed patients that those rows could have removed. One of them can have nearly
+/// all records of its cell, so if `uses_records`, it also includes all claimed records.
 fn compare_cohort_cells(
     later: &Cells,
     earlier: &Cells,
     appended_count: u64,
     can_shrink: bool,
+    uses_records: bool,
 ) -> Option<Cells> {
     let mut differences = Cells::new();
     for key in later.keys().chain(earlier.keys()) {
@@ -305,7 +310,9 @@ fn compare_cohort_cells(
         if non_null_count > appended_count || count > 0 && appended_count == 0 {
             return None;
         }
-        let proved_count = old[1].saturating_sub(if can_shrink { appended_count } else { 0 });
+        let removable_count = if can_shrink { appended_count } else { 0 };
+        let count = if uses_records && removable_count > 0 { count.max(new[0]) } else { count };
+        let proved_count = old[1].saturating_sub(removable_count);
         let non_null_count = non_null_count.max(new[1].saturating_sub(proved_count));
         let measures = [MeasureTotal { non_null_count, sum: 0 }][..].into();
         differences.insert(key.clone(), Aggregate { count: count.max(non_null_count), measures });
@@ -402,25 +409,22 @@ mod tests {
         let earlier = build_patient_cells(&[(0, 300, 10), (1, 40, 1), (2, 5, 5)]);
         let later = build_patient_cells(&[(0, 342, 12), (2, 5, 5)]);
         let expected = build_patient_cells(&[(0, 42, 4), (1, 40, 1), (2, 2, 2)]);
-        assert_eq!(compare_cohort_cells(&later, &earlier, 2, true), Some(expected));
+        assert_eq!(compare_cohort_cells(&later, &earlier, 2, true, false), Some(expected));
         let expected = build_patient_cells(&[(0, 42, 2), (1, 40, 1)]);
-        assert_eq!(compare_cohort_cells(&later, &earlier, 2, false), Some(expected));
-        assert_eq!(compare_cohort_cells(&later, &earlier, 1, true), None);
-        assert_eq!(compare_cohort_cells(&earlier, &earlier, 0, true), Some(Cells::new()));
+        assert_eq!(compare_cohort_cells(&later, &earlier, 2, false, false), Some(expected));
+        assert_eq!(compare_cohort_cells(&later, &earlier, 1, true, false), None);
+        assert_eq!(compare_cohort_cells(&earlier, &earlier, 0, true, false), Some(Cells::new()));
         let [more_rows, fewer_rows] = [6, 5].map(|count| build_patient_cells(&[(0, count, 5)]));
-        assert_eq!(compare_cohort_cells(&more_rows, &fewer_rows, 0, true), None);
+        assert_eq!(compare_cohort_cells(&more_rows, &fewer_rows, 0, true, false), None);
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the records of a removable member count as proved")]
-    fn known_issue_earlier_proof_omits_the_records_of_a_removable_member() {
+    fn earlier_proof_omits_the_records_of_a_removable_member() {
         let cells = build_patient_cells(&[(0, 5_000, 2)]);
-        let unproved = compare_cohort_cells(&cells, &cells, 1, true).unwrap();
-        let record_count: u64 = unproved.values().map(|cell| cell.count).sum();
-        assert!(
-            record_count >= 4_999,
-            "known issue: the records of a removable member count as proved"
-        );
+        let expected = build_patient_cells(&[(0, 5_000, 1)]);
+        assert_eq!(compare_cohort_cells(&cells, &cells, 1, true, true), Some(expected));
+        assert_eq!(compare_cohort_cells(&cells, &cells, 0, true, true), Some(Cells::new()));
+        assert_eq!(compare_cohort_cells(&cells, &cells, 1, false, true), Some(Cells::new()));
     }
 
     /// The owner proves 1,200 members, appends 1,000 rows that may each remove one, and repeats the count.
@@ -464,8 +468,17 @@ mod tests {
             let proof = RowProof::new(&scans, state.catalog().attributes(), proved);
             let input = RowProofInput { owner, scans: scans.into(), proof };
             let (earlier, _) = decode_input(&state, input, root.clone()).unwrap();
-            let appended = earlier.subtract_from_claim(&cells, registry.state()).unwrap();
-            assert_eq!(appended.cells[0].values().next(), expected.map(create_cell).as_ref());
+            let get_unproved_cell = |uses_records| {
+                let appended =
+                    earlier.subtract_from_claim(&cells, registry.state(), |_| uses_records);
+                appended.unwrap().cells.remove(0).into_values().next()
+            };
+            let expected = expected.map(create_cell);
+            assert_eq!(get_unproved_cell(false), expected);
+            assert_eq!(
+                get_unproved_cell(true),
+                expected.map(|cell| Aggregate { count: 1_200, ..cell })
+            );
         }
     }
 
@@ -499,7 +512,8 @@ mod tests {
             let write = registry.sign_usable_root(root, proof, &derive_key("owner", 0));
             registry.submit(&write).unwrap();
             let appended =
-                earlier.subtract_from_claim(std::slice::from_ref(&cells), registry.state());
+                earlier
+                    .subtract_from_claim(std::slice::from_ref(&cells), registry.state(), |_| true);
             assert_eq!(appended.map(|appended| appended.row_count), expected);
         }
     }

@@ -119,3 +119,26 @@ fn saved_answers_of_patient_statements_give_equal_results() {
         assert!(result.table.rows.len() > 1);
     }
 }
+
+#[test]
+fn only_statements_that_count_records_use_the_record_counts_of_a_cohort() {
+    let mut network = Network { registry: TestRegistry::new(OWNER_COUNT), ..NETWORK.clone() };
+    let key = Attribute::new(PATIENT_KEY_NAME, ValueType::PatientKey);
+    network.registry.announce_attribute(OwnerId(1), key).unwrap();
+    network.publish_root(OwnerId(1));
+    for (columns, expected) in [
+        ("COUNT(DISTINCT patient_id)", false),
+        ("COUNT(*)", true),
+        ("COUNT(DISTINCT patient_id), COUNT(age)", true),
+    ] {
+        let sql = format!(
+            "SELECT {columns} FROM records WHERE patient_id IN \
+             (SELECT patient_id FROM records WHERE age > 50 GROUP BY 1 HAVING COUNT(*) < 3)"
+        );
+        let plan = network.bind_statement(&network.plan_statement(&sql));
+        let mut scans = plan.row_scans.iter().enumerate();
+        let uses_records = scans
+            .any(|(index, bound)| bound.scan.patients.is_some() && plan.uses_record_counts(index));
+        assert_eq!(uses_records, expected, "{sql}");
+    }
+}

@@ -144,12 +144,18 @@ impl CommittedAnswer {
         }
         for index in 0..self.statements.len() {
             let statement = &mut self.statements[index];
-            let scans = statement.list_scan_indexes(owner).into_iter();
-            if !scans.map(|index| &statement.plan.row_scans[index].scan).eq(&*proof.input().scans) {
+            let scan_indexes = statement.list_scan_indexes(owner);
+            if !scan_indexes
+                .iter()
+                .map(|&index| &statement.plan.row_scans[index].scan)
+                .eq(&*proof.input().scans)
+            {
                 continue;
             }
             let Some(claimed) = statement.read_cells(owner) else { continue };
-            let appended = proof.subtract_from_claim(&claimed, &self.state);
+            let appended = proof.subtract_from_claim(&claimed, &self.state, |position| {
+                statement.plan.uses_record_counts(scan_indexes[position])
+            });
             if is_current {
                 statement.row_proofs.insert(owner, proof.clone());
                 if appended.is_none() {
