@@ -262,7 +262,13 @@ impl<'a> Differences<'a> {
             }
         }
         let count_records = |(total, unit): (f64, f64)| (total / unit).abs().round() as u64;
-        kinds.into_iter().map(|(kind, totals)| (kind, count_records(totals))).collect()
+        let has_records = kinds.values().any(|&totals| count_records(totals) > 0);
+        let counts = kinds.into_iter().map(|(kind, totals)| {
+            // Records that remain when the patients cancel can all belong to one patient.
+            let min_count = u64::from(kind == Term::CountPatients && has_records);
+            (kind, count_records(totals).max(min_count))
+        });
+        counts.collect()
     }
 
     fn get_product(&self, term: Term) -> Product {

@@ -64,13 +64,17 @@ impl FaultHook for Collusion {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn neither_collusion_nor_a_costly_query_affects_what_is_certified() {
+async fn start_cluster() -> (InProcessCluster, Collusion) {
     let (mut settings, collusion) = (ClusterSettings::for_tests(4), Collusion::default());
     (settings.certifier_count, settings.limits.period_ms) = (3, 2_000);
     let hooks = Arc::new(collusion.clone());
     let cluster = InProcessCluster::start_with(settings, LoadSettings::default(), hooks);
-    let (cluster, options) = (cluster.await.unwrap(), skip_row_proofs(1.0));
+    (cluster.await.unwrap(), collusion)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn neither_collusion_nor_a_costly_query_affects_what_is_certified() {
+    let ((cluster, collusion), options) = (start_cluster().await, skip_row_proofs(1.0));
     let session = cluster.connect_analyst(0).await.unwrap();
 
     let amounts = Vec::from_iter((0..19_000).map(|amount| amount.to_string())).join(",");
@@ -91,4 +95,24 @@ async fn neither_collusion_nor_a_costly_query_affects_what_is_certified() {
     assert!(matches!(error, QueryError::Finalization(FinalizationError::Exception(_))), "{error}");
     let certified = session.finalize_answer(&honest, TIMEOUT, None).await.unwrap();
     assert_eq!((certified.table(), certified.excluded().len()), (honest.table(), 0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: a lie in an exception excludes no owner")]
+async fn known_issue_owner_that_lies_in_an_exception_is_excluded() {
+    let ((cluster, collusion), options) = (start_cluster().await, skip_row_proofs(1.0));
+    let session = cluster.connect_analyst(0).await.unwrap();
+    collusion.0.set_behavior(Some(OwnerBehavior::TagOtherCells));
+    collusion.1.store(true, Ordering::Relaxed);
+    let false_answer = session.query(&format!("{SQL} AND sex = 'M'"), &options).await.unwrap();
+    let error = session.finalize_answer(&false_answer, TIMEOUT, None).await.err().unwrap();
+    assert!(matches!(error, QueryError::Finalization(FinalizationError::Exception(_))), "{error}");
+
+    // The period of the lie has been attested, so this answer belongs to a later one.
+    collusion.0.set_behavior(None);
+    collusion.1.store(false, Ordering::Relaxed);
+    let answer = session.query(SQL, &skip_row_proofs(0.1)).await.unwrap();
+    let certified = session.finalize_answer(&answer, TIMEOUT, None).await.unwrap();
+    let is_excluded = certified.excluded().iter().any(|exclusion| exclusion.owner == LIAR);
+    assert!(is_excluded, "known issue: a lie in an exception excludes no owner");
 }

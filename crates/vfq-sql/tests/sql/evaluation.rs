@@ -4,8 +4,10 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT};
+use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::row_scan::Cells;
 use vfq_core::scan::{GroupKey, GroupTotals};
+use vfq_core::schema::{Attribute, ValueType};
 use vfq_plan::{
     BoundRowScan, Evaluation, EvaluationError, MAX_HISTOGRAM_BOUNDARIES, Plan, PlanError,
     Resolution, bind_plan,
@@ -27,6 +29,23 @@ impl Owner {
         let row_count = ages.len();
         let columns = [(AGE, Column::Integers(ages)), (DISPENSE_AMOUNT, Column::Integers(amounts))];
         Self { network: Network::new(1), rows: RowBatch { row_count, columns: columns.into() } }
+    }
+
+    /// Adds the attribute `patient_id`, with one of the ascending `keys` for each row.
+    pub fn with_patient_keys(mut self, keys: impl IntoIterator<Item = i64>) -> Self {
+        let id = AttributeId(self.network.schema().len() as _);
+        let attribute = Attribute::new("patient_id", ValueType::PatientKey);
+        self.network.registry.announce_attribute(OwnerId(0), attribute).unwrap();
+        self.with_column(id, keys)
+    }
+
+    pub fn with_column(mut self, id: AttributeId, values: impl IntoIterator<Item = i64>) -> Self {
+        self.rows.columns.insert(id, Column::Integers(Vec::from_iter(values)));
+        self
+    }
+
+    pub fn allows_statement(&self, sql: &str) -> bool {
+        self.network.plan_query(sql).is_ok()
     }
 
     fn evaluate_plan(&self, sql: &str, plan: &Plan) -> Result<Evaluation, EvaluationError> {

@@ -1,11 +1,12 @@
-//! What statements with the patient key refuse. The CLI's tests compare results with DuckDB.
+//! What statements with the patient key refuse and mask. The CLI's tests compare results with DuckDB.
 
-use vfq_core::base_schema::build_base_schema;
+use vfq_core::base_schema::{SERVICE_DATE, build_base_schema};
 use vfq_core::ids::OwnerId;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_plan::Plan;
 use vfq_sql::{check_plan, parse_query};
 
+use crate::evaluation::Owner;
 use crate::network::Network;
 
 const DIABETICS: &str = "(SELECT patient_id FROM records WHERE diagnosis_code LIKE 'E11%')";
@@ -89,5 +90,62 @@ fn names_each_group_that_scans_do_not_support() {
         let result = check_plan(&query, Plan::OnDemand, network.registry.state());
         let error = result.map(drop).expect_err(group);
         assert!(error.to_string().contains(expected), "{group}: {error}");
+    }
+}
+
+/// Each of 40 patients has one record of 1.00. The last patient also has 15 weekly ones of 9.00.
+fn build_owner_with_refills() -> Owner {
+    Owner::new([(50, 100); 40].into_iter().chain([(50, 900); 15]))
+        .with_patient_keys((1..=40).chain([40; 15]))
+        .with_column(SERVICE_DATE, [0; 40].into_iter().chain(1..=15).map(|week| 20_000 + 7 * week))
+}
+
+/// Returns the number that masking compares with `--min-cell-count` for the first value of `sql`.
+fn get_masking_count(sql: &str) -> u64 {
+    build_owner_with_refills().evaluate(sql).table.unwrap().rows[0].record_counts[0]
+}
+
+#[test]
+fn masks_a_difference_in_which_the_patients_cancel() {
+    let (records, patients) = ("COUNT(patient_id)", "COUNT(DISTINCT patient_id)");
+    for (output, expected) in [
+        (format!("{records} - {patients}"), 1),
+        (format!("{records} / {patients} - 1"), 1),
+        (format!("{records} - {records} FILTER (WHERE dispense_amount < 5)"), 1),
+        (format!("{records} - {records} FILTER (WHERE age > 17)"), 40),
+        (format!("{records} / {patients}"), 40),
+        (format!("{records} + {patients}"), 40),
+    ] {
+        let actual = get_masking_count(&format!("SELECT {output} FROM records"));
+        assert_eq!(actual, expected, "{output}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an outer difference describes one patient")]
+fn known_issue_outer_select_masks_a_difference_of_one_patient() {
+    let count = get_masking_count(
+        "SELECT a - b FROM (
+        SELECT COUNT(patient_id) AS a, COUNT(DISTINCT patient_id) AS b FROM records) t",
+    );
+    assert_eq!(count, 1, "known issue: an outer difference describes one patient");
+}
+
+#[test]
+#[should_panic(expected = "known issue: masking counts records")]
+fn known_issue_masking_counts_patients_in_a_statement_without_the_key() {
+    let count = get_masking_count("SELECT COUNT(*) FROM records WHERE dispense_amount > 5");
+    assert_eq!(count, 1, "known issue: masking counts records");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a cohort lists the history of one patient")]
+fn known_issue_cohort_of_one_patient_has_no_weekly_history() {
+    let sql = "SELECT DATE_TRUNC('week', service_date), LEFT(drug_code, 5), COUNT(*) FROM records
+        WHERE patient_id IN (SELECT patient_id FROM records WHERE dispense_amount > 5) GROUP BY ALL";
+    let owner = build_owner_with_refills();
+    if owner.allows_statement(sql) {
+        let week_count = owner.evaluate(sql).table.unwrap().rows.len();
+        assert_eq!(week_count, 0, "known issue: a cohort lists the history of one patient");
     }
 }
