@@ -21,8 +21,13 @@ fn acquire_run_lock() -> File {
 
 #[track_caller]
 fn run_chaos(seed: u64, faults: &[&str]) {
+    run_chaos_command(&mut Command::new(env!("CARGO_BIN_EXE_vfq")), seed, faults);
+}
+
+#[track_caller]
+fn run_chaos_command(program: &mut Command, seed: u64, faults: &[&str]) {
     let _lock = acquire_run_lock();
-    let output = Command::new(env!("CARGO_BIN_EXE_vfq"))
+    let output = program
         .args("chaos --owners 12 --update-rate 20 --rate 10 --concurrency 3".split(' '))
         .args(["--seed", &seed.to_string(), "--faults", &faults.join(",")])
         .output()
@@ -47,6 +52,17 @@ fn keeps_the_promises_through_lost_disks_and_power() {
 #[test]
 fn keeps_answers_complete_while_a_coordinator_and_owners_are_dishonest() {
     run_chaos(2, &["coordinator-dishonest", "owner-dishonest", "client-kill"]);
+}
+
+#[test]
+#[ignore = "takes six minutes"]
+#[should_panic(expected = "the history violates")]
+fn known_issue_load_of_twelve_owners_fits_five_cores() {
+    run_chaos_command(
+        Command::new("taskset").args(["--cpu-list", "0-4", env!("CARGO_BIN_EXE_vfq")]),
+        2,
+        &["coordinator-dishonest", "owner-dishonest", "client-kill"],
+    );
 }
 
 #[test]
