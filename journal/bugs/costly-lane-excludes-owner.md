@@ -20,11 +20,15 @@ test its limits.
 delay or fail the queries of a lane that is costly for its row count, and of the lanes behind it. Together with one of its
 coordinators it can do so for any round. The error names the owner.
 
-**Not fixed:** An owner that alone is late for a lane with a lower estimate is still excluded
-(`known_issue_owner_far_slower_than_the_estimate_is_not_excluded`). Its messages equal those of an owner that only pretends to work,
-which could otherwise fail every round.
+**Cheap lanes** at first still excluded an owner that alone was late, because its messages equal those of one that pretends to work.
 
 **A later attempt** believed every progress report. The known issue's test then passed, but only because the query failed with exit
 code 5, in 3 of 3 trials. The owner of that test merely sleeps, so any owner could fail every query that needs a round in this way. It
 makes no claim, so it cannot be challenged either. The attempt was undone. No rule can do better: the client has no result, so it must
 exclude or fail, and it receives the same messages in both cases. Waiting longer only moves the time at which that choice is made.
+
+**The fix for cheap lanes** bounds what pretending gains instead. The client awaits an owner that reports progress until the lane is
+5 s old, and then excludes it, so no query fails. Each coordinator charges that time to a token bucket of 20 s, which refills by 1%.
+Without the bucket, one owner that always replies after 4.9 s would delay every query. A paused owner reports no progress, and costs
+only the grace period, as before. `owner_far_slower_than_the_estimate_is_not_excluded` tests an owner that is 2.5 s late. Its earlier
+form had an owner that needs 22 s, which no fresh answer can include, and passed only if the query failed.

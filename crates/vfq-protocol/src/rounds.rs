@@ -161,6 +161,8 @@ pub enum OwnerDelay {
         /// explains the delay.
         is_costly: bool,
     },
+    /// The owner reports progress on cheap lanes, but has delayed too many to be awaited.
+    Slow,
 }
 
 /// Names the results of some owners for one request.

@@ -15,7 +15,7 @@ use vfq_protocol::certification::EntryReplies;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneUpdate;
 
-use super::links::{ConnectionId, OwnerLinks};
+use super::links::{ConnectionId, DelayBudgets, OwnerLinks};
 use super::timing::{LANE_WEIGHT, MAX_LATE_SHARE, PRIMARY_TIMEOUT};
 use super::verification::{Signer, VerificationJob};
 
@@ -70,6 +70,7 @@ pub struct RoundBasis {
 pub struct Context {
     pub key: SecretKey,
     pub links: OwnerLinks,
+    pub delay_budgets: DelayBudgets,
     pub reachability: Reachability,
     pub actions: VecDeque<Action>,
     /// When each unfinished lane must next advance.
@@ -156,6 +157,7 @@ impl Context {
         Self {
             key,
             links: OwnerLinks::default(),
+            delay_budgets: DelayBudgets::default(),
             reachability: Reachability::default(),
             actions: VecDeque::new(),
             wakeups: BTreeMap::new(),

@@ -357,6 +357,7 @@ fn build_status(delays: &[(OwnerId, Delay)], is_isolated: bool, now: Duration) -
             OwnerDelay::Overdue { overdue_ms: (now - time).as_millis() as u32 }
         }
         Delay::Evaluating { is_costly } => OwnerDelay::Evaluating { is_costly },
+        Delay::Slow => OwnerDelay::Slow,
     };
     let unavailable_owners =
         delays.iter().map(|&(owner, delay)| (owner, convert_delay(delay))).collect();

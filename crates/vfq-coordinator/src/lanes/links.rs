@@ -1,6 +1,6 @@
 //! Owners' connections, and the requests that each has not answered.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -9,8 +9,8 @@ use vfq_core::round::{Lane, RoundId};
 use vfq_protocol::proofs::MissingReason;
 
 use super::timing::{
-    EVALUATION_TIMEOUT, MAX_REPLY_TIME_SAMPLE, MAX_UNANSWERED_BYTES, MAX_UNANSWERED_REQUESTS,
-    STALL_TIMEOUT,
+    DELAY_BUDGET_DIVISOR, EVALUATION_TIMEOUT, HEARTBEAT_INTERVAL, MAX_DELAY_BURST,
+    MAX_REPLY_TIME_SAMPLE, MAX_UNANSWERED_BYTES, MAX_UNANSWERED_REQUESTS, STALL_TIMEOUT,
 };
 
 /// Names one connection of an owner.
@@ -149,5 +149,32 @@ impl RequestQueue {
         let overdue_time = self.overdue_time?;
         let activity_time = overdue_time.max(self.progress_time.unwrap_or_default());
         Some((activity_time + STALL_TIMEOUT).min(overdue_time + EVALUATION_TIMEOUT))
+    }
+}
+
+/// A token bucket for each owner, of the time for which clients await it beyond the estimated cost.
+/// It outlives the owner's connections.
+#[derive(Default)]
+pub struct DelayBudgets(BTreeMap<OwnerId, DelayBudget>);
+
+#[derive(Default)]
+struct DelayBudget {
+    /// The end of the charged time. Concurrent lanes are charged once.
+    charged_until: Duration,
+    /// When the bucket is full again.
+    full_time: Duration,
+}
+
+impl DelayBudgets {
+    /// Charges `owner` for the time until the next status, and returns whether it can pay.
+    pub fn charge_delay(&mut self, owner: OwnerId, now: Duration) -> bool {
+        let budget = self.0.entry(owner).or_default();
+        let charged_until = now + HEARTBEAT_INTERVAL;
+        let delay = charged_until.saturating_sub(budget.charged_until.max(now));
+        let full_time = budget.full_time.max(now) + delay * DELAY_BUDGET_DIVISOR;
+        if full_time <= now + MAX_DELAY_BURST * DELAY_BUDGET_DIVISOR {
+            *budget = DelayBudget { charged_until, full_time };
+        }
+        now < budget.charged_until
     }
 }

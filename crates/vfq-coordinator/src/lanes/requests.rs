@@ -76,6 +76,7 @@ pub enum Delay {
     Missing(MissingReason),
     OverdueSince(Duration),
     Evaluating { is_costly: bool },
+    Slow,
 }
 
 struct PendingRequest {
@@ -370,6 +371,13 @@ impl LaneRequests {
         });
         delays.sort_by_key(|(owner, _)| *owner);
         delays.dedup_by_key(|(owner, _)| *owner);
+        for (owner, delay) in &mut delays {
+            if *delay == (Delay::Evaluating { is_costly: false })
+                && !context.delay_budgets.charge_delay(*owner, now)
+            {
+                *delay = Delay::Slow;
+            }
+        }
         delays
     }
 

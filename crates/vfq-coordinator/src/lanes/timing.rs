@@ -25,6 +25,11 @@ pub const EVALUATION_TIMEOUT: Duration = Duration::from_secs(9);
 /// From this estimated evaluation time of a lane, an honest owner may reach its timeout of 5 s.
 /// With a lower value, a dishonest owner could make more queries fail.
 pub const MIN_COSTLY_LANE_TIME: Duration = Duration::from_millis(250);
+/// The time for which an owner that reports progress can delay cheaper lanes in one burst.
+pub const MAX_DELAY_BURST: Duration = Duration::from_secs(20);
+/// In the long run, it can delay them for the elapsed time divided by this. Otherwise one owner
+/// could delay every query by pretending to work.
+pub const DELAY_BUDGET_DIVISOR: u32 = 100;
 /// A reply gets further time to send its expected size at this rate, which is 10 Mbit/s.
 pub const ASSUMED_UPLINK_BYTES_PER_MS: u64 = 1_250;
 

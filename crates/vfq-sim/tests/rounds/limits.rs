@@ -159,15 +159,24 @@ async fn query_fails_if_the_estimated_cost_explains_the_timeout_of_one_owner() {
     assert!(matches!(result, Err(QueryError::Unavailable(_))), "{result:?}");
 }
 
-/// A dishonest owner can behave in the same way, and must not be able to make the query fail.
+/// With 64 owners, the grace period is below 1 s.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[should_panic(expected = "known issue: a slow evaluation excludes its owner")]
-async fn known_issue_owner_far_slower_than_the_estimate_is_not_excluded() {
-    // An attempt can also fail on a loaded machine.
-    for _ in 0..3 {
-        let exclusions = query_with_one_slow_owner(1_000).await.unwrap_or_default();
-        assert!(exclusions.is_empty(), "known issue: a slow evaluation excludes its owner");
-    }
+async fn owner_far_slower_than_the_estimate_is_not_excluded() {
+    let is_next_scan_slow = Arc::new(AtomicBool::new(false));
+    let is_slow = is_next_scan_slow.clone();
+    let settings = ClusterSettings { owner_count: 64, ..build_settings(100) };
+    let (_cluster, session) = start_network(settings, move |owner, _| {
+        if owner == OwnerId(0) && is_slow.swap(false, Ordering::SeqCst) {
+            std::thread::sleep(Duration::from_millis(2_500));
+        }
+    })
+    .await;
+    query_until_timely(&session, "SELECT COUNT(*) FROM records GROUP BY sex", 1.0).await.unwrap();
+    is_next_scan_slow.store(true, Ordering::SeqCst);
+    let sql = "SELECT COUNT(*) FROM records GROUP BY payer";
+    let answer = session.query(sql, &skip_row_proofs(0.0)).await.unwrap();
+    assert!(!is_next_scan_slow.load(Ordering::SeqCst), "the owner has not evaluated the scan");
+    assert!(!list_exclusions(&answer).contains(&"0 stalled".into()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -107,6 +107,18 @@ fn owner_that_abandons_a_costly_lane_is_named_after_one_repeat() {
 }
 
 #[test]
+fn owner_that_evaluates_a_cheap_lane_is_awaited_for_5_s_unless_both_coordinators_call_it_slow() {
+    let (cheap, slow) = (OwnerDelay::Evaluating { is_costly: false }, OwnerDelay::Slow);
+    for (delays, expected_ms) in [([cheap; 2], 5_000), ([slow, cheap], 5_000), ([slow; 2], 300)] {
+        let (mut harness, owner) = Harness::join(0.5);
+        (0..2).for_each(|index| harness.send_status(index, &[(owner, delays[index])]));
+        harness.deliver_all_except(&[owner]);
+        assert_eq!(harness.wait_for_decision(), expected_ms, "{delays:?}");
+        assert_eq!(harness.take_exclusions(), Ok(vec![(owner, "stalled".into())]));
+    }
+}
+
+#[test]
 fn coordinator_cannot_fail_a_query_by_reporting_progress_of_an_absent_owner() {
     for (delay, expected) in [(OFFLINE, "offline"), (build_overdue(1_000), "stalled")] {
         let (mut harness, owner) = Harness::join(0.5);

@@ -7,7 +7,7 @@ use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, SubscriptionId};
 use vfq_protocol::RequestError;
 use vfq_protocol::proofs::MissingReason::{NotInRound, Offline, Stalled};
-use vfq_protocol::rounds::OwnerDelay::{Evaluating, Missing, Overdue};
+use vfq_protocol::rounds::OwnerDelay::{Evaluating, Missing, Overdue, Slow};
 use vfq_protocol::rounds::{LaneEvent, MAX_ENTRY_BYTES, OpeningsRequest};
 
 use super::simulation::{
@@ -161,6 +161,28 @@ fn owner_that_reports_progress_is_stalled_only_when_that_ends_or_after_9_s() {
         assert_eq!(delivery.status_times_ms[0], start_ms);
         assert!(delivery.status_times_ms.is_sorted_by(|left, right| right - left <= 400));
     }
+}
+
+#[test]
+fn owner_that_always_reports_progress_is_awaited_for_20_s_and_then_a_hundredth_of_the_time() {
+    let (mut simulation, owner) = start_network();
+    let mut awaited_seconds = Vec::new();
+    for second in 0..200 {
+        simulation.owners[owner.index()].fault = Some(OwnerFault::Stall);
+        let query = simulation.run_query(50);
+        let now = simulation.now();
+        simulation.machines[0].handle_progress(now, get_connection(owner), Lane::Fast, true);
+        simulation.run_for(350);
+        let delay = simulation.verify_delivery(&query, 0, 0).delays[&owner];
+        assert!(matches!(delay, Slow | Evaluating { is_costly: false }), "{delay:?}");
+        awaited_seconds.extend((delay != Slow).then_some(second));
+        simulation.run_for(599);
+        simulation.resume_owner(owner);
+        simulation.run_for(1);
+    }
+    assert_eq!(awaited_seconds[..18], Vec::from_iter(0..18));
+    assert!(awaited_seconds.len() < 30, "{awaited_seconds:?}");
+    assert!(awaited_seconds.last() > Some(&100), "{awaited_seconds:?}");
 }
 
 /// The coordinator's own overload looks like this.

@@ -195,8 +195,10 @@ impl LaneReports {
                 Report::None if is_reported && target.is_retried[rank] => {
                     (self.compute_silence_end(coordinator).unwrap_or(now), Timer::Silence)
                 }
-                Report::Late { since, .. } if !is_costly && !target.is_authentic => {
-                    (self.compute_grace_end(since), Timer::Grace)
+                Report::Late { since, is_awaited, .. } if !is_costly && !target.is_authentic => {
+                    // Other results do not extend this wait, so it cannot make the round expire.
+                    let progress_end = self.start + PROGRESS_TIMEOUT * u32::from(is_awaited);
+                    (self.compute_grace_end(since).max(progress_end), Timer::Grace)
                 }
                 Report::None | Report::Late { .. } | Report::Delivered { .. } => {
                     (deadline, Timer::Progress)

@@ -19,8 +19,9 @@ use super::timers::{ERROR_DELAY, MAX_TRANSFER_TIME, TRANSFER_TIMEOUT};
 pub(super) enum Report {
     #[default]
     None,
-    /// The status lists the owner as overdue or evaluating since this time.
-    Late { since: Instant, is_evaluating: bool },
+    /// The status lists the owner as overdue or evaluating since this time. Unless it `is_awaited`,
+    /// it has only the grace period.
+    Late { since: Instant, is_evaluating: bool, is_awaited: bool },
     /// The status lists the owner as missing.
     Missing(ReportedReason),
     /// Blocks that arrived at this time await their log proof.
@@ -187,13 +188,17 @@ impl LaneReports {
                 (OwnerDelay::Overdue { overdue_ms }, _) => {
                     let overdue_time = Duration::from_millis(overdue_ms.into());
                     let since = now.checked_sub(overdue_time).unwrap_or(now);
-                    Report::Late { since, is_evaluating: false }
+                    Report::Late { since, is_evaluating: false, is_awaited: false }
                 }
-                (OwnerDelay::Evaluating { is_costly }, earlier) => {
-                    target.is_costly[rank] |= is_costly;
+                (OwnerDelay::Evaluating { .. } | OwnerDelay::Slow, earlier) => {
+                    target.is_costly[rank] |= delay == OwnerDelay::Evaluating { is_costly: true };
                     let since =
                         if let Some(&Report::Late { since, .. }) = earlier { since } else { now };
-                    Report::Late { since, is_evaluating: true }
+                    Report::Late {
+                        since,
+                        is_evaluating: true,
+                        is_awaited: delay != OwnerDelay::Slow,
+                    }
                 }
             };
             let is_late = matches!(target.reports[rank], Report::Late { .. });
