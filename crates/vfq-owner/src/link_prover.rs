@@ -7,10 +7,11 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tracing::trace;
 use vfq_core::keys::PublicKey;
 use vfq_net::Prover;
 use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::rounds::LaneRequest;
+use vfq_protocol::rounds::{LaneRequest, is_timed_lane};
 use vfq_verify::VerifiedOwnerState;
 
 use crate::certification::{ProvingBudget, ReplyJournal};
@@ -98,7 +99,13 @@ impl Prover for CoordinatorProver {
         reply: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
         let answer_lane = |request: &LaneRequest<'_>, reply: &mut Vec<u8>| {
-            crate::rounds::answer_lane(self, request, deadline, reply)
+            let (lane, owner) = (request.task.lane, self.shared.identity.owner_id);
+            let start = is_timed_lane(lane).then(Instant::now);
+            let result = crate::rounds::answer_lane(self, request, deadline, reply);
+            if let Some(elapsed_us) = start.map(|start| start.elapsed().as_micros() as u64) {
+                trace!(target: "timing", ?lane, %owner, elapsed_us, "evaluated");
+            }
+            result
         };
         #[cfg(feature = "simulation")]
         if let Some(interceptor) = &self.shared.handler.interceptor {

@@ -18,6 +18,12 @@ use crate::limits::MAX_PROOF_BYTES;
 use crate::proofs::MissingReason;
 pub use crate::scan_compression::{compress_scan, expand_scan};
 
+/// Returns whether servers log the steps of `lane` under the target `timing`. All select the same
+/// 16th of the rounds, so that their logs can be joined.
+pub fn is_timed_lane(lane: LaneId) -> bool {
+    lane.round.0.is_multiple_of(16)
+}
+
 /// The most scans in one lane of a round. Each has a tag for each asker, and counts once for each.
 pub const MAX_LANE_SCANS: u32 = 4_096;
 /// The most bytes that one scan adds to a reply or an opening, besides its cells.

@@ -1,16 +1,20 @@
 //! One lane of one round: the order of its steps, its takeover, and what its askers receive.
 
+use std::fmt::Arguments;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tracing::trace;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Asker, ResultBlocks};
 use vfq_protocol::lane::LanePlan;
 use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::rounds::{EntryInclusion, LaneEvent, LaneStatus, LaneUpdate, OwnerDelay};
+use vfq_protocol::rounds::{
+    EntryInclusion, LaneEvent, LaneStatus, LaneUpdate, OwnerDelay, is_timed_lane,
+};
 
 use super::context::{Action, Context, RoundBasis};
 use super::entries::{LaneEntries, estimate_reply_memory};
@@ -118,6 +122,8 @@ impl LaneRun {
         let mut is_urgent = self.requests.has_status_change || !self.requests.is_congested();
         match outcome {
             Ok(reply) => {
+                let owner = self.requests.basis.get_owners()[request.slot_index as usize];
+                self.log_timing(format_args!("replied owner={owner} bytes={}", reply.len()), now);
                 self.add_memory(context, estimate_reply_memory(&reply));
                 is_urgent |= self.entries.add_reply(request.slot_index as usize, reply, now);
             }
@@ -164,6 +170,7 @@ impl LaneRun {
             own.inclusion = prove_entry();
             // The proof can complete an answer, which must not exclude an owner that has replied.
             self.send_changed_status(context, now);
+            self.log_timing(format_args!("logged owners={}", entry.owners.iter().count()), now);
             let own = self.entries.entries.last().expect("the entry is logged");
             for asker in &self.askers {
                 if let Some(inclusion) = &own.inclusion
@@ -224,6 +231,10 @@ impl LaneRun {
                 self.entries.build_due_entry(context, &self.requests, &mut timers, now);
             self.entries.submit_due_entry(context, &mut timers, now);
             if has_new_entry {
+                self.log_timing(
+                    format_args!("built scans={}", self.requests.plan.scans().len()),
+                    now,
+                );
                 self.send_changed_status(context, now);
                 self.send_last_blocks(context);
             }
@@ -342,6 +353,14 @@ impl LaneRun {
     fn send_event(&self, context: &mut Context, asker: &Asker, event: LaneEvent) {
         let update = LaneUpdate { request: asker.request, lane: self.requests.plan.id(), event };
         context.actions.push_back(Action::SendUpdate(asker.analyst, asker.subscription, update));
+    }
+
+    fn log_timing(&self, event: Arguments<'_>, now: Duration) {
+        let lane = self.requests.plan.id();
+        if is_timed_lane(lane) {
+            let elapsed_us = now.saturating_sub(self.requests.start_time).as_micros() as u64;
+            trace!(target: "timing", ?lane, elapsed_us, "{event}");
+        }
     }
 
     fn add_memory(&mut self, context: &mut Context, size_bytes: usize) {
