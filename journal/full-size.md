@@ -62,3 +62,9 @@ The rest is probably entries: a lane had about 45 in the second run.
 
 A certifier used 3.2 to 4.5 cores, and closed a period in 15 s on average. It verified a certificate in 1.8 s, and no owner became overdue. Its 11 GB for entries were too few:
 it refused 44% of those fed, so **the time to Certified at full size is not measured.** That needs machines with larger disks.
+
+## Third question
+
+Where does an answer's time go at full size, phase by phase and machine by machine, and which hard cases break the system: faults at peak load, twice and four times the rate,
+log-normal sizes with specialty clinics, and 10,000 owners at 1,000 statements a second? None fits one machine. The first cluster's 266 cores answer all but the last, without certifiers,
+whose feed is being changed. 10,000 owners need 250 cores for contributions alone, so that run alone adds 36 owner machines, 8 coordinators and 8 generators.
