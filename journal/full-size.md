@@ -68,3 +68,6 @@ it refused 44% of those fed, so **the time to Certified at full size is not meas
 Where does an answer's time go at full size, phase by phase and machine by machine, and which hard cases break the system: faults at peak load, twice and four times the rate,
 log-normal sizes with specialty clinics, and 10,000 owners at 1,000 statements a second? None fits one machine. The first cluster's 266 cores answer all but the last, without certifiers,
 whose feed is being changed. 10,000 owners need 250 cores for contributions alone, so that run alone adds 36 owner machines, 8 coordinators and 8 generators.
+
+Its first run saturated two coordinators and an owner machine, whose hosts took 39 to 54% of their time, and coordinators sent 80 MB/s, the limit of a VM's tunnel.
+Faults cannot be measured against that. The later runs therefore have 16 coordinators and 48 owner machines, 490 cores, and the run with 10,000 owners adds only generators.
