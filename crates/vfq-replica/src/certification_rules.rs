@@ -154,25 +154,28 @@ impl Replica {
             && !self.ledger.is_waived(owner, number)
     }
 
-    /// Returns those that lack attestations, if two thirds of the owners and of the rows have all.
-    /// Otherwise the cause is probably not theirs.
+    /// Returns those that lack attestations, if two thirds of the other owners and of their rows have
+    /// all. Otherwise the cause is probably not theirs.
     fn find_overdue_owners(&self, number: PeriodNumber, period: &Period) -> OwnerSet {
         let records = period.owners.iter().filter_map(|owner| self.get_owner(owner));
         let records = records.filter(|record| {
             !matches!(record.get_status(), OwnerStatus::Revoked | OwnerStatus::Suspended)
                 && !self.ledger.is_waived(record.id(), number)
         });
-        let has_quorum = |get_weight: fn(&OwnerRecord) -> u64| {
-            let timely = (records.clone())
-                .filter(|it| period.count_attestations(it.id()) >= REQUIRED_ATTESTATION_COUNT);
-            3 * timely.map(get_weight).sum::<u64>()
-                >= 2 * records.clone().map(get_weight).sum::<u64>()
-        };
-        let is_enforced = number >= self.ledger.first_enforced_period
-            && has_quorum(|_| 1)
-            && has_quorum(OwnerRecord::row_count);
-        let owners = records.clone().map(OwnerRecord::id);
-        owners.filter(|&it| is_enforced && self.lacks_attestations(number, period, it)).collect()
+        let timely = (records.clone())
+            .filter(|it| period.count_attestations(it.id()) >= REQUIRED_ATTESTATION_COUNT);
+        let (timely_count, timely_rows) =
+            (timely.clone().count(), timely.map(OwnerRecord::row_count).sum::<u64>());
+        let (all_count, all_rows) =
+            (records.clone().count(), records.clone().map(OwnerRecord::row_count).sum::<u64>());
+        let is_enforced = number >= self.ledger.first_enforced_period && timely_count > 0;
+        let overdue = records.filter(|record| {
+            is_enforced
+                && self.lacks_attestations(number, period, record.id())
+                && 3 * timely_count >= 2 * (all_count - 1)
+                && 3 * timely_rows >= 2 * (all_rows - record.row_count())
+        });
+        overdue.map(OwnerRecord::id).collect()
     }
 }
 

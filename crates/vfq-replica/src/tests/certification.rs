@@ -143,20 +143,32 @@ fn minority_of_certifiers_makes_no_owner_overdue() {
 }
 
 #[test]
-fn nobody_is_overdue_without_two_thirds_of_the_owners_and_of_the_rows() {
-    for (row_count, first_attested, is_enforced) in
-        [(250, 1, true), (251, 1, false), (100, 2, true), (100, 3, false)]
-    {
+fn owner_is_overdue_only_with_two_thirds_of_the_other_owners_and_of_their_rows() {
+    // The rows of owners 0 and 5, the first attested owner, and the number of overdue owners.
+    for (row_counts, first_attested, overdue_count) in [
+        ([10_000, 100], 1, 1),
+        ([200, 100], 2, 2),
+        ([201, 100], 2, 1),
+        ([100, 10_000], 3, 0),
+        ([100, 100], OWNER_COUNT, 0),
+    ] {
         let mut registry = TestRegistry::with_certifiers(5);
-        registry.publish_root(OWNER, row_count, SLOTS).unwrap();
-        if first_attested == 3 {
-            registry.publish_root(OwnerId(5), 10_000, SLOTS).unwrap();
+        for (owner, row_count) in [OWNER, OwnerId(5)].into_iter().zip(row_counts) {
+            registry.publish_root(owner, row_count, SLOTS).unwrap();
         }
         let (period, _) = registry.log_period();
-        registry.attest(0..3, period, build_set(first_attested..OWNER_COUNT));
-        let expected = build_set((0..first_attested).filter(|_| is_enforced));
-        assert_eq!(registry.pass_deadline(), expected);
+        let certifier_count = if first_attested < OWNER_COUNT { 3 } else { 0 };
+        registry.attest(0..certifier_count, period, build_set(first_attested..OWNER_COUNT));
+        assert_eq!(registry.pass_deadline(), build_set(0..overdue_count), "{row_counts:?}");
     }
+}
+
+#[test]
+fn only_owner_with_results_is_not_overdue_while_no_certifier_attests() {
+    let mut registry = TestRegistry::with_certifiers(5);
+    registry.waive(build_set(1..OWNER_COUNT), u64::MAX);
+    registry.log_period();
+    assert_eq!(registry.pass_deadline(), build_set([]));
 }
 
 #[test]
