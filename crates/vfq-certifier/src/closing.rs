@@ -1,20 +1,23 @@
 //! Turns each period that has closed in the log into listings, with the peers' help if necessary.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use metrics::{counter, histogram};
 use rayon::prelude::*;
 use tokio::time::{sleep, timeout};
-use vfq_core::attestation::PeriodNumber;
+use vfq_core::attestation::{PeriodNumber, REQUIRED_ATTESTATION_COUNT};
+use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::OwnerId;
+use vfq_core::keys::PublicKey;
 use vfq_core::round::RoundId;
 use vfq_files::FileError;
+use vfq_protocol::certification::FedEntry;
 use vfq_replica::Replica;
 
 use crate::context::{Context, divide_period};
+use crate::entry::is_partial;
 use crate::feed::compute_entry_key;
 use crate::history::History;
 use crate::peers::{MAX_REQUESTED_ENTRIES, Peer, connect_peers};
@@ -54,6 +57,10 @@ struct PeerQueue {
     silent: Vec<Peer>,
     deadline: Instant,
 }
+
+/// The peers that have supplied each partial entry, by its digest.
+#[derive(Default)]
+struct Suppliers(HashMap<Hash, BTreeSet<PublicKey>>);
 
 /// Runs until the future is dropped.
 pub async fn close_periods(context: Arc<Context>) {
@@ -103,8 +110,8 @@ impl Closing<'_> {
             let directory = context.periods_directory.join(history.period.to_string());
             let builder = PeriodBuilder::new(directory, history, &owners)?;
             let outcomes = builder.history.entries.par_iter().enumerate().map(|(index, logged)| {
-                let payload = context.feed.read_entry(&compute_entry_key(&logged.entry));
-                let is_added = payload.map_or(Ok(false), |it| builder.add_entry(logged, &it))?;
+                let fed = context.feed.read_entry(&compute_entry_key(&logged.entry));
+                let is_added = fed.map_or(Ok(false), |it| builder.add_entry(logged, &it))?;
                 Ok((!is_added).then_some(index))
             });
             let failed = outcomes
@@ -113,11 +120,11 @@ impl Closing<'_> {
             Ok::<_, FileError>((Arc::new(builder), failed))
         });
         let (builder, mut failed) = job.await?;
-        let mut peers = None;
+        let (mut peers, mut suppliers) = (None, Suppliers::default());
         while !failed.is_empty()
             && let Some(peer) = peers.get_or_insert_with(|| self.list_peers()).take_peer().await
         {
-            let transfer = self.fetch_entries(&peer, &builder, &mut failed);
+            let transfer = self.fetch_entries(&peer, &builder, &mut failed, &mut suppliers);
             if !transfer.await? {
                 peers.iter_mut().next().expect("the loop has listed the peers").silent.push(peer);
             }
@@ -173,6 +180,7 @@ impl Closing<'_> {
         peer: &Peer,
         builder: &Arc<PeriodBuilder>,
         failed: &mut BTreeSet<usize>,
+        suppliers: &mut Suppliers,
     ) -> Result<bool, FileError> {
         let (history, deadline) = (&builder.history, Instant::now() + self.get_transfer_timeout());
         let mut remainder = &Vec::from_iter(failed.iter().copied())[..];
@@ -184,21 +192,18 @@ impl Closing<'_> {
             let Some(page) = page.filter(|_| Instant::now() < deadline) else { return Ok(false) };
             let indexes =
                 remainder.split_off(..page.len()).expect("a page has no more than was requested");
+            let page = indexes.iter().zip(page).filter_map(|(&index, it)| Some((index, it?)));
             let page = Vec::from_iter(
-                indexes.iter().zip(page).filter_map(|(&index, it)| Some((index, it?))),
+                page.filter(|(_, it)| suppliers.add_entry(peer.get_public_key(), it)),
             );
             let (context, builder, latest) =
                 (self.context.clone(), builder.clone(), self.latest.clone());
-            let add_entry = move |(index, payload): (usize, Bytes)| {
-                let logged = &builder.history.entries[index];
-                if !builder.add_entry(logged, &payload)? {
+            let add_entry = move |(index, fed): (usize, FedEntry)| {
+                if !builder.add_entry(&builder.history.entries[index], &fed)? {
                     return Ok(None);
                 }
                 counter!("vfq_certifier_fed_entries_total", "outcome" => "from_peer").increment(1);
-                context
-                    .feed
-                    .store_rebuilt_entry(&logged.entry, &payload, &latest)
-                    .map(|()| Some(index))
+                context.feed.store_rebuilt_entry(fed, &latest).map(|()| Some(index))
             };
             let job = || page.into_par_iter().map(add_entry).collect::<Result<Vec<_>, FileError>>();
             for index in self.context.run_job(job).await?.into_iter().flatten() {
@@ -223,6 +228,17 @@ impl Closing<'_> {
     }
 }
 
+impl Suppliers {
+    /// Returns whether `fed` can be checked, or enough peers have supplied it that one is honest.
+    fn add_entry(&mut self, peer: PublicKey, fed: &FedEntry) -> bool {
+        !is_partial(fed) || {
+            let peers = self.0.entry(hash_value("vfq/partial-entry/v1", fed)).or_default();
+            peers.insert(peer);
+            peers.len() >= REQUIRED_ATTESTATION_COUNT
+        }
+    }
+}
+
 impl PeerQueue {
     async fn take_peer(&mut self) -> Option<Peer> {
         if self.pending.is_empty() && !self.silent.is_empty() && Instant::now() < self.deadline {
@@ -230,5 +246,31 @@ impl PeerQueue {
             self.pending.append(&mut self.silent);
         }
         (!self.pending.is_empty()).then(|| self.pending.remove(0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::reduce_entry;
+    use crate::entry::tests::build_entry;
+
+    #[test]
+    fn accepts_a_partial_entry_only_from_three_peers_that_agree() {
+        let reduce = |fed| reduce_entry(fed, |owner| owner.0 < 2).unwrap();
+        let (complete, mut suppliers) = (build_entry(0, b"scan", b"true"), Suppliers::default());
+        let partial = reduce(complete.clone());
+        let replies = reduce(build_entry(0, b"scan", b"false")).replies;
+        let altered = FedEntry { replies, ..partial.clone() };
+        let supplied = [
+            (0, &complete),
+            (0, &partial),
+            (1, &partial),
+            (1, &partial),
+            (2, &altered),
+            (3, &partial),
+        ];
+        let accepted = supplied.map(|(peer, fed)| suppliers.add_entry(PublicKey([peer; 32]), fed));
+        assert_eq!(accepted, [true, false, false, false, false, true]);
     }
 }

@@ -14,8 +14,10 @@ use vfq_core::attestation::PeriodNumber;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::SecretKey;
 use vfq_core::state::Principal;
+use vfq_files::scheduling::enter_idle_scheduling;
 use vfq_files::{FileError, create_private_directory, read_secret_key, read_toml};
 use vfq_net::RegistryClient;
+use vfq_protocol::certification::MAX_URGENT_PERIOD_MS;
 use vfq_replica::{Replica, SealedReplica};
 use vfq_verify::Trust;
 
@@ -26,7 +28,8 @@ use crate::period::ClosedPeriod;
 use crate::{CertifierConfig, CertifierError};
 
 const DEFAULT_MAX_DISK_MIB: u32 = 256 << 10;
-/// Niceness of the threads that rebuild and verify, so that they delay no server on the same machine.
+/// Niceness of the threads that rebuild and verify, so that they do not delay the feed. With a
+/// period above [`MAX_URGENT_PERIOD_MS`], they only use idle cores.
 const WORKER_NICENESS: i32 = 5;
 
 pub struct Context {
@@ -135,7 +138,11 @@ impl Context {
     pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let workers = self.workers.get_or_init(|| {
             let builder = ThreadPoolBuilder::new().num_threads(self.thread_count);
-            let builder = builder.start_handler(|_| _ = rustix::process::nice(WORKER_NICENESS));
+            let period_ms = self.get_latest().map(|it| it.state.catalog().limits().period_ms);
+            let builder = builder.start_handler(move |_| match period_ms {
+                Some(period_ms) if period_ms > MAX_URGENT_PERIOD_MS => enter_idle_scheduling(),
+                _ => _ = rustix::process::nice(WORKER_NICENESS),
+            });
             builder.build().expect("the operating system provides the worker threads")
         });
         let (sender, result) = oneshot::channel();

@@ -1,4 +1,6 @@
-//! Stores the entries that coordinators send, unverified, until their periods no longer need them.
+//! Stores the entries that coordinators send until their periods no longer need them.
+//!
+//! Only the roots of reduced entries are checked. A segment has each round once, for all its entries.
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
@@ -8,6 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use metrics::counter;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use vfq_core::attestation::PeriodNumber;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::{Hash, hash_value};
@@ -15,15 +18,16 @@ use vfq_core::ids::MemberId;
 use vfq_core::round::{ResultBlocks, RoundId};
 use vfq_files::FileError;
 use vfq_files::record_log::{Extent, RecordReader, scan_records};
-use vfq_protocol::certification::EntryReplies;
+use vfq_protocol::certification::FedEntry;
 use vfq_replica::Replica;
 
+use crate::entry::reduce_entry;
 use crate::files::{RecordFile, list_numbers};
 
 /// The time after the first checkpoint in which coordinators reconnect and send their backlog.
 const WARM_UP_TIME: Duration = Duration::from_secs(3);
-/// The least that an entry counts against its coordinator's quota. It bounds the index's memory.
-const MIN_CHARGED_BYTES: u64 = 4 << 10;
+/// The least that a record counts against its coordinator's quota. It bounds the index's memory.
+const MIN_CHARGED_BYTES: u64 = 1 << 10;
 
 pub struct FeedStore {
     directory: PathBuf,
@@ -42,9 +46,18 @@ struct State {
 
 #[derive(Default)]
 struct Segment {
+    /// By the key of an entry, or the digest of a round.
     extents: HashMap<Hash, Extent>,
     last_round: u64,
     charged_bytes: BTreeMap<MemberId, u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    /// The digest and the value of a [`FedEntry::round`], and its first sender.
+    Round(Hash, Bytes, MemberId),
+    /// A [`FedEntry`] with the digest of its round.
+    Entry(ResultBlocks, Hash, Bytes),
 }
 
 /// Returns the key under which certifiers store the replies of `entry`.
@@ -63,57 +76,57 @@ impl FeedStore {
         for number in list_numbers(&directory) {
             let segment = state.segments.entry(number).or_default();
             scan_records(&directory.join(number.to_string()), |extent, payload| {
-                decode(payload)
-                    .iter()
-                    .for_each(|it: &EntryReplies| segment.add_entry(&it.entry, extent));
+                decode(payload).iter().for_each(|record| segment.add_record(record, extent));
                 Ok(())
             })?;
         }
         Ok(Self { directory, first_checkpoint_time: OnceLock::new(), state: Mutex::new(state) })
     }
 
-    /// Stores a coordinator's new `entries`, as far as they fit its share of `max_bytes`.
+    /// Stores a coordinator's new `entries`, as far as they fit its share of `max_bytes`. `latest`
+    /// must have reached their rounds.
     pub fn store_fed_entries(
         &self,
-        entries: &[EntryReplies],
+        entries: Vec<FedEntry>,
         latest: &Replica,
         max_bytes: u64,
     ) -> Result<(), FileError> {
         let quota_bytes = compute_quota(latest, max_bytes);
-        for fed in entries {
-            let (entry, payload) = (&fed.entry, encode(fed));
+        let is_waived = |owner| latest.is_waived(latest.catalog().get_period(), owner);
+        let store_entry = |fed: FedEntry| {
             let mut state = self.state.lock();
-            let used_bytes = state.count_charged_bytes(entry.coordinator);
-            let outcome = if used_bytes + payload.len() as u64 > quota_bytes {
-                "over_quota"
-            } else if entry.lane.round.0 < state.first_accepted_round {
-                "late"
-            } else if state.find_entry(&compute_entry_key(entry)).is_some() {
-                "repeated"
+            let used_bytes = state.count_charged_bytes(fed.entry.coordinator);
+            if used_bytes + (fed.round.len() + fed.replies.len()) as u64 > quota_bytes {
+                Ok("over_quota")
+            } else if fed.entry.lane.round.0 < state.first_accepted_round {
+                Ok("late")
+            } else if state.find_entry(&compute_entry_key(&fed.entry)).is_some() {
+                Ok("repeated")
             } else {
-                self.append_entry(&mut state, entry, &payload, latest)?;
-                "stored"
-            };
+                self.append_entry(&mut state, fed, latest).map(|()| "stored")
+            }
+        };
+        for fed in entries {
+            let outcome = reduce_entry(fed, is_waived).map_or(Ok("invalid"), store_entry)?;
             counter!("vfq_certifier_fed_entries_total", "outcome" => outcome).increment(1);
         }
         Ok(())
     }
 
-    /// Stores a peer's valid `payload` for `entry`. It replaces what the coordinator has sent.
-    pub fn store_rebuilt_entry(
-        &self,
-        entry: &ResultBlocks,
-        payload: &[u8],
-        latest: &Replica,
-    ) -> Result<(), FileError> {
-        self.append_entry(&mut self.state.lock(), entry, payload, latest)
+    /// Stores a peer's valid entry. It replaces what the coordinator has sent.
+    pub fn store_rebuilt_entry(&self, fed: FedEntry, latest: &Replica) -> Result<(), FileError> {
+        self.append_entry(&mut self.state.lock(), fed, latest)
     }
 
-    /// Returns the encoded [`EntryReplies`], unless they are missing or damaged.
-    pub fn read_entry(&self, key: &Hash) -> Option<Bytes> {
+    /// Returns the entry with `key`, unless it is missing or damaged.
+    pub fn read_entry(&self, key: &Hash) -> Option<FedEntry> {
         let (number, extent) = self.state.lock().find_entry(key)?;
         let reader = RecordReader::open(&self.directory.join(number.to_string())).ok()?;
-        reader.read_record(extent, |payload| Some(Bytes::copy_from_slice(payload))).ok()
+        let read_record = |extent| reader.read_record(extent, |payload| decode(payload).ok()).ok();
+        let Record::Entry(entry, digest, replies) = read_record(extent)? else { return None };
+        let extent = *self.state.lock().segments.get(&number)?.extents.get(&digest)?;
+        let Record::Round(_, round, _) = read_record(extent)? else { return None };
+        Some(FedEntry { entry, round, replies })
     }
 
     /// Ends the feed of the periods that are closed in `latest`. Certifiers ask each other only
@@ -164,8 +177,7 @@ impl FeedStore {
     fn append_entry(
         &self,
         state: &mut State,
-        entry: &ResultBlocks,
-        payload: &[u8],
+        FedEntry { entry, round, replies }: FedEntry,
         latest: &Replica,
     ) -> Result<(), FileError> {
         let period = latest.catalog().get_period();
@@ -173,12 +185,17 @@ impl FeedStore {
         let (file, _) = state.open_file.get_or_insert_with(|| {
             let number = state.segments.last_key_value().map_or(0, |(number, _)| number + 1);
             state.segments.insert(number, Segment::default());
-            (RecordFile::create(self.directory.join(number.to_string())), period)
+            (RecordFile::create(self.directory.join(number.to_string())).without_cache(), period)
         });
-        let extent = file.push_record(payload);
-        file.flush_records(0)?;
-        let mut last = state.segments.last_entry().expect("the open file has a segment");
-        last.get_mut().add_entry(entry, extent);
+        let segment = state.segments.values_mut().next_back().expect("the open file has a segment");
+        let digest = hash_value("vfq/fed-round/v1", &round);
+        let round = Some(Record::Round(digest, round, entry.coordinator));
+        let round = round.filter(|_| !segment.extents.contains_key(&digest));
+        for record in round.into_iter().chain([Record::Entry(entry, digest, replies)]) {
+            let extent = file.push_record(&encode(&record));
+            file.flush_records(0)?;
+            segment.add_record(&record, extent);
+        }
         Ok(())
     }
 }
@@ -194,21 +211,26 @@ impl State {
 }
 
 impl Segment {
-    fn add_entry(&mut self, entry: &ResultBlocks, extent: Extent) {
-        self.extents.insert(compute_entry_key(entry), extent);
-        self.last_round = self.last_round.max(entry.lane.round.0);
+    fn add_record(&mut self, record: &Record, extent: Extent) {
+        let (key, coordinator) = match record {
+            Record::Round(digest, _, coordinator) => (*digest, *coordinator),
+            Record::Entry(entry, ..) => {
+                self.last_round = self.last_round.max(entry.lane.round.0);
+                (compute_entry_key(entry), entry.coordinator)
+            }
+        };
+        self.extents.insert(key, extent);
         let size_bytes = extent.byte_range().end - extent.byte_range().start;
-        *self.charged_bytes.entry(entry.coordinator).or_default() +=
-            size_bytes.max(MIN_CHARGED_BYTES);
+        *self.charged_bytes.entry(coordinator).or_default() += size_bytes.max(MIN_CHARGED_BYTES);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use vfq_core::round::{Lane, LaneId, Round};
     use vfq_replica::testing::{TestRegistry, build_genesis};
 
     use super::*;
+    use crate::entry::tests::build_entry;
 
     #[test]
     fn has_no_room_well_before_it_refuses_the_entries_of_a_single_coordinator() {
@@ -216,22 +238,30 @@ mod tests {
         let (registry, directory) =
             (TestRegistry::from_genesis(build_genesis(1)), tempfile::tempdir().unwrap());
         let (state, feed) = (registry.state(), FeedStore::open(directory.path().into()).unwrap());
-        let coordinator = state.catalog().coordinators().next().unwrap().member;
         let store_entry = |round| {
-            let entry = ResultBlocks {
-                lane: LaneId { round: RoundId(round), lane: Lane::Fast },
-                manifest: Hash::ZERO,
-                coordinator,
-                owners: Default::default(),
-                root: Hash::ZERO,
-            };
-            let (key, replies) = (compute_entry_key(&entry), vec![vec![0; 10_000].into()]);
-            let round = Round::default().into();
-            let fed = EntryReplies { entry, round, salt_seed: Hash::ZERO, replies };
-            feed.store_fed_entries(&[fed], state, MAX_BYTES).unwrap();
+            let fed = build_entry(round, b"scan", &[0; 3_300]);
+            let key = compute_entry_key(&fed.entry);
+            feed.store_fed_entries(vec![fed], state, MAX_BYTES).unwrap();
             feed.read_entry(&key).map(|_| feed.has_room(state, MAX_BYTES))
         };
         let has_room = Vec::from_iter((0..).map_while(store_entry));
         assert_eq!(has_room, [[true; 6], [false; 6]].concat());
+    }
+
+    #[test]
+    fn stores_a_round_once_and_reads_its_entries_after_a_restart() {
+        let (registry, directory) =
+            (TestRegistry::from_genesis(build_genesis(1)), tempfile::tempdir().unwrap());
+        let open_feed = || FeedStore::open(directory.path().into()).unwrap();
+        let entries = [0, 1, 2].map(|cell| build_entry(7, &[0; 50_000], &[cell]));
+        open_feed().store_fed_entries(entries.to_vec(), registry.state(), u64::MAX).unwrap();
+        let feed = open_feed();
+        assert!(feed.count_bytes() < 60_000);
+        for fed in entries {
+            assert_eq!(
+                encode(&feed.read_entry(&compute_entry_key(&fed.entry))),
+                encode(&Some(fed))
+            );
+        }
     }
 }

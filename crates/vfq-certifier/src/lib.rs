@@ -9,6 +9,7 @@ mod attestation;
 mod closing;
 mod config;
 mod context;
+mod entry;
 mod feed;
 mod files;
 mod follower;

@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
+use vfq_core::keys::PublicKey;
 use vfq_core::round::RoundId;
 use vfq_net::{Endpoint, Link, LinkOptions};
-use vfq_protocol::certification::{CertifierRequest, CertifierResponse};
+use vfq_protocol::certification::{CertifierRequest, CertifierResponse, FedEntry};
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::Replica;
 
@@ -33,7 +34,7 @@ enum PeerRequest {
     ListSegments,
     /// The response is the bytes of a segment from an offset on. It is empty at the end.
     ReadSegment(u64, u64),
-    /// The response is the encoded replies of the first of these entries, as far as they are known.
+    /// The response is the first of these entries, as far as they are known.
     /// None has a later round than the given one.
     GetEntries(RoundId, Vec<Hash>),
 }
@@ -55,6 +56,10 @@ pub fn connect_peers(context: &Context, state: &Replica) -> Vec<Peer> {
 }
 
 impl Peer {
+    pub fn get_public_key(&self) -> PublicKey {
+        self.0.endpoint().public_key
+    }
+
     /// Copies the segments that have the log indexes from `first_round` to `end` into `directory`.
     pub async fn copy_log(
         &self,
@@ -78,12 +83,12 @@ impl Peer {
         Some(())
     }
 
-    /// Returns the encoded replies for at least the first of `keys`.
+    /// Returns the entries for at least the first of `keys`.
     pub async fn fetch_entries(
         &self,
         last_round: RoundId,
         keys: Vec<Hash>,
-    ) -> Option<Vec<Option<Bytes>>> {
+    ) -> Option<Vec<Option<FedEntry>>> {
         let lengths = 1..=keys.len();
         let entries: Vec<_> = self.call(&PeerRequest::GetEntries(last_round, keys)).await?;
         lengths.contains(&entries.len()).then_some(entries)
@@ -118,7 +123,7 @@ pub fn answer_peer(context: &Context, request: &[u8]) -> Result<Bytes, RequestEr
             let mut size_bytes = 0;
             let entries = keys.iter().take(MAX_REQUESTED_ENTRIES).map_while(|key| {
                 let entry = (size_bytes < PAGE_BYTES).then(|| context.feed.read_entry(key))?;
-                size_bytes += entry.as_ref().map_or(0, Bytes::len);
+                size_bytes += entry.as_ref().map_or(0, |it| it.round.len() + it.replies.len());
                 Some(entry)
             });
             encode(&Vec::from_iter(entries))

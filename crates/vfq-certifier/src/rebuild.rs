@@ -18,10 +18,11 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::round::{ResultLeaf, ResultRoot};
 use vfq_files::record_log::{Extent, scan_records};
 use vfq_files::{FileError, create_private_directory};
-use vfq_protocol::certification::{EntryReplies, Listing, Sample, Span, compute_reply_digest};
+use vfq_protocol::certification::{FedEntry, Listing, Sample, Span, compute_reply_digest};
 use vfq_protocol::lane::{LanePlan, OwnerReply};
 use vfq_row_proof::SegmentSummary;
 
+use crate::entry::DecodedEntry;
 use crate::files::RecordFile;
 use crate::history::{History, LoggedEntry};
 use crate::period::{
@@ -76,9 +77,11 @@ impl PeriodBuilder {
         Ok(Self { history, directory, owners, scans, pinned_roots: Mutex::default() })
     }
 
-    /// Stores the replies in `payload` and returns `true`, if they rebuild the `logged` entry.
-    pub fn add_entry(&self, logged: &LoggedEntry, payload: &[u8]) -> Result<bool, FileError> {
-        let Some((plan, replies)) = rebuild_entry(logged, payload) else { return Ok(false) };
+    /// Stores the replies of `fed` and returns `true`, if they rebuild the `logged` entry. If `fed`
+    /// is reduced, an honest certifier must have checked its root.
+    pub fn add_entry(&self, logged: &LoggedEntry, fed: &FedEntry) -> Result<bool, FileError> {
+        let is_waived = |owner| self.history.state.is_waived(self.history.period, owner);
+        let Some((plan, replies)) = rebuild_entry(logged, fed, is_waived) else { return Ok(false) };
         let scans =
             Vec::from_iter(plan.scans().iter().map(|it| self.scans.lock().add_scan(&it.scan)));
         for (reply, root) in replies {
@@ -248,28 +251,25 @@ impl ScanTable {
 
 type RebuiltEntry = (LanePlan, Vec<(OwnerReply, Signed<ResultRoot>)>);
 
-/// Returns the replies in `payload`, if their owners have signed them at the round's roots and
-/// their blocks have the logged root.
+/// Returns the replies of `fed`, if their owners have signed them at the round's roots, and either
+/// their blocks have the logged root or only waived owners are missing.
 fn rebuild_entry(
     LoggedEntry { entry, round, .. }: &LoggedEntry,
-    payload: &[u8],
+    fed: &FedEntry,
+    is_waived: impl Fn(OwnerId) -> bool,
 ) -> Option<RebuiltEntry> {
-    let (fed, (state, routes)) = (decode::<EntryReplies>(payload).ok()?, &**round);
-    let manifest = fed.round.to_manifest();
-    let plan = LanePlan::new(entry.lane, fed.round, &manifest)?;
-    let root_state = state.select_root_state(plan.pin())?;
+    let (decoded, (state, routes)) = (DecodedEntry::new(fed)?, &**round);
     let owners = routes.find_coordinator(entry.coordinator)?.resolve_indexes(&entry.owners)?;
-    if fed.entry != *entry
-        || plan.manifest_digest() != entry.manifest
-        || owners.len() != fed.replies.len()
-    {
-        return None;
+    let mut fed_owners = decoded.replies.iter().map(|reply| reply.owner).peekable();
+    let is_match = fed.entry == *entry
+        && owners.iter().all(|&it| fed_owners.next_if_eq(&it).is_some() || is_waived(it))
+        && fed_owners.next().is_none()
+        && (decoded.replies.len() < owners.len() || decoded.compute_root() == entry.root);
+    let DecodedEntry { plan, mut replies, .. } = is_match.then_some(decoded)?;
+    let root_state = state.select_root_state(plan.pin())?;
+    for reply in &mut replies {
+        reply.owner_root = root_state.get_root_digest(reply.owner)?;
     }
-    let replies = owners.into_iter().zip(fed.replies).map(|(owner, bytes)| {
-        let (owner_root, scans) = (root_state.get_root_digest(owner)?, plan.assign_scans(owner)?);
-        Some(OwnerReply { owner, owner_root, scans, bytes })
-    });
-    let replies = replies.collect::<Option<Vec<_>>>()?;
     let (signatures, roots) = plan.compute_roots(&replies, |_| usize::MAX);
     let roots = roots.into_iter().zip(signatures);
     let roots = roots.map(|(body, signature)| Some(Signed { body, signature: signature? }));
@@ -283,8 +283,7 @@ fn rebuild_entry(
         );
     }
     batch.verify().ok()?;
-    let is_match = plan.build_entry(&replies, &fed.salt_seed).root() == entry.root;
-    is_match.then(|| (plan, replies.into_iter().zip(roots).collect()))
+    Some((plan, replies.into_iter().zip(roots).collect()))
 }
 
 /// Returns at most `max_count` ranges that have every failed entry. `outcomes` has each entry's

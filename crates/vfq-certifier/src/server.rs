@@ -86,7 +86,7 @@ async fn execute_request(
                 if entries.iter().all(|fed| fed.entry.coordinator == id) =>
             {
                 let result =
-                    context.feed.store_fed_entries(&entries, state, context.max_disk_bytes / 2);
+                    context.feed.store_fed_entries(entries, state, context.max_disk_bytes / 2);
                 result
                     .map(|()| Response::Done)
                     .map_err(|it| RequestError::Unavailable(it.to_string()))

@@ -3,7 +3,7 @@
 //! Rounds never wait for the feed. A certifier that lags loses entries, and asks its peers for them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use metrics::counter;
@@ -14,9 +14,10 @@ use tokio_util::task::AbortOnDropHandle;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::SecretKey;
 use vfq_net::{Endpoint, Link, LinkError, LinkOptions};
-use vfq_protocol::certification::{CertifierRequest, EntryReplies, RelayedRequest};
+use vfq_protocol::certification::{CertifierRequest, FedEntry, RelayedRequest};
 use vfq_protocol::{Request, RequestError, Response};
 
+use crate::lanes::NewEntry;
 use crate::mirror::Mirror;
 
 /// The most bytes that wait for one certifier. All certifiers share the entries' memory.
@@ -31,7 +32,9 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
 
-type QueuedEntry = (Arc<EntryReplies>, OwnedSemaphorePermit);
+/// The first feed that sends it encodes it for all, so the lanes' thread copies nothing.
+type SharedEntry = Arc<LazyLock<FedEntry, Box<dyn FnOnce() -> FedEntry + Send>>>;
+type QueuedEntry = (SharedEntry, OwnedSemaphorePermit);
 
 /// A link to each unrevoked certifier.
 #[derive(Default)]
@@ -72,8 +75,14 @@ impl CertifierLinks {
     }
 
     /// Queues `entry` for every certifier whose queue has room.
-    pub fn feed_entry(&self, entry: EntryReplies) {
-        let (size_bytes, entry) = (entry.estimate_bytes(), Arc::new(entry));
+    pub fn feed_entry(&self, NewEntry { entry, round, salt_seed, replies }: NewEntry) {
+        let scans = round.lanes.iter().flatten().map(|scan| &scan.scan);
+        let parts = scans.chain(replies.iter().map(|reply| &reply.bytes));
+        let size_bytes: usize = parts.map(|bytes| size_of_val(bytes) + bytes.len()).sum();
+        let entry: SharedEntry = Arc::new(LazyLock::new(Box::new(move || {
+            let replies = replies.iter().map(|reply| (reply.owner, &reply.bytes)).collect();
+            FedEntry::new(entry, &round, &(salt_seed, replies))
+        })));
         for CertifierLink { queue, free_bytes, .. } in self.0.read().values() {
             match free_bytes.clone().try_acquire_many_owned(size_bytes as u32) {
                 Ok(permit) if size_bytes <= MAX_ENTRY_BYTES => {
@@ -125,7 +134,7 @@ async fn send_feed(link: Link, mut queue: mpsc::UnboundedReceiver<QueuedEntry>) 
         {
             size_bytes += batch.push_mut(next).1.num_permits();
         }
-        let entries = batch.iter().map(|(entry, _)| EntryReplies::clone(entry)).collect();
+        let entries = batch.iter().map(|(entry, _)| FedEntry::clone(entry)).collect();
         let request = Request::Certifier(CertifierRequest::Feed(entries));
         loop {
             link.wait_until_connected().await;

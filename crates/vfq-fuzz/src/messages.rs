@@ -13,7 +13,7 @@ use vfq_core::round::{
 use vfq_core::sync::{Nonce, SealedState, SyncScope};
 use vfq_owner::fuzzing::{build_control_requests, check_control_request};
 use vfq_protocol::certification::{
-    AttestationRequest, CertifierRequest, EntryReplies, OwnerOperation, OwnerRequest,
+    AttestationRequest, CertifierRequest, FedEntry, OwnerOperation, OwnerRequest,
 };
 use vfq_protocol::lane::LanePlan;
 use vfq_protocol::proofs::{MissingReason, Outcome, decode_items};
@@ -93,12 +93,8 @@ fn build_client_messages() -> Vec<Vec<u8>> {
         owners: [0].into_iter().collect(),
         root: Hash::ZERO,
     };
-    let fed = EntryReplies {
-        entry,
-        round: Default::default(),
-        salt_seed: Hash::ZERO,
-        replies: vec!["reply".into()],
-    };
+    let fed =
+        FedEntry::new(entry, &Round::default(), &(Hash::ZERO, vec![(OWNER, &"reply".into())]));
     let lane_requests = lane_requests.into_iter().chain([
         Request::Certifier(CertifierRequest::Feed(vec![fed])),
         Request::RelayToCertifier((MemberId(4), relayed).into()),
@@ -118,6 +114,9 @@ fn check_client_message(input: &[u8]) -> Option<()> {
     match decode_stably(input)? {
         ClientMessage::Owner(OwnerMessage::LaneOutcomes(_, batch)) => {
             decode_items::<Outcome<'_>>(&batch).try_for_each(|item| item.ok().map(drop))
+        }
+        ClientMessage::Request(_, Request::Certifier(CertifierRequest::Feed(entries))) => {
+            entries.iter().try_for_each(|fed| fed.decode_replies().map(drop))
         }
         _ => Some(()),
     }

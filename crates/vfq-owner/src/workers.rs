@@ -9,6 +9,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use vfq_core::round::Lane;
+use vfq_files::scheduling::enter_idle_scheduling;
 
 use crate::certification::JournalMemory;
 use crate::query_log::WriteQueue;
@@ -27,6 +28,8 @@ const BULK_PROOF_NICENESS: i32 = 10;
 /// The proofs of one queue that may run at once, unless the pool has more threads. It covers all
 /// proving slots of one owner.
 const MIN_CONCURRENT_PROOFS: usize = 8;
+/// The same for the listings of periods.
+const MIN_CONCURRENT_LISTINGS: usize = 4;
 /// Each of an owner's coordinators occupies at most one thread for each lane.
 const COORDINATOR_COUNT: usize = 2;
 
@@ -49,6 +52,9 @@ pub struct WorkerPool {
     save_proof: ProofQueue,
     bulk_proof: ProofQueue,
     certificate: ProofQueue,
+    idle_certificate: ProofQueue,
+    /// A listing holds one from its download to the end of its proof, which bounds their memory.
+    pub(crate) listing_permits: Semaphore,
 }
 
 /// Selects the threads that run a job.
@@ -69,32 +75,20 @@ pub(crate) enum Queue {
     SaveProof,
     /// Other row proofs, at the lowest scheduling priority.
     BulkProof,
-    /// Certificates. They have the priority of the proofs with deadlines, so no analyst starves them.
+    /// Late certificates. They have the priority of the proofs with deadlines, so no analyst starves them.
     Certificate,
+    /// Other certificates, which only use idle cores.
+    IdleCertificate,
 }
 
 impl WorkerPool {
     /// Creates a pool with `thread_count` threads at each priority, or one per core if it is 0.
     pub fn new(thread_count: usize) -> Arc<Self> {
-        Self::with_certificate_limit(thread_count, None)
-    }
-
-    /// Like [`Self::new`]. With `max_certificate_count`, at most so many certificates are proved at
-    /// once, each on one thread.
-    pub fn with_certificate_limit(
-        thread_count: usize,
-        max_certificate_count: Option<usize>,
-    ) -> Arc<Self> {
         let foreground = JobQueue::new("owner-work", thread_count, || {});
         let thread_count = foreground.threads.current_num_threads();
         let enter_background = || lower_thread_priority(BACKGROUND_NICENESS);
         let background = JobQueue::new("owner-merge", thread_count, enter_background);
         background.threads.spawn(vfq_row_proof::prepare_prover);
-        let mut certificate = ProofQueue::new("owner-certify", thread_count, enter_background);
-        if let Some(permit_count) = max_certificate_count {
-            let permits = Arc::new(Semaphore::new(permit_count));
-            certificate = ProofQueue { thread_count: 1, permit_count, permits, ..certificate };
-        }
         Arc::new(Self {
             log_queue: WriteQueue::default(),
             journal_memory: JournalMemory::default(),
@@ -107,7 +101,9 @@ impl WorkerPool {
             bulk_proof: ProofQueue::new("owner-bulk", thread_count, || {
                 lower_thread_priority(BULK_PROOF_NICENESS)
             }),
-            certificate,
+            certificate: ProofQueue::new("owner-certify", thread_count, enter_background),
+            idle_certificate: ProofQueue::new("owner-certify", thread_count, enter_idle_scheduling),
+            listing_permits: Semaphore::new(thread_count.max(MIN_CONCURRENT_LISTINGS)),
             disk: BlockingThreads::new("owner-disk", DISK_THREAD_COUNT, || {}),
             slow_lane: BlockingThreads::new(
                 "owner-slow-lane",
@@ -156,6 +152,7 @@ impl WorkerPool {
             Queue::SaveProof => self.save_proof.acquire_threads().await,
             Queue::BulkProof => self.bulk_proof.acquire_threads().await,
             Queue::Certificate => self.certificate.acquire_threads().await,
+            Queue::IdleCertificate => self.idle_certificate.acquire_threads().await,
         };
         let (sender, receiver) = oneshot::channel();
         let reused = matches!(queue, Queue::SmallProof)

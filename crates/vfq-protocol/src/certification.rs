@@ -1,11 +1,9 @@
 //! The messages of certifiers. `docs/certifiers.md` gives their sequence.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::attestation::PeriodNumber;
-use vfq_core::encoding::decode;
+use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::{MemberId, NetworkId, OwnerId};
 use vfq_core::keys::{PublicKey, Signable, Signature, Signed};
@@ -30,11 +28,14 @@ pub const MAX_REQUESTED_REPLIES: usize = 4_096;
 /// The most rounds, and the most tree sizes, in an [`AttestationRequest`].
 pub const MAX_ATTESTED_ROUNDS: usize = 256;
 
+/// With a `period_ms` up to this, certificates never wait for idle cores: the deadline is too near.
+pub const MAX_URGENT_PERIOD_MS: u64 = 30_000;
+
 /// An operation that a certifier performs.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum CertifierRequest {
     /// From a coordinator, before it submits these entries. The result is `Response::Done`.
-    Feed(Vec<EntryReplies>),
+    Feed(Vec<FedEntry>),
     /// From one of the owner's coordinators.
     Owner(Box<Signed<OwnerRequest>>),
     /// From another certifier, in an encoding of `vfq-certifier`.
@@ -60,18 +61,20 @@ pub struct FilePart {
     pub min_cell_count: Option<u64>,
 }
 
-/// All that rebuilds one entry.
+/// All that rebuilds one entry. A coordinator encodes the large parts once for all certifiers, which
+/// store them without decoding.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct EntryReplies {
+pub struct FedEntry {
     /// The entry.
     pub entry: ResultBlocks,
-    /// The scans of its round.
-    pub round: Arc<Round>,
-    /// The secret from which the blocks' salts derive.
-    pub salt_seed: Hash,
-    /// The reply of each of the entry's owners, ascending.
-    pub replies: Vec<Bytes>,
+    /// Its encoded [`Round`], without the requests.
+    pub round: Bytes,
+    /// The encoded [`EntryReplies`].
+    pub replies: Bytes,
 }
+
+/// The secret from which the blocks' salts derive, and each owner with its reply, ascending.
+pub type EntryReplies<T> = (Hash, Vec<(OwnerId, T)>);
 
 /// An owner's request to one of its certifiers. Repeating it is harmless.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -209,11 +212,17 @@ pub fn compute_reply_digest(root: &ResultRoot, positions: &[u32]) -> Hash {
     hash_value("vfq/certified-reply/v1", &(root, positions))
 }
 
-impl EntryReplies {
-    /// Returns the approximate size of the scans and the replies.
-    pub fn estimate_bytes(&self) -> usize {
-        let scans = self.round.lanes.iter().flatten().map(|scan| &scan.scan);
-        scans.chain(&self.replies).map(|bytes| size_of::<Bytes>() + bytes.len()).sum()
+impl FedEntry {
+    /// Encodes `round` and `replies`.
+    pub fn new(entry: ResultBlocks, round: &Round, replies: &EntryReplies<&Bytes>) -> Self {
+        let round = Round { lanes: round.lanes.clone(), pin: round.pin, requests: Vec::new() };
+        Self { entry, round: encode(&round).into(), replies: encode(replies).into() }
+    }
+
+    /// Returns `None` if the replies are malformed, or their owners are not strictly ascending.
+    pub fn decode_replies(&self) -> Option<EntryReplies<&[u8]>> {
+        let (salt_seed, replies): EntryReplies<_> = decode(&self.replies).ok()?;
+        replies.is_sorted_by(|left, right| left.0 < right.0).then_some((salt_seed, replies))
     }
 }
 

@@ -192,6 +192,11 @@ impl LanePlan {
         (signatures, roots.collect())
     }
 
+    /// Returns whether `reply` has a signature, and an item for each of its scans.
+    pub fn is_well_formed(&self, reply: &OwnerReply) -> bool {
+        self.visit_items(reply, drop).is_some()
+    }
+
     /// Returns the position and the leaf of each item of a well-formed `reply`.
     pub fn list_leaves<'a>(&self, reply: &'a OwnerReply) -> Vec<(u32, ResultLeaf<'a>)> {
         let mut leaves = Vec::new();

@@ -124,6 +124,12 @@ impl Replica {
                 || catalog.select_certifiers(owner).contains(&certifier))
     }
 
+    /// Returns whether the steward has waived `period` for `owner`. Once the period has begun, that
+    /// is final, and holds for every earlier one.
+    pub fn is_waived(&self, period: PeriodNumber, owner: OwnerId) -> bool {
+        self.ledger.is_waived(owner, period)
+    }
+
     /// Returns the number of certifiers that have attested `owner` in a retained `period`.
     pub fn count_attestations(&self, period: PeriodNumber, owner: OwnerId) -> usize {
         self.ledger.periods.get(&period).map_or(0, |known| known.count_attestations(owner))

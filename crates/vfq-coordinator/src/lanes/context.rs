@@ -1,6 +1,7 @@
 //! What all lanes of the machine share, and the actions that they request.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,9 +10,9 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{DecompressedKey, PublicKey, SecretKey, Signed};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{Lane, LaneId, ResultBlocks, SubscriptionId};
+use vfq_core::round::{Lane, LaneId, ResultBlocks, Round, SubscriptionId};
 use vfq_core::state::RegistryState;
-use vfq_protocol::certification::EntryReplies;
+use vfq_protocol::lane::OwnerReply;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneUpdate;
 
@@ -33,7 +34,7 @@ pub enum Action {
     /// Run the job, and pass its result to the machine.
     Verify(VerificationJob),
     /// Send the replies of a new entry to every certifier, without waiting.
-    Feed(Box<EntryReplies>),
+    Feed(Box<NewEntry>),
     /// Submit the entry to the registry's leader. Its response does not matter.
     Submit {
         /// The entry.
@@ -43,6 +44,19 @@ pub enum Action {
     },
     /// Send an update to a subscription, if the analyst has it.
     SendUpdate(MemberId, SubscriptionId, LaneUpdate),
+}
+
+/// All that rebuilds an entry.
+#[derive(Debug)]
+pub struct NewEntry {
+    /// The entry.
+    pub entry: ResultBlocks,
+    /// Its round.
+    pub round: Arc<Round>,
+    /// The secret from which the blocks' salts derive.
+    pub salt_seed: Hash,
+    /// Ascending by owner.
+    pub replies: Arc<[OwnerReply]>,
 }
 
 /// The failures of owners that the coordinator's own condition may have caused.

@@ -6,12 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use vfq_core::keys::Signed;
 use vfq_core::round::{Asker, ResultBlocks};
-use vfq_protocol::certification::EntryReplies;
 use vfq_protocol::lane::{EntryContent, LanePlan, OwnerReply};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{EntryInclusion, LaneEvent, MAX_ENTRY_BYTES};
 
-use super::context::{Action, Context};
+use super::context::{Action, Context, NewEntry};
 use super::requests::{LaneRequests, Stage};
 use super::timing::{
     CONGESTED_VERIFICATION_DELAY, ENTRY_INTERVAL_DIVISOR, RESUBMIT_INTERVAL, Timer, Timers,
@@ -178,14 +177,14 @@ impl LaneEntries {
             owners: replies.iter().filter_map(|reply| basis.find_slot(reply.owner)).collect(),
             root: content.root(),
         };
+        let replies = Arc::<[OwnerReply]>::from(replies);
         if basis.state.catalog().has_certification() {
             let (entry, round) = (body.clone(), plan.content().clone());
-            let replies = replies.iter().map(|reply| reply.bytes.clone()).collect();
-            let fed = EntryReplies { entry, round, salt_seed, replies };
+            let fed = NewEntry { entry, round, salt_seed, replies: replies.clone() };
             context.actions.push_back(Action::Feed(fed.into()));
         }
         let signed = Signed::sign(body, basis.state.network(), &context.key);
-        self.entries.push(OwnEntry { signed, content, replies: replies.into(), inclusion: None });
+        self.entries.push(OwnEntry { signed, content, replies, inclusion: None });
         (self.last_entry_time, self.submit_time) = (now, None);
         true
     }

@@ -40,7 +40,7 @@ use vfq_protocol::rounds::{OpeningsRequest, RetryRequest, RoundProposal};
 use vfq_replica::SealedReplica;
 
 pub use self::authentication::RoundAuthenticator;
-pub use self::context::{Action, Reachability};
+pub use self::context::{Action, NewEntry, Reachability};
 use self::context::{Context, RoundBasis};
 use self::entries::estimate_reply_memory;
 pub use self::links::ConnectionId;

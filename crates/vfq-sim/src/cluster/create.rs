@@ -35,9 +35,6 @@ pub(super) const METRICS_ADDRESS: &str = "127.0.0.1:0";
 pub(crate) const MARK_EXTENSION: &str = "mark";
 /// All certifiers of a cluster on one machine share its disk.
 const LOCAL_CERTIFIER_DISK_MIB: u32 = 8 << 10;
-/// The certifiers of a large cluster on one machine together use its cores divided by this. Their
-/// niceness does not protect the other servers: Linux applies it only within a process's session.
-const LOCAL_CERTIFIER_CORE_DIVISOR: usize = 3;
 const AUDITOR_NAME: &str = "auditor";
 
 impl ClusterDirectory {
@@ -169,11 +166,9 @@ impl ClusterDirectory {
         addresses: Vec<String>,
         hosts: &[String],
     ) -> anyhow::Result<()> {
+        // Linux ranks threads only within a session, and each process has its own.
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let thread_count = core_count / LOCAL_CERTIFIER_CORE_DIVISOR / addresses.len().max(1);
-        let is_large = self.settings().is_large();
-        let thread_count =
-            NonZero::new(thread_count.max(1)).filter(|_| is_large && hosts.is_empty());
+        let thread_count = NonZero::new(core_count.div_ceil(addresses.len().max(1)));
         for (index, address) in addresses.into_iter().enumerate() {
             let name = format!("certifier-{index}");
             let config = CertifierConfig {
@@ -181,7 +176,7 @@ impl ClusterDirectory {
                 data_directory: get_relative_data_directory(&name),
                 metrics_listen_address: Some(METRICS_ADDRESS.into()),
                 max_disk_mib: NonZero::new(LOCAL_CERTIFIER_DISK_MIB).filter(|_| hosts.is_empty()),
-                thread_count,
+                thread_count: thread_count.filter(|_| hosts.is_empty()),
                 ..network.build_certifier_config(&address)
             };
             write_toml(&self.get_config_file(&name), &config)?;

@@ -114,11 +114,6 @@ impl Default for ClusterSettings {
 }
 
 impl ClusterSettings {
-    /// Returns whether the certification of one period can occupy a whole machine for minutes.
-    pub(crate) fn is_large(&self) -> bool {
-        self.owner_count >= 1_000
-    }
-
     /// Returns settings that start quickly: 3 registry nodes, no certifier, and owners of
     /// 1,000 to 2,000 rows that retract none and have no patients.
     pub fn for_tests(owner_count: u32) -> Self {

@@ -43,8 +43,6 @@ use crate::time::{read_unix_time_ms, sleep_until_unix_time};
 pub(crate) const WAN_ROUND_TRIP_TIME: Duration = Duration::from_millis(40);
 const WAN_UPLINK_BITS_PER_SECOND: u64 = 20_000_000;
 const MIN_OWNERS_PER_RUNTIME: usize = 8;
-/// In a large cluster on one machine, certificates use a host's cores divided by this.
-const CERTIFICATE_CORE_DIVISOR: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Replaces [`POLL_INTERVAL`] once the host is ready.
 const STEADY_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -70,12 +68,8 @@ impl OwnerHost {
         hooks: Arc<dyn Hooks>,
     ) -> anyhow::Result<Self> {
         let core_count = std::thread::available_parallelism()?.get().div_ceil(host_count);
-        // All owners prove at the end of a period, which would occupy every core for minutes.
-        let is_local = directory.processes().iter().all(|process| process.host.is_none());
-        let max_certificate_count = (is_local && directory.settings().is_large())
-            .then(|| core_count.div_ceil(CERTIFICATE_CORE_DIVISOR));
         let thread_count = owner_ids.len().clamp(1, core_count);
-        let workers = WorkerPool::with_certificate_limit(thread_count, max_certificate_count);
+        let workers = WorkerPool::new(thread_count);
         let stop_runtimes = CancellationToken::new();
         let _stop_runtimes = stop_runtimes.clone().drop_guard();
         // Single-threaded runtimes never move a connection's task between cores.
@@ -85,7 +79,8 @@ impl OwnerHost {
         let defaults = select_storage_options(directory, owner_ids.clone(), host_count)?;
         let announced =
             directory.settings().dataset.build_schema().get(PATIENT_ID.index()).cloned();
-        let waiver = waiver::waive_uncertified_owners(directory.clone(), owner_ids.clone());
+        let (late_periods, reports) = tokio::sync::mpsc::unbounded_channel();
+        let waiver = waiver::waive_periods(directory.clone(), owner_ids.clone(), reports);
         let _waiver = AbortOnDropHandle::new(tokio::spawn(waiver));
         let mut starts = Vec::new();
         for (id, runtime) in owner_ids.map(OwnerId).zip(runtimes.iter().cycle()) {
@@ -110,6 +105,7 @@ impl OwnerHost {
             } else if let Some(row_count) = find_count(&settings.hidden_rows) {
                 options.interceptor = Some(Arc::new(HiddenRows::new(&data, row_count)?));
             }
+            options.late_periods = options.interceptor.is_none().then(|| late_periods.clone());
             hooks.configure_owner(id, &mut options);
             let (dataset, hooks) = (directory.dataset().clone(), hooks.clone());
             starts.push(runtime.spawn(async move {
