@@ -71,3 +71,8 @@ whose feed is being changed. 10,000 owners need 250 cores for contributions alon
 
 Its first run saturated two coordinators and an owner machine, whose hosts took 39 to 54% of their time, and coordinators sent 80 MB/s, the limit of a VM's tunnel.
 Faults cannot be measured against that. The later runs therefore have 16 coordinators and 48 owner machines, 490 cores, and the run with 10,000 owners adds only generators.
+
+## Fourth question
+
+Does a confirmed write survive a power loss that drops unsynced writes on a real file system? Killing a process keeps the page cache, so one machine cannot show that.
+Ten small machines suffice: 5 for the registry, 2 for coordinators, 2 for 24 owners and 1 that records.
