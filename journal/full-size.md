@@ -76,3 +76,8 @@ Faults cannot be measured against that. The later runs therefore have 16 coordin
 
 Does a confirmed write survive a power loss that drops unsynced writes on a real file system? Killing a process keeps the page cache, so one machine cannot show that.
 Ten small machines suffice: 5 for the registry, 2 for coordinators, 2 for 24 owners and 1 that records.
+
+**It does.** With commit `59dbe569`, 40 appends a second and about 10 queries a second for 180 s, the power was cut on all registry nodes, on all owners, on both coordinators, on all nine machines at once, and on one node.
+`vfq chaos check` found no violation in 6,489 assertions of P1, 11,742 of P2, or any of P3 to P5, and 452 answers equalled a row scan.
+**Its liveness check failed** in 958 of 9,960 assertions. From the 70th second, the owners refused queries for their backlog of row proofs. A query took 1.1 s before any fault, and the appends tripled the rows during the run,
+so the two owner machines were probably too few. That was not confirmed.
