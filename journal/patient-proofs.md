@@ -52,7 +52,7 @@ Patient numbers add 5.4 to 5.7 bytes a row, the map from keys included. Scans of
 
 ## What is left
 
-- The witness tables are not part of the prover's memory reservation. At worst each takes about 60 bytes a row.
+- A witness is reserved for the worst case, in which each opened row has another patient. It has its own budget, since a proof holds it while it waits for a part's.
 - The map from keys to numbers keeps the key of a deleted patient until the owner restarts.
 - As for every scan, a retraction requires a new proof.
 

@@ -5,7 +5,7 @@ use vfq_core::keys::Signed;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_protocol::proofs::MissingReason;
-use vfq_row_proof::{Objective, RootContext};
+use vfq_row_proof::{Allocation, Objective, RootContext};
 use vfq_verify::VerifiedOwnerState;
 use vfq_verify::row_proof::RowProof;
 
@@ -24,7 +24,7 @@ pub fn prove_version<Guard>(
     root: Option<Signed<OwnerRoot>>,
     (scans, scan_roots, objective): (&[RowScan], &[RootContext], Objective),
     cancellation: &CancellationToken,
-    reserve_memory: impl Fn(usize) -> Guard + Sync,
+    reserve_memory: impl Fn(Allocation) -> Guard + Sync,
 ) -> Result<Result<RowProof, MissingReason>, OwnerError> {
     let commitment = match pin {
         Some(pin) => Commitment::from_root(&pin.version.root),

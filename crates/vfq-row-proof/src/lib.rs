@@ -55,7 +55,7 @@ pub use self::layout::{
 };
 #[cfg(feature = "prover")]
 pub use self::prover::{
-    BlindingKey, CommittedRows, InstructionSet, Objective, RewritePlan, SealedSegment,
+    Allocation, BlindingKey, CommittedRows, InstructionSet, Objective, RewritePlan, SealedSegment,
     SegmentLocation, SegmentSource, Transition, build_transition, prepare_prover,
     prove_rewrite_part, prove_scans, seal_segment,
 };

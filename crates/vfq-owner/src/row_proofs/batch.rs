@@ -118,7 +118,7 @@ impl Batch {
         (scans, scan_roots): (&[RowScan], &[RootContext]),
         cancellation: &CancellationToken,
     ) -> Result<RowProof, MissingReason> {
-        let reserve_memory = |size_bytes| self.memory.reserve_bytes(size_bytes, cancellation);
+        let reserve_memory = |allocation| self.memory.reserve_bytes(allocation, cancellation);
         let result = prove_version(
             context,
             &self.state,

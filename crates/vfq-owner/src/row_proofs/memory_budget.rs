@@ -1,8 +1,9 @@
-//! Bounds the memory of the proof parts that one owner computes at once.
+//! Bounds the memory of the proof parts and patient witnesses that one owner computes at once.
 
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
+use vfq_row_proof::Allocation;
 
 /// Two parts of the maximum size.
 const MAX_RESERVED_BYTES: usize = 1 << 30;
@@ -10,34 +11,43 @@ const MAX_RESERVED_BYTES: usize = 1 << 30;
 /// 16 proving slots bound the total of such parts.
 const MAX_UNRESERVED_BYTES: usize = 16 << 20;
 
-/// A first-in, first-out queue for [`MAX_RESERVED_BYTES`].
+/// Two first-in, first-out queues for [`MAX_RESERVED_BYTES`] each. With one, the holders of witnesses
+/// could wait for each other's bytes to prove their parts.
 pub struct MemoryBudget {
-    free_bytes: Semaphore,
+    part_bytes: Semaphore,
+    witness_bytes: Semaphore,
     runtime: Handle,
 }
 
 impl MemoryBudget {
     /// Must be called within a runtime.
     pub fn new() -> Self {
-        Self { free_bytes: Semaphore::new(MAX_RESERVED_BYTES), runtime: Handle::current() }
+        let [part_bytes, witness_bytes] = [MAX_RESERVED_BYTES; 2].map(Semaphore::new);
+        Self { part_bytes, witness_bytes, runtime: Handle::current() }
     }
 
-    /// Blocks until `size_bytes` are free. Returns `None` for a small part, or on `cancellation`.
+    /// Blocks until `allocation` fits. Returns `None` for a small one, or on `cancellation`.
     pub fn reserve_bytes(
         &self,
-        size_bytes: usize,
+        allocation: Allocation,
         cancellation: &CancellationToken,
     ) -> Option<SemaphorePermit<'_>> {
+        let (free_bytes, size_bytes) = match allocation {
+            Allocation::Part(size_bytes) => (&self.part_bytes, size_bytes),
+            Allocation::Witness(size_bytes) => (&self.witness_bytes, size_bytes),
+        };
         if size_bytes <= MAX_UNRESERVED_BYTES {
             return None;
         }
-        let permit = self.free_bytes.acquire_many(size_bytes.min(MAX_RESERVED_BYTES) as u32);
+        let permit = free_bytes.acquire_many(size_bytes.min(MAX_RESERVED_BYTES) as u32);
         self.runtime.block_on(cancellation.run_until_cancelled(permit))?.ok()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use vfq_row_proof::Allocation::{Part, Witness};
+
     use super::*;
 
     #[test]
@@ -45,18 +55,20 @@ mod tests {
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let budget = runtime.block_on(async { MemoryBudget::new() });
         let cancellation = CancellationToken::new();
-        let first = budget.reserve_bytes(MAX_RESERVED_BYTES - 1, &cancellation).unwrap();
+        let first = budget.reserve_bytes(Part(MAX_RESERVED_BYTES - 1), &cancellation).unwrap();
         std::thread::scope(|scope| {
-            let second = scope
-                .spawn(|| budget.reserve_bytes(MAX_UNRESERVED_BYTES + 1, &cancellation).is_some());
-            while budget.free_bytes.available_permits() > 0 && !second.is_finished() {
+            let second = scope.spawn(|| {
+                budget.reserve_bytes(Part(MAX_UNRESERVED_BYTES + 1), &cancellation).is_some()
+            });
+            while budget.part_bytes.available_permits() > 0 && !second.is_finished() {
                 std::thread::yield_now();
             }
-            budget.reserve_bytes(MAX_UNRESERVED_BYTES, &cancellation);
+            budget.reserve_bytes(Part(MAX_UNRESERVED_BYTES), &cancellation);
+            assert!(budget.reserve_bytes(Witness(usize::MAX), &cancellation).is_some());
             cancellation.cancel();
             assert!(!second.join().unwrap());
         });
         drop(first);
-        assert!(budget.reserve_bytes(usize::MAX, &CancellationToken::new()).is_some());
+        assert!(budget.reserve_bytes(Part(usize::MAX), &CancellationToken::new()).is_some());
     }
 }

@@ -7,23 +7,28 @@ use vfq_core::encoding::encode;
 use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::schema::Attribute;
 
-use super::chunks::{OpenedChunk, build_trees, list_opened_chunks, take_pages};
+use super::chunks::{OpenedChunk, Selection, build_trees, list_opened_chunks, take_pages};
 use super::commit::{Page, commit_pages};
 use super::marks::{Marks, Matcher, commit_marks, fill_mark_page};
 use super::patient_witness::PatientWitness;
 use super::scans::{
-    CommittedRows, IsCancelled, ProveResult, WithMemory, check_cancellation, visit_batches,
+    Allocation, CommittedRows, IsCancelled, ProveResult, WithMemory, check_cancellation,
+    visit_batches,
 };
 use super::vector::LANE_COUNT;
 use crate::Objective;
 use crate::field::{ZERO, sample_scalar};
-use crate::generators::{EncodedPoint, ProofVersion};
+use crate::generators::{CHUNK_ROW_COUNT, EncodedPoint, ProofVersion};
 use crate::layout::{Lists, RootContext};
 use crate::patients::plan::PatientPlan;
 use crate::patients::terms::{PatientStatement, Term};
 use crate::patients::{MixedProof, PatientProof, partition_scans, select_items};
 use crate::scan_plan::check_node_count;
 use crate::scan_proof::{ProvedCells, ScanProof, estimate_table_bytes};
+
+/// What one scan of a [`PatientPlan`] adds to the witness for each opened row, if each has another
+/// patient: a slot of a hash table that has just grown, an entry, and a row of a witness table.
+const WITNESS_ROW_BYTES: usize = 160;
 
 type FillPages<'a> = Box<dyn Fn(usize, &mut [Page]) + Sync + 'a>;
 
@@ -85,6 +90,7 @@ impl Lists<CommittedRows<'_>> {
         with_memory: WithMemory,
     ) -> ProveResult<ProvedCells> {
         check_node_count(scans)?;
+        self.map(|list| list.layout.clone()).check_context(context)?;
         let (patient_indexes, other_indexes) = partition_scans(scans);
         let (mut proof, mut cells) = (MixedProof::default(), Vec::new());
         if !other_indexes.is_empty() {
@@ -100,28 +106,40 @@ impl Lists<CommittedRows<'_>> {
         }
         for index in patient_indexes {
             let plan = PatientPlan::new(schema, &scans[index], self.list_marked_groups())?;
-            let proved =
-                self.prove_patients(context, &plan, objective, is_cancelled, with_memory)?;
-            cells.insert(index, proved.0);
-            proof.patients.push(proved.1);
+            let scan_plan = plan.plan_summed_scans()?;
+            let mut selections = Lists {
+                rows: self.rows.select_chunks(&scan_plan)?,
+                retractions: self.retractions.select_chunks(&scan_plan)?,
+            };
+            let row_count = list_opened_chunks(&selections.rows).len() * CHUNK_ROW_COUNT;
+            let witness_bytes = row_count * plan.scans.len() * WITNESS_ROW_BYTES;
+            with_memory(Allocation::Witness(witness_bytes), &mut || {
+                let selections = std::mem::take(&mut selections);
+                let proved = Self::prove_patients(
+                    context,
+                    &plan,
+                    selections,
+                    objective,
+                    is_cancelled,
+                    with_memory,
+                )?;
+                cells.insert(index, proved.0);
+                proof.patients.push(proved.1);
+                Ok(Vec::new())
+            })?;
         }
         Ok(ProvedCells { cells, proof: encode(&proof) })
     }
 
     fn prove_patients(
-        self,
         context: &RootContext,
         plan: &PatientPlan,
+        selections: Lists<Vec<Selection>>,
         objective: Objective,
         is_cancelled: IsCancelled,
         with_memory: WithMemory,
     ) -> ProveResult<(Cells, PatientProof)> {
-        self.map(|list| list.layout.clone()).check_context(context)?;
-        let (scan_plan, groups) = (plan.plan_summed_scans()?, &plan.column_groups);
-        let selections = Lists {
-            rows: self.rows.select_chunks(&scan_plan)?,
-            retractions: self.retractions.select_chunks(&scan_plan)?,
-        };
+        let groups = &plan.column_groups;
         let Lists { rows: mut chunks, mut retractions } =
             selections.map(|selections| list_opened_chunks(selections));
         let marks = compute_marks(groups, &mut chunks, &mut retractions, is_cancelled)?;
@@ -195,7 +213,7 @@ impl Lists<CommittedRows<'_>> {
                 let term = &statement.terms[*term];
                 estimate_table_bytes(&term.circuit, statement.count_groups(term), chunks.len())
             });
-            arguments.push(with_memory(sizes.max().unwrap_or(0), &mut || {
+            arguments.push(with_memory(Allocation::Part(sizes.max().unwrap_or(0)), &mut || {
                 let relation =
                     statement.run_argument(index, None, Some((&mut take_term_pages, blinding)))?;
                 Ok(relation.write_argument()?)

@@ -68,9 +68,18 @@ pub struct CommittedRows<'a> {
 
 pub(super) type IsCancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 
-/// Proves a part while it holds a reservation of the given number of bytes.
+/// A number of bytes that a proof is about to allocate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Allocation {
+    /// The tables of one part.
+    Part(usize),
+    /// The witness of a patient scan. It is held while each of the scan's parts is reserved.
+    Witness(usize),
+}
+
+/// Runs a step of a proof while it holds the reservation of an allocation.
 pub(super) type WithMemory<'a> =
-    &'a (dyn Fn(usize, &mut dyn FnMut() -> ProveResult) -> ProveResult + Sync);
+    &'a (dyn Fn(Allocation, &mut dyn FnMut() -> ProveResult) -> ProveResult + Sync);
 pub(super) type ProveResult<T = Vec<u8>> = Result<T, ProveError>;
 
 /// Evaluates `scans` on the live rows of `context`, and proves all results at once.
@@ -96,8 +105,8 @@ impl<'a> From<CommittedRows<'a>> for Lists<CommittedRows<'a>> {
 impl Lists<CommittedRows<'_>> {
     /// Like [`prove_scans`], but fails within one part of the proof once `is_cancelled` holds.
     ///
-    /// Before each part it calls `reserve_memory` with the part's bytes, and holds the returned guard
-    /// until the part is proved. `reserve_memory` may block.
+    /// Before each large allocation it calls `reserve_memory`, and holds the returned guard until
+    /// that is freed. `reserve_memory` may block.
     pub fn prove_scans_with_limits<Guard>(
         self,
         context: &RootContext,
@@ -105,7 +114,7 @@ impl Lists<CommittedRows<'_>> {
         scans: &[RowScan],
         objective: Objective,
         is_cancelled: impl Fn() -> bool + Sync,
-        reserve_memory: impl Fn(usize) -> Guard + Sync,
+        reserve_memory: impl Fn(Allocation) -> Guard + Sync,
     ) -> Result<ProvedCells, ProveError> {
         self.prove_shared_scans(
             context,
@@ -125,11 +134,11 @@ impl Lists<CommittedRows<'_>> {
         scans: (&[RowScan], &[RootContext]),
         objective: Objective,
         is_cancelled: impl Fn() -> bool + Sync,
-        reserve_memory: impl Fn(usize) -> Guard + Sync,
+        reserve_memory: impl Fn(Allocation) -> Guard + Sync,
     ) -> Result<ProvedCells, ProveError> {
-        let with_memory = |size_bytes, prove_part: &mut dyn FnMut() -> ProveResult| {
-            let _reservation = reserve_memory(size_bytes);
-            prove_part()
+        let with_memory = |allocation, run_step: &mut dyn FnMut() -> ProveResult| {
+            let _reservation = reserve_memory(allocation);
+            run_step()
         };
         // Entering the pool once spares each parallel step the handover to it.
         rayon::scope(|_| {
@@ -235,15 +244,20 @@ pub(super) fn prove_parts(
         let part_blinding =
             if index + 1 < statement.parts.len() { sample_scalar() } else { blinding };
         blinding -= part_blinding;
-        arguments.push(with_memory(statement.estimate_part_bytes(index), &mut || {
-            check_cancellation(is_cancelled)?;
-            let mut table = take_pages(&mut chunks[part.clone()], &statement.column_groups)?;
-            if !marks.is_empty() {
-                let fill_page = |chunk| fill_mark_page(&mark_pages[chunk], &marks[chunk]);
-                table.push(part.clone().map(fill_page).collect());
-            }
-            Ok(statement.run_part(index, None, Some((table, part_blinding)))?.write_argument()?)
-        })?);
+        arguments.push(with_memory(
+            Allocation::Part(statement.estimate_part_bytes(index)),
+            &mut || {
+                check_cancellation(is_cancelled)?;
+                let mut table = take_pages(&mut chunks[part.clone()], &statement.column_groups)?;
+                if !marks.is_empty() {
+                    let fill_page = |chunk| fill_mark_page(&mark_pages[chunk], &marks[chunk]);
+                    table.push(part.clone().map(fill_page).collect());
+                }
+                Ok(statement
+                    .run_part(index, None, Some((table, part_blinding)))?
+                    .write_argument()?)
+            },
+        )?);
     }
     Ok(arguments)
 }

@@ -40,6 +40,39 @@ fn add_patients(mut rows: RowBatch, get_key: impl FnMut(i64) -> i64) -> RowBatch
     rows
 }
 
+#[test]
+fn reserves_the_witness_of_the_opened_rows_until_its_parts_are_proved() {
+    let row_count = 2_048;
+    let rows = add_patients(build_rows(AGE, (0..row_count).map(|row| row % 90)), |row| 1 + row);
+    let owner = Owner::load(&build_patient_schema(), &rows);
+    let scans = [count_patients(Predicate::TRUE, PatientScan::default())];
+    let reservations = std::sync::Mutex::new(Vec::new());
+    let guard = std::sync::Arc::new(());
+    let reserve_memory = |allocation| {
+        let held_count = std::sync::Arc::strong_count(&guard) - 1;
+        reservations.lock().unwrap().push((allocation, held_count));
+        guard.clone()
+    };
+    let (context, schema) = (owner.get_context(), &owner.schema);
+    let proved = owner.with_rows(|rows| {
+        rows.prove_scans_with_limits(
+            &context,
+            schema,
+            &scans,
+            Objective::Size,
+            || false,
+            reserve_memory,
+        )
+    });
+    proved.unwrap();
+    let reservations = reservations.into_inner().unwrap();
+    let [(Allocation::Witness(size_bytes), 0), (Allocation::Part(_), 1), ..] = reservations[..]
+    else {
+        panic!("{reservations:?}")
+    };
+    assert!(size_bytes >= 60 * row_count as usize, "{size_bytes}");
+}
+
 /// Subqueries of each kind, windows and histograms, beside ordinary scans and with retractions.
 #[test]
 fn proves_random_patient_scans() {
