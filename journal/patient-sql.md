@@ -21,6 +21,16 @@ operations, while owners prove one kind of scan: a filter on rows, and a conditi
 - **Sums over a cohort** come from a histogram, because a patient scan has no measures. That makes the column count as grouped.
 - **Masking** first used the patients of a value's filter. That showed the sum of one person's 15 refills in a group of 31 patients,
   since the other 30 had NULL. Each aggregated attribute now has its own count of patients, which can cost one more scan.
+- **Masking without the key** first counted records, so one person's 15 refills showed. Parsing such a statement as if it named the key
+  would exclude owners without one, refuse merged groups and end its certification. A second query would see other owners and rows.
+  Instead a masked plan adds patient scans for the holders, in the same round. They decide no value and no row, so certificates need
+  not cover them. An unmasked plan is unchanged.
+- **Differences in an outer `SELECT`** carry two counts, of patients and of records. Masking whenever the patients are equal would
+  hide every `total / n - 1`.
+- **One person's history.** A cohort's records cannot be grouped by both a code prefix and periods under a year. A least cohort size
+  was rejected: an owner that omits a small cohort gives wrong totals, one that refuses it reveals its size and fails coverage, and
+  two padded cohorts subtract to the one person anyway. No rule on exact counts stops a filter for each code, so that remains in the
+  trust model, and is why owners opt in.
 - **Identifiers.** The hash ignores case and number formats, since a spreadsheet that drops leading zeros would otherwise split a
   person silently. That can merge two people, which ingest detects only within one file.
 

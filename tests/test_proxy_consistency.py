@@ -118,6 +118,7 @@ def test_refusal_masks_a_claimed_count(tmp_path_factory, limit):
             "--rows=500..500",
             "--registry-nodes=1",
             "--false-rows=0:3",
+            "--patients=false",
             "--no-audit",
         )
         with (

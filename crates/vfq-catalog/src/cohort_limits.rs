@@ -21,6 +21,8 @@ const MIN_WINDOW_DAYS: i64 = 7;
 const MAX_PREFIX_LENGTHS: [u8; 2] = [3, 5];
 /// The most classes of codes. A statement can count as many with `FILTER`.
 const MAX_CODE_CLASSES: usize = 32;
+/// The most classes of dates beside a code prefix: before, during and after a period, and NULL.
+const MAX_DATE_CLASSES: usize = 4;
 
 /// A scan of a cohort exceeds a limit.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -39,6 +41,11 @@ pub enum CohortError {
     SingleAge,
     #[error("has windows of at least {MIN_WINDOW_DAYS} days, not {day_count}")]
     ShortWindow { day_count: i64 },
+    #[error(
+        "cannot group by both a code prefix and periods shorter than a year, which would list a \
+         patient's history: group by year, or by a CASE of at most {MAX_CODE_CLASSES} classes"
+    )]
+    DatedCodes,
 }
 
 /// Returns whether `scan` selects or groups patients by their other rows.
@@ -76,9 +83,8 @@ pub(crate) fn check_cohort(scan: &RowScan, schema: &[Attribute]) -> Result<(), C
                         && index_filter.columns().contains(&id)
                 })
         });
-    let outer_window = patients
-        .window
-        .filter(|&window| !(reads_index_rows && window == Window { first_day: 0, last_day: 0 }));
+    let is_index_day = patients.window == Some(Window { first_day: 0, last_day: 0 });
+    let outer_window = patients.window.filter(|_| !(reads_index_rows && is_index_day));
     let windows =
         patients.subqueries.iter().filter_map(|subquery| subquery.window).chain(outer_window);
     let day_counts = windows.map(|window| window.last_day - window.first_day + 1);
@@ -90,6 +96,7 @@ pub(crate) fn check_cohort(scan: &RowScan, schema: &[Attribute]) -> Result<(), C
     match [SINGLE_DAY, SINGLE_AGE].map(|flag| isolates_value(scan, schema, flag)) {
         [true, _] => Err(CohortError::SingleDay),
         [_, is_single_age] if is_single_age || sums_ages => Err(CohortError::SingleAge),
+        _ if !is_index_day && lists_history(scan, schema) => Err(CohortError::DatedCodes),
         _ => Ok(()),
     }
 }
@@ -108,6 +115,22 @@ fn lists_codes(RowGrouping { attribute, partition }: &RowGrouping, schema: &[Att
         (&Partition::Level(Level::Prefix(length)), _) => length > MAX_PREFIX_LENGTHS[1],
         _ => count_classes(partition).is_none_or(|count| count > MAX_CODE_CLASSES),
     }
+}
+
+/// Returns whether `scan` groups by a code prefix, and by dates more finely than by year.
+fn lists_history(scan: &RowScan, schema: &[Attribute]) -> bool {
+    let (mut has_prefix, mut has_period) = (false, false);
+    for RowGrouping { attribute, partition } in &scan.groups {
+        let class_count = count_classes(partition);
+        match schema[attribute.index()].value_type {
+            ValueType::Code { .. } => has_prefix |= class_count.is_none(),
+            ValueType::Date if *partition != Partition::Level(Level::Year) => {
+                has_period |= class_count.is_none_or(|count| count > MAX_DATE_CLASSES)
+            }
+            _ => {}
+        }
+    }
+    has_prefix && has_period
 }
 
 /// Returns whether one filter of `scan`, or the intersection or the difference of two, leaves a

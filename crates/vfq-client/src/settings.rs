@@ -22,7 +22,7 @@ pub struct QuerySettings {
     /// The share of a value above which a contribution needs a row proof, unless all need one.
     #[serde(default)]
     pub max_unproved_share: Option<f64>,
-    /// Aggregates over at least one but fewer than this many records are masked.
+    /// Aggregates over at least one but fewer than this many patients are masked.
     pub min_cell_count: Option<u64>,
     /// The timeout in seconds, including row proofs.
     pub timeout: f64,
@@ -85,6 +85,7 @@ impl QuerySettings {
             },
             max_unproved_share: self.get_max_unproved_share(),
             timeout: parse_timeout(self.timeout)?,
+            is_masked: self.min_cell_count > Some(1),
             pin: self.pin.clone(),
             ..QueryOptions::default()
         })

@@ -151,7 +151,14 @@ impl BoundPlan {
         }
         let runs = self.sort_groups(&mut scan_groups);
         let mut group_runs = Vec::from_iter(runs.chunk_by(|left, right| left.keys == right.keys));
-        if query.groups.is_empty() && runs.is_empty() {
+        if self.masking_scans.is_some() {
+            // No certificate covers a masking scan, so a false one must not add a row.
+            let has_value = |group: &ScanGroup| {
+                !self.is_masking_scan(&self.row_scans[group.scan_index as usize].scan)
+            };
+            group_runs.retain(|runs| runs.iter().flat_map(|run| run.scan_groups).any(has_value));
+        }
+        if query.groups.is_empty() && group_runs.is_empty() {
             group_runs.push(&[]);
         }
         let mut groups = map_items(&group_runs, |runs| self.merge_runs(runs, get_absolute_sum));
@@ -165,7 +172,7 @@ impl BoundPlan {
         let (table, deciding) = match self.select_rows(&groups) {
             Ok((rows, deciding)) => {
                 let mut outer_selects = query.outer_selects.iter();
-                let are_disjoint = query.patients.is_none()
+                let are_disjoint = !self.counts_patients()
                     || self.row_scans.iter().all(|bound| bound.scan.groups.is_empty());
                 let rows =
                     outer_selects.try_fold(rows, |rows, outer| outer.evaluate(&rows, are_disjoint));
@@ -275,7 +282,11 @@ impl BoundPlan {
                     .clone()
                     .map(|term| group.evaluate_term(term))
                     .collect::<Result<_, _>>()?,
-                record_counts: group.count_records(terms.clone()),
+                record_counts: group.count_records(terms.clone(), self.counts_patients()),
+                row_counts: match query.outer_selects.is_empty() {
+                    true => Vec::new(),
+                    false => group.count_records(terms.clone(), false),
+                },
                 owner: owner_id.map(|id| OwnerId(id as u32)),
             }))
         })?;

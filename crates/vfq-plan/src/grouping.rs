@@ -65,6 +65,15 @@ pub(super) fn choose_groupings(
     list_distinctions(query, schema).into_iter().map(choose_grouping).collect()
 }
 
+/// Returns `false` only if no two keys of the attributes in `groupings` give one result group.
+pub(super) fn can_merge_keys(query: &Query, schema: &[Attribute], groupings: &Groupings) -> bool {
+    let mut attributes = groupings.iter().filter(|(column, _)| column.attribute().is_some());
+    attributes.any(|(&column, grouping)| {
+        merge_equal_keys(query, schema, column, grouping.clone())
+            .is_none_or(|merged| merged.partition != grouping.partition)
+    })
+}
+
 /// Returns a coarsening of `grouping` in which no two keys give one result group, if it finds one.
 /// A patient can have rows with both, so their patient counts would not add up.
 fn merge_equal_keys(

@@ -1,7 +1,7 @@
 //! Plans, and the check that a plan computes its query.
 //!
-//! A plan only chooses the resolution of histograms. [`bind_plan`] derives the scans from the
-//! query, so no plan, however it was made, can change what the result means.
+//! A plan only chooses the resolution of histograms, and what masking counts. [`bind_plan`] derives
+//! the scans from the query, so no plan, however it was made, can change what the result means.
 
 mod arithmetic;
 mod differences;
@@ -9,6 +9,7 @@ mod evaluation;
 mod grouping;
 mod histogram;
 mod key_mapping;
+mod masking_scans;
 mod merging;
 mod outer_select;
 mod owner_classes;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 pub use self::evaluation::{Evaluation, EvaluationError};
 pub use self::histogram::{MAX_HISTOGRAM_BOUNDARIES, Resolution};
 use self::key_mapping::KeyMapping;
+use self::masking_scans::{MaskingScans, find_masking_key};
 pub use self::owner_classes::MAX_OWNER_CLASSES;
 pub use self::subquery::{Decomposition, Quantity, Subquery};
 use crate::query::Query;
@@ -49,6 +51,8 @@ pub enum Plan {
     OnDemand,
     /// Like `OnDemand`, with this resolution for each of [`Query::list_histograms`].
     Refined(Vec<Resolution>),
+    /// Like `Refined`, or `OnDemand` without resolutions, with [`Decomposition::add_masking_scans`].
+    Masked(Option<Vec<Resolution>>),
 }
 
 /// The scans that compute a query at one registry state.
@@ -71,6 +75,7 @@ pub struct BoundPlan {
     partitions: Vec<Vec<Value>>,
     keys: KeyMapping,
     aggregates_owner_id: bool,
+    masking_scans: Option<MaskingScans>,
 }
 
 /// A row scan with the owners that must answer it.
@@ -149,6 +154,23 @@ pub enum PlanError {
 }
 
 impl Plan {
+    /// Returns the resolutions of the histograms, unless they are those with which a search starts.
+    pub fn get_resolutions(&self) -> Option<&[Resolution]> {
+        match self {
+            Self::OnDemand | Self::Masked(None) => None,
+            Self::Refined(resolutions) | Self::Masked(Some(resolutions)) => Some(resolutions),
+        }
+    }
+
+    /// Returns this plan with the scans, if any, without which masking would count the records of
+    /// `query` instead of its patients.
+    pub fn with_masking_scans(self, query: &Query, schema: &[Attribute]) -> Self {
+        match find_masking_key(query, schema) {
+            Some(_) => Self::Masked(self.get_resolutions().map(Vec::from)),
+            None => self,
+        }
+    }
+
     /// Restores the boundaries of `previous` that this refinement of it has removed.
     pub fn keep_boundaries(&mut self, previous: &Self) {
         if let (Self::Refined(resolutions), Self::Refined(others)) = (self, previous) {
@@ -166,13 +188,31 @@ pub fn bind_plan(
     plan: &Plan,
     state: &RegistryState,
 ) -> Result<BoundPlan, PlanError> {
-    let resolutions =
-        if let Plan::Refined(resolutions) = plan { Some(&resolutions[..]) } else { None };
-    let decomposition = Decomposition::with_resolutions(query, state, resolutions)?;
+    let mut decomposition = Decomposition::with_resolutions(query, state, plan.get_resolutions())?;
+    if let Plan::Masked(_) = plan {
+        decomposition.add_masking_scans(query, |owner, key| {
+            state.get_owner(owner).is_some_and(|record| record.has_attribute(key))
+        })?;
+    }
     Ok(BoundPlan::from_decomposition(query, decomposition))
 }
 
 impl BoundPlan {
+    /// Returns whether `scan`, one of `row_scans`, decides only which values are masked.
+    pub fn is_masking_scan(&self, scan: &RowScan) -> bool {
+        self.masking_scans.is_some() && scan.patients.is_some()
+    }
+
+    /// Iterates over the scans that are not [`Self::is_masking_scan`].
+    pub fn list_value_scans(&self) -> impl Iterator<Item = &RowScan> {
+        self.row_scans.iter().map(|bound| &bound.scan).filter(|scan| !self.is_masking_scan(scan))
+    }
+
+    /// Returns whether masking counts patients instead of records.
+    fn counts_patients(&self) -> bool {
+        self.query.patients.is_some() || self.masking_scans.is_some()
+    }
+
     /// Returns `false` only if the result takes nothing but patient counts from the scan.
     pub fn uses_record_counts(&self, scan_index: usize) -> bool {
         let counts_patients = |source: &Source| match source.1 {
@@ -195,7 +235,8 @@ impl BoundPlan {
     /// Scans are numbered in order of first use. Subqueries that share one must have the same
     /// owners, rows and groups.
     pub fn new(query: &Query, decomposition: Decomposition, scan_indexes: &[usize]) -> Self {
-        let Decomposition { subqueries, owner_classes, partitions, keys, schema } = decomposition;
+        let Decomposition { subqueries, owner_classes, partitions, keys, schema, masking_scans } =
+            decomposition;
         assert_eq!(scan_indexes.len(), subqueries.len(), "each subquery needs a scan");
         let (mut row_scans, mut sources) = (Vec::new(), Vec::new());
         let (mut subtracted_sources, mut checks) = (Vec::new(), Vec::new());
@@ -222,6 +263,7 @@ impl BoundPlan {
         let mut selected_owners: Vec<_> =
             owner_classes.iter().flatten().map(|&(owner, _)| owner).collect();
         selected_owners.sort();
+        selected_owners.dedup();
         Self {
             selected_owners,
             required_attributes: query.list_attributes(),
@@ -234,6 +276,7 @@ impl BoundPlan {
             partitions,
             keys,
             aggregates_owner_id: query.aggregates_owner_id(),
+            masking_scans,
         }
     }
 }

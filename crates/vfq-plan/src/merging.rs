@@ -151,7 +151,8 @@ fn add_cell<'a>(
         Quantity::Patients | Quantity::PatientsWithValue(_) => {
             let max_cell_count = &mut totals.get_measure_mut(source).max_cell_count;
             *max_cell_count = count_patients().max(*max_cell_count);
-            MeasureTotal { non_null_count: count_patients(), sum: 0 }
+            let sum = if plan.masking_scans.is_some() { aggregate.count.into() } else { 0 };
+            MeasureTotal { non_null_count: count_patients(), sum }
         }
         Quantity::Measure(id) if scan.patients.is_none() => {
             let index =

@@ -22,8 +22,8 @@ pub(super) struct Totals<'a> {
 /// The total of one quantity other than a histogram.
 #[derive(Clone, Copy, Default)]
 pub(super) struct QuantityTotal {
-    /// The sum of [`Quantity::Rows`] is that of `owner_id` if the query aggregates it. Any other
-    /// quantity that only counts has a sum of 0.
+    /// The sum of [`Quantity::Rows`] is that of `owner_id` if the query aggregates it, and that of a
+    /// masking scan is its number of rows. Any other quantity that only counts has a sum of 0.
     pub total: MeasureTotal,
     /// For a [`Quantity::Measure`], the total of the absolute values of the owners' sums.
     pub absolute_sum: i128,
@@ -83,14 +83,21 @@ impl<'a> ResultGroup<'a> {
     }
 
     /// Returns, for each of `terms`, the number of records that decides whether it is masked.
-    pub fn count_records(&self, terms: impl Iterator<Item = Term>) -> Vec<u64> {
-        let (mut differences, mut formula_counts) = (Differences::new(self), Vec::<u64>::new());
+    /// With `counts_patients`, the records of one patient count once.
+    pub fn count_records(
+        &self,
+        terms: impl Iterator<Item = Term>,
+        counts_patients: bool,
+    ) -> Vec<u64> {
+        let (mut differences, mut formula_counts) =
+            (Differences::new(self, counts_patients), Vec::<u64>::new());
         for Formula { operation, .. } in &self.plan.query.formulas {
-            let counts = self.list_record_counts(operation, &formula_counts).into_iter();
+            let counts =
+                self.list_record_counts(operation, &formula_counts, counts_patients).into_iter();
             let counts = counts.chain(differences.add_formula(operation));
             formula_counts.push(counts.filter(|&count| count > 0).min().unwrap_or(0));
         }
-        terms.map(|term| self.get_record_count(term, &formula_counts)).collect()
+        terms.map(|term| self.get_record_count(term, &formula_counts, counts_patients)).collect()
     }
 
     /// Returns the histogram and the key of `formula`, if it is a minimum (false) or a maximum (true).
@@ -191,53 +198,64 @@ impl<'a> ResultGroup<'a> {
     }
 
     /// Returns the record count of each aggregated value that `operation` reads.
-    fn list_record_counts(&self, operation: &Operation, formula_counts: &[u64]) -> Vec<u64> {
+    fn list_record_counts(
+        &self,
+        operation: &Operation,
+        formula_counts: &[u64],
+        counts_patients: bool,
+    ) -> Vec<u64> {
         match *operation {
             Operation::Filter { aggregate, filter_index } => {
-                vec![self.count_support(aggregate, Some(filter_index))]
+                vec![self.count_support(aggregate, Some(filter_index), counts_patients)]
             }
             Operation::OrderStatistic { attribute, filter_index, .. }
             | Operation::HistogramSum { attribute, filter_index }
             | Operation::Dispersion { attribute, filter_index, .. } => {
                 let source = (filter_index, Quantity::Histogram(attribute));
                 let counts = self.totals.histograms.get(&source);
+                let count = counts.map(|counts| counts.values().sum());
                 Vec::from_iter(
-                    counts.map(|counts| self.limit_to_patients(counts.values().sum(), source)),
+                    count.map(|count| self.limit_to_patients(count, source, counts_patients)),
                 )
             }
             _ => (operation.list_operands().into_iter())
-                .map(|term| self.get_record_count(term, formula_counts))
+                .map(|term| self.get_record_count(term, formula_counts, counts_patients))
                 .collect(),
         }
     }
 
-    fn get_record_count(&self, term: Term, formula_counts: &[u64]) -> u64 {
+    fn get_record_count(&self, term: Term, formula_counts: &[u64], counts_patients: bool) -> u64 {
         match term {
             Term::Formula(index) => formula_counts[index],
             Term::Key(_) | Term::Constant { .. } => 0,
-            _ => self.count_support(term, None),
+            _ => self.count_support(term, None, counts_patients),
         }
     }
 
-    fn count_support(&self, term: Term, filter_index: Option<usize>) -> u64 {
+    fn count_support(&self, term: Term, filter_index: Option<usize>, counts_patients: bool) -> u64 {
         let source = (filter_index, Quantity::for_term(term, &self.plan.schema));
-        self.limit_to_patients(self.get_total(term, filter_index).non_null_count, source)
+        self.limit_to_patients(
+            self.get_total(term, filter_index).non_null_count,
+            source,
+            counts_patients,
+        )
     }
 
-    /// If the query reads the patient key, masking counts patients. Rows without a key count as one.
-    fn limit_to_patients(&self, record_count: u64, source: Source) -> u64 {
-        match self.plan.query.patients {
-            Some(_) => self.count_patients(source).max(1).min(record_count),
-            None => record_count,
+    /// If the query reads the patient key, its rows without one count as one patient.
+    fn limit_to_patients(&self, record_count: u64, source: Source, counts_patients: bool) -> u64 {
+        match counts_patients {
+            true => self.count_patients(source, record_count).max(1).min(record_count),
+            false => record_count,
         }
     }
 
-    /// Returns a lower bound on the patients who contribute to `quantity`. It is exact unless a
-    /// patient counts once for each of several keys.
-    pub fn count_patients(&self, (filter_index, quantity): Source) -> u64 {
+    /// Returns a lower bound on the patients of the `record_count` records of `quantity`. It is exact
+    /// unless a patient counts once for each of several keys.
+    pub fn count_patients(&self, (filter_index, quantity): Source, record_count: u64) -> u64 {
         let count = self.totals.get_measure((filter_index, quantity.to_patients()));
-        match &self.plan.query.patients {
-            Some(patients) if !patients.distinct_keys.is_empty() => count.max_cell_count,
+        match (&self.plan.query.patients, self.plan.masking_scans) {
+            (_, Some(scans)) => scans.count_patients(count, record_count),
+            (Some(patients), _) if !patients.distinct_keys.is_empty() => count.max_cell_count,
             _ => count.total.non_null_count,
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::key_mapping::KeyMapping;
+use super::masking_scans::MaskingScans;
 use super::owner_classes::OwnerClasses;
 use super::patient_scans::PatientPlanner;
 use super::{PlanError, Resolution, Source};
@@ -29,6 +30,7 @@ pub struct Decomposition {
     pub(super) partitions: Vec<Vec<Value>>,
     pub(super) keys: KeyMapping,
     pub(super) schema: Arc<Vec<Attribute>>,
+    pub(super) masking_scans: Option<MaskingScans>,
 }
 
 /// One quantity, by group, over the matching rows of one class of owners.
@@ -149,7 +151,7 @@ impl Decomposition {
                 subqueries.extend(planner.count_unkeyed_rows(rows)?);
             }
         }
-        Ok(Self { subqueries, owner_classes, partitions, keys, schema })
+        Ok(Self { subqueries, owner_classes, partitions, keys, schema, masking_scans: None })
     }
 }
 

@@ -42,11 +42,14 @@ pub struct ResultRow {
     /// One cell for each column.
     pub cells: Vec<Cell>,
     /// For each cell, the number of records that it summarizes, or of patients if the statement reads
-    /// their key. For a cell that is computed from
+    /// their key or its plan is [`Plan::Masked`](crate::Plan::Masked). For a cell that is computed from
     /// several aggregates, this is the least positive one of their numbers, and of the numbers of
     /// records that remain of its differences.
     #[serde(skip)]
     pub record_counts: Vec<u64>,
+    /// The same without regard to patients, if an outer `SELECT` reads the row.
+    #[serde(skip)]
+    pub(crate) row_counts: Vec<u64>,
     /// The only owner that contributes to the row, if the statement groups by `owner_id` and has no
     /// outer `SELECT`.
     #[serde(skip)]

@@ -26,8 +26,14 @@ pub fn bind_statement<'a>(sql: &'a str, plan: &Plan, registry: &Registry) -> Res
         region: &enrollment.region,
         is_revoked: enrollment.is_revoked,
     });
-    let resolutions = if let Plan::Refined(list) = plan { Some(&list[..]) } else { None };
-    let parts = Decomposition::for_owners(&query, schema.clone(), owners, resolutions)?;
+    let resolutions = match plan {
+        Plan::Refined(list) | Plan::Masked(Some(list)) => Some(&list[..]),
+        Plan::OnDemand | Plan::Masked(None) => None,
+    };
+    let mut parts = Decomposition::for_owners(&query, schema.clone(), owners, resolutions)?;
+    if let Plan::Masked(_) = plan {
+        parts.add_masking_scans(&query, |id, key| registry.get_owner(id).holds_attribute(key))?;
+    }
     let scan_indexes = assign_round_scans(&parts);
     let plan = BoundPlan::new(&query, parts, &scan_indexes);
     Ok(Statement { sql, plan })

@@ -44,6 +44,7 @@ pub struct Policy {
 pub enum Plan {
     OnDemand,
     Refined(Vec<Resolution>),
+    Masked(Option<Vec<Resolution>>),
 }
 
 /// The encoded cells of each scan, and the encoded proof.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use vfq_client::{Answer, AnswerStats, Assurance, Basis, Coverage, CoverageScope, QueryError};
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::OwnerId;
-use vfq_core::schema::PATIENT_KEY_NAME;
+use vfq_core::schema::{PATIENT_KEY_NAME, find_patient_key};
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::{
     AnswerSummary, ExclusionReason, Finality, ReportedReason, StatementSummary,
@@ -251,7 +251,7 @@ fn build_report(
             claimed_count: (statement.claimed_counts.get(&exclusion.owner).copied())
                 .filter(|count| !(1..min_cell_count.unwrap_or(0)).contains(count))
                 // Many records can be one patient's.
-                .filter(|_| min_cell_count.is_none() || statement.query.patients.is_none()),
+                .filter(|_| min_cell_count.is_none() || !table::counts_patients(statement)),
         }
     });
     let announced = statement.attributes.iter().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
@@ -260,6 +260,16 @@ fn build_report(
         (name, owners.count_predating_rows(state, id))
     });
     let mut warnings = warnings::list_code_warnings(&statement.query, state.catalog().attributes());
+    if min_cell_count > Some(1)
+        && !table::counts_patients(statement)
+        && find_patient_key(state.catalog().attributes()).is_some()
+    {
+        warnings.push(
+            "the mask counts records, which can all be one patient's, because the statement ran \
+             without it: run it again with the mask before you publish"
+                .into(),
+        );
+    }
     let retracting = summary
         .retracting_owners
         .iter()

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Serialize, Serializer};
 use vfq_core::ids::OwnerId;
+use vfq_plan::Plan;
 use vfq_plan::query::Term;
 use vfq_plan::table::{Cell, ResultColumn, ResultTable};
 use vfq_verify::answer::{Assurance, StatementSummary};
@@ -63,8 +64,8 @@ impl ReportTable {
         min_cell_count: Option<u64>,
     ) -> Self {
         let mut rows: Vec<_> = table.rows.iter().map(|row| row.cells.clone()).collect();
-        let masking = min_cell_count
-            .map(|count| find_small_cells(table, count, statement.query.patients.is_some()));
+        let masking =
+            min_cell_count.map(|count| find_small_cells(table, count, counts_patients(statement)));
         for &(row, column) in masking.iter().flat_map(|masking| &masking.cells) {
             rows[row][column] = Cell::Null;
         }
@@ -138,6 +139,11 @@ impl ReportTable {
             "█".repeat(eighths / 8) + PARTIAL_BLOCKS[eighths % 8]
         }))
     }
+}
+
+/// Returns whether masking counts the patients of `statement` instead of its records.
+pub(super) fn counts_patients(statement: &StatementSummary) -> bool {
+    statement.query.patients.is_some() || matches!(statement.statement.plan, Plan::Masked(_))
 }
 
 fn serialize_names<S: Serializer>(

@@ -142,6 +142,7 @@ impl Session {
         let (earlier, mut end) = (&answer.summary().state, 0);
         let Some(logged) = answer.get_logged().filter(|logged| {
             logged.author == self.key().public_key()
+                && (logged.min_cell_count > Some(1) || !study.options.is_masked)
                 && earlier.has_same_roots(state)
                 && list_pin_events(earlier) == list_pin_events(state)
         }) else {

@@ -36,6 +36,8 @@ pub struct QueryOptions {
     pub grace_period: Duration,
     /// The meaning of the statements. A saved answer is always read in the default dialect.
     pub dialect: Dialect,
+    /// Whether the answer's reports will be masked. Each statement then also counts its patients.
+    pub is_masked: bool,
     /// The name of the pin at which to answer. The query then waits for each of its owners.
     pub pin: Option<String>,
     /// With a pin, the only owners to include. The query fails if it cannot include one of them.
@@ -93,6 +95,7 @@ impl Default for QueryOptions {
             timeout: Duration::from_secs(120),
             grace_period: Duration::from_millis(50),
             dialect: Dialect::default(),
+            is_masked: false,
             pin: None,
             owners: None,
             on_progress: None,

@@ -51,7 +51,7 @@ impl QueryPlan {
         state: &VerifiedState,
     ) -> Result<(Self, AnswerVerifier), QueryError> {
         require_current_format(state)?;
-        let statements = plan_statements(&sqls, options.dialect, &refined_plans, state)?;
+        let statements = plan_statements(&sqls, &options, &refined_plans, state)?;
         let verifier = AnswerVerifier::new(state, options.get_policy(), statements.clone())
             .map_err(QueryError::InvalidRequest)?;
         let (scans, result_bytes) =
@@ -127,15 +127,18 @@ pub(crate) fn require_current_format(state: &VerifiedState) -> Result<(), QueryE
 /// Returns each of `sqls` with its plan, and the query that it resolves to in `state`.
 fn plan_statements(
     sqls: &[String],
-    dialect: Dialect,
+    options: &QueryOptions,
     refined_plans: &RefinedPlans,
     state: &VerifiedState,
 ) -> Result<Vec<(Statement, Query)>, QueryError> {
     let (mut statements, mut estimated_bytes) = (Vec::new(), 0);
     for sql in sqls {
-        let parsed = parse_statement(sql, dialect, state)?;
+        let parsed = parse_statement(sql, options.dialect, state)?;
         let refined = refined_plans.get(sql).filter(|(query, _)| *query == parsed);
-        let plan = refined.map_or(Plan::OnDemand, |(_, plan)| plan.clone());
+        let mut plan = refined.map_or(Plan::OnDemand, |(_, plan)| plan.clone());
+        if options.is_masked {
+            plan = plan.with_masking_scans(&parsed, state.catalog().attributes());
+        }
         let planned = check_plan(&parsed, plan, state)?;
         estimated_bytes += planned.estimated_bytes;
         statements.push((Statement::new(sql, planned.plan), parsed));

@@ -112,14 +112,15 @@ impl Product {
 /// The formulas of one result group as products.
 pub(super) struct Differences<'a> {
     group: &'a ResultGroup<'a>,
+    counts_patients: bool,
     /// Indexed like the formulas.
     products: Vec<Product>,
     sums: Vec<Sum>,
 }
 
 impl<'a> Differences<'a> {
-    pub fn new(group: &'a ResultGroup<'a>) -> Self {
-        Self { group, products: Vec::new(), sums: Vec::new() }
+    pub fn new(group: &'a ResultGroup<'a>, counts_patients: bool) -> Self {
+        Self { group, counts_patients, products: Vec::new(), sums: Vec::new() }
     }
 
     /// Adds the next formula. If it is a sum, returns the numbers of records that remain of it.
@@ -244,25 +245,30 @@ impl<'a> Differences<'a> {
     /// Counts cancel each other, and so do the sums of one attribute. Returns a number for each of
     /// these kinds, in units of its greatest coefficient.
     fn count_remaining_records(&self, sum: &Coefficients) -> BTreeMap<Term, u64> {
-        let mut kinds = BTreeMap::<Term, (f64, f64)>::new();
+        // The total, the greatest coefficient and the number of aggregates of each kind.
+        let mut kinds = BTreeMap::<Term, (f64, f64, usize)>::new();
         for (&(term, filter_index), coefficient) in sum {
             let kind = if matches!(term, Term::Count(_)) { Term::CountRows } else { term };
+            let record_count = self.group.get_total(term, filter_index).non_null_count;
             // Many remaining records can belong to few remaining patients.
             let source = (filter_index, Quantity::for_term(term, &self.group.plan.schema));
-            let patients = (kind != Term::CountPatients)
-                .then(|| (Term::CountPatients, self.group.count_patients(source)));
-            let records = (kind, self.group.get_total(term, filter_index).non_null_count);
-            for (kind, record_count) in [records].into_iter().chain(patients) {
+            let patients = (self.counts_patients && kind != Term::CountPatients)
+                .then(|| (Term::CountPatients, self.group.count_patients(source, record_count)));
+            for (kind, record_count) in [(kind, record_count)].into_iter().chain(patients) {
                 if record_count == 0 {
                     continue;
                 }
-                let (total, max_coefficient) = kinds.entry(kind).or_default();
+                let (total, max_coefficient, aggregate_count) = kinds.entry(kind).or_default();
                 *total += coefficient * record_count as f64;
                 *max_coefficient = max_coefficient.max(coefficient.abs());
+                *aggregate_count += 1;
             }
         }
-        let count_records = |(total, unit): (f64, f64)| (total / unit).abs().round() as u64;
-        let has_records = kinds.values().any(|&totals| count_records(totals) > 0);
+        let count_records = |(total, unit, _): (f64, f64, _)| (total / unit).abs().round() as u64;
+        // Nothing cancels in the difference of two attributes' sums.
+        let reads_patients = sum.keys().any(|&(term, _)| term == Term::CountPatients);
+        let has_records = self.counts_patients
+            && kinds.values().any(|&it| count_records(it) > 0 && (reads_patients || it.2 > 1));
         let counts = kinds.into_iter().map(|(kind, totals)| {
             // Records that remain when the patients cancel can all belong to one patient.
             let min_count = u64::from(kind == Term::CountPatients && has_records);

@@ -4,11 +4,14 @@ use crate::query::{Operation, Operator, OuterColumn, OuterSelect, Output, Term};
 use crate::table::{Cell, ResultRow};
 use crate::term_values::{TermError, TermValues};
 
-/// A value with its entry in [`ResultRow::record_counts`].
+/// A value's entries in [`ResultRow::record_counts`] and [`ResultRow::row_counts`]. 0 stands for none.
+pub type Counts = [u64; 2];
+
+/// A value with the records on which it rests.
 #[derive(Debug, Clone)]
 pub struct TracedCell {
     pub cell: Cell,
-    pub record_count: u64,
+    pub counts: Counts,
 }
 
 #[derive(Clone)]
@@ -20,18 +23,18 @@ pub struct Row<'a> {
     formulas: Vec<(Result<Cell, TermError>, Support)>,
 }
 
-/// The records behind a value. In both fields, 0 stands for none.
+/// The records behind a value.
 #[derive(Clone, Copy, Default)]
 struct Support {
     /// The least record count of what the value reads.
-    record_count: u64,
+    counts: Counts,
     /// The least difference between the record counts of the operands of an operator. It counts
     /// once something is subtracted, as in `total - part` and `1 - part / total`.
-    difference: u64,
+    difference: Counts,
 }
 
 impl TracedCell {
-    pub const NULL: Self = Self { cell: Cell::Null, record_count: 0 };
+    pub const NULL: Self = Self { cell: Cell::Null, counts: [0; 2] };
 }
 
 impl<'a> Row<'a> {
@@ -40,7 +43,7 @@ impl<'a> Row<'a> {
         let columns = select.columns.iter().map(|column| match (column, input) {
             (&OuterColumn::Input(index), Some(input)) => TracedCell {
                 cell: input.cells[index].clone(),
-                record_count: input.record_counts[index],
+                counts: [input.record_counts[index], input.row_counts[index]],
             },
             _ => TracedCell::NULL,
         });
@@ -59,15 +62,15 @@ impl<'a> Row<'a> {
     }
 
     pub fn trace_term(&self, term: Term) -> Result<TracedCell, TermError> {
-        let record_count = self.get_support(term).record_count;
-        Ok(TracedCell { cell: self.evaluate_term(term)?, record_count })
+        Ok(TracedCell { cell: self.evaluate_term(term)?, counts: self.get_support(term).counts })
     }
 
     pub fn build_result(&self, outputs: &[Output]) -> Result<ResultRow, TermError> {
         let terms = || outputs.iter().map(|output| output.term);
         Ok(ResultRow {
             cells: terms().map(|term| self.evaluate_term(term)).collect::<Result<_, _>>()?,
-            record_counts: terms().map(|term| self.get_support(term).record_count).collect(),
+            record_counts: terms().map(|term| self.get_support(term).counts[0]).collect(),
+            row_counts: terms().map(|term| self.get_support(term).counts[1]).collect(),
             owner: None,
         })
     }
@@ -75,7 +78,7 @@ impl<'a> Row<'a> {
     fn get_support(&self, term: Term) -> Support {
         match term {
             Term::Column { index, .. } => {
-                Support { record_count: self.columns[index].record_count, difference: 0 }
+                Support { counts: self.columns[index].counts, difference: [0; 2] }
             }
             Term::Formula(index) => self.formulas[index].1,
             _ => Support::default(),
@@ -85,14 +88,16 @@ impl<'a> Row<'a> {
     fn find_support(&self, operation: &Operation) -> Support {
         let operands = operation.list_operands().into_iter().map(|term| self.get_support(term));
         let mut support = operands.fold(Support::default(), |all, operand| Support {
-            record_count: select_least_count(all.record_count, operand.record_count),
-            difference: select_least_count(all.difference, operand.difference),
+            counts: select_least_counts(all.counts, operand.counts),
+            difference: select_least_counts(all.difference, operand.difference),
         });
         if let Operation::Arithmetic(operator, left, right) = *operation {
-            let counts = [left, right].map(|term| self.get_support(term).record_count);
-            if !counts.contains(&0) {
-                support.difference =
-                    select_least_count(support.difference, counts[0].abs_diff(counts[1]));
+            let counts = [left, right].map(|term| self.get_support(term).counts);
+            if counts.iter().all(|counts| counts[0] > 0) {
+                let [patients, rows] = [0, 1].map(|kind| counts[0][kind].abs_diff(counts[1][kind]));
+                // Records that remain when the patients cancel can all belong to one patient.
+                let difference = [patients.max(rows.min(1)), rows];
+                support.difference = select_least_counts(support.difference, difference);
             }
             let signs =
                 [left, right].map(|term| Some(self.evaluate_term(term).ok()?.to_float()? < 0.0));
@@ -102,7 +107,7 @@ impl<'a> Row<'a> {
                 _ => false,
             };
             if is_subtraction {
-                support.record_count = select_least_count(support.record_count, support.difference);
+                support.counts = select_least_counts(support.counts, support.difference);
             }
         }
         support
@@ -121,7 +126,7 @@ impl TermValues for Row<'_> {
     }
 }
 
-/// Returns the lesser of the counts that are positive, or 0.
-pub fn select_least_count(left: u64, right: u64) -> u64 {
-    if left == 0 || right == 0 { left.max(right) } else { left.min(right) }
+/// Returns for each kind the lesser of the counts that are positive, or 0.
+pub fn select_least_counts(left: Counts, right: Counts) -> Counts {
+    [0, 1].map(|kind| [left[kind], right[kind]].into_iter().filter(|&it| it > 0).min().unwrap_or(0))
 }

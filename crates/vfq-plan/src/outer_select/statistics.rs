@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use super::row::{Row, TracedCell, select_least_count};
+use super::row::{Row, TracedCell, select_least_counts};
 use crate::arithmetic::interpolate_cells;
 use crate::query::{Rank, RowAggregate, Statistic};
 use crate::table::Cell;
@@ -27,7 +27,7 @@ pub fn compute_aggregate<'a, 'b: 'a>(
     };
     // Sorting also makes floating-point sums independent of the order of the rows.
     values.sort_by(compare);
-    let build_count = |count| TracedCell { cell: Cell::Integer(count as i128), record_count: 0 };
+    let build_count = |count| TracedCell { cell: Cell::Integer(count as i128), counts: [0; 2] };
     let cell = match *statistic {
         Statistic::Count => return Ok(build_count(values.len())),
         Statistic::CountDistinct => {
@@ -50,8 +50,10 @@ pub fn compute_aggregate<'a, 'b: 'a>(
         }
     };
     let combine_counts = if are_disjoint { u64::saturating_add } else { u64::max };
-    let record_count = values.iter().map(|value| value.record_count).fold(0, combine_counts);
-    Ok(TracedCell { cell: cell.ok_or(TermError::Overflow)?, record_count })
+    let counts = values.iter().fold([0; 2], |all, TracedCell { counts, .. }| {
+        [combine_counts(all[0], counts[0]), all[1].saturating_add(counts[1])]
+    });
+    Ok(TracedCell { cell: cell.ok_or(TermError::Overflow)?, counts })
 }
 
 /// `values` are numbers of one type. Returns `None` on overflow.
@@ -70,5 +72,5 @@ fn interpolate(values: &[TracedCell], parts: u64) -> Option<TracedCell> {
     let position = Rank::locate_quantile(parts, values.len() as u64);
     let [low, high] = [position.floor(), position.ceil()].map(|index| &values[index as usize]);
     let cell = interpolate_cells(&low.cell, &high.cell, position.fract())?;
-    Some(TracedCell { cell, record_count: select_least_count(low.record_count, high.record_count) })
+    Some(TracedCell { cell, counts: select_least_counts(low.counts, high.counts) })
 }

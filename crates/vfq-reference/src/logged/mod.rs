@@ -141,8 +141,8 @@ impl File<'_> {
         let verifier = Verifier::new(self.inputs, &group.statements, &group.exclusions)?;
         if group.is_certified {
             ensure!(self.certifiers.len() >= REQUIRED_ATTESTATIONS, "there are too few certifiers");
-            let mut scans = verifier.statements.iter().flat_map(|other| &other.plan.row_scans);
-            ensure!(scans.all(|it| is_covered(&it.scan)), "certificates do not cover a scan");
+            let mut scans = verifier.statements.iter().flat_map(|it| it.plan.list_value_scans());
+            ensure!(scans.all(is_covered), "certificates do not cover a scan");
         }
         let get_cells = |plan: &BoundPlan, owner: OwnerId| {
             let row_count = verifier.registry.get_root(owner)?.row_count;

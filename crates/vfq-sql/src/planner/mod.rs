@@ -59,7 +59,7 @@ pub fn check_plan(
     }
     let bound = match plan {
         Plan::OnDemand => BoundPlan::from_decomposition(query, decomposition),
-        Plan::Refined(_) => bind_plan(query, &plan, state)?,
+        _ => bind_plan(query, &plan, state)?,
     };
     let scans = bound.row_scans.into_iter();
     let sizes = scans.map(|bound| (estimate_result_bytes(&bound.scan, state), bound.targets.len()));

@@ -36,6 +36,7 @@ impl Owner {
         let id = AttributeId(self.network.schema().len() as _);
         let attribute = Attribute::new("patient_id", ValueType::PatientKey);
         self.network.registry.announce_attribute(OwnerId(0), attribute).unwrap();
+        self.network.registry.publish_root(OwnerId(0), 1_000_000, Default::default()).unwrap();
         self.with_column(id, keys)
     }
 
@@ -44,8 +45,25 @@ impl Owner {
         self
     }
 
-    pub fn allows_statement(&self, sql: &str) -> bool {
-        self.network.plan_query(sql).is_ok()
+    /// Returns the number that masking compares with `--min-cell-count` for each value of `sql`.
+    pub fn list_masking_counts(&self, sql: &str) -> Vec<u64> {
+        let query = self.network.parse_query(sql);
+        let mut plan = Plan::OnDemand;
+        loop {
+            match self.evaluate_plan(sql, &plan.with_masking_scans(&query, self.network.schema())) {
+                Err(EvaluationError::NeedsRefinement(refined)) => plan = refined,
+                result => {
+                    let result = result.unwrap();
+                    assert_eq!(format_rows(&result), format_rows(&self.evaluate(sql)));
+                    let rows = result.table.unwrap().rows.into_iter();
+                    return rows.flat_map(|row| row.record_counts).collect();
+                }
+            }
+        }
+    }
+
+    pub fn check_statement(&self, sql: &str) -> Result<(), String> {
+        self.network.plan_query(sql).map(drop).map_err(|error| error.to_string())
     }
 
     fn evaluate_plan(&self, sql: &str, plan: &Plan) -> Result<Evaluation, EvaluationError> {

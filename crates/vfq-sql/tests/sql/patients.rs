@@ -102,7 +102,7 @@ fn build_owner_with_refills() -> Owner {
 
 /// Returns the number that masking compares with `--min-cell-count` for the first value of `sql`.
 fn get_masking_count(sql: &str) -> u64 {
-    build_owner_with_refills().evaluate(sql).table.unwrap().rows[0].record_counts[0]
+    build_owner_with_refills().list_masking_counts(sql)[0]
 }
 
 #[test]
@@ -122,30 +122,70 @@ fn masks_a_difference_in_which_the_patients_cancel() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an outer difference describes one patient")]
-fn known_issue_outer_select_masks_a_difference_of_one_patient() {
-    let count = get_masking_count(
-        "SELECT a - b FROM (
-        SELECT COUNT(patient_id) AS a, COUNT(DISTINCT patient_id) AS b FROM records) t",
-    );
-    assert_eq!(count, 1, "known issue: an outer difference describes one patient");
-}
-
-#[test]
-#[should_panic(expected = "known issue: masking counts records")]
-fn known_issue_masking_counts_patients_in_a_statement_without_the_key() {
-    let count = get_masking_count("SELECT COUNT(*) FROM records WHERE dispense_amount > 5");
-    assert_eq!(count, 1, "known issue: masking counts records");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a cohort lists the history of one patient")]
-fn known_issue_cohort_of_one_patient_has_no_weekly_history() {
-    let sql = "SELECT DATE_TRUNC('week', service_date), LEFT(drug_code, 5), COUNT(*) FROM records
-        WHERE patient_id IN (SELECT patient_id FROM records WHERE dispense_amount > 5) GROUP BY ALL";
-    let owner = build_owner_with_refills();
-    if owner.allows_statement(sql) {
-        let week_count = owner.evaluate(sql).table.unwrap().rows.len();
-        assert_eq!(week_count, 0, "known issue: a cohort lists the history of one patient");
+fn outer_select_masks_a_difference_of_one_patient() {
+    let inner = "SELECT COUNT(patient_id) AS a, COUNT(DISTINCT patient_id) AS b, \
+                 SUM(dispense_amount) AS total FROM records";
+    for (output, expected) in [
+        ("a - b", 1),
+        ("a / b - 1", 1),
+        ("SUM(a) - SUM(b)", 1),
+        ("a + b", 40),
+        ("a / b", 40),
+        ("total / a - 1", 40),
+    ] {
+        assert_eq!(
+            get_masking_count(&format!("SELECT {output} FROM ({inner}) t")),
+            expected,
+            "{output}"
+        );
+        let nested = format!("SELECT {output} FROM (SELECT * FROM ({inner}) t) u");
+        assert_eq!(get_masking_count(&nested), expected, "{output}");
     }
+}
+
+#[test]
+fn masking_counts_patients_in_a_statement_without_the_key() {
+    let (refills, others) = ("dispense_amount > 5", "dispense_amount < 5");
+    for (sql, expected) in [
+        (format!("SELECT COUNT(*) FROM records WHERE {refills}"), 1),
+        (format!("SELECT MEDIAN(dispense_amount) FROM records WHERE {refills}"), 1),
+        (format!("SELECT SUM(dispense_amount) FILTER (WHERE {refills}) FROM records"), 1),
+        (format!("SELECT COUNT(*) - COUNT(*) FILTER (WHERE {others}) FROM records"), 1),
+        (format!("SELECT COUNT(*) FROM records GROUP BY {refills} ORDER BY 1"), 1),
+        // The 15 weeks are on one weekday.
+        (
+            format!(
+                "SELECT COUNT(*) FROM records WHERE {refills} GROUP BY EXTRACT(dow FROM service_date)"
+            ),
+            1,
+        ),
+        (
+            format!(
+                "SELECT SUM(n) FROM (SELECT COUNT(*) AS n FROM records WHERE {refills} GROUP BY service_date) t"
+            ),
+            1,
+        ),
+        ("SELECT COUNT(*) FROM records".into(), 40),
+        ("SELECT SUM(dispense_amount) - SUM(age) FROM records".into(), 40),
+        ("SELECT COUNT(*) FROM records WHERE age > 90".into(), 0),
+    ] {
+        assert_eq!(get_masking_count(&sql), expected, "{sql}");
+    }
+}
+
+#[test]
+fn cohort_of_one_patient_has_no_weekly_history() {
+    let check_groups = |groups: &str| {
+        build_owner_with_refills().check_statement(&format!(
+            "SELECT {groups}, COUNT(*) FROM records
+            WHERE patient_id IN (SELECT patient_id FROM records WHERE dispense_amount > 5) GROUP BY ALL"
+        ))
+    };
+    for period in ["week", "month", "quarter"] {
+        let period = format!("DATE_TRUNC('{period}', service_date)");
+        let error = check_groups(&format!("{period}, LEFT(drug_code, 5)")).unwrap_err();
+        assert!(error.contains("history"), "{period}: {error}");
+        check_groups(&format!("{period}, sex")).unwrap();
+    }
+    check_groups("EXTRACT(year FROM service_date), LEFT(drug_code, 5)").unwrap();
 }

@@ -62,6 +62,7 @@ impl StudyCommand {
         let settings = QuerySettings {
             min_coverage: self.min_coverage,
             holders_only: self.holders_only,
+            min_cell_count: self.min_cell_count,
             pin: Some(self.pin.clone()),
             timeout: self.timeout.unwrap_or(OWNER_TIMEOUT_SECONDS),
             ..QuerySettings::default()

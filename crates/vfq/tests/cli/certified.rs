@@ -105,6 +105,37 @@ fn finalization_removes_a_lie_of_one_record_or_else_keeps_the_file() {
 }
 
 #[test]
+fn mask_counts_patients_without_changing_the_owners_or_the_level() {
+    let cluster = TestCluster::start(&format!("{FLAGS} --patients"));
+    cluster.run_cluster_command("add-owner keyless").assert_success();
+    fs::write(cluster.get_path("rows.csv"), format!("age\n{}", "50\n".repeat(50_000))).unwrap();
+    cluster.run_command("owner ingest --config DIR/keyless.toml DIR/rows.csv").assert_success();
+    let patients_sql =
+        "SELECT COUNT(*), COUNT(DISTINCT patient_id) FROM records WHERE owner_id = 0";
+    let counts =
+        cluster.run_query(&[], patients_sql).assert_success().parse_json()["rows"][0].clone();
+    let [record_count, patient_count] = [0, 1].map(|index| counts[index].as_u64().unwrap());
+    assert!(patient_count + 1 < record_count);
+    let sql = "SELECT owner_id, COUNT(*) FROM records GROUP BY 1 ORDER BY 1";
+    let mask = format!("--min-cell-count={}", patient_count + 1);
+    cluster.save_pending("plain.vfq", &[], sql).assert_success();
+    let live = cluster.save_pending("certified.vfq", &[&mask], sql).assert_success().parse_json();
+    cluster.finalize_file("certified.vfq", 120).assert_success();
+    cluster.run_query(&[&mask, "--save", &cluster.get_path("saved.vfq")], sql).assert_success();
+    let [certified, saved] =
+        ["certified.vfq", "saved.vfq"].map(|name| cluster.verify_file(name).parse_json());
+    for report in [&live, &certified, &saved] {
+        assert_eq!((&report["rows"][0], &report["excluded"]), (&json!([0, null]), &json!([])));
+        assert_eq!(report["rows"][6], json!([6, 50_000]));
+        assert_eq!(report["masking"]["counts_patients"], true);
+    }
+    assert_eq!(cluster.list_reference_levels("certified.vfq"), ["certified"]);
+    assert_eq!(cluster.list_reference_levels("saved.vfq"), ["proved"]);
+    let later = cluster.run_command(&format!("verify --trust DIR/trust.toml {mask} DIR/plain.vfq"));
+    assert!(later.stdout.contains("the mask counts records"), "{later:?}");
+}
+
+#[test]
 fn network_without_certifiers_says_so_at_once_and_files_keep_their_masking() {
     let cluster = TestCluster::start(&format!("{FLAGS} --certifiers 0"));
     let (expected, mask) = ("fewer than 3 certifiers", "--min-cell-count=1000");
@@ -139,7 +170,9 @@ fn study_resumes_repeats_its_tables_and_has_a_summary() {
     run_study("first", &invalid).assert_failure(2, "colour");
 
     // The study has been interrupted after one statement.
-    cluster.save_pending("first/pending.vfq", &["--pin=paper"], SEX_SQL).assert_success();
+    cluster
+        .save_pending("first/pending.vfq", &["--pin=paper", "--min-cell-count=1000"], SEX_SQL)
+        .assert_success();
     let read_groups = |name| {
         LOGGED_ANSWER_FORMAT
             .decode::<Signed<LoggedAnswer>>(&cluster.read_file(name))

@@ -107,13 +107,13 @@ pub enum Uncertifiable {
 
 impl VerifiedAnswer {
     /// Fails unless attestations can apply to all contributions. They say nothing about a scan that
-    /// certificates do not cover.
+    /// certificates do not cover, which is harmless only if it decides nothing but masking.
     pub fn check_certifiable(&self) -> Result<(), Uncertifiable> {
         if !self.summary.state.current_catalog().has_certification() {
             return Err(Uncertifiable::NoCertifiers);
         }
-        let mut scans = self.list_round_scans();
-        scans.all(|it| is_covered(it.scan())).then_some(()).ok_or(Uncertifiable::NotCovered)
+        let mut scans = self.statements().iter().flat_map(|it| it.plan().list_value_scans());
+        scans.all(is_covered).then_some(()).ok_or(Uncertifiable::NotCovered)
     }
 }
 
@@ -123,7 +123,8 @@ impl AnswerVerifier {
     pub fn classify_statements(&self) -> (bool, Vec<AttributeId>) {
         let attributes = self.statements.iter().flat_map(|(_, plan)| &plan.required_attributes);
         let announced = attributes.copied().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
-        (self.round_scans.iter().all(|it| is_covered(&it.bound().scan)), announced.collect())
+        let mut scans = self.statements.iter().flat_map(|(_, plan)| plan.list_value_scans());
+        (scans.all(is_covered), announced.collect())
     }
 }
 
