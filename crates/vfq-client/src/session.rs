@@ -283,8 +283,9 @@ impl Session {
 
 /// Returns the time for two attempts at an upload that is estimated to take `upload_time`.
 fn compute_upload_timeout(upload_time: Duration) -> Duration {
-    // The registry rejects a request that arrives later.
-    2 * Duration::from_millis(REQUEST_LIFETIME_MS).min(MAX_UPLOAD_SLOWDOWN * upload_time)
+    // Only a fraud report is large, and the registry rejects any other request after its lifetime.
+    let max_time = Duration::from_millis(REQUEST_LIFETIME_MS) + 2 * upload_time;
+    2 * max_time.min(MAX_UPLOAD_SLOWDOWN * upload_time)
 }
 
 async fn submit_write(

@@ -55,7 +55,12 @@ impl Replica {
             return Ok(Admission::Repeated(original.entry_index));
         }
         let clock_ms = self.catalog().clock_ms();
-        if clock_ms.checked_sub(issued_at_ms).is_none_or(|age_ms| age_ms >= REQUEST_LIFETIME_MS) {
+        // The upload of evidence can take any time. A replay fails, since the owner is then
+        // suspended or has another `reset_count`.
+        let can_expire = self.catalog().format_version() < FormatVersion::V4
+            || !matches!(action, Action::ReportFraud { .. } | Action::ReportDetachedFraud(_));
+        let age_ms = clock_ms.checked_sub(issued_at_ms);
+        if age_ms.is_none_or(|age_ms| can_expire && age_ms >= REQUEST_LIFETIME_MS) {
             return Err(Rejection::RequestExpired { issued_at_ms, clock_ms });
         }
         let is_new_view = matches!(action, Action::DeclareView { definition, .. } if self.catalog().find_view(definition).is_none());

@@ -90,7 +90,7 @@ pub struct Announcement {
 }
 
 /// An action with its author. It expires after `REQUEST_LIFETIME_MS`, which bounds the time
-/// for which the registry must remember it to detect a replay.
+/// for which the registry must remember it to detect a replay. A fraud report does not expire.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     /// The key of an analyst or of the steward, or for [`Action::DropPin`] of an owner.

@@ -144,3 +144,17 @@ fn upgrade_ends_the_challenges_of_version_1_and_refuses_its_writes() {
         assert_rejected!(registry, write, Rejection::OutOfSequence { .. });
     }
 }
+
+#[test]
+fn fraud_report_outlives_the_upload_of_its_evidence() {
+    let mut registry = TestRegistry::new(1);
+    let subject = registry.build_subject(OWNER);
+    let report = registry.sign_action("analyst", Action::ReportDetachedFraud(subject));
+    // The upload of 8 MB at 1 Mbit/s.
+    registry.advance_clock(64_000);
+    registry.submit(&report).unwrap();
+    registry.advance_clock(64_000);
+    assert_rejected!(registry, report.clone(), Rejection::OwnerSuspended { .. });
+    registry.submit(&registry.sign_action("steward", Action::ResetOwner(OWNER))).unwrap();
+    assert!(registry.submit(&report).is_err());
+}
