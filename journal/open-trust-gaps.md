@@ -9,6 +9,13 @@ it must verify on its author's word, and the edited file has only contributions 
 the file to the analyst who asked changes nothing, since the editor can ask the same statement and discard the same replies. The file
 names its author and lists the owner.
 
+## A table that takes 10 s has no fresh answer
+
+No fix is possible while owners append. The table depends on contributions at a checkpoint, so it ends at least its computation's time
+after that checkpoint. Stopping the freshness clock during the computation would answer, but with a checkpoint that breaks the promise
+of 10 s. A later checkpoint cannot replace it, because 70 roots a second have changed. Faster evaluation only moves the limit. A pin's
+roots do not change, so its answer takes a fresh checkpoint after the computation, and the error now suggests that.
+
 ## A monitor cannot check a challenge
 
 The evidence is the scan and the owner's cells. A monitor reads only the log, which must not hold either, or any analyst could

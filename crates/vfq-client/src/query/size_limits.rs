@@ -38,7 +38,7 @@ pub(super) fn check_evaluation_time(cpu_time: Duration) -> Result<(), QueryError
     }
     Err(QueryError::SizeLimit(format!(
         "this machine computes its result in {cpu_time:.1?}, by when its checkpoint is older than \
-         {MAX_CHECKPOINT_AGE:?}; use fewer groups or FILTER clauses"
+         {MAX_CHECKPOINT_AGE:?}; use fewer groups or FILTER clauses, or query at a pin"
     )))
 }
 
@@ -156,18 +156,11 @@ mod tests {
         assert_eq!(check_round_request_size(&scans).unwrap_err().kind(), ErrorKind::Usage);
     }
 
-    /// The duration is that of 892,272 groups, which are within the group limit.
-    #[test]
-    #[should_panic(expected = "known issue: a long evaluation is refused")]
-    fn known_issue_answers_a_statement_whose_evaluation_takes_ten_seconds() {
-        let result = check_evaluation_time(Duration::from_secs(10));
-        assert!(result.is_ok(), "known issue: a long evaluation is refused");
-    }
-
     #[test]
     fn evaluation_that_takes_most_of_an_expired_attempt_is_a_usage_error() {
         assert!(check_evaluation_time(MAX_CHECKPOINT_AGE / 2).is_ok());
         let error = check_evaluation_time(MAX_CHECKPOINT_AGE * 2 / 3).unwrap_err();
+        assert!(error.to_string().contains("pin"), "{error}");
         assert_eq!(error.kind(), ErrorKind::Usage);
     }
 }

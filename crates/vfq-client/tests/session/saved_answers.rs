@@ -126,15 +126,17 @@ async fn holder_cannot_remove_an_owner() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: another analyst can remove owners and sign the file")]
-async fn known_issue_rejects_a_file_from_which_another_analyst_removed_an_owner() {
+async fn file_from_which_another_analyst_removed_an_owner_names_both() {
     let network = MockNetwork::start();
     let (_, path, trust) = save_answer(&network).await;
+    let original = verify_saved_answer(&path, &trust).unwrap();
     let mut saved = ANSWER_FORMAT.read::<Signed<SavedAnswer>>(&path).unwrap().body;
     remove_first_owner(&mut saved);
     let content = sign_file(saved, &derive_key("analyst", 1), &trust);
-    assert!(
-        verify_answer_file(content.into(), &trust).is_err(),
-        "known issue: another analyst can remove owners and sign the file"
-    );
+    let edited = verify_answer_file(content.into(), &trust).unwrap();
+    assert_ne!(edited.saved_by(), original.saved_by());
+    let [before, after] = [&original, &edited].map(|it| &it.summary().statements[0].owners);
+    assert!(after.coverage.owners < before.coverage.owners);
+    assert_eq!(after.excluded[0].owner, OwnerId(0));
+    assert!(!after.excluded[0].reason.is_verified());
 }
