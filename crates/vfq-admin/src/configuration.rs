@@ -53,12 +53,10 @@ struct ServerLists {
 /// The paths in these configurations are those of a [`PartyDirectory`](crate::PartyDirectory).
 impl Network {
     /// Returns the configuration of a registry node. It does not serve the log over HTTP.
-    ///
-    /// # Panics
-    /// Panics if no node has `node_index`.
     pub fn build_registry_config(&self, node_index: usize) -> RegistryConfig {
-        let address = &self.membership.list_registry_nodes()[node_index].address;
-        let peer_addresses = self.list_peer_addresses();
+        let node = self.membership.get_node(node_index as u8);
+        let addresses = node.map(|node| node.party.role.get_addresses()).unwrap_or_default();
+        let [address, peer_address] = addresses.map(Option::unwrap_or_default);
         RegistryConfig {
             node_index,
             secret_key_file: KEY_FILE.into(),
@@ -66,9 +64,9 @@ impl Network {
             key_set_file: (self.key_set.body.sequence > 0).then(|| KEY_SET_FILE.into()),
             data_directory: DATA_DIRECTORY.into(),
             listen_address: get_listen_address(address),
-            peer_listen_address: get_listen_address(&peer_addresses[node_index]),
+            peer_listen_address: get_listen_address(peer_address),
             metrics_listen_address: get_metrics_address(address),
-            peer_addresses,
+            peer_addresses: self.list_peer_addresses(),
             ..RegistryConfig::default()
         }
     }

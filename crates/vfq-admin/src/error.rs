@@ -56,10 +56,13 @@ pub enum AdminError {
     )]
     OutdatedAddress(String),
     #[error(
-        "only {ready_count} of the nodes that keep their keys are up to date, and the registry \
-         would stop with fewer than {required_count}; start or replace the others first"
+        "only {ready_count} of the nodes that would vote are up to date, and the registry would \
+         stop with fewer than {required_count}; start or replace the others first, and let them fetch \
+         the log"
     )]
     TooFewReadyNodes { ready_count: usize, required_count: usize },
+    #[error("registry node {0:?} is not up to date; start it, and wait for `vfq ready`")]
+    LearnerNotReady(String),
     #[error(
         "the file does not list public key {0}; ask the steward for one written after the enrollment"
     )]
@@ -80,7 +83,9 @@ pub enum AdminError {
          at a time, or pass --offline if they are already lost"
     )]
     MajorityReplaced(usize),
-    #[error("the previous replacement is not logged yet; repeat its command without --offline")]
+    #[error(
+        "the previous change of a node is not logged yet; repeat its command without --offline"
+    )]
     KeySetNotLogged,
     #[error(
         "the registry's checkpoint has size {size}, but the steward has seen size {known_size}; \
@@ -189,8 +194,14 @@ pub enum Problem {
     StillRevoked(String),
     #[error("{0:?} needs a new key, because this one is revoked; use `vfq party rotate-key`")]
     RevokedKey(String),
-    #[error("the number of registry nodes is fixed; use `vfq steward rotate` to replace a node")]
-    FixedNodeCount,
+    #[error("no enrolled registry node is named {0:?}")]
+    UnknownNode(String),
+    #[error("the registry needs a voter; enroll and promote another node first")]
+    LastVoter,
+    #[error(
+        "all 256 node indexes are used; admit a revoked node with `vfq steward rotate --reinstate`"
+    )]
+    NoNodeIndex,
     #[error("change one coordinator at a time, so that each owner keeps one of its two")]
     SeveralCoordinators,
 }

@@ -14,7 +14,7 @@ use vfq_files::{FileError, FileFormat};
 use vfq_replica::Replica;
 use vfq_verify::Trust;
 
-use crate::{AdminError, Change, Membership, RosterRow};
+use crate::{AdminError, Change, Enrollment, Membership, RosterRow};
 
 /// The name of the network file in the steward's directory, and of each party's copy.
 pub const NETWORK_FILE: &str = "network.vfq";
@@ -100,6 +100,17 @@ impl Network {
         self.genesis.body.network()
     }
 
+    /// Returns the latest key set that the steward has signed, which may not be logged yet.
+    pub fn key_set(&self) -> &Signed<RegistryKeySet> {
+        &self.key_set
+    }
+
+    /// Iterates over the voters and the learners, each with its key.
+    pub(crate) fn iter_nodes(&self) -> impl Iterator<Item = (&Enrollment, VerifierKey)> {
+        let nodes = self.key_set.body.list_nodes().into_iter();
+        nodes.filter_map(|node| Some((self.membership.get_node(node.index)?, node.key)))
+    }
+
     /// Returns the content of the trust file.
     pub fn build_trust(&self) -> Trust {
         let Genesis { origin, steward_key, .. } = &self.genesis.body;
@@ -128,7 +139,7 @@ impl Network {
         self.revision = read_unix_time_ms().max(self.revision + 1);
     }
 
-    /// Adopts what the verified `state` holds. The log lacks only the registry's addresses.
+    /// Adopts what the verified `state` holds. The log can lack the registry's addresses.
     pub(crate) fn adopt_state(&mut self, state: &Replica) {
         self.membership.adopt_enrollments(state);
         self.checkpoint_size = state.tree_size();
@@ -172,13 +183,7 @@ impl Network {
 
     fn set_key_set(&mut self, key_set: &Signed<RegistryKeySet>) {
         self.key_set = key_set.clone();
-        // The membership starts with the registry nodes.
-        let nodes =
-            self.membership.iter().cloned().zip(&key_set.body.keys).map(|(mut node, key)| {
-                node.party.public_key = key.public_key;
-                node
-            });
-        Vec::from_iter(nodes).into_iter().for_each(|node| self.membership.insert(node));
+        self.membership.adopt_nodes(&key_set.body);
     }
 
     /// Returns whether the steward has seen `key_set` in the log.

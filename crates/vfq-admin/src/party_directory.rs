@@ -269,10 +269,9 @@ fn check_succession(
 /// Fails if `next` moves a node with an earlier statement than that of `previous`. Earlier releases
 /// signed no key set for a move that was made offline.
 fn check_node_moves(previous: &Network, next: &Network) -> Result<(), AdminError> {
-    // The membership starts with the registry nodes.
-    let [known_nodes, nodes] =
-        [previous, next].map(|network| network.membership.iter().zip(&network.key_set.body.keys));
-    for ((known, known_key), (node, key)) in known_nodes.zip(nodes) {
+    for (node, key) in next.iter_nodes() {
+        let known = previous.iter_nodes().find(|(known, _)| known.id == node.id);
+        let Some((known, known_key)) = known else { continue };
         // A new key name shows a later move, whatever its sequence.
         if node.party.role != known.party.role
             && node.sequence < known.sequence

@@ -1,6 +1,7 @@
 //! The steward's connection to the registry. It bypasses the coordinators, so none of them can
 //! delay a revocation, and all of them can be replaced.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -71,10 +72,9 @@ impl RegistrySession {
             let position = (checkpoint.signed().epoch_number(), checkpoint.size());
             (position >= (self.trust.epoch, self.known_size)).then_some(*snapshot)
         };
-        let (links, leader_key) = (self.client.links(), self.client.get_leader_key());
         let deadline = Instant::now() + STATE_TIMEOUT;
-        for link in links.iter().cycle().skip_while(|link| link.endpoint().public_key != leader_key)
-        {
+        let (leader, links) = ([self.client.get_leader()], self.client.links());
+        for link in leader.iter().chain(links.iter().cycle()) {
             match fetch_from(link).await {
                 Some(snapshot) => return Ok(snapshot),
                 None if Instant::now() < deadline => sleep(RETRY_DELAY).await,
@@ -97,21 +97,29 @@ impl RegistrySession {
         }
     }
 
-    /// Returns how many of the nodes with `node_indexes` serve a log of at least `tree_size` leaves.
-    /// It returns once there are `required_count`, or after a timeout.
+    /// Returns how many of the nodes with `node_indexes` serve a log of at least `tree_size` leaves,
+    /// with `needs_history` also its blocks. It returns at `required_count`, or after a timeout.
     pub async fn count_ready_nodes(
         &self,
-        node_indexes: impl Iterator<Item = usize>,
+        node_indexes: &BTreeSet<usize>,
         tree_size: u64,
+        needs_history: bool,
         required_count: usize,
     ) -> usize {
-        let wait_for_node = async |index: usize| {
-            let request = Request::ProveConsistency { old_size: tree_size, new_size: tree_size };
-            while self.client.links()[index].call(request.clone()).await.is_err() {
-                sleep(RETRY_DELAY).await;
+        let request = Request::ProveConsistency { old_size: tree_size, new_size: tree_size };
+        let wait_for_node = async |link: &Link| loop {
+            if link.call(request.clone()).await.is_ok()
+                && let Ok(CopyResponse::Report(report)) =
+                    call_server(link, &CopyRequest::PROBE).await
+                && !(needs_history && report.is_fetching_blocks)
+            {
+                return report.node_index;
             }
+            sleep(RETRY_DELAY).await;
         };
-        let ready_nodes = FuturesUnordered::from_iter(node_indexes.map(wait_for_node));
+        let (links, mut waiting_indexes) = (self.client.links(), node_indexes.clone());
+        let ready_nodes = FuturesUnordered::from_iter(links.iter().map(wait_for_node))
+            .filter(move |index| std::future::ready(waiting_indexes.remove(index)));
         ready_nodes.take(required_count).take_until(sleep(STATE_TIMEOUT)).count().await
     }
 
@@ -128,8 +136,8 @@ impl RegistrySession {
             VerifiedCheckpoint::verify(&self.trust, &checkpoint.signed).ok()?;
             Some(checkpoint.signed.key_set.body)
         };
-        let mut results =
-            FuturesUnordered::from_iter(self.client.links().iter().map(fetch_key_set));
+        let links = self.client.links();
+        let mut results = FuturesUnordered::from_iter(links.iter().map(fetch_key_set));
         while let Some(result) = results.next().await {
             if let Some(key_set) = result {
                 self.accept_later_key_set(&key_set);
@@ -174,9 +182,7 @@ impl RegistrySession {
     async fn request_state(&self) -> Result<Replica, AdminError> {
         // Only the leader accepts this, and the client then asks the same node first.
         self.client.call(Request::SealNonces(Hash::ZERO)).await?;
-        let leader_key = self.client.get_leader_key();
-        let link = self.client.links().iter().find(|link| link.endpoint().public_key == leader_key);
-        let link = link.expect("the leader's key is that of a link");
+        let link = &self.client.get_leader();
         let state = tokio::select! {
             biased;
             state = self.download_current_state(link) => state?,

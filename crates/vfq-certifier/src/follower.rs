@@ -40,8 +40,10 @@ pub async fn follow_registry(context: Arc<Context>) {
     let replay = tokio::task::spawn_blocking(move || read_latest_state(&reading)).await;
     let mut follower =
         Follower { context: context.clone(), replay: replay.ok().flatten(), segment: None };
-    let (links, mut may_resume) = (context.registry.links(), true);
-    for link in links.iter().cycle().skip(context.key.public_key().0[0].into()) {
+    let mut may_resume = true;
+    for attempt_number in usize::from(context.key.public_key().0[0]).. {
+        let links = context.registry.links();
+        let link = &links[attempt_number % links.len()];
         let result = follower.follow_node(link, may_resume).await;
         // The copy may be of a history that a new epoch has abandoned.
         may_resume = !matches!(result, Err(FollowError::Log(_)));

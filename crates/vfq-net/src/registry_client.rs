@@ -13,11 +13,11 @@ use std::time::Duration;
 use tokio::sync::{Mutex, watch};
 use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::entry::Write;
-use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_core::keys::SecretKey;
 use vfq_core::sync::{PrefixProof, Receipt};
 
 use crate::hedge::{HedgeEvent, HedgedAttempts};
-use crate::{Endpoint, Link, LinkError, LinkOptions};
+use crate::{Endpoint, Link, LinkError, LinkOptions, LinkStatus};
 use vfq_protocol::{Request, RequestError, Response};
 
 /// The time after which a request fails as unavailable.
@@ -33,9 +33,11 @@ const EVIDENCE_PART_BYTES: usize = 512 << 10;
 /// Sends requests to whichever registry node can serve them. Clones share the connections.
 #[derive(Clone)]
 pub struct RegistryClient {
-    links: Arc<[Link]>,
-    /// Receives the leader's index when it changes, or when a request succeeds after a failure.
-    last_leader_index: watch::Sender<usize>,
+    key: SecretKey,
+    configured_nodes: Arc<[Endpoint]>,
+    links: watch::Sender<Arc<[Link]>>,
+    /// Receives the leader's link when it changes, or when a request succeeds after a failure.
+    last_leader: watch::Sender<Link>,
     /// Held by the request that searches for the leader.
     search_lock: Arc<Mutex<()>>,
 }
@@ -49,35 +51,83 @@ impl RegistryClient {
         assert!(!nodes.is_empty(), "a registry has at least one node");
         let connect =
             |node: &Endpoint| Link::new(node.clone(), key.clone(), LinkOptions::default());
+        let links: Arc<[Link]> = nodes.iter().map(connect).collect();
         Self {
-            links: nodes.iter().map(connect).collect(),
-            last_leader_index: watch::Sender::new(0),
+            key: key.clone(),
+            configured_nodes: nodes.into(),
+            last_leader: watch::Sender::new(links[0].clone()),
+            links: watch::Sender::new(links),
             search_lock: Arc::default(),
         }
     }
 
-    /// Returns the link to each node, for requests to one particular node.
-    pub fn links(&self) -> &[Link] {
-        &self.links
+    /// Returns the current link to each node, for requests to one particular node.
+    pub fn links(&self) -> Arc<[Link]> {
+        self.links.borrow().clone()
     }
 
-    /// Returns the configured key of the node that last acted as the leader.
-    pub fn get_leader_key(&self) -> PublicKey {
-        self.links[*self.last_leader_index.borrow()].endpoint().public_key
-    }
-
-    /// Returns a receiver of the index in [`Self::links`] of the node that last acted as the leader.
-    /// It also changes when a request succeeds after a failure.
-    pub fn watch_leader(&self) -> watch::Receiver<usize> {
-        self.last_leader_index.subscribe()
-    }
-
-    /// Accepts any key of the verified `key_set` at each node's address, so that a node that is
-    /// replaced under a new key stays reachable.
-    pub fn accept_key_set(&self, key_set: &RegistryKeySet) {
-        for link in self.links() {
-            link.set_additional_keys(key_set.keys.iter().map(|key| key.public_key).collect());
+    /// Runs the future that `start` returns for [`Self::links`], and restarts it when they change.
+    pub async fn run_with_links<F: Future>(&self, start: impl Fn(Arc<[Link]>) -> F) -> F::Output {
+        let mut links = self.links.subscribe();
+        loop {
+            let future = start(links.borrow_and_update().clone());
+            tokio::select! {
+                output = future => return output,
+                _ = links.changed() => {}
+            }
         }
+    }
+
+    /// Returns the link to the node that last acted as the leader.
+    pub fn get_leader(&self) -> Link {
+        self.last_leader.borrow().clone()
+    }
+
+    /// Returns a receiver of [`Self::get_leader`]. It also changes when a request succeeds after a
+    /// failure.
+    pub fn watch_leader(&self) -> watch::Receiver<Link> {
+        self.last_leader.subscribe()
+    }
+
+    /// Connects to the nodes that the verified `key_set` adds, and disconnects from those that it
+    /// removes. Each link accepts any of its keys, so that a node stays reachable under a new one.
+    pub fn accept_key_set(&self, key_set: &RegistryKeySet) {
+        let nodes = key_set.list_nodes();
+        let keys = Vec::from_iter(nodes.iter().map(|node| node.key.public_key));
+        let logged_nodes = Vec::from_iter(nodes.into_iter().filter_map(|node| {
+            let [address, _] = node.addresses?;
+            Some(Endpoint { address, public_key: node.key.public_key })
+        }));
+        let is_member = |endpoint: &Endpoint| {
+            keys.contains(&endpoint.public_key)
+                || logged_nodes.iter().any(|node| node.address == endpoint.address)
+        };
+        self.links.send_if_modified(|links| {
+            // The key set can be older than the configuration, unless one of its nodes can tell.
+            let is_complete = !key_set.nodes.is_empty()
+                && links.iter().any(|link| {
+                    is_member(link.endpoint())
+                        && *link.watch_status().borrow() == LinkStatus::Connected
+                });
+            let configured = self.configured_nodes.iter();
+            let mut next = Vec::<Link>::new();
+            for node in
+                configured.filter(|node| !is_complete || is_member(node)).chain(&logged_nodes)
+            {
+                let has_address = |link: &&Link| link.endpoint().address == node.address;
+                if !next.iter().any(|link| has_address(&link)) {
+                    next.push(links.iter().find(has_address).cloned().unwrap_or_else(|| {
+                        Link::new(node.clone(), self.key.clone(), LinkOptions::default())
+                    }));
+                }
+            }
+            next.iter().for_each(|link| link.set_additional_keys(keys.clone()));
+            let is_modified = !next.is_empty() && **links != next;
+            if is_modified {
+                *links = next.into();
+            }
+            is_modified
+        });
     }
 
     /// Submits `write` to the leader and returns its receipt.
@@ -107,7 +157,9 @@ impl RegistryClient {
 
     /// Returns the first definite result of `request`, or [`RequestError::Unavailable`].
     pub async fn call(&self, request: Request) -> Result<Response, RequestError> {
-        let node_count = self.links.len();
+        let links = self.links();
+        let node_count = links.len();
+        let find_index = |leader: &Link| links.iter().position(|link| link == leader);
         let evidence_time = match &request {
             Request::SubmitWithEvidence(_, evidence) => {
                 VERIFICATION_BYTE_TIME * evidence.len() as u32
@@ -122,8 +174,9 @@ impl RegistryClient {
         let mut attempts = HedgedAttempts::new(hedge_delay, REQUEST_TIMEOUT + 2 * evidence_time);
         let needs_leader =
             !matches!(request, Request::ProveConsistency { .. } | Request::GetAttestations(_));
-        let mut successes = self.last_leader_index.subscribe();
-        let mut selector = NodeSelector::new(node_count, *successes.borrow());
+        let mut successes = self.last_leader.subscribe();
+        let mut selector =
+            NodeSelector::new(node_count, find_index(&successes.borrow()).unwrap_or(0));
         let mut search_guard = None;
         let mut is_due = true;
         let mut failure_count = 0;
@@ -134,7 +187,7 @@ impl RegistryClient {
             let is_blocked = is_due && !may_search && selector.known_leader_index.is_none();
             if is_due && !is_blocked {
                 if let Some(index) = selector.select_node(attempts.pending_peers()) {
-                    attempts.start_attempt(index, call_node(&self.links[index]));
+                    attempts.start_attempt(index, call_node(&links[index]));
                 }
                 attempts.reset_hedge_timer(hedge_delay);
                 is_due = false;
@@ -143,7 +196,7 @@ impl RegistryClient {
                 biased;
                 event = attempts.wait_for_event(|_| false) => event,
                 _ = successes.changed() => {
-                    let index = *successes.borrow();
+                    let Some(index) = find_index(&successes.borrow()) else { continue };
                     let is_idle = !attempts.pending_peers().contains(&index);
                     selector.known_leader_index = is_idle.then_some(index);
                     is_due |= is_idle;
@@ -164,14 +217,15 @@ impl RegistryClient {
             };
             match result {
                 Ok(response) => {
-                    let has_found_leader = failure_count > 0 || index != *successes.borrow();
+                    let has_found_leader = failure_count > 0 || links[index] != *successes.borrow();
                     if needs_leader && has_found_leader {
-                        self.last_leader_index.send_replace(index);
+                        self.last_leader.send_replace(links[index].clone());
                     }
                     return Ok(response);
                 }
                 Err(LinkError::Request(RequestError::NotLeader { leader })) => {
-                    selector.redirect_index = leader.and_then(|key| self.find_node(&key));
+                    selector.redirect_index =
+                        links.iter().position(|link| Some(link.endpoint().public_key) == leader);
                 }
                 Err(LinkError::Request(error))
                     if !matches!(error, RequestError::Unavailable(_)) =>
@@ -191,10 +245,6 @@ impl RegistryClient {
         Err(RequestError::Unavailable(format!(
             "the registry did not complete the request within {REQUEST_TIMEOUT:?} ({cause})"
         )))
-    }
-
-    fn find_node(&self, key: &PublicKey) -> Option<usize> {
-        self.links.iter().position(|link| link.endpoint().public_key == *key)
     }
 }
 

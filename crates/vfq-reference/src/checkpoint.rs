@@ -38,22 +38,26 @@ impl Checkpoint {
     pub fn verify(&self, trust: &Trust) -> Result<()> {
         let Self { origin, size, root, key_set, signatures } = self;
         ensure!(trust.version.unwrap_or(1) == 1, "the trust file has an unknown version");
-        let expected_origin = match key_set.body.keys {
-            Extensible::Extended(_, ((number, 2 | 3), _)) => {
-                format!("{}/epoch-{number}", trust.origin)
-            }
-            _ => trust.origin.clone(),
+        let (keys, (number, flags)) = match &key_set.body.keys {
+            Extensible::Plain(keys) => (keys, (0, 0)),
+            Extensible::Extended(_, extension) => match extension {
+                Extensible::Plain(((0, 0), _)) => bail!("a key set encodes the first epoch"),
+                Extensible::Extended(_, nodes) if nodes.is_empty() => bail!("no node follows"),
+                Extensible::Plain((epoch, keys)) | Extensible::Extended((epoch, keys), _) => {
+                    (keys, *epoch)
+                }
+            },
+        };
+        ensure!(flags < 8, "the epoch has an unknown flag");
+        let expected_origin = match flags & 2 {
+            0 => trust.origin.clone(),
+            _ => format!("{}/epoch-{number}", trust.origin),
         };
         ensure!(*origin == expected_origin, "the checkpoint has the origin {origin:?}");
         key_set.verify("vfq/registry-key-set/v1", trust.network(), trust.steward_key)?;
         let end_index = trust.key_set_end_indexes.get(key_set.body.sequence as usize);
         ensure!(key_set.body.first_index < *size, "checkpoint size {size} precedes its key set");
         ensure!(end_index.is_none_or(|end| size <= end), "the key set ended before size {size}");
-        let keys = match &key_set.body.keys {
-            Extensible::Extended(_, ((0, 0), _)) => bail!("a key set encodes the first epoch"),
-            Extensible::Extended(_, ((_, 4..), _)) => bail!("the epoch has an unknown flag"),
-            Extensible::Plain(keys) | Extensible::Extended(_, (_, keys)) => keys,
-        };
         ensure!(are_keys_valid(keys), "the key set is malformed");
 
         let note = format!("{origin}\n{size}\n{}\n", BASE64_STANDARD.encode(root));

@@ -130,11 +130,15 @@ pub struct KeySet {
     pub sequence: u32,
     pub first_index: u64,
     /// The keys, or else an empty list, the epoch and the keys. The epoch is a number, and flags
-    /// for whether it is closed (1) and whether it has its own origin (2).
-    pub keys: Extensible<NamedKeys, ((u32, u8), NamedKeys)>,
+    /// for whether it is closed (1) and whether it has its own origin (2). With flag 4, nodes follow.
+    pub keys: Extensible<NamedKeys, Extensible<EpochKeys, Vec<Node>>>,
 }
 
+/// The index of a registry node, its key if it does not sign, and its two addresses.
+pub type Node = (u8, Option<(String, Key)>, Option<[String; 2]>);
+
 pub type NamedKeys = Vec<(String, Key)>;
+pub type EpochKeys = ((u32, u8), NamedKeys);
 
 #[derive(Serialize, Deserialize)]
 pub struct Catalog {
@@ -402,6 +406,12 @@ impl HasExtension for u64 {
 impl HasExtension for NamedKeys {
     fn has_extension(&self) -> bool {
         self.is_empty()
+    }
+}
+
+impl HasExtension for EpochKeys {
+    fn has_extension(&self) -> bool {
+        self.0.1 & 4 != 0
     }
 }
 

@@ -16,13 +16,13 @@ const GENESIS_FORMAT: FileFormat = FileFormat { magic: b"vfq-genesis", version: 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RegistryConfig {
-    /// The index of this node's key in the registry key set.
+    /// This node's index in the registry key set.
     pub node_index: usize,
     /// The key that authenticates this node and signs its checkpoints.
     pub secret_key_file: PathBuf,
     /// The first entry of the log, written by [`crate::write_genesis_file`].
     pub genesis_file: PathBuf,
-    /// Only for a replacement node: the steward-signed key set that has its key, as TOML.
+    /// Only for a replacement or an added node: the steward-signed key set that has its key, as TOML.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_set_file: Option<PathBuf>,
     /// Holds the Raft log and the tiles. It is created if it does not exist.
@@ -46,8 +46,8 @@ pub struct RegistryConfig {
     /// Where `vfq registry run` serves `/metrics`, `/healthz` and `/readyz`, as `host:port`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_listen_address: Option<String>,
-    /// The address at which this node reaches each node's `peer_listen_address`, in key set
-    /// order, this node included.
+    /// The address at which this node reaches each node's `peer_listen_address`, by node index,
+    /// this node included. An address in the key set takes precedence.
     pub peer_addresses: Vec<String>,
     /// The signatures that a checkpoint needs before it is published. The default is a majority.
     /// Raise it if clients' trust files raise their threshold.

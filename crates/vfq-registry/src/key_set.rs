@@ -8,7 +8,7 @@
 //! has not seen logged, *closes* the epoch: nodes refuse coordinators until the next one starts.
 //! Otherwise the new keys cannot sign a checkpoint smaller than the last that the steward has seen.
 
-use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet};
 use vfq_core::entry::Genesis;
 use vfq_core::keys::{PublicKey, SecretKey, Signed};
 
@@ -18,10 +18,12 @@ use vfq_core::keys::{PublicKey, SecretKey, Signed};
 pub enum KeySetError {
     #[error("the key set is not signed by the steward of the genesis, {0}")]
     NotSignedBySteward(PublicKey),
-    #[error("the key set must have {0} distinct keys with valid names")]
-    InvalidKeys(usize),
-    #[error("node index {node_index} is not below the node count {node_count}")]
-    UnknownNode { node_index: usize, node_count: usize },
+    #[error(
+        "the key set must have a voter, and at most {MAX_REGISTRY_KEYS} distinct keys with valid names"
+    )]
+    InvalidKeys,
+    #[error("the key set has no node with index {0}")]
+    UnknownNode(usize),
     #[error("public key {0} is already in the key set")]
     KeyInUse(PublicKey),
 }
@@ -38,23 +40,20 @@ pub fn sign_next_key_set(
     steward_key: &SecretKey,
 ) -> Result<Signed<RegistryKeySet>, KeySetError> {
     check_key_set(current, genesis)?;
-    let mut keys = current.body.keys.clone();
-    let node_count = keys.len();
+    let mut nodes = current.body.list_nodes();
     for &(node_index, public_key) in replacements {
-        if current.body.find_key(&public_key).is_some() {
+        if current.body.find_node(&public_key).is_some() {
             return Err(KeySetError::KeyInUse(public_key));
         }
-        keys.get_mut(node_index)
-            .ok_or(KeySetError::UnknownNode { node_index, node_count })?
-            .public_key = public_key;
+        let node = nodes.iter_mut().find(|node| usize::from(node.index) == node_index);
+        node.ok_or(KeySetError::UnknownNode(node_index))?.key.public_key = public_key;
     }
-    let first_index = first_index.max(current.body.first_index);
-    let next = RegistryKeySet {
-        sequence: current.body.sequence + 1,
-        first_index,
-        keys,
-        epoch: current.body.epoch,
-    };
+    let mut next = current.body.clone();
+    (next.sequence, next.first_index) = (next.sequence + 1, first_index.max(next.first_index));
+    next.set_nodes(nodes);
+    if current.body.nodes.is_empty() {
+        next.nodes.clear();
+    }
     let next = Signed::sign(next, genesis.network(), steward_key);
     check_key_set(&next, genesis)?;
     Ok(next)
@@ -68,9 +67,8 @@ pub(crate) fn check_key_set(
     key_set
         .verify(genesis.network(), &genesis.steward_key)
         .map_err(|_| KeySetError::NotSignedBySteward(genesis.steward_key))?;
-    let node_count = genesis.key_set.body.keys.len();
-    if !key_set.body.is_valid() || key_set.body.keys.len() != node_count {
-        return Err(KeySetError::InvalidKeys(node_count));
+    if !key_set.body.has_valid_nodes() {
+        return Err(KeySetError::InvalidKeys);
     }
     Ok(())
 }
@@ -88,13 +86,9 @@ mod tests {
             ["replacement", "registry"].map(|role| derive_key(role, 0).public_key());
         let cases = [
             ("analyst", vec![(0, new_key)], KeySetError::NotSignedBySteward(genesis.steward_key)),
-            (
-                "steward",
-                vec![(5, new_key)],
-                KeySetError::UnknownNode { node_index: 5, node_count: 5 },
-            ),
+            ("steward", vec![(5, new_key)], KeySetError::UnknownNode(5)),
             ("steward", vec![(0, new_key), (1, used_key)], KeySetError::KeyInUse(used_key)),
-            ("steward", vec![(0, new_key), (1, new_key)], KeySetError::InvalidKeys(5)),
+            ("steward", vec![(0, new_key), (1, new_key)], KeySetError::InvalidKeys),
         ];
         for (role, replacements, expected) in cases {
             let result = sign_next_key_set(

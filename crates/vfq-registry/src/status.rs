@@ -5,8 +5,11 @@ use serde::{Deserialize, Serialize};
 /// The JSON body of `GET /status`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
-    /// The index of the node's key in the registry key set.
+    /// The node's index in the registry key set.
     pub node_index: usize,
+    /// False for a learner, and for a removed node.
+    #[serde(default)]
+    pub is_voter: bool,
     /// What the node is doing.
     pub role: NodeRole,
     /// The index of the node that it follows, or its own if it leads.

@@ -1,6 +1,6 @@
 //! The admission rules for the steward's enrollments and key sets.
 
-use vfq_core::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet};
+use vfq_core::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet, RegistryNode};
 use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::{PublicKey, Signed};
@@ -128,17 +128,25 @@ impl Replica {
             || self.catalog().format_version() >= FormatVersion::V4;
         let claimed_sequence = if may_skip { next.sequence.into() } else { 0 };
         self.check_key_set(next, (u64::from(current.sequence) + 1).max(claimed_sequence))?;
-        // A key's index is its node's identifier in consensus, whose membership is fixed.
-        check_sequence("key count", next.keys.len() as u64, current.keys.len() as u64)?;
-        for (index, key) in (0..).zip(&next.keys) {
-            if current.find_key(&key.public_key).is_some_and(|current_index| current_index != index)
-            {
-                return Err(Rejection::KeyInUse(key.public_key));
+        if next.nodes.is_empty() {
+            check_sequence("key count", next.keys.len() as u64, current.keys.len() as u64)?;
+        }
+        // A new epoch starts from one log, and can follow several lost key sets.
+        if next.epoch.number == current.epoch.number && !current.is_safe_predecessor(next) {
+            return Err(Rejection::Malformed(
+                "a key set that changes the voters can only promote or demote one node".into(),
+            ));
+        }
+        let (is_new_epoch, old_nodes) = (next.epoch > current.epoch, current.list_nodes());
+        for old in &old_nodes {
+            if next.find_node(&old.key.public_key).is_some_and(|new| new.index != old.index) {
+                return Err(Rejection::KeyInUse(old.key.public_key));
             }
         }
-        let is_new_epoch = next.epoch > current.epoch;
-        for ((index, old), new) in (0..).zip(current.keys.clone()).zip(&next.keys) {
-            self.record_key_change(Principal::RegistryNode(index), old.public_key, new.public_key);
+        for RegistryNode { index, key, .. } in old_nodes {
+            if next.find_node(&key.public_key).is_none() {
+                self.record_replaced_key(Principal::RegistryNode(index), key.public_key);
+            }
         }
         self.state.catalog_mut().set_key_set(key_set.clone());
         if is_new_epoch {
@@ -154,12 +162,21 @@ impl Replica {
     ) -> Result<(), Rejection> {
         check_sequence("key set sequence", key_set.sequence.into(), expected_sequence)?;
         check_limit("first_index", key_set.first_index, self.tree_size())?;
-        if !key_set.is_valid() {
+        if !key_set.nodes.is_empty() && self.catalog().format_version() < FormatVersion::V4 {
+            return Err(Rejection::Malformed(
+                "the registry's nodes can change only after `vfq steward upgrade`".into(),
+            ));
+        }
+        if !key_set.has_valid_nodes() {
             return Err(Rejection::Malformed(format!(
                 "a key set has 1 to {MAX_REGISTRY_KEYS} distinct keys, named in ASCII without spaces or '+'"
             )));
         }
-        let mut keys = key_set.keys.iter().map(|key| key.public_key);
+        let nodes = key_set.list_nodes();
+        for address in nodes.iter().flat_map(|node| &node.addresses).flatten() {
+            check_text("address", address, MAX_ADDRESS_BYTES)?;
+        }
+        let mut keys = nodes.iter().map(|node| node.key.public_key);
         let used_key = keys
             .find(|key| key == self.catalog().steward_key() || self.find_key_holder(key).is_some());
         used_key.map_or(Ok(()), |key| Err(Rejection::KeyInUse(key)))
@@ -171,7 +188,7 @@ impl Replica {
         holder: KeyHolder,
     ) -> Result<(), Rejection> {
         if public_key == self.catalog().steward_key()
-            || self.catalog().key_set().body.find_key(public_key).is_some()
+            || self.catalog().key_set().body.find_node(public_key).is_some()
             || self.find_key_holder(public_key).is_some_and(|other| other != holder)
         {
             return Err(Rejection::KeyInUse(*public_key));

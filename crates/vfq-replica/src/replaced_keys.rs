@@ -51,8 +51,14 @@ impl Replica {
     }
 
     pub(crate) fn record_key_change(&mut self, holder: Principal, old: PublicKey, new: PublicKey) {
-        if old != new && self.has_replaced_key_list() {
-            self.replaced_keys.push((old, holder));
+        if old != new {
+            self.record_replaced_key(holder, old);
+        }
+    }
+
+    pub(crate) fn record_replaced_key(&mut self, holder: Principal, key: PublicKey) {
+        if self.has_replaced_key_list() {
+            self.replaced_keys.push((key, holder));
         }
     }
 }

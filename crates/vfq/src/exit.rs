@@ -114,6 +114,7 @@ fn classify_admin_error(error: &AdminError) -> FailureKind {
         | AdminError::NoCopy(_)
         | AdminError::SilentCoordinators(_)
         | AdminError::NoMajority { .. }
+        | AdminError::LearnerNotReady(_)
         | AdminError::TooFewReadyNodes { .. } => FailureKind::Unavailable,
         _ => FailureKind::Usage,
     }

@@ -8,6 +8,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use vfq_core::checkpoint::{RegistryKeySet, RegistryNode};
 use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role, Write};
 use vfq_core::ids::{MemberId, NetworkId, OwnerId};
 use vfq_core::keys::{PublicKey, SecretKey, Signed};
@@ -95,9 +96,33 @@ impl Membership {
         self.iter().filter(is_coordinator).filter_map(get_endpoint).collect()
     }
 
-    /// Returns where each registry node listens for clients, by node index.
+    /// Returns where each registry node that is not revoked listens for clients.
     pub(crate) fn list_registry_nodes(&self) -> Vec<Endpoint> {
         self.iter().filter(|party| party.is_registry_node()).filter_map(get_endpoint).collect()
+    }
+
+    /// Returns the registry node with `index`, which may be revoked.
+    pub(crate) fn get_node(&self, index: u8) -> Option<&Enrollment> {
+        self.enrollments.get(&(Table::RegistryNodes, index.into()))
+    }
+
+    /// Makes the registry nodes those of `key_set`, which can have nodes that a backup lacks.
+    pub(crate) fn adopt_nodes(&mut self, key_set: &RegistryKeySet) {
+        for known in self.enrollments.values_mut().filter(|known| known.is_registry_node()) {
+            known.is_revoked = true;
+        }
+        for RegistryNode { index, key, addresses, .. } in key_set.list_nodes() {
+            let known = self.get_node(index);
+            let logged_role = addresses
+                .map(|[address, peer_address]| PartyRole::Registry { address, peer_address });
+            let Some(role) = logged_role.or(known.map(|known| known.party.role.clone())) else {
+                continue;
+            };
+            let (name, sequence) =
+                known.map_or((key.name, 0), |known| (known.party.name.clone(), known.sequence));
+            let party = Party { name, public_key: key.public_key, role };
+            self.insert(Enrollment { party, id: index.into(), sequence, is_revoked: false });
+        }
     }
 
     /// Adds `enrollment`, or replaces the one with its identifier.
@@ -111,7 +136,10 @@ impl Membership {
     }
 
     /// Returns the enrollment with the identifier of the given one.
-    fn find_same_id(&self, Enrollment { party, id, .. }: &Enrollment) -> Option<&Enrollment> {
+    pub(crate) fn find_same_id(
+        &self,
+        Enrollment { party, id, .. }: &Enrollment,
+    ) -> Option<&Enrollment> {
         self.enrollments.get(&((&party.role).into(), *id))
     }
 

@@ -101,9 +101,6 @@ impl Planner {
         let Some(current) = current else {
             let id = self.membership.get_next_id(&party.role);
             let enrollment = Enrollment { party, id, sequence: 0, is_revoked: false };
-            if enrollment.is_registry_node() && !self.is_new_network {
-                return Err(Problem::FixedNodeCount);
-            }
             return Ok(Some(Change { kind: ChangeKind::Enroll, enrollment }));
         };
         if self.key_holders.get(&party.public_key) != Some(&current.party.name) {
@@ -136,7 +133,6 @@ impl Planner {
     fn plan_revocation(&self, name: &str) -> PlanResult {
         match self.by_name.get(&name.to_lowercase()) {
             None => Err(Problem::UnknownName(name.to_owned())),
-            Some(current) if current.is_registry_node() => Err(Problem::FixedNodeCount),
             Some(current) => Ok(build_change(ChangeKind::Revoke, current, current.party.clone())),
         }
     }

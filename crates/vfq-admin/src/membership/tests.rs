@@ -126,16 +126,11 @@ fn rejects_rows_that_conflict_with_the_membership_or_each_other() {
             vec![build_coordinator("c1", 8, "c1:1"), build_coordinator("c2", 9, "c2:1")],
             Problem::SeveralCoordinators,
         ),
-        (
-            vec![build_row("r1", 9, PartyRole::new_registry("r1:1", None).unwrap())],
-            Problem::FixedNodeCount,
-        ),
     ];
     let membership = build_membership();
     for (rows, expected) in cases {
         assert_eq!(get_problem(membership.plan_enrollments(&rows)), expected);
     }
-    assert_eq!(get_problem(membership.plan_revocations(&["r0".into()])), Problem::FixedNodeCount);
     assert_eq!(
         get_problem(membership.plan_revocations(&["x".into()])),
         Problem::UnknownName("x".into())

@@ -7,6 +7,7 @@
 //!
 //! After a failure at any step, the procedure can start again.
 
+use std::collections::BTreeMap;
 use std::fmt::Write as _;
 use std::time::Duration;
 
@@ -45,6 +46,7 @@ impl Steward {
         }
         let client = RegistryClient::new(&self.network.membership.list_registry_nodes(), &self.key);
         let (links, epoch_number) = self.find_nodes(&client).await?;
+        let links = Vec::from_iter(&links);
         // A network file from a backup can list only coordinators that have been replaced since.
         if !copies.silent_names.is_empty()
             && let Ok((_, log)) = self.select_history(links.clone(), Copies::default()).await
@@ -92,8 +94,8 @@ impl Steward {
         let next = RegistryKeySet {
             sequence: self.network.key_set.body.sequence + 1,
             first_index: size,
-            keys: self.network.key_set.body.keys.clone(),
             epoch: Epoch { number: epoch_number, is_closed: false, has_own_origin: true },
+            ..self.network.key_set.body.clone()
         };
         let end_indexes = &mut self.network.key_set_end_indexes;
         end_indexes.truncate(state.catalog().key_set().body.sequence as usize);
@@ -120,41 +122,44 @@ impl Steward {
         }
     }
 
-    /// Returns the nodes that answer, which are a majority, and the number of the next epoch.
-    async fn find_nodes<'a>(
+    /// Returns the voters that answer, which are a majority, and the number of the next epoch.
+    async fn find_nodes(
         &mut self,
-        client: &'a RegistryClient,
-    ) -> Result<(Vec<&'a Link>, u32), AdminError> {
-        let probe_node = async |link| loop {
-            if let Ok(CopyResponse::Report(report)) = call_server(link, &CopyRequest::PROBE).await {
+        client: &RegistryClient,
+    ) -> Result<(Vec<Link>, u32), AdminError> {
+        let probe_node = async |link: Link| loop {
+            if let Ok(CopyResponse::Report(report)) = call_server(&link, &CopyRequest::PROBE).await
+            {
                 return (link, report);
             }
             sleep(RETRY_DELAY).await;
         };
-        let mut probes = FuturesUnordered::from_iter(client.links().iter().map(probe_node));
-        let (mut links, mut node_indexes, mut epoch_number) = (Vec::new(), Vec::new(), 0);
+        let mut probes =
+            FuturesUnordered::from_iter(client.links().iter().cloned().map(probe_node));
+        let (mut links, mut epoch_number) = (BTreeMap::new(), 0);
         let mut deadline = Instant::now() + MAJORITY_TIMEOUT;
         while let Ok(Some((link, report))) = timeout_at(deadline, probes.next()).await {
             if let Some(key_set) = &report.key_set
                 && self.network.adopt_signed_key_set(key_set)
             {
                 client.accept_key_set(&key_set.body);
+                probes = client.links().iter().cloned().map(probe_node).collect();
             }
             if report.epoch_number.saturating_sub(self.network.key_set.body.epoch.number)
                 > MAX_EPOCH_STEP
             {
                 continue;
             }
-            if !node_indexes.contains(&report.node_index) {
-                node_indexes.push(report.node_index);
-                links.push(link);
-            }
+            let voters = self.network.key_set.body.list_voters();
+            links.insert(report.node_index, link);
+            links.retain(|index, _| voters.contains(index));
             epoch_number = epoch_number.max(report.epoch_number);
             if links.len() == self.network.key_set.body.quorum_size() {
                 deadline = Instant::now() + MINORITY_TIMEOUT;
             }
         }
         self.require_majority(links.len(), "the others do not answer".to_owned())?;
+        let links = links.into_values().collect();
         Ok((links, epoch_number.max(self.network.key_set.body.epoch.number).saturating_add(1)))
     }
 

@@ -1,26 +1,38 @@
-//! Changes the keys and the addresses of registry nodes.
+//! Adds, promotes and removes registry nodes, and changes their keys and addresses.
 //!
-//! The log holds no addresses of nodes. So a node that moves gets a key name with their digest, by
-//! which a steward notices that its network file is from an earlier backup.
+//! A node joins as a learner and leaves as one, so that only a node that is up to date starts to vote,
+//! and a node stops only after a majority knows that it no longer votes.
+//!
+//! Until the membership changes, the log holds no addresses. So a node that moves gets a key name with
+//! their digest, by which a steward notices that its network file is from an earlier backup.
 
+use std::collections::BTreeSet;
+
+use vfq_core::checkpoint::{RegistryKeySet, RegistryNode, VerifierKey};
+use vfq_core::entry::Write;
 use vfq_core::hash::hash_value;
 use vfq_core::keys::Signed;
 use vfq_registry::sign_next_key_set;
 
 use super::Steward;
 use crate::network::read_unix_time_ms;
-use crate::{AdminError, Change, ChangeKind, Enrollment, Network};
+use crate::{AdminError, Change, ChangeKind, Enrollment, Problem};
 
 impl Steward {
+    /// Makes the learner called `name` a voter, once it is up to date. Returns the number of voters.
+    pub async fn promote_node(&mut self, name: &str) -> Result<usize, AdminError> {
+        let node = (self.network.iter_nodes())
+            .find(|(node, _)| node.party.name.to_lowercase() == name.to_lowercase());
+        let node = node.ok_or_else(|| Problem::UnknownNode(name.to_owned()))?.0.clone();
+        self.set_voter(&node, true).await?;
+        Ok(self.network.key_set.body.keys.len())
+    }
+
     /// Fails if a node outside `changes` has moved to addresses that the network file lacks.
     pub(super) fn check_node_addresses(&self, changes: &[Change]) -> Result<(), AdminError> {
-        let [stored_keys, keys] =
-            [&self.stored_network, &self.network].map(|network| &network.key_set.body.keys);
-        // The membership starts with the registry nodes.
-        for (node, (stored, key)) in
-            self.network.membership.iter().zip(stored_keys.iter().zip(keys))
-        {
-            if key.name != stored.name
+        for (node, key) in self.network.iter_nodes() {
+            let stored = self.stored_network.key_set.body.get_node(node.id as usize);
+            if stored.is_some_and(|stored| stored.key.name != key.name)
                 && key.name != build_key_name(node)
                 && changes.iter().all(|change| change.enrollment.party.name != node.party.name)
             {
@@ -35,60 +47,176 @@ impl Steward {
         &mut self,
         changes: &[Change],
     ) -> Result<(), AdminError> {
-        let is_logged = self.network.is_key_set_logged();
-        let Network { genesis, key_set, checkpoint_size, membership, .. } = &mut self.network;
-        let (mut new_keys, mut new_names) = (Vec::new(), Vec::new());
+        let changes = changes.iter().filter(|change| change.enrollment.is_registry_node());
+        let removals = changes.clone().filter(|change| change.kind == ChangeKind::Revoke);
+        let mut voters = self.network.key_set.body.list_voters();
+        voters.retain(|&index| removals.clone().all(|node| node.enrollment.id as usize != index));
+        if voters.is_empty() {
+            return Err(Problem::LastVoter.into());
+        }
+        for Change { enrollment, .. } in removals {
+            self.set_voter(enrollment, false).await?;
+        }
+
+        let (current, membership) = (self.network.key_set.clone(), &mut self.network.membership);
+        let (mut new_keys, mut new_names, mut learners) = (Vec::new(), Vec::new(), Vec::new());
+        let mut is_membership_changed = false;
         for Change { kind, enrollment } in changes {
-            if !enrollment.is_registry_node() {
-                continue;
-            }
             let (index, public_key) = (enrollment.id as usize, enrollment.party.public_key);
-            let Enrollment { party: previous, sequence, .. } =
-                membership.iter().nth(index).expect("the node count is fixed");
-            let mut sequence = *sequence;
-            if previous.role != enrollment.party.role {
-                // Servers order moves by `sequence`, and a count would restart with a backup.
-                let time_s = u32::try_from(read_unix_time_ms() / 1_000).unwrap_or_default();
-                sequence = time_s.max(enrollment.sequence);
-                new_names.push((index, build_key_name(enrollment)));
-            }
-            if *kind == ChangeKind::Rotate && previous.public_key != public_key {
-                new_keys.push((index, public_key));
+            let mut sequence = enrollment.sequence;
+            match (kind, membership.find_same_id(enrollment)) {
+                (ChangeKind::Update | ChangeKind::Rotate, Some(previous)) => {
+                    sequence = previous.sequence;
+                    if previous.party.role != enrollment.party.role {
+                        // Servers order moves by `sequence`, and a count would restart with a backup.
+                        let time_s = u32::try_from(read_unix_time_ms() / 1_000).unwrap_or_default();
+                        sequence = time_s.max(enrollment.sequence);
+                        new_names.push((index, build_key_name(enrollment)));
+                    }
+                    if previous.party.public_key != public_key {
+                        new_keys.push((index, public_key));
+                    }
+                }
+                _ => {
+                    let index = u8::try_from(index).map_err(|_| Problem::NoNodeIndex)?;
+                    let key = VerifierKey { name: format!("registry-{index}"), public_key };
+                    let node = RegistryNode { index, key, is_voter: false, addresses: None };
+                    learners.extend((!enrollment.is_revoked).then_some(node));
+                    is_membership_changed = true;
+                }
             }
             membership.insert(Enrollment { sequence, ..enrollment.clone() });
         }
-        if new_keys.is_empty() && new_names.is_empty() {
+        if new_keys.is_empty() && new_names.is_empty() && !is_membership_changed {
             return Ok(());
         }
-        let quorum_size = key_set.body.quorum_size();
-        if let Some((session, state)) = &self.registry {
-            if key_set != state.catalog().key_set() {
+
+        let (quorum_size, voter_count) = (current.body.quorum_size(), voters.len());
+        voters.retain(|&index| new_keys.iter().all(|&(new_index, _)| new_index != index));
+        let replaced_count = voter_count - voters.len();
+        if let Some((_, state)) = &self.registry {
+            if current != *state.catalog().key_set() {
                 return Err(AdminError::KeySetNotLogged);
             }
-            if new_keys.len() >= quorum_size {
-                return Err(AdminError::MajorityReplaced(new_keys.len()));
+            if replaced_count >= quorum_size {
+                return Err(AdminError::MajorityReplaced(replaced_count));
             }
             // A node stops when its key is replaced, and needs a majority of others to rejoin.
-            let kept_indexes = (0..key_set.body.keys.len())
-                .filter(|index| new_keys.iter().all(|(new_index, _)| new_index != index));
-            let required_count =
-                if new_keys.is_empty() { 0 } else { quorum_size.min(kept_indexes.clone().count()) };
-            let ready_count =
-                session.count_ready_nodes(kept_indexes, state.tree_size(), required_count).await;
-            if ready_count < required_count {
-                return Err(AdminError::TooFewReadyNodes { ready_count, required_count });
+            if replaced_count > 0 {
+                self.require_ready_nodes(&voters, quorum_size.min(voters.len()), false).await?;
             }
         }
-        let mut next =
-            sign_next_key_set(&genesis.body, key_set, &new_keys, *checkpoint_size, &self.key)?.body;
-        for (index, name) in new_names {
-            next.keys[index].name = name;
+        let mut next = self.build_next_key_set(&new_keys)?;
+        let mut nodes = [next.list_nodes(), learners].concat();
+        for node in &mut nodes {
+            if let Some((_, name)) =
+                new_names.iter().find(|(index, _)| *index == usize::from(node.index))
+            {
+                node.key.name = name.clone();
+            }
+        }
+        self.set_nodes(&mut next, nodes);
+        if current.body.nodes.is_empty() && !is_membership_changed {
+            next.nodes.clear();
         }
         // If a majority may be new, the survivors' log can lack confirmed writes.
-        if new_keys.len() >= quorum_size || (!is_logged && !new_keys.is_empty()) {
+        if replaced_count >= quorum_size
+            || (!self.network.is_key_set_logged() && replaced_count > 0)
+        {
             (next.first_index, next.epoch.is_closed) = (0, true);
         }
-        *key_set = Signed::sign(next, genesis.body.network(), &self.key);
+        self.sign_key_set(next)
+    }
+
+    /// Logs a key set in which `node` votes or does not.
+    async fn set_voter(&mut self, node: &Enrollment, is_voter: bool) -> Result<(), AdminError> {
+        // An earlier attempt may have stored a key set.
+        self.log_key_set().await?;
+        let index = node.id as usize;
+        if self.network.key_set.body.list_voters().contains(&index) == is_voter {
+            return Ok(());
+        }
+        self.check_node_addresses(&[])?;
+        let mut next = self.build_next_key_set(&[])?;
+        let mut nodes = next.list_nodes();
+        for changed in nodes.iter_mut().filter(|known| usize::from(known.index) == index) {
+            changed.is_voter = is_voter;
+        }
+        self.set_nodes(&mut next, nodes);
+        if is_voter && self.require_ready_nodes(&[index].into(), 1, false).await.is_err() {
+            return Err(AdminError::LearnerNotReady(node.party.name.clone()));
+        }
+        // The removed node may hold the only copy of blocks that the others are fetching.
+        self.require_ready_nodes(&next.list_voters(), next.quorum_size(), !is_voter).await?;
+        self.sign_key_set(next)?;
+        self.log_key_set().await
+    }
+
+    /// Logs the network's key set, unless the log has it.
+    async fn log_key_set(&mut self) -> Result<(), AdminError> {
+        let key_set = self.network.key_set.clone();
+        if self.registry.as_ref().is_some_and(|(_, state)| *state.catalog().key_set() == key_set) {
+            return Ok(());
+        }
+        self.store_network()?;
+        let (mut session, _) = self.registry.take().ok_or(AdminError::KeySetNotLogged)?;
+        session.submit_writes(&[Write::InstallKeySet(key_set)]).await?;
+        let state = self.store_copy(&session).await?;
+        self.network.adopt_state(&state);
+        self.registry = Some((session, state));
+        Ok(self.store_network()?)
+    }
+
+    fn build_next_key_set(
+        &self,
+        new_keys: &[(usize, vfq_core::keys::PublicKey)],
+    ) -> Result<RegistryKeySet, AdminError> {
+        let (network, size) = (&self.network, self.network.checkpoint_size);
+        Ok(sign_next_key_set(&network.genesis.body, &network.key_set, new_keys, size, &self.key)?
+            .body)
+    }
+
+    /// Gives `key_set` the `nodes` that are not revoked, with the addresses that the genesis lacks.
+    fn set_nodes(&self, key_set: &mut RegistryKeySet, mut nodes: Vec<RegistryNode>) {
+        let first_keys = &self.network.genesis.body.key_set.body.keys;
+        nodes.sort_by_key(|node| node.index);
+        nodes.retain_mut(|node| {
+            let enrollment = self.network.membership.get_node(node.index);
+            let Some(enrollment) = enrollment.filter(|known| !known.is_revoked) else {
+                return false;
+            };
+            let addresses = enrollment.party.role.get_addresses();
+            let addresses = addresses.map(|address| address.unwrap_or_default().to_owned());
+            node.addresses = (!first_keys.contains(&node.key)).then_some(addresses);
+            true
+        });
+        key_set.set_nodes(nodes);
+    }
+
+    /// Makes `next` the network's key set, unless the registry would reject it.
+    fn sign_key_set(&mut self, next: RegistryKeySet) -> Result<(), AdminError> {
+        let signed = Signed::sign(next, self.network.id(), &self.key);
+        if let Some((_, state)) = &self.registry {
+            let result = state.clone().apply_write(&Write::InstallKeySet(signed.clone()));
+            result.map_err(|rejection| Problem::Rejected(rejection.into()))?;
+        }
+        self.network.key_set = signed;
+        Ok(())
+    }
+
+    async fn require_ready_nodes(
+        &self,
+        indexes: &BTreeSet<usize>,
+        required_count: usize,
+        needs_history: bool,
+    ) -> Result<(), AdminError> {
+        let (session, state) = self.registry.as_ref().ok_or(AdminError::KeySetNotLogged)?;
+        let ready_count = session
+            .count_ready_nodes(indexes, state.tree_size(), needs_history, required_count)
+            .await;
+        if ready_count < required_count {
+            return Err(AdminError::TooFewReadyNodes { ready_count, required_count });
+        }
         Ok(())
     }
 }

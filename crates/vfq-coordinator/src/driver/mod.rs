@@ -161,7 +161,7 @@ pub async fn run_lanes(
 pub async fn follow_proposals(backend: Arc<Backend>) {
     let mut leader = backend.registry.watch_leader();
     loop {
-        let link = &backend.registry.links()[*leader.borrow_and_update()];
+        let link = leader.borrow_and_update().clone();
         let proposals = async {
             let mut responses = link.send_request(Request::FollowProposals);
             while let Ok(Response::Proposal(proposal)) = responses.receive_response().await {

@@ -106,10 +106,9 @@ impl Copier {
 
     /// Keeps the copy current and complete, and reports it to the nodes.
     pub async fn run(self: Arc<Self>, mirror: Arc<Mirror>, registry: RegistryClient, trust: Trust) {
-        let links = registry.links();
         let store_updates = async {
             loop {
-                let Err(error) = self.store_updates(&mirror, links, &trust).await;
+                let Err(error) = self.store_updates(&mirror, &registry, &trust).await;
                 let problem = format!("cannot store the copy of the log: {error}");
                 if self.stored_size.send_replace(Err(problem.clone())).is_ok() {
                     tracing::error!("{problem}");
@@ -120,22 +119,23 @@ impl Copier {
                 }
             }
         };
-        tokio::select! {
-            () = store_updates => {}
-            _ = fetch_missing_blocks(links, &self.copy) => {}
-            _ = report_to_nodes(links, Some(&self.copy), self.checkpoint.subscribe()) => {}
-        }
+        let exchange_with_nodes = async |links: Arc<[Link]>| {
+            let reports = report_to_nodes(&links, Some(&self.copy), self.checkpoint.subscribe());
+            tokio::join!(fetch_missing_blocks(&links, &self.copy), reports)
+        };
+        tokio::join!(store_updates, registry.run_with_links(exchange_with_nodes));
     }
 
     async fn store_updates(
         &self,
         mirror: &Mirror,
-        links: &[Link],
+        registry: &RegistryClient,
         trust: &Trust,
     ) -> io::Result<Infallible> {
         let mut updates = mirror.log_updates.subscribe();
         loop {
-            let snapshot = fetch_snapshot(mirror, links, trust).await;
+            let fetch = async |links: Arc<[Link]>| fetch_snapshot(mirror, &links, trust).await;
+            let snapshot = registry.run_with_links(fetch).await;
             let mut end = Some(snapshot.get_checkpoint().clone());
             self.copy.run(|store| store.install_snapshot(snapshot)).await?;
             while let Some(checkpoint) = end {

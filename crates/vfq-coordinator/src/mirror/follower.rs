@@ -65,15 +65,19 @@ enum FollowError {
 
 /// Publishes the registry's checkpoints to `mirror` until the future is dropped.
 pub async fn follow_registry(mirror: Arc<Mirror>, registry: RegistryClient, trust: Trust) {
+    registry.run_with_links(|links| follow_nodes(&mirror, links, &trust)).await;
+}
+
+async fn follow_nodes(mirror: &Mirror, links: Arc<[Link]>, trust: &Trust) {
     // Each link, and whether its next feed may resume from the mirror's state.
-    let mut idle_links: VecDeque<_> = registry.links().iter().map(|link| (link, true)).collect();
+    let mut idle_links: VecDeque<_> = links.iter().map(|link| (link, true)).collect();
     // A random first node spreads the coordinators over the registry.
-    idle_links.rotate_left(rand::random_range(0..registry.links().len()));
+    idle_links.rotate_left(rand::random_range(0..links.len()));
     let mut feeds = FuturesUnordered::new();
     let mut is_outage_reported = false;
     loop {
         if let Some((link, may_resume)) = idle_links.pop_front() {
-            let feed = follow_node(&mirror, link, &trust, may_resume);
+            let feed = follow_node(mirror, link, trust, may_resume);
             feeds.push(feed.map(move |Err(error)| (link, error)));
         }
         let start_time = Instant::now();
@@ -106,7 +110,7 @@ pub async fn follow_registry(mirror: Arc<Mirror>, registry: RegistryClient, trus
     }
 }
 
-/// Makes `registry` accept the node keys of each checkpoint that `mirror` publishes.
+/// Makes `registry` follow the nodes of each checkpoint that `mirror` publishes.
 pub async fn follow_key_set(mirror: Arc<Mirror>, registry: RegistryClient) {
     let mut next_size = 0;
     loop {

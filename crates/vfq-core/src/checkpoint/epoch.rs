@@ -8,6 +8,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::checkpoint::{RegistryKeySet, SignedCheckpoint, VerifierKey};
 use crate::format_version::read_field;
 
+/// Among the flags of an encoded epoch: [`RegistryKeySet::nodes`] follow the keys.
+const NODES_FLAG: u8 = 4;
+
 /// A part of each key set, and so of each checkpoint. Checkpoints with one `number` are consistent.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Epoch {
@@ -57,9 +60,13 @@ impl SignedCheckpoint {
 /// other epoch follows an empty list of keys, and precedes the real list.
 impl Serialize for RegistryKeySet {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { sequence, first_index, keys, epoch } = self;
+        let Self { sequence, first_index, keys, epoch, nodes } = self;
         if serializer.is_human_readable() {
             Self::serialize(self, serializer)
+        } else if !nodes.is_empty() {
+            let (number, flags) = epoch.to_fields();
+            let epoch = (number, flags | NODES_FLAG);
+            (sequence, first_index, &keys[..0], epoch, keys, nodes).serialize(serializer)
         } else if epoch.is_first() && !keys.is_empty() {
             (sequence, first_index, keys).serialize(serializer)
         } else {
@@ -73,7 +80,7 @@ impl<'de> Deserialize<'de> for RegistryKeySet {
         if deserializer.is_human_readable() {
             return Self::deserialize(deserializer);
         }
-        deserializer.deserialize_tuple(5, KeySetVisitor)
+        deserializer.deserialize_tuple(6, KeySetVisitor)
     }
 }
 
@@ -90,15 +97,22 @@ impl<'de> Visitor<'de> for KeySetVisitor {
         let (sequence, first_index) = (read_field(&mut fields)?, read_field(&mut fields)?);
         let (mut epoch, mut keys) =
             (Epoch::default(), read_field::<Vec<VerifierKey>, _>(&mut fields)?);
+        let mut nodes = Vec::new();
         if keys.is_empty() {
-            epoch = Epoch::from_fields(read_field(&mut fields)?)
+            let (number, flags): (u32, u8) = read_field(&mut fields)?;
+            epoch = Epoch::from_fields((number, flags & !NODES_FLAG))
                 .ok_or_else(|| A::Error::custom("the epoch has an unknown flag"))?;
             keys = read_field(&mut fields)?;
-            if epoch.is_first() && !keys.is_empty() {
+            if flags & NODES_FLAG != 0 {
+                nodes = read_field(&mut fields)?;
+                if nodes.is_empty() {
+                    return Err(A::Error::custom("an empty list of nodes is never encoded"));
+                }
+            } else if epoch.is_first() && !keys.is_empty() {
                 return Err(A::Error::custom("the first epoch is never encoded"));
             }
         }
-        Ok(RegistryKeySet { sequence, first_index, keys, epoch })
+        Ok(RegistryKeySet { sequence, first_index, keys, epoch, nodes })
     }
 }
 
@@ -111,14 +125,17 @@ mod tests {
     #[test]
     fn each_epoch_has_one_encoding_and_the_first_has_the_released_one() {
         let keys = vec![VerifierKey { name: "registry-0".into(), public_key: PublicKey([1; 32]) }];
-        let first = RegistryKeySet { sequence: 0, first_index: 0, keys, epoch: Epoch::default() };
+        let first = RegistryKeySet { keys, ..Default::default() };
         assert_eq!(encode(&first), encode(&(0u32, 0u64, &first.keys)));
         for fields in [(0, 0), (0, 1), (1, 0), (1, 2), (1, 3)] {
             let epoch = Epoch::from_fields(fields).unwrap();
-            let key_set = RegistryKeySet { epoch, ..first.clone() };
+            let mut key_set = RegistryKeySet { epoch, ..first.clone() };
+            assert_eq!(decode::<RegistryKeySet>(&encode(&key_set)).unwrap(), key_set);
+            key_set.set_nodes(first.list_nodes());
             assert_eq!(decode::<RegistryKeySet>(&encode(&key_set)).unwrap(), key_set);
         }
         assert!(decode::<RegistryKeySet>(&encode(&([0u8; 5], &first.keys))).is_err());
-        assert!(decode::<RegistryKeySet>(&encode(&([0u8, 0, 0, 1, 4], &first.keys))).is_err());
+        assert!(decode::<RegistryKeySet>(&encode(&([0u8, 0, 0, 1, 8], &first.keys))).is_err());
+        assert!(decode::<RegistryKeySet>(&encode(&([0u8, 0, 0, 1, 4], &first.keys, 0u8))).is_err());
     }
 }

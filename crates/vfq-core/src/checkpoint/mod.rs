@@ -3,6 +3,7 @@
 //! Nothing here is verified. `vfq_verify::VerifiedCheckpoint` checks the key set and the quorum.
 
 mod epoch;
+mod nodes;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 pub use self::epoch::Epoch;
+pub use self::nodes::{NodeRecord, RegistryNode};
 use crate::hash::{Hash, hash_value};
 use crate::ids::NetworkId;
 use crate::keys::{PublicKey, SecretKey, Signable, Signature, Signed};
@@ -59,18 +61,22 @@ pub struct VerifierKey {
 /// The registry nodes' keys, as the steward signs them.
 ///
 /// A set signs the checkpoints from the entry that installs it to the entry that installs the next.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct RegistryKeySet {
     /// The number of earlier sets, including any that the log has lost.
     pub sequence: u32,
     /// The lowest log index at which the set can be installed: the size that the steward last saw.
     pub first_index: u64,
-    /// One key for each node.
+    /// One key for each node that votes.
     pub keys: Vec<VerifierKey>,
     /// The history that the set signs.
     #[serde(default, skip_serializing_if = "Epoch::is_first")]
     pub epoch: Epoch,
+    /// See [`Self::list_nodes`]. Until the membership changes it is empty, and the index of a node is
+    /// the position of its key.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub nodes: Vec<NodeRecord>,
 }
 
 /// One node's signature of [`Checkpoint::to_text`].
@@ -233,7 +239,7 @@ mod tests {
         let keys = vec![VerifierKey { name: "node".into(), public_key: key.public_key() }];
         let network = compute_network_id("log", &key.public_key());
         let key_set = Signed::sign(
-            RegistryKeySet { sequence: 0, first_index: 0, keys, epoch: Epoch::default() },
+            RegistryKeySet { sequence: 0, first_index: 0, keys, ..Default::default() },
             network,
             &key,
         );

@@ -144,12 +144,7 @@ impl Genesis {
     /// Creates a genesis with the base schema, the default limits, and no views or members.
     pub fn new(origin: &str, steward_key: &SecretKey, registry_keys: Vec<VerifierKey>) -> Self {
         let network = compute_network_id(origin, &steward_key.public_key());
-        let key_set = RegistryKeySet {
-            sequence: 0,
-            first_index: 0,
-            keys: registry_keys,
-            epoch: Default::default(),
-        };
+        let key_set = RegistryKeySet { keys: registry_keys, ..Default::default() };
         Self {
             format_version: FormatVersion::CURRENT,
             origin: origin.to_owned(),

@@ -175,7 +175,9 @@ impl RegistryState {
                 (!enrollment.is_revoked).then(|| enrollment.to_principal())
             }
             None if public_key == self.catalog.steward_key() => Some(Principal::Steward),
-            None => self.catalog.key_set().body.find_key(public_key).map(Principal::RegistryNode),
+            None => Some(Principal::RegistryNode(
+                self.catalog.key_set().body.find_node(public_key)?.index,
+            )),
         }
     }
 }

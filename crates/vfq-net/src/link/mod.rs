@@ -133,6 +133,13 @@ struct Shared {
     _driver: AbortOnDropHandle<()>,
 }
 
+/// Links are equal if they share a connection.
+impl PartialEq for Link {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 impl Link {
     /// Starts connecting to `endpoint` as `key`. Must be called within a runtime.
     pub fn new(endpoint: Endpoint, key: SecretKey, options: LinkOptions) -> Self {

@@ -124,6 +124,9 @@ fn upgraded_network_in_a_later_epoch_gives_equal_exclusions() {
     let catalog = registry.state().catalog().clone();
     let mut key_set = catalog.key_set().body.clone();
     (key_set.sequence, key_set.epoch.number, key_set.epoch.has_own_origin) = (1, 1, true);
+    let mut nodes = key_set.list_nodes();
+    (nodes[1].is_voter, nodes[2].addresses) = (false, Some(["r2:1".into(), "r2:2".into()]));
+    key_set.set_nodes(nodes);
     let key_set = Signed::sign(key_set, catalog.network(), &steward);
     registry.submit(&Write::InstallKeySet(key_set)).unwrap();
     let quota = Action::SetRetractionQuota { owner: OwnerId(1), row_count: Some(7) };

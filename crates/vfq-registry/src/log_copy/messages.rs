@@ -92,6 +92,8 @@ pub struct NodeReport {
     pub key_set: Option<Signed<RegistryKeySet>>,
     /// Blocks that neither the node nor its peers hold.
     pub lost_blocks: BlockSet,
+    /// Whether the node lacks blocks that its peers may hold.
+    pub is_fetching_blocks: bool,
 }
 
 impl CopyRequest {

@@ -99,7 +99,7 @@ impl BlockTransfer {
         store: &Store,
         environment: &mut dyn Environment,
     ) -> io::Result<()> {
-        let (archive, node_count) = (&store.machine.archive, store.settings.get_node_count());
+        let archive = &store.machine.archive;
         self.update_quarantine(archive);
         if let Some(search) = &self.search {
             if self.tick_count < search.deadline_tick {
@@ -111,7 +111,9 @@ impl BlockTransfer {
                 self.blocks_per_request = MIN_BLOCKS_PER_REQUEST;
             }
         }
-        if let Some(search) = self.search.take_if(|search| search.asked_count + 1 >= node_count)
+        let list_peers =
+            || store.settings.list_peers(&store.machine.state.catalog().key_set().body);
+        if let Some(search) = self.search.take_if(|search| search.asked_count >= list_peers().len())
             && !rebuild_blocks(archive, search.first)?
         {
             let Search { first, next_index, .. } = search;
@@ -131,15 +133,13 @@ impl BlockTransfer {
         });
         let Some(search) = &mut self.search else { return Ok(()) };
         search.asked_count += 1;
-        if node_count == 1 {
+        let peers = list_peers();
+        let Some(&peer) = peers.iter().find(|&&peer| peer >= self.peer).or(peers.first()) else {
             search.deadline_tick = self.tick_count + 1;
             return Ok(());
-        }
+        };
         search.deadline_tick = self.tick_count + REQUEST_TIMEOUT_TICKS;
-        self.peer %= node_count;
-        if self.peer == store.settings.node_index {
-            self.peer = (self.peer + 1) % node_count;
-        }
+        self.peer = peer;
         let (first, generation) = (search.first, get_generation(store.machine.applied_id.term));
         let block_count = search.block_count;
         self.blocks_per_request =

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::sync::Nonce;
 
 use super::block_transfer::{BlockTransfer, read_requested_blocks};
@@ -81,9 +82,8 @@ impl Incarnation {
                      out of recovery"
                     .to_owned(),
                 Some(leader) => format!(
-                    "node {leader} leads, but this node lags, or fewer than {} nodes sign with a \
-                     key of key set {}",
-                    self.store.settings.min_signature_count,
+                    "node {leader} leads, but this node lags, or too few nodes sign with a key of \
+                     key set {}",
                     self.store.machine.state.catalog().key_set().body.sequence
                 ),
             },
@@ -97,9 +97,8 @@ impl Incarnation {
         match &mut self.phase {
             Phase::Recovering(recovery) => {
                 if let Some(request) = recovery.tick() {
-                    self.store
-                        .settings
-                        .broadcast_message(environment, &PeerMessage::RecoveryRequest(request));
+                    let message = PeerMessage::RecoveryRequest(request);
+                    self.store.settings.broadcast_message(&recovery.key_set, environment, &message);
                 }
             }
             Phase::Active(replica) => {
@@ -110,10 +109,12 @@ impl Incarnation {
         Ok(())
     }
 
+    /// `key_set` is the latest that the node knows.
     pub fn handle_message(
         &mut self,
         peer: Peer,
         message: PeerMessage,
+        key_set: &RegistryKeySet,
         environment: &mut dyn Environment,
     ) -> Result<(), IncarnationError> {
         let generation = get_generation(self.get_log().hard_state.term);
@@ -165,7 +166,7 @@ impl Incarnation {
                 replica.record_step_down();
             }
             (PeerMessage::RecoveryRequest(request), _) => {
-                self.answer_recovery_request(peer, request, environment)
+                self.answer_recovery_request(peer, request, key_set, environment)
             }
             (PeerMessage::RecoveryReport { nonce, round, report }, Phase::Recovering(recovery)) => {
                 recovery.add_report(peer.index, nonce, round, report);
@@ -246,26 +247,32 @@ impl Incarnation {
         &mut self,
         peer: Peer,
         request: RecoveryRequest,
+        known_set: &RegistryKeySet,
         environment: &mut dyn Environment,
     ) {
         let RecoveryRequest { nonce, round } = request;
+        let key_set_sequence = known_set.sequence;
         let report = match &mut self.phase {
-            Phase::Recovering(recovery) => recovery.get_report(),
+            Phase::Recovering(recovery) => {
+                RecoveryReport { key_set_sequence, ..recovery.get_report() }
+            }
             Phase::Active(replica) => {
                 // A replacement's nonce must follow the entry that installs its key. Then the
                 // majority that commits the nonce has also stopped listening to the old key.
                 let key_set = &self.store.machine.state.catalog().key_set().body;
-                if key_set.find_key(&peer.key).is_some()
+                if key_set.find_node(&peer.key).is_some()
                     && let Some(sequencer) = replica.get_sequencer()
                 {
                     sequencer.add_recovery_nonce(peer.index, nonce);
                 }
                 RecoveryReport {
                     incarnation: self.nonce,
+                    key_set_sequence,
                     term: replica.get_log().hard_state.term,
                     last_id: replica.get_log().get_last_id(),
                     phase: ReportedPhase::Active {
                         has_applied_nonce: replica.has_applied_nonce(peer.index, nonce),
+                        has_latest_voters: key_set.list_voters() == known_set.list_voters(),
                     },
                     position: self.store.machine.compute_end_position(replica.get_log()),
                     copied_position: Default::default(),

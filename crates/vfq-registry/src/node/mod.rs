@@ -19,6 +19,7 @@ mod signing;
 pub(crate) mod slow_leader;
 mod store;
 pub(crate) mod verification;
+mod voters;
 
 use std::io;
 use std::sync::Arc;
@@ -88,6 +89,7 @@ pub(crate) struct NodeSettings {
     pub genesis: Arc<Signed<Genesis>>,
     /// A verified key set that has the public key of `secret_key` at `node_index`.
     pub key_set: Signed<RegistryKeySet>,
+    /// Applies if it exceeds a majority of the voters.
     pub min_signature_count: usize,
     /// The growth of the write-ahead log that causes a compaction.
     pub compaction_size_bytes: usize,
@@ -139,7 +141,7 @@ enum Outage {
 enum HaltReason {
     #[error("data_directory belongs to another network than genesis_file")]
     WrongNetwork,
-    #[error("the steward has replaced this node's key")]
+    #[error("the steward has removed this node, or replaced its key")]
     Replaced,
     #[error(
         "this node's log has diverged from the cluster's; keep data_directory as evidence, and \
@@ -214,6 +216,7 @@ impl Node {
                 )
             });
         }
+        status.is_voter = self.key_set.body.list_voters().contains(&node_index);
         let is_closed = self.key_set.body.epoch.is_closed && self.incarnation.is_ok();
         status.steward_action = status.problem.clone().filter(|_| is_closed);
         status
@@ -229,8 +232,8 @@ impl Node {
             self.has_storage_failed = false;
         }
         if self.tick_count % KEY_SET_BROADCAST_INTERVAL_TICKS == 1 {
-            self.settings
-                .broadcast_message(environment, &PeerMessage::KeySet(self.key_set.clone()));
+            let message = PeerMessage::KeySet(self.key_set.clone());
+            self.settings.broadcast_message(&self.key_set.body, environment, &message);
             self.propose_key_set();
         }
         match self.incarnation {
@@ -255,10 +258,12 @@ impl Node {
             {
                 self.adopt_key_set(key_set, environment);
             }
-        } else if let Some(peer) = self.find_peer(sender_key) {
-            self.run_incarnation(environment, |incarnation, environment| {
-                incarnation.handle_message(peer, message, environment)
-            });
+        } else if let Some(peer) = self.find_peer(sender_key)
+            && let Ok(incarnation) = &mut self.incarnation
+            && let Err(stop) =
+                incarnation.handle_message(peer, message, &self.key_set.body, environment)
+        {
+            self.stop_incarnation(stop, environment);
         }
     }
 
@@ -372,7 +377,7 @@ impl Node {
     }
 
     fn find_peer(&self, key: PublicKey) -> Option<Peer> {
-        let index = usize::from(self.key_set.body.find_key(&key)?);
+        let index = usize::from(self.key_set.body.find_node(&key)?.index);
         (index != self.settings.node_index).then_some(Peer { index, key })
     }
 
@@ -385,7 +390,8 @@ impl Node {
 
     fn get_sequencer(&mut self) -> Result<&mut Sequencer, RequestError> {
         let leader_index = self.get_replica().and_then(|replica| replica.get_leader_index());
-        let leader = leader_index.map(|index| self.key_set.body.keys[index].public_key);
+        let leader = (leader_index.filter(|&index| index != self.settings.node_index))
+            .and_then(|index| Some(self.key_set.body.get_node(index)?.key.public_key));
         self.get_replica()
             .and_then(Replica::get_sequencer)
             .ok_or(RequestError::NotLeader { leader })
@@ -410,8 +416,8 @@ impl Node {
         environment: &mut dyn Environment,
     ) {
         self.key_set = key_set;
-        if self.key_set.body.keys[self.settings.node_index].public_key
-            != self.settings.secret_key.public_key()
+        let own_node = self.key_set.body.get_node(self.settings.node_index);
+        if own_node.is_none_or(|node| node.key.public_key != self.settings.secret_key.public_key())
         {
             self.stop_incarnation(IncarnationError::Halt(HaltReason::Replaced), environment);
         }
@@ -430,12 +436,19 @@ impl Node {
 }
 
 impl NodeSettings {
-    pub fn get_node_count(&self) -> usize {
-        self.key_set.body.keys.len()
+    /// Returns the indexes of the other nodes of `key_set`.
+    fn list_peers(&self, key_set: &RegistryKeySet) -> Vec<usize> {
+        let indexes = key_set.list_nodes().into_iter().map(|node| node.index.into());
+        indexes.filter(|&index| index != self.node_index).collect()
     }
 
-    fn broadcast_message(&self, environment: &mut dyn Environment, message: &PeerMessage) {
-        for peer in (0..self.get_node_count()).filter(|&peer| peer != self.node_index) {
+    fn broadcast_message(
+        &self,
+        key_set: &RegistryKeySet,
+        environment: &mut dyn Environment,
+        message: &PeerMessage,
+    ) {
+        for peer in self.list_peers(key_set) {
             environment.send_message(peer, message.clone());
         }
     }

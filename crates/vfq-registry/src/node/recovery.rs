@@ -9,6 +9,9 @@
 //!    and the most up-to-date log. A committed entry is on a majority of disks, so one of the
 //!    reports covers it unless a majority has lost data.
 //!
+//! In (2), learners report too, since one may have been promoted. All reports must be for one key set:
+//! a second change after it would be known to a majority of the voters.
+//!
 //! In (2), a majority may have lost data without knowing it. So the adopted log must also reach the
 //! end of each coordinator's copy, and the size at which the steward signed the key set. One copy
 //! suffices to confirm a write, so the node waits for every coordinator, as it does for every peer.
@@ -82,6 +85,8 @@ pub(crate) struct RecoveryRequest {
 pub(crate) struct RecoveryReport {
     /// Changes whenever the node reloads its disk, which is the only time that it can lose data.
     pub incarnation: Nonce,
+    /// The latest key set that the node knows.
+    pub key_set_sequence: u32,
     pub term: u64,
     pub last_id: LogId,
     pub phase: ReportedPhase,
@@ -96,11 +101,11 @@ pub(crate) struct RecoveryReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ReportedPhase {
     /// Entries up to `lost_id` may have been on the node's disk.
-    Recovering {
-        lost_id: LogId,
-    },
+    Recovering { lost_id: LogId },
     Active {
         has_applied_nonce: bool,
+        /// Whether the node has applied the voters of its latest key set.
+        has_latest_voters: bool,
     },
 }
 
@@ -145,8 +150,8 @@ pub(super) struct Recovery {
     /// What the disk holds.
     pub log: RaftLog,
     node_index: usize,
-    node_count: usize,
-    quorum_size: usize,
+    /// The latest key set that the node knows.
+    pub key_set: RegistryKeySet,
     own_report: RecoveryReport,
     request: RecoveryRequest,
     /// The latest report of each peer.
@@ -173,10 +178,10 @@ impl Recovery {
     ) -> Self {
         Self {
             node_index,
-            node_count: key_set.keys.len(),
-            quorum_size: key_set.quorum_size(),
+            key_set: key_set.clone(),
             own_report: RecoveryReport {
                 incarnation: nonce,
+                key_set_sequence: key_set.sequence,
                 term: log.hard_state.term,
                 last_id: log.get_last_id(),
                 phase: ReportedPhase::Recovering { lost_id },
@@ -201,7 +206,11 @@ impl Recovery {
         self.own_report.copied_position = self.own_report.copied_position.max(position);
     }
 
-    pub fn record_key_set(&mut self, RegistryKeySet { first_index, epoch, .. }: &RegistryKeySet) {
+    pub fn record_key_set(&mut self, key_set: &RegistryKeySet) {
+        if self.key_set != *key_set {
+            (self.key_set, self.own_report.key_set_sequence) = (key_set.clone(), key_set.sequence);
+        }
+        let RegistryKeySet { first_index, epoch, .. } = key_set;
         let position = LogPosition { epoch_number: epoch.number, tree_size: *first_index };
         self.key_set_position = (!epoch.is_closed).then_some(position);
     }
@@ -233,12 +242,12 @@ impl Recovery {
     }
 
     pub fn find_problem(&self) -> Option<RecoveryProblem> {
-        let active_count =
-            self.iter_recent_reports().filter(|(_, report)| report.is_active()).count();
         if self.key_set_position.is_none() || is_stopped(&self.log) {
             return Some(RecoveryProblem::Stopped);
         }
-        if self.tick_count < MISSING_TIMEOUT_TICKS || active_count >= self.quorum_size {
+        if self.tick_count < MISSING_TIMEOUT_TICKS
+            || self.has_quorum(self.iter_recent_reports(), RecoveryReport::is_active)
+        {
             return None;
         }
         let mut missing_nodes: BTreeSet<_> = self.list_peers().collect();
@@ -256,8 +265,9 @@ impl Recovery {
     }
 
     fn find_committed_nonce(&self) -> Option<(usize, RecoveryTarget)> {
-        let committed = ReportedPhase::Active { has_applied_nonce: true };
-        let sources = self.iter_recent_reports().filter(|(_, report)| report.phase == committed);
+        let sources = self.iter_recent_reports().filter(|(_, report)| {
+            matches!(report.phase, ReportedPhase::Active { has_applied_nonce: true, .. })
+        });
         let (source, report) = sources.max_by_key(|(peer, _)| self.reports[peer].tick)?;
         Some((
             source,
@@ -274,7 +284,9 @@ impl Recovery {
         let mut reports = Vec::new();
         for peer in self.list_peers() {
             let received =
-                self.reports.get(&peer).filter(|received| received.round == self.request.round)?;
+                self.reports.get(&peer).filter(|ReceivedReport { report, round, .. }| {
+                    (*round, report.key_set_sequence) == (self.request.round, self.key_set.sequence)
+                })?;
             reports.push((peer, received.report));
         }
         reports.push((self.node_index, self.own_report));
@@ -286,27 +298,39 @@ impl Recovery {
         let incarnations: Vec<_> = reports.iter().map(|(_, report)| report.incarnation).collect();
         let is_stable = incarnations == self.previous_incarnations;
         self.previous_incarnations = incarnations;
-        let active_count = reports.iter().filter(|(_, report)| report.is_active()).count();
+        let iter_reports = || reports.iter().map(|(index, report)| (*index, report));
+        let is_active = self.has_quorum(iter_reports(), RecoveryReport::is_active);
 
         // `max_by_key` returns the last maximum, so this node's own log wins a tie.
         let &(source, RecoveryReport { last_id, position, needs_copies, .. }) =
             reports.iter().max_by_key(|(_, report)| report.last_id)?;
-        let loss_count =
-            reports.iter().filter(|(_, report)| report.has_lost_entries_after(last_id)).count();
         let copied_position = reports.iter().map(|(_, report)| report.copied_position).max();
-        self.has_lost_entries = loss_count >= self.quorum_size
+        self.has_lost_entries = self
+            .has_quorum(iter_reports(), |report| report.has_lost_entries_after(last_id))
             || Some(position) < copied_position.max(self.key_set_position);
         let awaits_copy = !self.silent_coordinators.is_empty()
             && (needs_copies || self.tick_count < COPY_TIMEOUT_TICKS);
-        if !is_stable || active_count >= self.quorum_size || self.has_lost_entries || awaits_copy {
+        if !is_stable || is_active || self.has_lost_entries || awaits_copy {
             return None;
         }
         let term = reports.iter().map(|(_, report)| report.term).max()?;
         Some((source, RecoveryTarget { nonce: self.request.nonce, term, last_id }))
     }
 
+    /// Returns whether the `reports` of a majority of the voters satisfy `predicate`.
+    fn has_quorum<'a>(
+        &self,
+        reports: impl Iterator<Item = (usize, &'a RecoveryReport)>,
+        predicate: impl Fn(&RecoveryReport) -> bool,
+    ) -> bool {
+        let voters = self.key_set.list_voters();
+        reports.filter(|(index, report)| voters.contains(index) && predicate(report)).count()
+            >= self.key_set.quorum_size()
+    }
+
     fn list_peers(&self) -> impl Iterator<Item = usize> {
-        (0..self.node_count).filter(|&peer| peer != self.node_index)
+        let indexes = self.key_set.list_nodes().into_iter().map(|node| node.index.into());
+        indexes.filter(|&peer| peer != self.node_index)
     }
 
     fn iter_recent_reports(&self) -> impl Iterator<Item = (usize, &RecoveryReport)> {
@@ -319,8 +343,9 @@ impl Recovery {
 }
 
 impl RecoveryReport {
+    /// A node with earlier voters may be waiting for the votes of recovering nodes.
     fn is_active(&self) -> bool {
-        matches!(self.phase, ReportedPhase::Active { .. })
+        matches!(self.phase, ReportedPhase::Active { has_latest_voters: true, .. })
     }
 
     fn has_lost_entries_after(&self, last_id: LogId) -> bool {
@@ -354,6 +379,7 @@ mod tests {
         let phase = ReportedPhase::Recovering { lost_id: LogId::default() };
         RecoveryReport {
             incarnation: Nonce([incarnation; 32]),
+            key_set_sequence: 0,
             term,
             last_id: LogId { term: last_term, index },
             phase,
@@ -389,7 +415,7 @@ mod tests {
     #[test]
     fn ignores_a_report_for_an_earlier_incarnation() {
         let mut recovery = start_recovery();
-        let phase = ReportedPhase::Active { has_applied_nonce: true };
+        let phase = ReportedPhase::Active { has_applied_nonce: true, has_latest_voters: true };
         let report = RecoveryReport { phase, ..build_report(1, 3, 3, 7) };
         recovery.add_report(1, Nonce([9; 32]), 0, report);
         assert_eq!(recovery.find_target(), None);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use raft::eraftpb::{self, MessageType};
 use raft::{GetEntriesContext, ProgressState, RawNode, SnapshotStatus, StateRole};
-use vfq_core::checkpoint::NodeSignature;
+use vfq_core::checkpoint::{NodeSignature, RegistryKeySet};
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, Signature};
 use vfq_core::sync::Nonce;
@@ -19,6 +19,7 @@ use super::signing::UnsignedSeals;
 use super::slow_leader::SlowLeader;
 use super::store::Store;
 use super::verification::{VerificationError, verify_snapshot};
+use super::voters::{apply_key_set, build_conf_state};
 use super::{Environment, IncarnationError, NodeSettings, count_ticks};
 use crate::state_machine::SealedLog;
 use crate::storage::raft_log::{RaftEntry, RaftLog, RaftStorage, Snapshot};
@@ -29,7 +30,7 @@ const HEARTBEAT_INTERVAL_TICKS: usize = count_ticks(100) as usize;
 /// lengthen this and the following timeout.
 const LEADER_TIMEOUT_TICKS: usize = count_ticks(500) as usize;
 
-/// Each node campaigns this much later than the one before it. Distinct fixed timeouts avoid split
+/// Each voter campaigns this much later than the one before it. Distinct fixed timeouts avoid split
 /// votes as random ones do, and keep the node deterministic.
 const ELECTION_STAGGER_TICKS: usize = count_ticks(100) as usize;
 
@@ -57,6 +58,8 @@ pub(super) fn get_raft_id(node_index: usize) -> u64 {
 pub(super) struct Replica {
     settings: Arc<NodeSettings>,
     raw_node: RawNode<RaftStorage>,
+    /// The key set of the applied state, whose nodes `raw_node` has.
+    key_set: RegistryKeySet,
     /// The term in which this node last led, and that term's queue.
     leadership: Option<(u64, Sequencer)>,
     unsigned_seals: UnsignedSeals,
@@ -97,27 +100,27 @@ impl Replica {
         // again makes it durable, and removes a torn final record.
         store.rewrite_wal(&log)?;
         let settings = store.settings.clone();
-        let election_timeout_ticks =
-            LEADER_TIMEOUT_TICKS + 1 + settings.node_index * ELECTION_STAGGER_TICKS;
+        let key_set = store.machine.state.catalog().key_set().body.clone();
         let config = raft::Config {
             id: get_raft_id(settings.node_index),
             applied: store.machine.applied_id.index,
             heartbeat_tick: HEARTBEAT_INTERVAL_TICKS,
             election_tick: LEADER_TIMEOUT_TICKS,
-            min_election_tick: election_timeout_ticks,
-            max_election_tick: election_timeout_ticks + 1,
+            min_election_tick: LEADER_TIMEOUT_TICKS + 1,
+            max_election_tick: LEADER_TIMEOUT_TICKS + 2,
             pre_vote: true,
             check_quorum: true,
             max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
             max_size_per_msg: MAX_APPEND_SIZE_BYTES,
             ..raft::Config::default()
         };
-        let storage = RaftStorage { log, node_count: settings.get_node_count() };
+        let storage = RaftStorage { log, conf_state: build_conf_state(&key_set) };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let mut replica = Self {
             settings,
             raw_node: RawNode::new(&config, storage, &logger)
                 .expect("the Raft configuration is valid"),
+            key_set,
             leadership: None,
             unsigned_seals: UnsignedSeals::default(),
             applied_nonces: BTreeMap::new(),
@@ -188,8 +191,8 @@ impl Replica {
 
     pub fn handle_pong(&mut self, peer: usize, ping_tick: u64, environment: &mut dyn Environment) {
         self.round_trips.add_sample(peer, ping_tick, self.tick_count);
-        let is_slow = self.round_trips.check_slowness(peer, self.settings.get_node_count());
-        if is_slow && self.get_leader_index() == Some(peer) {
+        let is_slow = self.round_trips.check_slowness(peer, self.key_set.keys.len());
+        if is_slow && self.raw_node.raft.promotable() && self.get_leader_index() == Some(peer) {
             environment.send_message(peer, PeerMessage::SlowLeader(None));
         }
     }
@@ -244,7 +247,11 @@ impl Replica {
         self.refused_peers.retain(|_, end_tick| *end_tick > self.tick_count);
         if self.round_trips.advance_to(self.tick_count) {
             let ping = PeerMessage::Ping { tick: self.tick_count };
-            self.settings.broadcast_message(environment, &ping);
+            for peer in self.key_set.list_voters() {
+                if peer != self.settings.node_index {
+                    environment.send_message(peer, ping.clone());
+                }
+            }
         }
         self.check_reachability(environment);
         self.tick_raft();
@@ -351,11 +358,13 @@ impl Replica {
             message.msg_type = MessageType::MsgAppend;
             (message.index, message.log_term) = (last_id.index, last_id.term);
             message.commit = last_id.index;
-        } else if let Err(error) = verify_snapshot(&store.machine.state, &snapshot) {
-            return self.refuse_peer(peer, &error);
         } else {
+            let conf_state = match verify_snapshot(&store.machine.state, &snapshot) {
+                Ok(state) => build_conf_state(&state.catalog().key_set().body),
+                Err(error) => return self.refuse_peer(peer, &error),
+            };
             message.msg_type = MessageType::MsgSnapshot;
-            message.set_snapshot(self.raw_node.store().convert_snapshot(snapshot));
+            message.set_snapshot(snapshot.into_library(conf_state));
         }
         self.step(peer, message);
     }
@@ -456,15 +465,18 @@ impl Replica {
     fn check_reachability(&mut self, environment: &mut dyn Environment) {
         let client_keys = std::mem::take(&mut self.reachability.unreported_clients);
         if self.get_sequencer().is_some() {
-            if self.reachability.check_cut_off(self.tick_count) {
+            if !self.raw_node.raft.promotable() {
+                tracing::info!("stepping down, because this node no longer votes");
+            } else if self.reachability.check_cut_off(self.tick_count) {
                 tracing::warn!("stepping down, because clients reach only the other nodes");
-            } else if self
-                .slow_leader
-                .check_step_down(self.settings.get_node_count(), self.tick_count)
-            {
+            } else if self.slow_leader.check_step_down(self.key_set.keys.len(), self.tick_count) {
                 tracing::warn!("stepping down, because the other nodes answer much faster");
                 self.record_step_down();
-                self.settings.broadcast_message(environment, &PeerMessage::SlowLeaderSteppedDown);
+                self.settings.broadcast_message(
+                    &self.key_set,
+                    environment,
+                    &PeerMessage::SlowLeaderSteppedDown,
+                );
             } else {
                 return;
             }
@@ -478,17 +490,26 @@ impl Replica {
 
     /// The library's timeouts are fixed, so this lengthens them by holding its election timer.
     fn tick_raft(&mut self) {
-        let factor = self.round_trips.get_timeout_factor(self.settings.key_set.body.quorum_size());
+        let factor = self.round_trips.get_timeout_factor(self.key_set.quorum_size());
+        let voters = self.key_set.list_voters();
+        if self.get_leader_index().is_some_and(|leader| !voters.contains(&leader)) {
+            self.expire_leader_timeout();
+        }
+        let mut deferral_ticks =
+            voters.range(..self.settings.node_index).count() * ELECTION_STAGGER_TICKS;
+        if self.tick_count < self.deferral_end_tick {
+            deferral_ticks += LEADER_TIMEOUT_TICKS + voters.len() * ELECTION_STAGGER_TICKS;
+        }
         let mut is_held = !self.tick_count.is_multiple_of(factor);
-        let elapsed_ticks = &mut self.raw_node.raft.election_elapsed;
-        let deferral_ticks =
-            LEADER_TIMEOUT_TICKS + self.settings.get_node_count() * ELECTION_STAGGER_TICKS;
+        let raft = &mut self.raw_node.raft;
+        // Those entries can change the voters.
+        let has_unapplied_entries = raft.raft_log.applied < raft.raft_log.committed;
+        let elapsed_ticks = &mut raft.election_elapsed;
         if *elapsed_ticks < LEADER_TIMEOUT_TICKS {
             self.deferred_tick_count = 0;
-        } else if !is_held
-            && self.tick_count < self.deferral_end_tick
-            && self.deferred_tick_count < deferral_ticks
-        {
+        } else if has_unapplied_entries {
+            return;
+        } else if !is_held && self.deferred_tick_count < deferral_ticks {
             self.deferred_tick_count += 1;
             is_held = true;
         }
@@ -512,6 +533,9 @@ impl Replica {
         self.get_sequencer();
         let Some((_, sequencer)) = &mut self.leadership else { return };
         sequencer.advance_time(environment.read_monotonic_clock());
+        // A leader that is about to step down must not remove itself.
+        sequencer.replaceable_sequence =
+            self.raw_node.raft.promotable().then_some(self.key_set.sequence);
         let raft_log = &self.raw_node.raft.raft_log;
         if !sequencer.is_started() {
             // `store` has yet to install this snapshot.
@@ -566,7 +590,16 @@ impl Replica {
             self.apply_entry(&entry.into(), store, environment)?;
         }
         self.raw_node.advance_apply();
+        self.update_voters(store);
         Ok(())
+    }
+
+    fn update_voters(&mut self, store: &Store) {
+        let key_set = &store.machine.state.catalog().key_set().body;
+        if *key_set != self.key_set {
+            apply_key_set(&mut self.raw_node, key_set);
+            self.key_set = key_set.clone();
+        }
     }
 
     fn send_messages(
@@ -625,8 +658,11 @@ impl Replica {
         let checkpoint = log.get_checkpoint();
         let (size, root, signatures) =
             (checkpoint.body.size, checkpoint.body.root, checkpoint.signatures.clone());
-        self.settings
-            .broadcast_message(environment, &PeerMessage::Checkpoint { size, root, signatures });
+        self.settings.broadcast_message(
+            &self.key_set,
+            environment,
+            &PeerMessage::Checkpoint { size, root, signatures },
+        );
         self.publish_checkpoint(log, store, environment);
     }
 

@@ -40,13 +40,19 @@ impl Node {
                 }
                 let logged_epoch = incarnation.store.machine.state.catalog().key_set().body.epoch;
                 let term = incarnation.get_log().hard_state.term;
+                let archive = &incarnation.store.machine.archive;
+                let lost_blocks = incarnation.block_transfer.list_lost_blocks(archive);
+                let missing_blocks = archive.get_missing_blocks();
                 Ok(CopyResponse::Report(Box::new(NodeReport {
                     node_index: self.settings.node_index,
                     is_recovering: matches!(incarnation.phase, Phase::Recovering(_)),
                     epoch_number: logged_epoch.number.max(get_epoch_number(term)),
                     key_set: is_steward.then(|| self.key_set.clone()),
-                    lost_blocks: (incarnation.block_transfer)
-                        .list_lost_blocks(&incarnation.store.machine.archive),
+                    is_fetching_blocks: !missing_blocks
+                        .intersect(&lost_blocks)
+                        .iter()
+                        .eq(missing_blocks.iter()),
+                    lost_blocks,
                 })))
             }
             CopyRequest::WriteBlocks(first, bytes) => {

@@ -46,8 +46,12 @@ impl UnsignedSeals {
     pub fn add_signature(&mut self, peer: usize, size: u64, signature: Signature) {
         let Some(position) = self.find_position(size) else { return };
         let checkpoint = &mut self.seals[position].sealed.checkpoint.signed;
-        let key = checkpoint.key_set.body.keys[peer].public_key;
-        let key_index = peer as u8;
+        let key_set = &checkpoint.key_set.body;
+        let key = key_set.get_node(peer).map(|node| node.key.public_key);
+        let Some((key, key_index)) = key.and_then(|key| Some((key, key_set.find_key(&key)?)))
+        else {
+            return;
+        };
         if key.verify_bytes(checkpoint.body.to_text().as_bytes(), &signature).is_err() {
             tracing::error!("node {peer} signed a different checkpoint of size {size}");
         } else if checkpoint.signatures.iter().all(|known| known.key_index != key_index) {
@@ -56,12 +60,15 @@ impl UnsignedSeals {
         }
     }
 
-    /// Removes and returns the latest seal with `min_signature_count` signatures.
+    /// Removes and returns the latest seal with the signatures of a majority, and at least
+    /// `min_signature_count` of them or those of all voters.
     pub fn take_signed(&mut self, min_signature_count: usize) -> Option<SealedLog> {
-        let position = self
-            .seals
-            .iter()
-            .rposition(|log| log.get_checkpoint().signatures.len() >= min_signature_count)?;
+        let position =
+            self.seals.iter().map(SealedLog::get_checkpoint).rposition(|checkpoint| {
+                let key_set = &checkpoint.key_set.body;
+                checkpoint.signatures.len()
+                    >= min_signature_count.clamp(key_set.quorum_size(), key_set.keys.len())
+            })?;
         self.seals.drain(..=position).next_back()
     }
 

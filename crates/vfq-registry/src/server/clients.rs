@@ -221,7 +221,9 @@ pub(super) fn check_leadership(driver: &DriverHandle) -> Result<(), RequestError
         return Ok(());
     }
     Err(RequestError::NotLeader {
-        leader: status.leader_index.map(|index| driver.get_node_key(index)),
+        leader: status
+            .leader_index
+            .and_then(|index| Some(driver.key_set.borrow().body.get_node(index)?.key.public_key)),
     })
 }
 

@@ -15,6 +15,7 @@ use vfq_core::sync::Nonce;
 use vfq_protocol::RequestError;
 use vfq_protocol::rounds::RoundProposal;
 
+use super::peers::PeerQueues;
 use crate::NodeStatus;
 use crate::log_copy::{CopyRequest, CopyResponse};
 use crate::node::message::PeerMessage;
@@ -70,15 +71,10 @@ impl DriverHandle {
     pub fn get_latest_log(&self) -> Option<Arc<SealedLog>> {
         self.latest_log.borrow().clone()
     }
-
-    pub fn get_node_key(&self, node_index: usize) -> PublicKey {
-        self.key_set.borrow().body.keys[node_index].public_key
-    }
 }
 
 struct ServerEnvironment {
-    /// By node index.
-    peer_queues: Vec<mpsc::Sender<PeerMessage>>,
+    peer_queues: PeerQueues,
     #[cfg(feature = "simulation")]
     fault_hook: Option<Arc<dyn crate::FaultHook>>,
     coordinator_keys: watch::Sender<Vec<PublicKey>>,
@@ -96,7 +92,7 @@ struct ServerEnvironment {
 pub(super) fn start_driver(
     settings: NodeSettings,
     directory_lock: File,
-    peer_queues: Vec<mpsc::Sender<PeerMessage>>,
+    peer_queues: PeerQueues,
     #[cfg(feature = "simulation")] fault_hook: Option<Arc<dyn crate::FaultHook>>,
 ) -> io::Result<DriverHandle> {
     let (input_sender, inputs) = mpsc::channel(MAX_QUEUED_INPUTS);
@@ -204,7 +200,9 @@ impl ServerEnvironment {
 
 impl Environment for ServerEnvironment {
     fn send_message(&mut self, peer: usize, message: PeerMessage) {
-        let _ = self.peer_queues[peer].try_send(message);
+        if let Some(queue) = self.peer_queues.lock().get(&peer) {
+            let _ = queue.try_send(message);
+        }
     }
 
     fn publish_log(&mut self, log: Option<Arc<SealedLog>>) {

@@ -14,7 +14,7 @@ mod state_size;
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use self::authentication::Authenticator;
@@ -62,23 +62,18 @@ impl Registry {
         )?;
         let listeners = options.listeners.map_or_else(|| bind_listeners(&config), Ok)?;
         let key = settings.secret_key.clone();
-        let (senders, queues): (Vec<_>, Vec<_>) =
-            config.peer_addresses.iter().map(|_| mpsc::channel(peers::MAX_QUEUED_MESSAGES)).unzip();
+        let peer_queues = peers::PeerQueues::default();
         let driver = driver::start_driver(
             settings,
             directory_lock,
-            senders,
+            peer_queues.clone(),
             #[cfg(feature = "simulation")]
             options.fault_hook,
         )?;
 
         let (mut tasks, peer_runtime) = (JoinSet::new(), peers::start_runtime(&driver)?);
-        for (peer, (address, queue)) in config.peer_addresses.into_iter().zip(queues).enumerate() {
-            if peer != config.node_index {
-                let dialer = peers::run_dialer(driver.clone(), key.clone(), peer, address, queue);
-                tasks.spawn_on(dialer, &peer_runtime);
-            }
-        }
+        let dialers = peers::run_dialers(driver.clone(), key.clone(), config.clone(), peer_queues);
+        tasks.spawn_on(dialers, &peer_runtime);
         {
             let _context = peer_runtime.enter();
             tasks.spawn(peers::accept_peers(driver.clone(), &key, listeners.peer)?);

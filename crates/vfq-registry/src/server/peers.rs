@@ -3,11 +3,14 @@
 //! A node sends messages only on connections that it dials. The acceptor returns an empty frame at
 //! intervals while data arrives, so the dialer notices a partition without waiting for TCP.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -18,10 +21,11 @@ use vfq_net::frame::{FrameError, FrameReader, FrameWriter};
 use vfq_net::{Connection, Endpoint, Listener, Refusal, connect_with_timeout};
 
 use super::driver::{DriverHandle, Input};
+use crate::RegistryConfig;
 use crate::node::message::PeerMessage;
 
 /// Further messages to a peer are dropped.
-pub(super) const MAX_QUEUED_MESSAGES: usize = 1024;
+const MAX_QUEUED_MESSAGES: usize = 1024;
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 
 /// The limit for a [`PeerHandshake`].
@@ -40,6 +44,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(100);
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
+/// The messages to each peer, by node index.
+pub(super) type PeerQueues = Arc<Mutex<BTreeMap<usize, mpsc::Sender<PeerMessage>>>>;
+
 /// The first frame of a connection. A new version of the protocol adds a variant.
 #[derive(Serialize, Deserialize)]
 enum PeerHandshake {
@@ -57,22 +64,58 @@ pub(super) fn start_runtime(driver: &DriverHandle) -> io::Result<tokio::runtime:
     Ok(handle)
 }
 
-/// Keeps a connection to node `peer` open, and sends it the messages in `queue`.
-pub(super) async fn run_dialer(
-    driver: DriverHandle,
+/// Runs a dialer for each other node that the key set has or gains.
+pub(super) async fn run_dialers(
+    mut driver: DriverHandle,
+    key: SecretKey,
+    config: RegistryConfig,
+    queues: PeerQueues,
+) {
+    let mut dialers = JoinSet::new();
+    loop {
+        let nodes = driver.key_set.borrow_and_update().body.list_nodes();
+        for peer in nodes.iter().map(|node| usize::from(node.index)) {
+            if peer != config.node_index
+                && let Entry::Vacant(entry) = queues.lock().entry(peer)
+            {
+                let (sender, queue) = mpsc::channel(MAX_QUEUED_MESSAGES);
+                entry.insert(sender);
+                let address = config.peer_addresses.get(peer).cloned();
+                dialers.spawn(run_dialer(driver.clone(), key.clone(), peer, address, queue));
+            }
+        }
+        if driver.key_set.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Keeps a connection to node `peer` open while the key set has it, and sends it the messages in
+/// `queue`.
+async fn run_dialer(
+    mut driver: DriverHandle,
     key: SecretKey,
     peer: usize,
-    address: String,
+    configured_address: Option<String>,
     mut queue: mpsc::Receiver<PeerMessage>,
 ) {
+    let find_endpoint = |key_set: &Signed<RegistryKeySet>| {
+        let node = key_set.body.get_node(peer)?;
+        let address = node.addresses.map(|[_, address]| address).or(configured_address.clone())?;
+        Some(Endpoint { address, public_key: node.key.public_key })
+    };
     loop {
-        let endpoint = Endpoint { address: address.clone(), public_key: driver.get_node_key(peer) };
+        let key_set = driver.key_set.wait_for(|key_set| find_endpoint(key_set).is_some());
+        let Some(endpoint) = key_set.await.ok().and_then(|set| find_endpoint(&set)) else { return };
+        let address = &endpoint.address;
         let attempt = connect_with_timeout(&endpoint, &key, PEER_TIMEOUT).await;
         // The node resends whatever is still needed.
         while queue.try_recv().is_ok() {}
         match attempt {
             Ok(connection) => {
-                let Err(error) = send_messages(&driver, connection, peer, &mut queue).await;
+                let is_current = |key_set: &_| find_endpoint(key_set).as_ref() == Some(&endpoint);
+                let Err(error) =
+                    send_messages(&mut driver, connection, is_current, &mut queue).await;
                 tracing::info!(peer, address, %error, "lost the connection to a registry node");
             }
             Err(error) => {
@@ -92,7 +135,7 @@ pub(super) fn accept_peers(
     let key_set = driver.key_set.clone();
     let unknown_connections = Arc::new(Semaphore::new(MAX_UNKNOWN_CONNECTIONS));
     let mut listener = Listener::new(socket, key, move |peer_key| {
-        let is_unknown = key_set.borrow().body.find_key(peer_key).is_none();
+        let is_unknown = key_set.borrow().body.find_node(peer_key).is_none();
         let permit = is_unknown.then(|| unknown_connections.clone().try_acquire_owned());
         permit.transpose().map_err(|_| Refusal::TooManyConnections)
     })?;
@@ -107,19 +150,24 @@ pub(super) fn accept_peers(
 }
 
 async fn send_messages(
-    driver: &DriverHandle,
+    driver: &mut DriverHandle,
     connection: Connection,
-    peer: usize,
+    is_current: impl Fn(&Signed<RegistryKeySet>) -> bool,
     queue: &mut mpsc::Receiver<PeerMessage>,
 ) -> Result<Infallible, FrameError> {
-    let peer_key = connection.peer_key();
     let (mut reader, mut writer) = connection.into_split();
     writer.queue_message(&PeerHandshake::Peer(driver.key_set.borrow().clone()));
     let mut keepalive_timer = std::pin::pin!(sleep(PEER_TIMEOUT));
-    while driver.get_node_key(peer) == peer_key {
+    driver.key_set.mark_changed();
+    loop {
         tokio::select! {
             biased;
             result = writer.flush(), if writer.needs_flush() => result?,
+            result = driver.key_set.changed() => {
+                if result.is_err() || !is_current(&driver.key_set.borrow()) {
+                    break;
+                }
+            }
             keepalive = reader.read_frame(0) => {
                 keepalive?;
                 keepalive_timer.as_mut().reset(Instant::now() + PEER_TIMEOUT);
@@ -130,7 +178,10 @@ async fn send_messages(
             () = &mut keepalive_timer => return Err(FrameError::Unresponsive),
         }
     }
-    Err(FrameError::ProtocolViolation("the peer's key has been replaced"))
+    // The peer then stops.
+    writer.queue_message(&PeerMessage::KeySet(driver.key_set.borrow().clone()));
+    let _ = timeout(PEER_TIMEOUT, writer.flush()).await;
+    Err(FrameError::ProtocolViolation("the peer has been removed, moved or replaced"))
 }
 
 async fn serve_peer(
@@ -156,7 +207,7 @@ async fn read_authorized_hello(
 ) -> Result<(), FrameError> {
     let PeerHandshake::Peer(key_set) = reader.read_message(MAX_HELLO_BYTES).await?;
     driver.send_input(Input::Message(peer_key, PeerMessage::KeySet(key_set))).await;
-    let has_key = |key_set: &Signed<RegistryKeySet>| key_set.body.find_key(&peer_key).is_some();
+    let has_key = |key_set: &Signed<RegistryKeySet>| key_set.body.find_node(&peer_key).is_some();
     driver.key_set.wait_for(has_key).await.map_err(|_| FrameError::Closed)?;
     Ok(())
 }

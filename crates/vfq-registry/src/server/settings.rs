@@ -37,16 +37,20 @@ pub(super) fn load_settings(
     check_key_set(&key_set, &genesis.body)?;
 
     let (node_index, public_key) = (config.node_index, secret_key.public_key());
-    if key_set.body.find_key(&public_key).map(usize::from) != Some(node_index) {
+    if key_set.body.find_node(&public_key).map(|node| node.index.into()) != Some(node_index) {
         return Err(RegistryError::WrongKey { node_index, public_key });
     }
-    let (node_count, quorum_size) = (key_set.body.keys.len(), key_set.body.quorum_size());
+    let unlogged_nodes =
+        key_set.body.list_nodes().into_iter().filter(|node| node.addresses.is_none());
+    let node_count = unlogged_nodes.map(|node| usize::from(node.index) + 1).max().unwrap_or(0);
     let address_count = config.peer_addresses.len();
-    if address_count != node_count {
+    if address_count < node_count {
         return Err(RegistryError::WrongPeerCount { address_count, node_count });
     }
-    let count = config.min_signature_count.unwrap_or(quorum_size);
-    if !(quorum_size..=node_count).contains(&count) {
+    let (node_count, quorum_size) = (key_set.body.keys.len(), key_set.body.quorum_size());
+    if let Some(count) = config.min_signature_count
+        && !(quorum_size..=node_count).contains(&count)
+    {
         return Err(RegistryError::InvalidSignatureCount { count, quorum_size, node_count });
     }
 
@@ -67,7 +71,7 @@ pub(super) fn load_settings(
         secret_key,
         genesis: Arc::new(genesis),
         key_set,
-        min_signature_count: count,
+        min_signature_count: config.min_signature_count.unwrap_or(0),
         compaction_size_bytes: COMPACTION_SIZE_BYTES,
         data_directory,
         mark_directory: Directory::new(mark_directory),

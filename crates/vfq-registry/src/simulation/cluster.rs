@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vfq_core::entry::Genesis;
+use tokio::sync::oneshot;
+use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::encoding::encode;
+use vfq_core::entry::{Genesis, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::sync::Nonce;
@@ -19,6 +22,7 @@ use super::workload::Workload;
 use crate::NodeRole;
 use crate::log_copy::CopyRequest;
 use crate::node::message::PeerMessage;
+use crate::node::sequencer::AuthenticatedWrite;
 use crate::node::{Node, NodeSettings, STALL_TIMEOUT_MS, TICK_INTERVAL};
 use crate::storage::directory::Directory;
 use crate::storage::fault::FaultyDisk;
@@ -54,6 +58,10 @@ pub(super) struct Cluster {
     /// For the nodes that start from now on. `None` selects a small size at random.
     pub compaction_size_bytes: Option<usize>,
     pub event_counts: BTreeMap<&'static str, u64>,
+    /// The key set of the latest change of members.
+    pub changed_key_set: Option<Signed<RegistryKeySet>>,
+    /// The lower number of voters, before and after that change.
+    pub min_voter_count: usize,
     latest_receipt_index: u64,
 }
 
@@ -91,6 +99,8 @@ impl Cluster {
             ),
             compaction_size_bytes: None,
             event_counts: BTreeMap::new(),
+            changed_key_set: None,
+            min_voter_count: node_count,
             latest_receipt_index: 0,
         };
         for index in 0..node_count {
@@ -123,7 +133,7 @@ impl Cluster {
             secret_key: host.key.clone(),
             genesis: self.genesis.clone(),
             key_set: host.key_set.clone(),
-            min_signature_count: host.key_set.body.quorum_size(),
+            min_signature_count: 0,
             compaction_size_bytes: (self.compaction_size_bytes)
                 .unwrap_or_else(|| 1 << self.rng.random_range(12..17)),
             data_directory: add_faults(&host.disk),
@@ -178,8 +188,9 @@ impl Cluster {
     pub fn wait_for_service(&mut self) -> Result<(), Violation> {
         let size = self.checker.get_latest_size();
         self.wait_until("service", |cluster| {
-            let is_serving =
-                |host: &Host| host.node.is_none() || host.get_checkpoint_size() > Some(size);
+            let is_serving = |host: &Host| {
+                host.node.is_none() || host.is_removed || host.get_checkpoint_size() > Some(size)
+            };
             cluster.latest_receipt_index > size && cluster.hosts.iter().all(is_serving)
         })
     }
@@ -188,10 +199,27 @@ impl Cluster {
     pub fn check_after_faults(&mut self) -> Result<(), Violation> {
         self.end_faults();
         self.wait_for_service()?;
-        self.wait_until("repair", |cluster| cluster.hosts.iter().all(Host::is_intact))?;
-        let logs: Vec<_> =
-            self.hosts.iter().filter_map(|host| host.latest_log.as_deref()).collect();
+        self.wait_until("repair", |cluster| {
+            cluster.hosts.iter().all(|host| host.is_removed || host.is_intact())
+        })?;
+        let logs: Vec<_> = self
+            .hosts
+            .iter()
+            .filter_map(|host| host.latest_log.as_deref().filter(|_| !host.is_removed))
+            .collect();
         self.checker.check_final_logs(&self.genesis, &logs)
+    }
+
+    /// Returns the latest key set that the steward has signed.
+    pub fn get_steward_key_set(&self) -> Signed<RegistryKeySet> {
+        let key_sets = self.hosts.iter().map(|host| &host.key_set).chain(&self.changed_key_set);
+        key_sets.max_by_key(|key_set| key_set.body.sequence).unwrap().clone()
+    }
+
+    pub fn is_key_set_logged(&self) -> bool {
+        let key_set = self.get_steward_key_set();
+        let mut logs = self.hosts.iter().flat_map(|host| &host.latest_log);
+        logs.any(|log| log.get_checkpoint().key_set == key_set)
     }
 
     pub fn count_event(&mut self, event: &'static str) {
@@ -305,6 +333,13 @@ impl Cluster {
     }
 
     fn run_workload(&mut self) -> Result<(), Violation> {
+        if self.changed_key_set.is_some() && !self.is_key_set_logged() {
+            let encoded_write = encode(&Write::InstallKeySet(self.get_steward_key_set())).into();
+            let write = AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 };
+            if let Some(leader) = self.find_leader() {
+                self.step_node(leader, |node, _| node.submit_write(write))?;
+            }
+        }
         let Some(workload) = &mut self.workload else { return Ok(()) };
         let receipts = workload.collect_receipts(self.network.now_ms)?;
         for write in workload.start_attempts(self.network.now_ms) {

@@ -42,7 +42,7 @@ impl Cluster {
             6 => {
                 let link_bits = self.rng.random::<u32>() & self.rng.random::<u32>();
                 self.partition_network(|sender, recipient| {
-                    link_bits >> (sender * node_count + recipient) & 1 == 1
+                    link_bits.rotate_right((sender * node_count + recipient) as u32) & 1 == 1
                 });
             }
             7 => self.network.fault_probability = self.rng.random_range(0.0..0.3),
@@ -175,8 +175,9 @@ impl Cluster {
         copy: Option<SignedSnapshot>,
     ) -> Result<bool, Violation> {
         let key = derive_key("steward", 0);
-        let (mut key_set, mut epoch_number) = (self.hosts[0].key_set.body.clone(), 1);
+        let (mut key_set, mut epoch_number) = (self.get_steward_key_set().body, 1);
         let mut indexes = indexes.to_vec();
+        indexes.retain(|index| key_set.list_voters().contains(index));
         for index in std::mem::take(&mut indexes) {
             if let Some(CopyResponse::Report(report)) =
                 self.send_copy_request(index, &key, CopyRequest::PROBE)?
@@ -204,8 +205,6 @@ impl Cluster {
         }
         let history = History::select_node_log(logs, checkpoint.as_ref());
         let history = history.or(copy.map(History::from_copy)).unwrap();
-        let known_sets = self.hosts.iter().map(|host| &host.key_set.body);
-        key_set = known_sets.max_by_key(|known| known.sequence).unwrap().clone();
         (key_set.sequence, key_set.first_index) =
             (key_set.sequence + 1, history.get_state().tree_size());
         key_set.epoch = Epoch { number: epoch_number, is_closed: false, has_own_origin: true };
@@ -248,19 +247,8 @@ impl Cluster {
 
     /// The steward signs the next key set once the log has the previous one.
     fn replace_node(&mut self, index: usize) {
-        let current = self
-            .hosts
-            .iter()
-            .map(|host| &host.key_set)
-            .max_by_key(|key_set| key_set.body.sequence)
-            .unwrap()
-            .clone();
-        let is_logged = self
-            .hosts
-            .iter()
-            .flat_map(|host| &host.latest_log)
-            .any(|log| log.get_checkpoint().key_set == current);
-        if !is_logged || !self.try_degrade_host(index) {
+        let current = self.get_steward_key_set();
+        if !self.is_key_set_logged() || !self.try_degrade_host(index) {
             return;
         }
         let key = SecretKey::from_seed(self.rng.random());
@@ -305,7 +293,8 @@ impl Cluster {
             host.is_degraded = !host.is_intact();
         }
         let degraded_count = self.hosts.iter().filter(|host| host.is_degraded).count();
-        let is_below_limit = degraded_count < (self.hosts.len() - 1) / 2;
+        let is_below_limit =
+            degraded_count < (self.min_voter_count - 1) / 2 && !self.hosts[index].is_removed;
         self.hosts[index].is_degraded |= is_below_limit;
         self.hosts[index].is_degraded
     }

@@ -247,8 +247,9 @@ fn start_recovery_from(
             .find(|message| matches!(message, PeerMessage::RecoveryReport { .. }));
         deliver_message(cluster, (peer, link.1), report.unwrap());
     }
-    let phase = ReportedPhase::Active { has_applied_nonce: true };
+    let phase = ReportedPhase::Active { has_applied_nonce: true, has_latest_voters: true };
     let report = RecoveryReport {
+        key_set_sequence: 0,
         incarnation: request.nonce,
         term: last_id.term,
         last_id,

@@ -34,6 +34,7 @@ pub(super) struct Host {
     pub latest_log: Option<Arc<SealedLog>>,
     /// The host has lost data, and has not been seen intact since.
     pub is_degraded: bool,
+    pub is_removed: bool,
     /// The ticks since the node started or published a checkpoint.
     pub stalled_tick_count: u64,
 }
@@ -69,6 +70,7 @@ impl Host {
             node: None,
             latest_log: None,
             is_degraded: false,
+            is_removed: false,
             stalled_tick_count: 0,
         }
     }

@@ -11,6 +11,7 @@ mod forgery_scenarios;
 mod history_scenarios;
 mod host;
 mod leader_scenarios;
+mod membership_scenarios;
 mod network;
 mod rounds;
 mod scenarios;

@@ -127,26 +127,22 @@ impl RaftLog {
     }
 }
 
-/// Presents a [`RaftLog`] to the Raft library. The voters are the ids `1..=node_count` for ever:
-/// a replaced node keeps its id.
+/// Presents a [`RaftLog`] to the Raft library.
 pub(crate) struct RaftStorage {
     pub log: RaftLog,
-    pub node_count: usize,
+    /// The voters and the learners of the applied state.
+    pub conf_state: eraftpb::ConfState,
 }
 
-impl RaftStorage {
-    /// Converts `snapshot` to the library's type.
-    pub fn convert_snapshot(&self, snapshot: Snapshot) -> eraftpb::Snapshot {
-        let mut converted = eraftpb::Snapshot { data: snapshot.data, ..Default::default() };
+impl Snapshot {
+    /// Converts the snapshot, whose state has the nodes `conf_state`, to the library's type.
+    pub fn into_library(self, conf_state: eraftpb::ConfState) -> eraftpb::Snapshot {
+        let mut converted = eraftpb::Snapshot { data: self.data, ..Default::default() };
         let metadata = converted.mut_metadata();
-        metadata.index = snapshot.last_id.index;
-        metadata.term = snapshot.last_id.term;
-        metadata.set_conf_state(self.build_conf_state());
+        metadata.index = self.last_id.index;
+        metadata.term = self.last_id.term;
+        metadata.set_conf_state(conf_state);
         converted
-    }
-
-    fn build_conf_state(&self) -> eraftpb::ConfState {
-        eraftpb::ConfState::from((1..=self.node_count as u64, []))
     }
 }
 
@@ -155,7 +151,7 @@ impl raft::Storage for RaftStorage {
         let HardState { term, vote, commit_index } = self.log.hard_state;
         let hard_state =
             eraftpb::HardState { term, vote, commit: commit_index, ..Default::default() };
-        Ok(RaftState::new(hard_state, self.build_conf_state()))
+        Ok(RaftState::new(hard_state, self.conf_state.clone()))
     }
 
     fn entries(
@@ -195,7 +191,8 @@ impl raft::Storage for RaftStorage {
     /// Returns a placeholder. The replica substitutes a snapshot of its state machine, which is
     /// at least as recent, when it sends the message.
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
-        Ok(self.convert_snapshot(Snapshot { last_id: self.log.base_id, data: Bytes::new() }))
+        let placeholder = Snapshot { last_id: self.log.base_id, data: Bytes::new() };
+        Ok(placeholder.into_library(self.conf_state.clone()))
     }
 }
 

@@ -177,7 +177,7 @@ impl TestNode {
             let client =
                 RegistryClient::new(&[self.get_endpoint()], &derive_key("coordinator", index));
             let (_, empty_copy) = tokio::sync::watch::channel(None);
-            async move { report_to_nodes(client.links(), None, empty_copy).await }
+            async move { report_to_nodes(&client.links(), None, empty_copy).await }
         }));
     }
 

@@ -115,7 +115,7 @@ async fn every_node_resumes_a_feed_without_a_snapshot() {
         panic!("the feed starts with a snapshot");
     };
     cluster.publish_roots(OWNER_COUNT).await;
-    for link in client.links() {
+    for link in client.links().iter() {
         link.wait_until_connected().await;
         let response = link.call(Request::FollowFrom(frontier.size())).await;
         let Ok(Response::Entries { leaves, checkpoint }) = response else { panic!("{response:?}") };

@@ -1,4 +1,4 @@
-use vfq_core::checkpoint::{Epoch, RegistryKeySet};
+use vfq_core::checkpoint::{Epoch, RegistryKeySet, RegistryNode, VerifierKey};
 use vfq_core::entry::Role;
 
 use super::*;
@@ -168,6 +168,53 @@ fn installs_only_valid_next_key_set() {
     registry.submit_with_retry(sign_key_set(&registry, |_| ()));
     assert_eq!(find_principal(&registry, "new", 0), Some(Principal::RegistryNode(1)));
     assert_eq!(find_principal(&registry, "registry", 1), None);
+}
+
+#[test]
+fn voters_change_one_at_a_time_and_only_from_or_to_a_learner() {
+    let mut registry = TestRegistry::new(1);
+    let sign_key_set = |registry: &TestRegistry, edit: fn(&mut Vec<RegistryNode>)| {
+        let mut key_set = registry.state().catalog().key_set().body.clone();
+        let mut nodes = key_set.list_nodes();
+        edit(&mut nodes);
+        key_set.set_nodes(nodes);
+        key_set.sequence += 1;
+        Write::InstallKeySet(registry.sign_as_steward(key_set))
+    };
+    fn build_node(index: u8, role: &str, is_voter: bool) -> RegistryNode {
+        let key = VerifierKey { name: "new".into(), public_key: derive_key(role, 0).public_key() };
+        RegistryNode { index, key, is_voter, addresses: None }
+    }
+    let invalid_edits: [fn(&mut Vec<RegistryNode>); 7] = [
+        |nodes| nodes.push(build_node(5, "new", true)),
+        |nodes| nodes.push(build_node(4, "new", false)),
+        |nodes| nodes.push(build_node(5, "registry", false)),
+        |nodes| nodes.truncate(4),
+        |nodes| nodes[..2].iter_mut().for_each(|node| node.is_voter = false),
+        |nodes| (nodes[0].is_voter, nodes[1]) = (false, build_node(1, "new", true)),
+        |nodes| nodes[0].addresses = Some(Default::default()),
+    ];
+    for edit in invalid_edits {
+        assert_rejected!(registry, sign_key_set(&registry, edit), Rejection::Malformed(_));
+    }
+    assert_rejected!(
+        registry,
+        sign_key_set(&registry, |nodes| nodes.push(build_node(5, "owner", false))),
+        Rejection::KeyInUse(_)
+    );
+    let steps: [fn(&mut Vec<RegistryNode>); 4] = [
+        |nodes| nodes.push(build_node(5, "new", false)),
+        |nodes| nodes[0].is_voter = false,
+        |nodes| drop(nodes.remove(0)),
+        |nodes| nodes[4].is_voter = true,
+    ];
+    for edit in steps {
+        registry.apply_write(&sign_key_set(&registry, edit)).unwrap();
+    }
+    assert_eq!(find_principal(&registry, "new", 0), Some(Principal::RegistryNode(5)));
+    assert_eq!(find_principal(&registry, "registry", 0), None);
+    let removed = (derive_key("registry", 0).public_key(), Principal::RegistryNode(0));
+    assert_eq!(Vec::from_iter(registry.state().get_replaced_keys().iter().copied()), [removed]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Enrolls a standalone owner in a running cluster.
 
 use anyhow::{Context, ensure};
-use vfq_admin::{Party, PartyRole, Steward};
+use vfq_admin::{Party, PartyRole};
 use vfq_core::ids::OwnerId;
 use vfq_files::{read_secret_key, write_toml};
 use vfq_owner::OwnerConfig;
@@ -35,8 +35,7 @@ impl ClusterDirectory {
         region: &str,
     ) -> anyhow::Result<OwnerId> {
         self.check_new_name(name)?;
-        let mut steward = Steward::open(&self.get_config_file("steward"))?;
-        steward.connect().await?;
+        let steward = self.connect_steward().await?;
         // An interrupted call may already have stored the key and enrolled it.
         let key_file = get_relative_key_file(name);
         let public_key = match read_secret_key(&self.path.join(&key_file)) {

@@ -95,12 +95,13 @@ impl ClusterDirectory {
         let network = directory.create_network(roles, &certifier_addresses)?;
         for (index, log_address) in log_addresses.iter().enumerate() {
             let config = RegistryConfig { is_log_public, ..network.build_registry_config(index) };
-            directory.add_registry_node(
+            let process = directory.write_registry_config(
                 &network,
                 config,
                 select_host(registry_hosts, index),
                 log_address,
             )?;
+            directory.manifest.processes.push(process);
         }
         directory.add_coordinators(&network, coordinator_hosts)?;
         directory.add_certifiers(&network, certifier_addresses, certifier_hosts)?;
@@ -123,14 +124,14 @@ impl ClusterDirectory {
         Ok(key)
     }
 
-    fn add_registry_node(
-        &mut self,
+    pub(super) fn write_registry_config(
+        &self,
         network: &Network,
         config: RegistryConfig,
         host: Option<&str>,
         log_address: &str,
-    ) -> anyhow::Result<()> {
-        let key = &network.genesis.body.key_set.body.keys[config.node_index];
+    ) -> anyhow::Result<ProcessSpec> {
+        let key = network.key_set().body.get_node(config.node_index).context("unknown node")?.key;
         let config = RegistryConfig {
             secret_key_file: get_relative_key_file(&key.name),
             data_directory: get_relative_data_directory(&key.name),
@@ -141,8 +142,8 @@ impl ClusterDirectory {
         };
         write_toml(&self.get_config_file(&key.name), &config)?;
         let (log_url, verifier_key) = (format!("http://{log_address}"), key.to_string());
-        self.add_process(key.name.clone(), host, ProcessKind::Registry { log_url, verifier_key });
-        Ok(())
+        let kind = ProcessKind::Registry { log_url, verifier_key };
+        Ok(ProcessSpec { name: key.name, host: host.map(str::to_owned), kind })
     }
 
     fn add_coordinators(&mut self, network: &Network, hosts: &[String]) -> anyhow::Result<()> {

@@ -115,6 +115,9 @@ impl ClusterDirectory {
         let is_ready = match &process.kind {
             ProcessKind::Registry { log_url, .. } => {
                 fetch_node_status(log_url).is_some_and(|node| node.checkpoint_size.is_some())
+                    || Network::read(&self.path.join(NETWORK_FILE)).is_ok_and(|network| {
+                        network.membership.iter().any(|it| it.is_revoked && it.party.name == process.name)
+                    })
             }
             ProcessKind::Coordinator { address } | ProcessKind::Certifier { address } => {
                 TcpStream::connect(address).is_ok()

@@ -11,6 +11,7 @@ mod in_process;
 mod lifecycle;
 mod ports;
 mod process;
+mod registry_nodes;
 mod rows;
 mod settings;
 mod status;

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 use vfq_admin::{
-    Change, Enrollment, Membership, NETWORK_FILE, Party, PartyDirectory, PartyRole, Problems,
-    Roster, RosterRow, Steward,
+    Change, Enrollment, Membership, NETWORK_FILE, Network, Party, PartyDirectory, PartyRole,
+    Problems, Roster, RosterRow, Steward,
 };
 use vfq_core::entry::Genesis;
 use vfq_core::format_version::FormatVersion;
@@ -42,7 +42,15 @@ pub enum StewardCommand {
         #[arg(long)]
         offline: bool,
     },
-    /// Remove analysts, owners, coordinators or certifiers, and close their connections
+    /// Let an enrolled registry node vote, once it is running and up to date
+    Promote {
+        /// The steward's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The node, as `vfq steward list` names it
+        name: String,
+    },
+    /// Remove parties of any role, and close their connections
     Revoke {
         #[command(flatten)]
         change: ChangeArguments,
@@ -168,6 +176,12 @@ impl StewardCommand {
                 }
                 Ok(())
             }
+            Self::Promote { config, name } => block_on(async {
+                let mut steward = Steward::open(&config)?;
+                steward.connect().await?;
+                let count = steward.promote_node(&name).await?;
+                Ok(writeln!(stdout(), "The node votes. The number of voters is {count}.")?)
+            }),
             Self::Revoke { change, names } => {
                 change.apply_plan(false, |membership| membership.plan_revocations(&names))
             }
@@ -203,7 +217,7 @@ impl StewardCommand {
             Self::List { config, format } => block_on(async {
                 let mut steward = Steward::open(&config)?;
                 steward.connect().await?;
-                print_membership(&steward.network().membership, format)?;
+                print_membership(steward.network(), format)?;
                 if format == Format::Table {
                     print_network(&steward.get_network_file(), steward.network().id())?;
                 }
@@ -220,7 +234,7 @@ impl CreateArguments {
         let configure = |genesis: &mut Genesis| genesis.limits = limits.unwrap_or_default();
         let network =
             PartyDirectory(&self.directory).create_network(&self.origin, &rows, configure)?;
-        print_membership(&network.membership, Format::Table)?;
+        print_membership(&network, Format::Table)?;
         Ok(print_network(&self.directory.join(NETWORK_FILE), network.id())?)
     }
 }
@@ -241,7 +255,20 @@ impl ChangeArguments {
             }
             let changes = plan(&steward.network().membership).map_err(Failure::usage)?;
             if !self.dry_run {
-                steward.apply_changes(&changes).await?;
+                let network = steward.apply_changes(&changes).await?;
+                for Change { enrollment: Enrollment { party, .. }, .. } in &changes {
+                    if network
+                        .key_set()
+                        .body
+                        .find_node(&party.public_key)
+                        .is_some_and(|node| !node.is_voter)
+                    {
+                        print_notice(&format!(
+                            "start {}, and then run `vfq steward promote`",
+                            party.name
+                        ));
+                    }
+                }
             }
             Ok(changes)
         })?;
@@ -307,8 +334,14 @@ fn print_network(network_file: &Path, id: NetworkId) -> io::Result<()> {
     writeln!(stdout(), "\nNetwork file  {}\nNetwork ID    {}", network_file.display(), id.0)
 }
 
-fn print_membership(membership: &Membership, format: Format) -> CommandResult {
-    let items: Vec<_> = membership.iter().map(describe_enrollment).collect();
+fn print_membership(network: &Network, format: Format) -> CommandResult {
+    let mut items: Vec<_> = network.membership.iter().map(describe_enrollment).collect();
+    for (item, enrollment) in items.iter_mut().zip(network.membership.iter()) {
+        let key_set = &network.key_set().body;
+        if key_set.find_node(&enrollment.party.public_key).is_some_and(|node| !node.is_voter) {
+            item["status"] = json!("learner");
+        }
+    }
     let column_names = match format {
         Format::Table => vec!["role", "id", "name", "status", "key", "details"],
         _ => [&Party::COLUMNS[..], &["id", "status"]].concat(),

@@ -193,7 +193,7 @@ fn coordinator_relays_no_receipt_of_a_fork_that_is_shorter_than_its_copy() {
         let key = read_secret_key(&config.secret_key_file).unwrap();
         let client = RegistryClient::new(&config.registry_nodes, &key);
         let (_, empty_copy) = tokio::sync::watch::channel(None);
-        runtime.spawn(async move { report_to_nodes(client.links(), None, empty_copy).await })
+        runtime.spawn(async move { report_to_nodes(&client.links(), None, empty_copy).await })
     });
     NODES.iter().for_each(|name| deployment.wait_until_ready(name));
     reporters.iter().for_each(|reporter| reporter.abort());

@@ -1,5 +1,6 @@
-//! The commands that replace registry nodes and recover from their loss.
+//! The commands that add, remove and replace registry nodes, and recover from their loss.
 
+use serde_json::json;
 use vfq_core::format_version::FormatVersion;
 use vfq_files::write_toml;
 use vfq_registry::{RegistryConfig, read_genesis_file};
@@ -80,4 +81,62 @@ fn rotates_no_node_key_while_the_other_nodes_are_no_majority() {
     deployment.ingest_text("clinic", "age\n2\n");
     deployment.join_and_start(&["r2"]);
     deployment.rotate_node_key("r0");
+}
+
+#[test]
+fn running_parties_follow_the_replacement_of_every_node() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.ingest_text("clinic", "age\n1\n");
+    deployment.query_rows("--save old.vfq", SQL);
+    for (source, target) in [("alice/trust.toml", "old.toml"), ("steward/network.vfq", "old-network.vfq")] {
+        std::fs::copy(deployment.get_path(source), deployment.get_path(target)).unwrap();
+    }
+    let run_steward = |deployment: &Deployment, verb: &str, names: &str| {
+        deployment.run_until_available(&format!("steward {verb} {STEWARD} {names}"))
+    };
+    run_steward(&deployment, "revoke", "r0 r1 r2").assert_failure(2, "needs a voter");
+    run_steward(&deployment, "promote", "c0").assert_failure(2, "no enrolled registry node");
+    for name in ["r3", "r4"] {
+        deployment.enroll_party("registry", name);
+        assert!(run_steward(&deployment, "list", "").stdout.contains("learner"));
+        deployment.join_and_start(&[name]);
+        run_steward(&deployment, "promote", name).assert_success();
+    }
+
+    // A network file from a backup lacks the new nodes, which the log supplies.
+    std::fs::copy(deployment.get_path("old-network.vfq"), deployment.get_path("steward/network.vfq")).unwrap();
+    deployment.kill_server("r2");
+    run_steward(&deployment, "revoke", "r2 r0 r1").assert_success();
+    deployment.ingest_text("clinic", "age\n2\n");
+    assert_eq!(deployment.query_rows("--save new.vfq", SQL), json!([[2]]));
+
+    // The coordinators' configurations list only removed nodes.
+    for name in ["r0", "r1", "c0", "c1", "r3"] {
+        deployment.kill_server(name);
+    }
+    ["c0", "c1", "r3"].iter().for_each(|name| deployment.start_server(name));
+    deployment.ingest_text("clinic", "age\n3\n");
+    deployment.recover_network();
+    assert_eq!(deployment.query_rows("", SQL), json!([[3]]));
+    for trust in ["old.toml", "alice/trust.toml"] {
+        for answer in ["old.vfq", "new.vfq"] {
+            deployment.run_command(&format!("verify --trust {trust} {answer}")).assert_success();
+        }
+    }
+    let urls = ["r3", "r4"].map(|name| deployment.get_log_url(name)).join(" ");
+    deployment.repeat_command(&format!("monitor --trust alice/trust.toml {urls}"));
+}
+
+#[test]
+fn single_node_hands_the_registry_over_to_an_added_one() {
+    let cluster = TestCluster::start("--owners 4 --registry-nodes 1");
+    let expected = cluster.query_rows(SQL);
+    let remove_node = |name| cluster.run_cluster_command(&format!("remove-registry-node {name}"));
+    remove_node("registry-0").assert_failure(2, "needs a voter");
+    remove_node("coordinator-0").assert_failure(2, "not a registry node");
+    cluster.run_cluster_command("add-registry-node").assert_success();
+    remove_node("registry-0").assert_success();
+    assert_eq!(cluster.query_rows(SQL), expected);
+    let nodes = cluster.get_status().processes.into_iter().filter(|it| it.role == "registry");
+    assert_eq!(Vec::from_iter(nodes.map(|it| (it.name, it.leader))), [("registry-1".into(), true)]);
 }

@@ -18,7 +18,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
-use vfq_core::entry::MAX_NONCE_ROOTS;
+use vfq_core::encoding::decode;
+use vfq_core::entry::{MAX_NONCE_ROOTS, Write};
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::round::{Lane, LaneId, ResultBlocks, RoundId};
@@ -67,6 +68,8 @@ pub(crate) struct AuthenticatedWrite {
 /// Exists for one term of leadership.
 #[derive(Default)]
 pub(super) struct Sequencer {
+    /// The sequence of the applied key set, which is the only one that a write may replace.
+    pub replaceable_sequence: Option<u32>,
     queued_writes: VecDeque<AuthenticatedWrite>,
     queued_size_bytes: usize,
     nonce_roots: BTreeMap<PublicKey, BTreeSet<Hash>>,
@@ -201,13 +204,20 @@ impl Sequencer {
             && let Some(write) = self.queued_writes.pop_front()
         {
             size_bytes += write.encoded_write.len();
+            if Some(state.catalog().key_set().body.sequence) != self.replaceable_sequence
+                && matches!(decode(&write.encoded_write), Ok(Write::InstallKeySet(_)))
+            {
+                let reason = "the previous key set is still being installed".to_owned();
+                let _ = write.reply.send(Err(RequestError::Unavailable(reason)));
+                continue;
+            }
+            apply_writes(std::slice::from_ref(&write.encoded_write), &mut state, &mut Vec::new());
             writes.push(write.encoded_write);
             replies.push(write.reply);
         }
         self.queued_size_bytes -= size_bytes;
         self.proposed_replies.insert(raft_index, replies);
         self.ticks_since_batch = Some(0);
-        apply_writes(&writes, &mut state, &mut Vec::new());
         let blocks = self.entries.take_entries(&mut state, self.now);
         for lane in blocks.iter().map(|entry| entry.body.lane) {
             let logged_count = state.get_admitted_owners(lane).map_or(0, |owners| owners.len());

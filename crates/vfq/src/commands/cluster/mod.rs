@@ -76,6 +76,18 @@ pub enum ClusterCommand {
         #[arg(long, default_value = OWNER_REGIONS[0])]
         region: String,
     },
+    /// Enroll and start one more registry node, and wait until it votes
+    AddRegistryNode {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+    },
+    /// Remove a node from the registry, and stop it
+    RemoveRegistryNode {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// A name that `status` lists
+        name: String,
+    },
     /// Write all rows of the owners that a saved answer includes, at the versions that it names
     Export {
         #[command(flatten)]
@@ -137,6 +149,18 @@ impl ClusterCommand {
             Self::AddOwner { directory, name, kind, region } => {
                 add_owner(directory.open()?, &name, &kind, &region)
             }
+            Self::AddRegistryNode { directory } => block_on(async {
+                let name = directory.open()?.add_registry_node(&current_exe()?).await?;
+                Ok(writeln!(io::stdout(), "{name} is up and votes")?)
+            }),
+            Self::RemoveRegistryNode { directory, name } => block_on(async {
+                let mut cluster = directory.open()?;
+                if !cluster.find_process(&name).map_err(Failure::usage)?.kind.is_registry() {
+                    return Err(Failure::usage(anyhow::anyhow!("{name} is not a registry node")));
+                }
+                cluster.remove_registry_node(&name).await?;
+                Ok(writeln!(io::stdout(), "{name} is removed and stopped")?)
+            }),
             Self::Export { directory, answer, output } => {
                 export_rows(&directory.open()?, &answer, &output)
             }
