@@ -144,13 +144,13 @@ fn stays_safe_and_live_while_members_change_under_random_faults() {
 #[test]
 fn replacement_of_the_leader_survives_the_loss_of_any_node_at_each_step() {
     // A step takes a seal interval and three messages, so these cases fail each of its phases.
-    let cases =
-        (0..4 * 4 * 12).into_par_iter().map(|case| (case, case / 48, case / 12 % 4));
+    let cases = (0..4 * 4 * 12).into_par_iter().map(|case| (case, case / 48, case / 12 % 4));
     cases.for_each(|(case, step_index, victim)| {
         let run_case = || {
             let mut cluster = Cluster::start(case as u64, 3)?;
             let old = cluster.find_leader().unwrap();
-            let steps = [Step::AddLearner, Step::Promote(3), Step::Demote(old), Step::RemoveLearner(old)];
+            let steps =
+                [Step::AddLearner, Step::Promote(3), Step::Demote(old), Step::RemoveLearner(old)];
             steps[..step_index].iter().try_for_each(|&step| cluster.run_step(step))?;
             cluster.start_step(steps[step_index]);
             cluster.run_for(case as u64 % 12 * 15)?;

@@ -116,7 +116,10 @@ impl ClusterDirectory {
             ProcessKind::Registry { log_url, .. } => {
                 fetch_node_status(log_url).is_some_and(|node| node.checkpoint_size.is_some())
                     || Network::read(&self.path.join(NETWORK_FILE)).is_ok_and(|network| {
-                        network.membership.iter().any(|it| it.is_revoked && it.party.name == process.name)
+                        network
+                            .membership
+                            .iter()
+                            .any(|it| it.is_revoked && it.party.name == process.name)
                     })
             }
             ProcessKind::Coordinator { address } | ProcessKind::Certifier { address } => {

@@ -88,7 +88,9 @@ fn running_parties_follow_the_replacement_of_every_node() {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
     deployment.ingest_text("clinic", "age\n1\n");
     deployment.query_rows("--save old.vfq", SQL);
-    for (source, target) in [("alice/trust.toml", "old.toml"), ("steward/network.vfq", "old-network.vfq")] {
+    for (source, target) in
+        [("alice/trust.toml", "old.toml"), ("steward/network.vfq", "old-network.vfq")]
+    {
         std::fs::copy(deployment.get_path(source), deployment.get_path(target)).unwrap();
     }
     let run_steward = |deployment: &Deployment, verb: &str, names: &str| {
@@ -104,7 +106,11 @@ fn running_parties_follow_the_replacement_of_every_node() {
     }
 
     // A network file from a backup lacks the new nodes, which the log supplies.
-    std::fs::copy(deployment.get_path("old-network.vfq"), deployment.get_path("steward/network.vfq")).unwrap();
+    std::fs::copy(
+        deployment.get_path("old-network.vfq"),
+        deployment.get_path("steward/network.vfq"),
+    )
+    .unwrap();
     deployment.kill_server("r2");
     run_steward(&deployment, "revoke", "r2 r0 r1").assert_success();
     deployment.ingest_text("clinic", "age\n2\n");
