@@ -25,7 +25,7 @@ class QueryOptions(TypedDict, total=False):
     max_unproved_share: float | None
     """The share of a value above which a contribution needs a row proof. Default: 0.05."""
     min_cell_count: int | None
-    """Mask aggregates over at least one but fewer than this many records."""
+    """Mask aggregates over at least one but fewer than this many patients, or unkeyed records."""
     timeout: float
     """Seconds for the query, including its row proofs. Default: 120."""
     pin: str | None

@@ -31,7 +31,7 @@ pub struct ProxyCommand {
     /// Clients' initial coverage threshold
     #[arg(long, value_name = "FRACTION", default_value_t = QuerySettings::default().min_coverage)]
     min_coverage: f64,
-    /// Clients' initial masking of values that rest on 1 to N-1 records
+    /// Clients' initial masking of values that rest on 1 to N-1 patients, or records without a patient_id
     #[arg(long, value_name = "N")]
     min_cell_count: Option<u64>,
 }

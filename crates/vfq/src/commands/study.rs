@@ -38,7 +38,7 @@ pub struct StudyCommand {
     /// Measure coverage among the owners that hold the queried attributes
     #[arg(long)]
     holders_only: bool,
-    /// Mask values that rest on 1 to N-1 records
+    /// Mask values that rest on 1 to N-1 patients, or records without a patient_id
     #[arg(long, value_name = "N")]
     min_cell_count: Option<u64>,
     /// The longest wait for an owner's results, and for its attestations [default: 900, and five

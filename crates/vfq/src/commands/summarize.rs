@@ -18,7 +18,7 @@ pub struct SummarizeCommand {
     /// The summary to write
     #[arg(long = "output", value_name = "FILE")]
     output_file: PathBuf,
-    /// Mask values that rest on 1 to N-1 records, if the answer's file masks fewer
+    /// Mask values that rest on 1 to N-1 patients, or records without a patient_id, if the answer's file masks fewer
     #[arg(long, value_name = "N")]
     min_cell_count: Option<u64>,
     /// The time that one certifier gets for receiving and verifying the file

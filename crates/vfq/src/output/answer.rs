@@ -15,7 +15,7 @@ pub struct AnswerOutput {
     /// With csv, the checkpoint, coverage and exclusions go to standard error
     #[arg(long, value_enum, default_value_t)]
     pub format: Format,
-    /// Mask values that rest on 1 to N-1 records
+    /// Mask values that rest on 1 to N-1 patients, or records without a patient_id
     #[arg(long, value_name = "N")]
     pub min_cell_count: Option<u64>,
     /// Whether each summary starts with its statement. JSON always includes the statement.
