@@ -99,8 +99,7 @@ fn add_row_proofs(answer: &Answer) -> Answer {
             );
             let proof = RowProof::new(&scans, schema, proved.unwrap());
             let input = RowProofInput { owner, scans: scans.clone(), proof };
-            let received =
-                ReceivedProof { input, root: root.into(), shared_scans: Default::default() };
+            let received = ReceivedProof::new(input, root.into(), Default::default());
             let mut results = ProofVerifier::default().verify_proofs(state, &[received], 1);
             committed.add_row_proof(&results.remove(0).unwrap());
         }

@@ -24,7 +24,7 @@ pub const SHARED_PROOF: Target = Target {
         FIXTURE.rows.add_to_cells(&scan, &mut expected);
         let root = Arc::new(FIXTURE.registry.state().get_owner(OWNER)?.root.clone()?);
         let input = RowProofInput { owner: OWNER, scans: [scan].into(), proof };
-        let received = [ReceivedProof { input, root, shared_scans }];
+        let received = [ReceivedProof::new(input, root, shared_scans)];
         let verified =
             ProofVerifier::default().verify_proofs(&FIXTURE.state, &received, 1).pop()?;
         assert_eq!(verified.ok()?.read_cells(FIXTURE.state.catalog().attributes()), [expected]);

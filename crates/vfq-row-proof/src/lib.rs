@@ -43,6 +43,7 @@ mod tests;
 mod transition;
 mod transition_v1;
 
+pub use self::argument::equation::{Equation, map_slices, verify_equations};
 pub use self::cost::{
     RootSize, bound_proof_bytes, bound_proving_cost_us, estimate_proving_cost_us,
     is_compaction_pending, validate_scans,
@@ -60,7 +61,7 @@ pub use self::prover::{
     prove_rewrite_part, prove_scans, seal_segment,
 };
 pub use self::rewrite::{ProvedPart, Rewrite};
-pub use self::scan_proof::{ProvedCells, ScanClaim, verify_scan_batch, verify_scans};
+pub use self::scan_proof::{ProvedCells, ScanClaim, read_proof, verify_scan_batch, verify_scans};
 pub use self::transition::{
     Change, MAX_TRANSITION_PROOF_BYTES, list_appended_segments, verify_transition,
 };

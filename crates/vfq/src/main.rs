@@ -30,8 +30,12 @@ fn main() -> ExitCode {
         commands::Command::Demo => "error",
         _ => "warn,vfq=info",
     });
-    if matches!(arguments.command, commands::Command::Query(_)) {
-        process::disable_huge_pages();
+    match arguments.command {
+        commands::Command::Query(_) => process::disable_huge_pages(),
+        commands::Command::Owner(_) => process::retain_freed_memory(),
+        #[cfg(feature = "simulation")]
+        commands::Command::Cluster(_) => process::retain_freed_memory(),
+        _ => {}
     }
     match arguments.command.run() {
         Ok(()) => ExitCode::SUCCESS,

@@ -38,6 +38,9 @@ pub(super) struct Contributions {
     pub renewals: Vec<AbortOnDropHandle<()>>,
 }
 
+/// Receives the state and the verifier of each round, before its results.
+pub(super) type RoundCallback<'a> = &'a mut (dyn FnMut(&VerifiedState, &AnswerVerifier) + Send);
+
 struct SentRequest<'a> {
     _registration: Registration<'a>,
     /// The session's state at the first attempt. A later one can have passed the request's round.
@@ -59,6 +62,7 @@ struct Driver<'a> {
     session: &'a Session,
     machine: QueryMachine,
     stats: &'a mut AnswerStats,
+    on_round: RoundCallback<'a>,
     sender: NoticeSender,
     /// By digest.
     requests: HashMap<Hash, SentRequest<'a>>,
@@ -80,6 +84,7 @@ impl Session {
         &self,
         plan: QueryPlan,
         stats: &mut AnswerStats,
+        on_round: RoundCallback<'_>,
     ) -> Result<Contributions, QueryError> {
         let join_start = Some(Instant::now());
         self.prepare_queries().await;
@@ -103,6 +108,7 @@ impl Session {
             session,
             machine,
             stats,
+            on_round,
             sender,
             requests,
             join_start,
@@ -210,6 +216,9 @@ impl Driver<'_> {
                     self.join_start.take().map_or(Duration::ZERO, |start| start.elapsed());
                 let (snapshot, known) = self.received.take().expect("the machine has got a round");
                 self.adopted.push(snapshot.clone());
+                if let Some(verifier) = self.machine.get_verifier() {
+                    (self.on_round)(&snapshot.state, verifier);
+                }
                 self.history_checks.push_back(Box::pin(async move {
                     synchronizer.adopt_snapshot(&snapshot, Some(&known)).await?;
                     session.subscriptions().follow_table(&synchronizer.coordinators.get_table());

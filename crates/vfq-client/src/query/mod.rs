@@ -19,7 +19,7 @@ use vfq_plan::EvaluationError;
 use vfq_verify::answer::{AnswerError, validate_request};
 
 pub(crate) use self::concurrency::ConcurrencyLimit;
-use self::driver::Contributions;
+use self::driver::{Contributions, RoundCallback};
 pub use self::machine::MAX_CHECKPOINT_AGE;
 pub use self::options::{DEFAULT_MAX_UNPROVED_SHARE, Progress, ProgressCallback, QueryOptions};
 pub(crate) use self::pinned::{PendingOwners, PinnedStates};
@@ -82,7 +82,11 @@ impl Session {
                 Some(pin) => {
                     self.fetch_pinned_contributions(pin, sqls, plans, options, &mut stats).await
                 }
-                None => self.fetch_contributions(sqls, plans, options, &mut stats).await,
+                None => {
+                    let on_round: RoundCallback =
+                        &mut |state, verifier| row_proofs.request_certain_proofs(state, verifier);
+                    self.fetch_contributions(sqls, plans, options, &mut stats, on_round).await
+                }
             };
             let Contributions { verifier, mut snapshot, first_state, renewals: _renewals } =
                 contributions?;
@@ -167,6 +171,7 @@ impl Session {
         refined_plans: &RefinedPlans,
         options: &QueryOptions,
         stats: &mut AnswerStats,
+        on_round: RoundCallback<'_>,
     ) -> Result<Contributions, QueryError> {
         let (synchronizer, mut has_synced) = (self.synchronizer(), false);
         loop {
@@ -185,7 +190,7 @@ impl Session {
             let (plan, verifier) = planned?;
             if !plan.scans.is_empty() {
                 drop(verifier);
-                return self.run_machine(plan, stats).await;
+                return self.run_machine(plan, stats, on_round).await;
             }
             // Another process of the session may have answered at the stored checkpoint.
             if snapshot.state.tree_size() >= synchronizer.read_stored_size().await? {

@@ -101,7 +101,7 @@ impl Session {
             while !missing.is_empty() {
                 pending.lock().clone_from(&missing);
                 let part = plan.restrict_owners(&verifier, missing.keys().copied().collect());
-                match self.run_machine(part, stats).await {
+                match self.run_machine(part, stats, &mut |_, _| ()).await {
                     Ok(round) => {
                         check_group_limit(&round.verifier)?;
                         let slots = || round.verifier.list_slots();

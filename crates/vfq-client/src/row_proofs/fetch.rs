@@ -22,13 +22,16 @@ use vfq_verify::row_proof::{
 
 use super::machine::{DeliveryId, ProofAction, ProofMachine, TaskFailure, TaskKey};
 use crate::blocking::run_blocking;
-use crate::clock::measure_in_pool;
+use crate::clock::{measure_cpu_time, measure_in_pool};
 use crate::coordinators::RoutingTable;
 use crate::{AnswerStats, Session};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 /// The least size of proofs that repays another verifying thread.
 const MIN_THREAD_PROOF_BYTES: usize = 100_000;
+/// The same for the first threads, which also divide the fixed cost of a batch.
+const MIN_FIRST_THREAD_PROOF_BYTES: usize = 20_000;
+const FIRST_THREAD_COUNT: usize = 4;
 
 /// A reply to the request with this id. An error ends the request.
 type Reply = (usize, Result<(OwnerId, RowProofOutcome), LinkError>);
@@ -73,7 +76,50 @@ impl ProofFetch {
         missing: &[MissingProofs],
         priority: Priority,
     ) -> Self {
-        let (table, start_time) = (session.synchronizer().coordinators.get_table(), Instant::now());
+        let (proof_times, start_time) = (session.row_proof_times().clone(), Instant::now());
+        let mut fetch = Self {
+            machine: ProofMachine::new(start_time.into_std(), [], priority, proof_times),
+            state: state.clone(),
+            priority,
+            scans: Vec::new(),
+            replies: SelectAll::new(),
+            requests: BTreeMap::new(),
+            unverified: BTreeMap::new(),
+            verifier: session.proof_verifier().clone(),
+            table: session.synchronizer().coordinators.get_table(),
+            start_time,
+        };
+        fetch.set_tasks(missing);
+        fetch
+    }
+
+    /// Sends the first requests, whose replies wait for [`Self::run`].
+    pub fn send_requests(&mut self) {
+        while let Some(action) = self.machine.poll_action() {
+            self.perform_action(action);
+        }
+    }
+
+    /// Returns whether the proofs are against the roots in `state`.
+    pub fn has_state(&self, state: &VerifiedState) -> bool {
+        self.state.tree_size() == state.tree_size()
+    }
+
+    /// Before [`Self::run`], replaces the tasks with `missing`, and keeps the requests for those in
+    /// both. Reorders `missing` so that it has the indexes of the failures.
+    pub fn replace_tasks(&mut self, missing: &mut Vec<MissingProofs>) {
+        let take_proofs = |scans: &Arc<[RowScan]>| {
+            let index = missing.iter().position(|other| other.scans == *scans);
+            let empty = || MissingProofs { scans: scans.clone(), owners: Vec::new() };
+            index.map_or_else(empty, |index| missing.remove(index))
+        };
+        let requested = Vec::from_iter(self.scans.iter().map(take_proofs));
+        missing.splice(..0, requested);
+        self.set_tasks(missing);
+    }
+
+    fn set_tasks(&mut self, missing: &[MissingProofs]) {
+        let Self { state, table, .. } = &*self;
         let tasks =
             missing.iter().enumerate().flat_map(|(index, MissingProofs { scans, owners })| {
                 let roots = owners.iter().filter_map(|&id| state.get_owner(id)?.current_summary());
@@ -83,24 +129,12 @@ impl ProofFetch {
                         retraction_count: max.retraction_count.max(size.retraction_count),
                         page_count: max.page_count.max(size.page_count),
                     });
-                let (table, cost_us) =
-                    (&table, bound_proving_cost_us(state.catalog().attributes(), scans, size));
+                let cost_us = bound_proving_cost_us(state.catalog().attributes(), scans, size);
                 let cost = Duration::from_micros(cost_us);
                 owners.iter().map(move |&owner| ((index, owner), table.list_relays(owner), cost))
             });
-        let proof_times = session.row_proof_times().clone();
-        Self {
-            machine: ProofMachine::new(start_time.into_std(), tasks, priority, proof_times),
-            state: state.clone(),
-            priority,
-            scans: missing.iter().map(|missing| missing.scans.clone()).collect(),
-            replies: SelectAll::new(),
-            requests: BTreeMap::new(),
-            unverified: BTreeMap::new(),
-            verifier: session.proof_verifier().clone(),
-            table,
-            start_time,
-        }
+        self.machine.set_tasks(read_clock(), Vec::from_iter(tasks), self.priority);
+        self.scans = missing.iter().map(|missing| missing.scans.clone()).collect();
     }
 
     /// Runs until every task has ended, or one has failed through no fault of its owner.
@@ -113,6 +147,7 @@ impl ProofFetch {
     ) -> FetchedProofs {
         let (task_count, mut proofs) = (self.machine.count_pending_tasks(), Vec::new());
         let (mut batches, mut verifications) = (Vec::new(), FuturesUnordered::new());
+        let (mut unprepared, mut preparations) = (Vec::new(), FuturesUnordered::new());
         let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
         let mut progress_timer = interval(PROGRESS_INTERVAL);
         while self.machine.count_pending_tasks() > 0 {
@@ -125,6 +160,11 @@ impl ProofFetch {
                 let max_thread_count = if verifications.is_empty() { thread_count } else { 1 };
                 verifications.push(self.start_verification(batch, max_thread_count));
             }
+            while preparations.len() + verifications.len() < thread_count
+                && let Some(delivery) = unprepared.pop()
+            {
+                preparations.extend(self.start_preparation(delivery));
+            }
             let deadline = self.machine.poll_timeout().map(|(time, _)| time.into());
             tokio::select! {
                 Some((verdicts, cpu_time)) = verifications.next() => {
@@ -135,7 +175,8 @@ impl ProofFetch {
                         }
                     }
                 }
-                Some(reply) = self.replies.next() => self.handle_reply(reply, stats),
+                Some(cpu_time) = preparations.next() => stats.verify_cpu_time += cpu_time,
+                Some(reply) = self.replies.next() => unprepared.extend(self.handle_reply(reply, stats)),
                 () = sleep_until(deadline.unwrap_or(self.start_time)), if deadline.is_some() => {
                     self.machine.handle_timeout(read_clock());
                 }
@@ -145,6 +186,7 @@ impl ProofFetch {
             }
         }
         self.replies.clear();
+        stats.verify_cpu_time += preparations.collect::<Vec<_>>().await.iter().sum();
         FetchedProofs { proofs, failures: self.machine.take_failures() }
     }
 
@@ -167,12 +209,14 @@ impl ProofFetch {
         None
     }
 
-    fn handle_reply(&mut self, (id, reply): Reply, stats: &mut AnswerStats) {
+    /// Returns the id of the reply's proof, if it has one to verify.
+    fn handle_reply(&mut self, (id, reply): Reply, stats: &mut AnswerStats) -> Option<DeliveryId> {
         let (owner, outcome) = match reply {
             Ok(reply) => reply,
             Err(error) => {
                 let is_disconnected = matches!(error, LinkError::Disconnected { .. });
-                return self.machine.handle_request_end(read_clock(), id, is_disconnected);
+                self.machine.handle_request_end(read_clock(), id, is_disconnected);
+                return None;
             }
         };
         let delivery = self.machine.handle_outcome(read_clock(), id, owner, &outcome);
@@ -185,9 +229,25 @@ impl ProofFetch {
             // Other priorities are for proofs that are saved or reported, so a shared one is invalid.
             let can_share = self.priority == Priority::DefaultRule;
             let shared_scans = if can_share { reply.shared_scans } else { Default::default() };
-            self.unverified
-                .insert(delivery, ReceivedProof { input, root: root.into(), shared_scans });
+            self.unverified.insert(delivery, ReceivedProof::new(input, root.into(), shared_scans));
         }
+        delivery
+    }
+
+    /// Reads a proof that a query waits for on another thread, unless its batch has started. Yields
+    /// the CPU time.
+    fn start_preparation(
+        &self,
+        delivery: DeliveryId,
+    ) -> Option<impl Future<Output = Duration> + use<>> {
+        let received =
+            self.unverified.get(&delivery).filter(|_| self.priority == Priority::DefaultRule)?;
+        let (received, state, mut cpu_time) =
+            (received.clone(), self.state.clone(), Duration::ZERO);
+        Some(run_blocking(move || {
+            measure_cpu_time(&mut cpu_time, || received.prepare_verification(&state));
+            cpu_time
+        }))
     }
 
     /// Verifies `batch` on other threads, and measures its CPU time.
@@ -199,9 +259,10 @@ impl ProofFetch {
         let inputs = batch.iter().map(|id| self.unverified.remove(id).expect("the proof was kept"));
         let (inputs, state, verifier) =
             (Vec::from_iter(inputs), self.state.clone(), self.verifier.clone());
-        let size_bytes: usize =
-            inputs.iter().map(|received| received.input.proof.size_bytes()).sum();
-        let thread_count = max_thread_count.min(size_bytes / MIN_THREAD_PROOF_BYTES);
+        let size_bytes: usize = inputs.iter().map(ReceivedProof::size_bytes).sum();
+        let first_count = FIRST_THREAD_COUNT.min(size_bytes / MIN_FIRST_THREAD_PROOF_BYTES);
+        let thread_count =
+            max_thread_count.min(first_count.max(size_bytes / MIN_THREAD_PROOF_BYTES));
         let verification = run_blocking(move || {
             measure_in_pool(thread_count, |task_count| {
                 verifier.verify_proofs(&state, &inputs, task_count)

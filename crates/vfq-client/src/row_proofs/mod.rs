@@ -15,7 +15,10 @@ use tokio::time::Instant;
 use vfq_core::ids::OwnerId;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::Priority;
-use vfq_verify::answer::{AnswerError, CommittedAnswer, MissingProofs, PROVE_ALL, ReportedReason};
+use vfq_verify::VerifiedState;
+use vfq_verify::answer::{
+    AnswerError, AnswerVerifier, CommittedAnswer, MissingProofs, PROVE_ALL, ReportedReason,
+};
 use vfq_verify::row_proof::VerifiedRowProof;
 
 pub(crate) use self::fetch::{FetchedProofs, ProofFetch};
@@ -57,6 +60,8 @@ pub(crate) struct RowProofs<'a> {
     has_deferred_proofs: bool,
     /// Lasts through all attempts.
     reservation: Option<Reservation>,
+    /// The requests that were sent before the current attempt's results.
+    early_fetch: Mutex<Option<(ProofFetch, Reservation)>>,
     pub pending_owners: PendingOwners,
 }
 
@@ -79,6 +84,7 @@ impl<'a> RowProofs<'a> {
             min_requested_count: None,
             has_deferred_proofs: false,
             reservation: None,
+            early_fetch: Mutex::default(),
             pending_owners: PendingOwners::default(),
         }
     }
@@ -119,6 +125,28 @@ impl<'a> RowProofs<'a> {
         self.reports.wait_for_receipts().await;
     }
 
+    /// Requests the proofs that follow from a round's `state` alone, so that owners create them
+    /// during the round. It waits for the results instead if an earlier attempt has requested proofs,
+    /// or another query of the session uses one of those owners.
+    pub fn request_certain_proofs(&mut self, state: &VerifiedState, verifier: &AnswerVerifier) {
+        *self.early_fetch.get_mut() = None;
+        let share = self.options.max_unproved_share;
+        if share == PROVE_ALL || self.requested_count > 0 || self.has_expired_attempt {
+            return;
+        }
+        let certain = verifier.list_certain_proofs(share);
+        if certain.is_empty() || certain.iter().any(|it| check_request_size(&it.scans).is_err()) {
+            return;
+        }
+        let owners = certain.iter().flat_map(|proofs| proofs.owners.iter().copied());
+        if let Some(reservation) = self.session.proof_window().reserve_idle_owners(owners.collect())
+        {
+            let mut fetch = ProofFetch::new(self.session, state, &certain, Priority::DefaultRule);
+            fetch.send_requests();
+            *self.early_fetch.get_mut() = Some((fetch, reservation));
+        }
+    }
+
     /// Adds row proofs to `answer`, and excludes owners, until none is missing. The inner error
     /// concerns only this attempt, and the outer one ends the query. After
     /// [`AnswerError::MissingRowProof`], the query must start a new attempt.
@@ -135,6 +163,9 @@ impl<'a> RowProofs<'a> {
         };
         let state = answer.state().clone();
         self.requested_count = 0;
+        let (early_fetch, early_reservation) = self.early_fetch.get_mut().take().unzip();
+        let mut early_fetch = early_fetch.filter(|fetch| fetch.has_state(&state));
+        drop(early_reservation);
         measure_cpu_time(&mut stats.verify_cpu_time, || {
             (self.verified.iter())
                 .filter(|proof| self.has_expired_attempt || proof.is_current(&state))
@@ -150,7 +181,7 @@ impl<'a> RowProofs<'a> {
             self.reports.wait_for_fraud_reports().await;
             let missing =
                 measure_cpu_time(&mut stats.verify_cpu_time, || answer.list_missing_proofs());
-            let missing = match missing {
+            let mut missing = match missing {
                 Ok(missing) => missing,
                 Err(error) => return Ok(Err(error)),
             };
@@ -183,7 +214,10 @@ impl<'a> RowProofs<'a> {
                     *last_progress.lock().insert(Progress::for_proofs(finished_count, proof_count));
                 options.on_progress.iter().for_each(|on_progress| on_progress(progress));
             };
-            let mut fetch = ProofFetch::new(session, &state, &missing, priority);
+            let fetch = early_fetch.take();
+            let mut fetch =
+                fetch.unwrap_or_else(|| ProofFetch::new(session, &state, &[], priority));
+            fetch.replace_tasks(&mut missing);
             let mut cpu_time = Duration::ZERO;
             let add_proof = |proof: &_| {
                 measure_cpu_time(&mut cpu_time, || self.reports.add_row_proof(answer, proof))

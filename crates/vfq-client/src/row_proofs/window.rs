@@ -41,6 +41,15 @@ impl ProofWindow {
         receiver.await.expect("the window keeps the sender of each open channel")
     }
 
+    /// Returns a reservation only if no other query of the session has one of `owners`.
+    pub fn reserve_idle_owners(&self, owners: BTreeSet<OwnerId>) -> Option<Reservation> {
+        let counts = &mut self.0.lock().query_counts;
+        owners.iter().all(|owner| counts.get(owner).is_none_or(|&count| count == 0)).then(|| {
+            counts.extend(owners.iter().map(|&owner| (owner, 1)));
+            Reservation { window: self.clone(), owners }
+        })
+    }
+
     fn admit_waiters(&self) {
         // The lock is released first, because a failed send drops the reservation.
         let select_waiter = || self.0.lock().select_waiter();

@@ -127,6 +127,8 @@ pub struct Backend {
     /// Runs once, when the next state update has been built.
     pub after_next_sync: Option<BackendHook>,
     pub sync_count: usize,
+    /// The coordinator and the owner of each requested row proof.
+    pub row_proof_requests: Vec<(u32, u32)>,
     /// Whether both coordinators refuse to submit writes.
     pub refuses_writes: bool,
     first_registry: TestRegistry,
@@ -177,6 +179,7 @@ impl MockNetwork {
             before_next_sync: None,
             after_next_sync: None,
             sync_count: 0,
+            row_proof_requests: Vec::new(),
             refuses_writes: false,
         }));
         (0..OWNER_COUNT).for_each(|owner| backend.lock().set_rows(owner, get_row_count(owner)));
@@ -256,6 +259,20 @@ impl Backend {
         self.registry.submit(&write).unwrap();
         let root = self.registry.state().get_owner(id).unwrap().root.clone().unwrap();
         self.owners[id.index()].roots.insert(root.body.version, root);
+    }
+
+    /// Delivers no result until a request for row proofs has arrived. The session must have subscribed.
+    pub fn hold_results_until_row_proof(&mut self) {
+        let subscriptions = std::mem::take(&mut self.subscriptions);
+        assert_eq!(subscriptions.len(), 2);
+        self.before_next_row_proof = Some(Box::new(|backend| {
+            let (_, round) = backend.rounds.last().unwrap();
+            for (&(coordinator, _), responder) in &subscriptions {
+                let updates = round.sent_updates[coordinator].iter().cloned();
+                updates.for_each(|update| responder.send(Response::Lane(update)));
+            }
+            backend.subscriptions = subscriptions;
+        }));
     }
 
     /// Returns the round of `request`. A new one is served by each coordinator that accepts requests.
@@ -428,6 +445,8 @@ fn handle_request(
         (_, Request::RenewOpenings(_)) => Some(Ok(Response::Done)),
         (Behavior::DropsProofs, Request::ProveRows(_)) => Some(Ok(Response::Done)),
         (behavior, Request::ProveRows(request)) => {
+            let targets = request.targets.iter().map(|it| (coordinator_index, it.owner.0));
+            backend.row_proof_requests.extend(targets);
             let received = (coordinator_index, request.targets.clone());
             if backend.expected_hedge.take_if(|hedge| *hedge == received).is_none()
                 && let Some(hook) = backend.before_next_row_proof.take()

@@ -58,7 +58,9 @@ impl AnalystLimit {
         let mut charges = self.lock_charges(now);
         keys.retain(|key| !charges.get(key).is_some_and(|old| old.covers_row_proof(now)));
         self.charge_at(now, rate, analyst, keys.len() as u32).ok_or(MissingReason::RateLimit)?;
-        let create_charge = |key| (key, Charge { expiry_time: now, rounds: SmallVec::new() });
+        // The request for a proof can precede the lane of its round.
+        let expiry_time = now + REPETITION_PERIOD;
+        let create_charge = |key| (key, Charge { expiry_time, rounds: SmallVec::new() });
         charges.extend(keys.into_iter().map(create_charge));
         Ok(())
     }
@@ -158,6 +160,8 @@ mod tests {
         assert_eq!([(0, 7, 0); 2].map(is_admitted), [true; 2]);
         assert_eq!([(0, 8, 0), (0, 7, 1)].map(is_admitted), [false; 2]);
         assert_eq!([(1, 7, 0), (1, 7, 0), (1, 7, 1)].map(is_admitted), [true, true, false]);
+        let scans = [(MemberId(1), Hash([0; 32]))].into_iter();
+        assert_eq!(limit.charge_lane(RoundId(1), 7, scans), []);
     }
 
     #[test]

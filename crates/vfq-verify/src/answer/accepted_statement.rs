@@ -75,10 +75,7 @@ impl AcceptedStatement {
 
     /// Returns the indexes of the scans that `owner` answers. One row proof covers all of them.
     pub fn list_scan_indexes(&self, owner: OwnerId) -> Vec<usize> {
-        let indexes = 0..self.plan.row_scans.len();
-        indexes
-            .filter(|&index| find_entry(&self.plan.row_scans[index].targets, owner).is_some())
-            .collect()
+        list_scan_indexes(&self.plan, owner)
     }
 
     /// Groups `owners` by the scans that they answer.
@@ -86,14 +83,7 @@ impl AcceptedStatement {
         &self,
         owners: impl IntoIterator<Item = OwnerId>,
     ) -> Vec<(Arc<[RowScan]>, Vec<OwnerId>)> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for owner in owners {
-            groups.entry(self.list_scan_indexes(owner)).or_default().push(owner);
-        }
-        let get_scan = |index: usize| self.plan.row_scans[index].scan.clone();
-        (groups.into_iter())
-            .map(|(indexes, owners)| (indexes.into_iter().map(get_scan).collect(), owners))
-            .collect()
+        group_owners(&self.plan, owners)
     }
 
     /// Returns what the log commits to for each scan of `owner`. A saved answer has nothing.
@@ -302,6 +292,25 @@ impl AcceptedStatement {
             row_count: self.state.owner_summaries()[owner.index()].row_count,
         })
     }
+}
+
+fn list_scan_indexes(plan: &BoundPlan, owner: OwnerId) -> Vec<usize> {
+    let indexes = 0..plan.row_scans.len();
+    indexes.filter(|&index| find_entry(&plan.row_scans[index].targets, owner).is_some()).collect()
+}
+
+pub(super) fn group_owners(
+    plan: &BoundPlan,
+    owners: impl IntoIterator<Item = OwnerId>,
+) -> Vec<(Arc<[RowScan]>, Vec<OwnerId>)> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for owner in owners {
+        groups.entry(list_scan_indexes(plan, owner)).or_default().push(owner);
+    }
+    let get_scan = |index: usize| plan.row_scans[index].scan.clone();
+    (groups.into_iter())
+        .map(|(indexes, owners)| (indexes.into_iter().map(get_scan).collect(), owners))
+        .collect()
 }
 
 fn find_entry<T>(entries: &[(OwnerId, T)], owner: OwnerId) -> Option<&T> {

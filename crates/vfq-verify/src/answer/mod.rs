@@ -6,6 +6,7 @@
 //! are too large to accept without one. Freshness needs a clock and is the caller's concern.
 
 mod accepted_statement;
+mod certain_proofs;
 mod committed;
 mod coverage;
 mod exclusion;

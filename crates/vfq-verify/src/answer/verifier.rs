@@ -68,7 +68,7 @@ pub enum AnswerError {
 
 /// Collects the contributions to one or more statements at one state.
 pub struct AnswerVerifier {
-    state: VerifiedState,
+    pub(super) state: VerifiedState,
     policy: CoveragePolicy,
     pub(super) statements: Vec<(Statement, BoundPlan)>,
     /// With the exclusions that follow from the state, and those that a saved answer lists.

@@ -14,7 +14,10 @@ use vfq_core::hash::{Hash, hash_value};
 use vfq_core::keys::Signed;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{CellCodec, Cells, RowScan};
-use vfq_row_proof::{RootContext, ScanClaim, verify_scan_batch};
+use vfq_core::schema::Attribute;
+use vfq_row_proof::{
+    Equation, RootContext, ScanClaim, VerifyError, map_slices, read_proof, verify_equations,
+};
 
 use super::{RowProof, RowProofError, RowProofInput, VerifiedRowProof, decode_input};
 use crate::{VerifiedState, build_root_context};
@@ -36,15 +39,17 @@ pub struct SharedScans {
     pub roots: Vec<RootContext>,
 }
 
-/// An owner's untrusted reply to a request for a row proof.
+/// An owner's untrusted reply to a request for a row proof. Clones share their preparation.
 #[derive(Debug, Clone)]
 pub struct ReceivedProof {
     /// The requested owner and scans, and the reply.
-    pub input: RowProofInput,
+    input: RowProofInput,
     /// The requested root, which the state may omit.
-    pub root: Arc<Signed<OwnerRoot>>,
+    root: Arc<Signed<OwnerRoot>>,
     /// The encoded [`SharedScans`], or empty if the reply is of the requested scans alone.
-    pub shared_scans: Bytes,
+    shared_scans: Bytes,
+    /// The equation that the argument reduces to, once a thread has read it.
+    equation: Arc<OnceLock<Result<Equation, VerifyError>>>,
 }
 
 /// Verifies received proofs, and each shared one only for the first query that receives it.
@@ -140,12 +145,9 @@ impl ProofVerifier {
         let decoded = Vec::from_iter(proofs.iter().map(|received| {
             let RowProofInput { proof, .. } = &received.input;
             if received.shared_scans.is_empty() {
-                let (verified, cells) =
-                    decode_input(state, received.input.clone(), received.root.clone())?;
-                let (scans, verdict) = (received.input.scans.clone(), Verdict::default());
-                let claim =
-                    Claim { context: verified.context, scans, scan_roots: Vec::new(), cells };
-                pending.push((claim, &proof.argument, VerdictWriter(verdict.clone())));
+                let ((verified, claim), verdict) =
+                    (received.decode_claim(state)?, Verdict::default());
+                pending.push((claim, received, VerdictWriter(verdict.clone())));
                 return Ok((verified, verdict));
             }
             let (shared, input) =
@@ -154,17 +156,19 @@ impl ProofVerifier {
             let digest = hash_value("vfq/shared-row-proof/v1", &(&received.shared_scans, proof));
             let (verdict, writer) = self.get_verdict(digest);
             if let Some(writer) = writer {
-                pending.extend(
-                    shared.build_claim(proof).map(|claim| (claim, &proof.argument, writer)),
-                );
+                pending.extend(shared.build_claim(proof).map(|claim| (claim, received, writer)));
             }
             Ok((verified, verdict))
         }));
-        let claims = Vec::from_iter(pending.iter().map(|(claim, proof, _)| {
-            let Claim { context, scans, scan_roots, cells } = claim;
-            ScanClaim { context: *context, scans, scan_roots, cells, proof }
-        }));
-        let results = verify_scan_batch(state.catalog().attributes(), &claims, task_count);
+        let schema = state.catalog().attributes();
+        let equations = map_slices(&pending, task_count, 1, |slice| {
+            let task_count = task_count.div_ceil(pending.len().max(1));
+            let equations = slice.iter().map(|(claim, received, _)| {
+                received.read_equation(schema, claim, task_count).clone()
+            });
+            Vec::from_iter(equations)
+        });
+        let results = verify_equations(&equations.concat(), task_count);
         for ((_, _, writer), result) in pending.into_iter().zip(results) {
             writer.0.get_or_init(|| Ok(result?));
         }
@@ -194,12 +198,54 @@ impl Drop for VerdictWriter {
 }
 
 impl ReceivedProof {
+    /// `shared_scans` is empty unless the reply claims to be a shared proof.
+    pub fn new(input: RowProofInput, root: Arc<Signed<OwnerRoot>>, shared_scans: Bytes) -> Self {
+        Self { input, root, shared_scans, equation: Arc::default() }
+    }
+
+    /// Returns the size of the cells and the argument.
+    pub fn size_bytes(&self) -> usize {
+        self.input.proof.size_bytes()
+    }
+
+    /// Does the work of [`ProofVerifier::verify_proofs`] that a batch does not share, so that it can
+    /// overlap with the wait for other proofs. It skips a shared proof, which may have a verdict.
+    pub fn prepare_verification(&self, state: &VerifiedState) {
+        if self.shared_scans.is_empty()
+            && let Ok((_, claim)) = self.decode_claim(state)
+        {
+            self.read_equation(state.catalog().attributes(), &claim, 1);
+        }
+    }
+
+    /// For a proof that is not shared, returns what it proves if its argument holds.
+    fn decode_claim(
+        &self,
+        state: &VerifiedState,
+    ) -> Result<(VerifiedRowProof, Claim), RowProofError> {
+        let (verified, cells) = decode_input(state, self.input.clone(), self.root.clone())?;
+        let (context, scans) = (verified.context, self.input.scans.clone());
+        Ok((verified, Claim { context, scans, scan_roots: Vec::new(), cells }))
+    }
+
+    /// `claim` must be decoded from this proof.
+    fn read_equation(
+        &self,
+        schema: &[Attribute],
+        &Claim { context, ref scans, ref scan_roots, ref cells }: &Claim,
+        task_count: usize,
+    ) -> &Result<Equation, VerifyError> {
+        let proof = &self.input.proof.argument;
+        let claim = ScanClaim { context, scans, scan_roots, cells, proof };
+        self.equation.get_or_init(|| read_proof(schema, &claim, task_count))
+    }
+
     /// Returns the shared scans, and the input with only the requested cells and no argument.
     fn select_requested_cells(
         &self,
         state: &VerifiedState,
     ) -> Option<(SharedScans, RowProofInput)> {
-        let Self { input, root, shared_scans } = self;
+        let Self { input, root, shared_scans, .. } = self;
         let bytes = Some(shared_scans).filter(|bytes| bytes.len() <= MAX_SCAN_BYTES)?;
         let shared: SharedScans = decode(bytes).ok()?;
         let context = build_root_context(state.network(), &root.body)?;

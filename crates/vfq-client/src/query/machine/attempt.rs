@@ -41,7 +41,7 @@ pub(super) struct Attempt {
     request: Hash,
     expiry: Instant,
     min_coverage: f64,
-    verifier: AnswerVerifier,
+    pub verifier: AnswerVerifier,
     lanes: Vec<LaneResults>,
     history: EntryHistory,
     /// Has a value once a checkpoint is known not to extend the round's.

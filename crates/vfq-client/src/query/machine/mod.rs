@@ -242,6 +242,11 @@ impl QueryMachine {
         }
     }
 
+    /// Returns the verifier of the round whose results are being collected.
+    pub(super) fn get_verifier(&self) -> Option<&AnswerVerifier> {
+        if let Phase::Collecting(attempt) = &self.phase { Some(&attempt.verifier) } else { None }
+    }
+
     /// Returns the next timer and its time.
     pub fn poll_timeout(&self) -> Option<(Instant, Timer)> {
         self.timer.0

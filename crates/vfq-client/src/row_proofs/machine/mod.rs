@@ -76,11 +76,8 @@ impl ProofMachine {
     ) -> Self {
         let (failures, timers, requests, unsent_ids, cancelled_ids, batch, ready_batches) =
             Default::default();
-        let tasks = tasks.into_iter();
         let mut machine = Self {
-            tasks: tasks
-                .map(|(key, route, cost)| (key, Task::new(now, route, cost, priority)))
-                .collect(),
+            tasks: BTreeMap::new(),
             failures,
             timers,
             requests,
@@ -91,10 +88,28 @@ impl ProofMachine {
             progress_time: now,
             proof_times,
         };
-        for key in Vec::from_iter(machine.tasks.keys().copied()) {
-            machine.update_task(now, key, |_| ());
-        }
+        machine.set_tasks(now, tasks, priority);
         machine
+    }
+
+    /// Starts those of `tasks` that are new, cancels all others, and restarts the timeouts.
+    pub fn set_tasks(
+        &mut self,
+        now: Instant,
+        tasks: impl IntoIterator<Item = (TaskKey, Vec<usize>, Duration)>,
+        priority: Priority,
+    ) {
+        self.progress_time = now;
+        let mut unused_keys = BTreeSet::from_iter(self.tasks.keys().copied());
+        for (key, route, cost) in tasks {
+            if !unused_keys.remove(&key) {
+                self.tasks.insert(key, Task::new(now, route, cost, priority));
+            }
+            self.update_task(now, key, |_| ());
+        }
+        for key in unused_keys {
+            self.remove_task(key);
+        }
     }
 
     /// Handles a reply to the request with `id`. If that has a proof that is still needed, the

@@ -1,6 +1,7 @@
 //! Row proofs, against owners whose results differ from their committed rows.
 
 mod attempts;
+mod early_requests;
 mod failures;
 mod partial;
 mod reports;
