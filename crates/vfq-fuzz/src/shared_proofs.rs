@@ -54,7 +54,7 @@ fn build_reply() -> Vec<u8> {
         schema,
         scans,
         Objective::Size,
-        || false,
+        (|| false, |_: &_| ()),
         drop,
     );
     encode(&(RowProof::new(&shared.scans, schema, proved.unwrap()), encode(&shared)))

@@ -5,7 +5,7 @@ use vfq_core::keys::Signed;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_protocol::proofs::MissingReason;
-use vfq_row_proof::{Allocation, Objective, RootContext};
+use vfq_row_proof::{Allocation, Objective, OnPrefix, RootContext};
 use vfq_verify::VerifiedOwnerState;
 use vfq_verify::row_proof::RowProof;
 
@@ -16,14 +16,15 @@ use crate::pins::LoadedPin;
 use crate::segments::SegmentStore;
 use crate::storage::commitment_history::find_commitment;
 
-/// Returns the proof of `scans` at `version`, whose `root` an analyst may supply.
+/// Returns the proof of `scans` at `version`, whose `root` an analyst may supply. After a
+/// damaged segment it starts again, and calls `on_prefix` with other bytes.
 pub fn prove_version<Guard>(
     context: &Context,
     state: &VerifiedOwnerState,
     (version, pin): (u64, Option<&LoadedPin>),
     root: Option<Signed<OwnerRoot>>,
     (scans, scan_roots, objective): (&[RowScan], &[RootContext], Objective),
-    cancellation: &CancellationToken,
+    (cancellation, on_prefix): (&CancellationToken, OnPrefix),
     reserve_memory: impl Fn(Allocation) -> Guard + Sync,
 ) -> Result<Result<RowProof, MissingReason>, OwnerError> {
     let commitment = match pin {
@@ -56,7 +57,7 @@ pub fn prove_version<Guard>(
                 schema,
                 (scans, scan_roots),
                 objective,
-                is_cancelled,
+                (is_cancelled, on_prefix),
                 &reserve_memory,
             )
         },

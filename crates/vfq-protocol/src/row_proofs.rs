@@ -71,9 +71,11 @@ pub enum RowProofOutcome {
 /// An owner's cells for each scan of a request, and their proof.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProvedCells {
+    /// The first bytes of the row proof. An owner can send them while it computes the others.
+    pub proof_prefix: Bytes,
     /// For each scan, the result of [`CellCodec::encode_cells`](vfq_core::row_scan::CellCodec).
     pub cells: Vec<Bytes>,
-    /// The row proof of all of `cells`.
+    /// The rest of the row proof of all of `cells`.
     pub proof: Bytes,
     /// Empty, unless the proof answers several of the analyst's requests of
     /// [`Priority::DefaultRule`]. It is then their encoded `SharedScans`, which `cells` are of.
@@ -119,7 +121,7 @@ pub enum TaskReport {
     Part {
         /// The bytes.
         bytes: Bytes,
-        /// The size of all later parts. The task ends at 0.
+        /// The size of all later parts, or an estimate during the proving. The task ends at 0.
         remaining_bytes: u32,
     },
     /// Ends the task without a proof.

@@ -56,8 +56,8 @@ pub use self::layout::{
 };
 #[cfg(feature = "prover")]
 pub use self::prover::{
-    Allocation, BlindingKey, CommittedRows, InstructionSet, Objective, RewritePlan, SealedSegment,
-    SegmentLocation, SegmentSource, Transition, build_transition, prepare_prover,
+    Allocation, BlindingKey, CommittedRows, InstructionSet, Objective, OnPrefix, RewritePlan,
+    SealedSegment, SegmentLocation, SegmentSource, Transition, build_transition, prepare_prover,
     prove_rewrite_part, prove_scans, seal_segment,
 };
 pub use self::rewrite::{ProvedPart, Rewrite};

@@ -223,7 +223,8 @@ impl ProofFetch {
         if let (Some(delivery @ ((index, _), _)), RowProofOutcome::Proof(reply, root)) =
             (delivery, outcome)
         {
-            let proof = RowProof { cells: reply.cells, argument: reply.proof };
+            let argument = [reply.proof_prefix, reply.proof].concat().into();
+            let proof = RowProof { cells: reply.cells, argument };
             stats.answer_bytes += proof.size_bytes() as u64;
             let input = RowProofInput { owner, scans: self.scans[index].clone(), proof };
             // Other priorities are for proofs that are saved or reported, so a shared one is invalid.

@@ -359,17 +359,22 @@ impl Backend {
         let layout = &Layout { segments: vec![segment.summary.clone()] };
         let sources = &[segment as _];
         let mut proved = Lists::from(CommittedRows { layout, sources })
-            .prove_shared_scans(context, &schema, (&scans, &roots), Objective::Size, || false, drop)
+            .prove_shared_scans(
+                context,
+                &schema,
+                (&scans, &roots),
+                Objective::Size,
+                (|| false, |_: &_| ()),
+                drop,
+            )
             .unwrap();
         *proved.proof.last_mut().unwrap() ^= u8::from(behavior == Behavior::AltersProofs);
         let encode_cells =
             |(scan, cells)| CellCodec::new(scan, &schema).unwrap().encode_cells(cells).into();
         let cells = scans.iter().zip(&proved.cells).map(encode_cells).collect();
         let root = mock.roots[&version].clone().into();
-        RowProofOutcome::Proof(
-            ProvedCells { cells, proof: proved.proof.into(), shared_scans },
-            root,
-        )
+        let (proof, proof_prefix) = (proved.proof.split_off(10).into(), proved.proof.into());
+        RowProofOutcome::Proof(ProvedCells { proof_prefix, cells, proof, shared_scans }, root)
     }
 }
 

@@ -144,7 +144,16 @@ impl OpenTask {
         Err(activity.record_timeout())
     }
 
+    /// The owner may still be proving, so its heartbeats count again.
     pub fn request_part(&self) {
+        if let Some(sender) = self.subscription.tasks.lock().get(&self.id) {
+            sender.send_if_modified(|report| {
+                if let TaskReport::Part { .. } = report {
+                    *report = TaskReport::Accepted;
+                }
+                false
+            });
+        }
         self.subscription.responder.send(Response::RowProofCommand(self.id, TaskCommand::SendPart));
     }
 }

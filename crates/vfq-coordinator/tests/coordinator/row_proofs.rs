@@ -188,6 +188,23 @@ async fn waits_for_a_part_whose_bytes_arrive_slowly() {
 }
 
 #[tokio::test]
+async fn forwards_the_heartbeats_of_an_owner_that_proves_after_its_first_part() {
+    let (_network, host, _coordinator) = start_network(1).await;
+    let mut owner = MockOwner::connect(&host, 0).await;
+    let mut outcomes = request_proofs(&host.connect("analyst", 0), &[0]);
+    let (id, _) = owner.receive_command().await;
+    let expected = ProvedCells { proof_prefix: "trees".into(), ..Default::default() };
+    let mut bytes = Bytes::from(encode(&expected));
+    owner.send_report(id, TaskReport::Part { bytes: bytes.split_to(6), remaining_bytes: 99 }).await;
+    assert_eq!(owner.receive_command().await, (id, TaskCommand::SendPart));
+    owner.send_report(id, TaskReport::Accepted).await;
+    assert_eq!(receive_outcome(&mut outcomes).await.1, RowProofOutcome::Accepted);
+    owner.send_report(id, TaskReport::Part { bytes, remaining_bytes: 0 }).await;
+    let (_, outcome) = receive_outcome(&mut outcomes).await;
+    assert!(matches!(outcome, RowProofOutcome::Proof(actual, _) if actual == expected));
+}
+
+#[tokio::test]
 async fn reports_no_owner_as_offline_before_it_could_subscribe() {
     let (_network, host, coordinator) = start_network(1).await;
     let analyst = host.connect("analyst", 0);

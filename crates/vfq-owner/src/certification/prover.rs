@@ -90,8 +90,15 @@ pub fn prove_spans(
         let scans = [scan.ok_or(InvalidListing("the owner has not signed a sample"))?];
         let (version, scans) = (root.body.version, (&scans[..], &[][..], Objective::Size));
         let root = Some(root.clone());
-        let proof =
-            prove_version(context, state, (version, None), root, scans, cancellation, drop)?;
+        let proof = prove_version(
+            context,
+            state,
+            (version, None),
+            root,
+            scans,
+            (cancellation, &|_| ()),
+            drop,
+        )?;
         Ok(proof.map_err(|reason| CertificationError::UnprovedSample(version, reason))?.argument)
     };
     if listing.samples.len() > MAX_SAMPLE_COUNT {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 use vfq_core::encoding::encode;
 use vfq_core::ids::MemberId;
@@ -16,7 +17,7 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::{MAX_PROVED_CELLS_BYTES, ProvedCells};
-use vfq_row_proof::{Objective, RootContext};
+use vfq_row_proof::{Objective, OnPrefix, RootContext};
 use vfq_verify::VerifiedOwnerState;
 use vfq_verify::row_proof::RowProof;
 
@@ -27,6 +28,9 @@ use crate::context::Context;
 use crate::error::OwnerError;
 use crate::pins::LoadedPin;
 use crate::version_proof::prove_version;
+
+/// Sending a prefix early takes a round trip, for which the rest of a smaller proof would wait.
+const MIN_PREFIX_BYTES: usize = 40_000;
 
 /// What the jobs of one batch have in common.
 pub struct Batch {
@@ -67,8 +71,9 @@ impl Batch {
             // The job is cancelled only once nothing holds it.
             let (version, scans, cancellation) =
                 (job.version, job.scans.clone(), job.cancellation.clone());
+            let prefix = job.proof_prefix.clone();
             drop(job);
-            let result = self.prove_separately(context, version, &scans, &cancellation);
+            let result = self.prove_separately(context, version, &scans, (&cancellation, &prefix));
             first.upgrade().into_iter().for_each(|job| self.finish_job(job, &result));
             return 1;
         };
@@ -78,10 +83,10 @@ impl Batch {
             context,
             version,
             (&shared.scans, &shared.roots),
-            &context.cancellation,
+            (&context.cancellation, &|_| ()),
         );
         let proof = proof.ok().filter(|proof| shared.decode_cells(proof).is_some());
-        let reply = proof.map(|proof| encode_reply(proof, encode(&shared).into()));
+        let reply = proof.map(|proof| encode_reply(proof, 0, encode(&shared).into()));
         for job in jobs.iter().filter(|_| reply.is_some()) {
             job.record_shared_scans(|scan| {
                 let buffers = context.handler.query_buffer.iter();
@@ -89,8 +94,8 @@ impl Batch {
             });
         }
         for job in &jobs {
-            let prove =
-                || self.prove_separately(context, job.version, &job.scans, &job.cancellation);
+            let progress = (&job.cancellation, &*job.proof_prefix);
+            let prove = || self.prove_separately(context, job.version, &job.scans, progress);
             let result = reply.clone().unwrap_or_else(prove);
             self.finish_job(job.clone(), &result);
         }
@@ -106,9 +111,16 @@ impl Batch {
         context: &Context,
         version: u64,
         scans: &[RowScan],
-        cancellation: &CancellationToken,
+        (cancellation, prefix): (&CancellationToken, &SetOnce<Bytes>),
     ) -> JobResult {
-        encode_reply(self.prove_scans(context, version, (scans, &[]), cancellation)?, Bytes::new())
+        let on_prefix = |bytes: &[u8]| {
+            if self.objective == Objective::Time && bytes.len() >= MIN_PREFIX_BYTES {
+                prefix.set(Bytes::copy_from_slice(bytes)).ok();
+            }
+        };
+        let proof = self.prove_scans(context, version, (scans, &[]), (cancellation, &on_prefix))?;
+        let prefix = prefix.get().filter(|prefix| proof.argument.starts_with(prefix));
+        encode_reply(proof, prefix.map_or(0, Bytes::len), Bytes::new())
     }
 
     fn prove_scans(
@@ -116,7 +128,7 @@ impl Batch {
         context: &Context,
         version: u64,
         (scans, scan_roots): (&[RowScan], &[RootContext]),
-        cancellation: &CancellationToken,
+        (cancellation, on_prefix): (&CancellationToken, OnPrefix),
     ) -> Result<RowProof, MissingReason> {
         let reserve_memory = |allocation| self.memory.reserve_bytes(allocation, cancellation);
         let result = prove_version(
@@ -125,7 +137,7 @@ impl Batch {
             (version, self.pin.as_deref()),
             self.root.clone(),
             (scans, scan_roots, self.objective),
-            cancellation,
+            (cancellation, on_prefix),
             reserve_memory,
         );
         if let Err(OwnerError::InvalidFile(_)) = result {
@@ -135,8 +147,10 @@ impl Batch {
     }
 }
 
-fn encode_reply(proof: RowProof, shared_scans: Bytes) -> JobResult {
-    let reply = encode(&ProvedCells { cells: proof.cells, proof: proof.argument, shared_scans });
+fn encode_reply(proof: RowProof, prefix_bytes: usize, shared_scans: Bytes) -> JobResult {
+    let RowProof { cells, argument: mut proof } = proof;
+    let proof_prefix = proof.split_to(prefix_bytes);
+    let reply = encode(&ProvedCells { proof_prefix, cells, proof, shared_scans });
     let is_deliverable = reply.len() <= MAX_PROVED_CELLS_BYTES;
     is_deliverable.then(|| reply.into_boxed_slice().into()).ok_or(MissingReason::TooLarge)
 }

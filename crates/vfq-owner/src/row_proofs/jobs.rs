@@ -30,6 +30,8 @@ pub struct Job {
     pub version: u64,
     pub scans: Vec<RowScan>,
     pub result: SetOnce<JobResult>,
+    /// The likely [`ProvedCells::proof_prefix`](vfq_protocol::row_proofs::ProvedCells) of `result`.
+    pub proof_prefix: Arc<SetOnce<Bytes>>,
     pub cancellation: CancellationToken,
     /// Set once a request has taken a slot for the job, or another job proves it.
     pub started: SetOnce<()>,
@@ -135,6 +137,7 @@ impl JobTable {
                 version,
                 scans: scans.to_vec(),
                 result: SetOnce::new(),
+                proof_prefix: Arc::default(),
                 cancellation: parent_cancellation.child_token(),
                 started: SetOnce::new(),
                 ticket: Mutex::default(),

@@ -19,7 +19,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use vfq_catalog::scan_cost::estimate_sorted_share;
+use vfq_core::encoding::encode;
 use vfq_core::hash::hash_value;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::root::OwnerRoot;
@@ -74,11 +76,13 @@ pub async fn serve_row_proofs(context: Arc<Context>) {
 
 impl RowProofService {
     /// Returns the encoded `ProvedCells` for `task`, or the report that ends it without one.
+    /// Meanwhile, `prefix_sender` may get the likely first bytes of that reply.
     async fn answer_task(
         &self,
         coordinator_key: PublicKey,
         task: &RowProofTask,
         queue: &FairQueue,
+        prefix_sender: oneshot::Sender<Bytes>,
     ) -> Result<Bytes, TaskReport> {
         let (scans, root) = decode_scans(&task.scans)
             .filter(|(scans, _)| (1..=MAX_PROVED_SCANS).contains(&scans.len()))
@@ -87,19 +91,31 @@ impl RowProofService {
         if self.context.withholds_row_proof(task.analyst) {
             return std::future::pending().await;
         }
-        let result = self.prove_within_limits(coordinator_key, task, &scans, root, queue).await;
+        let result = self
+            .prove_within_limits(coordinator_key, task, &scans, root, queue, prefix_sender)
+            .await;
         let (refusal, is_logged) = match result {
             Ok((_, is_logged)) => (None, is_logged),
             Err(TaskReport::Missing(reason)) => (Some(reason), false),
             Err(report) => return Err(report),
         };
+        self.log_scans(task, if is_logged { &[] } else { &scans }, refusal).await;
+        Ok(result?.0)
+    }
+
+    /// Adds `scans` to the query log, and waits until all its entries are written.
+    async fn log_scans(
+        &self,
+        task: &RowProofTask,
+        scans: &[RowScan],
+        refusal: Option<MissingReason>,
+    ) {
         if let Some(query_buffer) = &self.context.handler.query_buffer {
-            for scan in scans.iter().filter(|_| !is_logged) {
+            for scan in scans {
                 query_buffer.record_row_scan(task.analyst, task.version, scan, refusal);
             }
             query_buffer.wait_for_write().await;
         }
-        Ok(result?.0)
     }
 
     /// Also returns whether the query log already has the request.
@@ -110,6 +126,7 @@ impl RowProofService {
         scans: &[RowScan],
         root: Option<Signed<OwnerRoot>>,
         queue: &FairQueue,
+        prefix_sender: oneshot::Sender<Bytes>,
     ) -> Result<(Bytes, bool), TaskReport> {
         let (context, limits) = (&self.context, &self.context.link_prover);
         limits.lease.wait_for_validity().await;
@@ -196,9 +213,21 @@ impl RowProofService {
                 drop(turn);
             });
         }
+        // An upload limit admits a reply as a whole.
+        let is_streamed = task.priority == Priority::DefaultRule
+            && context.config.limits.upload_bytes_per_second.is_none();
+        let prefix = tokio::select! {
+            biased;
+            _ = job.result.wait() => None,
+            prefix = job.proof_prefix.wait(), if is_streamed => Some(prefix),
+        };
+        if let Some(prefix) = prefix {
+            self.log_scans(task, scans, None).await;
+            prefix_sender.send(encode(prefix).into()).ok();
+        }
         let reply = job.result.wait().await.clone()?;
         limits.upload_limit.borrow_bytes(reply.len()).await?;
-        Ok((reply, job.take_log_entry()))
+        Ok((reply, prefix.is_some() || job.take_log_entry()))
     }
 
     /// Applies the disclosure limits.

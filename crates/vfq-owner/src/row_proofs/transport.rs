@@ -4,10 +4,11 @@ use std::collections::HashMap;
 use std::pin::pin;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use vfq_net::{Link, LinkError};
 use vfq_protocol::row_proofs::{
@@ -24,6 +25,9 @@ use crate::coordinators::sleep_before_retry;
 const UPLOAD_SLOT_COUNT: usize = 2;
 /// A report that is never acknowledged must not block the later ones for as long as the link lasts.
 const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The size that the parts of a proof's prefix announce for the rest.
+const ESTIMATED_ARGUMENT_BYTES: usize = 32 << 10;
 
 /// What the tasks of one subscription share.
 struct Subscription<'a> {
@@ -130,25 +134,52 @@ impl Subscription<'_> {
         task: &RowProofTask,
         mut part_requests: watch::Receiver<()>,
     ) -> Result<(), TaskReport> {
-        let mut reply = self
-            .service
-            .answer_task(
-                self.link.endpoint().public_key,
-                task,
-                &self.queues[task.priority as usize],
-            )
-            .await?;
+        let (prefix_sender, prefix) = oneshot::channel();
+        let (key, queue) = (self.link.endpoint().public_key, &self.queues[task.priority as usize]);
         let mut part_bytes = PART_BYTES.min(task.first_part_bytes as usize);
-        loop {
+        let send_prefix = async {
+            let Ok::<Bytes, _>(prefix) = prefix.await else { return Ok(Some(Bytes::new())) };
+            // Only the first and the last part of a reply may be short.
+            let first_bytes = part_bytes.min((prefix.len() - 1) % PART_BYTES + 1);
+            let prefix = prefix.slice(..prefix.len() - (prefix.len() - first_bytes) % PART_BYTES);
+            part_bytes = PART_BYTES;
+            let sizes = (first_bytes, ESTIMATED_ARGUMENT_BYTES);
+            let is_open =
+                self.send_parts(id, task, prefix.clone(), sizes, &mut part_requests).await?;
+            Ok(is_open.then_some(prefix))
+        };
+        let (reply, prefix) = tokio::try_join!(
+            self.service.answer_task(key, task, queue, prefix_sender),
+            send_prefix
+        )?;
+        let Some(prefix) = prefix else { return Ok(()) };
+        // After a damaged segment, the proof has started again.
+        let rest = reply.slice_ref(reply.strip_prefix(&*prefix).ok_or(TaskReport::Busy)?);
+        self.send_parts(id, task, rest, (part_bytes, 0), &mut part_requests).await.map(drop)
+    }
+
+    /// Sends `bytes`, after which about `later_bytes` follow. The first part has up to `part_bytes`.
+    /// Returns whether the coordinator has asked for another part.
+    async fn send_parts(
+        &self,
+        id: TaskId,
+        task: &RowProofTask,
+        mut bytes: Bytes,
+        (mut part_bytes, later_bytes): (usize, usize),
+        part_requests: &mut watch::Receiver<()>,
+    ) -> Result<bool, TaskReport> {
+        while !bytes.is_empty() {
             let slot = self.uploads.request_slot(task.analyst).ok_or(TaskReport::Busy)?.await;
-            let bytes = reply.split_to(part_bytes.min(reply.len()));
-            let part = TaskReport::Part { bytes, remaining_bytes: reply.len() as u32 };
+            let part = bytes.split_to(part_bytes.min(bytes.len()));
+            let remaining_bytes = (bytes.len() + later_bytes) as u32;
+            let part = TaskReport::Part { bytes: part, remaining_bytes };
             let result = send_reports(self.link, vec![(id, part)]).await;
             drop(slot);
-            if result.is_err() || reply.is_empty() || part_requests.changed().await.is_err() {
-                return Ok(());
+            if result.is_err() || remaining_bytes == 0 || part_requests.changed().await.is_err() {
+                return Ok(false);
             }
             part_bytes = PART_BYTES;
         }
+        Ok(true)
     }
 }

@@ -205,7 +205,9 @@ impl Coordinators {
                     TaskReport::Part { bytes, remaining_bytes } => {
                         reply.extend(bytes);
                         if remaining_bytes == 0 {
-                            return Ok(decode(&reply).unwrap());
+                            let reply: ProvedCells = decode(&reply).unwrap();
+                            let proof = [&*reply.proof_prefix, &reply.proof].concat().into();
+                            return Ok(ProvedCells { proof, ..reply });
                         }
                         commands.send((id, TaskCommand::SendPart)).ok();
                     }

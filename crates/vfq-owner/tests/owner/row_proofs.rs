@@ -121,6 +121,18 @@ async fn merged_commitment_proves_old_versions_and_is_reproduced_from_the_rows_a
 }
 
 #[tokio::test]
+async fn large_proof_has_a_prefix_and_one_entry_in_the_query_log() {
+    let (network, batches) = (Network::start(), [generate_batch(330_000)]);
+    let _owner = network.start_loaded_owner(&batches).await;
+    let root = network.get_root();
+    network.assert_proved_rows(&root, &batches).await;
+    assert_eq!(list_queries(&network).len(), 1);
+    let scans = [build_scan(SEX, Predicate::TRUE)];
+    let cached = network.request_row_proof(ANALYST, root.version, &scans).await.unwrap();
+    assert!(cached.proof_prefix.len() >= 32 * 330_000 / 256);
+}
+
+#[tokio::test]
 async fn proof_for_a_saved_answer_is_compact_even_after_an_equal_request_of_a_query() {
     let network = Network::start();
     let _owner = network.start_loaded_owner(&[generate_batch(100)]).await;

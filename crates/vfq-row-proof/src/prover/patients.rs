@@ -100,7 +100,7 @@ impl Lists<CommittedRows<'_>> {
                 schema,
                 (&scans, &[]),
                 objective,
-                is_cancelled,
+                (is_cancelled, &|_| ()),
                 with_memory,
             )?;
         }

@@ -66,6 +66,8 @@ pub struct CommittedRows<'a> {
     pub sources: &'a [&'a dyn SegmentSource],
 }
 
+/// Receives the first bytes of a proof, which can still fail.
+pub type OnPrefix<'a> = &'a (dyn Fn(&[u8]) + Sync);
 pub(super) type IsCancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 
 /// A number of bytes that a proof is about to allocate.
@@ -121,19 +123,22 @@ impl Lists<CommittedRows<'_>> {
             schema,
             (scans, &[]),
             objective,
-            is_cancelled,
+            (is_cancelled, |_: &_| ()),
             reserve_memory,
         )
     }
 
     /// Like [`Self::prove_scans_with_limits`], with [`crate::ScanClaim::scan_roots`].
+    ///
+    /// Unless a scan counts patients, `on_prefix` receives the proof's bytes before its arguments as
+    /// soon as they are known. They are most of a large proof.
     pub fn prove_shared_scans<Guard>(
         self,
         context: &RootContext,
         schema: &[Attribute],
         scans: (&[RowScan], &[RootContext]),
         objective: Objective,
-        is_cancelled: impl Fn() -> bool + Sync,
+        (is_cancelled, on_prefix): (impl Fn() -> bool + Sync, impl Fn(&[u8]) + Sync),
         reserve_memory: impl Fn(Allocation) -> Guard + Sync,
     ) -> Result<ProvedCells, ProveError> {
         let with_memory = |allocation, run_step: &mut dyn FnMut() -> ProveResult| {
@@ -142,7 +147,14 @@ impl Lists<CommittedRows<'_>> {
         };
         // Entering the pool once spares each parallel step the handover to it.
         rayon::scope(|_| {
-            self.prove_in_pool(context, schema, scans, objective, &is_cancelled, &with_memory)
+            self.prove_in_pool(
+                context,
+                schema,
+                scans,
+                objective,
+                (&is_cancelled, &on_prefix),
+                &with_memory,
+            )
         })
     }
 
@@ -159,7 +171,7 @@ impl Lists<CommittedRows<'_>> {
         schema: &[Attribute],
         (scans, scan_roots): (&[RowScan], &[RootContext]),
         objective: Objective,
-        is_cancelled: IsCancelled,
+        (is_cancelled, on_prefix): (IsCancelled, OnPrefix),
         with_memory: WithMemory,
     ) -> ProveResult<ProvedCells> {
         if scans.iter().any(|scan| scan.patients.is_some()) {
@@ -203,6 +215,8 @@ impl Lists<CommittedRows<'_>> {
             arguments: Vec::new(),
         };
         let statement = Statement::new(context, plan, &cells, &proof)?;
+        // The last byte is the number of arguments.
+        on_prefix(encode(&proof).split_last().expect("a proof is not empty").1);
         // The blinding factors add up to zero, so the subtotals' commitments add up to the total's.
         let arguments = prove_parts(
             &statement,

@@ -26,7 +26,14 @@ fn prove_shared(
 ) -> Result<ProvedCells, ProveError> {
     owner.with_rows(|rows| {
         let context = &owner.get_context();
-        rows.prove_shared_scans(context, &owner.schema, (scans, roots), objective, || false, drop)
+        rows.prove_shared_scans(
+            context,
+            &owner.schema,
+            (scans, roots),
+            objective,
+            (|| false, |_: &_| ()),
+            drop,
+        )
     })
 }
 
