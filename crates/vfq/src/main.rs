@@ -3,6 +3,7 @@
 // `println!` and `eprintln!` panic if their stream is a closed pipe or a full disk.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod allocator;
 mod commands;
 mod exit;
 mod output;
@@ -30,12 +31,8 @@ fn main() -> ExitCode {
         commands::Command::Demo => "error",
         _ => "warn,vfq=info",
     });
-    match arguments.command {
-        commands::Command::Query(_) => process::disable_huge_pages(),
-        commands::Command::Owner(_) => process::retain_freed_memory(),
-        #[cfg(feature = "simulation")]
-        commands::Command::Cluster(_) => process::retain_freed_memory(),
-        _ => {}
+    if matches!(arguments.command, commands::Command::Query(_)) {
+        process::disable_huge_pages();
     }
     match arguments.command.run() {
         Ok(()) => ExitCode::SUCCESS,

@@ -8,10 +8,6 @@ use tracing_subscriber::EnvFilter;
 
 use crate::exit::CommandResult;
 
-/// `mi_option_purge_delay`, which the bindings lack.
-const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
-const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
-
 /// Sends logs to standard error, filtered by `VFQ_LOG` and as JSON lines if `VFQ_LOG_FORMAT` is
 /// `json`, raises the open file limit, and disables core dumps, which would hold keys and rows.
 pub fn initialize_process(default_log_filter: &str) {
@@ -47,15 +43,6 @@ pub fn disable_huge_pages() {
     }
 }
 
-/// Makes the allocator keep freed memory for a minute instead of a second, unless
-/// `MIMALLOC_PURGE_DELAY` is set. Otherwise each row proof maps and zeroes its memory again.
-/// It must be called before a second thread starts.
-#[allow(unsafe_code, reason = "the allocator has no safe interface for its options")]
-pub fn retain_freed_memory() {
-    // SAFETY: No other thread reads the option, and every delay is valid.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
-}
-
 /// Runs `command` on a multi-threaded runtime, and abandons its background tasks afterwards.
 pub fn block_on<T>(command: impl Future<Output = CommandResult<T>>) -> CommandResult<T> {
     let runtime = tokio::runtime::Runtime::new()?;
@@ -78,14 +65,6 @@ pub async fn wait_for_shutdown_signal() -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// The allocator can renumber its options, of which only the purge delay has this default.
-    #[test]
-    #[allow(unsafe_code, reason = "the allocator has no safe interface for its options")]
-    fn purge_delay_option_is_the_one_with_a_default_of_one_second() {
-        // SAFETY: No test sets an option.
-        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) }, 1_000);
-    }
 
     #[test]
     fn initialized_process_dumps_no_core() {

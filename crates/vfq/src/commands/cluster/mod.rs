@@ -165,10 +165,17 @@ impl ClusterCommand {
                 export_rows(&directory.open()?, &answer, &output)
             }
             Self::Down { directory } => Ok(directory.open()?.stop_all()?),
-            Self::Run { directory, name } => block_on(async {
-                Ok(vfq_sim::chaos::run_node(&directory.open()?, &name, wait_for_shutdown_signal())
+            Self::Run { directory, name } => {
+                crate::allocator::retain_freed_memory();
+                block_on(async {
+                    Ok(vfq_sim::chaos::run_node(
+                        &directory.open()?,
+                        &name,
+                        wait_for_shutdown_signal(),
+                    )
                     .await?)
-            }),
+                })
+            }
         }
     }
 }

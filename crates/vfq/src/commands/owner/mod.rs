@@ -87,7 +87,11 @@ pub struct ReportArguments {
 impl OwnerCommand {
     pub fn run(self) -> CommandResult {
         match self {
-            Self::Run(config) => config.block_on_with_cpu_limit(run_owner(config.read()?)),
+            Self::Run(config) => {
+                config.restrict_cores()?;
+                crate::allocator::retain_freed_memory();
+                block_on(run_owner(config.read()?))
+            }
             Self::Ingest(arguments) => {
                 arguments.publish.config.block_on_with_cpu_limit(arguments.run())
             }
@@ -134,8 +138,13 @@ impl ConfigArgument {
         &self,
         command: impl Future<Output = CommandResult>,
     ) -> CommandResult {
-        self.read()?.limits.restrict_cores().context("cannot apply limits.cpu_cores")?;
+        self.restrict_cores()?;
         block_on(command)
+    }
+
+    /// Applies to the calling thread, and to those that it starts later.
+    fn restrict_cores(&self) -> CommandResult {
+        Ok(self.read()?.limits.restrict_cores().context("cannot apply limits.cpu_cores")?)
     }
 
     /// Connects to the owner, which must be running.
