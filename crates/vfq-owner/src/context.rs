@@ -67,6 +67,8 @@ pub struct Context {
     pub progress: watch::Sender<Progress>,
     pub certification: watch::Sender<Schedule>,
     pub cancellation: CancellationToken,
+    /// The open connections of the control socket.
+    pub control_clients: TaskTracker,
     pub workers: Arc<WorkerPool>,
     row_store: Mutex<RowStore>,
     tasks: TaskTracker,
@@ -144,6 +146,7 @@ impl Context {
             cancellation: CancellationToken::new(),
             row_store: Mutex::new(row_store),
             tasks: TaskTracker::new(),
+            control_clients: TaskTracker::new(),
             jobs: TaskTracker::new(),
             span: tracing::warn_span!("owner", id = %config.owner_id),
             config,

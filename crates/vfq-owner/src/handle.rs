@@ -143,6 +143,11 @@ impl OwnerHandle {
         self.context.coordinators.watch_state().borrow().clone()
     }
 
+    /// Lets running commands, such as loads, finish before a [`Self::shutdown`].
+    pub async fn drain_commands(&self) {
+        crate::control::drain_clients(&self.context).await;
+    }
+
     /// Stops the owner. When this returns, another owner can use the data directory.
     pub async fn shutdown(&self) {
         self.context.shut_down().await;

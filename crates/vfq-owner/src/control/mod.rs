@@ -23,7 +23,7 @@ use vfq_core::schema::Attribute;
 use vfq_store::{CommitRequest, Declaration, StoredLoad};
 
 pub use self::client::{ControlClient, EncodedBatch};
-pub use self::server::ControlListener;
+pub use self::server::{ControlListener, drain_clients};
 use crate::status::FileReport;
 
 const SOCKET_FILE_NAME: &str = "control.sock";

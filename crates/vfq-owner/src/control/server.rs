@@ -33,6 +33,10 @@ use crate::workers::Queue;
 const MAX_CLIENTS: usize = 256;
 /// A silent client without a load is disconnected after this time.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Below the 90 s after which systemd kills a service that it has stopped.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time in which the listener accepts the clients that have already connected.
+const BACKLOG_DELAY: Duration = Duration::from_millis(100);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The listening socket.
@@ -61,7 +65,8 @@ impl ControlListener {
         while let Ok(permit) = permits.clone().acquire_owned().await {
             match self.0.accept().await {
                 Ok((stream, _)) => {
-                    let client = serve_client(context.clone(), stream);
+                    let client =
+                        context.control_clients.track_future(serve_client(context.clone(), stream));
                     context.spawn_task(async move {
                         client.await;
                         drop(permit);
@@ -74,6 +79,15 @@ impl ControlListener {
             }
         }
     }
+}
+
+/// Admits no more clients, and gives the open connections up to [`DRAIN_TIMEOUT`] to finish. Without
+/// the socket, a new command waits for the lock of the data directory.
+pub async fn drain_clients(context: &Context) {
+    let _ = fs::remove_file(context.config.data_directory.join(SOCKET_FILE_NAME));
+    tokio::time::sleep(BACKLOG_DELAY).await;
+    context.control_clients.close();
+    let _ = timeout(DRAIN_TIMEOUT, context.control_clients.wait()).await;
 }
 
 /// Answers requests until the client closes its side of `stream`.

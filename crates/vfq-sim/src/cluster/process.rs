@@ -73,8 +73,13 @@ impl ClusterDirectory {
     /// Stops every process of the cluster on this machine, and keeps the data.
     pub fn stop_all(&self) -> anyhow::Result<()> {
         let names: Vec<&str> = self.processes().iter().map(|process| &*process.name).collect();
-        self.stop_with_signal(&names, Signal::TERM)?;
-        self.kill_processes(&names)
+        self.stop_processes(&names)
+    }
+
+    /// Sends SIGTERM to the processes called `names`, and then kills those that do not exit.
+    pub fn stop_processes(&self, names: &[&str]) -> anyhow::Result<()> {
+        self.stop_with_signal(names, Signal::TERM)?;
+        self.kill_processes(names)
     }
 
     pub(super) fn read_last_pid(&self, name: &str) -> Option<i32> {

@@ -120,3 +120,26 @@ fn owner_without_its_rows_needs_a_reload_or_a_reset() {
     clinic.start_process();
     assert_eq!(clinic.0.query_rows(TOTALS_SQL), json!([[1, "100.00"]]));
 }
+
+#[test]
+fn restart_of_the_owner_fails_no_load() {
+    let clinic = Clinic::start();
+    let directory = clinic.0.open_directory();
+    clinic.run_command("run").assert_failure(1, "another owner process");
+    // The load begins before the stop, between the stop and the start, or around the start.
+    for (index, (stops_first, delay_ms)) in
+        [(false, 30), (false, 120), (true, 120), (true, 0)].into_iter().enumerate()
+    {
+        if stops_first {
+            directory.stop_processes(&["clinic"]).unwrap();
+        }
+        std::thread::scope(|scope| {
+            let load = scope.spawn(|| clinic.ingest_text("", &format!("age\n{index}\n")));
+            std::thread::sleep(std::time::Duration::from_millis(delay_ms));
+            directory.stop_processes(&["clinic"]).unwrap();
+            clinic.start_process();
+            load.join().unwrap().assert_success();
+        });
+        assert_eq!(clinic.0.query_rows(TOTALS_SQL), json!([[index + 1, null]]));
+    }
+}

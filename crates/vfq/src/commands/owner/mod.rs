@@ -24,6 +24,8 @@ use crate::output::ReportFormat;
 use crate::process::block_on;
 use crate::server::Monitoring;
 
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 #[derive(clap::Subcommand)]
 pub enum OwnerCommand {
     /// Run the owner until SIGINT or SIGTERM
@@ -180,7 +182,15 @@ async fn run_owner(config: OwnerConfig) -> CommandResult {
 
 /// Returns whether a new epoch, and not a signal, has stopped the owner.
 async fn serve_epoch(config: OwnerConfig, monitoring: &Monitoring) -> CommandResult<bool> {
-    let owner = start_owner(config, OwnerOptions::default()).await.map_err(classify_error)?;
+    let owner = loop {
+        match start_owner(config.clone(), OwnerOptions::default()).await {
+            // A command that began while no owner was running holds the directory without a socket.
+            Err(OwnerError::DirectoryInUse(path))
+                if matches!(ControlClient::connect(&path, Duration::MAX).await, Ok(None)) => {}
+            result => break result.map_err(classify_error)?,
+        }
+        tokio::time::sleep(LOCK_POLL_INTERVAL).await;
+    };
     let starting_owner = owner.clone();
     tokio::spawn(async move {
         if let Ok(publication) = starting_owner.wait_until_ready().await {
@@ -189,6 +199,9 @@ async fn serve_epoch(config: OwnerConfig, monitoring: &Monitoring) -> CommandRes
     });
     let has_new_epoch =
         monitoring.serve_until_new_epoch(&owner, owner.wait_for_new_epoch()).await?;
+    if !has_new_epoch {
+        owner.drain_commands().await;
+    }
     owner.shutdown().await;
     Ok(has_new_epoch)
 }
