@@ -26,9 +26,14 @@ fn run_chaos(seed: u64, faults: &[&str]) {
 
 #[track_caller]
 fn run_chaos_command(program: &mut Command, seed: u64, faults: &[&str]) {
+    program.args("chaos --owners 12 --update-rate 20 --rate 10 --concurrency 3".split(' '));
+    run_faults(program, seed, faults);
+}
+
+#[track_caller]
+fn run_faults(program: &mut Command, seed: u64, faults: &[&str]) {
     let _lock = acquire_run_lock();
     let output = program
-        .args("chaos --owners 12 --update-rate 20 --rate 10 --concurrency 3".split(' '))
         .args(["--seed", &seed.to_string(), "--faults", &faults.join(",")])
         .output()
         .unwrap();
@@ -73,6 +78,16 @@ fn keeps_answers_fresh_through_a_partition_and_a_suspend() {
 #[test]
 fn counts_no_false_rows_while_leaders_fail_within_rounds() {
     run_chaos(4, &["owner-false-rows", "registry-kill-in-round"]);
+}
+
+#[test]
+fn fails_no_query_or_load_while_members_change_and_every_process_restarts() {
+    let mut program = Command::new(env!("CARGO_BIN_EXE_vfq"));
+    run_faults(
+        program.args("chaos --owners 6 --update-rate 6 --rate 2".split(' ')),
+        5,
+        &["operator"],
+    );
 }
 
 #[test]

@@ -13,6 +13,8 @@ use crate::cluster::{ClusterDirectory, ProcessKind, ProcessSpec};
 use crate::hooks::{Hooks, NoHooks};
 use crate::owner_host::OwnerHost;
 
+/// Names the file that an instrumented coordinator creates once `vfq ready` would accept it.
+pub(super) const READY_EXTENSION: &str = "ready";
 const FAULT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs the process called `name` until `shutdown` completes.
@@ -54,7 +56,18 @@ async fn run_party(
         }
         ProcessKind::Coordinator { .. } => {
             let coordinator = directory.start_coordinator(name, &*hooks).await?;
-            shutdown.await?;
+            let report_readiness = async {
+                while !coordinator.is_warmed_up() {
+                    tokio::time::sleep(FAULT_POLL_INTERVAL).await;
+                }
+                std::fs::write(directory.get_run_path(name, READY_EXTENSION), "")?;
+                std::future::pending().await
+            };
+            tokio::select! {
+                result = shutdown => result,
+                result = report_readiness => result,
+            }?;
+            coordinator.drain_requests().await;
             coordinator.shutdown().await;
         }
         ProcessKind::OwnerHost { .. } => {

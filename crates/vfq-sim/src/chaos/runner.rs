@@ -64,7 +64,7 @@ pub fn run_chaos(
 ) -> Result<Report> {
     let directory = create_cluster(path, config)?;
     let outcome = record_history(&directory, config, runtime, cancellation, report_round);
-    outcome.and(directory.stop_all())?;
+    outcome.and(ClusterDirectory::open(path).and_then(|directory| directory.stop_all()))?;
     let history = History::read(&[directory.get_history_directory()])?;
     check_history(&directory, history, DEFAULT_MAX_SCANNED_ROW_COUNT)
 }
@@ -129,7 +129,9 @@ fn record_history(
     testbed.sleep(OBSERVATION_DURATION)?;
     for faults in plan_rounds(config, &mut rng) {
         report_round(&faults);
-        run_faults(&testbed, &faults, &mut rng)?;
+        for concurrent_faults in faults.chunk_by(|fault, next| fault.role() != next.role()) {
+            run_faults(&testbed, concurrent_faults, &mut rng)?;
+        }
         testbed.sleep(Duration::from_millis(RECOVERY_TIMEOUT_MS) + OBSERVATION_DURATION)?;
         check_processes(&testbed).with_context(|| format!("after {faults:?}"))?;
     }
@@ -140,9 +142,14 @@ fn record_history(
     runtime.block_on(recorder.finish())
 }
 
-/// Shuffles the faults, and groups them into rounds in which no role has two.
+/// Shuffles the faults, and groups them into rounds in which no role has two. The operator's
+/// procedures follow one another in a last round.
 fn plan_rounds(config: &ChaosConfig, rng: &mut impl Rng) -> Vec<Vec<Fault>> {
+    let is_procedure = |fault: &Fault| fault.role() == "operator";
+    let procedures = Fault::ALL.iter().filter(|it| is_procedure(it) && config.faults.contains(it));
+    let procedures = Vec::from_iter(procedures.copied());
     let mut faults = config.faults.clone();
+    faults.retain(|fault| !is_procedure(fault));
     faults.shuffle(rng);
     let mut rounds: Vec<Vec<Fault>> = Vec::new();
     for fault in faults {
@@ -155,6 +162,7 @@ fn plan_rounds(config: &ChaosConfig, rng: &mut impl Rng) -> Vec<Vec<Fault>> {
             None => rounds.push(vec![fault]),
         }
     }
+    rounds.extend((!procedures.is_empty()).then_some(procedures));
     rounds
 }
 
@@ -177,8 +185,9 @@ fn run_faults(testbed: &Testbed, faults: &[Fault], rng: &mut impl Rng) -> Result
 
 /// Checks that no process has died, and that every registry node is back in service.
 fn check_processes(testbed: &Testbed) -> Result<()> {
-    testbed.directory.check_running(&testbed.directory.select_processes(None)?)?;
-    for process in testbed.directory.get_status().processes {
+    let directory = ClusterDirectory::open(testbed.directory.path())?;
+    directory.check_running(&directory.select_processes(None)?)?;
+    for process in directory.get_status().processes {
         if let Some(node) = process.node {
             let is_serving = matches!(node.role, NodeRole::Leader | NodeRole::Follower);
             ensure!(is_serving, "{} has not recovered: {node:?}", process.name);

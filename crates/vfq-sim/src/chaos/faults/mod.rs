@@ -4,6 +4,7 @@ mod certifier;
 mod client;
 mod coordinator;
 mod injector;
+mod operator;
 mod owner;
 mod owner_lies;
 mod registry;
@@ -95,6 +96,10 @@ pub enum Fault {
     CertifierRestartAll,
     /// Has an owner misreport one row, until the network excludes it.
     OwnerOneFalseRow,
+    /// Adds a registry node and removes the leader, and kills a node during each command.
+    OperatorReplaceNode,
+    /// Stops and starts each process in turn, as an upgrade does.
+    OperatorRollingRestart,
 }
 
 impl Fault {
@@ -124,7 +129,8 @@ impl Fault {
 
     /// Returns whether a run with this fault has certifiers.
     pub fn needs_certifiers(self) -> bool {
-        self.role() == "certifier" || self == Self::OwnerOneFalseRow
+        self.role() == "certifier"
+            || matches!(self, Self::OwnerOneFalseRow | Self::OperatorRollingRestart)
     }
 
     /// Returns a sentence that describes the fault.
@@ -174,6 +180,8 @@ impl Fault {
             Self::CertifierEmptyDisk => certifier::erase_two_disks,
             Self::CertifierRestartAll => certifier::restart_all,
             Self::OwnerOneFalseRow => owner_lies::falsify_one_row,
+            Self::OperatorReplaceNode => operator::replace_leader,
+            Self::OperatorRollingRestart => operator::restart_each_process,
         };
         procedure(injector)
     }

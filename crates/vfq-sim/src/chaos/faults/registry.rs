@@ -170,7 +170,7 @@ pub fn shift_clocks(injector: &mut Injector) -> Result<Impact> {
 }
 
 /// Returns the leader, followed by the other nodes in random order.
-fn list_nodes<'a>(injector: &mut Injector<'a>) -> Result<Vec<&'a str>> {
+pub(super) fn list_nodes<'a>(injector: &mut Injector<'a>) -> Result<Vec<&'a str>> {
     let leader = injector.wait_for("a registry leader", || {
         let leaders =
             injector.directory.get_status().processes.into_iter().filter(|process| process.leader);
