@@ -24,7 +24,7 @@ No existing variant or field changes its encoding. New entries, writes, actions 
 | Patients | None: `patient_id` is a reserved announced attribute, in slot 9 of proof version 2 | None | Yes |
 | Pins | The steward's `CreatePin { name, lifetime_ms }`, at most 16, and `RemovePin`. An owner's `DropPin`. A round request and a manifest can name a pin | A table `pins` in the catalog: name, expiry, the size and state root that the next seal writes, and the owners that have dropped it. Snapshots hold the pinned states. See [pins](pins.md) | Yes |
 | Membership | A key set can list `nodes`: stable indexes, learners and addresses. `InstallKeySet` promotes or demotes at most one. See [membership](registry-membership.md) | The key set | Yes |
-| The steward's key | `RotateSteward`: (sequence, new key, recovery keys, threshold), signed by the current key or by a threshold of recovery keys. The network identifier stays that of the first key | The chain of rotations in the settings, which every state update and saved answer carries. An enrollment stays valid under the key that was current at its log index | No |
+| The steward's key | A key set holds the chain of rotations: (anchor count, first index, new key, recovery keys, threshold), each signed by the current key or by a threshold of recovery keys. The network identifier stays that of the first key. See [the steward's key](steward-key.md) | The key set | Yes |
 
 ## How to add a field without changing old hashes
 

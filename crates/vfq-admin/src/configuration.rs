@@ -26,11 +26,14 @@ pub const GENESIS_FILE: &str = "genesis.bin";
 pub(crate) const KEY_SET_FILE: &str = "key-set.toml";
 
 /// The configuration keys whose values describe the network, and are no local choice.
-const NETWORK_KEYS: [&str; 10] = [
+const NETWORK_KEYS: [&str; 13] = [
     "origin",
     "steward_key",
     "key_set_end_indexes",
     "epoch",
+    "steward_rotations",
+    "registry_keys",
+    "min_known_signatures",
     "node_index",
     "key_set_file",
     "peer_addresses",
@@ -158,12 +161,12 @@ pub(crate) fn update_config_file<T: Serialize>(
     if !path.exists() {
         return write_toml(path, &build(next));
     }
-    let parse =
-        |text: String| text.parse::<DocumentMut>().map_err(|error| FileError::invalid(path, error));
     let derive = |network| {
-        parse(toml::to_string(&build(network)).map_err(|error| FileError::invalid(path, error))?)
+        let text =
+            toml::to_string(&build(network)).map_err(|error| FileError::invalid(path, error))?;
+        text.parse::<DocumentMut>().map_err(|error| FileError::invalid(path, error))
     };
-    let mut document = parse(std::fs::read_to_string(path).map_err(FileError::with_path(path))?)?;
+    let mut document = read_document(path)?;
     let previous = previous.map(derive).transpose()?;
     for (key, item) in derive(next)?.iter() {
         let is_outdated = match &previous {
@@ -177,6 +180,18 @@ pub(crate) fn update_config_file<T: Serialize>(
         }
     }
     write_atomically(path, document.to_string().as_bytes())
+}
+
+/// Sets `key_file` in the configuration at `path`.
+pub(crate) fn set_key_file(path: &Path, key_file: &Path) -> Result<(), FileError> {
+    let mut document = read_document(path)?;
+    document["key_file"] = toml_edit::value(&*key_file.to_string_lossy());
+    write_atomically(path, document.to_string().as_bytes())
+}
+
+fn read_document(path: &Path) -> Result<DocumentMut, FileError> {
+    let text = std::fs::read_to_string(path).map_err(FileError::with_path(path))?;
+    text.parse().map_err(|error| FileError::invalid(path, error))
 }
 
 fn get_metrics_address(address: &str) -> Option<String> {

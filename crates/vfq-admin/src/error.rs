@@ -3,7 +3,7 @@
 use std::fmt;
 use std::path::PathBuf;
 
-use vfq_core::checkpoint::MAX_REGISTRY_KEYS;
+use vfq_core::checkpoint::{MAX_CONSECUTIVE_ROTATIONS, MAX_RECOVERY_KEYS, MAX_REGISTRY_KEYS};
 use vfq_core::hash::Hash;
 use vfq_core::keys::PublicKey;
 use vfq_files::FileError;
@@ -102,6 +102,22 @@ pub enum AdminError {
          entries, run `vfq steward recover`"
     )]
     LostCheckpoint(u64),
+    #[error("the file is signed by a key of the steward that has been replaced")]
+    ReplacedSteward,
+    #[error("the network has no recovery keys, or its network.vfq is from before they were added")]
+    NoRecoveryKeys,
+    #[error(
+        "{key_count} of the current recovery keys were passed with --recovery-key, but {threshold} must sign"
+    )]
+    TooFewRecoveryKeys { key_count: usize, threshold: u8 },
+    #[error(
+        "expected 1 to {MAX_RECOVERY_KEYS} distinct public recovery keys, and a threshold from 1 to their number"
+    )]
+    InvalidRecoveryKeys,
+    #[error(
+        "the key has been rotated {MAX_CONSECUTIVE_ROTATIONS} times in a row; pass --recovery-key, or add recovery keys"
+    )]
+    TooManyRotations,
     #[error("the registry serves nobody until the steward runs `vfq steward recover`")]
     EpochClosed,
     #[error("the change is logged, but no copy of the log has it yet, so repeat the command: {0}")]

@@ -19,6 +19,6 @@ pub use error::{AdminError, Problem, Problems};
 pub use membership::{Change, ChangeKind, Enrollment, Membership};
 pub use network::{NETWORK_FILE, Network};
 pub use party::{DEFAULT_MAX_ROWS, Party, PartyRole};
-pub use party_directory::{JoinOutcome, PartyDirectory};
+pub use party_directory::{JoinOutcome, PartyDirectory, read_or_generate_key};
 pub use roster::{Roster, RosterRow, format_roster};
-pub use steward::Steward;
+pub use steward::{RotationOptions, Steward};

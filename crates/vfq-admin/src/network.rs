@@ -1,14 +1,15 @@
 //! The network file: everything public that a party needs to configure itself, signed by the
 //! steward.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet, VerifierKey};
+use vfq_core::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet, Rotation, VerifierKey};
 use vfq_core::entry::{Genesis, Write};
 use vfq_core::ids::NetworkId;
-use vfq_core::keys::{SecretKey, Signable, Signed};
+use vfq_core::keys::{PublicKey, SecretKey, Signable, Signed};
 use vfq_core::state::RegistryState;
 use vfq_files::{FileError, FileFormat};
 use vfq_replica::Replica;
@@ -115,11 +116,35 @@ impl Network {
     pub fn build_trust(&self) -> Trust {
         let Genesis { origin, steward_key, .. } = &self.genesis.body;
         let key_set_end_indexes = self.key_set_end_indexes.clone();
-        Trust {
+        let mut trust = Trust {
             key_set_end_indexes,
             epoch: self.key_set.body.epoch.number,
+            steward_rotations: self.key_set.body.steward.rotations.clone(),
             ..Trust::new(origin, *steward_key)
+        };
+        if !trust.steward_rotations.is_empty() {
+            let (first, last) = (&self.genesis.body.key_set.body, &self.key_set.body);
+            let keys = first.keys.iter().map(|key| key.public_key);
+            let keys = BTreeSet::from_iter(keys.chain(self.membership.list_registry_keys()));
+            trust.registry_keys = Vec::from_iter(keys);
+            // The fewest nodes that can have signed, unless the registry once shrank to a single one.
+            let removed =
+                self.membership.iter().filter(|node| node.is_registry_node() && node.is_revoked);
+            let node_count = first.keys.len().saturating_sub(removed.count() + 1).max(2);
+            let node_count = node_count.min(first.keys.len()).min(last.keys.len());
+            trust.min_known_signatures = node_count as u32 / 2 + 1;
         }
+        trust
+    }
+
+    /// Returns the steward's current key.
+    pub fn get_steward_key(&self) -> &PublicKey {
+        self.key_set.body.steward.get_key(&self.genesis.body.steward_key)
+    }
+
+    /// Returns the rotation that lists the current recovery keys.
+    pub fn get_recovery_keys(&self) -> Option<&Rotation> {
+        self.key_set.body.steward.get_anchor()
     }
 
     /// Returns whether the registry waits for [`Steward::recover_network`](crate::Steward::recover_network).
@@ -129,7 +154,9 @@ impl Network {
 
     pub(crate) fn read_signed(path: &Path) -> Result<Signed<Self>, FileError> {
         let signed: Signed<Self> = NETWORK_FORMAT.read(path)?;
-        match signed.verify(signed.body.id(), &signed.body.genesis.body.steward_key) {
+        let Self { genesis, key_set, .. } = &signed.body;
+        let result = key_set.body.steward.verify(signed.body.id(), &genesis.body.steward_key);
+        match result.and_then(|()| signed.verify(signed.body.id(), signed.body.get_steward_key())) {
             Ok(_) => Ok(signed),
             Err(_) => Err(FileError::invalid(path, "the steward's signature is invalid")),
         }
@@ -153,7 +180,7 @@ impl Network {
             state.catalog().key_set_index()
         };
         self.key_set_end_indexes.resize(sequence as usize, end_index);
-        if logged_set.body.sequence >= self.key_set.body.sequence {
+        if !logged_set.body.is_replaced_by(&self.key_set.body) {
             self.set_key_set(logged_set);
         }
     }
@@ -161,8 +188,9 @@ impl Network {
     /// Adopts `key_set`, which need not be logged, if the steward has signed it after the current
     /// one. Returns whether it has.
     pub(crate) fn adopt_signed_key_set(&mut self, key_set: &Signed<RegistryKeySet>) -> bool {
-        let is_later = key_set.body.sequence > self.key_set.body.sequence
-            && key_set.verify(self.id(), &self.genesis.body.steward_key).is_ok();
+        let is_later = key_set.body.supersedes(&self.key_set.body)
+            && key_set.body.is_valid()
+            && key_set.verify_authority(self.id(), &self.genesis.body.steward_key).is_ok();
         if is_later {
             self.set_key_set(key_set);
         }

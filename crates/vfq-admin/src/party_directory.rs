@@ -9,7 +9,7 @@ use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_files::{
     FileError, create_private_directory, generate_secret_key, read_secret_key, read_toml,
-    sync_directory, write_secret_key, write_toml,
+    resolve_path, sync_directory, write_secret_key, write_toml,
 };
 use vfq_registry::write_genesis_file;
 use vfq_verify::Trust;
@@ -91,6 +91,9 @@ impl PartyDirectory<'_> {
         let trust: Option<Trust> = ignore_missing_file(read_toml(&self.0.join(TRUST_FILE)))?;
         let (network, previous) = (&signed.body, previous.as_ref());
         check_succession(previous, network, [network_id, trust.as_ref().map(Trust::network)])?;
+        if trust.as_ref().is_some_and(|trust| !trust.is_steward_current(&network.key_set.body)) {
+            return Err(AdminError::ReplacedSteward);
+        }
         // Without the file of the last join, only the trust file shows its age.
         if let (None, Some(trust)) = (previous, &trust)
             && (network.key_set.body.epoch.number < trust.epoch
@@ -112,7 +115,9 @@ impl PartyDirectory<'_> {
         match previous {
             None if trust.is_some() => self.check_file_age(network, role)?,
             // Only servers connect to registry nodes.
-            Some(previous) if role.get_addresses()[0].is_some() => {
+            Some(previous)
+                if role.get_addresses()[0].is_some() && !has_later_anchor(previous, network) =>
+            {
                 check_node_moves(previous, network)?
             }
             _ => {}
@@ -219,19 +224,23 @@ impl PartyDirectory<'_> {
     }
 
     fn read_or_generate_key(self, key_file: &str) -> Result<SecretKey, FileError> {
-        let path = self.0.join(key_file);
-        match read_secret_key(&path) {
-            Err(error) if error.is_not_found() => {
-                create_private_directory(self.0)?;
-                let key = generate_secret_key();
-                write_secret_key(&path, &key).map(|()| key)
-            }
-            result => result,
-        }
+        read_or_generate_key(&self.0.join(key_file))
     }
 }
 
-fn ignore_missing_file<T>(result: Result<T, FileError>) -> Result<Option<T>, FileError> {
+/// Returns the key in `path`. If that file is missing, it is created with its directory.
+pub fn read_or_generate_key(path: &Path) -> Result<SecretKey, FileError> {
+    match read_secret_key(path) {
+        Err(error) if error.is_not_found() => {
+            create_private_directory(&resolve_path(path, "".as_ref()))?;
+            let key = generate_secret_key();
+            write_secret_key(path, &key).map(|()| key)
+        }
+        result => result,
+    }
+}
+
+pub(crate) fn ignore_missing_file<T>(result: Result<T, FileError>) -> Result<Option<T>, FileError> {
     match result {
         Err(error) if error.is_not_found() => Ok(None),
         result => result.map(Some),
@@ -250,6 +259,15 @@ fn check_succession(
     if let Some(expected) = expected_ids.into_iter().flatten().find(|&id| id != next.id()) {
         return Err(AdminError::WrongNetwork(expected.0));
     }
+    if let Some(previous) = previous {
+        if !next.key_set.body.continues_steward(&previous.key_set.body) {
+            return Err(AdminError::ReplacedSteward);
+        }
+        // A stolen key can have signed any revision and any key set.
+        if has_later_anchor(previous, next) {
+            return Ok(());
+        }
+    }
     if previous.is_some_and(|previous| next.revision < previous.revision) {
         return Err(AdminError::OutdatedNetworkFile);
     }
@@ -264,6 +282,10 @@ fn check_succession(
         return Err(AdminError::RevertedKeySet(key_set.body.sequence));
     }
     Ok(())
+}
+
+fn has_later_anchor(previous: &Network, next: &Network) -> bool {
+    next.key_set.body.steward.count_anchors() > previous.key_set.body.steward.count_anchors()
 }
 
 /// Fails if `next` moves a node with an earlier statement than that of `previous`. Earlier releases

@@ -191,6 +191,9 @@ impl RegistrySession {
             }
         };
         let (size, key_set) = (state.tree_size(), &state.catalog().key_set().body);
+        if !self.trust.is_steward_current(key_set) {
+            return Err(AdminError::RolledBack { size, known_size: self.known_size });
+        }
         self.accept_later_key_set(key_set);
         // A later epoch has accepted the loss of the checkpoints in the network file.
         if size < self.known_size && key_set.epoch.number <= self.trust.epoch {

@@ -123,7 +123,16 @@ impl Follower {
             (key_set.epoch.number, key_set.sequence, frontier.size())
         };
         let (known, position) = (self.replay.as_ref().map(get_position), get_position(&next));
-        if known.is_some_and(|known| position < known) {
+        let is_replaced = self.replay.as_ref().is_some_and(|known| {
+            !next
+                .sealed
+                .state
+                .catalog()
+                .key_set()
+                .body
+                .continues_steward(&known.sealed.state.catalog().key_set().body)
+        });
+        if is_replaced || known.is_some_and(|known| position < known) {
             return Err(LogError::Mismatch(next.frontier.size()).into());
         }
         let is_new_epoch = known.is_some_and(|known| known.0 < position.0);

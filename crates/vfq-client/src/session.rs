@@ -149,7 +149,7 @@ impl Session {
 
     /// Fails if the session has the steward's key, to which coordinators give no proofs.
     pub fn require_analyst(&self) -> Result<(), QueryError> {
-        if self.0.key.public_key() == self.trust().steward_key {
+        if self.0.key.public_key() == *self.state().catalog().steward_key() {
             return Err(QueryError::Denied(
                 "the steward's key cannot read proofs; use an analyst's configuration".into(),
             ));

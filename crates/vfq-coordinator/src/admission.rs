@@ -10,6 +10,7 @@ use vfq_core::keys::PublicKey;
 use vfq_core::state::Principal;
 use vfq_net::Refusal;
 use vfq_protocol::RequestError;
+use vfq_verify::Trust;
 
 use crate::limits::{MAX_BURST, MAX_CONNECTIONS_PER_KEY, MAX_MIRROR_AGE, MAX_REQUESTS_PER_SECOND};
 use crate::mirror::Mirror;
@@ -17,7 +18,7 @@ use crate::mirror::Mirror;
 /// The account of every enrolled key that has connected.
 pub struct Accounts {
     mirror: Arc<Mirror>,
-    steward_key: PublicKey,
+    trust: Arc<Trust>,
     accounts: Mutex<HashMap<PublicKey, Arc<Account>>>,
 }
 
@@ -26,12 +27,13 @@ pub struct Peer {
     pub key: PublicKey,
     pub principal: Principal,
     pub account: Arc<Account>,
+    pub trust: Arc<Trust>,
     _connection_slot: OwnedSemaphorePermit,
 }
 
 impl Accounts {
-    pub fn new(mirror: Arc<Mirror>, steward_key: PublicKey) -> Self {
-        Self { mirror, steward_key, accounts: Mutex::default() }
+    pub fn new(mirror: Arc<Mirror>, trust: Trust) -> Self {
+        Self { mirror, trust: trust.into(), accounts: Mutex::default() }
     }
 
     /// Admits `key` if it currently belongs to an owner, an analyst or the steward.
@@ -40,12 +42,12 @@ impl Accounts {
         let account = self.accounts.lock().entry(*key).or_default().clone();
         let slot = account.connection_slots.clone().try_acquire_owned();
         let _connection_slot = slot.map_err(|_| Refusal::TooManyConnections)?;
-        Ok(Peer { key: *key, principal, account, _connection_slot })
+        Ok(Peer { key: *key, principal, account, trust: self.trust.clone(), _connection_slot })
     }
 
     fn find_principal(&self, key: &PublicKey) -> Result<Principal, Refusal> {
         // A disaster recovery reads the copy of the log before there is a checkpoint.
-        if *key == self.steward_key {
+        if *key == self.mirror.get_steward_key(&self.trust) {
             return Ok(Principal::Steward);
         }
         let sealed = self.mirror.get_latest().ok_or(Refusal::NotReady)?;

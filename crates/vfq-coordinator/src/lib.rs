@@ -111,7 +111,7 @@ impl Coordinator {
         let key = read_secret_key(&config.secret_key_file)?;
         let trust: Trust = read_toml(&config.trust_file)?;
         let (mirror, round_events) = Mirror::new();
-        let accounts = Accounts::new(mirror.clone(), trust.steward_key);
+        let accounts = Accounts::new(mirror.clone(), trust.clone());
         let (local_address, listener) = options
             .listener
             .map_or_else(|| TcpListener::bind(&config.listen_address), Ok)

@@ -86,10 +86,12 @@ pub struct PeerHandler {
 
 impl RequestHandler for PeerHandler {
     fn is_enrolled(&self) -> bool {
-        let Peer { key, principal, .. } = &*self.peer;
+        let Peer { key, principal, trust, .. } = &*self.peer;
+        if *principal == Principal::Steward {
+            return *key == self.backend.mirror.get_steward_key(trust);
+        }
         let latest = self.backend.mirror.get_latest();
-        *principal == Principal::Steward
-            || latest.is_some_and(|sealed| sealed.state.find_principal(key) == Some(*principal))
+        latest.is_some_and(|sealed| sealed.state.find_principal(key) == Some(*principal))
     }
 
     fn start_request(&self, request: Request, responder: Responder) -> RequestFuture {

@@ -1,5 +1,7 @@
 //! Writes, log leaves, state updates and checkpoints.
 
+use std::cmp::Ordering;
+
 use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{Action, MemberEnrollment, OwnerEnrollment, Role, Write};
@@ -56,6 +58,8 @@ pub fn build_writes() -> Vec<Write> {
     }
     let mut writes = vec![
         root_update,
+        registry.build_rotation(1, std::slice::from_ref(&steward), 0),
+        registry.build_rotation(1, std::slice::from_ref(&steward), 2),
         Write::EnrollMember(Signed::sign(new_member, network, &steward)),
         Write::EnrollOwner(Signed::sign(new_owner, network, &steward)),
         Write::sign_request(
@@ -86,6 +90,11 @@ pub fn build_writes() -> Vec<Write> {
 fn check_write(input: &[u8]) -> Option<()> {
     let write: Write = decode(input).ok()?;
     let initial = FIXTURE.registry.state();
+    if let Write::InstallKeySet(Signed { body: key_set, .. }) = &write {
+        let known = &initial.catalog().key_set().body;
+        assert_eq!(key_set.compare(known), known.compare(key_set).map(Ordering::reverse));
+        assert_eq!(key_set.compare(key_set), Some(Ordering::Equal));
+    }
     verify_evidence(initial, &write).ok()?;
     let mut state = initial.clone();
     let applied = state.apply_write(&write).inspect_err(|rejection| {

@@ -217,7 +217,7 @@ impl Monitor {
             VerifiedCheckpoint::verify(&self.trust, &signed).map_err(build_source_error)
         })?;
         // Replaced keys and abandoned epochs say nothing about the registry.
-        if checkpoint.signed().key_set.body.sequence < key_set.body.sequence
+        if checkpoint.signed().key_set.body.is_replaced_by(&key_set.body)
             || checkpoint.signed().epoch_number() < self.trust.epoch
         {
             return Ok(());

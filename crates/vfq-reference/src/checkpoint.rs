@@ -7,8 +7,9 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::format::{Checkpoint, Extensible, NamedKeys};
+use crate::format::{Checkpoint, Extensible, NamedKeys, Rotation};
 use crate::hashing::{Hash, Key, compute_merkle_root, encode, hash_value, verify_signature};
+use crate::steward::is_continuation;
 
 /// The content of a trust file: all that the verifier assumes about a network.
 #[derive(Deserialize)]
@@ -25,7 +26,16 @@ pub struct Trust {
     /// It applies only to sessions.
     #[serde(default, rename = "epoch")]
     _epoch: u32,
+    #[serde(default)]
+    steward_rotations: Vec<Rotation<HexKey>>,
+    #[serde(default)]
+    registry_keys: Vec<HexKey>,
+    #[serde(default)]
+    min_known_signatures: usize,
 }
+
+#[derive(Deserialize, PartialEq)]
+struct HexKey(#[serde(with = "hex")] Key);
 
 impl Trust {
     pub(crate) fn network(&self) -> Hash {
@@ -54,8 +64,14 @@ impl Checkpoint {
             _ => format!("{}/epoch-{number}", trust.origin),
         };
         ensure!(*origin == expected_origin, "the checkpoint has the origin {origin:?}");
-        key_set.verify("vfq/registry-key-set/v1", trust.network(), trust.steward_key)?;
-        let end_index = trust.key_set_end_indexes.get(key_set.body.sequence as usize);
+        let (steward_key, anchor_count) = key_set.body.verify_rotations(trust)?;
+        key_set.verify("vfq/registry-key-set/v1", trust.network(), steward_key)?;
+        let sequence = key_set.body.sequence.get_value();
+        ensure!(
+            anchor_count == 0 || sequence.max(number).div_ceil(1_000) <= anchor_count,
+            "the key set exceeds its anchors"
+        );
+        let end_index = trust.key_set_end_indexes.get(sequence as usize);
         ensure!(key_set.body.first_index < *size, "checkpoint size {size} precedes its key set");
         ensure!(end_index.is_none_or(|end| size <= end), "the key set ended before size {size}");
         ensure!(are_keys_valid(keys), "the key set is malformed");
@@ -69,6 +85,20 @@ impl Checkpoint {
         }
         let quorum = trust.min_signatures.max(keys.len() / 2 + 1);
         ensure!(signers.len() >= quorum, "the checkpoint has fewer than {quorum} signers");
+        let known_rotations =
+            Vec::from_iter(trust.steward_rotations.iter().map(|known| Rotation {
+                anchor_count: known.anchor_count,
+                first_index: known.first_index,
+                key: known.key.0,
+                recovery_keys: known.recovery_keys.iter().map(|key| key.0).collect(),
+                threshold: known.threshold,
+            }));
+        signers.retain(|&&key| trust.registry_keys.contains(&HexKey(key)));
+        ensure!(
+            is_continuation(key_set.body.get_rotations(), &known_rotations)
+                || signers.len() >= trust.min_known_signatures.max(1),
+            "a replaced key of the steward has introduced the signers"
+        );
         Ok(())
     }
 

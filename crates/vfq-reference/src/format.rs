@@ -122,12 +122,13 @@ pub struct Checkpoint {
     pub size: u64,
     pub root: Hash,
     pub key_set: Signed<KeySet>,
-    pub signatures: Vec<(u8, Signature)>,
+    pub signatures: Signatures,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct KeySet {
-    pub sequence: u32,
+    /// The extension is the rotations of the steward's key, and the signatures of each by key index.
+    pub sequence: Flagged<(Vec<Rotation>, Vec<Signatures>)>,
     pub first_index: u64,
     /// The keys, or else an empty list, the epoch and the keys. The epoch is a number, and flags
     /// for whether it is closed (1) and whether it has its own origin (2). With flag 4, nodes follow.
@@ -137,6 +138,17 @@ pub struct KeySet {
 /// The index of a registry node, its key if it does not sign, and its two addresses.
 pub type Node = (u8, Option<(String, Key)>, Option<[String; 2]>);
 
+#[derive(Serialize, Deserialize, PartialEq)]
+#[serde(deny_unknown_fields)]
+pub struct Rotation<K = Key> {
+    pub anchor_count: u32,
+    pub first_index: u64,
+    pub key: K,
+    pub recovery_keys: Vec<K>,
+    pub threshold: u8,
+}
+
+pub type Signatures = Vec<(u8, Signature)>;
 pub type NamedKeys = Vec<(String, Key)>;
 pub type EpochKeys = ((u32, u8), NamedKeys);
 

@@ -24,6 +24,7 @@ mod hashing;
 mod logged;
 mod row_proof;
 mod state;
+mod steward;
 
 pub use answer::{Answer, StatementResult, verify_answer};
 pub use checkpoint::Trust;

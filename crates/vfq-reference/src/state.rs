@@ -46,13 +46,15 @@ impl<'a> Registry<'a> {
     fn verify_records(state: &'a Records, root: Hash, trust: &'a Trust) -> Result<Self> {
         let Records { catalog, members, owners, .. } = state;
         ensure!(compute_state_root(state, trust.network())? == root, "wrong state root");
-        catalog.verify(trust)?;
+        let keys = catalog.verify(trust)?;
         for (id, _, (enrollment, _)) in members {
-            enrollment.verify(MEMBER_DOMAIN, trust.network(), trust.steward_key)?;
+            verify_enrollment(enrollment, MEMBER_DOMAIN, trust, &keys)?;
             ensure!(enrollment.body.member == *id, "member {id} has another's enrollment");
         }
         for (id, _, owner) in owners {
-            owner.verify(OwnerId(*id), trust).with_context(|| format!("record of owner {id}"))?;
+            owner
+                .verify(OwnerId(*id), trust, &keys)
+                .with_context(|| format!("record of owner {id}"))?;
         }
         let schema = Arc::new(list_records(&catalog.attributes).cloned().collect());
         Ok(Self { trust, state, schema })
@@ -89,14 +91,16 @@ impl Catalog {
         Some(pins)
     }
 
-    fn verify(&self, trust: &Trust) -> Result<()> {
+    /// Returns every key that the steward has had.
+    fn verify(&self, trust: &Trust) -> Result<Vec<Key>> {
         self.tree_size.get_number()?;
-        let [(_, _, (origin, steward_key, ..))] = &self.settings[..] else {
+        let [(_, _, (origin, steward_key, key_set, _))] = &self.settings[..] else {
             bail!("the settings have {} rows, expected 1", self.settings.len());
         };
         ensure!(*origin == trust.origin && *steward_key == trust.steward_key, "wrong network");
+        let keys = key_set.body.list_steward_keys(trust);
         for enrollment in list_records(&self.coordinators) {
-            enrollment.verify(MEMBER_DOMAIN, trust.network(), trust.steward_key)?;
+            verify_enrollment(enrollment, MEMBER_DOMAIN, trust, &keys)?;
         }
         for attribute in list_records(&self.attributes) {
             attribute.to_announced().validate()?;
@@ -105,7 +109,7 @@ impl Catalog {
         for view in list_records(&self.views).flatten() {
             ensure!(ids.insert(view.id) && self.is_valid_view(view), "invalid view {}", view.id);
         }
-        Ok(())
+        Ok(keys)
     }
 
     fn is_valid_view(&self, view @ View { dimensions, measures, .. }: &View) -> bool {
@@ -128,10 +132,10 @@ impl View {
 }
 
 impl Owner {
-    fn verify(&self, id: OwnerId, trust: &Trust) -> Result<()> {
+    fn verify(&self, id: OwnerId, trust: &Trust, steward_keys: &[Key]) -> Result<()> {
         let signer = self.root_enrollment.as_ref().unwrap_or(&self.enrollment);
         for enrollment in [&self.enrollment, signer] {
-            enrollment.verify("vfq/owner-enrollment/v1", trust.network(), trust.steward_key)?;
+            verify_enrollment(enrollment, "vfq/owner-enrollment/v1", trust, steward_keys)?;
             ensure!(enrollment.body.owner == id, "an enrollment is of another owner");
         }
         if let Some(signed) = &self.root {
@@ -236,6 +240,18 @@ impl VersionedNumber {
             Self::Extended(_, (version, _)) => bail!("unknown format version {version}"),
         }
     }
+}
+
+fn verify_enrollment(
+    signed: &Signed<impl Serialize>,
+    domain: &str,
+    trust: &Trust,
+    steward_keys: &[Key],
+) -> Result<()> {
+    let is_signed =
+        steward_keys.iter().any(|&key| signed.verify(domain, trust.network(), key).is_ok());
+    ensure!(is_signed, "invalid signature in the domain {domain}");
+    Ok(())
 }
 
 pub fn list_records<T>(table: &Table<T>) -> impl Iterator<Item = &T> + Clone {

@@ -65,7 +65,7 @@ pub(crate) fn check_key_set(
     genesis: &Genesis,
 ) -> Result<(), KeySetError> {
     key_set
-        .verify(genesis.network(), &genesis.steward_key)
+        .verify_authority(genesis.network(), &genesis.steward_key)
         .map_err(|_| KeySetError::NotSignedBySteward(genesis.steward_key))?;
     if !key_set.body.has_valid_nodes() {
         return Err(KeySetError::InvalidKeys);

@@ -24,6 +24,7 @@ impl Replica {
         if let Some(record) = existing.filter(|record| record.enrollment == *enrollment) {
             return Ok(Admission::Repeated(record.enrollment_index));
         }
+        self.check_signer(enrollment)?;
         let previous_sequence = existing.map(|record| record.enrollment.body.sequence);
         check_order(body.owner.0, self.owners().len() as u32, body.sequence, previous_sequence)?;
         check_text("name", &body.name, MAX_TEXT_BYTES)?;
@@ -77,6 +78,7 @@ impl Replica {
         if let Some(record) = existing.filter(|record| record.enrollment == *enrollment) {
             return Ok(Admission::Repeated(record.enrollment_index));
         }
+        self.check_signer(enrollment)?;
         let previous = existing.map(|record| &record.enrollment.body);
         check_order(
             body.member.0,
@@ -118,6 +120,7 @@ impl Replica {
         if self.catalog().key_set() == key_set {
             return Ok(Admission::Repeated(self.catalog().key_set_index()));
         }
+        self.check_rotations(key_set)?;
         let (current, next) = (&self.catalog().key_set().body, &key_set.body);
         if next.epoch < current.epoch {
             return Err(Rejection::Malformed("a key set cannot return to an earlier epoch".into()));
@@ -177,8 +180,8 @@ impl Replica {
             check_text("address", address, MAX_ADDRESS_BYTES)?;
         }
         let mut keys = nodes.iter().map(|node| node.key.public_key);
-        let used_key = keys
-            .find(|key| key == self.catalog().steward_key() || self.find_key_holder(key).is_some());
+        let used_key =
+            keys.find(|key| self.is_steward_key(key) || self.find_key_holder(key).is_some());
         used_key.map_or(Ok(()), |key| Err(Rejection::KeyInUse(key)))
     }
 
@@ -187,7 +190,7 @@ impl Replica {
         public_key: &PublicKey,
         holder: KeyHolder,
     ) -> Result<(), Rejection> {
-        if public_key == self.catalog().steward_key()
+        if self.is_steward_key(public_key)
             || self.catalog().key_set().body.find_node(public_key).is_some()
             || self.find_key_holder(public_key).is_some_and(|other| other != holder)
         {

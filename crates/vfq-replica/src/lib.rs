@@ -21,6 +21,7 @@ mod request_rules;
 mod retraction_rules;
 mod round_rules;
 mod snapshot;
+mod steward_rules;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
 #[cfg(test)]
@@ -127,6 +128,10 @@ impl Replica {
         }
         let leaves = genesis.to_leaves();
         check_limit("genesis size in bytes", count_bytes(&leaves), MAX_ENTRY_BYTES as u64)?;
+
+        if !key_set.body.steward.is_empty() {
+            return Err(Rejection::Malformed("the genesis has rotations of the steward".into()));
+        }
 
         let settings = Settings { origin, steward_key, key_set, limits };
         let catalog = Catalog::new(genesis.body.format_version, settings);

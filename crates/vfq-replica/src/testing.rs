@@ -8,7 +8,9 @@ mod results;
 mod rounds;
 mod views;
 
-use vfq_core::checkpoint::{Checkpoint, NodeSignature, SignedCheckpoint, VerifierKey};
+use vfq_core::checkpoint::{
+    Checkpoint, NodeSignature, RegistryKeySet, Rotation, SignedCheckpoint, VerifierKey,
+};
 use vfq_core::entry::{
     Action, EvidenceSubject, Genesis, MemberEnrollment, OwnerEnrollment, Role, RootUpdate,
     RowTransition, Write,
@@ -169,6 +171,31 @@ impl TestRegistry {
         let checkpoint = self.seal(Vec::new()).checkpoint.signed.clone();
         Ok(Receipt::build(&self.log, checkpoint, index, leaf_count)
             .expect("the log holds every leaf"))
+    }
+
+    /// Returns the rotation to the steward's key with `key_index`. Unless `threshold` is 0, it lists
+    /// the first three keys of the role `recovery`.
+    pub fn build_rotation(&self, key_index: u32, signers: &[SecretKey], threshold: u8) -> Write {
+        let (mut key_set, key) =
+            (self.state.catalog().key_set().body.clone(), derive_key("steward", key_index));
+        let recovery_keys = (0..3).map(|index| derive_key("recovery", index).public_key());
+        let rotation = Rotation {
+            anchor_count: key_set.steward.count_anchors(),
+            first_index: self.state.tree_size(),
+            key: key.public_key(),
+            recovery_keys: recovery_keys.filter(|_| threshold > 0).collect(),
+            threshold,
+        };
+        key_set.steward.push_rotation(rotation, self.state.network(), signers);
+        key_set.sequence += 1;
+        Write::InstallKeySet(Signed::sign(key_set, self.state.network(), &key))
+    }
+
+    /// Seals a state with `key_set`, signed with `key`, whatever the rules say.
+    pub fn force_key_set(&mut self, key_set: RegistryKeySet, key: &SecretKey) {
+        let signed = Signed::sign(key_set, self.state.network(), key);
+        self.state.state.catalog_mut().set_key_set(signed);
+        self.seal(Vec::new());
     }
 
     /// Submits `action`, signed with `key`.

@@ -40,6 +40,10 @@ pub enum CheckpointError {
     TooFewSignatures { signature_count: usize, threshold: usize },
     #[error("checkpoint or its key set has an invalid signature")]
     InvalidSignature,
+    #[error(
+        "a replaced key of the steward signed the key set, and only {known_count} of the checkpoint's signers are in registry_keys"
+    )]
+    ReplacedSteward { known_count: u32 },
 }
 
 /// The reason that a receipt is not accepted.
@@ -80,13 +84,26 @@ impl VerifiedCheckpoint {
         }
 
         let mut batch = SignatureBatch::new();
-        batch.add(key_set, trust.network(), &trust.steward_key);
+        let (network, steward) = (trust.network(), &key_set.body.steward);
+        if steward.rotations != trust.steward_rotations {
+            steward
+                .verify(network, &trust.steward_key)
+                .map_err(|_| CheckpointError::InvalidSignature)?;
+        }
+        batch.add(key_set, network, steward.get_key(&trust.steward_key));
+        let mut known_count = 0;
         let (text, mut seen_indexes) = (body.to_text(), BTreeSet::new());
         for signature in signatures {
             let key = (key_set.body.keys.get(usize::from(signature.key_index)))
                 .filter(|_| seen_indexes.insert(signature.key_index))
                 .ok_or(CheckpointError::InvalidKeyIndex(signature.key_index))?;
             batch.add_bytes(text.as_bytes(), &signature.signature, &key.public_key);
+            known_count += u32::from(trust.registry_keys.contains(&key.public_key));
+        }
+        if !trust.is_steward_current(&key_set.body)
+            && known_count < trust.min_known_signatures.max(1)
+        {
+            return Err(CheckpointError::ReplacedSteward { known_count });
         }
         batch.verify().map_err(|_| CheckpointError::InvalidSignature)?;
         Ok(Self(Arc::new(checkpoint.clone())))

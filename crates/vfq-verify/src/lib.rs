@@ -54,7 +54,9 @@ pub use fork::{ForkError, ForkEvidence};
 pub use owner_summary::OwnerSummary;
 pub use pin::{PinnedState, verify_pinned_record};
 pub use root_context::build_root_context;
-pub use state::{SyncError, VerifiedOwnerState, VerifiedState, verify_sealed_state};
+pub use state::{
+    SyncError, VerifiedOwnerState, VerifiedState, verify_key_set_order, verify_sealed_state,
+};
 pub use trust::Trust;
 
 /// The most groups in the totals of one scan.

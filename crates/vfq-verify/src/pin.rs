@@ -31,7 +31,8 @@ impl PinnedState {
         if state.root() != seal.state_root {
             return Err(DeltaError::WrongPinnedState(id).into());
         }
-        let (mut verifier, mut summaries) = (RecordVerifier::new(trust), Vec::new());
+        let (mut verifier, mut summaries) =
+            (RecordVerifier::new(trust, state.catalog(), None), Vec::new());
         for record in state.owners() {
             let root_digest = state.get_root_digest(record.id());
             verifier.add_owner((record, root_digest), None)?;

@@ -4,10 +4,11 @@
 //! steward's signature on each enrollment and the owner's signature on each root are checked here.
 //! An owner confirms the digest of an omitted root in each of its results.
 
+use vfq_core::entry::MemberEnrollment;
 use vfq_core::hash::Hash;
 use vfq_core::ids::NetworkId;
-use vfq_core::keys::{DecompressedKey, PublicKey, Signable, SignatureBatch, Signed};
-use vfq_core::state::{OwnerRecord, RegistryState, StateDelta};
+use vfq_core::keys::{DecompressedKey, PublicKey, Signable, Signature, SignatureBatch, Signed};
+use vfq_core::state::{Catalog, OwnerRecord, RegistryState, StateDelta};
 
 use crate::{SyncError, Trust};
 
@@ -15,14 +16,17 @@ use crate::{SyncError, Trust};
 pub(crate) struct RecordVerifier {
     batch: SignatureBatch,
     network: NetworkId,
-    steward_key: PublicKey,
+    /// The steward's keys that can have signed a new enrollment, each with its `first_index`.
+    steward_keys: Vec<(u64, PublicKey)>,
+    /// The digest, the signature and the log index of each enrollment.
+    enrollments: Vec<(Hash, Signature, u64)>,
 }
 
 impl Trust {
     /// Verifies the part of a received `state` that its root does not cover: the signatures of the
     /// owners' roots, pinned ones included, from format version 4 on.
     pub fn verify_root_signatures(&self, state: &RegistryState) -> Result<(), SyncError> {
-        let mut verifier = RecordVerifier::new(self);
+        let mut verifier = RecordVerifier::new(self, state.catalog(), None);
         let mut previous: Option<&RegistryState> = None;
         for state in state.list_pinned_states().chain([state]) {
             for record in state.owners().filter(|record| record.commits_to_summary) {
@@ -38,19 +42,35 @@ impl Trust {
 }
 
 impl RecordVerifier {
-    pub fn new(trust: &Trust) -> Self {
+    /// A key of the steward that `known` has replaced can sign no new enrollment of `catalog`.
+    pub fn new(trust: &Trust, catalog: &Catalog, known: Option<&Catalog>) -> Self {
+        let keys = catalog.rotations().iter().map(|rotation| (rotation.first_index, rotation.key));
+        let replaced_count = known.map_or(0, |known| known.rotations().len());
         Self {
             batch: SignatureBatch::new(),
             network: trust.network(),
-            steward_key: trust.steward_key,
+            steward_keys: [(0, trust.steward_key)]
+                .into_iter()
+                .chain(keys)
+                .skip(replaced_count)
+                .collect(),
+            enrollments: Vec::new(),
         }
     }
 
-    /// Adds the enrollments of the members in `delta`.
-    pub fn add_members(&mut self, delta: &StateDelta) {
-        let coordinators = delta.catalog.coordinators.iter().map(|row| &row.value);
-        let members = delta.records.members().iter().map(|row| &row.value.enrollment);
-        coordinators.chain(members).for_each(|enrollment| self.add_enrollment(enrollment));
+    /// Adds the enrollments of the members in `delta` for which `is_known` is false.
+    pub fn add_members(
+        &mut self,
+        delta: &StateDelta,
+        is_known: impl Fn(&Signed<MemberEnrollment>) -> bool,
+    ) {
+        let coordinators =
+            delta.catalog.coordinators.iter().map(|row| (&row.value, row.changed_at));
+        let members =
+            delta.records.members().iter().map(|row| (&row.value.enrollment, row.changed_at));
+        for (enrollment, log_index) in coordinators.chain(members).filter(|row| !is_known(row.0)) {
+            self.add_enrollment(enrollment, log_index);
+        }
     }
 
     /// Adds what `record` has that `known` lacks. Each comes with the digest of its root.
@@ -71,12 +91,17 @@ impl RecordVerifier {
             return Err(SyncError::RolledBack(record.id()));
         }
         if known.is_none_or(|known| known.enrollment != record.enrollment) {
-            self.add_enrollment(&record.enrollment);
+            self.add_enrollment(&record.enrollment, record.enrollment_index);
         }
         if let Some(replaced) = &record.root_enrollment
-            && known.is_none_or(|known| known.root_enrollment != record.root_enrollment)
+            && known.is_none_or(|known| {
+                known.root_enrollment != record.root_enrollment && known.enrollment != **replaced
+            })
         {
-            self.add_enrollment(replaced);
+            // The record lacks its log index.
+            let (digest, signature) =
+                (replaced.body.compute_digest(self.network), replaced.signature);
+            self.verify_enrollment(&digest, &signature)?;
         }
         let row_count = record.latest_summary().map_or(0, |summary| summary.row_count);
         let max_rows = record.get_root_enrollment().body.max_rows;
@@ -98,10 +123,33 @@ impl RecordVerifier {
     }
 
     pub fn verify_signatures(self) -> Result<(), SyncError> {
+        // The log index selects the signer, unless the enrollment was logged during a rotation.
+        let mut batch = SignatureBatch::new();
+        for (digest, signature, log_index) in &self.enrollments {
+            let key = self.steward_keys.iter().rfind(|(first_index, _)| first_index <= log_index);
+            let (_, key) =
+                key.or(self.steward_keys.first()).ok_or(SyncError::InvalidRecordSignature)?;
+            batch.add_bytes(&digest.0, signature, key);
+        }
+        if batch.verify().is_err() {
+            for (digest, signature, _) in &self.enrollments {
+                self.verify_enrollment(digest, signature)?;
+            }
+        }
         self.batch.verify().map_err(|_| SyncError::InvalidRecordSignature)
     }
 
-    fn add_enrollment<T: Signable>(&mut self, enrollment: &Signed<T>) {
-        self.batch.add(enrollment, self.network, &self.steward_key);
+    fn add_enrollment<T: Signable>(&mut self, enrollment: &Signed<T>, log_index: u64) {
+        self.enrollments.push((
+            enrollment.body.compute_digest(self.network),
+            enrollment.signature,
+            log_index,
+        ));
+    }
+
+    fn verify_enrollment(&self, digest: &Hash, signature: &Signature) -> Result<(), SyncError> {
+        let mut keys = self.steward_keys.iter();
+        let is_signed = keys.any(|(_, key)| key.verify_bytes(&digest.0, signature).is_ok());
+        is_signed.then_some(()).ok_or(SyncError::InvalidRecordSignature)
     }
 }

@@ -7,6 +7,7 @@ use std::borrow::Borrow;
 use std::ops::Deref;
 use std::sync::Arc;
 
+use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::entry::Seal;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{OwnerId, PinId};
@@ -86,8 +87,12 @@ impl VerifiedState {
         update: &StateUpdate,
     ) -> Result<Self, SyncError> {
         let next = Self::apply_update(trust, previous, update)?;
-        let (state, mut verifier) = (&next.sealed.state, RecordVerifier::new(trust));
-        verifier.add_members(&update.delta);
+        let (state, known_catalog) = (&next.sealed.state, previous.map(Self::current_catalog));
+        let mut verifier = RecordVerifier::new(trust, state.catalog(), known_catalog);
+        verifier.add_members(&update.delta, |enrollment| {
+            let known = previous.and_then(|known| known.get_member(enrollment.body.member));
+            known.is_some_and(|known| known.enrollment == *enrollment)
+        });
         for owner in update.delta.records.list_owners() {
             let record = state.get_owner(owner).expect("the delta has set this record");
             let known = previous
@@ -270,8 +275,11 @@ impl VerifiedOwnerState {
             Some(state.record().root.as_ref()?.body.compute_digest(trust.network()))
         };
         let known = previous.map(|known| (known.record(), compute_digest(known)));
-        let mut verifier = RecordVerifier::new(trust);
-        verifier.add_members(&update.delta);
+        let known_catalog = previous.map(|known| known.catalog());
+        let mut verifier = RecordVerifier::new(trust, state.catalog(), known_catalog);
+        verifier.add_members(&update.delta, |enrollment| {
+            known_catalog.is_some_and(|known| known.has_server(enrollment))
+        });
         verifier.add_owner((state.record(), compute_digest(&state)), known)?;
         verifier.verify_signatures()?;
         Ok(Self {
@@ -353,6 +361,12 @@ pub(crate) fn verify_extension(
     checkpoint: &VerifiedCheckpoint,
     prefix_proof: Option<&PrefixProof>,
 ) -> Result<(), SyncError> {
+    // A replaced key of the steward must not end a session by announcing an epoch.
+    if !checkpoint.signed().key_set.body.continues_steward(&known.signed().key_set.body)
+        && checkpoint.signed().epoch_number() > known.signed().epoch_number()
+    {
+        verify_key_set_order(known.signed(), checkpoint.signed())?;
+    }
     let epoch = checkpoint.signed().epoch_number();
     let new_epoch = (epoch > known.signed().epoch_number()).then_some(SyncError::NewEpoch(epoch));
     if checkpoint.size() < known.size() {
@@ -362,14 +376,25 @@ pub(crate) fn verify_extension(
     let missing_proof = ForkError::WrongPrefixSize { expected: known.size(), actual: 0 };
     let prefix_proof = prefix_proof.ok_or(missing_proof)?;
     // Replaced keys are checked first, so that whoever obtains them cannot halt a session.
-    let [sequence, known_sequence] =
-        [checkpoint, known].map(|checkpoint| checkpoint.signed().key_set.body.sequence);
-    if sequence < known_sequence {
-        return Err(SyncError::ReplacedKeySet { sequence, known_sequence });
-    }
+    verify_key_set_order(known.signed(), checkpoint.signed())?;
     match ForkEvidence::detect(known, checkpoint, prefix_proof)? {
         Some(evidence) => Err(new_epoch.unwrap_or_else(|| SyncError::Fork(Box::new(evidence)))),
         None => Ok(()),
+    }
+}
+
+/// Fails if the key set of `known` has replaced that of `checkpoint`, or its signer.
+pub fn verify_key_set_order(
+    known: &SignedCheckpoint,
+    checkpoint: &SignedCheckpoint,
+) -> Result<(), SyncError> {
+    let (known, key_set) = (&known.key_set.body, &checkpoint.key_set.body);
+    match key_set.is_replaced_by(known) {
+        true => Err(SyncError::ReplacedKeySet {
+            sequence: key_set.sequence,
+            known_sequence: known.sequence,
+        }),
+        false => Ok(()),
     }
 }
 

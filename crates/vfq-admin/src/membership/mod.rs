@@ -89,6 +89,16 @@ impl Membership {
         revoked_keys.chain(self.retired_keys.keys()).copied().collect()
     }
 
+    /// Returns every key that a registry node has had.
+    pub(crate) fn list_registry_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.iter().filter(|known| known.is_registry_node()).flat_map(
+            |Enrollment { party, .. }| {
+                let retired = self.retired_keys.iter().filter(|(_, name)| **name == party.name);
+                retired.map(|(key, _)| *key).chain([party.public_key])
+            },
+        )
+    }
+
     /// Returns where each coordinator that is not revoked listens.
     pub fn list_coordinators(&self) -> Vec<Endpoint> {
         let is_coordinator =

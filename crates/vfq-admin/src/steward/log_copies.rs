@@ -13,6 +13,7 @@ use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::{Endpoint, Link, LinkOptions};
 use vfq_registry::log_copy::{CopyRequest, CopyResponse, SignedSnapshot, call_server};
 use vfq_replica::Replica;
+use vfq_verify::Trust;
 
 use super::Steward;
 use crate::registry_session::RegistrySession;
@@ -153,9 +154,12 @@ impl Steward {
     }
 
     fn is_valid_copy(&self, copy: &SignedSnapshot) -> bool {
-        let mut trust = self.network.build_trust();
-        trust.key_set_end_indexes.clear();
-        copy.verify(&trust).is_ok() && self.network.can_continue_from(&copy.sealed.state)
+        copy.verify(&self.build_copy_trust()).is_ok()
+            && self.network.can_continue_from(&copy.sealed.state)
+    }
+
+    pub(super) fn build_copy_trust(&self) -> Trust {
+        Trust { key_set_end_indexes: Vec::new(), ..self.network.build_trust() }
     }
 
     fn get_copy_file(&self) -> PathBuf {

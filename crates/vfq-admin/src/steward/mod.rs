@@ -3,6 +3,7 @@
 mod log_copies;
 mod recovery;
 mod registry_nodes;
+mod rotation;
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
@@ -18,6 +19,8 @@ use vfq_core::schema::Attribute;
 use vfq_files::{FileError, read_secret_key, read_toml, resolve_path};
 use vfq_replica::Replica;
 
+pub use self::rotation::RotationOptions;
+use self::rotation::get_next_key_file;
 use crate::configuration::update_config_file;
 use crate::party_directory::JOINED_FILE;
 use crate::registry_session::RegistrySession;
@@ -25,6 +28,9 @@ use crate::{AdminError, Change, NETWORK_FILE, Network, Problem, Problems};
 
 /// The most keys in one [`Action::ListReplacedKeys`], which must fit a write.
 const MAX_LISTED_KEYS: usize = 16_384;
+
+const WRONG_KEY_REASON: &str = "key_file is not the steward's key; after a rotation, use the new \
+    key and the latest network.vfq, and repeat an interrupted `vfq steward rotate-key`";
 
 /// The steward's key and network file. Only one exists at a time for each key file.
 pub struct Steward {
@@ -42,18 +48,20 @@ pub struct Steward {
 impl Steward {
     /// Reads `config_file` and the network file beside it. Waits for any other user of the key.
     pub fn open(config_file: &Path) -> Result<Self, AdminError> {
-        let config: ClientConfig = read_toml(config_file)?;
-        let key_file = resolve_path(config_file, &config.key_file);
-        let lock = File::open(&key_file).and_then(|file| file.lock().map(|()| file));
-        let lock = lock.map_err(FileError::with_path(&key_file))?;
-        let key = read_secret_key(&key_file)?;
+        let (key_file, trust_file) = read_key_paths(config_file)?;
+        let lock = lock_file(&resolve_path(config_file, &key_file));
+        // The other user may have rotated the key.
+        if read_key_paths(config_file)?.0 != key_file {
+            return Self::open(config_file);
+        }
+        let (lock, key) = (lock?, read_secret_key(&resolve_path(config_file, &key_file))?);
         let network = Network::read(&resolve_path(config_file, NETWORK_FILE.as_ref()))?;
-        if key.public_key() != network.genesis.body.steward_key {
-            return Err(FileError::invalid(config_file, "key_file is not the steward's key").into());
+        if key.public_key() != *network.get_steward_key() {
+            return Err(FileError::invalid(config_file, WRONG_KEY_REASON).into());
         }
         Ok(Self {
             config_file: config_file.to_owned(),
-            trust_file: resolve_path(config_file, &config.trust_file),
+            trust_file: resolve_path(config_file, &trust_file),
             key,
             stored_network: network.clone(),
             network,
@@ -74,14 +82,19 @@ impl Steward {
     /// Connects to the registry, and brings [`Self::network`] up to date with the log.
     pub async fn connect(&mut self) -> Result<(), AdminError> {
         let (session, state) = self.open_session().await?;
+        self.adopt_current_state(&state)?;
+        self.registry = Some((session, state));
+        Ok(())
+    }
+
+    fn adopt_current_state(&mut self, state: &Replica) -> Result<(), AdminError> {
         // A later epoch has decided which enrollments continue.
         if state.catalog().key_set().body.epoch.number <= self.network.key_set.body.epoch.number
-            && let Some(lost) = self.network.membership.list_unlogged(&state).pop()
+            && let Some(lost) = self.network.membership.list_unlogged(state).pop()
         {
             return Err(AdminError::LostEnrollment(lost.party.name));
         }
-        self.network.adopt_state(&state);
-        self.registry = Some((session, state));
+        self.network.adopt_state(state);
         Ok(())
     }
 
@@ -180,7 +193,24 @@ impl Steward {
 
     /// Returns the current state. Fails if the log has lost the steward's copy.
     async fn open_session(&self) -> Result<(RegistrySession, Replica), AdminError> {
-        let mut session = RegistrySession::new(&self.network, &self.key);
+        let next_file = get_next_key_file(&read_key_paths(&self.config_file)?.0);
+        match self.open_session_as(&self.key).await {
+            Err(AdminError::Unavailable(reason))
+                if resolve_path(&self.config_file, &next_file).exists() =>
+            {
+                Err(AdminError::Unavailable(format!(
+                    "{reason}; if `vfq steward rotate-key` was interrupted, repeat it"
+                )))
+            }
+            result => result,
+        }
+    }
+
+    async fn open_session_as(
+        &self,
+        key: &SecretKey,
+    ) -> Result<(RegistrySession, Replica), AdminError> {
+        let mut session = RegistrySession::new(&self.network, key);
         let state = match session.fetch_state().await {
             Err(AdminError::Unavailable(_)) if self.network.is_epoch_closed() => {
                 return Err(AdminError::EpochClosed);
@@ -224,6 +254,15 @@ impl Steward {
         update_config_file(&self.config_file, joined.as_ref(), next, Network::build_client_config)?;
         next.write(&joined_file, &self.key)
     }
+}
+
+/// Returns the `key_file` and the `trust_file` of `config_file`.
+fn read_key_paths(config_file: &Path) -> Result<(PathBuf, PathBuf), FileError> {
+    read_toml(config_file).map(|config: ClientConfig| (config.key_file, config.trust_file))
+}
+
+fn lock_file(path: &Path) -> Result<File, FileError> {
+    File::open(path).and_then(|file| file.lock().map(|()| file)).map_err(FileError::with_path(path))
 }
 
 /// Returns the identifiers of the attributes that `names` select in `schema` and that are in use.

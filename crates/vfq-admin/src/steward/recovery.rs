@@ -17,9 +17,11 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
 use vfq_core::checkpoint::{Checkpoint, Epoch, RegistryKeySet};
 use vfq_core::keys::Signed;
+use vfq_files::FileError;
 use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::{Link, LinkError, RegistryClient};
 use vfq_registry::log_copy::{CopyRequest, CopyResponse, History, call_server};
+use vfq_verify::VerifiedCheckpoint;
 
 use super::Steward;
 use super::log_copies::Copies;
@@ -91,12 +93,25 @@ impl Steward {
         }
 
         self.network.adopt_state(state);
-        let next = RegistryKeySet {
+        if *self.network.get_steward_key() != self.key.public_key() {
+            return Err(FileError::invalid(&self.config_file, super::WRONG_KEY_REASON).into());
+        }
+        let mut next = RegistryKeySet {
             sequence: self.network.key_set.body.sequence + 1,
             first_index: size,
+            steward: self
+                .network
+                .key_set
+                .body
+                .steward
+                .rebase_onto(&state.catalog().key_set().body.steward),
             epoch: Epoch { number: epoch_number, is_closed: false, has_own_origin: true },
             ..self.network.key_set.body.clone()
         };
+        // A stolen key can have added or removed nodes.
+        if next.keys.len() != state.catalog().key_set().body.keys.len() {
+            next.set_nodes(next.list_nodes());
+        }
         let end_indexes = &mut self.network.key_set_end_indexes;
         end_indexes.truncate(state.catalog().key_set().body.sequence as usize);
         end_indexes.resize(next.sequence as usize, size);
@@ -116,7 +131,7 @@ impl Steward {
     /// can lack one, and the nodes ignore a key set that does not follow theirs.
     pub async fn adopt_copied_key_set(&mut self) {
         if let Some((_, copy)) = self.collect_copies().await.longest
-            && copy.get_checkpoint().key_set.body.sequence > self.network.key_set.body.sequence
+            && copy.get_checkpoint().key_set.body.supersedes(&self.network.key_set.body)
         {
             self.network.adopt_state(&copy.sealed.state);
         }
@@ -200,11 +215,15 @@ impl Steward {
     ) -> Result<(String, History), AdminError> {
         let checkpoint = longest.as_ref().map(|(_, copy)| copy.get_checkpoint());
         let request = CopyRequest::ReadLog(checkpoint.map_or(0, |checkpoint| checkpoint.body.size));
-        let mut node_logs = Vec::new();
+        let (mut node_logs, trust) = (Vec::new(), self.build_copy_trust());
+        let is_valid = |checkpoint: &_| VerifiedCheckpoint::verify(&trust, checkpoint).is_ok();
         for (link, response) in self.call_majority(links, &[request]).await? {
             let CopyResponse::Log(log) = response else { continue };
             match History::from_node_log(&self.network.genesis, *log) {
-                Ok(log) if self.network.can_continue_from(log.get_signed_state()) => {
+                Ok(log)
+                    if log.get_checkpoint().is_none_or(is_valid)
+                        && self.network.can_continue_from(log.get_signed_state()) =>
+                {
                     node_logs.push(log)
                 }
                 Err(error) if longest.is_none() => {

@@ -23,7 +23,8 @@ use vfq_net::{Link, LinkError, RegistryClient};
 use vfq_protocol::{Request, Response};
 use vfq_replica::{ReplayError, Replica, SealedReplica};
 use vfq_verify::{
-    ForkError, ForkEvidence, SyncError, Trust, VerifiedCheckpoint, verify_sealed_state,
+    ForkError, ForkEvidence, SyncError, Trust, VerifiedCheckpoint, verify_key_set_order,
+    verify_sealed_state,
 };
 
 use super::Mirror;
@@ -174,6 +175,13 @@ async fn check_history(
 ) -> Result<(), FollowError> {
     let verify = |signed| VerifiedCheckpoint::verify(trust, signed).map_err(SyncError::from);
     let (latest, next) = (mirror.get_latest(), verify(checkpoint)?);
+    // A replaced key of the steward can start no epoch, and extend no history.
+    if let Some(known) = mirror.get_known_checkpoint()
+        && (checkpoint.epoch_number(), next.size()) > (known.epoch_number(), known.body.size)
+        && !checkpoint.key_set.body.continues_steward(&known.key_set.body)
+    {
+        verify_key_set_order(&known, checkpoint)?;
+    }
     let known = match (&latest, mirror.copied_checkpoint.get()) {
         (Some(latest), _) => verify(&latest.checkpoint.signed)?,
         (None, Some(Some(copied)))
@@ -280,17 +288,10 @@ impl Replay<'_> {
         {
             return Err(FollowError::LogMismatch(size));
         }
-        let get_sequence = |sealed: &SealedReplica| sealed.checkpoint.signed.key_set.body.sequence;
-        let sequence = get_sequence(&sealed);
         if let Some(latest) = self.mirror.get_latest()
             && verified.size() > latest.checkpoint.size()
-            && sequence < get_sequence(&latest)
         {
-            return Err(SyncError::ReplacedKeySet {
-                sequence,
-                known_sequence: get_sequence(&latest),
-            }
-            .into());
+            verify_key_set_order(&latest.checkpoint.signed, verified.signed())?;
         }
         Ok(self.mirror.publish_checkpoint(sealed, frontier, leaves, round_entries))
     }

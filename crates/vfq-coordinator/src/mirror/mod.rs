@@ -9,12 +9,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{Notify, SetOnce, broadcast, mpsc, watch};
+use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::checkpoint::{Checkpoint, RegistryKeySet};
 use vfq_core::hash::Hash;
+use vfq_core::keys::PublicKey;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleWindow, compute_root};
 use vfq_core::sync::PrefixProof;
 use vfq_replica::{Replica, SealedReplica};
-use vfq_verify::VerifiedCheckpoint;
+use vfq_verify::{Trust, VerifiedCheckpoint};
 
 use crate::lanes::RoundEntry;
 use crate::limits::{FOLLOW_TIMEOUT, LOG_WINDOW_LEAVES, MIN_OUTAGE_TIME, REDIAL_TIME};
@@ -106,6 +108,17 @@ impl Mirror {
 
     pub fn get_latest(&self) -> Option<Arc<SealedReplica>> {
         self.latest.borrow().clone()
+    }
+
+    /// Returns the latest checkpoint, or else the end of the copy on disk.
+    fn get_known_checkpoint(&self) -> Option<SignedCheckpoint> {
+        let latest = self.get_latest().map(|sealed| sealed.checkpoint.signed.clone());
+        latest.or_else(|| Some(self.copied_checkpoint.get()?.as_ref()?.signed().clone()))
+    }
+
+    /// Returns the steward's latest key, also before the first checkpoint.
+    pub fn get_steward_key(&self, trust: &Trust) -> PublicKey {
+        trust.get_current_key(self.get_known_checkpoint().as_ref().map(|known| &known.key_set.body))
     }
 
     /// Returns the time since the latest checkpoint arrived.

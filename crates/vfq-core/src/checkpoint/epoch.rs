@@ -6,7 +6,7 @@ use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::checkpoint::{RegistryKeySet, SignedCheckpoint, VerifierKey};
-use crate::format_version::read_field;
+use crate::format_version::{Flagged, read_field};
 
 /// Among the flags of an encoded epoch: [`RegistryKeySet::nodes`] follow the keys.
 const NODES_FLAG: u8 = 4;
@@ -60,7 +60,8 @@ impl SignedCheckpoint {
 /// other epoch follows an empty list of keys, and precedes the real list.
 impl Serialize for RegistryKeySet {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { sequence, first_index, keys, epoch, nodes } = self;
+        let Self { first_index, keys, epoch, nodes, .. } = self;
+        let sequence = Flagged(self.sequence, self.steward.clone());
         if serializer.is_human_readable() {
             Self::serialize(self, serializer)
         } else if !nodes.is_empty() {
@@ -94,7 +95,8 @@ impl<'de> Visitor<'de> for KeySetVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<RegistryKeySet, A::Error> {
-        let (sequence, first_index) = (read_field(&mut fields)?, read_field(&mut fields)?);
+        let (Flagged(sequence, steward), first_index) =
+            (read_field(&mut fields)?, read_field(&mut fields)?);
         let (mut epoch, mut keys) =
             (Epoch::default(), read_field::<Vec<VerifierKey>, _>(&mut fields)?);
         let mut nodes = Vec::new();
@@ -112,7 +114,7 @@ impl<'de> Visitor<'de> for KeySetVisitor {
                 return Err(A::Error::custom("the first epoch is never encoded"));
             }
         }
-        Ok(RegistryKeySet { sequence, first_index, keys, epoch, nodes })
+        Ok(RegistryKeySet { sequence, first_index, keys, epoch, nodes, steward })
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod epoch;
 mod nodes;
+mod rotation;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -15,6 +16,10 @@ use sha2::{Digest, Sha256};
 
 pub use self::epoch::Epoch;
 pub use self::nodes::{NodeRecord, RegistryNode};
+pub use self::rotation::{
+    MAX_CONSECUTIVE_ROTATIONS, MAX_RECOVERY_KEYS, Rotation, RotationChain, SEQUENCES_PER_ANCHOR,
+    continues_rotations,
+};
 use crate::hash::{Hash, hash_value};
 use crate::ids::NetworkId;
 use crate::keys::{PublicKey, SecretKey, Signable, Signature, Signed};
@@ -77,6 +82,9 @@ pub struct RegistryKeySet {
     /// the position of its key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub nodes: Vec<NodeRecord>,
+    /// The rotations that lead to the key which signs the set.
+    #[serde(default, skip_serializing_if = "RotationChain::is_empty")]
+    pub steward: RotationChain,
 }
 
 /// One node's signature of [`Checkpoint::to_text`].
@@ -171,11 +179,13 @@ impl RegistryKeySet {
         self.keys.iter().position(|key| key.public_key == *public_key)?.try_into().ok()
     }
 
-    /// Returns whether the set has 1 to [`MAX_REGISTRY_KEYS`] distinct keys with valid names.
+    /// Returns whether the set has 1 to [`MAX_REGISTRY_KEYS`] distinct keys with valid names, and
+    /// [`Self::is_within_anchors`].
     pub fn is_valid(&self) -> bool {
         let distinct_keys: BTreeSet<_> = self.keys.iter().map(|key| key.public_key).collect();
         (1..=MAX_REGISTRY_KEYS).contains(&self.keys.len())
             && distinct_keys.len() == self.keys.len()
+            && self.is_within_anchors()
             && self.keys.iter().all(|key| is_valid_note_name(&key.name))
     }
 }

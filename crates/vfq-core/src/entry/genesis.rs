@@ -19,7 +19,7 @@ pub struct Genesis {
     pub format_version: FormatVersion,
     /// The name of the log. A steward must not use one origin for two networks.
     pub origin: String,
-    /// The key that admits members and registry keys.
+    /// The first key that admits members and registry keys.
     pub steward_key: PublicKey,
     /// The registry's first keys.
     pub key_set: Signed<RegistryKeySet>,

@@ -32,7 +32,7 @@ pub enum Write {
     EnrollOwner(Signed<OwnerEnrollment>),
     /// The steward admits, changes or revokes an analyst or a coordinator.
     EnrollMember(Signed<MemberEnrollment>),
-    /// The steward replaces the registry's keys, from the next seal on.
+    /// The steward replaces the registry's keys or its own, from the next seal on.
     InstallKeySet(Signed<RegistryKeySet>),
     /// An owner publishes its next version.
     UpdateRoot(Box<RootUpdate>),
@@ -251,7 +251,9 @@ impl Write {
             Self::EnrollOwner(Signed { body, .. }) if !body.is_revoked => vec![body.public_key],
             Self::EnrollMember(Signed { body, .. }) if !body.is_revoked => vec![body.public_key],
             Self::InstallKeySet(Signed { body, .. }) => {
-                body.keys.iter().map(|key| key.public_key).collect()
+                let rotation = body.steward.rotations.last().into_iter();
+                let steward_keys = rotation.flat_map(|rotation| rotation.list_keys().copied());
+                body.keys.iter().map(|key| key.public_key).chain(steward_keys).collect()
             }
             _ => Vec::new(),
         }
@@ -304,7 +306,10 @@ impl Write {
         match self {
             Self::EnrollOwner(signed) => (split_signed(signed, network), *steward_key),
             Self::EnrollMember(signed) => (split_signed(signed, network), *steward_key),
-            Self::InstallKeySet(signed) => (split_signed(signed, network), *steward_key),
+            // The admission rule verifies the rotations.
+            Self::InstallKeySet(signed) => {
+                (split_signed(signed, network), *signed.body.steward.get_key(steward_key))
+            }
             Self::UpdateRoot(update) => (split_signed(&update.root, network), update.public_key),
             Self::AnnounceAttribute(signed) => {
                 (split_signed(signed, network), signed.body.public_key)

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::table::{Row, Table};
 use super::{DeltaError, Pin};
-use crate::checkpoint::{RegistryKeySet, compute_network_id};
+use crate::checkpoint::{RegistryKeySet, Rotation, compute_network_id};
 use crate::entry::{Limits, MemberEnrollment};
 use crate::format_version::{Extended, Extensible, Flagged, FormatVersion, Versioned};
 use crate::hash::{Hash, hash_value};
@@ -140,7 +140,7 @@ type EncodedCounters = (Versioned<u64>, u64, u64, Flagged<bool>);
 pub struct Settings {
     /// The name of the log.
     pub origin: String,
-    /// The steward's key.
+    /// The steward's key in the genesis.
     pub steward_key: PublicKey,
     /// The keys that sign checkpoints.
     pub key_set: Signed<RegistryKeySet>,
@@ -174,9 +174,24 @@ impl Catalog {
         &self.settings().origin
     }
 
-    /// Returns the steward's key.
+    /// Returns the steward's current key.
     pub fn steward_key(&self) -> &PublicKey {
+        self.key_set().body.steward.get_key(self.genesis_key())
+    }
+
+    /// Returns the steward's first key, which identifies the network.
+    pub fn genesis_key(&self) -> &PublicKey {
         &self.settings().steward_key
+    }
+
+    /// Returns the rotations of the steward's key, oldest first.
+    pub fn rotations(&self) -> &[Rotation] {
+        &self.key_set().body.steward.rotations
+    }
+
+    /// Returns whether `enrollment` is the current one of a coordinator or a certifier.
+    pub fn has_server(&self, enrollment: &Signed<MemberEnrollment>) -> bool {
+        self.coordinator_table.iter().any(|known| known == enrollment)
     }
 
     /// Returns the keys that sign a checkpoint of this state.
@@ -366,7 +381,7 @@ impl Catalog {
         catalog.view_table.apply_changes(&view_rows)?;
         catalog.renewal_table.apply_changes(&delta.renewals)?;
         catalog.coordinator_table.apply_changes(&delta.coordinators)?;
-        catalog.network = compute_network_id(catalog.origin(), catalog.steward_key());
+        catalog.network = compute_network_id(catalog.origin(), catalog.genesis_key());
         for row in &delta.attributes {
             row.value.to_announced().validate()?;
             let attributes = Arc::make_mut(&mut catalog.attributes);

@@ -17,6 +17,7 @@ use crate::checkpoint::{Trust, verify_inclusion};
 use crate::format::{Role, decode_file};
 use crate::hashing::{Hash, Key, Signed, compute_merkle_root, encode, hash_value};
 use crate::state::list_records;
+use crate::steward::is_continuation;
 
 pub const HEADER: &[u8] = b"vfq-logged-answer\n\x01\x00";
 const MAX_STATEMENTS: usize = 4_096;
@@ -72,7 +73,10 @@ impl File<'_> {
         prefixes.iter().try_for_each(|(tree, proof)| checkpoint.verify_prefix(*tree, proof))?;
         let first = &state.checkpoint;
         ensure!(self.find_prefix(first.size)?.1 == first.root, "the state is of another history");
-        let is_replaced = checkpoint.key_set.body.sequence < first.key_set.body.sequence;
+        let (later, earlier) = (&checkpoint.key_set.body, &first.key_set.body);
+        let is_replaced = !is_continuation(later.get_rotations(), earlier.get_rotations())
+            || is_continuation(earlier.get_rotations(), later.get_rotations())
+                && later.sequence.get_value() < earlier.sequence.get_value();
         ensure!(!is_replaced, "the later checkpoint has an earlier key set");
         Ok(())
     }

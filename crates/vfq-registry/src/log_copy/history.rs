@@ -100,7 +100,10 @@ impl History {
     ) -> Option<Self> {
         let includes_checkpoint = |log: &Self| {
             let Some(checkpoint) = checkpoint else { return true };
-            log.state.catalog().key_set().body.epoch.number > checkpoint.epoch_number()
+            let key_set = &log.state.catalog().key_set().body;
+            // A replaced key of the steward can append an epoch to a log that precedes its rotation.
+            key_set.epoch.number > checkpoint.epoch_number()
+                && key_set.continues_steward(&checkpoint.key_set.body)
                 || log.has_checkpoint(&checkpoint.body) == Some(true)
         };
         node_logs.into_iter().filter(includes_checkpoint).max_by_key(|log| log.last_id)
@@ -116,6 +119,11 @@ impl History {
     /// Returns the state that a quorum has signed, or that of the genesis.
     pub fn get_signed_state(&self) -> &Replica {
         &self.start.state
+    }
+
+    /// Returns the checkpoint of [`Self::get_signed_state`].
+    pub fn get_checkpoint(&self) -> Option<&SignedCheckpoint> {
+        self.start.checkpoint.as_ref().map(|checkpoint| &checkpoint.signed)
     }
 
     /// Returns the state at the end.

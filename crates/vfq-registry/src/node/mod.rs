@@ -253,7 +253,7 @@ impl Node {
         environment: &mut dyn Environment,
     ) {
         if let PeerMessage::KeySet(key_set) = message {
-            if key_set.body.sequence > self.key_set.body.sequence
+            if key_set.body.supersedes(&self.key_set.body)
                 && check_key_set(&key_set, &self.settings.genesis.body).is_ok()
             {
                 self.adopt_key_set(key_set, environment);
@@ -403,7 +403,7 @@ impl Node {
 
     fn adopt_logged_key_set(&mut self, environment: &mut dyn Environment) {
         if let Some(logged) = self.get_logged_key_set()
-            && logged.body.sequence >= self.key_set.body.sequence
+            && !logged.body.is_replaced_by(&self.key_set.body)
             && *logged != self.key_set
         {
             self.adopt_key_set(logged.clone(), environment);
@@ -427,7 +427,7 @@ impl Node {
     fn propose_key_set(&mut self) {
         if self
             .get_logged_key_set()
-            .is_some_and(|logged| logged.body.sequence < self.key_set.body.sequence)
+            .is_some_and(|logged| self.key_set.body.supersedes(&logged.body))
         {
             let encoded_write = encode(&Write::InstallKeySet(self.key_set.clone())).into();
             self.submit_write(AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 });

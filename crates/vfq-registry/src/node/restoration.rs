@@ -23,7 +23,8 @@ impl Node {
         request: CopyRequest,
         environment: &mut dyn Environment,
     ) -> Result<CopyResponse, RequestError> {
-        let is_steward = client_key == self.settings.genesis.body.steward_key;
+        let is_steward = client_key
+            == *self.key_set.body.steward.get_key(&self.settings.genesis.body.steward_key);
         let incarnation = self.incarnation.as_mut().map_err(|_| build_outage_error())?;
         match request {
             CopyRequest::Report { checkpoint, is_copy_stated, slow_node_indexes } => {
@@ -128,7 +129,7 @@ impl Incarnation {
         let catalog = self.store.machine.state.catalog();
         // Whoever has obtained replaced keys must not be able to stop the registry.
         let is_valid = |checkpoint: &&SignedCheckpoint| {
-            checkpoint.key_set.body.sequence >= catalog.key_set().body.sequence
+            !checkpoint.key_set.body.is_replaced_by(&catalog.key_set().body)
                 && VerifiedCheckpoint::verify(&Trust::from_catalog(catalog), checkpoint).is_ok()
         };
         let position = checkpoint.filter(is_valid).map(|checkpoint| LogPosition {

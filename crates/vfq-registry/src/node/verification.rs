@@ -90,9 +90,9 @@ pub(crate) fn verify_snapshot(
 ) -> Result<Replica, VerificationError> {
     let SnapshotContent { state, head, checkpoint, .. } = SnapshotContent::decode(snapshot)?;
     let checkpoint = checkpoint.ok_or(VerificationError::UnsignedSnapshot)?;
-    let sequence = checkpoint.signed.key_set.body.sequence;
-    if sequence < own_state.catalog().key_set().body.sequence {
-        return Err(VerificationError::ReplacedKeySet(sequence));
+    let key_set = &checkpoint.signed.key_set.body;
+    if key_set.is_replaced_by(&own_state.catalog().key_set().body) {
+        return Err(VerificationError::ReplacedKeySet(key_set.sequence));
     }
     let snapshot = SignedSnapshot { sealed: SealedReplica { checkpoint, state }, head };
     snapshot.verify(&Trust::from_catalog(own_state.catalog()))?;

@@ -76,14 +76,21 @@ fn authorize_client(
     client_key: &PublicKey,
 ) -> Result<(), Refusal> {
     let Some(log) = log else {
-        let is_known = *client_key == driver.steward_key
+        let is_known = *client_key == driver.get_steward_key()
             || driver.coordinator_keys.borrow().contains(client_key);
         return is_known.then_some(()).ok_or(Refusal::NotReady);
     };
     match log.sealed.state.find_principal(client_key) {
         Some(Principal::Coordinator(_) | Principal::Certifier(_) | Principal::Steward) => Ok(()),
+        _ if is_recovery_key(log, client_key) => Ok(()),
         _ => Err(Refusal::NotEnrolled),
     }
+}
+
+/// Without the steward's key, the holders of the recovery keys connect with one of those.
+fn is_recovery_key(log: &SealedLog, client_key: &PublicKey) -> bool {
+    let anchor = log.get_checkpoint().key_set.body.steward.get_anchor();
+    anchor.is_some_and(|anchor| anchor.recovery_keys.contains(client_key))
 }
 
 /// Serves `connection` until it closes, its key is revoked, or the node goes out of service.
@@ -99,8 +106,12 @@ async fn serve_client(
     let is_certifier = driver.get_latest_log().is_some_and(|log| {
         matches!(log.sealed.state.find_principal(&client_key), Some(Principal::Certifier(_)))
     });
+    let is_recovery = driver.get_latest_log().is_some_and(|log| is_recovery_key(&log, &client_key));
     let handle_request = |request, responder| match request {
-        _ if is_certifier && !is_certifier_request(&request) => {
+        Request::SealNonces(root) if !is_certifier => {
+            submit_nonce_root(&driver, client_key, root).boxed()
+        }
+        _ if (is_certifier || is_recovery) && !is_certifier_request(&request) => {
             ready(Err(RequestError::Forbidden)).boxed()
         }
         Request::GetAttestations(request) => {
@@ -114,7 +125,6 @@ async fn serve_client(
         Request::SubmitWithEvidence(write, evidence) => {
             submit_with_evidence(&driver, &authenticator, *write, evidence).boxed()
         }
-        Request::SealNonces(root) => submit_nonce_root(&driver, client_key, root).boxed(),
         Request::QueueScans(request) => rounds.queue_scans(request).boxed(),
         Request::SubmitBlocks(entry) => rounds.submit_blocks(client_key, entry).boxed(),
         Request::FollowProposals => rounds.send_proposals(responder).boxed(),

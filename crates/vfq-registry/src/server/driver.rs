@@ -49,7 +49,7 @@ pub(super) enum Input {
 #[derive(Clone)]
 pub(super) struct DriverHandle {
     inputs: mpsc::Sender<Input>,
-    pub steward_key: PublicKey,
+    genesis_key: PublicKey,
     /// The coordinators that the node admits while it has no checkpoint.
     pub coordinator_keys: watch::Receiver<Vec<PublicKey>>,
     pub status: watch::Receiver<NodeStatus>,
@@ -70,6 +70,10 @@ impl DriverHandle {
     /// Returns `None` while the node must answer no client.
     pub fn get_latest_log(&self) -> Option<Arc<SealedLog>> {
         self.latest_log.borrow().clone()
+    }
+
+    pub fn get_steward_key(&self) -> PublicKey {
+        *self.key_set.borrow().body.steward.get_key(&self.genesis_key)
     }
 }
 
@@ -113,7 +117,7 @@ pub(super) fn start_driver(
     };
     let handle = DriverHandle {
         inputs: input_sender,
-        steward_key: settings.genesis.body.steward_key,
+        genesis_key: settings.genesis.body.steward_key,
         coordinator_keys: environment.coordinator_keys.subscribe(),
         status: environment.status.subscribe(),
         key_set: environment.key_set.subscribe(),

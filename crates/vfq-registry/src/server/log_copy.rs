@@ -48,7 +48,7 @@ impl CopyService {
                 );
             }
             CopyRequest::Restore { offset, bytes, is_last }
-                if self.client_key == self.driver.steward_key =>
+                if self.client_key == self.driver.get_steward_key() =>
             {
                 let mut restored_bytes = self.restored_bytes.lock();
                 if offset > restored_bytes.len() {

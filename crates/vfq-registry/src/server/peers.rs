@@ -29,7 +29,7 @@ const MAX_QUEUED_MESSAGES: usize = 1024;
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 
 /// The limit for a [`PeerHandshake`].
-const MAX_HELLO_BYTES: usize = 16 << 10;
+const MAX_HELLO_BYTES: usize = 64 << 10;
 
 /// A message can hold a snapshot of the whole state.
 const MAX_MESSAGE_BYTES: usize = vfq_protocol::limits::MAX_SERVER_FRAME_BYTES;

@@ -9,6 +9,7 @@ mod replay;
 mod restorations;
 mod retractions;
 mod roots;
+mod rotations;
 mod rounds;
 mod rounds_v2;
 mod upgrade;

@@ -173,7 +173,12 @@ impl ClusterDirectory {
 
     /// Returns the steward's configuration, without a session file.
     pub fn get_steward_config(&self) -> ClientConfig {
-        self.get_member_config("steward")
+        let config = self.get_member_config("steward");
+        // A rotation changes the key file.
+        match read_toml::<ClientConfig>(&self.get_config_file("steward")) {
+            Ok(stored) => ClientConfig { key_file: self.path.join(stored.key_file), ..config },
+            Err(_) => config,
+        }
     }
 
     /// Returns the configuration of a simulated or standalone `owner`.

@@ -70,7 +70,7 @@ impl LoggedRoot {
         let mut enrollments =
             record.root_enrollment.as_deref().into_iter().chain([&record.enrollment]);
         let is_signed = enrollments.any(|enrollment| {
-            enrollment.verify(network, &trust.steward_key).is_ok()
+            trust.is_signed_by_steward(enrollment, &self.checkpoint.signed.key_set.body)
                 && self.signed.verify(network, &enrollment.body.public_key).is_ok()
         });
         is_signed.then_some(record).ok_or(EvidenceError::InvalidSignature(root.version))

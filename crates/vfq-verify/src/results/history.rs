@@ -79,11 +79,7 @@ fn verify_links(
     last: &VerifiedCheckpoint,
     links: &[CheckpointLink],
 ) -> Result<(), RoundError> {
-    let [known_sequence, sequence] =
-        [first, last].map(|checkpoint| checkpoint.signed().key_set.body.sequence);
-    if sequence < known_sequence {
-        return Err(SyncError::ReplacedKeySet { sequence, known_sequence }.into());
-    }
+    crate::verify_key_set_order(first.signed(), last.signed())?;
     let follow_link = |head: TreeHead, CheckpointLink { size, root, prefix }: &CheckpointLink| {
         let is_valid = head == (*size, *root)
             && verify_consistency::<LogHasher>(

@@ -394,3 +394,42 @@ fn registry_quorum_cannot_enroll_a_member() {
         assert_eq!(result.err(), is_sent_to_owners.then_some(expected));
     }
 }
+
+#[test]
+fn session_accepts_nothing_new_from_a_replaced_key_of_the_steward() {
+    let (mut registry, trust, first) = start_session();
+    let (mut fork, [old, new]) =
+        (registry.clone(), [0, 1].map(|index| derive_key("steward", index)));
+    let enroll_again = |record: &OwnerRecord, key: &SecretKey| {
+        let body = record.enrollment.body.clone();
+        Signed::sign(OwnerEnrollment { sequence: body.sequence + 1, ..body }, trust.network(), key)
+    };
+    // The old key logs an enrollment after the `first_index` of its rotation.
+    let rotation = registry.build_rotation(1, std::slice::from_ref(&old), 0);
+    registry
+        .submit(&Write::EnrollOwner(enroll_again(first.get_owner(OWNER).unwrap(), &old)))
+        .unwrap();
+    registry.submit(&rotation).unwrap();
+    let update = registry.build_update(SyncScope::Full, first.tree_size());
+    let known = VerifiedState::advance(&trust, Some(&first), &update).unwrap();
+    assert_eq!(verify_state(&registry).root(), known.root());
+
+    for (key, expected) in [(&old, Some(SyncError::InvalidRecordSignature)), (&new, None)] {
+        let update = sign_false_state(&registry, &known, |record| {
+            (record.enrollment, record.enrollment_index) = (enroll_again(record, key), 1);
+        });
+        assert_eq!(VerifiedState::advance(&trust, Some(&known), &update).err(), expected);
+    }
+
+    // Neither a later sequence, a new epoch nor a rotation of its own helps the old key.
+    fork.submit(&fork.build_rotation(2, &[old], 0)).unwrap();
+    for epoch_number in [0, 1] {
+        let mut key_set = fork.state().catalog().key_set().body.clone();
+        (key_set.sequence, key_set.epoch.number) = (9, epoch_number);
+        fork.force_key_set(key_set, &derive_key("steward", 2));
+        fork.seal(Vec::new());
+        let update = fork.build_update(SyncScope::Full, known.tree_size());
+        let result = VerifiedState::advance(&trust, Some(&known), &update);
+        assert!(matches!(result, Err(SyncError::ReplacedKeySet { .. })), "{result:?}");
+    }
+}

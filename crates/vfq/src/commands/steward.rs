@@ -6,13 +6,14 @@ use std::path::{Path, PathBuf};
 use serde_json::{Value, json};
 use vfq_admin::{
     Change, Enrollment, Membership, NETWORK_FILE, Network, Party, PartyDirectory, PartyRole,
-    Problems, Roster, RosterRow, Steward,
+    Problems, Roster, RosterRow, RotationOptions, Steward, read_or_generate_key,
 };
 use vfq_core::entry::Genesis;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::{NetworkId, OwnerId};
+use vfq_core::keys::PublicKey;
 use vfq_core::owner_set::OwnerSet;
-use vfq_files::read_toml;
+use vfq_files::{read_secret_key, read_toml};
 
 use crate::exit::{CommandResult, Failure};
 use crate::output::{Format, escape_for_terminal, print_diagnostic, print_listing};
@@ -41,6 +42,13 @@ pub enum StewardCommand {
         /// Replace registry nodes without the registry, because it has lost its majority
         #[arg(long)]
         offline: bool,
+    },
+    /// Replace the steward's key, and update its configuration
+    RotateKey(RotateKeyArguments),
+    /// Generate a recovery key unless its file exists, and print its public key
+    CreateRecoveryKey {
+        /// The secret key's file. Keep it offline, and apart from the others
+        file: PathBuf,
     },
     /// Let an enrolled registry node vote, once it is running and up to date
     Promote {
@@ -139,6 +147,25 @@ pub struct CreateArguments {
 }
 
 #[derive(clap::Args)]
+pub struct RotateKeyArguments {
+    /// The steward's configuration. Its key_file changes, and the old key's file is removed
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Sign with recovery keys, because the steward's key is lost or stolen. Repeat it for each key
+    #[arg(long = "recovery-key", value_name = "FILE")]
+    recovery_key_files: Vec<PathBuf>,
+    /// The public recovery keys from now on. Replacing earlier ones needs --recovery-key
+    #[arg(long, value_name = "KEY,...", value_delimiter = ',', requires = "threshold")]
+    set_recovery_keys: Vec<PublicKey>,
+    /// How many of --set-recovery-keys must sign
+    #[arg(long, value_name = "COUNT", requires = "set_recovery_keys")]
+    threshold: Option<u8>,
+    /// Rotate without the registry, because it is down or a stolen key has replaced it
+    #[arg(long, requires = "recovery_key_files")]
+    offline: bool,
+}
+
+#[derive(clap::Args)]
 pub struct ChangeArguments {
     /// The steward's configuration
     #[arg(long, value_name = "FILE")]
@@ -182,6 +209,12 @@ impl StewardCommand {
                 let count = steward.promote_node(&name).await?;
                 Ok(writeln!(stdout(), "The node votes. The number of voters is {count}.")?)
             }),
+            Self::RotateKey(arguments) => block_on(arguments.rotate_key()),
+            Self::CreateRecoveryKey { file } => Ok(writeln!(
+                stdout(),
+                "{}",
+                read_or_generate_key(&file).map_err(Failure::usage)?.public_key()
+            )?),
             Self::Revoke { change, names } => {
                 change.apply_plan(false, |membership| membership.plan_revocations(&names))
             }
@@ -236,6 +269,34 @@ impl CreateArguments {
             PartyDirectory(&self.directory).create_network(&self.origin, &rows, configure)?;
         print_membership(&network, Format::Table)?;
         Ok(print_network(&self.directory.join(NETWORK_FILE), network.id())?)
+    }
+}
+
+impl RotateKeyArguments {
+    async fn rotate_key(self) -> CommandResult {
+        let signers = self.recovery_key_files.iter().map(|path| read_secret_key(path));
+        let options = RotationOptions {
+            signers: signers.collect::<Result<_, _>>().map_err(Failure::usage)?,
+            next_recovery_keys: self.threshold.map(|threshold| (self.set_recovery_keys, threshold)),
+            is_offline: self.offline,
+        };
+        let (network, key_file) = Steward::rotate_key(&self.config, &options).await?;
+        let (key, key_file) = (network.get_steward_key(), key_file.display());
+        writeln!(stdout(), "The steward's key is now {key}, in {key_file}.")?;
+        match network.get_recovery_keys() {
+            Some(anchor) => writeln!(
+                stdout(),
+                "Any {} of {} recovery keys can replace it.",
+                anchor.threshold,
+                anchor.recovery_keys.len()
+            )?,
+            None => print_notice("nothing can replace a lost key; pass --set-recovery-keys"),
+        }
+        print_notice(match network.is_epoch_closed() {
+            true => "have every server join network.vfq and restart, and run `vfq steward recover`",
+            false => "back up the new key, and publish network.vfq and trust.toml",
+        });
+        Ok(())
     }
 }
 

@@ -26,5 +26,6 @@ mod row_commitment;
 mod servers;
 mod steward;
 mod steward_backups;
+mod steward_key;
 mod upgrade;
 mod views;
