@@ -179,6 +179,11 @@ impl PeerHandler {
                 let round = round.map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))??;
                 Response::Round(self.build_round_update(&round, known_size).await?)
             }
+            (Request::QueueScans(request), Principal::Analyst(analyst))
+                if request.body.analyst == analyst =>
+            {
+                backend.registry.call(Request::QueueScans(request)).await?
+            }
             (Request::GetRound { first, known_size }, Principal::Analyst(analyst)) => {
                 self.require_recent_checkpoint().await?;
                 backend.require_auditor(analyst)?;

@@ -54,6 +54,7 @@ type JoinedRound = (VerifiedRound, PairKeys);
 enum Reply {
     Openings(OpeningsRequest, Vec<OwnerOpening>),
     Retry(RetryRequest, bool),
+    Submission,
 }
 
 type Calls<'a, T> = FuturesUnordered<BoxFuture<'a, T>>;
@@ -189,7 +190,7 @@ impl Driver<'_> {
             self.retry_times.entry(*coordinator).or_insert_with(Instant::now);
         }
         match action {
-            Action::Join { coordinator, digest, request } => {
+            Action::Join { coordinator, backup, digest, request } => {
                 self.join_start.get_or_insert_with(Instant::now);
                 let sent = self.requests.entry(digest).or_insert_with(|| {
                     let registration =
@@ -200,6 +201,13 @@ impl Driver<'_> {
                         sealed_after: synchronizer.read_clock(),
                     }
                 });
+                if let Some(backup) = backup
+                    && let Ok(link) = find_link(backup)
+                {
+                    let request = Request::QueueScans(request.clone());
+                    let call = async move { link.call(request).await };
+                    self.calls.push(call.map(move |_| (backup, Reply::Submission)).boxed());
+                }
                 let known = sent.known.clone();
                 let join = async move {
                     let round =
@@ -329,7 +337,7 @@ impl Driver<'_> {
                 machine.handle_openings(now, coordinator, &request, &openings)
             }
             Reply::Retry(request, false) => machine.handle_retry_error(now, coordinator, &request),
-            Reply::Retry(_, true) => {}
+            Reply::Retry(_, true) | Reply::Submission => {}
         });
     }
 

@@ -13,8 +13,8 @@ use vfq_protocol::rounds::{EntryInclusion, LaneEvent, MAX_ENTRY_BYTES};
 use super::context::{Action, Context, NewEntry};
 use super::requests::{LaneRequests, Stage};
 use super::timing::{
-    CONGESTED_VERIFICATION_DELAY, ENTRY_INTERVAL_DIVISOR, RESUBMIT_INTERVAL, Timer, Timers,
-    VERIFICATION_BATCH_REPLIES, VERIFICATION_DELAY,
+    CONGESTED_VERIFICATION_DELAY, ENTRY_INTERVAL_DIVISOR, MAX_ENTRY_DELAY, RESUBMIT_INTERVAL,
+    Timer, Timers, VERIFICATION_BATCH_REPLIES, VERIFICATION_DELAY,
 };
 use super::verification::{VerificationJob, VerifiedReplies};
 
@@ -27,6 +27,8 @@ pub struct LaneEntries {
     job_count: usize,
     /// The valid replies that are in no entry.
     verified: Vec<OwnerReply>,
+    /// The replies of owners that the other coordinator has logged. Only a retry needs them.
+    redundant: Vec<(usize, Bytes)>,
     /// Only the last one can be unlogged, since the registry admits one for each seal.
     pub entries: Vec<OwnEntry>,
     last_entry_time: Duration,
@@ -40,6 +42,10 @@ pub struct OwnEntry {
     /// Ascending by owner.
     pub replies: Arc<[OwnerReply]>,
     pub inclusion: Option<EntryInclusion>,
+    /// Whether earlier entries had all of its owners, so that only retries have caused it.
+    pub is_repeat: bool,
+    /// The indexes of the lane's askers that have received its blocks.
+    pub recipients: Vec<usize>,
 }
 
 /// Returns the memory that `reply` takes, with the copy of its results in blocks.
@@ -62,10 +68,26 @@ impl LaneEntries {
         self.unverified.retain(|(index, _)| requests.slots[*index].stage == Stage::Replied);
     }
 
+    /// Sets aside the replies that have become redundant, and takes back those that a retry names.
+    pub fn filter_redundant_replies(&mut self, LaneRequests { slots, basis, .. }: &LaneRequests) {
+        let is_redundant = |(index, _): &mut (usize, Bytes)| slots[*index].is_redundant();
+        self.unverified.extend(self.redundant.extract_if(.., |reply| !is_redundant(reply)));
+        self.redundant.extend(self.unverified.extract_if(.., is_redundant));
+        self.verified.retain(|reply| {
+            let index = basis.find_slot(reply.owner).filter(|&index| slots[index].is_redundant());
+            self.redundant.extend(index.map(|index| (index, reply.bytes.clone())));
+            index.is_none()
+        });
+    }
+
     /// Returns whether every reply so far is invalid or logged.
     pub fn is_idle(&self) -> bool {
-        self.unverified.len() + self.job_count + self.verified.len() == 0
-            && !self.has_unlogged_entry()
+        !self.has_replies() && !self.has_unlogged_entry()
+    }
+
+    /// Returns whether a reply waits for the next entry.
+    pub fn has_replies(&self) -> bool {
+        self.unverified.len() + self.job_count + self.verified.len() > 0
     }
 
     pub fn start_verification(
@@ -142,6 +164,9 @@ impl LaneEntries {
         let is_verified = self.unverified.len() + self.job_count == 0;
         let age = self.last_entry_time.saturating_sub(requests.start_time);
         let deadline = self.last_entry_time + age / ENTRY_INTERVAL_DIVISOR + VERIFICATION_DELAY;
+        let is_primary = |reply: &OwnerReply| {
+            requests.basis.find_slot(reply.owner) < Some(requests.basis.count_primary_owners())
+        };
         let is_due = match self.entries.is_empty() {
             _ if size_bytes >= MAX_ENTRY_BYTES => true,
             true => is_verified && !requests.awaits_primary_owner,
@@ -150,12 +175,28 @@ impl LaneEntries {
             false if !is_verified || requests.is_congested() => {
                 timers.check_deadline(Timer::Entry, deadline + age, now)
             }
+            // An answer needs the expected replies too, so an entry without them completes none.
+            false
+                if requests.expects_dispatch_reply
+                    || (requests.expects_later_reply && !self.verified.iter().any(is_primary)) =>
+            {
+                timers.check_deadline(Timer::Entry, deadline + age.min(MAX_ENTRY_DELAY), now)
+            }
             false => timers.check_deadline(Timer::Entry, deadline, now),
         };
         if !is_due {
             return false;
         }
-        let mut replies = std::mem::take(&mut self.verified);
+        let is_logged = |reply: &OwnerReply| {
+            requests
+                .basis
+                .find_slot(reply.owner)
+                .is_some_and(|index| requests.slots[index].is_logged)
+        };
+        // Repeated owners get an entry of their own, which most askers do not need.
+        let is_repeat = self.verified.iter().all(is_logged);
+        let mut replies =
+            Vec::from_iter(self.verified.extract_if(.., |reply| is_logged(reply) == is_repeat));
         if size_bytes > MAX_ENTRY_BYTES {
             // The smallest go first, so that one owner's large reply delays no other.
             replies.sort_by_key(|reply| reply.bytes.len());
@@ -164,7 +205,7 @@ impl LaneEntries {
                 total_bytes += reply.bytes.len();
                 total_bytes <= MAX_ENTRY_BYTES
             });
-            self.verified = replies.split_off(fitting.count().max(1));
+            self.verified.append(&mut replies.split_off(fitting.count().max(1)));
         }
         replies.sort_unstable_by_key(|reply| reply.owner);
         let LaneRequests { plan, basis, .. } = requests;
@@ -184,7 +225,8 @@ impl LaneEntries {
             context.actions.push_back(Action::Feed(fed.into()));
         }
         let signed = Signed::sign(body, basis.state.network(), &context.key);
-        self.entries.push(OwnEntry { signed, content, replies, inclusion: None });
+        let (inclusion, recipients) = (None, Vec::new());
+        self.entries.push(OwnEntry { signed, content, replies, inclusion, is_repeat, recipients });
         (self.last_entry_time, self.submit_time) = (now, None);
         true
     }

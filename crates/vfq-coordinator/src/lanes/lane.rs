@@ -10,7 +10,7 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Asker, ResultBlocks};
-use vfq_protocol::lane::LanePlan;
+use vfq_protocol::lane::{LanePlan, OwnerReply};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{
     EntryInclusion, LaneEvent, LaneStatus, LaneUpdate, OwnerDelay, is_timed_lane,
@@ -21,8 +21,9 @@ use super::entries::{LaneEntries, estimate_reply_memory};
 use super::links::SentRequest;
 use super::requests::{Delay, LaneRequests, Stage};
 use super::timing::{
-    HEARTBEAT_INTERVAL, MAX_STATUS_DELAY, MIN_STATUS_INTERVAL, STATUS_INTERVAL_DIVISOR,
-    TAKEOVER_DELAY, TAKEOVER_FACTOR, Timer, Timers, is_congestion,
+    HEARTBEAT_INTERVAL, MAJORITY_MARGIN_DIVISOR, MAX_NARROW_OWNERS, MAX_PROMPT_STATUS_OWNERS,
+    MAX_STATUS_DELAY, MIN_STATUS_INTERVAL, STATUS_INTERVAL_DIVISOR, TAKEOVER_DELAY,
+    TAKEOVER_FACTOR, Timer, Timers, is_congestion,
 };
 
 pub struct LaneRun {
@@ -32,6 +33,8 @@ pub struct LaneRun {
     pub size_bytes: usize,
     /// The distinct requests of the lane, ascending by digest.
     askers: Vec<Asker>,
+    /// For each of `askers`, the owners that its retries have named.
+    retried_owners: Vec<OwnerSet>,
     takeover: Takeover,
     /// Whether each coordinator has logged an entry of the lane.
     has_logged: Vec<bool>,
@@ -42,6 +45,8 @@ struct SentStatus {
     delays: Vec<(OwnerId, Delay)>,
     is_isolated: bool,
     time: Duration,
+    /// Whether it was long, and left the askers waiting for an entry, which a new status precedes.
+    can_be_stale: bool,
 }
 
 /// When the lane asks its secondary owners.
@@ -70,7 +75,8 @@ impl LaneRun {
         let size_bytes = requests.size_bytes();
         context.memory_bytes += size_bytes;
         let (entries, takeover) = (LaneEntries::default(), Takeover::Finished);
-        Self { requests, entries, size_bytes, askers, takeover, has_logged, status: None }
+        let (retried_owners, status) = (vec![OwnerSet::default(); askers.len()], None);
+        Self { requests, entries, size_bytes, askers, retried_owners, takeover, has_logged, status }
     }
 
     /// Asks the primary owners, and those of late primaries, unless they are asked or in an entry.
@@ -137,12 +143,13 @@ impl LaneRun {
         }
     }
 
-    /// Records a logged `entry` of any coordinator. `prove_entry` is called if it is this one's.
+    /// Records a logged `entry` of any coordinator. If it is this one's, `prove_entry` is called with
+    /// whether to link every earlier checkpoint of the round.
     pub fn handle_logged_entry(
         &mut self,
         context: &mut Context,
         entry: &ResultBlocks,
-        prove_entry: impl FnOnce() -> Option<EntryInclusion>,
+        prove_entry: impl Fn(bool) -> Option<EntryInclusion>,
         now: Duration,
     ) {
         let basis = self.requests.basis.clone();
@@ -167,20 +174,26 @@ impl LaneRun {
             && own.inclusion.is_none()
             && own.signed.body == *entry
         {
-            own.inclusion = prove_entry();
+            own.inclusion = prove_entry(false);
             // The proof can complete an answer, which must not exclude an owner that has replied.
             self.send_changed_status(context, now);
             self.log_timing(format_args!("logged owners={}", entry.owners.iter().count()), now);
             let own = self.entries.entries.last().expect("the entry is logged");
-            for asker in &self.askers {
-                if let Some(inclusion) = &own.inclusion
-                    && own.select_blocks(&self.requests.plan, asker).is_some()
-                {
-                    self.send_event(context, asker, LaneEvent::Logged(Box::new(inclusion.clone())));
-                }
+            for asker in own.recipients.iter().map(|&index| &self.askers[index]) {
+                // An asker of a few owners misses the entries that would link the others.
+                let is_narrow = (self.requests.plan.scans().iter()).all(|scan| {
+                    scan.owners.len() <= MAX_NARROW_OWNERS || !scan.askers.contains(asker)
+                });
+                let inclusion = if is_narrow { prove_entry(true) } else { own.inclusion.clone() };
+                inclusion.into_iter().for_each(|inclusion| {
+                    self.send_event(context, asker, LaneEvent::Logged(inclusion.into()))
+                });
             }
         }
-        if self.takeover != Takeover::Finished || index == basis.own_index {
+        if self.takeover != Takeover::Finished
+            || index == basis.own_index
+            || !self.entries.is_idle()
+        {
             context.wake_lane(entry.lane);
         }
     }
@@ -192,7 +205,7 @@ impl LaneRun {
             .copied()
     }
 
-    /// Asks those of `owners` that a scan of `asker` names, and sends `asker` the status.
+    /// Asks those of `owners` that a scan of `asker` names, and sends it their repeated results.
     pub fn retry_owners(
         &mut self,
         context: &mut Context,
@@ -201,22 +214,27 @@ impl LaneRun {
         now: Duration,
     ) {
         let indexes = self.requests.find_slots(asker, owners);
-        self.requests.ask_owners(context, indexes, false, now);
+        indexes.iter().for_each(|&index| self.requests.slots[index].is_retried = true);
+        self.requests.ask_owners(context, indexes.clone(), false, now);
         self.advance_lane(context, now);
-        self.replay_status(context, asker, now);
+        // A new status would cause the next retry, and an unfinished lane sends one soon anyway.
+        if self.status.is_none() || !self.entries.has_replies() {
+            self.replay_status(context, asker, now);
+        }
+        let Some(asker_index) = self.askers.iter().position(|other| other == asker) else { return };
+        let named = indexes.into_iter().map(|index| self.requests.basis.get_owners()[index]);
+        self.retried_owners[asker_index] = self.retried_owners[asker_index].union(&named.collect());
+        (0..self.entries.entries.len())
+            .for_each(|index| self.send_entry(context, index, asker_index));
     }
 
     /// Sends `asker` the status and every entry again.
     pub fn replay_updates(&mut self, context: &mut Context, asker: &Asker, now: Duration) {
         self.replay_status(context, asker, now);
-        for entry in &self.entries.entries {
-            let Some(blocks) = entry.select_blocks(&self.requests.plan, asker) else { continue };
-            let proof =
-                entry.inclusion.clone().map(|inclusion| LaneEvent::Logged(Box::new(inclusion)));
-            [blocks]
-                .into_iter()
-                .chain(proof)
-                .for_each(|event| self.send_event(context, asker, event));
+        let Some(asker_index) = self.askers.iter().position(|other| other == asker) else { return };
+        for index in 0..self.entries.entries.len() {
+            self.entries.entries[index].recipients.retain(|&other| other != asker_index);
+            self.send_entry(context, index, asker_index);
         }
     }
 
@@ -226,6 +244,7 @@ impl LaneRun {
         let (id, mut timers) = (self.requests.plan.id(), Timers::default());
         self.requests.review_requests(context, &mut timers, now);
         if self.requests.basis.is_committed() {
+            self.entries.filter_redundant_replies(&self.requests);
             self.entries.start_verification(context, &self.requests, &mut timers, now);
             let has_new_entry =
                 self.entries.build_due_entry(context, &self.requests, &mut timers, now);
@@ -236,7 +255,9 @@ impl LaneRun {
                     now,
                 );
                 self.send_changed_status(context, now);
-                self.send_last_blocks(context);
+                let entry_index = self.entries.entries.len() - 1;
+                (0..self.askers.len())
+                    .for_each(|index| self.send_entry(context, entry_index, index));
             }
             self.take_over_owners(context, &mut timers, now);
             self.send_due_status(context, &mut timers, now);
@@ -251,13 +272,16 @@ impl LaneRun {
         let LaneRequests { start_time, basis, cost, slots, .. } = &self.requests;
         if self.takeover == Takeover::Blocked
             && self.requests.is_dispatch_answered()
-            && self.entries.is_idle()
+            && (self.entries.is_idle() || self.has_logged[basis.own_index])
         {
-            let delay =
-                (TAKEOVER_DELAY + cost.get_max_time()).max((now - *start_time) * TAKEOVER_FACTOR);
-            self.takeover = Takeover::Scheduled(*start_time + delay);
+            self.takeover =
+                Takeover::Scheduled(*start_time + (now - *start_time) * TAKEOVER_FACTOR);
         }
-        let Takeover::Scheduled(deadline) = self.takeover else { return };
+        let Takeover::Scheduled(deadline) = &mut self.takeover else { return };
+        if 2 * self.has_logged.iter().filter(|&&it| it).count() > self.has_logged.len() {
+            *deadline = (*deadline).min(now + (now - *start_time) / MAJORITY_MARGIN_DIVISOR);
+        }
+        let deadline = (*deadline).max(*start_time + TAKEOVER_DELAY + cost.get_max_time());
         // For each primary, how many owners it shares with this lane, and those in no entry.
         let mut shares = vec![(0, Vec::new()); self.has_logged.len()];
         for index in basis.count_primary_owners()..slots.len() {
@@ -290,7 +314,9 @@ impl LaneRun {
 
     fn send_due_status(&mut self, context: &mut Context, timers: &mut Timers, now: Duration) {
         let get_send_time = |lane: &Self| lane.status.as_ref().map(|sent| sent.time);
+        let can_be_stale = self.status.as_ref().is_some_and(|sent| sent.can_be_stale);
         if self.requests.has_status_change
+            && !(can_be_stale && self.entries.has_replies())
             && get_send_time(self).is_none_or(|time| {
                 let age = time.saturating_sub(self.requests.start_time);
                 let interval = (age / STATUS_INTERVAL_DIVISOR).max(MIN_STATUS_INTERVAL);
@@ -328,7 +354,9 @@ impl LaneRun {
         {
             let status = build_status(&delays, is_isolated, now);
             self.askers.iter().for_each(|asker| self.send_event(context, asker, status.clone()));
-            self.status = Some(SentStatus { delays, is_isolated, time: now });
+            let can_be_stale =
+                delays.len() > MAX_PROMPT_STATUS_OWNERS && self.entries.has_replies();
+            self.status = Some(SentStatus { delays, is_isolated, time: now, can_be_stale });
         }
     }
 
@@ -341,12 +369,21 @@ impl LaneRun {
         );
     }
 
-    fn send_last_blocks(&self, context: &mut Context) {
-        let entry = self.entries.entries.last().expect("an entry was just built");
-        for asker in &self.askers {
-            if let Some(blocks) = entry.select_blocks(&self.requests.plan, asker) {
-                self.send_event(context, asker, blocks);
-            }
+    /// Sends an asker the blocks of an entry and any log proof, unless it has them or needs none.
+    fn send_entry(&mut self, context: &mut Context, entry_index: usize, asker_index: usize) {
+        let (entry, asker) = (&mut self.entries.entries[entry_index], &self.askers[asker_index]);
+        let is_retried =
+            |reply: &OwnerReply| self.retried_owners[asker_index].contains(reply.owner);
+        if !entry.recipients.contains(&asker_index)
+            && (!entry.is_repeat || entry.replies.iter().any(is_retried))
+            && let Some(blocks) = entry.select_blocks(&self.requests.plan, asker)
+        {
+            entry.recipients.push(asker_index);
+            let proof = entry.inclusion.clone().map(|it| LaneEvent::Logged(it.into()));
+            [blocks]
+                .into_iter()
+                .chain(proof)
+                .for_each(|event| self.send_event(context, asker, event));
         }
     }
 

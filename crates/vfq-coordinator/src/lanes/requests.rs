@@ -37,6 +37,10 @@ pub struct LaneRequests {
     /// When it stops waiting, once only a few are left. They would delay the results of all others,
     /// which the leader would take for overload.
     straggler_deadline: Option<Duration>,
+    /// Whether a needed request of the dispatch was unanswered at the last review, and whether a later
+    /// one was. Owners that have been silent and overdue since before the lane do not count.
+    pub expects_dispatch_reply: bool,
+    pub expects_later_reply: bool,
     /// The unanswered requests of the dispatch at the last review, overdue or not.
     unanswered_dispatch_count: usize,
     /// The longest time that a timely reply to the dispatch has taken.
@@ -50,6 +54,8 @@ pub struct Slot {
     pub stage: Stage,
     /// Whether a logged entry of any coordinator has the owner.
     pub is_logged: bool,
+    /// Whether an asker's retry has named the owner.
+    pub is_retried: bool,
     assignment_index: u32,
     attempt_count: u8,
     /// That of the latest request.
@@ -93,6 +99,11 @@ impl Slot {
     pub fn is_open(&self) -> bool {
         self.stage == Stage::Unasked && !self.is_logged
     }
+
+    /// Returns whether a further result of the owner would only repeat a logged one.
+    pub fn is_redundant(&self) -> bool {
+        self.is_logged && !self.is_retried
+    }
 }
 
 impl LaneRequests {
@@ -103,7 +114,14 @@ impl LaneRequests {
         let create_slot = |assignment_index: u32| {
             let is_asked = assignments[assignment_index as usize].is_some();
             let stage = if is_asked { Stage::Unasked } else { Stage::Irrelevant };
-            Slot { stage, is_logged: false, assignment_index, attempt_count: 0, dispatch_number: 0 }
+            Slot {
+                stage,
+                is_logged: false,
+                is_retried: false,
+                assignment_index,
+                attempt_count: 0,
+                dispatch_number: 0,
+            }
         };
         Self {
             slots: classes.into_iter().map(create_slot).collect(),
@@ -117,6 +135,8 @@ impl LaneRequests {
             awaited_count: 0,
             awaits_primary_owner: false,
             straggler_deadline: None,
+            expects_dispatch_reply: false,
+            expects_later_reply: false,
             unanswered_dispatch_count: 0,
             peer_reply_time: None,
             has_status_change: true,
@@ -292,6 +312,7 @@ impl LaneRequests {
         // Overdue owners are compared with each other, so that they extend no other's timeout.
         let congestions = [self.is_congested(), is_congestion(pending.len(), self.sent_count)];
         (self.awaited_count, self.unanswered_dispatch_count) = (0, 0);
+        (self.expects_dispatch_reply, self.expects_later_reply) = (false, false);
         self.awaits_primary_owner = false;
         pending.retain_mut(|request| {
             let index = request.slot_index as usize;
@@ -320,6 +341,12 @@ impl LaneRequests {
             self.slots[index].stage = Stage::Asked { is_dispatch, is_awaited };
             self.awaited_count += usize::from(is_awaited);
             self.awaits_primary_owner |= is_awaited && is_dispatch;
+            if !self.slots[index].is_redundant()
+                && queue.overdue_time.is_none_or(|time| time > self.start_time)
+            {
+                self.expects_dispatch_reply |= is_dispatch;
+                self.expects_later_reply |= !is_dispatch;
+            }
             self.has_status_change |= !is_awaited || !was_awaited;
             let is_stalled =
                 stall_time.is_some_and(|time| timers.check_deadline(Timer::Reply, time, now));

@@ -17,7 +17,9 @@ use vfq_replica::Replica;
 
 use super::context::{Context, RoundBasis};
 use super::lane::LaneRun;
-use super::timing::{MAX_PROPOSALS, MAX_RETENTION, MIN_RETENTION, PROPOSAL_LIFETIME, RETENTION};
+use super::timing::{
+    LINKED_CHECKPOINTS, MAX_PROPOSALS, MAX_RETENTION, MIN_RETENTION, PROPOSAL_LIFETIME, RETENTION,
+};
 
 #[derive(Default)]
 pub struct RetainedRounds {
@@ -40,8 +42,8 @@ struct RetainedRound {
     is_closed: bool,
     start_time: Duration,
     expiry_time: Duration,
-    /// From the round's checkpoint through each one with an entry of the round.
-    links: Vec<CheckpointLink>,
+    /// For each lane, the size and the root of each checkpoint with an entry.
+    checkpoints: [Vec<(u64, Hash)>; Lane::ALL.len()],
 }
 
 impl RetainedRounds {
@@ -108,7 +110,7 @@ impl RetainedRounds {
             is_closed: false,
             start_time: now,
             expiry_time,
-            links: Vec::new(),
+            checkpoints: Default::default(),
         };
         if basis.is_committed() {
             self.open_rounds.insert(id);
@@ -146,16 +148,29 @@ impl RetainedRounds {
         else {
             return;
         };
-        let previous_size = round.links.last().map_or(id.round.checkpoint_size(), |link| link.size);
-        if previous_size < *size
-            && let Ok(prefix) = PrefixProof::build(log, previous_size, *size)
-        {
-            round.links.push(CheckpointLink { size: *size, root: *root, prefix });
+        let own_checkpoints = &mut round.checkpoints[id.lane.index()];
+        if own_checkpoints.last() != Some(&(*size, *root)) {
+            own_checkpoints.push((*size, *root));
         }
-        let prove_entry = || {
-            let inclusion_proof = log.prove_inclusion(index, *size).ok()?;
-            let (logged, checkpoint, links) =
-                (logged.clone(), checkpoint.clone(), round.links.clone());
+        let prove_entry = |links_all: bool| {
+            let mut heads = BTreeMap::from([(*size, *root)]);
+            for (lane, checkpoints) in Lane::ALL.into_iter().zip(&round.checkpoints) {
+                let count = if lane == id.lane { 1 + LINKED_CHECKPOINTS } else { 1 };
+                heads.extend(checkpoints.iter().copied().rev().take(if links_all {
+                    usize::MAX
+                } else {
+                    count
+                }));
+            }
+            let mut previous_size = id.round.checkpoint_size();
+            let links = heads.into_iter().map(|(size, root)| {
+                let prefix =
+                    PrefixProof::build(log, std::mem::replace(&mut previous_size, size), size);
+                Some(CheckpointLink { size, root, prefix: prefix.ok()? })
+            });
+            let (links, inclusion_proof) =
+                (links.collect::<Option<_>>()?, log.prove_inclusion(index, *size).ok()?);
+            let (logged, checkpoint) = (logged.clone(), checkpoint.clone());
             Some(EntryInclusion { logged, index, checkpoint, inclusion_proof, links })
         };
         if let Some(lane) = &mut round.lanes[id.lane.index()] {

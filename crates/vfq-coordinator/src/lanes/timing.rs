@@ -42,6 +42,13 @@ pub const VERIFICATION_BATCH_REPLIES: usize = 192;
 /// While owners are still replying, entries are the lane's age divided by this apart. Every asker
 /// verifies every entry, so a slow lane must have few.
 pub const ENTRY_INTERVAL_DIVISOR: u32 = 8;
+/// While a reply is expected, that interval grows by the lane's age, and by at most this.
+pub const MAX_ENTRY_DELAY: Duration = Duration::from_millis(300);
+/// A log proof links this many of its lane's earlier checkpoints. An asker receives most entries, so
+/// each of its checkpoints is linked by a later one. Linking all would take quadratic bytes.
+pub const LINKED_CHECKPOINTS: usize = 3;
+/// The most owners of a request whose log proofs link every checkpoint.
+pub const MAX_NARROW_OWNERS: usize = 16;
 /// The time without effect after which a submission is repeated, since the leader may have failed.
 pub const RESUBMIT_INTERVAL: Duration = Duration::from_millis(250);
 /// The least age of a lane at which a secondary asks in place of a primary that has logged nothing.
@@ -49,6 +56,8 @@ pub const TAKEOVER_DELAY: Duration = Duration::from_millis(100);
 /// It also waits this multiple of the time that its own owners took. Otherwise an overload would
 /// double the load.
 pub const TAKEOVER_FACTOR: u32 = 2;
+/// Once most coordinators have logged an entry, it waits at most the lane's age divided by this.
+pub const MAJORITY_MARGIN_DIVISOR: u32 = 2;
 /// A secondary asks at the dispatch once the primary has been late for this time.
 pub const PRIMARY_TIMEOUT: Duration = Duration::from_millis(500);
 /// A primary is late until its entry precedes the takeover in all but this share of the lanes.
@@ -62,6 +71,8 @@ pub const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(10);
 pub const STATUS_INTERVAL_DIVISOR: u32 = 4;
 /// The longest time for which that rule delays a change.
 pub const MAX_STATUS_DELAY: Duration = Duration::from_millis(100);
+/// While askers wait for an entry, a status with more owners changes only with the heartbeat.
+pub const MAX_PROMPT_STATUS_OWNERS: usize = 32;
 /// The greatest time between two statuses of an unfinished lane.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 

@@ -1,8 +1,10 @@
 //! Keeps the mirror current by following registry nodes.
 //!
-//! Normally one node is followed. When it is silent or lags, the next node is followed as well, and
-//! whichever then delivers a checkpoint second is dropped. No single node is trusted: the state
-//! decides who may read aggregates, so each checkpoint is verified before it is published.
+//! Normally the leader is followed: an answer needs every coordinator, so with feeds from all nodes
+//! it would wait for the slowest node instead of a majority. When the followed node is silent or
+//! lags, the next one is followed as well, and whichever then delivers a checkpoint second is dropped.
+//! No single node is trusted: the state decides who may read aggregates, so each checkpoint is
+//! verified before it is published.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -35,6 +37,8 @@ use crate::limits::FOLLOW_TIMEOUT;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The shortest interval between two attempts that reports of lag cause.
 const LAG_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The interval at which the leader's feed competes with that of another node.
+const LEADER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The delay before a node with another history is asked for its state again.
 const FORK_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -66,16 +70,22 @@ enum FollowError {
 
 /// Publishes the registry's checkpoints to `mirror` until the future is dropped.
 pub async fn follow_registry(mirror: Arc<Mirror>, registry: RegistryClient, trust: Trust) {
-    registry.run_with_links(|links| follow_nodes(&mirror, links, &trust)).await;
+    registry.run_with_links(|links| follow_nodes(&mirror, &registry, links, &trust)).await;
 }
 
-async fn follow_nodes(mirror: &Mirror, links: Arc<[Link]>, trust: &Trust) {
+async fn follow_nodes(
+    mirror: &Mirror,
+    registry: &RegistryClient,
+    links: Arc<[Link]>,
+    trust: &Trust,
+) {
     // Each link, and whether its next feed may resume from the mirror's state.
     let mut idle_links: VecDeque<_> = links.iter().map(|link| (link, true)).collect();
-    // A random first node spreads the coordinators over the registry.
+    // A random first node spreads the snapshots over the registry.
     idle_links.rotate_left(rand::random_range(0..links.len()));
     let mut feeds = FuturesUnordered::new();
     let mut is_outage_reported = false;
+    let mut leader_retry_time = Instant::now() + LEADER_RETRY_INTERVAL;
     loop {
         if let Some((link, may_resume)) = idle_links.pop_front() {
             let feed = follow_node(mirror, link, trust, may_resume);
@@ -98,6 +108,20 @@ async fn follow_nodes(mirror: &Mirror, links: Arc<[Link]>, trust: &Trust) {
                 }
                 () = mirror.lag_reports.notified() => {
                     if start_time.elapsed() >= LAG_RETRY_DELAY {
+                        break;
+                    }
+                }
+                () = sleep_until(leader_retry_time) => {
+                    leader_retry_time = Instant::now() + LEADER_RETRY_INTERVAL;
+                    let key = registry.get_leader().endpoint().public_key;
+                    // A node whose feed was invalid is tried again only in its turn.
+                    let is_leader = |&(link, may_resume): &(&Link, bool)| {
+                        may_resume && link.endpoint().public_key == key
+                    };
+                    if let Some(index) = idle_links.iter().position(is_leader)
+                        && mirror.get_age() < FOLLOW_TIMEOUT
+                    {
+                        idle_links.rotate_left(index);
                         break;
                     }
                 }

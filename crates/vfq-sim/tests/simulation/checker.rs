@@ -63,6 +63,11 @@ pub struct QueryRecord {
     pub end_time: Option<Duration>,
     pub round_count: usize,
     pub retry_count: usize,
+    /// The size of its updates, and the number of log proofs among them.
+    pub update_bytes: usize,
+    pub entry_count: usize,
+    /// Its checkpoints that no link extends. More than one cost a round trip.
+    pub tip_count: usize,
     pub is_answered: bool,
     pub is_refused_for_overload: bool,
     /// The excluded owners without a fault of their own.
@@ -152,6 +157,9 @@ impl Checker {
             end_time: None,
             round_count: 0,
             retry_count: 0,
+            update_bytes: 0,
+            entry_count: 0,
+            tip_count: 0,
             is_answered: false,
             is_refused_for_overload: false,
             excluded_healthy_count: 0,
@@ -183,7 +191,9 @@ impl Checker {
         update: &LaneUpdate,
         now: Duration,
     ) {
+        self.queries[index].update_bytes += vfq_core::encoding::count_encoded_bytes(update);
         let LaneEvent::Logged(inclusion) = &update.event else { return };
+        self.queries[index].entry_count += 1;
         let (excuses, logged) = (self.list_excuses(index, now), &inclusion.logged);
         if !excuses
             .has_fault(|fault| fault.list_parties().contains(&Party::Coordinator(coordinator)))

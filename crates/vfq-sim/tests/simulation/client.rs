@@ -313,7 +313,11 @@ impl Client {
             && let Some(action) = machine.poll_action(now)
         {
             match action {
-                Action::Join { coordinator, digest, request } => {
+                Action::Join { coordinator, backup, digest, request } => {
+                    if let Some(backup) = backup.map(find_index) {
+                        let request = Request::QueueScans(request.clone());
+                        context.send_request(Party::Coordinator(backup), u64::MAX, request);
+                    }
                     let known =
                         digests.entry(digest).or_insert(self.state.clone().unwrap()).clone();
                     let request = Request::JoinRound { request, known_size: known.tree_size() };
@@ -350,7 +354,7 @@ impl Client {
                         context,
                     );
                 }
-                Action::CheckHistory(_) => {}
+                Action::CheckHistory(tips) => context.checker.queries[index].tip_count = tips.len(),
                 Action::Finish(result) => {
                     let included = context.checker.check_result(index, result, context.network.now);
                     let count = context.network.rng.random_range(0..=MAX_PROOF_COUNT);

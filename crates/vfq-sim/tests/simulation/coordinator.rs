@@ -322,6 +322,7 @@ impl Coordinator {
                     self.machine.handle_replay(self.read_clock(context), analyst, id, digest);
                 }
             }
+            Request::QueueScans(_) => _ = self.registry.start_call(request, now),
             Request::GetOpenings(request) => {
                 let job = self.machine.prepare_openings(Some(analyst), request);
                 self.send_result(

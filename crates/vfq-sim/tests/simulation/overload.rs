@@ -18,10 +18,15 @@ struct Totals {
     refusal_count: usize,
     refusal_ms: [u128; 2],
     failure_count: usize,
+    /// This and `entry_count` are means, and the last two fields are sums.
+    update_bytes: usize,
+    entry_count: usize,
+    excluded_healthy_count: usize,
+    unlinked_count: usize,
 }
 
-fn create_world(owner_count: u32) -> World {
-    let fixture = Box::leak(Fixture::new(owner_count, 4).into());
+fn create_world(owner_count: u32, coordinator_count: u32) -> World {
+    let fixture = Box::leak(Fixture::new(owner_count, coordinator_count).into());
     let mut world = start_world(fixture, 0, Duration::from_millis(20));
     let build_statement = |age| format!("SELECT COUNT(*) FROM records WHERE age < {age}");
     world.checker.statements = (1..120).map(build_statement).collect();
@@ -53,8 +58,39 @@ fn run_load(mut world: World, rate: u32, seconds: u32, skipped_time: Duration) -
     };
     let (answer_count, answer_ms) = summarize_queries(|query| query.is_answered);
     let (refusal_count, refusal_ms) = summarize_queries(|query| query.is_refused_for_overload);
-    let failure_count = queries.count() - answer_count - refusal_count;
-    Totals { answer_count, answer_ms, refusal_count, refusal_ms, failure_count }
+    let query_count = queries.clone().count();
+    let sum_values =
+        |get_value: fn(&QueryRecord) -> usize| queries.clone().map(get_value).sum::<usize>();
+    let compute_mean = |get_value| sum_values(get_value) / query_count;
+    Totals {
+        answer_count,
+        answer_ms,
+        refusal_count,
+        refusal_ms,
+        failure_count: query_count - answer_count - refusal_count,
+        update_bytes: compute_mean(|query| query.update_bytes),
+        entry_count: compute_mean(|query| query.entry_count),
+        unlinked_count: sum_values(|query| usize::from(query.tip_count > 1)),
+        excluded_healthy_count: sum_values(|query| query.excluded_healthy_count),
+    }
+}
+
+/// Delays the messages of the first `owner_count` owners, each by `step` more than those of the last.
+fn delay_owners(world: &mut World, owner_count: u32, step: Duration) {
+    for index in 0..owner_count {
+        let fault = Fault::Delay(Party::Owner(index as usize), step * index);
+        world.network.schedule_event(START_TIME, Event::Fault(fault, Duration::from_secs(60)));
+    }
+}
+
+/// Pauses `party` for half of the first 6 s of load, up to 100 ms at a time.
+fn schedule_pauses(world: &mut World, party: Party) {
+    let mut time = START_TIME + Duration::from_secs(1);
+    while time < START_TIME + Duration::from_secs(6) {
+        let duration = world.network.draw_duration(1, 100);
+        world.network.schedule_event(time, Event::Fault(Fault::Pause(party), duration));
+        time += duration + world.network.draw_duration(1, 100);
+    }
 }
 
 #[test]
@@ -63,7 +99,7 @@ fn overload_is_refused_quickly_even_if_most_owners_keep_up() {
     let cases = [(150, 0, 1_500), (150, 5, 3_500), (200, 8, 3_500)];
     map_seeds(0..cases.len() as u64, |index| {
         let (rate, fast_count, max_answer_ms) = cases[index as usize];
-        let mut world = create_world(10);
+        let mut world = create_world(10, 4);
         for (index, owner) in world.owners.iter_mut().enumerate() {
             let capacity = if index < fast_count { 2 * CAPACITY } else { CAPACITY };
             owner.scan_time = Duration::from_secs(1) / capacity;
@@ -75,11 +111,25 @@ fn overload_is_refused_quickly_even_if_most_owners_keep_up() {
     });
 }
 
-/// Without faults, the median is 113 ms. The slowest queries join through the slow coordinator.
+/// The owners with indexes below 8 reply up to 500 ms late, each at another time.
+#[test]
+fn slow_owners_add_few_entries_and_bytes_to_an_answer() {
+    let mut world = create_world(64, 4);
+    delay_owners(&mut world, 8, Duration::from_millis(32));
+    let totals = run_load(world, 20, 3, Duration::from_secs(1));
+    println!("{totals:?}");
+    assert_eq!(
+        (totals.answer_count, totals.excluded_healthy_count, totals.unlinked_count),
+        (40, 0, 0)
+    );
+    assert!(totals.entry_count <= 12 && totals.update_bytes <= 28_000);
+}
+
+/// Without faults, the median is 113 ms.
 #[test]
 fn one_slow_coordinator_adds_little_latency() {
     map_seeds(0..3, |index| {
-        let (mut world, party) = (create_world(32), Party::Coordinator(0));
+        let (mut world, party) = (create_world(32, 4), Party::Coordinator(0));
         let mut time = START_TIME + Duration::from_secs(1);
         while time < START_TIME + Duration::from_secs(6) {
             let duration = world.network.draw_duration(20, 200);
@@ -94,6 +144,29 @@ fn one_slow_coordinator_adds_little_latency() {
         let totals = run_load(world, 60, 6, Duration::from_secs(2));
         println!("{totals:?}");
         assert_eq!(totals.refusal_count + totals.failure_count, 0);
-        assert!(totals.answer_ms[0] <= 135 && totals.answer_ms[1] <= 360);
+        assert!(totals.answer_ms[0] <= 135 && totals.answer_ms[1] <= 220);
     });
+}
+
+#[test]
+#[ignore = "prints figures"]
+fn measure_latency_with_slow_machines() {
+    const OWNER_COUNT: usize = 240;
+    let names = ["no fault", "owners", "coordinator", "follower", "all"];
+    let lines = map_seeds(0..names.len() as u64, |index| {
+        let (name, mut world) = (names[index as usize], create_world(OWNER_COUNT as u32, 8));
+        let is_slow = |part| name == part || name == "all";
+        world.owners.iter_mut().for_each(|owner| owner.scan_time = Duration::from_micros(500));
+        if is_slow("owners") {
+            delay_owners(&mut world, 24, Duration::from_millis(12));
+        }
+        for (part, party) in [("coordinator", Party::Coordinator(0)), ("follower", Party::Node(1))]
+        {
+            if is_slow(part) {
+                schedule_pauses(&mut world, party);
+            }
+        }
+        format!("{name}: {:?}", run_load(world, 60, 6, Duration::from_secs(2)))
+    });
+    println!("{}", lines.join("\n"));
 }

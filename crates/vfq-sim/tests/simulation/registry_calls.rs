@@ -15,6 +15,7 @@ const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const FOLLOW_TIMEOUT: Duration = Duration::from_millis(1_500);
 const LAG_RETRY_DELAY: Duration = Duration::from_millis(500);
+const LEADER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct RegistryCalls {
@@ -27,6 +28,7 @@ pub struct RegistryCalls {
     followed_nodes: BTreeSet<usize>,
     last_followed_index: usize,
     follow_time: Duration,
+    leader_retry_time: Duration,
     has_lag_report: bool,
 }
 
@@ -143,7 +145,18 @@ impl RegistryCalls {
         }
         let has_lag =
             std::mem::take(&mut self.has_lag_report) && now >= self.follow_time + LAG_RETRY_DELAY;
+        let mut prefers_leader = false;
+        if now >= self.leader_retry_time {
+            self.leader_retry_time = now + LEADER_RETRY_INTERVAL;
+            prefers_leader = now < update_time + FOLLOW_TIMEOUT
+                && self.connected_nodes.contains(&self.leader_index)
+                && !self.followed_nodes.contains(&self.leader_index);
+        }
+        if prefers_leader {
+            self.last_followed_index = self.leader_index + NODE_COUNT - 1;
+        }
         if has_lag
+            || prefers_leader
             || now >= update_time.max(self.follow_time) + FOLLOW_TIMEOUT
             || (self.followed_nodes.is_empty() && now >= self.follow_time + RETRY_DELAY)
         {

@@ -5,11 +5,15 @@ use std::time::{Duration, Instant};
 
 use vfq_core::keys::PublicKey;
 
-use super::timers::{ERROR_DELAY, JOIN_HEDGE_DELAY, NextTimer, Timer, UPLOAD_BYTE_TIME};
+use super::timers::{
+    ERROR_DELAY, JOIN_HEDGE_DELAY, NextTimer, ROUND_HEDGE_DELAY, Timer, UPLOAD_BYTE_TIME,
+};
 use crate::QueryError;
 
 /// A refusal carries no proof, so it counts once one in this many coordinators, and two, report it.
 const REFUSAL_DIVISOR: usize = 8;
+/// The most bytes of scans that two coordinators get at once.
+const MAX_BACKUP_BYTES: usize = 16 << 10;
 /// The most coordinators whose errors a message lists.
 const MAX_LISTED_ERRORS: usize = 3;
 
@@ -21,6 +25,8 @@ pub(super) struct Join {
     hedge_time: Instant,
     timeout: Duration,
     deadline: Instant,
+    has_update: bool,
+    needs_backup: bool,
 }
 
 struct Candidate {
@@ -53,6 +59,8 @@ impl Join {
             hedge_time: now,
             timeout,
             deadline: now + timeout,
+            has_update: false,
+            needs_backup: size_bytes <= MAX_BACKUP_BYTES,
         }
     }
 
@@ -64,6 +72,24 @@ impl Join {
             (candidate.is_pending, candidate.error) = (false, Some((error, now + ERROR_DELAY)));
             self.hedge_time = now;
         }
+    }
+
+    /// Records that `coordinator` has sent an update for the request, and so has its round. It is
+    /// asked next, and soon. That happens once, so that no coordinator can multiply the requests.
+    pub fn record_update(&mut self, now: Instant, coordinator: &PublicKey) {
+        let is_sender = |other: &Candidate| other.key == *coordinator && !other.is_pending;
+        if let Some(index) = self.coordinators.iter().position(is_sender)
+            && !std::mem::replace(&mut self.has_update, true)
+        {
+            self.coordinators.make_contiguous()[..=index].rotate_right(1);
+            self.hedge_time = self.hedge_time.min(now + ROUND_HEDGE_DELAY);
+        }
+    }
+
+    /// Returns the coordinator that is to submit the first request too, unless that is large.
+    pub fn take_backup(&mut self) -> Option<PublicKey> {
+        let next = self.coordinators.front().filter(|next| !next.is_pending)?;
+        std::mem::take(&mut self.needs_backup).then_some(next.key)
     }
 
     /// Returns the coordinator that is to get the request now.

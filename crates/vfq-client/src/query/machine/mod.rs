@@ -54,8 +54,14 @@ pub struct Analyst {
 #[allow(missing_docs, reason = "the variants describe their fields")]
 pub enum Action {
     /// Send `JoinRound`, and pass the result to `handle_round` or `handle_join_error`. From now on,
-    /// pass the updates for `digest` to `handle_update`.
-    Join { coordinator: PublicKey, digest: Hash, request: Signed<RoundRequest> },
+    /// pass the updates for `digest` to `handle_update`. Also send `QueueScans` to any `backup`, and
+    /// ignore its result.
+    Join {
+        coordinator: PublicKey,
+        backup: Option<PublicKey>,
+        digest: Hash,
+        request: Signed<RoundRequest>,
+    },
     /// Add the round that `handle_round` has just received to the session's history. Any other
     /// `JoinRound` can be cancelled.
     AdoptRound,
@@ -187,6 +193,7 @@ impl QueryMachine {
     pub fn handle_update(&mut self, now: Instant, coordinator: &PublicKey, update: LaneUpdate) {
         match &mut self.phase {
             Phase::Joining(joining) => {
+                joining.join.record_update(now, coordinator);
                 let earlier = joining.early_updates.iter().filter(|other| other.0 == *coordinator);
                 if earlier.count() < MAX_EARLY_UPDATES {
                     joining.early_updates.push((*coordinator, update));
@@ -347,7 +354,8 @@ impl QueryMachine {
             joining.requests.push((digest, Signed::sign(request, network, key), now));
         }
         let (digest, request, _) = joining.requests.last().expect("a request is signed").clone();
-        self.actions.push_back(Action::Join { coordinator, digest, request });
+        let backup = joining.join.take_backup();
+        self.actions.push_back(Action::Join { coordinator, backup, digest, request });
         Ok(())
     }
 

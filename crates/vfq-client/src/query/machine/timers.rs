@@ -7,6 +7,8 @@ pub const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(10);
 
 /// The first delay before another coordinator gets the same request. It doubles each time.
 pub(super) const JOIN_HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// The delay of that copy after an update has shown that another coordinator has the round.
+pub(super) const ROUND_HEDGE_DELAY: Duration = Duration::from_millis(25);
 /// The join's delays grow by this for each byte of the scans (4 Mbit/s), since a second copy of a
 /// large request would only divide the analyst's uplink.
 pub(super) const UPLOAD_BYTE_TIME: Duration = Duration::from_micros(2);
