@@ -100,7 +100,7 @@ impl Publisher {
         if is_state_current {
             self.base = base;
         }
-        self.sync_time = None;
+        let pending_sync_time = self.sync_time.take().filter(|&time| time > Instant::now());
         self.check_announcements(record);
         self.check_head(record);
         let Some(rows) = self.reconcile_rows(state).await? else {
@@ -151,7 +151,9 @@ impl Publisher {
         self.context.set_wait_reason(wait_reason);
         self.sync_time = match wait_reason {
             Some(WaitReason::RetractionRate { delay_ms }) => {
-                Some(Instant::now() + Duration::from_millis(delay_ms))
+                // `delay_ms` counts from the state's clock, so a later step must not restart it.
+                let time = Instant::now() + Duration::from_millis(delay_ms);
+                Some(pending_sync_time.map_or(time, |pending_time| pending_time.min(time)))
             }
             _ => lacks_retractions(state, &self.base).then(Instant::now),
         };
