@@ -81,3 +81,8 @@ Ten small machines suffice: 5 for the registry, 2 for coordinators, 2 for 24 own
 `vfq chaos check` found no violation in 6,489 assertions of P1, 11,742 of P2, or any of P3 to P5, and 452 answers equalled a row scan.
 **Its liveness check failed** in 958 of 9,960 assertions. From the 70th second, the owners refused queries for their backlog of row proofs. A query took 1.1 s before any fault, and the appends tripled the rows during the run,
 so the two owner machines were probably too few. That was not confirmed.
+
+## Fifth question
+
+Do [the bounds on a late lane's bytes](where-the-time-goes.md) end the collapse with 16 coordinators? It appeared only on separate machines. If they do, the same cluster
+runs the hard cases of the third question, which the collapse prevented. Four more generators keep the analysts' machines from being the limit.
