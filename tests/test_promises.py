@@ -137,6 +137,7 @@ CORRUPTIONS = [
         "revoked key",
         lambda it: add_event(it, "steward", action="revoke", name="alice"),
     ),
+    ("revocations", "replaced key", lambda it: add_event(it, "replaced_key", name="steward-0")),
     ("exit_codes", "unexpected exit code", lambda it: it.saved.update(exit_code=4)),
     ("exit_codes", "unexpected exit code", lambda it: it.load.update(exit_code=2)),
     ("exit_codes", "exited by itself", lambda it: add_event(it, "exit")),

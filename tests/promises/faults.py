@@ -7,6 +7,7 @@ import random
 import re
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from .analysts import CLI_NAMES, build_query, build_statement
 from .network import LIAR_ID, OWNER_HOST, SIMULATED_OWNER_COUNT, map_concurrently, wait_until
@@ -42,6 +43,14 @@ class FaultInjector:
             )
         return faults | {
             "overlap-kill-pause-isolate": self.overlap_faults,
+            "registry-replace-node": self.replace_node,
+            "registry-replace-node-with-faults": functools.partial(
+                self.replace_node, has_faults=True
+            ),
+            "steward-rotate-key": self.steward.rotate_key,
+            "steward-rotate-key-with-faults": functools.partial(
+                self.run_with_faults, self.steward.rotate_key
+            ),
             "owner-old-disk": functools.partial(self.restore_owner, is_empty=False),
             "owner-empty-disk": functools.partial(self.restore_owner, is_empty=True),
             "owner-reset": self.reset_owner,
@@ -125,6 +134,32 @@ class FaultInjector:
 
         map_concurrently(disrupt_repeatedly, self.select_processes("everything"))
 
+    def run_with_faults(self, function):
+        """Kills or pauses one server after another while `function` runs."""
+        rng = random.Random(self.rng.random())
+        with ThreadPoolExecutor() as executor:
+            result = executor.submit(function)
+            while time.sleep(rng.uniform(0, 0.5)) or not result.done():
+                name = rng.choice(
+                    [
+                        self.network.find_leader(),
+                        rng.choice(self.network.nodes + self.network.coordinators),
+                    ]
+                )
+                with self.disrupt_processes([name] if name else [], rng.choice(["kill", "pause"])):
+                    time.sleep(rng.uniform(0, 2))
+                time.sleep(rng.uniform(0, 2))
+            result.result()
+
+    def replace_node(self, has_faults=False):
+        # Three of the first nodes stay, because the other servers' configurations list only those.
+        nodes = self.select_processes("registry")
+        added_nodes = [node for node in nodes if node.startswith("node")]
+        name = (added_nodes if len(added_nodes) > 1 else nodes)[self.rng.randrange(2)]
+        replace = functools.partial(self.steward.replace_node, name)
+        self.run_with_faults(replace) if has_faults else replace()
+        self.network.kill_process(name)
+
     def restore_servers(self, group):
         names, backup = self.select_processes(group), self.network.directory / "backup"
         directories = {name: self.network.get_data_directory(name) for name in names}
@@ -159,9 +194,10 @@ class FaultInjector:
         name, network = self.rng.choice(self.owners).name, self.network
         roster = network.run_checked("party", "rotate-key", f"--dir={name}")
         (network.directory / f"{name}.csv").write_text(roster)
+        self.steward.run_action("rotate", name, "steward", "rotate", f"{name}.csv")
+        network.join_party(name)
         with self.disrupt_processes([name], "kill"):
-            self.steward.run_action("rotate", name, "steward", "rotate", f"{name}.csv")
-            network.join_party(name)
+            pass
 
     def readmit_liar(self):
         """Readmits the liar, and asks for Certified answers that its false row would change."""

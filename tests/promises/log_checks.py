@@ -3,10 +3,14 @@
 import base64
 import contextlib
 import itertools
+import math
 import re
+from collections import Counter
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+KEY_SET_ACTIONS = {"add_node", "promote_node", "remove_node", "rotate_steward"}
 
 
 def check_durability(history):
@@ -30,8 +34,11 @@ def check_durability(history):
         ):
             yield f"the log lacks the confirmed attribute of {history.describe_event(load)}"
     commands = history.get_confirmed_events("steward")
-    for action, count in itertools.groupby(sorted(item["action"] for item in commands)):
-        history.statistics[f"confirmed {action}"] = count = len(list(count))
+    history.statistics.update(f"confirmed {item['action']}" for item in commands)
+    actions = (
+        "key_set" if item["action"] in KEY_SET_ACTIONS else item["action"] for item in commands
+    )
+    for action, count in Counter(actions).items():
         if len(log.actions[action]) < count:
             yield f"{count} confirmed {action} commands have {len(log.actions[action])} log entries"
 
@@ -61,7 +68,7 @@ def check_single_history(history):
         body, signature_lines = event["note"].split("\n\n")
         _, size, root = body.splitlines()
         checkpoints.add((int(size), root))
-        key_sets = [keys for first_index, keys in history.log.key_sets if first_index < int(size)]
+        key_sets = [keys for index, keys in history.log.actions["key_set"] if index < int(size)]
         keys, signers = [first_keys, *key_sets][-1], set()
         for _, name, signature in map(str.split, signature_lines.splitlines()):
             with contextlib.suppress(InvalidSignature, KeyError):
@@ -92,11 +99,17 @@ def check_majority(history):
 
 
 def check_revocations(history):
-    """P6: no query is answered that starts 10 s or more after its key's revocation."""
+    """P6: a revoked analyst gets no answer after 10 s, and a replaced steward key no write."""
+    for event in history.get_events("replaced_key"):
+        if (
+            not event["exit_code"]
+            or history.log.find_action("create_pin", event["name"], math.inf) >= 0
+        ):
+            yield f"a replaced key has written: {history.describe_event(event)}"
     commands = history.get_confirmed_events("steward")
     end_times = {item["name"]: item["end"] for item in commands if item["action"] == "revoke"}
     for query in history.get_events("query"):
-        if query["start"] >= end_times.get(query["client"], float("inf")) + 10:
+        if query["start"] >= end_times.get(query["client"], math.inf) + 10:
             history.statistics["queries after a revocation"] += 1
             if query["answers"]:
                 yield f"served under a revoked key: {history.describe_event(query)}"

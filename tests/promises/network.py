@@ -179,6 +179,17 @@ class Network:
         config = config.replace("cpu_cores = 0", "cpu_cores = 2")
         self.configs[name].write_text(config.replace("cohorts = false", "cohorts = true"))
 
+    def start_new_node(self, name):
+        """Configures and starts a registry node that the steward has enrolled."""
+        self.join_party(name)
+        address, config = f"{self.addresses[name]}:7002", self.configs[name]
+        settings = (
+            f'mark_directory = "mark"\nis_log_public = true\nhttp_listen_address = "{address}"'
+        )
+        config.write_text(f"{settings}\n{config.read_text()}")
+        self.log_urls[name] = f"http://{address}"
+        self.start_process(name)
+
     def create_parties(self, seed, period_seconds, analysts):
         servers = {"registry": self.nodes, "coordinator": self.coordinators}
         servers |= {"certifier": self.certifiers, "owner": [OWNER_HOST]}

@@ -56,8 +56,8 @@ class RegistryLog:
         while len(hashes := self.levels[-1]) > 1:
             self.levels.append(list(map(hash_children, hashes[::2], hashes[1::2])))
         self.roots, self.announcements = defaultdict(list), defaultdict(list)
-        # The log index and the subject of each action, and each key set after its `first_index`.
-        self.actions, self.key_sets, self.seal_times = defaultdict(list), [], {}
+        # The log index and the subject of each action.
+        self.actions, self.seal_times = defaultdict(list), {}
         entry = b""
         for index, leaf in enumerate(leaves):
             entry += leaf[2:]
@@ -94,9 +94,20 @@ class RegistryLog:
             action = "revoke" if entry[-65] else "enroll"
             self.actions[action].append((index, reader.read_bytes().decode()))
         elif kind == KEY_SET:
-            _, first_index, count = (reader.read_varint() for _ in range(3))
-            keys = {reader.read_bytes().decode(): reader.read(32) for _ in range(count)}
-            self.key_sets.append((first_index, keys))
+            self.actions["key_set"].append((index, self.decode_key_set(reader)))
+
+    def decode_key_set(self, reader):
+        if reader.read_varint() >> 32:  # The rotations of the steward's key, and their signatures
+            for _ in range(reader.read_varint()):
+                reader.read_varint(), reader.read_varint(), reader.read(32)
+                reader.read(32 * reader.read_varint() + 1)
+            for _ in range(reader.read_varint()):
+                reader.read(65 * reader.read_varint())
+        _, key_count = reader.read_varint(), reader.read_varint()
+        if not key_count:  # The epoch
+            reader.read_varint(), reader.read(1)
+            key_count = reader.read_varint()
+        return {reader.read_bytes().decode(): reader.read(32) for _ in range(key_count)}
 
     def decode_root(self, index, reader):
         assert reader.read(2) == b"\0\4", f"the root at log index {index} is not of format 4"
