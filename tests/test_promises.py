@@ -21,7 +21,7 @@ def history(tmp_path_factory):
     arguments += [
         "--query-rate=2",
         "--max-wait=4",
-        "--faults=mixed-kill|leader-empty-disk|owner-false-row",
+        "--faults=(mixed-kill|leader-empty-disk|false-row|replace-node)$",
     ]
     record_history(parse_options(arguments))
     return History.read_directory(directory)

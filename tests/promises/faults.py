@@ -41,24 +41,21 @@ class FaultInjector:
             faults["{}-partition-from-{}".format(*groups)] = functools.partial(
                 self.partition_groups, *groups
             )
-        return faults | {
-            "overlap-kill-pause-isolate": self.overlap_faults,
+        procedures = {
             "registry-replace-node": self.replace_node,
-            "registry-replace-node-with-faults": functools.partial(
-                self.replace_node, has_faults=True
-            ),
             "steward-rotate-key": self.steward.rotate_key,
-            "steward-rotate-key-with-faults": functools.partial(
-                self.run_with_faults, self.steward.rotate_key
-            ),
             "owner-old-disk": functools.partial(self.restore_owner, is_empty=False),
             "owner-empty-disk": functools.partial(self.restore_owner, is_empty=True),
             "owner-reset": self.reset_owner,
             "owner-rotate-key": self.rotate_owner_key,
             "owner-false-row": self.readmit_liar,
             "owner-dishonest": self.corrupt_owner,
-            "coordinator-dishonest": self.corrupt_coordinator,
         }
+        for name, function in procedures.items():
+            faults[name] = function
+            faults[f"{name}-with-faults"] = functools.partial(self.run_with_faults, function)
+        faults["overlap-kill-pause-isolate"] = self.overlap_faults
+        return faults | {"coordinator-dishonest": self.corrupt_coordinator}
 
     def sleep_randomly(self, durations, weights=None):
         time.sleep(min(self.rng.choices(durations, weights)[0], self.max_wait_seconds))
@@ -151,14 +148,13 @@ class FaultInjector:
                 time.sleep(rng.uniform(0, 2))
             result.result()
 
-    def replace_node(self, has_faults=False):
+    def replace_node(self):
         # Three of the first nodes stay, because the other servers' configurations list only those.
         nodes = self.select_processes("registry")
         added_nodes = [node for node in nodes if node.startswith("node")]
-        name = (added_nodes if len(added_nodes) > 1 else nodes)[self.rng.randrange(2)]
-        replace = functools.partial(self.steward.replace_node, name)
-        self.run_with_faults(replace) if has_faults else replace()
-        self.network.kill_process(name)
+        self.steward.replace_node(
+            (added_nodes if len(added_nodes) > 1 else nodes)[self.rng.randrange(2)]
+        )
 
     def restore_servers(self, group):
         names, backup = self.select_processes(group), self.network.directory / "backup"
@@ -262,6 +258,10 @@ class FaultInjector:
                 break
             self.targets, start = [], time.time()
             inject_fault()
+            for node in self.network.log_urls.keys() & self.network.pids.keys() - {
+                *self.network.nodes
+            }:
+                self.network.kill_process(node)  # The steward has removed it.
             fault = {"name": name, "targets": self.targets, "start": start, "end": time.time()}
             is_recovered = bool(wait_until(self.is_service_complete, 150, 0.5))
             self.recorder.record_event(

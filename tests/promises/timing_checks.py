@@ -1,5 +1,7 @@
 """The promises with a time limit, which a slow or busy machine can break by itself."""
 
+import re
+
 from .answer_checks import FRESHNESS_SECONDS
 from .faults import RECOVERY_SECONDS
 from .history import is_overlapping
@@ -74,9 +76,11 @@ def check_availability(history):
         # A query waits for an owner that its pin, its coverage or its row proofs need.
         if faulty_ids:
             continue
+        # A load that exceeds the rate of retractions states how long it must wait.
+        delay_seconds = sum(map(int, re.findall(r"published in (\d+) s", event["message"])[:1]))
         if event["exit_code"] not in (0, 3) and not event.get("is_guarded"):
             yield f"failed: {description}"
-        elif event["end"] - event["start"] > RECOVERY_SECONDS:
+        elif event["end"] - event["start"] > RECOVERY_SECONDS + delay_seconds:
             yield f"took over {RECOVERY_SECONDS} s: {description}"
 
 
