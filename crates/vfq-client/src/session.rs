@@ -19,6 +19,7 @@ use vfq_replica::REQUEST_LIFETIME_MS;
 use vfq_verify::row_proof::ProofVerifier;
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 
+use crate::certified::ContradictedOwners;
 use crate::checks::UnreportedFraud;
 use crate::clock::{Clock, DualClock};
 use crate::coordinators::Coordinators;
@@ -79,6 +80,7 @@ struct Shared {
     acknowledged_size: AtomicU64,
     routes: Mutex<Routes>,
     unreported_fraud: UnreportedFraud,
+    contradicted_owners: ContradictedOwners,
     row_proof_times: ProofTimes,
     proof_window: ProofWindow,
     proof_verifier: Arc<ProofVerifier>,
@@ -127,6 +129,7 @@ impl Session {
             acknowledged_size: AtomicU64::new(0),
             routes: Mutex::default(),
             unreported_fraud: UnreportedFraud::load(config.session_file.as_deref()),
+            contradicted_owners: ContradictedOwners::load(config.session_file.as_deref()),
             row_proof_times: ProofTimes::default(),
             proof_window: ProofWindow::default(),
             proof_verifier: Arc::default(),
@@ -260,6 +263,10 @@ impl Session {
 
     pub(crate) fn unreported_fraud(&self) -> &UnreportedFraud {
         &self.0.unreported_fraud
+    }
+
+    pub(crate) fn contradicted_owners(&self) -> &ContradictedOwners {
+        &self.0.contradicted_owners
     }
 
     pub(crate) fn synchronizer(&self) -> &Synchronizer {

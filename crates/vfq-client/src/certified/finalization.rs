@@ -71,6 +71,9 @@ impl Session {
         let Search { checkpoint, mut attestations, certification, .. } = search;
         let Certification { used_indexes, uncertified, excepted_indexes, .. } = certification;
         if !excepted_indexes.is_empty() {
+            let excepted = entries.iter().filter(|entry| excepted_indexes.contains(&entry.index));
+            let owners = excepted.flat_map(|entry| &entry.owners).copied().collect();
+            self.check_excepted_owners(&pending, &owners).await;
             return Err(FinalizationError::Exception(excepted_indexes).into());
         } else if !uncertified.is_empty()
             && (logged.pin.is_some() || uncertified.len() == owners.len())

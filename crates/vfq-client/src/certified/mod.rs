@@ -1,5 +1,6 @@
 //! Pending and Certified answers: their files, and the wait for attestations.
 
+mod exceptions;
 mod finalization;
 mod log_proofs;
 mod study;
@@ -20,6 +21,7 @@ use vfq_verify::answer::logged::{
 };
 use vfq_verify::answer::{AnswerError, GroupBudget};
 
+pub(crate) use self::exceptions::ContradictedOwners;
 pub use self::study::Study;
 use crate::answer::Origin;
 use crate::blocking::run_blocking;

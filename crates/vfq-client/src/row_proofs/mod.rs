@@ -171,6 +171,7 @@ impl<'a> RowProofs<'a> {
                 .filter(|proof| self.has_expired_attempt || proof.is_current(&state))
                 .for_each(|proof| self.reports.add_row_proof(answer, proof));
         });
+        session.contradicted_owners().exclude_owners(answer);
         if self.has_deferred_proofs {
             // An owner that gave no proof would also fail the deferred proofs.
             for &owner in &self.missing_owners {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use vfq_client::{FinalizationError, QueryError};
+use vfq_client::{FinalizationError, QueryError, Session};
 use vfq_coordinator::lanes::VerifiedReplies;
 use vfq_coordinator::{CoordinatorOptions, FaultHook, Interception};
 use vfq_core::base_schema::build_base_schema;
@@ -97,11 +97,16 @@ async fn neither_collusion_nor_a_costly_query_affects_what_is_certified() {
     assert_eq!((certified.table(), certified.excluded().len()), (honest.table(), 0));
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a lie in an exception excludes no owner")]
-async fn known_issue_owner_that_lies_in_an_exception_is_excluded() {
+/// Lets analyst 0 try to finalize a lie in an exception. Returns the owners that a later Certified
+/// answer excludes, in a new session of `analyst`.
+async fn list_excluded_after_collusion(analyst: usize) -> Vec<OwnerId> {
     let ((cluster, collusion), options) = (start_cluster().await, skip_row_proofs(1.0));
-    let session = cluster.connect_analyst(0).await.unwrap();
+    let connect_session = async |index: usize| {
+        let mut config = cluster.directory.get_analyst_config(index);
+        config.session_file = Some(cluster.directory.path().join(format!("{index}.session")));
+        Session::connect(&config).await.unwrap()
+    };
+    let session = connect_session(0).await;
     collusion.0.set_behavior(Some(OwnerBehavior::TagOtherCells));
     collusion.1.store(true, Ordering::Relaxed);
     let false_answer = session.query(&format!("{SQL} AND sex = 'M'"), &options).await.unwrap();
@@ -111,8 +116,20 @@ async fn known_issue_owner_that_lies_in_an_exception_is_excluded() {
     // The period of the lie has been attested, so this answer belongs to a later one.
     collusion.0.set_behavior(None);
     collusion.1.store(false, Ordering::Relaxed);
+    let session = connect_session(analyst).await;
     let answer = session.query(SQL, &skip_row_proofs(0.1)).await.unwrap();
     let certified = session.finalize_answer(&answer, TIMEOUT, None).await.unwrap();
-    let is_excluded = certified.excluded().iter().any(|exclusion| exclusion.owner == LIAR);
-    assert!(is_excluded, "known issue: a lie in an exception excludes no owner");
+    certified.excluded().iter().map(|exclusion| exclusion.owner).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn owner_that_lies_in_an_exception_is_excluded_by_the_deceived_analyst() {
+    assert_eq!(list_excluded_after_collusion(0).await, [LIAR]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: other analysts do not exclude the owner")]
+async fn known_issue_owner_that_lies_in_an_exception_is_excluded_for_all() {
+    let excluded = list_excluded_after_collusion(1).await;
+    assert_eq!(excluded, [LIAR], "known issue: other analysts do not exclude the owner");
 }

@@ -104,6 +104,22 @@ async fn wiped_certifier_and_fallbacks_certify_despite_a_dead_and_a_dishonest_on
     wait_until(async || count_replies() == 0).await;
 }
 
+/// With three of four owners waived, certifiers store only the replies of the fourth.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn owners_among_waived_ones_are_certified() {
+    let settings = ClusterSettings { uncertified_share: 0.75, ..build_settings(12, 3) };
+    let owners = (0..12).map(OwnerId).filter(|&owner| settings.is_certifying(owner));
+    let expected = Vec::from_iter(owners);
+    let cluster = InProcessCluster::start(settings).await.unwrap();
+    let session = cluster.connect_analyst(0).await.unwrap();
+    let answer = session.query(SQL, &skip_row_proofs(0.1)).await.unwrap();
+    wait_until(async || {
+        let certified = session.finalize_answer(&answer, Some(POLL_INTERVAL), None).await;
+        certified.is_ok_and(|it| it.summary().statements[0].owners.included == expected)
+    })
+    .await;
+}
+
 /// The answer's checkpoint lacks the new key, so its attestations must not relieve a fallback.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn answer_is_certified_although_a_certifier_rotates_its_key_in_the_period() {
