@@ -1,6 +1,7 @@
 //! Turns each period that has closed in the log into listings, with the peers' help if necessary.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,7 @@ use crate::history::History;
 use crate::peers::{MAX_REQUESTED_ENTRIES, Peer, connect_peers};
 use crate::period::ClosedPeriod;
 use crate::rebuild::PeriodBuilder;
+use crate::workers::{Priority, run_in_time};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Peers that do not respond are asked again for the period divided by this, and at least
@@ -49,6 +51,7 @@ struct Closing<'a> {
     latest: &'a Replica,
     number: PeriodNumber,
     first_round: RoundId,
+    priority: Priority,
 }
 
 /// Yields each peer until it has responded, or the time for that has passed.
@@ -82,16 +85,18 @@ pub async fn close_periods(context: Arc<Context>) {
         });
         for (number, first_round, owners) in Vec::from_iter(due) {
             let start_time = Instant::now();
-            let closing = Closing { context: &context, latest: state, number, first_round };
-            match closing.close_period(owners).await {
+            let close = |priority| {
+                let closing =
+                    Closing { context: &context, latest: state, number, first_round, priority };
+                closing.close_period(owners.clone())
+            };
+            match run_in_time((state.catalog().limits().period_ms, 1), close).await {
                 Ok(period) => {
                     histogram!("vfq_certifier_closing_seconds").record(start_time.elapsed());
                     context.periods.lock().insert(number, Arc::new(period));
                 }
                 Err(error) => {
                     tracing::warn!(period = number, %error, "cannot close the period");
-                    let _ =
-                        std::fs::remove_dir_all(context.periods_directory.join(number.to_string()));
                     let retry_time =
                         Instant::now() + divide_period(state, PEER_WAIT_DIVISOR, MIN_PEER_WAIT);
                     let may_retry = !state.is_period_expired(number);
@@ -103,12 +108,17 @@ pub async fn close_periods(context: Arc<Context>) {
 }
 
 impl Closing<'_> {
-    async fn close_period(&self, owners: Vec<OwnerId>) -> Result<ClosedPeriod, CloseError> {
+    async fn close_period(self, owners: Vec<OwnerId>) -> Result<ClosedPeriod, CloseError> {
         let history = self.find_history().await.ok_or(CloseError::MissingLog)?;
-        let context = self.context.clone();
-        let job = self.context.run_job(move || {
-            let directory = context.periods_directory.join(history.period.to_string());
-            let builder = PeriodBuilder::new(directory, history, &owners)?;
+        // If this future is dropped, its job fails at the next write, and affects no later attempt.
+        let parent = &self.context.temporary_directory;
+        let directory = tempfile::Builder::new()
+            .permissions(PermissionsExt::from_mode(0o700))
+            .tempdir_in(parent);
+        let directory = directory.map_err(FileError::with_path(parent))?;
+        let (context, path) = (self.context.clone(), directory.path().to_owned());
+        let job = self.run_job(move || {
+            let builder = PeriodBuilder::new(path, history, &owners);
             let outcomes = builder.history.entries.par_iter().enumerate().map(|(index, logged)| {
                 let fed = context.feed.read_entry(&compute_entry_key(&logged.entry));
                 let is_added = fed.map_or(Ok(false), |it| builder.add_entry(logged, &it))?;
@@ -144,7 +154,15 @@ impl Closing<'_> {
             counter!("vfq_certifier_exceptions_total", "coordinator" => coordinator.to_string())
                 .increment(entry_count);
         }
-        Ok(self.context.run_job(move || builder.finish(&failed)).await?)
+        self.run_job(move || builder.finish(&failed)).await?;
+        let path = self.context.periods_directory.join(self.number.to_string());
+        let _ = std::fs::remove_dir_all(&path);
+        std::fs::rename(directory.path(), &path).map_err(FileError::with_path(&path))?;
+        Ok(ClosedPeriod::open(&path)?)
+    }
+
+    async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.context.workers.run_job(self.priority, job).await
     }
 
     /// Returns the first complete history, or else this certifier's incomplete one.
@@ -152,7 +170,7 @@ impl Closing<'_> {
         let Self { context, number, first_round, .. } = *self;
         let read_history = |directory: std::path::PathBuf| {
             let trust = context.trust.clone();
-            context.run_job(move || History::read(&directory, &trust, number, first_round))
+            self.run_job(move || History::read(&directory, &trust, number, first_round))
         };
         let own = read_history(context.log_directory.clone()).await;
         if own.as_ref().is_some_and(|history| history.is_complete) {
@@ -206,7 +224,7 @@ impl Closing<'_> {
                 context.feed.store_rebuilt_entry(fed, &latest).map(|()| Some(index))
             };
             let job = || page.into_par_iter().map(add_entry).collect::<Result<Vec<_>, FileError>>();
-            for index in self.context.run_job(job).await?.into_iter().flatten() {
+            for index in self.run_job(job).await?.into_iter().flatten() {
                 failed.remove(&index);
             }
         }

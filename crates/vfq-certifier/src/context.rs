@@ -4,20 +4,17 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::num::NonZero;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuilder};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 use vfq_core::attestation::PeriodNumber;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::SecretKey;
 use vfq_core::state::Principal;
-use vfq_files::scheduling::enter_idle_scheduling;
 use vfq_files::{FileError, create_private_directory, read_secret_key, read_toml};
 use vfq_net::RegistryClient;
-use vfq_protocol::certification::MAX_URGENT_PERIOD_MS;
 use vfq_replica::{Replica, SealedReplica};
 use vfq_verify::Trust;
 
@@ -25,12 +22,10 @@ use crate::attestation::LoggedScopes;
 use crate::feed::FeedStore;
 use crate::files::list_numbers;
 use crate::period::ClosedPeriod;
+use crate::workers::Workers;
 use crate::{CertifierConfig, CertifierError};
 
 const DEFAULT_MAX_DISK_MIB: u32 = 256 << 10;
-/// Niceness of the threads that rebuild and verify, so that they do not delay the feed. With a
-/// period above [`MAX_URGENT_PERIOD_MS`], they only use idle cores.
-const WORKER_NICENESS: i32 = 5;
 
 pub struct Context {
     pub key: SecretKey,
@@ -50,9 +45,7 @@ pub struct Context {
     pub retry_times: Mutex<BTreeMap<PeriodNumber, Option<Instant>>>,
     pub scopes: LoggedScopes,
     pub disk_bytes: Mutex<u64>,
-    thread_count: usize,
-    /// Started by the first job, so that an idle certifier has no workers.
-    workers: OnceLock<ThreadPool>,
+    pub workers: Workers,
 }
 
 impl Context {
@@ -94,8 +87,7 @@ impl Context {
             retry_times: Mutex::default(),
             scopes: LoggedScopes::default(),
             disk_bytes: Mutex::default(),
-            thread_count: config.thread_count.map_or(0, NonZero::get),
-            workers: OnceLock::new(),
+            workers: Workers::new(config.thread_count.map_or(0, NonZero::get)),
         })
     }
 
@@ -132,26 +124,6 @@ impl Context {
             periods.remove(&period.number());
             let _ = std::fs::remove_dir_all(&period.directory);
         }
-    }
-
-    /// Runs `job` on a worker thread. Jobs start in order of arrival, and may use `rayon`.
-    pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let workers = self.workers.get_or_init(|| {
-            let builder = ThreadPoolBuilder::new().num_threads(self.thread_count);
-            let period_ms = self.get_latest().map(|it| it.state.catalog().limits().period_ms);
-            let builder = builder.start_handler(move |_| match period_ms {
-                Some(period_ms) if period_ms > MAX_URGENT_PERIOD_MS => enter_idle_scheduling(),
-                _ => _ = rustix::process::nice(WORKER_NICENESS),
-            });
-            builder.build().expect("the operating system provides the worker threads")
-        });
-        let (sender, result) = oneshot::channel();
-        workers.spawn_fifo(move || {
-            if !sender.is_closed() {
-                let _ = sender.send(job());
-            }
-        });
-        result.await.expect("a panic in a worker ends the process")
     }
 }
 

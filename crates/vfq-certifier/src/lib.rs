@@ -23,6 +23,7 @@ mod sampling;
 mod server;
 mod summaries;
 mod uploads;
+mod workers;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};

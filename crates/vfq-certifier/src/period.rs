@@ -119,14 +119,13 @@ impl StoredListing {
 
 impl ClosedPeriod {
     /// Completes a `directory` that has the owners' files.
-    pub fn create(
+    pub fn complete_directory(
         directory: &Path,
         manifest: Manifest,
         scans: &[Bytes],
-    ) -> Result<Self, FileError> {
+    ) -> Result<(), FileError> {
         write_at(&directory.join(SCANS_FILE), 0, &FORMAT.encode(&scans))?;
-        write_at(&directory.join(MANIFEST_FILE), 0, &FORMAT.encode(&manifest))?;
-        Self::open(directory)
+        write_at(&directory.join(MANIFEST_FILE), 0, &FORMAT.encode(&manifest)).map(drop)
     }
 
     /// Deletes any uploads, which owners repeat.

@@ -16,8 +16,8 @@ use vfq_core::keys::{PublicKey, SignatureBatch, Signed};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::root::OwnerRoot;
 use vfq_core::round::{ResultLeaf, ResultRoot};
+use vfq_files::FileError;
 use vfq_files::record_log::{Extent, scan_records};
-use vfq_files::{FileError, create_private_directory};
 use vfq_protocol::certification::{FedEntry, Listing, Sample, Span, compute_reply_digest};
 use vfq_protocol::lane::{LanePlan, OwnerReply};
 use vfq_row_proof::SegmentSummary;
@@ -58,13 +58,8 @@ struct ScanTable {
 }
 
 impl PeriodBuilder {
-    pub fn new(
-        directory: PathBuf,
-        history: History,
-        owners: &[OwnerId],
-    ) -> Result<Self, FileError> {
-        let _ = std::fs::remove_dir_all(&directory);
-        create_private_directory(&directory)?;
+    /// `directory` must be empty.
+    pub fn new(directory: PathBuf, history: History, owners: &[OwnerId]) -> Self {
         let create_file = |owner| RecordFile::create(get_owner_path(&directory, owner, "replies"));
         let owners = owners.iter().map(|&owner| (owner, Mutex::new(create_file(owner)))).collect();
         let cache = ScanCache::new(history.state.catalog().attributes());
@@ -74,7 +69,7 @@ impl PeriodBuilder {
             scans: Vec::new(),
             is_covered: Vec::new(),
         });
-        Ok(Self { history, directory, owners, scans, pinned_roots: Mutex::default() })
+        Self { history, directory, owners, scans, pinned_roots: Mutex::default() }
     }
 
     /// Stores the replies of `fed` and returns `true`, if they rebuild the `logged` entry. If `fed`
@@ -119,7 +114,7 @@ impl PeriodBuilder {
 
     /// Writes the listings and the manifest. `failed` has the indexes in [`History::entries`] that
     /// [`Self::add_entry`] has not accepted.
-    pub fn finish(&self, failed: &BTreeSet<usize>) -> Result<ClosedPeriod, FileError> {
+    pub fn finish(&self, failed: &BTreeSet<usize>) -> Result<(), FileError> {
         let ScanTable { scans, is_covered, .. } = &*self.scans.lock();
         let listings = self.owners.par_iter().map(|(&owner, file)| {
             Ok::<_, FileError>((
@@ -145,7 +140,7 @@ impl PeriodBuilder {
                 owners: OwnerSet::default(),
             },
         };
-        ClosedPeriod::create(&self.directory, manifest, scans)
+        ClosedPeriod::complete_directory(&self.directory, manifest, scans)
     }
 
     /// Returns the digest of the listing, or `None` if the owner has nothing to prove.
