@@ -27,3 +27,15 @@ its followers skip the leader timeout.
 Recovery without an active majority polled "every node". It now polls learners too, and accepts only reports for its own key set. It also
 used to wait if a majority was active. That deadlocks if those nodes still have the larger, earlier set of voters, so only nodes
 that have applied the latest voters count.
+
+## Evidence
+
+1,500 seeds of the simulation mix about 34,000 steps of membership with all other faults, and find no violation. Another 192 cases cut
+the power of each node at each 15 ms of each step of a replacement of the leader, and require service without that node.
+
+## Rolling restarts
+
+Registry nodes and coordinators already failed no query. An owner did: SIGTERM ended its running load with exit code 5, and a load that
+began before the new process took the data directory, so that `vfq owner run` exited. The owner now removes its socket and finishes the
+open commands, and `owner run` waits for a holder of the directory that has no socket. Repeating the load in the command was rejected:
+after a lost reply, it would report the load as a duplicate, and it would always race the new owner for the directory.

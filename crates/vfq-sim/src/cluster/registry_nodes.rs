@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::ensure;
 use vfq_admin::{AdminError, Party, PartyRole, Steward};
@@ -10,6 +11,9 @@ use vfq_registry::RegistryConfig;
 
 use super::directory::{ClusterDirectory, get_relative_key_file};
 use super::ports::PortAllocator;
+use crate::time::wait_until;
+
+const PROMOTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl ClusterDirectory {
     /// Enrolls, starts and promotes a node, and returns its name. If an interrupted call has left a
@@ -59,6 +63,12 @@ impl ClusterDirectory {
         tokio::task::block_in_place(|| self.wait_until_ready(&[process], |_| {}))?;
         steward = self.connect_steward().await?;
         steward.promote_node(&name).await?;
+        let is_voting = || {
+            let mut processes = self.get_status().processes.into_iter();
+            processes.any(|it| it.name == name && it.node.is_some_and(|node| node.is_voter))
+        };
+        let is_voter = tokio::task::block_in_place(|| wait_until(PROMOTION_TIMEOUT, is_voting));
+        ensure!(is_voter, "{name} is promoted, but has not learned that in {PROMOTION_TIMEOUT:?}");
         Ok(name)
     }
 

@@ -96,6 +96,8 @@ pub enum Fault {
     CertifierRestartAll,
     /// Has an owner misreport one row, until the network excludes it.
     OwnerOneFalseRow,
+    /// Rotates the steward's key, and kills the leader meanwhile.
+    OperatorRotateKey,
     /// Adds a registry node and removes the leader, and kills a node during each command.
     OperatorReplaceNode,
     /// Stops and starts each process in turn, as an upgrade does.
@@ -180,6 +182,7 @@ impl Fault {
             Self::CertifierEmptyDisk => certifier::erase_two_disks,
             Self::CertifierRestartAll => certifier::restart_all,
             Self::OwnerOneFalseRow => owner_lies::falsify_one_row,
+            Self::OperatorRotateKey => operator::rotate_steward_key,
             Self::OperatorReplaceNode => operator::replace_leader,
             Self::OperatorRollingRestart => operator::restart_each_process,
         };

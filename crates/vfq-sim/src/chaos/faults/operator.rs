@@ -1,6 +1,6 @@
 //! Procedures of the runbook, which must fail no query or load. [`Fault`](super::Fault) describes each.
 //!
-//! They change the list of processes, so they read it again, and run after all other faults.
+//! They run after all other faults, whose list of processes a replacement makes outdated.
 
 use std::process::Command;
 use std::time::Duration;
@@ -18,6 +18,13 @@ use crate::time::read_unix_time_ms;
 
 /// About the time that a command of the steward takes.
 const MAX_KILL_DELAY_MS: u64 = 1_000;
+
+pub fn rotate_steward_key(injector: &mut Injector) -> Result<Impact> {
+    let config = injector.directory.get_config_file("steward").display().to_string();
+    let leader = list_nodes(injector)?[0];
+    run_during_kill(injector, leader, &["steward", "rotate-key", "--config", &config])?;
+    Ok(Impact::Tolerated)
+}
 
 pub fn replace_leader(injector: &mut Injector) -> Result<Impact> {
     let path = injector.directory.path().display().to_string();
