@@ -18,11 +18,12 @@ struct Totals {
     refusal_count: usize,
     refusal_ms: [u128; 2],
     failure_count: usize,
-    /// This and `entry_count` are means, and the last two fields are sums.
+    /// This and `entry_count` are means, and the later fields are sums.
     update_bytes: usize,
     entry_count: usize,
     excluded_healthy_count: usize,
     unlinked_count: usize,
+    retry_count: usize,
 }
 
 fn create_world(owner_count: u32, coordinator_count: u32) -> World {
@@ -70,6 +71,7 @@ fn run_load(mut world: World, rate: u32, seconds: u32, skipped_time: Duration) -
         failure_count: query_count - answer_count - refusal_count,
         update_bytes: compute_mean(|query| query.update_bytes),
         entry_count: compute_mean(|query| query.entry_count),
+        retry_count: sum_values(|query| query.retry_count),
         unlinked_count: sum_values(|query| usize::from(query.tip_count > 1)),
         excluded_healthy_count: sum_values(|query| query.excluded_healthy_count),
     }
@@ -123,6 +125,14 @@ fn slow_owners_add_few_entries_and_bytes_to_an_answer() {
         (40, 0, 0)
     );
     assert!(totals.entry_count <= 12 && totals.update_bytes <= 28_000);
+}
+
+#[test]
+fn lane_that_is_slow_for_every_coordinator_causes_no_retry() {
+    let mut world = create_world(32, 4);
+    world.owners.iter_mut().for_each(|owner| owner.scan_time = Duration::from_millis(1_500));
+    let totals = run_load(world, 1, 1, Duration::ZERO);
+    assert_eq!((totals.answer_count, totals.retry_count), (1, 0), "{totals:?}");
 }
 
 /// Without faults, the median is 113 ms.

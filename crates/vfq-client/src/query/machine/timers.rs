@@ -22,6 +22,11 @@ pub(super) const REPEAT_DELAYS: [Duration; 2] =
 pub(super) const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The age of a lane at which owners are retried even if no coordinator is ahead.
 pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The same while most coordinators have sent an update within [`HEARTBEAT_TIMEOUT`].
+pub(super) const CONGESTED_RETRY_DELAY: Duration = Duration::from_secs(3);
+pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(700);
+/// That needs this many coordinators with primary owners, so that one cannot cause it.
+pub(super) const MIN_CONGESTED_COORDINATORS: usize = 4;
 /// The time for which delivered blocks may lack their log proof before a retry. It exceeds most
 /// elections, after which the coordinator submits its entry again.
 pub(super) const LOG_PROOF_TIMEOUT: Duration = Duration::from_secs(1);

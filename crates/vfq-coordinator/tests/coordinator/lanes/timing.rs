@@ -396,3 +396,52 @@ fn memory_limit_evicts_finished_rounds_and_then_drops_replies_without_blaming_ow
     assert!(!delays.is_empty() && delays.values().all(|delay| *delay == Missing(NotInRound)));
     assert!(simulation.machines[0].get_memory_bytes() <= MAX_MEMORY_BYTES);
 }
+
+#[test]
+fn result_of_a_logged_owner_is_logged_again_once_and_sent_only_to_the_askers_that_retry() {
+    let (mut simulation, owner) = start_network();
+    simulation.owners[owner.index()].reply_ms = 150;
+    let mut query =
+        simulation.build_query(&[("a".into(), OwnerSet::all()), ("b".into(), OwnerSet::all())]);
+    simulation.commit_query(&mut query);
+    simulation.run_for(1_000);
+    let submit_count = simulation.submit_times_ms.len();
+    let list_recipients = |simulation: &Simulation| {
+        [0, 1]
+            .map(|index| simulation.verify_delivery(&query, index, 1).results.contains_key(&owner))
+    };
+    assert_eq!(list_recipients(&simulation), [false, false]);
+    for (index, expected) in [(0, [true, false]), (1, [true, true])] {
+        let (now, mut retry) = (simulation.now(), Simulation::build_retry(&query, &[owner]));
+        retry.request = query.digests[index];
+        simulation.machines[1].handle_retry(now, MemberId(index as u32), &retry).unwrap();
+        simulation.run_for(500);
+        assert_eq!(list_recipients(&simulation), expected);
+        assert_eq!(simulation.submit_times_ms.len(), submit_count + 1);
+    }
+    assert_eq!(simulation.count_requests(1, owner), 1);
+}
+
+#[test]
+fn long_statuses_and_retries_cause_few_updates_while_overdue_owners_reply() {
+    let mut simulation = Simulation::new(400);
+    simulation.run_query(1_000);
+    let owners = simulation.get_primary_owners(0);
+    for (delay_ms, owner) in (1_100..).step_by(4).zip(&owners) {
+        simulation.owners[owner.index()].reply_ms = delay_ms;
+    }
+    let query = simulation.run_query(1_100);
+    for _ in 0..12 {
+        simulation.run_for(40);
+        let (now, retry) = (simulation.now(), Simulation::build_retry(&query, &owners));
+        simulation.machines[0].handle_retry(now, MemberId(0), &retry).unwrap();
+    }
+    simulation.run_for(3_000);
+    let delivery = simulation.verify_delivery(&query, 0, 0);
+    assert_eq!(delivery.list_valid_owners(), owners);
+    let times_ms = delivery.status_times_ms;
+    assert!(
+        times_ms.iter().filter(|time_ms| (2_200..2_600).contains(*time_ms)).count() <= 3,
+        "{times_ms:?}"
+    );
+}

@@ -94,9 +94,17 @@ impl LaneReports {
 
     /// Returns when a coordinator that has not delivered its owners counts as behind.
     fn compute_retry_time(&self) -> Instant {
-        self.median_time.map_or(self.start + MAX_RETRY_DELAY, |median| {
-            median + (median - self.start).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
-        })
+        if let Some(median) = self.median_time {
+            return median + (median - self.start).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        }
+        // While most coordinators work on the lane, a retry of every owner would only double the load.
+        let primaries = self.coordinators.iter().filter(|other| other.is_primary);
+        let mut contacts = Vec::from_iter(primaries.map(|other| other.last_contact));
+        contacts.sort();
+        let contact = (contacts.len() >= MIN_CONGESTED_COORDINATORS)
+            .then(|| contacts[(contacts.len() - 1) / 2]);
+        let time = contact.flatten().map_or(self.start, |time| time + HEARTBEAT_TIMEOUT);
+        time.clamp(self.start + MAX_RETRY_DELAY, self.start + CONGESTED_RETRY_DELAY)
     }
 
     /// When most owners are still evaluating, the lane is costlier than its estimate.
