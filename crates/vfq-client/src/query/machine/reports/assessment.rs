@@ -277,7 +277,10 @@ impl LaneReports {
             (wait_per_owner * self.late_count as u32).min(wait_per_owner.max(MAX_SHARED_LATE_WAIT));
         let lane_time = self.median_time.map_or(Duration::ZERO, |median| median - self.start);
         let end = since + self.grace_period.max(lane_time / 4).max(wait);
-        self.last_late_result.map_or(end, |time| end.max(time + wait))
+        // Late results suggest that a shared outage is ending, unless this one began well before it.
+        let margin = wait.max(MAX_SHARED_LATE_WAIT) / 2;
+        let is_shared = self.recovered_since.is_some_and(|time| time <= since + margin);
+        self.last_late_result.filter(|_| is_shared).map_or(end, |time| end.max(time + wait))
     }
 
     fn get_progress_deadline(&self) -> Instant {

@@ -53,6 +53,8 @@ pub(super) struct LaneReports {
     last_progress: Instant,
     /// When a result of an owner that was listed as late was last counted.
     last_late_result: Option<Instant>,
+    /// Since when the earliest of those owners had been late.
+    recovered_since: Option<Instant>,
     /// The number of owners that have been listed as late.
     late_count: usize,
     /// Whether an entry has had an unusable or repeated result.
@@ -66,7 +68,8 @@ struct Target {
     is_retried: [bool; COORDINATORS_PER_OWNER],
     /// Whether the coordinator has reported progress on a costly lane.
     is_costly: [bool; COORDINATORS_PER_OWNER],
-    was_late: bool,
+    /// The earliest time since which any status has listed the owner as late.
+    late_since: Option<Instant>,
     /// Whether a result with a valid tag has arrived, so that the owner has done its part.
     is_authentic: bool,
 }
@@ -117,6 +120,7 @@ impl LaneReports {
             median_time: None,
             last_progress: now,
             last_late_result: None,
+            recovered_since: None,
             late_count: 0,
             has_bad_result: false,
         }
@@ -140,7 +144,8 @@ impl LaneReports {
             return;
         };
         self.last_progress = now;
-        if target.was_late {
+        if let Some(since) = target.late_since {
+            self.recovered_since = Some(self.recovered_since.map_or(since, |time| time.min(since)));
             self.last_late_result = Some(now);
         }
         if !std::mem::replace(&mut self.coordinators[coordinator].has_delivered, true) {
@@ -201,10 +206,12 @@ impl LaneReports {
                     }
                 }
             };
-            let is_late = matches!(target.reports[rank], Report::Late { .. });
+            let was_late = target.late_since.is_some();
+            if let Report::Late { since, .. } = target.reports[rank] {
+                target.late_since = Some(target.late_since.map_or(since, |time| time.min(since)));
+            }
             let is_redialing = target.reports[rank] == REDIALING;
-            self.late_count +=
-                usize::from(is_late && !std::mem::replace(&mut target.was_late, true));
+            self.late_count += usize::from(!was_late && target.late_since.is_some());
             let Coordinator { listed_owners, error_end, .. } = &mut self.coordinators[coordinator];
             listed_owners.push(owner);
             *error_end = error_end.or(is_redialing.then_some(now + ERROR_DELAY));
