@@ -4,6 +4,7 @@
 //! checks both. It needs only the trust file and read access to the log, and it blames the registry
 //! only for what a quorum has signed.
 
+mod prefetch;
 mod replay;
 mod source;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use vfq_core::sync::PrefixProof;
 use vfq_replica::{ReplayError, Replica};
 use vfq_verify::{CheckpointError, ForkEvidence, Trust, VerifiedCheckpoint};
 
+use crate::prefetch::Prefetcher;
 use crate::replay::{Replay, RetainedSeal};
 
 pub use crate::source::{HttpSource, LogSource, SourceError, Tiles};
@@ -175,16 +177,18 @@ impl Monitor {
     /// Replays the leaves up to the checkpoint in `note`. An error leaves the monitor unchanged.
     fn replay_leaves(&mut self, note: &str, tiles: &Tiles) -> Result<(), MonitorError> {
         let mut replay = self.replay.clone();
-        while replay.frontier.size() < tiles.tree_size {
-            let was_valid = replay.violation.is_none();
-            for leaf in tiles.read_leaves(replay.frontier.size())? {
-                replay.push_leaf(&self.trust, &leaf);
+        std::thread::scope(|scope| {
+            let mut prefetcher = Prefetcher::new(scope, tiles, replay.frontier.size());
+            while let Some(bundle) = prefetcher.take_bundle(&replay) {
+                let was_valid = replay.violation.is_none();
+                replay.push_bundle(&self.trust, &bundle?);
+                if was_valid && replay.violation.is_some() {
+                    // No later key set will be learned, so an unsigned size is not worth downloading.
+                    self.verify_note(note, tiles.tree_size, &replay)?;
+                }
             }
-            if was_valid && replay.violation.is_some() {
-                // No later key set will be learned, so an unsigned size is not worth downloading.
-                self.verify_note(note, tiles.tree_size, &replay)?;
-            }
-        }
+            Ok::<_, SourceError>(())
+        })?;
         // The signatures come last, because the new leaves may install their key set.
         let checkpoint = self.verify_note(note, tiles.tree_size, &replay)?;
         if replay.frontier.root() != checkpoint.root() {

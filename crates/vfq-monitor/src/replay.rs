@@ -5,9 +5,11 @@ use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::entry::{Entry, EntryDecoder};
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
-use vfq_core::merkle::{Frontier, LogHasher, TreeHasher};
+use vfq_core::merkle::{Frontier, LogHasher};
 use vfq_replica::{Rejection, ReplayError, Replica, authenticate_blocks, authenticate_write};
 use vfq_verify::Trust;
+
+use crate::prefetch::{Bundle, Leaf};
 
 /// This many of the latest seals are all retained. Each doubling of the age halves the density.
 const DENSE_SEAL_COUNT: u64 = 1_024;
@@ -45,11 +47,14 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub fn push_leaf(&mut self, trust: &Trust, leaf: &[u8]) {
-        let index = self.frontier.size();
-        self.frontier.push(LogHasher::hash_leaf(leaf));
-        if self.violation.is_none() {
-            self.violation = self.apply_leaf(trust, index, leaf).err().map(|error| (index, error));
+    pub fn push_bundle(&mut self, trust: &Trust, bundle: &Bundle) {
+        for leaf in &bundle.leaves {
+            let index = self.frontier.size();
+            self.frontier.push(leaf.hash);
+            if self.violation.is_none() {
+                let result = self.apply_leaf(trust, index, leaf, bundle);
+                self.violation = result.err().map(|error| (index, error));
+            }
         }
     }
 
@@ -58,11 +63,18 @@ impl Replay {
         self.key_sets.iter().rfind(|(index, _)| *index < tree_size).map(|(_, key_set)| key_set)
     }
 
-    fn apply_leaf(&mut self, trust: &Trust, index: u64, leaf: &[u8]) -> Result<(), ReplayError> {
-        let Some(entry) = self.decoder.push_leaf(leaf)? else { return Ok(()) };
+    fn apply_leaf(
+        &mut self,
+        trust: &Trust,
+        index: u64,
+        leaf: &Leaf,
+        bundle: &Bundle,
+    ) -> Result<(), ReplayError> {
+        let Some(entry) = self.decoder.push_leaf(&leaf.bytes)? else { return Ok(()) };
         let state = match (&mut self.state, &entry) {
             (Some(state), _) => {
                 match &entry {
+                    _ if bundle.has_authenticated(leaf, &entry, state) => {}
                     Entry::Write(write) => authenticate_write(state, write)?,
                     Entry::ResultBlocks(logged) => authenticate_blocks(state, &logged.entry)?,
                     _ => {}
@@ -90,7 +102,7 @@ impl Replay {
             self.max_timestamp_ms = self.max_timestamp_ms.max(seal.timestamp_ms);
             self.seal_count += 1;
             self.sealed_size = index + 1;
-            self.retain_seal(index, LogHasher::hash_leaf(leaf));
+            self.retain_seal(index, leaf.hash);
         }
         Ok(())
     }

@@ -5,6 +5,8 @@ use std::time::Duration;
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{LogHasher, MerkleError, MerkleWindow, NodeReader};
 
+use crate::prefetch::MAX_PREFETCHED_BUNDLES;
+
 /// The number of leaves in a full entry bundle, and of hashes in a full tile.
 pub(crate) const TILE_WIDTH: u64 = 1 << TILE_HEIGHT;
 
@@ -15,7 +17,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A server of the log's files.
-pub trait LogSource {
+pub trait LogSource: Sync {
     /// Returns the name to show in errors.
     fn name(&self) -> &str;
 
@@ -41,6 +43,8 @@ impl HttpSource {
             .timeout_global(Some(REQUEST_TIMEOUT))
             .timeout_connect(Some(RESPONSE_TIMEOUT))
             .timeout_recv_response(Some(RESPONSE_TIMEOUT))
+            .max_idle_connections(MAX_PREFETCHED_BUNDLES)
+            .max_idle_connections_per_host(MAX_PREFETCHED_BUNDLES)
             .max_redirects(0)
             .proxy(None);
         Self { url: url.trim_end_matches('/').to_owned(), agent: config.build().into() }

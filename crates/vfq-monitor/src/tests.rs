@@ -1,10 +1,10 @@
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::{Action, Entry, Seal, Write};
+use vfq_core::entry::{Action, Entry, MemberEnrollment, Request, Seal, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::keys::Signed;
+use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::merkle::{LogHasher, MerkleWindow, NodeReader, TreeHasher};
-use vfq_core::round::{Lane, LaneId, Round};
+use vfq_core::round::{Lane, LaneId, LoggedBlocks, Round};
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_replica::{Rejection, ReplayError};
 
@@ -262,4 +262,51 @@ fn reports_a_forged_entry_of_a_coordinator_and_a_hidden_repeated_owner() {
         let expected = Violation::InvalidLeaf { index: registry.log().size(), error };
         assert_eq!(check_single_source(&mut monitor, &source), Err(expected.into()));
     }
+}
+
+#[test]
+fn reports_an_entry_whose_key_was_replaced_after_its_bundle_was_prefetched() {
+    let (mut registry, mut monitor) = start_monitor();
+    check_single_source(&mut monitor, &MemorySource::new(&registry)).unwrap();
+    let mut enrollment = registry.state().get_member(MemberId(2)).unwrap().enrollment.body.clone();
+    let public_key = derive_key("new", 0).public_key();
+    enrollment = MemberEnrollment { public_key, sequence: enrollment.sequence + 1, ..enrollment };
+    let enrollment = Signed::sign(enrollment, monitor.trust.network(), &derive_key("steward", 0));
+    registry.submit(&Write::EnrollMember(enrollment)).unwrap();
+    let lane = LaneId { round: registry.log_round(&Round::default()).0, lane: Lane::Fast };
+    let entry = registry.sign_blocks(lane, MemberId(2), [OwnerId(0)], Hash::ZERO);
+    entry.verify(monitor.trust.network(), &derive_key("coordinator", 0).public_key()).unwrap();
+    let logged = LoggedBlocks { entry, repeated_owners: Default::default() };
+    let leaves = Entry::ResultBlocks(logged.into()).to_leaves();
+    let (index, error) = (registry.log().size(), Rejection::InvalidSignature.into());
+    assert_eq!(
+        check_single_source(&mut monitor, &MemorySource::with_extra_leaves(&registry, leaves)),
+        Err(Violation::InvalidLeaf { index, error }.into())
+    );
+}
+
+/// The second bundle starts within a forged write, whose last leaf is an authentic root by itself.
+#[test]
+fn reports_a_forged_write_that_ends_in_the_encoding_of_an_authentic_one() {
+    let (mut registry, mut monitor) = start_monitor();
+    (registry.log().size()..255).for_each(|_| registry.advance_clock(1));
+    check_single_source(&mut monitor, &MemorySource::new(&registry)).unwrap();
+    let (root, proof) = registry.build_uncommitted_root(OwnerId(0), 1);
+    let valid = Write::sign_root(root, proof, monitor.trust.network(), &derive_key("owner", 0));
+    let last_leaf = valid.to_leaves().remove(0);
+    let build_leaves = |evidence: Vec<u8>| {
+        let (subject, evidence) = (registry.build_subject(OwnerId(0)), evidence.into());
+        let (author, action) = (PublicKey([0; 32]), Action::ReportFraud { subject, evidence });
+        let signature = decode(last_leaf.last_chunk::<64>().unwrap()).unwrap();
+        Write::Request(Signed { body: Request { author, issued_at_ms: 0, action }, signature })
+            .to_leaves()
+    };
+    let excess_bytes = build_leaves(vec![0; 1 << 16])[1].len() - 2 - 64;
+    let padding = vec![0; (1 << 16) - excess_bytes];
+    let leaves = build_leaves([&padding, &last_leaf[2..last_leaf.len() - 64]].concat());
+    assert_eq!(leaves[1], last_leaf);
+    assert_eq!(
+        check_single_source(&mut monitor, &MemorySource::with_extra_leaves(&registry, leaves)),
+        Err(Violation::InvalidLeaf { index: 256, error: Rejection::InvalidSignature.into() }.into())
+    );
 }
