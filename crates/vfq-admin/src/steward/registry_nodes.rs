@@ -101,9 +101,11 @@ impl Steward {
             if replaced_count >= quorum_size {
                 return Err(AdminError::MajorityReplaced(replaced_count));
             }
-            // A node stops when its key is replaced, and needs a majority of others to rejoin.
+            // A node stops when its key is replaced, and needs a majority of others to rejoin. One
+            // that also moves may leave the only copy of blocks that the others are fetching.
             if replaced_count > 0 {
-                self.require_ready_nodes(&voters, quorum_size.min(voters.len()), false).await?;
+                let required_count = quorum_size.min(voters.len());
+                self.require_ready_nodes(&voters, required_count, !new_names.is_empty()).await?;
             }
         }
         let mut next = self.build_next_key_set(&new_keys)?;

@@ -16,6 +16,9 @@ use crate::state_machine::StateMachine;
 const MAX_BLOCKS_PER_REQUEST: usize = 256;
 const MIN_BLOCKS_PER_REQUEST: usize = 16;
 
+/// Each further request needs all earlier ones to be fast at [`MAX_BLOCKS_PER_REQUEST`].
+const MAX_OUTSTANDING_REQUESTS: usize = 8;
+
 /// Raft's messages queue behind a response, so requests shrink if one takes longer than this.
 const TARGET_RESPONSE_TICKS: u64 = count_ticks(200);
 
@@ -53,13 +56,11 @@ pub(super) fn read_requested_blocks(
     PeerMessage::BlockUnavailable { first, next_index, unconfirmed_tile }
 }
 
-/// Has at most one request outstanding.
 #[derive(Default)]
 pub(super) struct BlockTransfer {
-    /// The peer that is being asked, or that supplied the last blocks.
-    pub peer: usize,
-    search: Option<Search>,
-    blocks_per_request: usize,
+    pub fetchers: [Fetcher; MAX_OUTSTANDING_REQUESTS],
+    /// Whether a response has been written since the last sync.
+    needs_sync: bool,
     /// The blocks that no peer had. They must not delay the others.
     unavailable_blocks: BlockSet,
     /// Every block that has ever been unavailable. A coordinator's copy may supply it.
@@ -73,11 +74,20 @@ pub(super) struct BlockTransfer {
     tick_count: u64,
 }
 
+/// Has at most one request outstanding.
+#[derive(Default)]
+pub(super) struct Fetcher {
+    /// The peer that is being asked, or that supplied the last blocks.
+    pub peer: Option<usize>,
+    search: Option<Search>,
+    blocks_per_request: usize,
+}
+
 /// Asks one peer after the other for the blocks from `first` on.
 struct Search {
     first: BlockId,
-    /// The number of consecutive blocks from `first` on that this node lacks.
-    block_count: u64,
+    /// The number of requested blocks.
+    block_count: usize,
     asked_count: usize,
     /// The lowest later index that one of the asked peers holds.
     next_index: u64,
@@ -88,69 +98,83 @@ struct Search {
 impl BlockTransfer {
     pub fn tick(&mut self) {
         self.tick_count += 1;
-        if self.search.is_none() || self.tick_count.is_multiple_of(RETRY_INTERVAL_TICKS) {
+        let is_idle = self.fetchers.iter().all(|fetcher| fetcher.search.is_none());
+        if is_idle || self.tick_count.is_multiple_of(RETRY_INTERVAL_TICKS) {
             self.unavailable_blocks = BlockSet::default();
         }
     }
 
-    /// Sends the next request, if one is due.
-    pub fn request_blocks(
+    /// Sends the requests that are due, and then makes the received blocks durable.
+    pub fn flush(&mut self, store: &Store, environment: &mut dyn Environment) -> io::Result<()> {
+        let archive = &store.machine.archive;
+        self.update_quarantine(archive);
+        let mut may_start = true;
+        for index in 0..MAX_OUTSTANDING_REQUESTS {
+            self.request_blocks(index, may_start, store, environment)?;
+            let Fetcher { search, blocks_per_request, .. } = &self.fetchers[index];
+            may_start &= search.is_some() && *blocks_per_request == MAX_BLOCKS_PER_REQUEST;
+        }
+        if std::mem::take(&mut self.needs_sync) { archive.store.sync() } else { Ok(()) }
+    }
+
+    /// Continues the search of the fetcher at `index`, or starts one if it `may_start`.
+    fn request_blocks(
         &mut self,
+        index: usize,
+        may_start: bool,
         store: &Store,
         environment: &mut dyn Environment,
     ) -> io::Result<()> {
-        let archive = &store.machine.archive;
-        self.update_quarantine(archive);
-        if let Some(search) = &self.search {
+        let (archive, fetcher) = (&store.machine.archive, &mut self.fetchers[index]);
+        if let Some(search) = &fetcher.search {
             if self.tick_count < search.deadline_tick {
                 return Ok(());
             }
-            self.peer += 1;
+            fetcher.peer = fetcher.peer.map(|peer| peer + 1);
             // The response may still be on a slow link, which repetitions of its size would fill.
             if self.tick_count - search.start_tick >= REQUEST_TIMEOUT_TICKS {
-                self.blocks_per_request = MIN_BLOCKS_PER_REQUEST;
+                fetcher.blocks_per_request = MIN_BLOCKS_PER_REQUEST;
             }
         }
         let list_peers =
             || store.settings.list_peers(&store.machine.state.catalog().key_set().body);
-        if let Some(search) = self.search.take_if(|search| search.asked_count >= list_peers().len())
-            && !rebuild_blocks(archive, search.first)?
+        if let Some(Search { first, next_index, .. }) =
+            fetcher.search.take_if(|search| search.asked_count >= list_peers().len())
         {
-            let Search { first, next_index, .. } = search;
-            self.unavailable_blocks.insert(first.stream, first.index..next_index);
-            self.lost_blocks.insert(first.stream, first.index..next_index);
+            // This stops the later fetchers, whose rebuilding would add to the delay of consensus.
+            fetcher.blocks_per_request = fetcher.blocks_per_request.min(MAX_BLOCKS_PER_REQUEST / 2);
+            if !rebuild_blocks(archive, first)? {
+                self.unavailable_blocks.insert(first.stream, first.index..next_index);
+                self.lost_blocks.insert(first.stream, first.index..next_index);
+            }
         }
-        self.search = self.search.take().or_else(|| {
-            let (first, block_count) = self.select_blocks(archive)?;
-            Some(Search {
-                first,
-                block_count,
-                asked_count: 0,
-                next_index: u64::MAX,
-                deadline_tick: 0,
-                start_tick: self.tick_count,
-            })
-        });
-        let Some(search) = &mut self.search else { return Ok(()) };
-        search.asked_count += 1;
-        let peers = list_peers();
-        let Some(&peer) = peers.iter().find(|&&peer| peer >= self.peer).or(peers.first()) else {
-            search.deadline_tick = self.tick_count + 1;
+        if may_start && fetcher.search.is_none() {
+            self.fetchers[index].search = self.start_search(archive);
+        }
+        let Fetcher { peer, search: Some(search), blocks_per_request } = &mut self.fetchers[index]
+        else {
             return Ok(());
         };
+        search.asked_count += 1;
+        let peers = list_peers();
+        if peers.is_empty() {
+            search.deadline_tick = self.tick_count + 1;
+            return Ok(());
+        }
         search.deadline_tick = self.tick_count + REQUEST_TIMEOUT_TICKS;
-        self.peer = peer;
-        let (first, generation) = (search.first, get_generation(store.machine.applied_id.term));
-        let block_count = search.block_count;
-        self.blocks_per_request =
-            self.blocks_per_request.clamp(MIN_BLOCKS_PER_REQUEST, MAX_BLOCKS_PER_REQUEST);
-        let block_count = self.blocks_per_request.min(block_count as usize);
+        let min_peer = peer.unwrap_or(peers[index % peers.len()]);
+        let peer = *peer.insert(*peers.iter().find(|&&peer| peer >= min_peer).unwrap_or(&peers[0]));
+        *blocks_per_request = MIN_BLOCKS_PER_REQUEST.max(*blocks_per_request);
+        search.block_count = search.block_count.min(*blocks_per_request);
+        let Search { first, block_count, .. } = *search;
+        let generation = get_generation(store.machine.applied_id.term);
         environment
-            .send_message(self.peer, PeerMessage::BlockRequest { first, block_count, generation });
+            .send_message(peer, PeerMessage::BlockRequest { first, block_count, generation });
         Ok(())
     }
 
-    /// Stores the blocks of a [`PeerMessage::BlockResponse`] durably.
+    /// Writes the blocks of a [`PeerMessage::BlockResponse`]. They stay missing on the disk until
+    /// [`Self::flush`].
     pub fn store_blocks(
         &mut self,
         archive: &Archive,
@@ -158,20 +182,20 @@ impl BlockTransfer {
         blocks: &[u8],
     ) -> io::Result<()> {
         // A node of release 0.1.0 sends no blocks if it has none. The request then times out.
-        if let Some(search) =
-            self.search.take_if(|search| search.first == first && !blocks.is_empty())
-        {
+        let is_answered = |search: &mut Search| search.first == first && !blocks.is_empty();
+        for Fetcher { search, blocks_per_request, .. } in &mut self.fetchers {
+            let Some(search) = search.take_if(is_answered) else { continue };
             let is_fast = self.tick_count - search.start_tick <= TARGET_RESPONSE_TICKS;
             let (blocks, _) = blocks.as_chunks();
-            self.blocks_per_request = match is_fast {
-                true => self.blocks_per_request.max(2 * blocks.len()),
-                false => self.blocks_per_request / 2,
+            *blocks_per_request = match is_fast {
+                true => (2 * blocks.len()).clamp(*blocks_per_request, MAX_BLOCKS_PER_REQUEST),
+                false => *blocks_per_request / 2,
             };
             archive.store.write_blocks(first, blocks)?;
             let ids =
                 first.iter_from().take(blocks.len()).filter(|&id| self.lost_blocks.contains(id));
             ids.for_each(|id| self.supplied_blocks.insert(id.stream, id.index..id.index + 1));
-            archive.store.sync()?;
+            self.needs_sync = true;
         }
         Ok(())
     }
@@ -212,9 +236,8 @@ impl BlockTransfer {
         next_index: u64,
         unconfirmed_tile: Option<&[u8]>,
     ) -> io::Result<()> {
-        let Some(search) = self.search.as_mut().filter(|search| search.first == first) else {
-            return Ok(());
-        };
+        let mut searches = self.fetchers.iter_mut().flat_map(|fetcher| &mut fetcher.search);
+        let Some(search) = searches.find(|search| search.first == first) else { return Ok(()) };
         search.next_index = search.next_index.min(next_index);
         search.deadline_tick = self.tick_count + 1;
         match unconfirmed_tile.filter(|tile| archive.is_valid_tile(first, tile)) {
@@ -239,8 +262,12 @@ impl BlockTransfer {
         }
     }
 
-    /// Returns the first block and the length of the next run of blocks to fetch.
-    fn select_blocks(&self, archive: &Archive) -> Option<(BlockId, u64)> {
+    /// Returns a search for the next run of needed blocks, unless all are requested or unavailable.
+    fn start_search(&self, archive: &Archive) -> Option<Search> {
+        let mut skipped_blocks = self.unavailable_blocks.clone();
+        for Search { first, block_count, .. } in self.fetchers.iter().flat_map(|it| &it.search) {
+            skipped_blocks.insert(first.stream, first.index..first.index + *block_count as u64);
+        }
         let damaged_blocks = archive.store.list_damaged_blocks();
         let missing_blocks = archive.get_missing_blocks();
         let damaged_runs = damaged_blocks
@@ -248,8 +275,15 @@ impl BlockTransfer {
         let damaged_ranges = (damaged_runs.rev())
             .map(|run| (run[0].stream, run[0].index..run[0].index + run.len() as u64));
         damaged_ranges.chain(missing_blocks.iter()).find_map(|(stream, indexes)| {
-            let id = self.unavailable_blocks.skip_members(BlockId { stream, index: indexes.start });
-            indexes.contains(&id.index).then(|| (id, indexes.end - id.index))
+            let first = skipped_blocks.skip_members(BlockId { stream, index: indexes.start });
+            indexes.contains(&first.index).then(|| Search {
+                first,
+                block_count: (indexes.end - first.index) as usize,
+                asked_count: 0,
+                next_index: u64::MAX,
+                deadline_tick: 0,
+                start_tick: self.tick_count,
+            })
         })
     }
 }

@@ -206,7 +206,7 @@ impl Incarnation {
 
     pub fn flush(&mut self, environment: &mut dyn Environment) -> Result<(), IncarnationError> {
         self.advance_recovery(environment)?;
-        self.block_transfer.request_blocks(&self.store, environment)?;
+        self.block_transfer.flush(&self.store, environment)?;
         match &mut self.phase {
             Phase::Recovering(_) => Ok(()),
             Phase::Active(replica) => replica.flush(&mut self.store, environment),
@@ -343,7 +343,7 @@ impl Incarnation {
         } else {
             self.store.install_snapshot(&image.snapshot, &own_log)?;
         }
-        self.block_transfer.peer = source;
+        self.block_transfer.fetchers[0].peer = Some(source);
         self.leave_recovery(target.term, log)
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vfq_core::hash::Hash;
+use vfq_core::hash::{Hash, hash_value};
 use vfq_core::keys::PublicKey;
 
 use super::checker::Violation;
@@ -51,6 +51,40 @@ fn wiped_node_completes_a_majority_before_it_has_any_block() -> Result<(), Viola
     cluster.cut_power(0);
     cluster.start_node(0);
     assert_eq!(get_status(&cluster, 0).missing_block_count, missing_count);
+    cluster.check_after_faults()
+}
+
+#[test]
+fn wiped_node_fetches_from_several_peers_at_once_and_survives_their_failures()
+-> Result<(), Violation> {
+    let mut cluster = Cluster::start(20, 5)?;
+    cluster.network.min_delay_ms = 20;
+    for client in 0..200 {
+        // Each of these seals has 64 kB.
+        let leader = cluster.find_leader().unwrap();
+        cluster.step_node(leader, |node, _| {
+            for index in 0..2_000 {
+                let key = PublicKey([(index / 64) as u8; 32]);
+                let _ = node.submit_nonce_root(key, hash_value("root", &(client, index)));
+            }
+        })?;
+        cluster.run_for(120)?;
+    }
+    cluster.restore_disk(0, Files::new());
+    let mut previous_count = 0;
+    // One request supplies at most 256 blocks in a round trip.
+    for elapsed_ms in (0..).step_by(40) {
+        assert!(elapsed_ms < 10_000, "no two requests were outstanding");
+        cluster.run_for(40)?;
+        let missing_count = get_status(&cluster, 0).missing_block_count;
+        if std::mem::replace(&mut previous_count, missing_count) > missing_count + 256 {
+            break;
+        }
+    }
+    assert!(previous_count > 0, "the faults must interrupt the transfer");
+    cluster.cut_power(1);
+    cluster.run_for(60)?;
+    cluster.cut_power(0);
     cluster.check_after_faults()
 }
 
