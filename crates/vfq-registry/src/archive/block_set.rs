@@ -29,6 +29,10 @@ impl BlockSet {
         self.skip_members(id) != id
     }
 
+    pub fn overlaps(&self, stream: Stream, indexes: &Range<u64>) -> bool {
+        self.0.get(&stream).is_some_and(|ranges| ranges.overlaps(indexes))
+    }
+
     pub fn intersect(&self, other: &Self) -> Self {
         let common = self.0.iter().filter_map(|(stream, ranges)| {
             Some((*stream, ranges.intersection(other.0.get(stream)?).collect()))

@@ -64,6 +64,11 @@ impl BlockId {
         self.index % BLOCKS_PER_FILE * RECORD_SIZE_BYTES as u64
     }
 
+    /// Returns the indexes of the blocks in the file that starts with this one.
+    pub(super) fn list_file_indexes(self) -> Range<u64> {
+        self.index..self.index + BLOCKS_PER_FILE
+    }
+
     /// Returns the block in `record`, if its checksum matches.
     pub(super) fn parse_record(self, record: &[u8]) -> Option<&[u8]> {
         let (block, checksum) = record.split_last_chunk()?;
@@ -90,10 +95,12 @@ pub(crate) struct BlockStore {
     missing_blocks: Mutex<BlockSet>,
     /// The content of [`MISSING_FILE_NAME`], or `None` if it must be written again.
     stored_missing_blocks: Mutex<Option<BlockSet>>,
-    /// The blocks in cold storage. They are read only for HTTP clients, and never repaired.
+    /// The blocks in cold storage. They are read only for clients, and never repaired.
     cold_blocks: Mutex<BlockSet>,
     /// Whether the store keeps nothing, so that a failed read is no damage.
     is_discarding: bool,
+    /// The blocks that are read from another directory.
+    overlay: Option<(BlockSet, Directory)>,
 }
 
 impl BlockStore {
@@ -107,6 +114,7 @@ impl BlockStore {
             stored_missing_blocks: Mutex::new(Some(BlockSet::default())),
             cold_blocks: Mutex::default(),
             is_discarding: false,
+            overlay: None,
         }
     }
 
@@ -119,6 +127,18 @@ impl BlockStore {
     /// Returns another store on the same disk, which also reads unconfirmed blocks.
     pub fn open_unconfirmed(&self) -> Self {
         Self::new(self.directory.clone())
+    }
+
+    /// Returns another store for reading, which takes `blocks` from `directory`.
+    pub(super) fn open_overlay(&self, blocks: BlockSet, directory: Directory) -> Self {
+        let mut missing_blocks = self.get_missing_blocks();
+        blocks.iter().for_each(|(stream, indexes)| missing_blocks.remove(stream, indexes));
+        Self {
+            missing_blocks: missing_blocks.into(),
+            cold_blocks: self.cold_blocks.lock().clone().into(),
+            overlay: Some((blocks, directory)),
+            ..self.open_unconfirmed()
+        }
     }
 
     /// Loads the set of missing blocks. Returns `false` if its file is damaged, or absent although
@@ -138,11 +158,10 @@ impl BlockStore {
     /// Notices the files that an operator has moved to cold storage or back.
     pub fn load_cold_blocks(&self) -> io::Result<()> {
         let mut cold_blocks = BlockSet::default();
-        for indexes in
-            self.directory.list_links()?.iter().filter_map(|name| parse_entries_name(name))
-        {
-            cold_blocks.insert(Stream::Entries, indexes.clone());
-            self.missing_blocks.lock().remove(Stream::Entries, indexes);
+        for name in self.directory.list_links()? {
+            let Some(first) = parse_file_name(&name) else { continue };
+            cold_blocks.insert(first.stream, first.list_file_indexes());
+            self.missing_blocks.lock().remove(first.stream, first.list_file_indexes());
         }
         self.damaged_blocks.lock().retain(|&id| !cold_blocks.contains(id));
         *self.cold_blocks.lock() = cold_blocks;
@@ -154,8 +173,9 @@ impl BlockStore {
         self.missing_blocks.lock().insert(stream, indexes);
     }
 
-    pub fn is_cold(&self, id: BlockId) -> bool {
-        self.cold_blocks.lock().contains(id)
+    /// Returns the first block from `id` on, in its stream, that is not cold.
+    pub fn skip_cold_blocks(&self, id: BlockId) -> BlockId {
+        self.cold_blocks.lock().skip_members(id)
     }
 
     pub fn get_missing_blocks(&self) -> BlockSet {
@@ -166,7 +186,7 @@ impl BlockStore {
     pub fn find_local_block(&self, mut id: BlockId) -> BlockId {
         loop {
             let held = self.missing_blocks.lock().skip_members(id);
-            id = self.cold_blocks.lock().skip_members(held);
+            id = self.skip_cold_blocks(held);
             if id == held {
                 return id;
             }
@@ -177,9 +197,11 @@ impl BlockStore {
     /// repair.
     pub fn read_block(&self, id: BlockId) -> Result<Vec<u8>, ArchiveError> {
         let is_missing = self.is_discarding || self.missing_blocks.lock().contains(id);
+        let overlay = self.overlay.as_ref().filter(|(blocks, _)| blocks.contains(id));
+        let directory = overlay.map_or(&self.directory, |(_, directory)| directory);
         if !is_missing
             && let Ok(mut record) =
-                self.directory.read_at(&id.get_file_name(), id.get_file_offset(), RECORD_SIZE_BYTES)
+                directory.read_at(&id.get_file_name(), id.get_file_offset(), RECORD_SIZE_BYTES)
             && id.parse_record(&record).is_some()
         {
             // An operator may have restored the file.
@@ -259,9 +281,13 @@ impl BlockStore {
     }
 }
 
-/// Returns the indexes of the blocks in the file of [`Stream::Entries`] that has `name`.
-fn parse_entries_name(name: &str) -> Option<Range<u64>> {
-    let file_index: u32 = name.strip_prefix("entries-")?.strip_suffix(".blocks")?.parse().ok()?;
-    let first_index = u64::from(file_index) * BLOCKS_PER_FILE;
-    Some(first_index..first_index + BLOCKS_PER_FILE)
+/// Returns the first block of the file that has `name`.
+fn parse_file_name(name: &str) -> Option<BlockId> {
+    let (prefix, file_index) = name.strip_suffix(".blocks")?.rsplit_once('-')?;
+    let stream = match prefix {
+        "entries" => Stream::Entries,
+        "offsets" => Stream::Offsets,
+        _ => Stream::Hashes(prefix.strip_prefix("tiles-")?.parse().ok()?),
+    };
+    Some(BlockId { stream, index: u64::from(file_index.parse::<u32>().ok()?) * BLOCKS_PER_FILE })
 }

@@ -1,7 +1,7 @@
-//! Moves complete files of entries to cold storage, and leaves a symbolic link for each.
+//! Moves complete files of the archive to cold storage, and leaves a symbolic link for each.
 //!
-//! Tiles and offsets stay, so no proof depends on cold storage. The node may be running: it opens a
-//! file by name for each read, and a link replaces a file atomically.
+//! The node may be running: it opens a file by name for each read, and a link replaces a file
+//! atomically.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
@@ -11,7 +11,8 @@ use std::sync::Arc;
 use vfq_files::{FileError, create_private_directory, sync_directory};
 
 use super::Archive;
-use super::blocks::{BLOCKS_PER_FILE, BlockId, BlockStore, RECORD_SIZE_BYTES, Stream};
+use super::block_set::BlockSet;
+use super::blocks::{BLOCKS_PER_FILE, BlockId, BlockStore, RECORD_SIZE_BYTES};
 use crate::RegistryError;
 use crate::state_machine::StateMachine;
 use crate::storage::directory::Directory;
@@ -20,9 +21,9 @@ use crate::storage::wal::load_wal;
 const FILE_SIZE_BYTES: u64 = BLOCKS_PER_FILE * RECORD_SIZE_BYTES as u64;
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
-/// Moves the complete files of entries in `data_directory`, except for the newest
-/// `kept_file_count`, to this network's subdirectory of `cold_directory`. Calls `report_file` with
-/// the new path of each.
+/// Moves the complete block files in `data_directory`, except for the newest `kept_file_count` of
+/// each stream, to this network's subdirectory of `cold_directory`. Calls `report_file` with the new
+/// path of each.
 ///
 /// Nodes can share `cold_directory`. A file that it already has is linked, also if the node has not
 /// fetched that file yet. Every file is first checked against the node's Merkle tree.
@@ -55,31 +56,33 @@ pub(super) fn move_files(
     mut report_file: impl FnMut(&Path),
 ) -> Result<(), FileError> {
     archive.store.load_cold_blocks().map_err(FileError::with_path(data_directory))?;
-    let cold_store = BlockStore::new(Directory::new(cold_directory.to_owned()));
     create_private_directory(cold_directory)?;
     let missing_blocks = archive.get_missing_blocks();
-    let file_count = archive.head.get_block_count(Stream::Entries) / BLOCKS_PER_FILE;
-    for file_index in 0..file_count.saturating_sub(kept_file_count) {
-        let first = BlockId { stream: Stream::Entries, index: file_index * BLOCKS_PER_FILE };
-        let [path, cold_path] =
-            [data_directory, cold_directory].map(|directory| directory.join(first.get_file_name()));
-        let is_incomplete = missing_blocks.iter().any(|(stream, indexes)| {
-            let overlaps =
-                indexes.start < first.index + BLOCKS_PER_FILE && first.index < indexes.end;
-            stream == Stream::Entries && overlaps
-        });
-        let is_copied = cold_path.metadata().is_ok_and(|file| file.len() == FILE_SIZE_BYTES);
-        if path.is_symlink() || (is_incomplete && !is_copied) {
-            continue;
+    let (mut files, mut cold_blocks) = (Vec::new(), BlockSet::default());
+    for stream in archive.head.list_streams() {
+        let file_count = archive.head.get_block_count(stream) / BLOCKS_PER_FILE;
+        for file_index in 0..file_count {
+            let first = BlockId { stream, index: file_index * BLOCKS_PER_FILE };
+            let [path, cold_path] = [data_directory, cold_directory]
+                .map(|directory| directory.join(first.get_file_name()));
+            if path.is_symlink() {
+                continue;
+            }
+            let is_incomplete = missing_blocks.overlaps(stream, &first.list_file_indexes());
+            let is_copied = cold_path.metadata().is_ok_and(|file| file.len() == FILE_SIZE_BYTES);
+            if is_incomplete && is_copied {
+                cold_blocks.insert(stream, first.list_file_indexes());
+            }
+            if file_count - file_index > kept_file_count && (is_copied || !is_incomplete) {
+                files.push((first, path, cold_path, is_incomplete, is_copied));
+            }
         }
-        let indexes = first.index..first.index + BLOCKS_PER_FILE;
-        // The first and the last entry can extend into the neighboring files.
-        let read_block = |id: BlockId| match indexes.contains(&id.index) {
-            true if is_incomplete => cold_store.read_block(id),
-            true => archive.store.read_block(id),
-            false => archive.store.read_block(id).or_else(|_| cold_store.read_block(id)),
-        };
-        archive.verify_blocks(indexes.clone(), read_block).map_err(|error| {
+    }
+    // The check of one file reads its neighbors, its offsets and the tiles above it.
+    let store = archive.store.open_overlay(cold_blocks, Directory::new(cold_directory.to_owned()));
+    let archive = Archive { store: Arc::new(store), head: archive.head.clone() };
+    for (first, path, cold_path, is_incomplete, is_copied) in files {
+        archive.verify_file(first).map_err(|error| {
             FileError::invalid(if is_incomplete { &cold_path } else { &path }, error.to_string())
         })?;
         if !is_incomplete {

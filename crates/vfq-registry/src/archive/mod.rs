@@ -245,15 +245,6 @@ impl Archive {
         stream: Stream,
         range: Range<u64>,
     ) -> Result<Vec<u8>, ArchiveError> {
-        self.read_items_from::<ITEM_SIZE>(stream, range, |id| self.store.read_block(id))
-    }
-
-    fn read_items_from<const ITEM_SIZE: u64>(
-        &self,
-        stream: Stream,
-        range: Range<u64>,
-        read_block: impl Fn(BlockId) -> Result<Vec<u8>, ArchiveError>,
-    ) -> Result<Vec<u8>, ArchiveError> {
         let tail = self.head.tails.get(&stream).ok_or(ArchiveError::OutOfRange)?;
         if range.start > range.end || range.end > self.get_length(stream) / ITEM_SIZE {
             return Err(ArchiveError::OutOfRange);
@@ -263,7 +254,7 @@ impl Archive {
         let mut bytes = Vec::new();
         for index in start / block_size..=(end.max(start + 1) - 1) / block_size {
             if index < tail.block_count {
-                bytes.extend(read_block(BlockId { stream, index })?);
+                bytes.extend(self.store.read_block(BlockId { stream, index })?);
             } else {
                 bytes.extend(&tail.bytes);
             }

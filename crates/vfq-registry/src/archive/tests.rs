@@ -8,16 +8,18 @@ use crate::storage::memory_disk::MemoryDisk;
 
 /// Enough for two full levels of tiles and a third partial one.
 const ENTRY_COUNT: u64 = 66_000;
+/// Enough for two complete files of offsets.
+const LONG_ENTRY_COUNT: u64 = 265_000;
 
 fn build_entry(index: u64) -> Vec<u8> {
     index.to_string().repeat(index as usize % 7).into_bytes()
 }
 
 /// Returns an archive, and its size and root after each append.
-fn build_archive(directory: Directory) -> (Archive, Vec<(u64, Hash)>) {
+fn build_archive(directory: Directory, entry_count: u64) -> (Archive, Vec<(u64, Hash)>) {
     let mut archive =
         Archive { store: Arc::new(BlockStore::new(directory)), head: ArchiveHead::default() };
-    let entries: Vec<_> = (0..ENTRY_COUNT).map(build_entry).collect();
+    let entries: Vec<_> = (0..entry_count).map(build_entry).collect();
     let mut roots = Vec::new();
     for chunk in entries.chunks(997) {
         archive.append_entries(chunk).unwrap();
@@ -28,7 +30,7 @@ fn build_archive(directory: Directory) -> (Archive, Vec<(u64, Hash)>) {
 
 #[test]
 fn reads_back_entries_across_blocks() {
-    let (archive, _) = build_archive(Arc::new(MemoryDisk::default()).to_directory());
+    let (archive, _) = build_archive(Arc::new(MemoryDisk::default()).to_directory(), ENTRY_COUNT);
     for range in [0..0, 0..1, 255..1300, 1024..1024, 65_900..ENTRY_COUNT, ENTRY_COUNT..ENTRY_COUNT]
     {
         let bundle = archive.read_bundle(range.clone()).unwrap();
@@ -41,7 +43,8 @@ fn reads_back_entries_across_blocks() {
 
 #[test]
 fn proves_inclusion_at_every_earlier_size() {
-    let (archive, roots) = build_archive(Arc::new(MemoryDisk::default()).to_directory());
+    let (archive, roots) =
+        build_archive(Arc::new(MemoryDisk::default()).to_directory(), ENTRY_COUNT);
     let reader = TileReader::new(&archive);
     for (size, root) in roots {
         assert_eq!(compute_root(&reader, size).unwrap(), root);
@@ -57,7 +60,7 @@ fn proves_inclusion_at_every_earlier_size() {
 #[test]
 fn reports_a_damaged_block_until_it_is_rewritten() {
     let disk = Arc::new(MemoryDisk::default());
-    let (archive, _) = build_archive(disk.to_directory());
+    let (archive, _) = build_archive(disk.to_directory(), ENTRY_COUNT);
     let id = BlockId { stream: Stream::Hashes(0), index: 3 };
     let block = archive.store.read_block(id).unwrap();
     archive.store.sync().unwrap();
@@ -88,7 +91,7 @@ fn splits_a_write_at_a_file_boundary() {
 fn links_no_cold_file_of_another_history() {
     let root = tempfile::tempdir().unwrap();
     let [abandoned_data, data, cold] = ["old", "new", "cold"].map(|name| root.path().join(name));
-    let (abandoned, _) = build_archive(Directory::new(abandoned_data.clone()));
+    let (abandoned, _) = build_archive(Directory::new(abandoned_data.clone()), ENTRY_COUNT);
     move_files(&abandoned, &abandoned_data, &cold, 0, |_| ()).unwrap();
     let store = Arc::new(BlockStore::new(Directory::new(data.clone())));
     let mut archive = Archive { store, head: ArchiveHead::default() };
@@ -102,54 +105,77 @@ fn links_no_cold_file_of_another_history() {
 }
 
 #[test]
-fn cold_storage_serves_entries_while_it_is_online_and_is_needed_for_no_proof() {
+fn links_no_tiles_or_offsets_of_another_history() {
+    for stream in [Stream::Offsets, Stream::Hashes(0)] {
+        let root = tempfile::tempdir().unwrap();
+        let [data, cold] = ["data", "cold"].map(|name| root.path().join(name));
+        let (archive, _) = build_archive(Directory::new(data.clone()), LONG_ENTRY_COUNT);
+        move_files(&archive, &data, &cold, 0, |_| ()).unwrap();
+        let (id, cold_store) =
+            (BlockId { stream, index: 127 }, BlockStore::new(Directory::new(cold.clone())));
+        let foreign_block = cold_store.read_block(BlockId { index: 126, ..id }).unwrap();
+        cold_store.write_blocks(id, foreign_block.as_chunks().0).unwrap();
+        let path = data.join(id.get_file_name());
+        std::fs::remove_file(&path).unwrap();
+        archive.store.mark_missing(stream, 0..1);
+        assert!(move_files(&archive, &data, &cold, 0, |_| ()).is_err() && !path.is_symlink());
+    }
+}
+
+#[test]
+fn cold_storage_bounds_every_stream_and_is_needed_only_for_old_entries_and_proofs() {
     let root = tempfile::tempdir().unwrap();
     let [data, wiped_data, cold, offline] =
         ["data", "wiped", "cold", "offline"].map(|name| root.path().join(name));
-    let (archive, roots) = build_archive(Directory::new(data.clone()));
-    let expected = archive.read_bundle(0..ENTRY_COUNT).unwrap();
-    let count_moved_files = |archive, directory, kept_file_count| {
+    let (archive, roots) = build_archive(Directory::new(data.clone()), LONG_ENTRY_COUNT);
+    let expected = archive.read_bundle(0..LONG_ENTRY_COUNT).unwrap();
+    let count_moved_files = |archive, directory| {
         let mut count = 0;
-        move_files(archive, directory, &cold, kept_file_count, |_| count += 1).map(|()| count)
+        move_files(archive, directory, &cold, 1, |_| count += 1).map(|()| count)
     };
     let store = Arc::new(BlockStore::new(Directory::new(wiped_data.clone())));
     let wiped = Archive { store, head: archive.head.clone() };
     wiped.mark_missing_after(&ArchiveHead::default());
     wiped.store.sync().unwrap();
-    assert_eq!(count_moved_files(&wiped, &wiped_data, 0).unwrap(), 0);
-    assert_eq!(count_moved_files(&archive, &data, 1).unwrap(), 0);
+    assert_eq!(count_moved_files(&wiped, &wiped_data).unwrap(), 0);
 
     let first = BlockId { stream: Stream::Entries, index: 0 };
     let [path, cold_path] = [&data, &cold].map(|directory| directory.join(first.get_file_name()));
     let intact = std::fs::read(&path).unwrap();
     for damaged_path in [&path, &cold_path] {
         std::fs::write(damaged_path, [&intact[1..], &[0]].concat()).unwrap();
-        assert!(count_moved_files(&archive, &data, 0).is_err() && !path.is_symlink());
+        assert!(count_moved_files(&archive, &data).is_err() && !path.is_symlink());
         std::fs::write(&path, &intact).unwrap();
     }
     std::fs::remove_file(cold_path).unwrap();
-    assert_eq!(count_moved_files(&archive, &data, 0).unwrap(), 1);
-    assert_eq!(count_moved_files(&archive, &data, 0).unwrap(), 0);
-    assert!(archive.read_bundle(0..ENTRY_COUNT).unwrap() == expected);
-    assert!(count_moved_files(&wiped, &wiped_data, 0).is_err());
-    for stream in archive.head.list_streams().filter(|&stream| stream != Stream::Entries) {
-        for id in (0..archive.head.get_block_count(stream)).map(|index| BlockId { stream, index }) {
-            wiped
-                .store
-                .write_blocks(id, archive.store.read_block(id).unwrap().as_chunks().0)
-                .unwrap();
-        }
+    // Three files of entries, one of offsets and seven of tiles.
+    assert_eq!(count_moved_files(&archive, &data).unwrap(), 11);
+    assert_eq!(count_moved_files(&archive, &data).unwrap(), 0);
+    assert!(archive.read_bundle(0..LONG_ENTRY_COUNT).unwrap() == expected);
+
+    // The wiped node fetches the blocks that its peer has kept, and links the others.
+    assert!(count_moved_files(&wiped, &wiped_data).is_err());
+    for stream in archive.head.list_streams() {
+        let first = archive.store.find_local_block(BlockId { stream, index: 0 });
+        let blocks = archive.read_local_blocks(first, usize::MAX);
+        assert!(blocks.len() < 2 * blocks::BLOCKS_PER_FILE as usize * BLOCK_SIZE_BYTES);
+        wiped.store.write_blocks(first, blocks.as_chunks().0).unwrap();
     }
-    let next = BlockId { index: blocks::BLOCKS_PER_FILE, ..first };
-    wiped.store.write_blocks(next, archive.store.read_block(next).unwrap().as_chunks().0).unwrap();
-    assert_eq!(count_moved_files(&wiped, &wiped_data, 0).unwrap(), 1);
+    assert_eq!(count_moved_files(&wiped, &wiped_data).unwrap(), 11);
     wiped.store.load_cold_blocks().unwrap();
-    assert_eq!(wiped.store.read_block(first).unwrap(), expected[..BLOCK_SIZE_BYTES]);
+    assert_eq!(wiped.get_missing_blocks().iter().count(), 0);
+    assert!(wiped.read_verified_bundle(0..LONG_ENTRY_COUNT).unwrap() == expected);
+    for &(size, root) in &roots {
+        assert_eq!(compute_root(&TileReader::new(&wiped), size).unwrap(), root);
+    }
 
     std::fs::rename(&cold, offline).unwrap();
     assert!(matches!(archive.read_bundle(0..1), Err(ArchiveError::ColdBlock(_))));
-    assert_eq!(archive.store.list_damaged_blocks(), []);
     for (size, root) in roots {
-        assert_eq!(compute_root(&TileReader::new(&archive), size).unwrap(), root);
+        match compute_root(&TileReader::new(&archive), size) {
+            Err(ArchiveError::ColdBlock(_)) if size < 7 << 15 => {}
+            result => assert_eq!(result.unwrap(), root),
+        }
     }
+    assert_eq!(archive.store.list_damaged_blocks(), []);
 }

@@ -34,7 +34,7 @@ impl Archive {
     /// [`Self::read_bundle`], with each entry checked against its leaf hash. After a mismatch, the
     /// local blocks of the entries and of their offsets become missing.
     pub fn read_verified_bundle(&self, range: Range<u64>) -> Result<Vec<u8>, ArchiveError> {
-        let result = self.verify_bundle(range.clone(), |id| self.store.read_block(id));
+        let result = self.verify_bundle(range.clone());
         if let Err(error @ ArchiveError::ForeignEntries(_)) = &result {
             tracing::error!("{error}");
             let blocks = self.locate_entries(range.clone())?;
@@ -55,29 +55,31 @@ impl Archive {
         Ok(start / BLOCK_SIZE..end.div_ceil(BLOCK_SIZE))
     }
 
-    /// Checks each entry that overlaps the blocks with `indexes`, which `read_block` supplies.
-    pub(super) fn verify_blocks(
-        &self,
-        indexes: Range<u64>,
-        read_block: impl Fn(BlockId) -> Result<Vec<u8>, ArchiveError>,
-    ) -> Result<(), ArchiveError> {
-        let end = self.find_entry(indexes.end * BLOCK_SIZE - 1)? + 1;
-        for start in
-            (self.find_entry(indexes.start * BLOCK_SIZE)?..end).step_by(TILE_WIDTH as usize)
-        {
-            self.verify_bundle(start..end.min(start + TILE_WIDTH), &read_block)?;
+    /// Checks the complete file that starts with `first`.
+    pub(super) fn verify_file(&self, first: BlockId) -> Result<(), ArchiveError> {
+        let Range { start, end } = first.list_file_indexes();
+        let items = match first.stream {
+            Stream::Entries => {
+                self.find_entry(start * BLOCK_SIZE)?..self.find_entry(end * BLOCK_SIZE - 1)? + 1
+            }
+            // The entries are checked by their offsets, so the last ones only identify the history.
+            Stream::Offsets => end * OFFSETS_PER_BLOCK - TILE_WIDTH..end * OFFSETS_PER_BLOCK,
+            Stream::Hashes(_) => start * TILE_WIDTH..end * TILE_WIDTH,
+        };
+        for start in items.clone().step_by(TILE_WIDTH as usize) {
+            let range = start..items.end.min(start + TILE_WIDTH);
+            match first.stream {
+                Stream::Hashes(level) => self.read_verified_hashes(level, range)?,
+                Stream::Entries | Stream::Offsets => self.verify_bundle(range)?,
+            };
         }
         Ok(())
     }
 
-    fn verify_bundle(
-        &self,
-        range: Range<u64>,
-        read_block: impl Fn(BlockId) -> Result<Vec<u8>, ArchiveError>,
-    ) -> Result<Vec<u8>, ArchiveError> {
+    fn verify_bundle(&self, range: Range<u64>) -> Result<Vec<u8>, ArchiveError> {
         let expected = self.read_verified_hashes(0, range.clone())?;
         let offsets = self.read_entry_offset(range.start)?..self.read_entry_offset(range.end)?;
-        match self.read_items_from::<1>(Stream::Entries, offsets, read_block) {
+        match self.read_items::<1>(Stream::Entries, offsets) {
             Ok(bundle) if hash_bundle(&bundle) == expected => Ok(bundle),
             Ok(_) | Err(ArchiveError::OutOfRange) => Err(ArchiveError::ForeignEntries(range)),
             Err(error) => Err(error),

@@ -63,9 +63,14 @@ impl Scrubber {
     /// A mismatch queues the blocks for repair.
     fn verify_next_bundle(&mut self, archive: &Archive) {
         let size = archive.head.frontier.size();
-        let range = self.next_entry_index.min(size)..size.min(self.next_entry_index + TILE_WIDTH);
+        // Cold storage may block this thread. An offset stays local for longer than its tile.
+        let tile = BlockId { stream: Stream::Hashes(0), index: self.next_entry_index / TILE_WIDTH };
+        let start = archive.store.skip_cold_blocks(tile).index * TILE_WIDTH;
+        let range = start.min(size)..size.min(start + TILE_WIDTH);
         let blocks = archive.locate_entries(range.clone()).unwrap_or_default();
-        let is_cold = |index| archive.store.is_cold(BlockId { stream: Stream::Entries, index });
+        let is_cold = |index| {
+            archive.store.skip_cold_blocks(BlockId { stream: Stream::Entries, index }).index > index
+        };
         let result = if is_cold(blocks.start) || is_cold(blocks.end.saturating_sub(1)) {
             archive.read_verified_hashes(0, range.clone())
         } else {

@@ -131,7 +131,7 @@ async fn serve_client(
         Request::Follow => send_feed(&driver, client_key, None, responder).boxed(),
         Request::FollowFrom(size) => send_feed(&driver, client_key, Some(size), responder).boxed(),
         Request::ProveConsistency { old_size, new_size } => {
-            ready(prove_consistency(&driver, old_size, new_size)).boxed()
+            prove_consistency(&driver, old_size, new_size).boxed()
         }
         _ => ready(Err(RequestError::Forbidden)).boxed(),
     };
@@ -247,7 +247,7 @@ async fn submit_nonce_root(
     outcome.await.map_err(|_| build_out_of_service_error())?.map(|()| Response::Done)
 }
 
-fn prove_consistency(driver: &DriverHandle, old_size: u64, new_size: u64) -> RequestResult {
+async fn prove_consistency(driver: &DriverHandle, old_size: u64, new_size: u64) -> RequestResult {
     let log = driver.get_latest_log().ok_or_else(build_out_of_service_error)?;
     let tree_size = log.get_size();
     if old_size > new_size {
@@ -260,11 +260,10 @@ fn prove_consistency(driver: &DriverHandle, old_size: u64, new_size: u64) -> Req
             "new_size {new_size} exceeds the node's tree size {tree_size}"
         )));
     }
-    Ok(Response::Consistency(PrefixProof::build(
-        &TileReader::new(&log.archive),
-        old_size,
-        new_size,
-    )?))
+    // The tile at `old_size` may be in cold storage.
+    let prove = move || PrefixProof::build(&TileReader::new(&log.archive), old_size, new_size);
+    let proof = tokio::task::spawn_blocking(prove).await;
+    Ok(Response::Consistency(proof.map_err(|_| build_out_of_service_error())??))
 }
 
 /// Sends the state unless the reader can resume at `known_size`, and then the leaves of each

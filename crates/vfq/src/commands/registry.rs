@@ -19,7 +19,7 @@ pub enum RegistryCommand {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Move old log entries to cold storage. The node may be running
+    /// Move the old part of the log to cold storage. The node may be running
     Archive {
         /// The configuration of a node on this machine
         #[arg(long, value_name = "FILE")]
@@ -27,7 +27,7 @@ pub enum RegistryCommand {
         /// An existing directory on the cold storage, which nodes can share
         #[arg(long = "to", value_name = "DIR")]
         cold_directory: PathBuf,
-        /// The newest entries to keep, in complete files of 1 GiB
+        /// The newest files of 1 GiB to keep, each of entries, offsets and every level of tiles
         #[arg(long, value_name = "GIB", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
         keep: u64,
     },
@@ -67,7 +67,7 @@ fn archive_entries(
     };
     move_to_cold_storage(&config.data_directory, cold_directory, kept_file_count, report_file)
         .map_err(classify_error)?;
-    print_diagnostic(format!("Archived {file_count} GiB of entries."));
+    print_diagnostic(format!("Archived {file_count} GiB of the log."));
     Ok(())
 }
 
