@@ -100,9 +100,11 @@ impl ProofFetch {
         }
     }
 
-    /// Returns whether the proofs are against the roots in `state`.
-    pub fn has_state(&self, state: &VerifiedState) -> bool {
+    /// Returns whether the proofs are against the roots in `state`, through the session's current
+    /// routes. Those change once the session adopts a round with a new owner or coordinator.
+    pub fn is_current(&self, session: &Session, state: &VerifiedState) -> bool {
         self.state.tree_size() == state.tree_size()
+            && Arc::ptr_eq(&self.table, &session.synchronizer().coordinators.get_table())
     }
 
     /// Before [`Self::run`], replaces the tasks with `missing`, and keeps the requests for those in

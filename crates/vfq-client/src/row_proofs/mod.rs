@@ -164,7 +164,7 @@ impl<'a> RowProofs<'a> {
         let state = answer.state().clone();
         self.requested_count = 0;
         let (early_fetch, early_reservation) = self.early_fetch.get_mut().take().unzip();
-        let mut early_fetch = early_fetch.filter(|fetch| fetch.has_state(&state));
+        let mut early_fetch = early_fetch.filter(|fetch| fetch.is_current(session, &state));
         drop(early_reservation);
         measure_cpu_time(&mut stats.verify_cpu_time, || {
             (self.verified.iter())
