@@ -1,5 +1,90 @@
 # Independent promise check
 
+A model that wrote none of the product's code listed the promises of network format 4 anew, and wrote `tests/check_promises.py`.
+[The manual](../docs/promises.md#the-independent-check) has its command. The sections from [Earlier checks](#earlier-checks) on
+describe other checkers and earlier formats.
+
+## The promises of format 4
+
+The sources are the brief, the README and `docs/`. `tests/test_promises.py` shows for each check that it rejects a corrupted history.
+
+| Promise | Source | Check |
+| --- | --- | --- |
+| P1: a confirmed root, attribute or steward's change is in the log for good | Brief; `promises.md` | `durability` |
+| A load is stored completely or not at all, and a repetition changes nothing. Roots form one chain | `ingest.md`; `log-format.md` | `roots`, `values` |
+| P2: all checkpoints are prefixes of one log, and signed by a majority of the voters of their time | Brief; `runbook.md` | `single_history` |
+| P2: without a majority, nothing is confirmed or answered | Brief | `majority` |
+| P3: an answer names the logged roots at its checkpoint, and no suspended owner. A call's statements share both | Brief; `querying.md` | `named_roots` |
+| P3, P7: results equal DuckDB's on the live rows that the loads declare, also for patients, cohorts and late attributes | `sql.md`; `ingest.md`; `patients.md` | `values` |
+| P3a, P3b: only a Committed answer counts a lie, and only one that the proof rule permits. The label is true | `trust-model.md` | `values` |
+| P3b: an honest owner is neither overdue nor uncertified while a minority of the certifiers fails | `certifiers.md` | `certification` |
+| P4: a checkpoint is at most 10 s old, and never goes backwards. A command sees every earlier confirmed write | Brief; `querying.md` | `freshness`, `answer_age` |
+| P5: each selected owner is listed once, and the true coverage decides about a refusal | Brief | `coverage` |
+| Verified reasons are true, and no honest owner is suspended | `querying.md`; `audit.md` | `exclusions` |
+| P6: a revoked analyst gets no answer after 10 s, even in an open session. A replaced steward key writes nothing | `promises.md` | `revocations` |
+| P9: a pin fixes the roots of its creation, and only a logged event removes an owner | `pins.md` | `pins`, `values` |
+| Saved, pending and Certified files verify with the first trust file, and hold the printed answer. `values_changed` is true | `querying.md`; `runbook.md` | `saved_answers` |
+| A fault costs only time: no other exit code than 0, 3 and 5, no server exits, and a restored owner returns. `owner audit` and `monitor` pass | `promises.md`; `owner.md` | `exit_codes` |
+| Service is complete from 10 s after a fault. A minority of nodes or one coordinator fails no query, and hides no owner | `promises.md` | `availability` |
+
+These promises are outside this check:
+
+- P8, erasure, which takes 32 days on the registry clock, and `drop-pin` and `clear`.
+- Disaster recovery, forks, dishonest nodes and certifiers, lost unsynced writes, full disks and wrong clocks.
+- Python, the console, studies, summaries, masking, disclosure limits, overload and file formats.
+- The proof rule for sums, extremes, patients and dropped rows, for cells through the proxy, and in a query of over 5 s.
+- That two askers of one scan count the same lie, and all speed targets.
+
+## Design
+
+The network has 5 registry nodes, 3 coordinators, 5 certifiers, an auditor, 6 standalone owners and 10 simulated ones, each process in
+its own network namespace. Two owners have 20,000 rows, and the others 100 to 200. So most answers have both proved and unproved
+owners, which 16 equal owners would not give. Only coordinators and simulated owners can lie, so they alone run under `vfq cluster`, and
+the simulated owners' rows come from `cluster export`.
+
+A root does not say which load it holds. Each owner therefore runs one operation at a time, and each load changes its row count. A
+root then has the model's state before or after the current operation, and any other row count is a violation.
+
+## Runs of format 4
+
+All ran on one machine of 32 cores, beside builds that kept its load between 100 and 1,300.
+
+| Commit | Seed | Faults | Results | Result |
+| --- | --- | --- | --- | --- |
+| `59dbe569` | 1 to 4 | Each kind then written, split over three concurrent networks; repeated pauses of owners | Not added up | No wrong value, lost write or fork. 34 violations of time limits under the first defaults, and three exits |
+| `59dbe569` | 5 | 58, each kind then written | 2,905 | One late load |
+| `9630568d` | 6 | 34: disks, lies and replaced nodes, also while servers fail | 2,130 | Two roots with earlier rows |
+| `79e1cd23` | 7 | 68, each kind | 3,037 | One root with earlier rows |
+
+Two shorter runs on the branches that added changes of members and of the steward's key found the late load, and the last error below.
+
+| Finding | Status |
+| --- | --- |
+| **After a reset, an owner first logs the rows that it had when it announced an attribute, and that root is active.** A pin at that moment gave a Verified answer with 10 deleted rows, and without 400,000 confirmed ones. A current answer excluded the owner, but reported 99% of the rows instead of 0.2%. No answer of the runs used such a root, which lasted 0.1 s in seed 6 | Open: `known_issue_pin_after_a_reset_counts_no_deleted_row`. The `roots` check reports it in most long runs |
+| A load that waited for the rate of retractions announced 7 s and took 57 s, without a fault. It needs an owner that has published steadily for a minute | Fixed in `9089b317`. Its reproduction takes the announced 3 s instead of 36 |
+| In seed 2, three paused owners ended without a message when they were resumed | Unexplained. The exit status was not recorded, and the processes shared the caller's process group. Both have changed, and no later pause has repeated it |
+
+The checker was wrong in these ways:
+
+- **Its first defaults overloaded the machine.** With a period of 4 s, a large owner's certificate took about as long as the period, and
+  each of 18 owners used 24 threads for each job. Owners now have `cpu_cores = 2`, and the period is 10 s.
+- It demanded certification from a `finalize` that had waited for only 7 s. The promise is the period's deadline, so the rule now applies after 40 s.
+- It allowed every load 10 s, although one may wait a period for the rate of retractions. It now adds the delay that the load announces.
+- It stopped an owner before the rotation of its key, and not afterwards as the runbook says. A load then ran an owner with the old key,
+  and kept the data directory from the restarted owner for its timeout of 30 s.
+
+## Upgrades
+
+The tests open a fixture of each release, which `vfq cluster` wrote. In addition, the programs of `e9e9ff6`, `d04b6dd` and `abfe360` each
+deployed a network with `party` and `steward`: three owners, 36 loads of about 80,000 rows in all, a late attribute, a reset and six saved answers.
+Each was upgraded as `docs/upgrade.md` says, to `59dbe569` and in a second run to `79e1cd23`. All six runs passed:
+
+- Six statements over every column equalled DuckDB's on the files, before the upgrade, with row proofs after it, and at a pin after an append and an undo.
+- The saved answers verified with both trust files, and kept their values and roots.
+- `owner audit` passed, a repeated file added nothing, and `monitor` replayed the log from its start and from its old progress.
+
+## Earlier checks
+
 Models that wrote none of the product's code recorded what analysts and owners sent and received while nodes failed
 under load, and checked the record against each promise. No fault run broke P1 to P6 or returned a wrong value. Ordinary
 use did: overlapping files were counted twice, and a truncated pipe was stored (findings 10 and 11, both fixed).
@@ -11,7 +96,7 @@ a00b5ca adds a fix to the client and one to the owner's control socket. It passe
 two networks of nine VMs each, with every planned fault: 34,031 answers, all with true values, no violation, and a slowest
 recovery of 6.2 s. It also passed on one machine, with 42,727 answers.
 
-The last commit checked is d3b1d93, with rounds and row proofs. It passed one run on 16 VMs with 1,008 owners: 21,856 answers,
+The last of these checked d3b1d93, with rounds and row proofs. It passed one run on 16 VMs with 1,008 owners: 21,856 answers,
 all scanned, and no violation. The next section describes that run, and the later ones the earlier commits.
 
 ## Rounds and row proofs: d3b1d93

@@ -1,0 +1,60 @@
+"""A reset does not bring back the rows that an owner had when it announced an attribute."""
+
+import json
+import os
+import signal
+
+import pytest
+from harness import VFQ, Cluster, is_paused, run_program, wait_until
+
+ROW_COUNT = 100_000
+
+
+def ingest_lines(cluster, lines, *options):
+    path = cluster.directory / "load.csv"
+    path.write_text("\n".join(lines) + "\n")
+    cluster.run_owner_command("clinic", "ingest", "--id-column=id", *options, path)
+
+
+def is_active(cluster, row_count=None):
+    listing = run_program(VFQ, "owners", "--format=csv", "--config", cluster.config).stdout
+    *_, status, _, actual_count, _ = listing.splitlines()[-1].split(",")
+    return status == "active" and row_count in (None, int(actual_count))
+
+
+def pause_at_first_root(cluster, pid):
+    """Resets the owner, and pauses it as soon as it is active again."""
+    run_program(VFQ, "owner", "reset", "0", "--config", cluster.directory / "steward.toml")
+    wait_until(lambda: is_active(cluster))
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: is_paused(pid))
+
+
+# Not strict, because every pause can miss the time between the owner's two roots.
+@pytest.mark.xfail(raises=AssertionError, strict=False)
+def test_known_issue_pin_after_a_reset_counts_no_deleted_row(tmp_path):
+    cluster = Cluster(tmp_path)
+    try:
+        cluster.run_command(
+            "up", "--owners=0", "--registry-nodes=1", "--certifiers=0", "--no-audit"
+        )
+        cluster.run_command("add-owner", "clinic")
+        ingest_lines(cluster, ["id,age", "deleted,99"])
+        cluster.run_owner_command("clinic", "announce", "weight", "--type=integer")
+        ingest_lines(cluster, ["id,age,weight", *(f"{key},30,70" for key in range(ROW_COUNT))])
+        ingest_lines(cluster, ["id", "deleted"], "--mode=delete", "--as-of=2027-01-01")
+        [pid] = cluster.find_pids("clinic")
+        for index in range(5):
+            try:
+                pause_at_first_root(cluster, pid)
+                run_program(
+                    VFQ, "pin", "create", f"p{index}", "--config", tmp_path / "steward.toml"
+                )
+            finally:
+                os.kill(pid, signal.SIGCONT)
+            wait_until(lambda: is_active(cluster, ROW_COUNT))
+            sql = "SELECT age, COUNT(*) FROM records GROUP BY age"
+            result = cluster.run_query("--format=json", f"--pin=p{index}", sql)
+            assert json.loads(result.stdout)["rows"] == [[30, ROW_COUNT]]
+    finally:
+        cluster.run_command("down")
