@@ -27,6 +27,10 @@ pub use self::listing::{Listing, list_attributes, list_owners, list_table_column
 pub use self::pins::{PinReport, list_pins, read_included_owners};
 pub use self::table::{CLAIM_LABEL, Masking, ReportTable};
 
+/// The warning for a `min_cell_count` that was added after the query, in a network with patient keys.
+pub const LATE_MASK_WARNING: &str = "the mask counts records, which can all be one patient's, \
+    because the statement ran without it: run it again with the mask before you publish";
+
 /// One statement's answer or refusal. `docs/querying.md` describes the fields.
 #[derive(Debug, Clone, Serialize)]
 #[allow(missing_docs, reason = "the fields are the documented JSON members")]
@@ -264,11 +268,7 @@ fn build_report(
         && !table::counts_patients(statement)
         && find_patient_key(state.catalog().attributes()).is_some()
     {
-        warnings.push(
-            "the mask counts records, which can all be one patient's, because the statement ran \
-             without it: run it again with the mask before you publish"
-                .into(),
-        );
+        warnings.push(LATE_MASK_WARNING.into());
     }
     let retracting = summary
         .retracting_owners

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use vfq_client::{QueryOptions, parse_timeout, verify_saved_answer};
+use vfq_report::LATE_MASK_WARNING;
 use vfq_report::third_party::{SUMMARY_FORMAT, SignedSummary, Summary};
 
 use super::session::{ConfigArgument, open_session};
@@ -18,7 +19,7 @@ pub struct SummarizeCommand {
     /// The summary to write
     #[arg(long = "output", value_name = "FILE")]
     output_file: PathBuf,
-    /// Mask values that rest on 1 to N-1 patients, or records without a patient_id, if the answer's file masks fewer
+    /// Raise the mask of the answer's file to N. It counts patients only if the query was masked or read patient_id
     #[arg(long, value_name = "N")]
     min_cell_count: Option<u64>,
     /// The time that one certifier gets for receiving and verifying the file
@@ -48,6 +49,8 @@ impl SummarizeCommand {
         })?;
         if signed.summary.min_cell_count.is_none() {
             print_diagnostic("note: no value is masked; --min-cell-count masks the small ones");
+        } else if signed.summary.tables.iter().any(|table| table.has_late_mask()) {
+            print_diagnostic(format!("warning: {LATE_MASK_WARNING}"));
         }
         Ok(SUMMARY_FORMAT.write(path, &signed)?)
     }

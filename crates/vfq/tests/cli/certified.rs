@@ -133,6 +133,27 @@ fn mask_counts_patients_without_changing_the_owners_or_the_level() {
     assert_eq!(cluster.list_reference_levels("saved.vfq"), ["proved"]);
     let later = cluster.run_command(&format!("verify --trust DIR/trust.toml {mask} DIR/plain.vfq"));
     assert!(later.stdout.contains("the mask counts records"), "{later:?}");
+
+    // A study does not resume from a file whose statement ran without the mask.
+    let sql = "SELECT COUNT(*) FROM records WHERE owner_id < 2";
+    let mask = format!("--min-cell-count={record_count}");
+    cluster.run_command("pin create --config DIR/steward.toml paper").assert_success();
+    fs::create_dir(cluster.get_path("study")).unwrap();
+    fs::write(cluster.get_path("study.sql"), sql).unwrap();
+    cluster.save_pending("study/pending.vfq", &["--pin=paper"], sql).assert_success();
+    let study = "study --config DIR/analyst.toml --pin paper --output DIR/study DIR/study.sql";
+    cluster.run_command(&format!("{study} {mask}")).assert_success();
+    assert!(cluster.read_file("study/table-0001.csv").ends_with(b"NA\n"));
+
+    cluster.run_query(&["--save", &cluster.get_path("plain.vfq")], sql).assert_success();
+    for (name, unit) in [("study/study.vfq", "patients"), ("plain.vfq", "records")] {
+        let summarize = "summarize --config DIR/analyst.toml --output DIR/summary.vfq";
+        let output = cluster.run_command(&format!("{summarize} {mask} DIR/{name}"));
+        let has_warning = output.assert_success().stderr.contains("the mask counts records");
+        assert_eq!(has_warning, unit == "records", "{output:?}");
+        let output = cluster.run_command("verify --trust DIR/trust.toml DIR/summary.vfq");
+        assert!(output.stdout.contains(&format!("than {record_count} {unit}")), "{output:?}");
+    }
 }
 
 #[test]
