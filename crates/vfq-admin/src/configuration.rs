@@ -46,7 +46,7 @@ const DATA_DIRECTORY: &str = "data";
 const OWNER_METRICS_ADDRESS: &str = "127.0.0.1:7202";
 
 /// The keys of any role's configuration that list servers.
-#[derive(Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct ServerLists {
     peer_addresses: Option<Vec<String>>,
     registry_nodes: Option<Vec<Endpoint>>,
@@ -121,6 +121,15 @@ impl Network {
             session_file: Some("session".into()),
             coordinators: self.membership.list_coordinators(),
         }
+    }
+
+    /// Sets `registry_nodes` in the `config_file` of a coordinator or a certifier.
+    pub fn set_registry_nodes(&self, config_file: &Path) -> Result<(), FileError> {
+        let build = |network: &Self| ServerLists {
+            registry_nodes: Some(network.membership.list_registry_nodes()),
+            ..ServerLists::default()
+        };
+        update_config_file(config_file, None, self, build)
     }
 
     /// Returns whether `config_file`, of any role, lists exactly the servers of this network.

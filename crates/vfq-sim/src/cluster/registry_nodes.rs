@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use vfq_admin::{AdminError, Party, PartyRole, Steward};
+use vfq_admin::{AdminError, NETWORK_FILE, Network, Party, PartyRole, Steward};
 use vfq_files::{read_secret_key, write_toml};
 use vfq_registry::RegistryConfig;
 
+use super::ProcessKind;
 use super::directory::{ClusterDirectory, get_relative_key_file};
 use super::ports::PortAllocator;
 use crate::time::wait_until;
@@ -80,6 +81,18 @@ impl ClusterDirectory {
         steward.apply_changes(&changes).await?;
         self.kill_processes(&[name])?;
         self.update_manifest(|manifest| manifest.processes.retain(|process| process.name != name))
+    }
+
+    /// Lists the current nodes in the coordinators' and certifiers' configurations, as `vfq party
+    /// join` does. A server that loses its data has no other way to find the registry.
+    pub fn update_registry_addresses(&self) -> anyhow::Result<()> {
+        let network = Network::read(&self.path.join(NETWORK_FILE))?;
+        for process in self.processes() {
+            if let ProcessKind::Coordinator { .. } | ProcessKind::Certifier { .. } = process.kind {
+                network.set_registry_nodes(&self.get_config_file(&process.name))?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn connect_steward(&self) -> anyhow::Result<Steward> {

@@ -145,4 +145,13 @@ fn single_node_hands_the_registry_over_to_an_added_one() {
     assert_eq!(cluster.query_rows(SQL), expected);
     let nodes = cluster.get_status().processes.into_iter().filter(|it| it.role == "registry");
     assert_eq!(Vec::from_iter(nodes.map(|it| (it.name, it.leader))), [("registry-1".into(), true)]);
+
+    // Without their copies of the log, the coordinators know only the configured nodes.
+    cluster.run_cluster_command("down").assert_success();
+    for name in ["coordinator-0", "coordinator-1"] {
+        std::fs::remove_dir_all(cluster.get_path(&format!("keys/{name}.log-copy"))).unwrap();
+        let _ = std::fs::remove_file(cluster.get_path(&format!("keys/{name}.state")));
+    }
+    cluster.run_cluster_command("up").assert_success();
+    assert_eq!(cluster.query_rows(SQL), expected);
 }

@@ -150,7 +150,9 @@ impl ClusterCommand {
                 add_owner(directory.open()?, &name, &kind, &region)
             }
             Self::AddRegistryNode { directory } => block_on(async {
-                let name = directory.open()?.add_registry_node(&current_exe()?).await?;
+                let mut cluster = directory.open()?;
+                let name = cluster.add_registry_node(&current_exe()?).await?;
+                cluster.update_registry_addresses()?;
                 Ok(writeln!(io::stdout(), "{name} is up and votes")?)
             }),
             Self::RemoveRegistryNode { directory, name } => block_on(async {
@@ -159,6 +161,7 @@ impl ClusterCommand {
                     return Err(Failure::usage(anyhow::anyhow!("{name} is not a registry node")));
                 }
                 cluster.remove_registry_node(&name).await?;
+                cluster.update_registry_addresses()?;
                 Ok(writeln!(io::stdout(), "{name} is removed and stopped")?)
             }),
             Self::Export { directory, answer, output } => {
