@@ -4,7 +4,6 @@ import json
 import os
 import signal
 
-import pytest
 from harness import VFQ, Cluster, is_paused, run_program, wait_until
 
 ROW_COUNT = 100_000
@@ -30,9 +29,7 @@ def pause_at_first_root(cluster, pid):
     wait_until(lambda: is_paused(pid))
 
 
-# Not strict, because every pause can miss the time between the owner's two roots.
-@pytest.mark.xfail(raises=AssertionError, strict=False)
-def test_known_issue_pin_after_a_reset_counts_no_deleted_row(tmp_path):
+def test_pin_after_a_reset_counts_no_deleted_row(tmp_path):
     cluster = Cluster(tmp_path)
     try:
         cluster.run_command(

@@ -201,7 +201,10 @@ impl<'a> Verifier<'a> {
         let plans = plans.filter(|plan| plan.selected_owners.contains(&owner));
         let mut attributes = plans.flat_map(|plan| &plan.required_attributes);
         let (record, root) = (self.registry.get_owner(owner), self.get_counted_root(owner));
-        let attribute_count = root.map_or(0, |root| root.attribute_count);
+        let attribute_count = match record.root_status {
+            RootStatus::Restoring { .. } => u32::MAX,
+            _ => root.map_or(0, |root| root.attribute_count),
+        };
         let committed = record.announced.iter().take(attribute_count as usize);
         attributes.any(|&attribute| {
             !record.holds_attribute(attribute) && committed.clone().all(|&(id, ..)| id != attribute)

@@ -268,6 +268,7 @@ pub enum RootStatus {
     Reset,
     LacksRowCommitment,
     Incomplete { is_reset: bool, row_count: u64, row_log_root: Hash },
+    Restoring { is_reset: bool, row_count: u64 },
 }
 
 /// Verification reads only the status of each challenge.

@@ -170,7 +170,9 @@ impl Owner {
     pub fn get_root(&self) -> Option<RootSummary> {
         let is_reset = matches!(
             self.root_status,
-            RootStatus::Reset | RootStatus::Incomplete { is_reset: true, .. }
+            RootStatus::Reset
+                | RootStatus::Incomplete { is_reset: true, .. }
+                | RootStatus::Restoring { is_reset: true, .. }
         );
         self.get_latest_root().filter(|_| !is_reset)
     }
@@ -191,8 +193,11 @@ impl Owner {
         Ok((profile, root, self.root_log_index, limits))
     }
 
-    /// Returns the most live rows of a root that the log has lost, until the owner reaches it again.
+    /// Returns the most live rows of a root that the log has lost or voided, until the owner replaces it.
     pub fn get_lost_row_count(&self) -> Option<u64> {
+        if let RootStatus::Restoring { row_count, .. } = self.root_status {
+            return Some(row_count);
+        }
         let RootStatus::Incomplete { row_count, .. } = self.root_status else { return None };
         let retracted_count = self.get_root().map_or(0, |root| root.retracted_count);
         Some(row_count.saturating_sub(retracted_count))

@@ -69,6 +69,13 @@ impl Replica {
         {
             root_state = RootState::Incomplete { is_reset: false, row_count, row_log_root };
         }
+        if let Some(row_count) = find_voided_row_count(record)
+            && root_state == RootState::Usable
+            && self.catalog().format_version() >= FormatVersion::V4
+            && (root.attribute_count as usize) < record.attributes.len()
+        {
+            root_state = RootState::Restoring { is_reset: false, row_count };
+        }
         let mut record = OwnerRecord {
             root: Some(update.root.clone()),
             root_index: self.tree_size(),
@@ -189,6 +196,15 @@ impl Replica {
     }
 }
 
+/// Returns the `row_count` that a reset has voided, until a root has every attribute again.
+fn find_voided_row_count(record: &OwnerRecord) -> Option<u64> {
+    match record.root_state {
+        RootState::Reset => Some(record.latest_summary()?.row_count),
+        RootState::Restoring { row_count, .. } => Some(row_count),
+        _ => None,
+    }
+}
+
 pub(crate) fn reset_record(record: &mut OwnerRecord) {
     if record.current_root().is_some_and(|root| root.format_version() >= FormatVersion::V4) {
         record.discarded_root_reset_count = Some(record.reset_count);
@@ -196,7 +212,12 @@ pub(crate) fn reset_record(record: &mut OwnerRecord) {
     let retracted_count = record.current_root().map_or(0, |root| root.counters.retracted_count);
     record.retraction_limits.restart_row_log(retracted_count);
     record.reset_count = record.reset_count.saturating_add(1);
-    record.root_state = RootState::Reset;
+    record.root_state = match record.root_state {
+        RootState::Restoring { row_count, .. } => {
+            RootState::Restoring { is_reset: true, row_count }
+        }
+        _ => RootState::Reset,
+    };
     record.withdrawn_views.clear();
     record.challenges = Challenges::None;
     record.attributes.iter_mut().for_each(|announced| announced.first_row_index = 0);

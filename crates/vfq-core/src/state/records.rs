@@ -98,6 +98,14 @@ pub enum RootState {
         /// The `row_log_root` of the lost root.
         row_log_root: Hash,
     },
+    /// No root since a reset has every announced attribute. Until one does, the owner's roots repeat
+    /// its past states, which fix each attribute's first row and can hold rows that it has deleted.
+    Restoring {
+        /// Whether the steward has reset the owner again since the root.
+        is_reset: bool,
+        /// The `row_count` of the last root before those.
+        row_count: u64,
+    },
 }
 
 /// An attribute that an owner has announced.
@@ -161,7 +169,12 @@ pub struct NextRoot {
 impl RootState {
     /// Returns whether the steward has reset the owner since the root.
     pub fn is_reset(self) -> bool {
-        matches!(self, Self::Reset | Self::Incomplete { is_reset: true, .. })
+        matches!(
+            self,
+            Self::Reset
+                | Self::Incomplete { is_reset: true, .. }
+                | Self::Restoring { is_reset: true, .. }
+        )
     }
 }
 
@@ -225,7 +238,7 @@ impl OwnerRecord {
         } else if self.is_certificate_overdue {
             OwnerStatus::CertificateOverdue
         } else if self.current_summary().is_none()
-            || matches!(self.root_state, RootState::Incomplete { .. })
+            || matches!(self.root_state, RootState::Incomplete { .. } | RootState::Restoring { .. })
         {
             OwnerStatus::NoRoot
         } else if self.root_state == RootState::LacksRowCommitment {

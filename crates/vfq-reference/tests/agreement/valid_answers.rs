@@ -171,3 +171,29 @@ fn reset_holder_stays_in_the_scope_of_holders() {
     let [owners, rows] = compare_verifiers(&saved, "reset").unwrap().statements[0].coverage;
     assert!(owners == 2.0 / 8.0 && rows < 0.05, "owners {owners}, rows {rows}");
 }
+
+#[test]
+fn root_without_every_attribute_after_a_reset_keeps_the_owner_and_its_rows_excluded() {
+    let mut network = Network::new();
+    let compute_coverage = |network: &mut Network| {
+        let statement = network.plan_statement("SELECT COUNT(*) FROM records WHERE is_urgent");
+        let mut saved = network.collect_answer(vec![statement], &[1, 3]);
+        saved.policy.scope = CoverageScope::Holders;
+        compare_verifiers(&saved, "restoring").unwrap().statements[0].coverage
+    };
+    let (steward_key, owner_key) = (derive_key("steward", 0), derive_key("owner", LARGE_OWNER.0));
+    let mut expected = None;
+    for _ in 0..2 {
+        network.registry.submit_action(Action::ResetOwner(LARGE_OWNER), &steward_key).unwrap();
+        let coverage = compute_coverage(&mut network);
+        assert_eq!(*expected.get_or_insert(coverage), coverage);
+        let (mut root, proof) = network.registry.build_root(LARGE_OWNER, 1, Default::default());
+        root.attribute_count = 0;
+        let write = network.registry.sign_usable_root(root, proof, &owner_key);
+        network.registry.submit(&write).unwrap();
+        assert_eq!(network.registry.state().get_owner(LARGE_OWNER).unwrap().active_root(), None);
+        assert_eq!(compute_coverage(&mut network), coverage);
+    }
+    network.registry.publish_root(LARGE_OWNER, 2, Default::default()).unwrap();
+    assert!(network.registry.state().get_owner(LARGE_OWNER).unwrap().active_root().is_some());
+}

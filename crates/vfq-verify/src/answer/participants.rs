@@ -2,7 +2,7 @@
 
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::state::{OwnerRecord, OwnerStatus};
+use vfq_core::state::{OwnerRecord, OwnerStatus, RootState};
 use vfq_plan::BoundPlan;
 
 use super::{Coverage, CoverageReport, CoverageScope, Exclusion, ExclusionReason};
@@ -121,6 +121,11 @@ pub(super) fn assess_status(
     };
     // The rows of a reset owner still exist, and the answer lacks them.
     let row_count = match summary.row_count {
+        _ if summary.status != OwnerStatus::Active
+            && let RootState::Restoring { row_count, .. } = state.get_owner(owner)?.root_state =>
+        {
+            row_count
+        }
         0 => state.get_owner(owner)?.latest_summary().map_or(0, |root| root.row_count),
         row_count => row_count,
     };
@@ -128,8 +133,12 @@ pub(super) fn assess_status(
 }
 
 /// Returns whether the last logged root holds `attribute`, even if a reset has discarded that root.
+/// An owner that is restoring its attributes holds all of them.
 fn is_holder(record: &OwnerRecord, attribute: AttributeId) -> bool {
-    let attribute_count = record.latest_summary().map_or(0, |root| root.attribute_count);
-    let mut committed = record.attributes.iter().take(attribute_count as usize);
+    let attribute_count = match record.root_state {
+        RootState::Restoring { .. } => record.attributes.len(),
+        _ => record.latest_summary().map_or(0, |root| root.attribute_count as usize),
+    };
+    let mut committed = record.attributes.iter().take(attribute_count);
     record.has_attribute(attribute) || committed.any(|announced| announced.attribute == attribute)
 }
