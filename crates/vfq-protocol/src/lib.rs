@@ -135,7 +135,7 @@ pub enum Request {
         known_size: u64,
     },
     /// To the registry's leader: put these scans in a round. The result is [`Response::Done`],
-    /// which does not promise that the round commits.
+    /// which does not promise that the round commits. A coordinator passes on an analyst's own request.
     QueueScans(Signed<RoundRequest>),
     /// An encoded `vfq_registry::log_copy::CopyRequest`. The result is [`Response::LogCopy`].
     LogCopy(Bytes),

@@ -19,7 +19,7 @@ use vfq_core::row_scan::RowScan;
 use vfq_core::state::Principal;
 use vfq_core::sync::Nonce;
 use vfq_files::read_secret_key;
-use vfq_net::RegistryClient;
+use vfq_net::{Link, LinkError, RegistryClient};
 use vfq_protocol::lane::OwnerReply;
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::Rejection;
@@ -115,6 +115,17 @@ async fn a_coordinator_cannot_ask_in_the_name_of_an_analyst() {
         scans: vec![(encode(&scan).into(), [OwnerId(0)].into_iter().collect())],
     };
     let mut request = Signed::sign(request, state.network(), &key);
+    // A coordinator submits a copy of a request only for the analyst that has signed it.
+    for (index, is_forbidden) in [(1, true), (0, false)] {
+        let config = network.cluster.directory.get_analyst_config(index);
+        let key = read_secret_key(&config.key_file).unwrap();
+        let link = Link::new(config.coordinators[0].clone(), key, Default::default());
+        match link.call(Request::QueueScans(request.clone())).await {
+            Err(LinkError::Request(RequestError::Forbidden)) if is_forbidden => {}
+            Ok(Response::Done) if !is_forbidden => {}
+            result => panic!("analyst {index} got {result:?}"),
+        }
+    }
     request.body.scans[0].1 = OwnerSet::all();
     let result = connect_as_coordinator(&network).call(Request::QueueScans(request)).await;
     assert_eq!(result.unwrap_err(), RequestError::Rejected(Rejection::InvalidSignature));
