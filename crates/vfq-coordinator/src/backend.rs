@@ -12,11 +12,13 @@ use crate::mirror::{Copier, Mirror};
 use crate::nonces::NonceBatcher;
 use crate::owners::OwnerShards;
 use crate::row_proofs::RowProofRelay;
+use crate::submission_window::SubmissionWindow;
 
 /// The parts of a coordinator that requests use.
 pub struct Backend {
     pub mirror: Arc<Mirror>,
     pub registry: RegistryClient,
+    pub submissions: SubmissionWindow,
     pub copier: Option<Arc<Copier>>,
     pub certifiers: Arc<CertifierLinks>,
     pub nonces: NonceBatcher,

@@ -22,6 +22,7 @@ mod requests;
 mod round_requests;
 mod row_proofs;
 mod server;
+mod submission_window;
 mod subscription;
 
 use std::io;
@@ -143,6 +144,7 @@ impl Coordinator {
             nonces: NonceBatcher::start(mirror.clone(), registry.clone(), &mut tasks),
             mirror,
             registry,
+            submissions: Default::default(),
             copier,
             certifiers,
             row_proofs: row_proofs::RowProofRelay::default(),

@@ -24,6 +24,7 @@ use crate::fault::Interception;
 use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, SYNC_TIMEOUT};
 use crate::request_metrics::RequestTimer;
 use crate::row_proofs::{ConnectionActivity, RootSource};
+use crate::submission_window::Purpose;
 use crate::subscription::serve_subscription;
 
 /// The wait for the mirror to reach a receipt, after which another node is followed.
@@ -182,7 +183,7 @@ impl PeerHandler {
             (Request::QueueScans(request), Principal::Analyst(analyst))
                 if request.body.analyst == analyst =>
             {
-                backend.registry.call(Request::QueueScans(request)).await?
+                backend.queue_scans(request, Purpose::Backup).await?
             }
             (Request::GetRound { first, known_size }, Principal::Analyst(analyst)) => {
                 self.require_recent_checkpoint().await?;

@@ -9,13 +9,14 @@ use vfq_core::ids::MemberId;
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::round::{RoundId, RoundRequest};
 use vfq_protocol::rounds::{OpeningsRequest, OwnerOpening, RetryRequest};
-use vfq_protocol::{Request, RequestError};
+use vfq_protocol::{Request, RequestError, Response};
 
 use crate::admission::Account;
 use crate::backend::Backend;
 use crate::driver::OpenRound;
 use crate::lanes::timing::RESUBMIT_INTERVAL;
 use crate::limits::{LEAVES_PER_REQUEST, SWEEP_INTERVAL};
+use crate::submission_window::Purpose;
 
 /// The wait for a round that a client has seen, after which the mirror tries another node.
 const LAG_TIMEOUT: Duration = Duration::from_millis(100);
@@ -29,11 +30,14 @@ impl Backend {
         let digest =
             request.body.compute_digest(self.mirror.wait_for_size(0).await.state.network());
         let submission = async {
+            let mut purpose = Purpose::First;
             loop {
-                match self.registry.call(Request::QueueScans(request.clone())).await {
-                    Ok(_) | Err(RequestError::Unavailable(_)) => sleep(RESUBMIT_INTERVAL).await,
+                match self.queue_scans(request.clone(), purpose).await {
+                    Ok(_) => purpose = Purpose::Repeat,
+                    Err(RequestError::Unavailable(_)) => purpose = Purpose::First,
                     Err(error) => return error,
                 }
+                sleep(RESUBMIT_INTERVAL).await;
             }
         };
         // The followed node may be a silent leader, in which case the submission does not return.
@@ -59,6 +63,18 @@ impl Backend {
             error = submission => Err(error),
             never = lag_reports => never,
         }
+    }
+
+    /// Sends `request` to the leader, within the coordinator's window.
+    pub async fn queue_scans(
+        &self,
+        request: Signed<RoundRequest>,
+        purpose: Purpose,
+    ) -> Result<Response, RequestError> {
+        let latest = self.mirror.get_latest();
+        let count = latest.map_or(1, |sealed| sealed.state.catalog().coordinators().count());
+        let call = self.registry.call(Request::QueueScans(request));
+        self.submissions.run_call(count, purpose, call).await
     }
 
     /// Returns the first open round from `first` on that has a checkpoint.

@@ -131,13 +131,13 @@ fn slow_owners_add_few_entries_and_bytes_to_an_answer() {
 #[test]
 fn results_of_slow_owners_do_not_prolong_the_wait_for_a_stalled_one() {
     let mut world = create_world(128, 4);
-    delay_owners(&mut world, 8, Duration::from_millis(16));
+    delay_owners(&mut world, 8, Duration::from_millis(32));
     let stall = Event::Fault(Fault::Pause(Party::Owner(127)), Duration::from_secs(60));
-    world.network.schedule_event(START_TIME + Duration::from_secs(1), stall);
+    world.network.schedule_event(START_TIME + Duration::from_millis(1_300), stall);
     let totals = run_load(world, 10, 3, Duration::from_secs(2));
     println!("{totals:?}");
     assert_eq!((totals.answer_count, totals.excluded_healthy_count), (10, 0));
-    assert!(totals.answer_ms[1] <= 600);
+    assert!(totals.answer_ms[1] <= 700);
 }
 
 #[test]

@@ -69,8 +69,12 @@ impl Join {
         if let Some(candidate) =
             self.coordinators.iter_mut().find(|other| other.key == *coordinator)
         {
+            let is_overload = matches!(error, QueryError::Overloaded(_));
             (candidate.is_pending, candidate.error) = (false, Some((error, now + ERROR_DELAY)));
-            self.hedge_time = now;
+            // The leader may have accepted a pending copy, which a second refusal would waste.
+            if !is_overload || self.coordinators.iter().all(|other| !other.is_pending) {
+                self.hedge_time = now;
+            }
         }
     }
 
