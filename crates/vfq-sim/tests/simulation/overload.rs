@@ -137,7 +137,7 @@ fn results_of_slow_owners_do_not_prolong_the_wait_for_a_stalled_one() {
     let totals = run_load(world, 10, 3, Duration::from_secs(2));
     println!("{totals:?}");
     assert_eq!((totals.answer_count, totals.excluded_healthy_count), (10, 0));
-    assert!(totals.answer_ms[1] <= 700);
+    assert!(totals.answer_ms[0] <= 600);
 }
 
 #[test]
