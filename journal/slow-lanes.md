@@ -5,7 +5,7 @@
 [At full size](where-the-time-goes.md), one slow machine gave a lane 61 to 169 entries and an answer 1.2 to 3.6 MB instead of 0.3. Those bytes saturated
 the coordinators, so lateness fed itself. A coordinator that lost half of its time kept its owners.
 
-The figures are from virtual time, without processor costs: 240 owners, 8 coordinators and 60 statements a second, in one run each.
+Unless stated otherwise, the figures are from virtual time, without processor costs: 240 owners, 8 coordinators and 60 statements a second, in one run each.
 
 ```sh
 cargo test --all-features -p vfq-sim --test simulation -- --ignored slow_machines --nocapture
@@ -46,6 +46,24 @@ One party is paused half of the time, for up to 100 ms at once. Without a fault,
 The coordinator's three changes were not measured apart. Omitting logged owners accounts for 10 ms of its p50. In [the earlier cases](slow-parties.md#a-slow-coordinator)
 of a coordinator that is always slow, the p99 fell from 230 to 338 ms to 145 ms.
 
+## A stalled owner beside slow ones
+
+At full size, answers came about 140 ms after their lanes' last entries. One cause is that each late result restarted the grace period of every late owner, and by arithmetic some stalled owner is listed
+in 40% of the lanes. Now a result does not restart it for an owner that has been late 0.25 s longer. With 128 owners, 8 slow ones and one such owner, the p50 fell from 924 to 549 ms.
+One of those ten answers takes 1,058 ms with either rule, for a reason that was not found. The share of the 140 ms was not measured.
+
+## A saturated leader
+
+At 1,000 statements a second, the full-size cluster collapsed. Requests and entries share a connection, so a leader that cannot refuse fast enough logs nothing, and each wait adds copies of the request.
+Coordinators now bound their requests in flight, and omit copies while busy. In one run each, 32 owners and 8 coordinators got 12,560 statements in 11 s, while the registry shared one core with 7 busy loops:
+
+| | Answered | Their p50, p99 | The others |
+| --- | --- | --- | --- |
+| Before | 109 | 31 s, 38 s | Failed after 10 to 35 s |
+| After | 5,782 | 1.6 s, 2.4 s | Refused after 0.44 s, and 1.2 s at p99 |
+
+These refusals do not give analysts equal shares, as the leader's do. The leader also sends every feed now, and checks two copies of each request. Neither cost was measured apart.
+
 ## What failed
 
 - Not waiting for owners whose mean reply time misses the first entry gained 8 ms of 682, and added an entry.
@@ -60,4 +78,5 @@ of a coordinator that is always slow, the p99 fell from 230 to 338 ms to 145 ms.
 - **Rounds last 100 ms under load,** which adds 50 ms and makes each stage's burst four times as long. The leader lengthens them by the sum of all stages' delays. That is right when
   all share one processor, and too much for a pipeline of machines. It cannot tell the two apart, and no other rule was tried.
 - **CPU time was not reduced.** No function has more than 7% of an analyst, an owner or a coordinator, apart from the scheduler and curve arithmetic. An analyst took 5.4 to 5.9 ms for 1,000 owners.
+- **Four cores show no change.** With 500 owners and 80 statements a second, two alternating runs had a p50 of 185 and 218 ms before, and 240 and 193 ms after.
 - A finished query still gets its lane's remaining updates.
