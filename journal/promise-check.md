@@ -44,6 +44,7 @@ the simulated owners' rows come from `cluster export`.
 
 A root does not say which load it holds. Each owner therefore runs one operation at a time, and each load changes its row count. A
 root then has the model's state before or after the current operation, and any other row count is a violation.
+After a reset, roots are void until one has every announced attribute. A void root has no state, so an answer, pin or receipt that uses one is a violation.
 
 ## Runs of format 4
 
@@ -60,7 +61,7 @@ Two shorter runs on the branches that added changes of members and of the stewar
 
 | Finding | Status |
 | --- | --- |
-| **After a reset, an owner first logs the rows that it had when it announced an attribute, and that root is active.** A pin at that moment gave a Verified answer with 10 deleted rows, and without 400,000 confirmed ones. A current answer excluded the owner, but reported 99% of the rows instead of 0.2%. No answer of the runs used such a root, which lasted 0.1 s in seed 6 | Open: `known_issue_pin_after_a_reset_counts_no_deleted_row`. The `roots` check reports it in most long runs |
+| **After a reset, an owner first logs the rows that it had when it announced an attribute, and that root is active.** A pin at that moment gave a Verified answer with 10 deleted rows, and without 400,000 confirmed ones. A current answer excluded the owner, but reported 99% of the rows instead of 0.2%. No answer of the runs used such a root, which lasted 0.1 s in seed 6 | [Fixed](bugs/past-root-after-a-reset.md) in `a8e60b0e` |
 | A load that waited for the rate of retractions announced 7 s and took 57 s, without a fault. It needs an owner that has published steadily for a minute | Fixed in `9089b317`. Its reproduction takes the announced 3 s instead of 36 |
 | In seed 2, three paused owners ended without a message when they were resumed | Unexplained. The exit status was not recorded, and the processes shared the caller's process group. Both have changed, and no later pause has repeated it |
 

@@ -12,6 +12,8 @@ from promises.recording import record_history
 
 CHECKS = {check.__name__: check for check in list_checks(log_checks, answer_checks, timing_checks)}
 FRAUD_LEAF = b"\1\0\2\6" + bytes(32) + b"\0\x0a"
+RESET_LEAF = b"\1\0\2\6" + bytes(32) + b"\0\7"
+ANNOUNCEMENT_LEAF = b"\1\0\2\4"
 
 
 @pytest.fixture(scope="module")
@@ -104,6 +106,12 @@ def suspend_owner(record, owner_id):
     record.leaves[0] = FRAUD_LEAF + bytes([owner_id])
 
 
+def void_roots(record, owner_id):
+    """Logs a reset and an announcement, whose attribute all of the owner's roots lack."""
+    record.leaves[0] = RESET_LEAF + bytes([owner_id])
+    record.leaves[1] = ANNOUNCEMENT_LEAF + bytes([owner_id]) + bytes(32) + b"\5other"
+
+
 def drop_signatures(event):
     event["note"] = "".join(event["note"].splitlines(keepends=True)[:6])
 
@@ -119,6 +127,7 @@ def add_proved_lie(record):
 CORRUPTIONS = [
     ("durability", "confirmed root", lambda it: it.load.update(size=1)),
     ("durability", "confirmed root", lambda it: it.load.update(version=10**6)),
+    ("durability", "confirmed root", lambda it: void_roots(it, it.load["owner_id"])),
     ("durability", "attribute", lambda it: find_event(it, "operation").update(attribute="other")),
     ("durability", "log entries", lambda it: add_event(it, "steward", action="rotate")),
     ("roots", "breaks its chain", lambda it: it.leaves.append(it.leaves[it.roots[0][0].log_index])),
@@ -196,6 +205,21 @@ def test_check_reports_a_corrupted_history(history, name, expected, corrupt_reco
     assert not is_reported()
     corrupt_record(record)
     assert is_reported()
+
+
+@pytest.mark.parametrize("name", ["saved", "pinned", "pending"])
+def test_answer_that_includes_a_void_root_is_a_violation(history, name):
+    def list_messages(check_name):
+        return "\n".join(CHECKS[check_name](History(events, record.leaves, history.oracle)))
+
+    record = copy_record(history)
+    query = getattr(record, name)
+    events = [event for event in record.events if "statements" not in event] + [query]
+    assert list_messages("check_named_roots") == list_messages("check_values") == ""
+    void_roots(record, 1)
+    assert "is_void=True" in list_messages("check_named_roots")
+    assert "wrong value" in list_messages("check_values")
+    assert list_messages("check_roots") == ""
 
 
 def test_every_check_has_a_corruption():

@@ -181,16 +181,14 @@ def check_coverage(history):
         )
         if sorted(included + excluded) != event["owner_ids"]:
             yield f"the listed owners are not the selected ones in {description}"
-        row_counts = {
-            item: getattr(log.find_root(item, size), "row_count", 0) for item in event["owner_ids"]
-        }
+        row_counts = {item: log.count_rows(item, size) for item in event["owner_ids"]}
         if answer["max_excluded_count"] < sum(row_counts.get(item, 0) for item in excluded):
             yield f"max_excluded_count is too low in {description}"
         if attribute := event["attribute"]:
             row_counts = {
                 item: count
                 for item, count in row_counts.items()
-                if log.has_attribute(item, attribute, size)
+                if log.is_holder(item, attribute, size)
             }
         expected = [
             len(included) / len(row_counts),

@@ -58,14 +58,14 @@ class History:
         """Maps each (owner_id, version) to the model's state, unless none has its row count.
 
         An owner runs one operation at a time, so a root has the state of the last operation that
-        an earlier version has confirmed, or that of the next one.
+        an earlier version has confirmed, or that of the next one. A void root has no state.
         """
         confirmed_states, states = {}, {}
         for load in self.get_confirmed_events("load"):
             confirmed_states[load["owner_id"], load["version"]] = load["state"]
         for owner_id, roots in self.log.roots.items():
             row_counts, confirmed_state, state = self.oracle.row_counts[owner_id], 0, 0
-            for root in roots:
+            for root in (root for root in roots if not root.is_void):
                 confirmed_state = confirmed_states.get((owner_id, root.version), confirmed_state)
                 end = confirmed_state + 1 + ((owner_id, root.version) not in confirmed_states)
                 for candidate in range(max(state, confirmed_state), min(end, len(row_counts))):

@@ -25,6 +25,7 @@ def check_durability(history):
         roots = log.roots[load["owner_id"]][load["version"] - 1 :]
         if (
             not roots
+            or roots[0].is_void
             or roots[0].log_index >= load["size"]
             or roots[0].row_count != load["row_count"]
         ):
@@ -44,7 +45,7 @@ def check_durability(history):
 
 
 def check_roots(history):
-    """P1, P7: an owner's roots form a chain, and each has the rows of a whole number of loads."""
+    """P1, P7: an owner's roots form a chain, and each usable one has the rows of whole loads."""
     for owner_id, roots in history.log.roots.items():
         history.statistics["roots"] += len(roots)
         for previous, root in itertools.pairwise(roots):
@@ -52,7 +53,8 @@ def check_roots(history):
             if (root.version, root.previous_digest) != (previous.version + 1, previous.digest):
                 yield f"owner {owner_id} breaks its chain with {root}"
         for root in roots:
-            if (owner_id, root.version) not in history.states:
+            history.statistics["void roots"] += root.is_void
+            if not root.is_void and (owner_id, root.version) not in history.states:
                 yield f"no state of the model has the row count of owner {owner_id} in {root}"
 
 

@@ -36,6 +36,8 @@ class Root(NamedTuple):
     retracted_count: int
     purged_count: int
     digest: str
+    # Whether no root since a reset, up to this one, has every announced attribute
+    is_void: bool
 
 
 def hash_children(left, right):
@@ -55,7 +57,7 @@ class RegistryLog:
         self.levels = [[hashlib.sha256(b"\0" + leaf).digest() for leaf in leaves]]
         while len(hashes := self.levels[-1]) > 1:
             self.levels.append(list(map(hash_children, hashes[::2], hashes[1::2])))
-        self.roots, self.announcements = defaultdict(list), defaultdict(list)
+        self.roots, self.announcements = defaultdict(list), defaultdict(dict)
         # The log index and the subject of each action.
         self.actions, self.seal_times = defaultdict(list), {}
         entry = b""
@@ -74,10 +76,10 @@ class RegistryLog:
             self.seal_times[index + 1] = reader.read_varint() / 1000
         elif kind == UPDATE_ROOT:
             owner_id = reader.read_varint()
-            self.roots[owner_id].append(self.decode_root(index, reader))
+            self.roots[owner_id].append(self.decode_root(index, owner_id, reader))
         elif kind == ANNOUNCE:
             owner_id, _ = reader.read_varint(), reader.read(32)
-            self.announcements[owner_id].append(reader.read_bytes().decode())
+            self.announcements[owner_id].setdefault(reader.read_bytes().decode(), index)
         elif kind == REQUEST:
             reader.read(32), reader.read_varint()
             action = ACTIONS.get(reader.read_varint())
@@ -109,7 +111,7 @@ class RegistryLog:
             key_count = reader.read_varint()
         return {reader.read_bytes().decode(): reader.read(32) for _ in range(key_count)}
 
-    def decode_root(self, index, reader):
+    def decode_root(self, index, owner_id, reader):
         assert reader.read(2) == b"\0\4", f"the root at log index {index} is not of format 4"
         version, previous_digest = reader.read_varint(), reader.read(32).hex()
         row_count, _, attribute_count = reader.read_varint(), reader.read(32), reader.read_varint()
@@ -120,7 +122,12 @@ class RegistryLog:
         reader.read_varints(), reader.read_bytes()
         encoding = b"\x11vfq/owner-root/v1" + self.network_id + reader.getvalue()[: reader.tell()]
         counts = row_count, attribute_count, retracted_count, purged_count
-        return Root(index, version, previous_digest, *counts, blake3(encoding).hexdigest())
+        is_void = (
+            self.find_action("reset", owner_id, index) >= 0
+            and self.is_reset(owner_id, index)
+            and attribute_count < len(self.announcements[owner_id])
+        )
+        return Root(index, version, previous_digest, *counts, blake3(encoding).hexdigest(), is_void)
 
     def compute_tree_root(self, size):
         if size in self.seal_times:
@@ -137,17 +144,33 @@ class RegistryLog:
         return max(indexes, default=-1)
 
     def find_root(self, owner_id, size):
-        """Returns the owner's last root in a log of `size` leaves, even if it is void."""
+        """Returns the owner's last root in a log of `size` leaves, even if no answer may use it."""
         count = bisect.bisect_left(self.roots[owner_id], size, key=lambda root: root.log_index)
         return self.roots[owner_id][count - 1] if count else None
 
     def is_reset(self, owner_id, size):
+        """Returns whether the owner lacks a root that an answer may use."""
         root = self.find_root(owner_id, size)
-        return not root or self.find_action("reset", owner_id, size) > root.log_index
+        reset_index = self.find_action("reset", owner_id, size)
+        return not root or root.is_void or reset_index > root.log_index
+
+    def count_rows(self, owner_id, size):
+        """Returns the rows that count for coverage: those of the last root without `is_void`."""
+        root = self.find_root(owner_id, size)
+        while root and root.is_void:
+            root = self.find_root(owner_id, root.log_index)
+        return root.row_count if root else 0
 
     def is_suspended(self, owner_id, size):
         return self.find_action("fraud", owner_id, size) > self.find_action("reset", owner_id, size)
 
     def has_attribute(self, owner_id, name, size):
         root = self.find_root(owner_id, size)
-        return bool(root) and name in self.announcements[owner_id][: root.attribute_count]
+        return bool(root) and name in list(self.announcements[owner_id])[: root.attribute_count]
+
+    def is_holder(self, owner_id, name, size):
+        """Like `has_attribute`, but an owner with a void root holds every announced attribute."""
+        root = self.find_root(owner_id, size)
+        if root and root.is_void:
+            return self.announcements[owner_id].get(name, size) < size
+        return self.has_attribute(owner_id, name, size)
