@@ -9,7 +9,9 @@ use std::ops::Range;
 
 use blake3::IncrementCounter;
 use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32};
+use serde::Serialize;
 
+use crate::encoding::encode_into;
 use crate::hash::Hash;
 
 /// The size of a BLAKE3 block. Inputs are padded to a positive multiple of it.
@@ -181,6 +183,13 @@ fn compress_lanes<'a>(
     }
     dispatch!(64 128 192 256 320 384 448 512 576 640 704 768 832 896 960 1024);
     states
+}
+
+/// Like [`hash_value`] for each of `values`, but faster.
+pub fn hash_values<T: Serialize>(domain: &str, values: impl Iterator<Item = T>) -> Vec<Hash> {
+    let mut batch = InputBatch::default();
+    values.for_each(|value| batch.add_input(|buffer| encode_into(buffer, &(domain, value))));
+    batch.hash_inputs(None)
 }
 
 #[cfg(test)]

@@ -4,7 +4,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::batch_hash::InputBatch;
 use crate::encoding::{encode_into, hex_or_raw};
 
 /// The initial size of the buffer that [`hash_value`] encodes into. An owner root fits.
@@ -25,13 +24,6 @@ impl Hash {
 pub fn hash_value<T: Serialize + ?Sized>(domain: &str, value: &T) -> Hash {
     let input = encode_into(Vec::with_capacity(INPUT_CAPACITY), &(domain, value));
     Hash(blake3::hash(&input).into())
-}
-
-/// Like [`hash_value`] for each of `values`, but faster.
-pub fn hash_values<T: Serialize>(domain: &str, values: impl Iterator<Item = T>) -> Vec<Hash> {
-    let mut batch = InputBatch::default();
-    values.for_each(|value| batch.add_input(|buffer| encode_into(buffer, &(domain, value))));
-    batch.hash_inputs(None)
 }
 
 impl fmt::Display for Hash {

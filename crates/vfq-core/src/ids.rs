@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::hash::Hash;
 
+/// The most owners of a network, and the most members.
+pub const MAX_ENROLLMENTS: u64 = 65_536;
+
 /// Identifies one network. Every signature binds it, so nothing replays across networks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NetworkId(pub Hash);

@@ -16,6 +16,7 @@ pub mod interner;
 pub mod keys;
 pub mod level;
 pub mod merkle;
+mod nonce;
 pub mod owner_set;
 pub mod predicate;
 pub mod root;

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::OwnerId;
-use crate::state::MAX_ENROLLMENTS;
+use crate::ids::{MAX_ENROLLMENTS, OwnerId};
 
 /// The number of identifiers that owners can have.
 const ID_COUNT: u32 = MAX_ENROLLMENTS as u32;

@@ -22,7 +22,19 @@ use vfq_verify::row_proof::{ProofVerifier, ReceivedProof, RowProof, RowProofInpu
 
 use crate::Target;
 use crate::fixture::{FIXTURE, Fixture};
-use crate::text::STATEMENTS;
+
+pub const STATEMENTS: [&str; 8] = [
+    "SELECT COUNT(*) FROM records",
+    "SELECT sex, COUNT(*) AS n FROM records GROUP BY 1 HAVING n > 3 ORDER BY n DESC LIMIT 2",
+    "SELECT owner_region, SUM(dispense_amount), AVG(age) FROM records GROUP BY owner_region",
+    "SELECT FLOOR(age / 10) * 10 AS band, COUNT(*) FROM records GROUP BY band",
+    "SELECT DATE_TRUNC('month', service_date), COUNT(*) FROM records \
+     WHERE diagnosis_code LIKE 'E11%' AND service_date >= DATE '2026-01-01' GROUP BY 1",
+    "SELECT LEFT(drug_code, 3), COUNT(days_supply) FROM records \
+     WHERE drug_code IS NOT NULL AND NOT (payer IN ('other', 'medicare')) GROUP BY 1",
+    "SELECT COUNT(*) FROM records WHERE owner_id <> 1 OR age BETWEEN 18 AND 64",
+    "SELECT COUNT(*) FROM records WHERE dispense_amount < -1.25e2 AND smoker = TRUE",
+];
 
 /// Each seed takes two row proofs.
 const SEED_COUNT: usize = 3;

@@ -10,11 +10,11 @@ use vfq_core::schema::ValueType;
 use vfq_core::value::Value;
 use vfq_rows::{Column, NULL_INTEGER};
 
+use crate::columns::MappedColumn;
 use crate::date::find_time_of_day;
 use crate::error::redaction::REDACTED_TEXT;
 use crate::error::{FieldError, Position, ValueError};
 use crate::field::{EncodedFields, Field, FieldColumn, FieldDecoder, MAX_FIELD_SIZE_BYTES};
-use crate::mapping::MappedColumn;
 use crate::notice::{Notice, Notices};
 use crate::time_zone::has_utc_suffix;
 use crate::value::{ParsedValue, ValueParser};

@@ -10,10 +10,11 @@ use vfq_core::base_schema::{CARE_SETTING, DIAGNOSIS_CODE, DRUG_CODE, PAYER, SERV
 use vfq_core::value::{MAX_TEXT_BYTES, Value};
 
 use crate::IngestOptions;
+use crate::columns::MappedColumn;
 use crate::date::resembles_date;
 use crate::error::{IngestError, Position};
 use crate::field::Field;
-use crate::mapping::{MappedColumn, Mapping};
+use crate::mapping::Mapping;
 use crate::value::{ValueParser, is_null_marker};
 
 /// Every row up to this position is sampled.

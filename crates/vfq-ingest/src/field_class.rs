@@ -1,6 +1,6 @@
 //! Classifies each field once, for the checks that tell records from totals and footers.
 
-use crate::totals::{FieldRole, is_totals_label, is_totals_phrase};
+use crate::totals_labels::{FieldRole, is_totals_label, is_totals_phrase};
 use crate::value::is_null_marker;
 
 const DIGIT: u8 = 1;

@@ -6,8 +6,8 @@ use vfq_core::schema::{CodeSystem, ValueType};
 use vfq_core::value::Value;
 use vfq_rows::RowBatch;
 
+use crate::columns::MappedColumn;
 use crate::error::{FieldError, IngestError, Position, ValueError};
-use crate::mapping::MappedColumn;
 
 /// Checks one file.
 pub(crate) struct PatternChecker {

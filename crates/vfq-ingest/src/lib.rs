@@ -7,6 +7,7 @@
 
 mod column;
 mod column_samples;
+mod columns;
 mod date;
 mod error;
 mod field;
@@ -15,6 +16,7 @@ mod file_patterns;
 mod footer;
 mod format;
 mod input;
+mod key_secret;
 mod mapping;
 mod notation;
 mod notice;
@@ -24,9 +26,11 @@ mod partition;
 mod patient_key;
 mod reader;
 mod record_key;
+mod row_shape;
 mod subtotals;
 mod time_zone;
 mod totals;
+mod totals_labels;
 mod unlabeled_subtotals;
 mod value;
 
@@ -41,4 +45,5 @@ pub use options::{
     LoadMode, OptionError, Quotes, Replacement, Rounding, SentinelDates, Setting, TotalsRows,
 };
 pub use reader::{ReadSettings, RowReader, SourceBatch};
-pub use record_key::KeySecret;
+
+pub use self::key_secret::KeySecret;

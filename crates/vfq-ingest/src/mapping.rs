@@ -6,18 +6,12 @@ use heck::ToSnakeCase;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
 
+use crate::columns::{MappedColumn, find_index, find_matches, is_similar_name};
 use crate::error::{ColumnError, IngestError};
+use crate::key_secret::KeySecret;
 use crate::options::{IngestOptions, LoadMode, Setting};
 use crate::partition::Partition;
-use crate::record_key::{KeyReader, KeySecret};
-
-/// An attribute and the name of the column that supplies it.
-#[derive(Clone)]
-pub(crate) struct MappedColumn {
-    pub attribute_id: AttributeId,
-    pub attribute: Attribute,
-    pub name: String,
-}
+use crate::record_key::KeyReader;
 
 /// The columns to look for.
 #[derive(Clone)]
@@ -242,30 +236,6 @@ impl Mapping {
     }
 }
 
-impl MappedColumn {
-    /// Returns the index of this column in `names`.
-    pub fn find_index(&self, names: &[String]) -> Result<Option<usize>, ColumnError> {
-        find_index(names, &self.name)
-    }
-}
-
-fn find_index(names: &[String], name: &str) -> Result<Option<usize>, ColumnError> {
-    match find_matches(names, name)[..] {
-        [] => Ok(None),
-        [index] => Ok(Some(index)),
-        _ => Err(ColumnError::Duplicate { column: name.into() }),
-    }
-}
-
-/// Whether two names differ at most in case and word separators, as `Service Date`, `service-date`
-/// and `ServiceDate` do. A leading underscore marks metadata, as in `_id` and FHIR's
-/// `period._start`, so it is significant.
-pub(crate) fn is_similar_name(left: &str, right: &str) -> bool {
-    let is_metadata = |key: &str| key.starts_with('_');
-    normalize_name(left).eq(normalize_name(right))
-        && left.split('.').map(is_metadata).eq(right.split('.').map(is_metadata))
-}
-
 /// Like [`contains_words`], but a number at the end of `column`, as in `DiagnosisCode1`, is ignored
 /// unless `attribute` has a number too.
 fn is_related_name(column: &str, attribute: &str) -> bool {
@@ -280,22 +250,6 @@ fn is_related_name(column: &str, attribute: &str) -> bool {
 fn contains_words(column: &str, attribute: &str) -> bool {
     let [left, right] = [column, attribute].map(|name| format!("_{}_", name.to_snake_case()));
     left.contains(&right) || right.contains(&left)
-}
-
-/// Returns the indexes of the `names` that equal `name`, or else of those that are similar to it.
-pub(crate) fn find_matches(names: &[String], name: &str) -> Vec<usize> {
-    let mut indexes: Vec<usize> =
-        (0..names.len()).filter(|&index| is_similar_name(&names[index], name)).collect();
-    if indexes.iter().any(|&index| names[index] == name) {
-        indexes.retain(|&index| names[index] == name);
-    }
-    indexes
-}
-
-pub(crate) fn normalize_name(name: &str) -> impl Iterator<Item = char> {
-    name.chars()
-        .filter(|&character| !character.is_whitespace() && !matches!(character, '_' | '-'))
-        .flat_map(char::to_lowercase)
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use percent_encoding::percent_decode_str;
 
-use crate::mapping::{find_matches, is_similar_name};
+use crate::columns::{find_matches, is_similar_name};
 
 /// How Hive, Spark and Arrow write NULL in a directory name.
 const NULL_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";

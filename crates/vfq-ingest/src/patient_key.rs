@@ -13,8 +13,8 @@ use vfq_core::value::Value;
 
 use crate::error::ValueError;
 use crate::field::Field;
+use crate::key_secret::KeySecret;
 use crate::number::is_scientific_integer;
-use crate::record_key::KeySecret;
 
 const GROUP_SEPARATORS: [char; 6] = [',', '.', '\'', ' ', '\u{a0}', '\u{202f}'];
 

@@ -12,19 +12,16 @@ use jiff::tz::Offset;
 use siphasher::sip128::{Hasher128, SipHasher24};
 use vfq_store::{NO_VERSION, RecordVersion, VersionKind};
 
+use crate::columns::normalize_name;
 use crate::error::{IngestError, KeyError, Position};
 use crate::field::Field;
-use crate::mapping::normalize_name;
+use crate::key_secret::KeySecret;
 use crate::number::is_scientific_integer;
 use crate::options::IngestOptions;
 use crate::partition::Partition;
 use crate::value::is_null_marker;
 
 const ISO_DATE_SIZE_BYTES: usize = "2024-12-31".len();
-
-/// An owner's secret for hashing keys.
-#[derive(Clone, Copy)]
-pub struct KeySecret(pub [u8; 16]);
 
 /// The keys and versions of consecutive rows. Each list is empty unless its columns are declared.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -7,11 +7,11 @@ use std::ops::Range;
 use vfq_core::ids::AttributeId;
 use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
+use crate::columns::MappedColumn;
 use crate::error::{IngestError, Position};
-use crate::mapping::MappedColumn;
 use crate::notation::Notation;
 use crate::number::parse_number;
-use crate::totals::{LabelKind, LabeledRow};
+use crate::totals_labels::{LabelKind, LabeledRow};
 
 /// Compares the labeled rows of one file with the sums of its records.
 pub(crate) struct SubtotalChecker {

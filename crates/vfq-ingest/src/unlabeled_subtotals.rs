@@ -6,10 +6,10 @@ use rustc_hash::FxHashMap;
 use vfq_core::ids::AttributeId;
 use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
+use crate::columns::MappedColumn;
 use crate::error::{IngestError, Position};
-use crate::footer::RowShape;
-use crate::mapping::MappedColumn;
-use crate::totals::{FieldRole, MIN_CONCLUSIVE_TERM_COUNT};
+use crate::row_shape::RowShape;
+use crate::totals_labels::{FieldRole, MIN_CONCLUSIVE_TERM_COUNT};
 
 /// The most sets of filled columns that are summed separately.
 const MAX_SHAPE_COUNT: usize = 4_096;

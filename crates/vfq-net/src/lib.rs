@@ -18,6 +18,7 @@ mod shape;
 mod socket;
 #[cfg(all(feature = "simulation", panic = "unwind"))]
 mod task_panics;
+mod tcp_read;
 mod tls;
 
 pub use connection::{ConnectError, Connection, Endpoint, Refusal, connect, connect_with_timeout};

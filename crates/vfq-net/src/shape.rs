@@ -18,7 +18,7 @@ use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::socket::poll_read_available;
+use crate::tcp_read::poll_read_available;
 
 /// How far ahead one socket may reserve the link. It exceeds the timer's granularity and typical
 /// scheduling delays, so that a busy link reaches its rate.

@@ -14,10 +14,8 @@ use tokio::time::timeout;
 
 #[cfg(feature = "simulation")]
 use crate::shape::{LinkShape, Shaper};
+use crate::tcp_read::poll_read_available;
 use vfq_protocol::limits::{CONNECT_TIMEOUT, RESOLVE_TIMEOUT};
-
-/// The size of one `read` system call. rustls by itself reads 4 KiB at a time.
-const READ_SIZE_BYTES: usize = 64 << 10;
 
 /// The bound on bytes that wait in the kernel, where later messages cannot overtake them.
 const KERNEL_QUEUE_BYTES: u32 = 128 << 10;
@@ -94,17 +92,6 @@ pub async fn open_stream(
         }
     }
     Err(last_error)
-}
-
-/// Reads the bytes that are available. An empty result is the end of the stream.
-pub fn poll_read_available(
-    stream: &mut TcpStream,
-    context: &mut Context<'_>,
-) -> Poll<io::Result<BytesMut>> {
-    ready!(stream.poll_read_ready(context))?;
-    let mut buffer = BytesMut::with_capacity(READ_SIZE_BYTES);
-    ready!(tokio_util::io::poll_read_buf(Pin::new(stream), context, &mut buffer))?;
-    Poll::Ready(Ok(buffer))
 }
 
 impl AsyncRead for Socket {

@@ -1,7 +1,7 @@
 //! Arithmetic on cells, with DuckDB's rounding. Each function returns `None` on overflow.
 
+use crate::cell::{Cell, CellType};
 use crate::query::Operator;
-use crate::table::{Cell, CellType};
 
 /// Returns `left operator right`, which has `cell_type`.
 pub(super) fn apply_operator(

@@ -4,18 +4,20 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use vfq_core::aggregate::Aggregate;
+use vfq_core::ids::OwnerId;
+use vfq_core::row_scan::GroupSummary;
+use vfq_core::scan::{GroupKey, GroupTotals};
+
 use super::histogram::MAX_STATISTICS_WITH_MARGIN;
 use super::merging::{AbsoluteSums, ScanGroup, find_histogram_key};
 use super::parallel::{map_items, sort_items};
 use super::result_group::ResultGroup;
 use super::term_values::{TermError, TermValues};
 use super::{BoundPlan, Plan, Quantity, Source};
+use crate::cell::Cell;
 use crate::query::{Formula, HavingColumn, Query, QueryColumn, SortKey, Term};
-use crate::table::{Cell, ResultRow, ResultTable};
-use vfq_core::aggregate::Aggregate;
-use vfq_core::ids::OwnerId;
-use vfq_core::row_scan::GroupSummary;
-use vfq_core::scan::{GroupKey, GroupTotals};
+use crate::table::{ResultRow, ResultTable};
 
 /// A result, and the groups of the scans that its rows depend on.
 #[derive(Debug, Clone)]

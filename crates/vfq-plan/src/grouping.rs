@@ -5,15 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::histogram::Resolution;
-use crate::PlanError;
-use crate::query::{ColumnUse, GroupExpression, Query, QueryColumn, Scalar, ScalarFunction};
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::row_scan::{Classes, Partition};
 use vfq_core::schema::{Attribute, Domain, ValueType};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
+
+use crate::PlanError;
+use crate::query::{ColumnUse, GroupExpression, Query, QueryColumn, Scalar, ScalarFunction};
+use crate::resolution::Resolution;
 
 const EXACT: Partition = Partition::Level(Level::Exact);
 /// The most periods or buckets that a scan lists as ranges. With more, it groups by raw value.

@@ -1,11 +1,13 @@
 //! Relates the groups of a query's scans to its result groups.
 
-use super::grouping::{Groupings, choose_groupings, choose_histogram_grouping};
-use super::histogram::{Histogram, Resolution};
-use super::{PlanError, Quantity, Source};
-use crate::query::{Query, QueryColumn};
 use vfq_core::row_scan::RowGrouping;
 use vfq_core::schema::Attribute;
+
+use super::grouping::{Groupings, choose_groupings, choose_histogram_grouping};
+use super::histogram::Histogram;
+use super::{PlanError, Quantity, Source};
+use crate::query::{Query, QueryColumn};
+use crate::resolution::Resolution;
 
 /// The groupings of each scan of a query.
 #[derive(Debug, Clone)]

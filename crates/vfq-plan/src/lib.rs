@@ -4,6 +4,7 @@
 //! the scans from the query, so no plan, however it was made, can change what the result means.
 
 mod arithmetic;
+mod cell;
 mod differences;
 mod evaluation;
 mod grouping;
@@ -16,6 +17,8 @@ mod owner_classes;
 pub mod parallel;
 mod patient_scans;
 pub mod query;
+mod record_counts;
+mod resolution;
 mod result_group;
 mod subquery;
 pub mod table;
@@ -28,10 +31,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::evaluation::{Evaluation, EvaluationError};
-pub use self::histogram::{MAX_HISTOGRAM_BOUNDARIES, Resolution};
 use self::key_mapping::KeyMapping;
 use self::masking_scans::{MaskingScans, find_masking_key};
 pub use self::owner_classes::MAX_OWNER_CLASSES;
+pub use self::resolution::{MAX_HISTOGRAM_BOUNDARIES, Resolution};
 pub use self::subquery::{Decomposition, Quantity, Subquery};
 use crate::query::Query;
 use vfq_core::ids::{AttributeId, OwnerId};

@@ -4,13 +4,14 @@
 
 use std::cmp::Ordering;
 
+use vfq_core::value::Value;
+
 use super::Quantity;
 use super::arithmetic::{apply_operator, cast_cell, round_as_decimal, round_cell};
 use super::result_group::ResultGroup;
+use crate::cell::Cell;
 use crate::query::{HavingColumn, Operation, Operator, Rank, SortKey, Term};
-use crate::table::Cell;
 use crate::term_values::TermValues;
-use vfq_core::value::Value;
 
 /// The values that a term could have.
 struct TermBounds {

@@ -8,8 +8,8 @@ use vfq_core::value::Value;
 use crate::arithmetic::{
     apply_operator, cast_cell, interpolate_cells, round_as_decimal, round_cell,
 };
+use crate::cell::Cell;
 use crate::query::{Formula, HavingColumn, Operation, Rank, Term};
-use crate::table::Cell;
 
 /// The reason that a term has no value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -7,12 +7,11 @@ use vfq_sql::model::*;
 
 use crate::binding::{Statement, bind_statement};
 use crate::cells::{MAX_SCAN_GROUPS, decode_cells};
-use crate::checkpoint::Trust;
 use crate::format::*;
 use crate::hashing::{Key, Signed};
-use crate::logged;
 use crate::row_proof::verify_row_proof;
 use crate::state::Registry;
+use crate::steward::Trust;
 
 const MAX_STATEMENTS: usize = 64;
 const MAX_SCANS: usize = 1_024;
@@ -50,11 +49,8 @@ pub struct StatementResult {
     pub coverage: [f64; 2],
 }
 
-/// Verifies the saved, pending or Certified answer `file` for the network that `trust` describes.
-pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
-    if file.starts_with(logged::HEADER) {
-        return logged::verify_logged_answer(file, trust);
-    }
+/// Verifies an answer `file` whose contributions all have row proofs.
+pub fn verify_saved_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     let signed: Signed<SavedAnswer> = decode_file(file, b"vfq-answer\n\x04\x00")?;
     let saved = &signed.body;
     signed.verify("vfq/saved-answer/v4", trust.network(), saved.author)?;

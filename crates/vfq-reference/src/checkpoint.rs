@@ -4,44 +4,12 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use sha2::{Digest, Sha256};
 
 use crate::format::{Checkpoint, Extensible, NamedKeys, Rotation};
-use crate::hashing::{Hash, Key, compute_merkle_root, encode, hash_value, verify_signature};
-use crate::steward::is_continuation;
-
-/// The content of a trust file: all that the verifier assumes about a network.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Trust {
-    version: Option<u32>,
-    pub(crate) origin: String,
-    #[serde(with = "hex")]
-    pub(crate) steward_key: Key,
-    #[serde(default)]
-    min_signatures: usize,
-    #[serde(default)]
-    key_set_end_indexes: Vec<u64>,
-    /// It applies only to sessions.
-    #[serde(default, rename = "epoch")]
-    _epoch: u32,
-    #[serde(default)]
-    steward_rotations: Vec<Rotation<HexKey>>,
-    #[serde(default)]
-    registry_keys: Vec<HexKey>,
-    #[serde(default)]
-    min_known_signatures: usize,
-}
-
-#[derive(Deserialize, PartialEq)]
-struct HexKey(#[serde(with = "hex")] Key);
-
-impl Trust {
-    pub(crate) fn network(&self) -> Hash {
-        hash_value("vfq/network/v1", (&self.origin, self.steward_key))
-    }
-}
+use crate::hashing::{Hash, compute_merkle_root, encode, verify_signature};
+use crate::steward::{HexKey, Trust, is_continuation};
 
 impl Checkpoint {
     /// Checks that the steward signed the key set, and that a quorum of it signed the checkpoint.

@@ -6,7 +6,7 @@
 //! | Module | Specification |
 //! | --- | --- |
 //! | `answer`, `format` | saved-answers.md |
-//! | `hashing`, `checkpoint`, `state` | log-format.md |
+//! | `hashing`, `steward`, `checkpoint`, `state` | log-format.md |
 //! | `binding` | saved-answers.md, "Binding" |
 //! | `bits`, `cells` | row-index.md, "Encoding of cells" |
 //! | `row_proof` | row-proofs.md |
@@ -26,8 +26,17 @@ mod row_proof;
 mod state;
 mod steward;
 
-pub use answer::{Answer, StatementResult, verify_answer};
-pub use checkpoint::Trust;
+pub use self::answer::{Answer, StatementResult};
+
+pub use self::steward::Trust;
+
+/// Verifies the saved, pending or Certified answer `file` for the network that `trust` describes.
+pub fn verify_answer(file: &[u8], trust: &Trust) -> anyhow::Result<Answer> {
+    if file.starts_with(logged::HEADER) {
+        return logged::verify_logged_answer(file, trust);
+    }
+    answer::verify_saved_answer(file, trust)
+}
 
 /// The steps that tests compare with their optimized counterparts, one at a time.
 #[doc(hidden)]

@@ -7,9 +7,9 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use vfq_sql::model::{Attribute, AttributeId, OwnerId};
 
-use crate::checkpoint::Trust;
 use crate::format::*;
 use crate::hashing::{Hash, Key, Signed, encode, hash_value};
+use crate::steward::Trust;
 
 const MEMBER_DOMAIN: &str = "vfq/member-enrollment/v1";
 const ROOT_DOMAIN: &str = "vfq/owner-root/v1";

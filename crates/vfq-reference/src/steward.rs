@@ -1,12 +1,45 @@
-//! The rotations of the steward's key. An anchor is a rotation that lists recovery keys.
+//! The trust file, and the rotations of the steward's key. An anchor is a rotation that lists
+//! recovery keys.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
 
-use crate::checkpoint::Trust;
 use crate::format::{Extensible, KeySet, Rotation};
-use crate::hashing::{Key, hash_value, verify_signature};
+use crate::hashing::{Hash, Key, hash_value, verify_signature};
+
+/// The content of a trust file: all that the verifier assumes about a network.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Trust {
+    pub(crate) version: Option<u32>,
+    pub(crate) origin: String,
+    #[serde(with = "hex")]
+    pub(crate) steward_key: Key,
+    #[serde(default)]
+    pub(crate) min_signatures: usize,
+    #[serde(default)]
+    pub(crate) key_set_end_indexes: Vec<u64>,
+    /// It applies only to sessions.
+    #[serde(default, rename = "epoch")]
+    _epoch: u32,
+    #[serde(default)]
+    pub(crate) steward_rotations: Vec<Rotation<HexKey>>,
+    #[serde(default)]
+    pub(crate) registry_keys: Vec<HexKey>,
+    #[serde(default)]
+    pub(crate) min_known_signatures: usize,
+}
+
+#[derive(Deserialize, PartialEq)]
+pub(crate) struct HexKey(#[serde(with = "hex")] pub Key);
+
+impl Trust {
+    pub(crate) fn network(&self) -> Hash {
+        hash_value("vfq/network/v1", (&self.origin, self.steward_key))
+    }
+}
 
 impl KeySet {
     pub fn get_rotations(&self) -> &[Rotation] {

@@ -3,10 +3,12 @@
 use std::io;
 use std::process::ExitCode;
 
+use anyhow::anyhow;
 use vfq_admin::AdminError;
 use vfq_client::{ErrorKind, QueryError};
 use vfq_files::FileError;
 use vfq_registry::RegistryError;
+use vfq_report::format_with_excerpt;
 
 use crate::output::print_diagnostic;
 
@@ -117,6 +119,14 @@ fn classify_admin_error(error: &AdminError) -> FailureKind {
         | AdminError::LearnerNotReady(_)
         | AdminError::TooFewReadyNodes { .. } => FailureKind::Unavailable,
         _ => FailureKind::Usage,
+    }
+}
+
+/// Converts `error`, adding an excerpt of the statement if the error has a position in it.
+pub fn locate_sql_error(error: QueryError) -> Failure {
+    match error {
+        QueryError::Sql { .. } => Failure::usage(anyhow!(format_with_excerpt(&error))),
+        _ => error.into(),
     }
 }
 

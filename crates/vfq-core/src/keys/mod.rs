@@ -15,8 +15,9 @@ use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use serde::{Deserialize, Serialize};
 
 pub use self::batch::{DecompressedKey, SignatureBatch};
+use crate::batch_hash::hash_values;
 use crate::encoding::hex_or_raw;
-use crate::hash::{Hash, hash_value, hash_values};
+use crate::hash::{Hash, hash_value};
 use crate::ids::NetworkId;
 
 /// A signature does not verify under the expected key.

@@ -28,8 +28,8 @@ use crate::encoding::encode;
 use crate::hash::Hash;
 use crate::ids::{MemberId, PinId};
 use crate::keys::Signable;
+use crate::nonce::Nonce;
 use crate::owner_set::OwnerSet;
-use crate::sync::Nonce;
 
 /// The time on the registry clock for which a round admits entries.
 pub const ROUND_LIFETIME_MS: u64 = 10_000;

@@ -11,15 +11,13 @@ use multiversion::multiversion;
 use smallvec::SmallVec;
 
 use super::bits::{BitReader, BitWriter, FieldModel, Prediction, count_bits};
-use super::grid::Grid;
+use super::grid::{COUNT_MODEL, Grid};
 use super::key_list::{read_keys, write_keys};
 use super::keys::KeyLayout;
 use super::{Cells, RowScan, RowScanError};
 use crate::aggregate::{Aggregate, MeasureTotal};
 use crate::schema::{Attribute, Domain};
 
-/// The models of the first count, and of the first number of NULL values and the first sum.
-pub(super) const COUNT_MODEL: FieldModel = FieldModel::new(5);
 const MEASURE_MODELS: [FieldModel; 2] = [FieldModel::new(0), FieldModel::new(15)];
 
 /// The reason that bytes are not the cells of an owner.

@@ -7,9 +7,11 @@ use smallvec::{SmallVec, smallvec};
 
 use super::CellError;
 use super::bits::{BitReader, BitWriter, FieldModel, Prediction};
-use super::cells::COUNT_MODEL;
 use super::key_list::{read_keys, write_keys};
 use super::keys::Digit;
+
+/// The models of the first count, and of the first number of NULL values and the first sum.
+pub(super) const COUNT_MODEL: FieldModel = FieldModel::new(5);
 
 /// Sparser cells are a list.
 const MAX_POSITIONS_PER_CELL: usize = 4;

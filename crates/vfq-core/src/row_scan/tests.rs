@@ -177,7 +177,7 @@ fn accepts_only_the_form_that_the_cells_require() {
     let decode = |cell_count: u64, grid_size: Option<[u64; 2]>| {
         let keys = Vec::from_iter((0..cell_count).map(|index| get_key(index, index)));
         let mut bytes = Vec::new();
-        let (mut writer, mut model) = (BitWriter::new(&mut bytes), cells::COUNT_MODEL);
+        let (mut writer, mut model) = (BitWriter::new(&mut bytes), grid::COUNT_MODEL);
         writer.write_bits(grid_size.is_some().into(), 1);
         if let Some([height, width]) = grid_size {
             let positions = Vec::from_iter(

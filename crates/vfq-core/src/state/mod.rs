@@ -42,12 +42,10 @@ use self::table::{RowProof, Table};
 use crate::entry::{MemberEnrollment, OwnerEnrollment, Role};
 use crate::format_version::FormatVersion;
 use crate::hash::{Hash, hash_value};
+pub use crate::ids::MAX_ENROLLMENTS;
 use crate::ids::{MemberId, NetworkId, OwnerId, PinId};
 use crate::keys::{PublicKey, Signed};
 use crate::root::OwnerRoot;
-
-/// The most owners of a network, and the most members.
-pub const MAX_ENROLLMENTS: u64 = 65_536;
 
 /// The members, owners and catalog after some number of log leaves. Clones share their content.
 #[derive(Debug, Clone)]

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::DeltaError;
-use crate::hash::{Hash, hash_value, hash_values};
+use crate::batch_hash::hash_values;
+use crate::hash::{Hash, hash_value};
 
 const ROW_DOMAIN: &str = "vfq/state-row/v1";
 const BRANCH_DOMAIN: &str = "vfq/state-branch/v1";

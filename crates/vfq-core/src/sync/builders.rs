@@ -1,6 +1,6 @@
 //! Builds the Merkle proofs of seals, prefixes, writes, entries and nonces.
 
-use super::{Nonce, NonceProof, PrefixProof, Receipt, SealedCheckpoint};
+use super::{NonceProof, PrefixProof, Receipt, SealedCheckpoint};
 use crate::checkpoint::SignedCheckpoint;
 use crate::entry::Seal;
 use crate::hash::Hash;
@@ -8,6 +8,7 @@ use crate::merkle::{
     Blake3Hasher, LogHasher, MerkleWindow, NodeReader, compute_root, prove_consistency,
     prove_inclusion,
 };
+use crate::nonce::Nonce;
 
 /// The nonces that one coordinator submits to one seal, as a Merkle tree.
 #[derive(Debug, Clone)]

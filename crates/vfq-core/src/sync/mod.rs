@@ -16,7 +16,7 @@ use crate::checkpoint::SignedCheckpoint;
 use crate::entry::Seal;
 use crate::hash::Hash;
 use crate::ids::OwnerId;
-use crate::merkle::{Blake3Hasher, TreeHasher};
+pub use crate::nonce::Nonce;
 use crate::state::{RegistryState, StateDelta};
 
 /// The part of the state that a party follows.
@@ -78,10 +78,6 @@ pub struct Receipt {
     pub proofs: Vec<Vec<Hash>>,
 }
 
-/// A client's random value. A seal that includes it was made after it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Nonce(pub [u8; 32]);
-
 /// The path from a nonce to one of a seal's nonce roots.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NonceProof {
@@ -133,12 +129,5 @@ impl SealedCheckpoint {
     /// Returns the number of leaves.
     pub fn size(&self) -> u64 {
         self.signed.body.size
-    }
-}
-
-impl Nonce {
-    /// Returns the nonce's leaf hash in a [`NonceBatch`].
-    pub fn hash_leaf(&self) -> Hash {
-        Blake3Hasher::hash_leaf(&self.0)
     }
 }

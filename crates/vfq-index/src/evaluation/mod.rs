@@ -10,6 +10,7 @@ mod batch;
 mod condition;
 mod cube_counts;
 mod disjunction;
+mod patient_bitmap;
 mod patient_rows;
 mod patients;
 mod plan;

@@ -11,12 +11,13 @@ use vfq_core::row_scan::{CellCodec, RowGrouping, RowScan, Window};
 use vfq_core::value::MIN_DATE;
 use vfq_core::view::MAX_DIMENSIONS;
 
+use super::check_deadline;
 use super::disjunction::list_disjoint_filters;
+use super::patient_bitmap::PatientBitmap;
 use super::plan::Plan;
 use super::program::{Buffers, Matches, Program};
 use super::runs::RunLists;
 use super::totals::Totals;
-use super::{check_deadline, patients::PatientBitmap};
 use crate::segment::dictionary::{Dictionary, TextLimits};
 use crate::segment::{DATE_COLUMN, Segment};
 use crate::{EvaluationError, Simd};

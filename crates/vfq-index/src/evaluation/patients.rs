@@ -13,6 +13,7 @@ use vfq_core::schema::Attribute;
 use vfq_core::value::Value;
 
 use super::Scratch;
+use super::patient_bitmap::PatientBitmap;
 use super::patient_rows::{NO_DATE, PatientRows, RowReader, RowValue};
 use crate::segment::Segment;
 use crate::segment::dictionary::Dictionary;
@@ -31,10 +32,6 @@ pub struct PatientBuffers {
     sets: Vec<PatientSet>,
     seen: PatientBitmap,
 }
-
-/// A set of patient numbers, which must be below a reserved limit.
-#[derive(Default)]
-pub struct PatientBitmap(Vec<u64>);
 
 /// The value of a subquery for each patient. One of the vectors is empty.
 #[derive(Default)]
@@ -56,27 +53,6 @@ enum Membership {
     In(usize, Vec<i64>),
     /// A conjunction, or with `false` a disjunction.
     Combination(bool, Vec<Membership>),
-}
-
-impl PatientBitmap {
-    pub fn reserve(&mut self, patient_limit: usize) {
-        self.0.resize(patient_limit.div_ceil(64), 0);
-    }
-
-    #[inline(always)]
-    pub fn contains(&self, patient: u32) -> bool {
-        self.0[patient as usize / 64] >> (patient % 64) & 1 == 1
-    }
-
-    #[inline(always)]
-    pub fn insert(&mut self, patient: u32) {
-        self.0[patient as usize / 64] |= 1 << (patient % 64);
-    }
-
-    #[inline(always)]
-    pub fn remove(&mut self, patient: u32) {
-        self.0[patient as usize / 64] &= !(1 << (patient % 64));
-    }
 }
 
 impl PatientSet {

@@ -14,9 +14,10 @@ use serde_json::value::RawValue;
 use super::json_path::{PathStep, list_steps};
 use super::text::{ChunkBuilder, RowLayout, TextBlock, TextReader, get_span};
 use super::{FieldChunk, FieldSource};
+use crate::columns::{MappedColumn, find_matches, is_similar_name};
 use crate::error::{ColumnError, IngestError, KeyError, Position, ValueError};
 use crate::field::{Field, FieldDecoder};
-use crate::mapping::{MappedColumn, Mapping, find_matches, is_similar_name};
+use crate::mapping::Mapping;
 use crate::notice::Notice;
 use crate::options::{IngestOptions, TotalsRows};
 

@@ -21,13 +21,14 @@ pub(crate) use self::text::MAX_ROW_SIZE_BYTES;
 use self::text::TextReader;
 use crate::IngestOptions;
 use crate::column_samples::ColumnSamples;
+use crate::columns::MappedColumn;
 use crate::error::{IngestError, Position};
 use crate::field::{FieldColumn, FieldDecoder};
-use crate::footer::RowShape;
-use crate::mapping::{MappedColumn, Mapping};
+use crate::mapping::Mapping;
 use crate::notice::Notices;
 use crate::record_key::{KeyReader, RecordKeys, RowKey};
-use crate::totals::LabeledRow;
+use crate::row_shape::RowShape;
+use crate::totals_labels::LabeledRow;
 
 /// The length of the prefix in which the format, the delimiter and the header are found.
 const SAMPLE_SIZE_BYTES: u64 = 1 << 20;

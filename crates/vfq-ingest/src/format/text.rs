@@ -11,15 +11,17 @@ use rayon::prelude::*;
 use super::FieldChunk;
 use super::footer_filter::FooterFilter;
 use crate::column_samples::ColumnSamples;
+use crate::columns::MappedColumn;
 use crate::error::{ColumnError, IngestError, Position};
 use crate::field::{EncodedFields, FieldColumn};
 use crate::field_class::{FieldClass, LabelFilter};
-use crate::footer::RowShape;
-use crate::mapping::{MappedColumn, Mapping};
+use crate::mapping::Mapping;
 use crate::notice::Notice;
 use crate::options::{IngestOptions, TotalsRows};
 use crate::record_key::KeyReader;
-use crate::totals::{FieldRole, LabeledRow, find_label};
+use crate::row_shape::RowShape;
+use crate::totals::find_label;
+use crate::totals_labels::{FieldRole, LabeledRow};
 
 const BLOCK_SIZE_BYTES: usize = 64 << 10;
 /// The number of blocks that are parsed in parallel.

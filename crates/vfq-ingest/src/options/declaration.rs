@@ -15,9 +15,9 @@ use vfq_core::value::encode_date;
 use vfq_store::{DateRange, Declaration, GuardLimits};
 
 use super::{IngestOptions, LoadMode, OptionError, Setting};
+use crate::columns::normalize_name;
 use crate::date::lacks_digits;
 use crate::error::IngestError;
-use crate::mapping::normalize_name;
 
 const MAX_VERSION_COLUMN_COUNT: usize = 2;
 

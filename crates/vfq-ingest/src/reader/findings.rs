@@ -4,7 +4,7 @@ use vfq_core::schema::ValueType;
 
 use super::RowReader;
 use crate::column::ColumnReader;
-use crate::mapping::{find_matches, is_similar_name};
+use crate::columns::{find_matches, is_similar_name};
 use crate::notation::Notation;
 use crate::notice::{Notice, Notices};
 use crate::value::ValueParser;

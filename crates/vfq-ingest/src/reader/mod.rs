@@ -15,18 +15,22 @@ use vfq_store::LoadBatch;
 use crate::IngestOptions;
 use crate::column::ColumnReader;
 use crate::column_samples::ColumnSamples;
+use crate::columns::{MappedColumn, is_similar_name};
 use crate::error::redaction::REDACTED_TEXT;
 use crate::error::{IngestError, Position};
 use crate::field::Field;
 use crate::file_patterns::PatternChecker;
-use crate::footer::{RowShape, ShapeChecker};
+use crate::footer::ShapeChecker;
 use crate::format::{Deletions, FieldChunk, FieldSource, open_stream};
-use crate::mapping::{MappedColumn, Mapping, is_similar_name};
+use crate::key_secret::KeySecret;
+use crate::mapping::Mapping;
 use crate::notice::{Notice, Notices};
 use crate::options::TotalsRows;
 use crate::partition::Partition;
-use crate::record_key::{KeySecret, RecordKeys};
-use crate::totals::{FieldRole, LabelKind, LabeledRow, TotalsChecker};
+use crate::record_key::RecordKeys;
+use crate::row_shape::RowShape;
+use crate::totals::TotalsChecker;
+use crate::totals_labels::{FieldRole, LabelKind, LabeledRow};
 use crate::value::ValueParser;
 
 /// The number of rows that a batch approaches: the size of an owner's storage block.

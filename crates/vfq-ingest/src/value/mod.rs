@@ -16,19 +16,19 @@ pub(crate) use self::spellings::is_null_marker;
 use self::spellings::{
     has_precision, is_atc_substance, is_integer_as_float, parse_boolean, remove_formula,
 };
+use crate::columns::MappedColumn;
 use crate::date::{
     ParsedDate, Precision, has_day_after_year, interpret_date, is_sentinel_date, is_sentinel_text,
     parse_date, parse_date_with_format, parse_day_number,
 };
 use crate::error::ValueError;
 use crate::field::Field;
-use crate::mapping::MappedColumn;
+use crate::key_secret::KeySecret;
 use crate::notation::Notation;
 use crate::notice::Conversion;
 use crate::number::{has_ambiguous_dash, interpret_number, parse_number};
 use crate::options::{Delimiter, IngestOptions, Rounding, SentinelDates, select_settings};
 use crate::patient_key::PatientHasher;
-use crate::record_key::KeySecret;
 use crate::time_zone::{
     convert_timestamp, get_local_date, has_time_after_midnight, is_utc_timestamp, may_be_time_range,
 };

@@ -12,26 +12,21 @@ use vfq_core::encoding::{count_encoded_bytes, decode};
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::round::Lane;
 
-use super::answers::LaneQueue;
-use super::stream::ResponseSink;
-use super::{LinkError, LinkOptions, LinkStatus};
-use crate::connection::{ConnectError, Connection, Endpoint, connect_to_any_key};
-use crate::frame::{FrameError, FrameWriter};
-use crate::request_parts::{UPLOAD_PART_BYTES, UploadQueue};
 use vfq_protocol::limits::{
     BUSY_PING_INTERVAL, CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, IDLE_PING_INTERVAL, MAX_PROOF_BYTES,
     MAX_RECONNECT_DELAY, MAX_SERVER_FRAME_BYTES, MIN_RECONNECT_DELAY, PING_TIMEOUT,
 };
 use vfq_protocol::{ClientMessage, OwnerMessage, Request, RequestId, ServerMessage};
 
+use super::answers::LaneQueue;
+use super::stream::{Command, ResponseSink};
+use super::{LinkError, LinkOptions, LinkStatus};
+use crate::connection::{ConnectError, Connection, Endpoint, connect_to_any_key};
+use crate::frame::{FrameError, FrameWriter};
+use crate::request_parts::{UPLOAD_PART_BYTES, UploadQueue};
+
 /// A frame that arrives within this time does not count as a slow transfer.
 const MIN_TRANSFER_TIME: Duration = Duration::from_millis(10);
-
-pub enum Command {
-    Start(RequestId, Box<Request>, ResponseSink, OwnedSemaphorePermit),
-    Cancel(RequestId),
-    SetServing(bool),
-}
 
 pub struct Driver {
     pub status: watch::Sender<LinkStatus>,

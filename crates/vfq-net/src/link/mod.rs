@@ -20,7 +20,8 @@ use vfq_core::entry::Write;
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::sync::{Receipt, StateUpdate};
 
-use self::driver::{Command, Driver};
+use self::driver::Driver;
+use self::stream::Command;
 pub use self::stream::ResponseStream;
 use crate::connection::{Endpoint, Refusal};
 #[cfg(feature = "simulation")]

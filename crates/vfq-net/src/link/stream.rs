@@ -7,12 +7,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use futures::{Stream, StreamExt};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-use super::driver::Command;
-use super::{Link, LinkError};
 use vfq_protocol::limits::MAX_UNREAD_BYTES;
-use vfq_protocol::{RequestId, Response};
+use vfq_protocol::{Request, RequestId, Response};
+
+use super::{Link, LinkError};
+
+pub enum Command {
+    Start(RequestId, Box<Request>, ResponseSink, OwnedSemaphorePermit),
+    Cancel(RequestId),
+    SetServing(bool),
+}
 
 /// The partial responses and then the result of one request. Dropping it cancels the request.
 pub struct ResponseStream {

@@ -1,7 +1,8 @@
 //! One row of an outer `SELECT`, with the numbers of records on which its values rest.
 
+use crate::cell::Cell;
 use crate::query::{Operation, Operator, OuterColumn, OuterSelect, Output, Term};
-use crate::table::{Cell, ResultRow};
+use crate::table::ResultRow;
 use crate::term_values::{TermError, TermValues};
 
 /// A value's entries in [`ResultRow::record_counts`] and [`ResultRow::row_counts`]. 0 stands for none.

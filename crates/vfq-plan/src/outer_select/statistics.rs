@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 
 use super::row::{Row, TracedCell, select_least_counts};
 use crate::arithmetic::interpolate_cells;
+use crate::cell::Cell;
 use crate::query::{Rank, RowAggregate, Statistic};
-use crate::table::Cell;
 use crate::term_values::{TermError, TermValues};
 
 /// A sum, a mean or a dispersion rests on the records of all its values, a quantile on those of the

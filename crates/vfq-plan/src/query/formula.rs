@@ -2,11 +2,12 @@
 
 use std::ops::RangeInclusive;
 
-use super::{HavingColumn, ScalarFunction, Term};
-use crate::table::{Cell, CellType};
 use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
 use vfq_core::value::Value;
+
+use super::{HavingColumn, ScalarFunction, Term};
+use crate::cell::{Cell, CellType};
 
 /// One step of a computation. Its operands can be earlier formulas of the query, but no later ones.
 #[derive(Debug, Clone, PartialEq, Eq)]

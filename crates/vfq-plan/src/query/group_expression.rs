@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use super::{QueryColumn, Scalar};
-use crate::table::CellType;
 use vfq_core::predicate::Predicate;
 use vfq_core::schema::Attribute;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
+
+use super::{QueryColumn, Scalar};
+use crate::cell::CellType;
 
 /// A function of one row.
 #[derive(Debug, Clone, PartialEq, Eq)]

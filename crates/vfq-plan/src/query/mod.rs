@@ -16,7 +16,7 @@ pub use self::patients::{
     select_narrowest, separate_conditions,
 };
 pub use self::scalar::{DatePart, Scalar, ScalarFunction};
-use crate::table::{CellType, ResultColumn};
+use crate::cell::CellType;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -415,4 +415,16 @@ impl HavingColumn {
             Self::Difference(left, right) => [left, right],
         }
     }
+}
+
+/// Describes one column of a result.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ResultColumn {
+    /// The heading.
+    pub name: String,
+    /// What the column computes in the innermost `SELECT`, without any `FILTER` clause. It is a
+    /// [`Term::Column`] if an outer `SELECT` computes the values.
+    pub term: Term,
+    /// The type of every cell that is not NULL.
+    pub cell_type: CellType,
 }

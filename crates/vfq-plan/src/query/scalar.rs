@@ -4,12 +4,13 @@ use std::ops::RangeInclusive;
 
 use chrono::Datelike;
 
-use super::QueryColumn;
-use crate::table::CellType;
 use vfq_core::level::Level;
 use vfq_core::row_scan::Partition;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::value::{Value, decode_date};
+
+use super::QueryColumn;
+use crate::cell::CellType;
 
 /// A function of one column, such as `LEFT(diagnosis_code, 3)`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -13,11 +13,11 @@ use self::coverage::is_covered;
 use self::format::*;
 use crate::answer::{Answer, Inputs, StatementResult, Verifier, list_scans};
 use crate::cells::decode_cells;
-use crate::checkpoint::{Trust, verify_inclusion};
+use crate::checkpoint::verify_inclusion;
 use crate::format::{Role, decode_file};
 use crate::hashing::{Hash, Key, Signed, compute_merkle_root, encode, hash_value};
 use crate::state::list_records;
-use crate::steward::is_continuation;
+use crate::steward::{Trust, is_continuation};
 
 pub const HEADER: &[u8] = b"vfq-logged-answer\n\x01\x00";
 const MAX_STATEMENTS: usize = 4_096;

@@ -4,9 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vfq_sql::model::{Attribute, AttributeId, CodeSystem, Domain, Value, ValueSet, ValueType};
 
-use super::commitment::Bounds;
 use super::{ATTRIBUTE_SLOTS, GROUP_SLOTS};
 use crate::cells::{convert_boundaries, find_least_number, list_radixes};
+
+/// Identifies the column of marks, which follows those of all attributes.
+pub const MARK: AttributeId = AttributeId(u32::MAX - 1);
+
+/// The least and the greatest prefix of the diagnosis, of the drug and of the date.
+pub type Bounds = [[u64; 2]; 3];
 
 pub const DATE: AttributeId = AttributeId(0);
 pub const DIAGNOSIS: AttributeId = AttributeId(1);

@@ -8,17 +8,13 @@ use serde::{Deserialize, Serialize};
 use vfq_sql::model::{RowScan, Value, ValueSet};
 
 use super::argument::decode_point;
-use super::columns::{Column, Columns, DATE, DIAGNOSIS, DRUG, Key};
-use super::marks::MARK;
+use super::columns::{Bounds, Column, Columns, DATE, DIAGNOSIS, DRUG, Key, MARK};
 use super::{CHUNK_ROWS, hash_named};
 use crate::hashing::Hash;
 
 const MAX_SEGMENT_ROWS: usize = 1 << 22;
 const MIN_SORTED_ROWS: usize = 16_384;
 pub const FULL_BOUNDS: Bounds = [[0, (1 << 21) - 1], [0, (1 << 35) - 1], [0, 285]];
-
-/// The least and the greatest prefix of the diagnosis, of the drug and of the date.
-pub type Bounds = [[u64; 2]; 3];
 
 pub struct Chunk {
     pub is_retraction: bool,

@@ -8,8 +8,8 @@ use vfq_sql::model::*;
 
 use super::affine::list_powers;
 use super::argument::Argument;
-use super::columns::{Column, Columns, Key};
-use super::marks::{MARK, MarkChallenges};
+use super::columns::{Column, Columns, Key, MARK};
+use super::marks::MarkChallenges;
 
 const MAX_FACTORS: usize = 6;
 

@@ -8,13 +8,10 @@ use vfq_sql::model::{AttributeId, RowScan, ValueType};
 
 use super::affine::list_powers;
 use super::argument::{Argument, Table, decode_point};
-use super::columns::{Column, Columns, DATE, DIAGNOSIS, DRUG};
+use super::columns::{Column, Columns, DATE, DIAGNOSIS, DRUG, MARK};
 use super::commitment::Chunk;
 use super::fractions::Series;
 use super::{CHUNK_ROWS, GROUP_SLOTS};
-
-/// Identifies the column of marks, which follows those of all attributes.
-pub const MARK: AttributeId = AttributeId(u32::MAX - 1);
 
 pub struct MarkChallenges {
     pub unmatched_weight: Scalar,

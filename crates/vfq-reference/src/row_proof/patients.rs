@@ -13,7 +13,7 @@ use super::commitment::{Chunk, FULL_BOUNDS};
 use super::formula::{Formula, Steps, Term, build_formula, build_product};
 use super::fractions::Series;
 use super::marks::{MarkChallenges, add_marks};
-use super::witness_tables::{TableFormat, WITNESS, add_column, list_table_formats};
+use super::witness_tables::{Denominator, TableFormat, WITNESS, add_column, list_table_formats};
 use super::*;
 
 /// The day offset of a row on the index date, and the index date of a patient without one.
@@ -26,9 +26,6 @@ const ZERO: Scalar = Scalar::ZERO;
 
 /// The scan proof, the pages of day offsets, and the pages of each witness table.
 pub type PatientProof<'a> = (&'a [u8], Vec<[u8; 32]>, Vec<Vec<[u8; 32]>>);
-
-/// A constant, and the weights of some slots.
-pub type Denominator = (Scalar, Vec<(usize, Scalar)>);
 
 /// The sum of weighted formulas over a denominator, and of the fractions of any chain.
 struct Quotient {

@@ -10,7 +10,9 @@ use vfq_sql::model::*;
 use super::GROUP_SLOTS;
 use super::affine::list_powers;
 use super::columns::{Column, Columns};
-use super::patients::Denominator;
+
+/// A constant, and the weights of some slots.
+pub type Denominator = (Scalar, Vec<(usize, Scalar)>);
 
 /// The attribute of every column that a patient proof adds. It follows the marks, and has no bounds.
 pub const WITNESS: AttributeId = AttributeId(u32::MAX);

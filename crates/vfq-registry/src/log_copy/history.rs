@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::{Checkpoint, RegistryKeySet, SignedCheckpoint};
 use vfq_core::encoding::encode;
 use vfq_core::entry::{Genesis, Write};
@@ -12,7 +11,7 @@ use vfq_core::merkle::{LogHasher, verify_consistency};
 use vfq_core::sync::PrefixProof;
 use vfq_replica::{Rejection, Replica};
 
-use super::messages::CopyRequest;
+use super::messages::{CopyRequest, NodeLog};
 use super::snapshot::SignedSnapshot;
 use crate::archive::blocks::BlockStore;
 use crate::node::recovery::get_first_term;
@@ -21,14 +20,6 @@ use crate::state_machine::{Batch, SnapshotContent, StateMachine};
 use crate::storage::raft_log::{HardState, LogId, LogImage, RaftEntry, RaftLog};
 
 const PART_SIZE_BYTES: usize = 512 << 10;
-
-/// A stopped node's signed snapshot and later Raft entries.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct NodeLog {
-    pub(crate) image: LogImage,
-    /// From the requested tree size to that of the snapshot, if that is larger and the tiles exist.
-    pub(crate) prefix_proof: Option<PrefixProof>,
-}
 
 /// A verified log from which an epoch can continue.
 pub struct History {

@@ -6,13 +6,14 @@ use vfq_core::checkpoint::{RegistryKeySet, SignedCheckpoint};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::keys::Signed;
 use vfq_core::root::OwnerRoot;
+use vfq_core::sync::PrefixProof;
 use vfq_net::{Link, LinkError};
 use vfq_protocol::{Request, RequestError, Response};
 
-use super::history::NodeLog;
 use super::snapshot::SignedSnapshot;
 use crate::archive::block_set::BlockSet;
 use crate::archive::blocks::BlockId;
+use crate::storage::raft_log::LogImage;
 
 /// The most blocks in one message: 512 KiB.
 pub(crate) const MAX_BLOCK_COUNT: usize = 64;
@@ -119,4 +120,12 @@ pub async fn call_server(link: &Link, request: &CopyRequest) -> Result<CopyRespo
         Response::LogCopy(bytes) => decode(&bytes).map_err(|_| LinkError::UnexpectedResponse),
         _ => Err(LinkError::UnexpectedResponse),
     }
+}
+
+/// A stopped node's signed snapshot and later Raft entries.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NodeLog {
+    pub(crate) image: LogImage,
+    /// From the requested tree size to that of the snapshot, if that is larger and the tiles exist.
+    pub(crate) prefix_proof: Option<PrefixProof>,
 }

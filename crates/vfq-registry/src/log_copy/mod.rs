@@ -14,8 +14,10 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-pub use history::{History, NodeLog};
+pub use history::History;
 pub use messages::{CopyRequest, CopyResponse, NodeReport, call_server};
 pub use node_links::{fetch_missing_blocks, report_to_nodes};
 pub use snapshot::SignedSnapshot;
 pub use store::{CopyStore, SharedCopy};
+
+pub use self::messages::NodeLog;

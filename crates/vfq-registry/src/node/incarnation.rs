@@ -11,10 +11,11 @@ use super::recovery::{
     Recovery, RecoveryReport, RecoveryRequest, RecoveryTarget, ReportedPhase, get_generation,
     is_stopped,
 };
-use super::replica::{Replica, get_raft_id};
+use super::replica::Replica;
 use super::scrubber::Scrubber;
 use super::store::{DiskCondition, Store};
 use super::verification::{verify_entries, verify_snapshot};
+use super::voters::get_raft_id;
 use super::{Environment, HaltReason, IncarnationError, NodeSettings, Peer, count_ticks};
 use crate::storage::raft_log::{LogId, LogImage, RaftLog};
 

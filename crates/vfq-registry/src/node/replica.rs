@@ -19,7 +19,7 @@ use super::signing::UnsignedSeals;
 use super::slow_leader::SlowLeader;
 use super::store::Store;
 use super::verification::{VerificationError, verify_snapshot};
-use super::voters::{apply_key_set, build_conf_state};
+use super::voters::{apply_key_set, build_conf_state, get_raft_id};
 use super::{Environment, IncarnationError, NodeSettings, count_ticks};
 use crate::state_machine::SealedLog;
 use crate::storage::raft_log::{RaftEntry, RaftLog, RaftStorage, Snapshot};
@@ -49,11 +49,6 @@ const CATCH_UP_TIMEOUT_TICKS: u64 = count_ticks(10_000);
 const MAX_UNCOMMITTED_BATCH_COUNT: u64 = 8;
 const MAX_INFLIGHT_APPEND_COUNT: usize = 16;
 const MAX_APPEND_SIZE_BYTES: u64 = 1 << 20;
-
-/// Raft ids start at 1, because 0 means no node.
-pub(super) fn get_raft_id(node_index: usize) -> u64 {
-    node_index as u64 + 1
-}
 
 pub(super) struct Replica {
     settings: Arc<NodeSettings>,

@@ -9,7 +9,6 @@ use raft::RawNode;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState};
 use vfq_core::checkpoint::RegistryKeySet;
 
-use super::replica::get_raft_id;
 use crate::storage::raft_log::RaftStorage;
 
 pub(super) fn build_conf_state(key_set: &RegistryKeySet) -> ConfState {
@@ -38,4 +37,9 @@ pub(super) fn apply_key_set(raw_node: &mut RawNode<RaftStorage>, key_set: &Regis
         }
     }
     raw_node.mut_store().conf_state = next;
+}
+
+/// Raft ids start at 1, because 0 means no node.
+pub(super) fn get_raft_id(node_index: usize) -> u64 {
+    node_index as u64 + 1
 }

@@ -26,6 +26,9 @@ use super::authentication::Authenticator;
 use super::driver::{DriverHandle, Input};
 use super::log_copy::CopyService;
 use super::rounds::RoundService;
+use super::service_state::{
+    RequestResult, build_out_of_service_error, check_leadership, get_leader_log,
+};
 use crate::archive::tile_reader::TileReader;
 use crate::state_machine::SealedLog;
 
@@ -34,8 +37,6 @@ const MAX_FEED_LAG_BYTES: usize = 48 << 20;
 
 /// A reader that lacks more of the log than this gets a snapshot instead.
 const MAX_RESUMED_BYTES: u64 = 8 << 20;
-
-pub(super) type RequestResult = Result<Response, RequestError>;
 
 /// Returns the task that accepts the connections of clients on `socket`.
 pub(super) fn accept_clients(
@@ -219,24 +220,6 @@ async fn submit_with_evidence(
     submission.await.map_err(convert_error)?
 }
 
-pub(super) fn get_leader_log(driver: &DriverHandle) -> Result<Arc<SealedLog>, RequestError> {
-    check_leadership(driver)?;
-    driver.get_latest_log().ok_or_else(build_out_of_service_error)
-}
-
-/// Spares a follower the signature check of a write that it would redirect.
-pub(super) fn check_leadership(driver: &DriverHandle) -> Result<(), RequestError> {
-    let status = driver.status.borrow();
-    if status.leader_index == Some(status.node_index) {
-        return Ok(());
-    }
-    Err(RequestError::NotLeader {
-        leader: status
-            .leader_index
-            .and_then(|index| Some(driver.key_set.borrow().body.get_node(index)?.key.public_key)),
-    })
-}
-
 async fn submit_nonce_root(
     driver: &DriverHandle,
     client_key: PublicKey,
@@ -307,8 +290,4 @@ async fn send_feed(
         log = next_log;
     }
     Err(RequestError::Overloaded("the feed's reader lags too far behind the log".into()))
-}
-
-pub(super) fn build_out_of_service_error() -> RequestError {
-    RequestError::Unavailable("the registry node is out of service".into())
 }

@@ -1,10 +1,12 @@
 //! Runs a [`Node`] on a thread of its own, where it may block on the disk.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use parking_lot::Mutex;
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 use vfq_core::checkpoint::RegistryKeySet;
@@ -15,7 +17,6 @@ use vfq_core::sync::Nonce;
 use vfq_protocol::RequestError;
 use vfq_protocol::rounds::RoundProposal;
 
-use super::peers::PeerQueues;
 use crate::NodeStatus;
 use crate::log_copy::{CopyRequest, CopyResponse};
 use crate::node::message::PeerMessage;
@@ -24,6 +25,9 @@ use crate::node::{Environment, Node, NodeSettings, TICK_INTERVAL};
 use crate::rounds::AuthenticatedRequest;
 use crate::state_machine::SealedLog;
 use crate::storage::raft_log::LogImage;
+
+/// The messages to each peer, by node index.
+pub(super) type PeerQueues = Arc<Mutex<BTreeMap<usize, mpsc::Sender<PeerMessage>>>>;
 
 /// Senders wait while this many inputs are queued.
 const MAX_QUEUED_INPUTS: usize = 256;

@@ -10,8 +10,8 @@ use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::root::OwnerRoot;
 use vfq_protocol::RequestError;
 
-use super::clients::{RequestResult, build_out_of_service_error};
 use super::driver::{DriverHandle, Input};
+use super::service_state::{RequestResult, build_out_of_service_error};
 use crate::archive::blocks::BlockId;
 use crate::archive::split_bundle;
 use crate::log_copy::messages::MAX_BLOCK_COUNT;

@@ -8,6 +8,7 @@ mod http;
 mod log_copy;
 mod peers;
 mod rounds;
+mod service_state;
 mod settings;
 mod state_size;
 
@@ -62,7 +63,7 @@ impl Registry {
         )?;
         let listeners = options.listeners.map_or_else(|| bind_listeners(&config), Ok)?;
         let key = settings.secret_key.clone();
-        let peer_queues = peers::PeerQueues::default();
+        let peer_queues = driver::PeerQueues::default();
         let driver = driver::start_driver(
             settings,
             directory_lock,

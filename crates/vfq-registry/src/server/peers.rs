@@ -3,14 +3,12 @@
 //! A node sends messages only on connections that it dials. The acceptor returns an empty frame at
 //! intervals while data arrives, so the dialer notices a partition without waiting for TCP.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -20,7 +18,7 @@ use vfq_core::keys::{PublicKey, SecretKey, Signed};
 use vfq_net::frame::{FrameError, FrameReader, FrameWriter};
 use vfq_net::{Connection, Endpoint, Listener, Refusal, connect_with_timeout};
 
-use super::driver::{DriverHandle, Input};
+use super::driver::{DriverHandle, Input, PeerQueues};
 use crate::RegistryConfig;
 use crate::node::message::PeerMessage;
 
@@ -43,9 +41,6 @@ const PARTIAL_MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(100);
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
-
-/// The messages to each peer, by node index.
-pub(super) type PeerQueues = Arc<Mutex<BTreeMap<usize, mpsc::Sender<PeerMessage>>>>;
 
 /// The first frame of a connection. A new version of the protocol adds a variant.
 #[derive(Serialize, Deserialize)]

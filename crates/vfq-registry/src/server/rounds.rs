@@ -8,8 +8,10 @@ use vfq_core::round::{ResultBlocks, RoundRequest};
 use vfq_net::Responder;
 use vfq_protocol::{RequestError, Response};
 
-use super::clients::{RequestResult, build_out_of_service_error, check_leadership, get_leader_log};
 use super::driver::{DriverHandle, Input};
+use super::service_state::{
+    RequestResult, build_out_of_service_error, check_leadership, get_leader_log,
+};
 use crate::rounds::{authenticate_request, authenticate_submission};
 
 /// A coordinator with this many unsent bytes of proposals gets no further one. It waits for commits.

@@ -11,13 +11,14 @@ use vfq_core::encoding::encode;
 use vfq_core::entry::{Genesis, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::{PublicKey, Signed};
+use vfq_core::round::ResultBlocks;
 use vfq_core::sync::Nonce;
+use vfq_protocol::rounds::RoundProposal;
 use vfq_replica::testing::{build_genesis, derive_key};
 
 use super::checker::{Checker, Violation};
 use super::host::{Effects, Host, MARK_NAME};
 use super::network::{Event, Network};
-use super::rounds::RoundWorkload;
 use super::workload::Workload;
 use crate::NodeRole;
 use crate::log_copy::CopyRequest;
@@ -28,6 +29,12 @@ use crate::storage::directory::Directory;
 use crate::storage::fault::FaultyDisk;
 use crate::storage::memory_disk::MemoryDisk;
 use crate::storage::usage_marker::UsageMarker;
+
+#[derive(Default)]
+pub(super) struct RoundWorkload {
+    pub proposals: Vec<RoundProposal>,
+    pub submitted: Vec<Signed<ResultBlocks>>,
+}
 
 /// Service must resume within this time after the last fault.
 const LIVENESS_TIMEOUT_MS: u64 = 10_000;

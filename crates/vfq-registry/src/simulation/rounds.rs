@@ -21,19 +21,13 @@ use vfq_replica::Replica;
 use vfq_replica::testing::derive_key;
 
 use super::checker::Violation;
-use super::cluster::Cluster;
+use super::cluster::{Cluster, RoundWorkload};
 use super::{FAULT_COUNT, read_seeds};
 use crate::archive::split_bundle;
 use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
 
 /// The number of latest proposals for which entries are submitted.
 const ACTIVE_ROUND_COUNT: usize = 4;
-
-#[derive(Default)]
-pub(super) struct RoundWorkload {
-    pub proposals: Vec<RoundProposal>,
-    submitted: Vec<Signed<ResultBlocks>>,
-}
 
 impl Cluster {
     /// Sends a request or an entry to a random node.

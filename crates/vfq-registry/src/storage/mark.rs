@@ -10,7 +10,6 @@ use vfq_core::encoding::encode;
 
 use super::directory::{Directory, decode_record, frame_record};
 use super::raft_log::{LogId, RaftLog};
-use super::wal::WalContents;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RestartMark {
@@ -28,12 +27,6 @@ impl RestartMark {
     /// Call this after the state is durable, and before any message that depends on it is sent.
     pub fn write(&self, directory: &Directory, name: &str) -> io::Result<()> {
         directory.write_at(name, 0, &frame_record(&encode(self)))
-    }
-
-    /// Returns whether this mark proves `contents` current.
-    pub fn matches_wal(&self, contents: &WalContents) -> bool {
-        !contents.is_damaged
-            && (*self == Self::from(&contents.log) || Some(*self) == contents.previous_mark)
     }
 }
 

@@ -196,6 +196,14 @@ fn read_image<'a>(payloads: &mut impl Iterator<Item = &'a [u8]>) -> Option<LogIm
     Some(LogImage { hard_state, snapshot: Snapshot { last_id, data }, entries })
 }
 
+impl RestartMark {
+    /// Returns whether this mark proves `contents` current.
+    pub fn matches_wal(&self, contents: &WalContents) -> bool {
+        !contents.is_damaged
+            && (*self == Self::from(&contents.log) || Some(*self) == contents.previous_mark)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;

@@ -12,7 +12,8 @@ use vfq_core::schema::{CodeSystem, Domain, ValueType};
 use vfq_core::state::StandingView;
 use vfq_core::view::{Dimension, ViewDefinition};
 
-use super::view_rules::ATTRIBUTE_VIEW_SLOT;
+/// The slot of the views that an announcement creates.
+pub const ATTRIBUTE_VIEW_SLOT: u8 = 16;
 
 /// The most keys in the view of a numeric attribute.
 const MAX_NUMERIC_KEY_COUNT: i64 = 20_000;

@@ -15,12 +15,10 @@ use vfq_core::state::{Catalog, StandingView, ViewKind, ViewRecord};
 use vfq_core::view::{View, ViewDefinition};
 use vfq_legacy::{check_view, is_code_set_view};
 
-use super::attribute_views::build_attribute_views;
+use super::attribute_views::{ATTRIBUTE_VIEW_SLOT, build_attribute_views};
 use crate::Rejection;
 use crate::error::check_limit;
 
-/// The slot of the views that an announcement creates.
-pub const ATTRIBUTE_VIEW_SLOT: u8 = 16;
 /// The slots of on-demand views. The steward chooses among the lower ones.
 pub const ON_DEMAND_SLOTS: Range<u8> = ATTRIBUTE_VIEW_SLOT + 1..VIEW_SLOT_COUNT as u8;
 /// The on-demand slots that hold only the views of code sets. Most other on-demand views are used

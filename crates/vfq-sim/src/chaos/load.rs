@@ -1,5 +1,7 @@
 //! The schedules of the queries that a recorder sends.
 
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -9,9 +11,25 @@ use rand_distr::Exp1;
 use vfq_client::QueryOptions;
 
 use super::history::QueryRequest;
-use super::recorder::RecorderConfig;
 use crate::data::Dataset;
 use crate::workload::{QueryClass, ScheduledQuery, StatementGenerator};
+
+/// The query load of one recorder.
+#[derive(Debug, Clone)]
+pub struct RecorderConfig {
+    /// Names the recorder's files and sessions. Each recorder of a cluster needs its own.
+    pub name: String,
+    /// The seed of the statements, thresholds and arrival times.
+    pub seed: u64,
+    /// The number of long-lived sessions.
+    pub session_count: NonZeroUsize,
+    /// The mean number of standard queries per second. As many are ad hoc.
+    pub query_rate: f64,
+    /// Further queries, which must read no announced attribute.
+    pub workload: Vec<ScheduledQuery>,
+    /// The vfq binary.
+    pub executable: PathBuf,
+}
 
 const COVERAGE_THRESHOLDS: [f64; 3] = [0.5, 0.95, 1.0];
 /// The share of generated queries that run as `vfq query` processes.

@@ -20,5 +20,7 @@ pub use check::{Check, CheckResult, DEFAULT_MAX_SCANNED_ROW_COUNT, Report, check
 pub use external_fault::inject_behavior;
 pub use faults::Fault;
 pub use node::run_node;
-pub use recorder::{Recorder, RecorderConfig};
+pub use recorder::Recorder;
 pub use runner::{ChaosConfig, run_chaos};
+
+pub use self::load::RecorderConfig;

@@ -1,7 +1,5 @@
 //! Sends a seeded query load to a cluster, and records all that comes back.
 
-use std::num::NonZeroUsize;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,10 +13,9 @@ use vfq_monitor::{HttpSource, Tiles};
 
 use super::analyst::{Analyst, CommandLineAnalyst, QueryClient};
 use super::history::{Event, HistoryWriter, QueryOutcome, QueryRecord, QueryRequest};
-use super::load::{Arrival, Schedule, build_schedules, list_dashboard_requests};
+use super::load::{Arrival, RecorderConfig, Schedule, build_schedules, list_dashboard_requests};
 use crate::cluster::{ClusterDirectory, ProcessKind, fetch_node_file, fetch_node_status};
 use crate::time::read_unix_time_ms;
-use crate::workload::ScheduledQuery;
 
 /// The delay before each query of the dashboard session.
 const DASHBOARD_DELAY: Duration = Duration::from_millis(200);
@@ -28,23 +25,6 @@ const NODE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The log is read this long after the recording ends, so that it holds every write which another
 /// machine's clock dates before the end.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
-
-/// The query load of one recorder.
-#[derive(Debug, Clone)]
-pub struct RecorderConfig {
-    /// Names the recorder's files and sessions. Each recorder of a cluster needs its own.
-    pub name: String,
-    /// The seed of the statements, thresholds and arrival times.
-    pub seed: u64,
-    /// The number of long-lived sessions.
-    pub session_count: NonZeroUsize,
-    /// The mean number of standard queries per second. As many are ad hoc.
-    pub query_rate: f64,
-    /// Further queries, which must read no announced attribute.
-    pub workload: Vec<ScheduledQuery>,
-    /// The vfq binary.
-    pub executable: PathBuf,
-}
 
 /// A running query load, and observers of the registry nodes.
 pub struct Recorder {

@@ -20,8 +20,9 @@ use super::check::{
 };
 use super::faults::{Fault, Injector, Testbed};
 use super::history::{Event, FaultRecord, History};
+use super::load::RecorderConfig;
 use super::network::RelayedNetwork;
-use super::recorder::{Recorder, RecorderConfig};
+use super::recorder::Recorder;
 use crate::cluster::{ClusterDirectory, ClusterSettings, LoadSettings, Placement};
 use crate::time::read_unix_time_ms;
 

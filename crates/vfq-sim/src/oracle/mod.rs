@@ -4,6 +4,7 @@
 //! planner, the row index or the verifier, so a defect in any of them shows as a difference.
 
 mod expression;
+mod groups;
 mod patients;
 mod proof_rule;
 mod scan;
@@ -19,10 +20,11 @@ use vfq_core::state::{OwnerRecord, RegistryState};
 use vfq_rows::RowSource;
 
 use self::expression::{Datum, Expression};
+use self::groups::Groups;
 pub use self::patients::check_patient_answer;
 pub(crate) use self::proof_rule::MAX_UNPROVED_SHARE;
 use self::proof_rule::list_large_contributors;
-use self::scan::{GroupScan, Groups, list_conjuncts, read_owner_column};
+use self::scan::{GroupScan, list_conjuncts, read_owner_column};
 pub(crate) use self::select::AVERAGE_TOLERANCE;
 use self::select::Select;
 

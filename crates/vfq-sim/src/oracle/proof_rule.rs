@@ -10,7 +10,7 @@ use vfq_core::ids::OwnerId;
 
 use super::OwnerRows;
 use super::expression::{Datum, Expression};
-use super::scan::{Groups, Total, add_group};
+use super::groups::{Groups, Total, add_group};
 use super::select::Select;
 
 pub(crate) const MAX_UNPROVED_SHARE: f64 = 0.05;

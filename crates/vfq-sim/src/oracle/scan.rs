@@ -3,12 +3,11 @@
 //! A subexpression that reads one column is interpreted once for each distinct value, which makes
 //! a scan of billions of rows affordable.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use indexmap::IndexSet;
-use rust_decimal::Decimal;
 use rustc_hash::FxHashMap;
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::schema::{Attribute, ValueType, find_attribute};
@@ -17,6 +16,7 @@ use vfq_rows::{Column, RowBatch};
 
 use super::OwnerRows;
 use super::expression::{Datum, Expression, Operator};
+use super::groups::{Groups, Total};
 use super::select::Select;
 
 // Indexes into `ColumnFunction::results`. In this order AND is the minimum and OR the maximum.
@@ -25,16 +25,6 @@ const NULL: u32 = 1;
 const TRUE: u32 = 2;
 /// Marks an entry of a lookup table that has not been computed.
 const UNKNOWN: u32 = u32::MAX;
-
-/// For each group key, the total of each aggregate argument.
-pub(super) type Groups = BTreeMap<Vec<Datum>, Vec<Total>>;
-
-/// The count and the sum of the non-NULL values of one aggregate argument.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Total {
-    pub count: u64,
-    pub sum: Decimal,
-}
 
 pub(super) struct GroupScan<'a> {
     /// The operands of the filter's outermost ANDs.
@@ -83,24 +73,6 @@ struct Selection<'a> {
     owner: &'a OwnerRows,
     batch: &'a RowBatch,
     row_indexes: &'a [usize],
-}
-
-/// Adds `totals` to the group with `key`.
-pub(super) fn add_group(
-    groups: &mut Groups,
-    key: Vec<Datum>,
-    totals: impl ExactSizeIterator<Item = Total>,
-) {
-    let sums = groups.entry(key).or_insert_with(|| vec![Total::default(); totals.len()]);
-    sums.iter_mut().zip(totals).for_each(|(sum, total)| *sum = *sum + total);
-}
-
-impl std::ops::Add for Total {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self { count: self.count + other.count, sum: self.sum + other.sum }
-    }
 }
 
 impl<'a> GroupScan<'a> {

@@ -12,7 +12,7 @@ use sqlparser::dialect::DuckDbDialect;
 use sqlparser::parser::Parser;
 
 use super::expression::{Datum, Expression, Operator};
-use super::scan::{Groups, Total, add_group};
+use super::groups::{Groups, Total, add_group};
 
 /// The relative error allowed in an average, which answers give as a floating-point number.
 pub(crate) const AVERAGE_TOLERANCE: f64 = 1e-12;

@@ -8,10 +8,10 @@ use super::guards::list_violations;
 use super::history::History;
 use super::input::{Input, LoadInput};
 use super::patient_deletion::plan_patient_deletion;
-use super::planning::SourceState;
 use super::rules::{
     check_key_columns, check_order, check_undeclared_append, compute_identity, find_duplicate,
 };
+use super::source_state::SourceState;
 use super::writing::{LoadWriter, write_added_records, write_changed_entries};
 use crate::declaration::{CommitRequest, Declaration, LoadMode};
 use crate::error::StoreError;

@@ -9,8 +9,9 @@ use vfq_files::FileError;
 use super::bitmap::Bitmap;
 use super::history::History;
 use super::input::Input;
-use super::planning::{Changes, SourceState};
+use super::planning::Changes;
 use super::scan::{SelectableRows, count_unique_values, match_values};
+use super::source_state::SourceState;
 use crate::declaration::LoadMode;
 use crate::outcome::{DateChange, Plan, Violation};
 

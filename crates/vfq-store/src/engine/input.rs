@@ -13,8 +13,8 @@ use vfq_files::FileError;
 use vfq_rows::RowBatch;
 
 use super::bitmap::Bitmap;
+use super::declaration_rules::check_declaration;
 use super::replacement::ReplacementHashes;
-use super::rules::check_declaration;
 use super::scan::{SelectableRows, SelectionVisitor, index_hashes};
 use super::spill::{Chunk, Scratch, Spill};
 use crate::declaration::{Declaration, LoadBatch, LoadMode, NO_VERSION};

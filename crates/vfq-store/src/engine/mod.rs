@@ -7,6 +7,7 @@
 
 mod bitmap;
 mod commit;
+mod declaration_rules;
 mod erasure;
 mod guards;
 mod history;
@@ -17,6 +18,7 @@ mod planning;
 mod replacement;
 mod rules;
 mod scan;
+mod source_state;
 mod spill;
 mod undo;
 mod writing;

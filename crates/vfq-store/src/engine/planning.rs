@@ -3,29 +3,17 @@
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
-use vfq_files::FileError;
 
 use super::bitmap::Bitmap;
-use super::history::{History, KeyChain};
 use super::input::Input;
 use super::key_join::{KeyCounts, KeyJoin};
 use super::scan::{DateCounts, SelectableRows, match_values};
+use super::source_state::SourceState;
 use super::spill::Spill;
-use crate::declaration::{Declaration, LoadMode};
+use crate::declaration::LoadMode;
 use crate::error::StoreError;
 use crate::format::key_entry::KeyEntry;
 use crate::outcome::{DateChange, Plan};
-
-/// One source before a load.
-pub struct SourceState<'a> {
-    pub history: &'a History,
-    /// The indexes of its active loads.
-    pub loads: Vec<usize>,
-    pub key_chain: KeyChain,
-    /// Its live rows.
-    pub rows: Bitmap,
-    pub dates: DateCounts,
-}
 
 /// What a load changes.
 pub struct Changes {
@@ -38,27 +26,7 @@ pub struct Changes {
     key_counts: KeyCounts,
 }
 
-impl<'a> SourceState<'a> {
-    /// `loads` are the active loads of `source`.
-    pub fn read(history: &'a History, source: &str, loads: Vec<usize>) -> Result<Self, StoreError> {
-        let rows = history.select_rows(|_, load| load.header.source.get_name() == Some(source));
-        let rows = rows.intersect(&history.live_rows);
-        let dates = history.stored.count_dates(&rows)?;
-        Ok(Self { history, key_chain: history.build_key_chain(&loads), loads, rows, dates })
-    }
-
-    /// Returns the rows that a `replace` replaces, or none in another mode.
-    pub fn select_range(&self, declaration: &Declaration) -> Result<Bitmap, FileError> {
-        let dates = self.dates.keys().copied().filter(|&date| declaration.range.contains(date));
-        let dates =
-            BTreeSet::from_iter(dates.filter(|_| declaration.mode == Some(LoadMode::Replace)));
-        match dates.len() {
-            0 => Ok(self.rows.create_empty()),
-            date_count if date_count == self.dates.len() => Ok(self.rows.clone()),
-            _ => self.history.stored.select_dates(&self.rows, &dates),
-        }
-    }
-
+impl SourceState<'_> {
     pub fn compute_changes(
         &self,
         input: &Input,

@@ -8,8 +8,8 @@ use vfq_files::FileError;
 
 use super::bitmap::Bitmap;
 use super::history::History;
-use super::planning::SourceState;
 use super::scan::{SelectableRows, index_hashes, join_values};
+use super::source_state::SourceState;
 use super::spill::Spill;
 use crate::declaration::{Declaration, LoadMode};
 use crate::error::StoreError;

@@ -5,47 +5,18 @@ use std::collections::BTreeSet;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::AttributeId;
 
+use super::declaration_rules::is_versioned_upsert;
 use super::guards::count_equal_rows;
 use super::history::History;
 use super::input::Input;
-use super::planning::{Changes, SourceState};
+use super::planning::Changes;
 use super::scan::SelectableRows;
+use super::source_state::SourceState;
 use crate::declaration::{CommitRequest, Declaration, LoadMode};
 use crate::error::StoreError;
 use crate::format::{DeclaredLoad, LoadKind, Source};
 use crate::load::LoadId;
 use crate::refusal::Refusal;
-
-pub fn check_declaration(declaration: &Declaration) -> Result<(), StoreError> {
-    let Declaration { range, limits, .. } = declaration;
-    let mode = declaration.get_mode();
-    let refusal = if declaration.is_by_patient {
-        let reason = "a list of patients needs the mode delete, and no key";
-        let is_valid = mode == LoadMode::Delete && !declaration.has_key();
-        return if is_valid { Ok(()) } else { Err(StoreError::InvalidInput(reason.into())) };
-    } else if !declaration.has_key() && matches!(mode, LoadMode::Upsert | LoadMode::Delete) {
-        Refusal::MissingKey(mode)
-    } else if !declaration.has_key() && (declaration.is_versioned || declaration.has_multirow_keys)
-    {
-        Refusal::KeyOptionWithoutKey
-    } else if range.from.zip(range.to).is_some_and(|(from, to)| from > to) {
-        Refusal::EmptyRange
-    } else if declaration.as_of_us.is_none()
-        && mode != LoadMode::Append
-        && !is_versioned_upsert(mode, declaration.is_versioned)
-    {
-        Refusal::MissingAsOf(mode)
-    } else if ![limits.max_lost_share, limits.max_equal_share]
-        .iter()
-        .all(|share| (0.0..=1.0).contains(share))
-    {
-        let reason = "max_lost_share and max_equal_share must be between 0 and 1";
-        return Err(StoreError::InvalidInput(reason.into()));
-    } else {
-        return Ok(());
-    };
-    Err(refusal.into())
-}
 
 pub fn compute_identity(declaration: &Declaration, request: &CommitRequest) -> LoadId {
     let Declaration { source, mode, key_columns, range, as_of_us, .. } = declaration;
@@ -246,8 +217,4 @@ pub fn check_undeclared_append(
         0 => Ok(()),
         equal_count => Err(Refusal::EqualUndatedRows { equal_count }.into()),
     }
-}
-
-fn is_versioned_upsert(mode: LoadMode, is_versioned: bool) -> bool {
-    is_versioned && matches!(mode, LoadMode::Upsert | LoadMode::Delete)
 }

@@ -10,8 +10,8 @@ use vfq_sql::{PlanningError, check_plan, describe_scan, estimate_result_bytes, p
 
 use super::listing::ListingCommand;
 use super::removed::ViewFlags;
-use crate::exit::{CommandResult, Failure};
-use crate::output::{Format, locate_sql_error, print_listing, write_json};
+use crate::exit::{CommandResult, Failure, locate_sql_error};
+use crate::output::{Format, print_listing, write_json};
 
 const COLUMN_NAMES: [&str; 3] = ["owner_count", "estimated_bytes", "definition"];
 

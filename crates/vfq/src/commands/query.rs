@@ -10,8 +10,8 @@ use vfq_report::{Report, build_refusal_reports, build_reports, read_included_own
 
 use super::removed::ViewFlags;
 use super::session::{ConfigArgument, open_session};
-use crate::exit::{CommandResult, Failure};
-use crate::output::{AnswerOutput, ProgressDisplay, locate_sql_error, print_diagnostic};
+use crate::exit::{CommandResult, Failure, locate_sql_error};
+use crate::output::{AnswerOutput, ProgressDisplay, print_diagnostic};
 use crate::process::block_on;
 
 /// Longer than the library's default, because a command already takes about this long to sync.

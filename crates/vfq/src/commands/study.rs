@@ -9,8 +9,8 @@ use vfq_files::{FileError, create_private_directory, write_atomically};
 use vfq_report::{Field, Grid, Report, build_refusal_reports, build_reports};
 
 use super::session::{ConfigArgument, open_session};
-use crate::exit::{CommandResult, Failure};
-use crate::output::{AnswerOutput, ProgressDisplay, locate_sql_error, print_diagnostic};
+use crate::exit::{CommandResult, Failure, locate_sql_error};
+use crate::output::{AnswerOutput, ProgressDisplay, print_diagnostic};
 use crate::process::block_on;
 
 /// The default time for which a query waits for the pin's owners.

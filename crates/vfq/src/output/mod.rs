@@ -6,12 +6,8 @@ mod progress;
 use std::fmt::Display;
 use std::io::{self, BufWriter, Write};
 
-use anyhow::anyhow;
 use serde::Serialize;
-use vfq_client::QueryError;
-use vfq_report::{Field, Grid, format_with_excerpt};
-
-use crate::exit::Failure;
+use vfq_report::{Field, Grid};
 
 pub use vfq_report::escape_for_terminal;
 
@@ -101,12 +97,4 @@ pub fn print_grid(grid: &Grid, json: &impl Serialize, format: Format) -> io::Res
 pub fn write_json(value: &impl Serialize, output: &mut impl Write) -> io::Result<()> {
     serde_json::to_writer(&mut *output, value)?;
     writeln!(output)
-}
-
-/// Converts `error`, adding an excerpt of the statement if the error has a position in it.
-pub fn locate_sql_error(error: QueryError) -> Failure {
-    match error {
-        QueryError::Sql { .. } => Failure::usage(anyhow!(format_with_excerpt(&error))),
-        _ => error.into(),
-    }
 }

@@ -9,10 +9,11 @@ use self::first_rows::check_first_rows;
 use self::records::{Dialect, Record, RecordReader, find_last_record_end};
 use super::text::{ChunkBuilder, RowLayout, TextBlock, TextReader, get_span};
 use super::{FieldChunk, FieldSource};
+use crate::columns::MappedColumn;
 use crate::error::IngestError;
 use crate::field::{Field, FieldDecoder};
 use crate::footer::is_label;
-use crate::mapping::{MappedColumn, Mapping};
+use crate::mapping::Mapping;
 use crate::notice::Notice;
 use crate::{IngestOptions, Quotes};
 

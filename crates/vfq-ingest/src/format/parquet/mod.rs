@@ -29,11 +29,12 @@ use self::records::RecordFilter;
 use self::values::check_row_count;
 use self::zeros::ZeroChecker;
 use super::{FieldChunk, FieldSource};
+use crate::columns::MappedColumn;
 use crate::error::{IngestError, Position};
 use crate::field::{FieldColumn, FieldDecoder};
-use crate::mapping::{MappedColumn, Mapping};
+use crate::mapping::Mapping;
 use crate::record_key::{KeyReader, RowKey};
-use crate::totals::FieldRole;
+use crate::totals_labels::FieldRole;
 use crate::{IngestOptions, Int96Zone, SentinelDates};
 
 const MAX_CHUNK_ROW_COUNT: u64 = 1 << 15;

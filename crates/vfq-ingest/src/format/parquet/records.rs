@@ -9,12 +9,13 @@ use super::column_type::ColumnType;
 use crate::column_samples::ColumnSamples;
 use crate::field::{EncodedFields, FieldColumn, MAX_FIELD_SIZE_BYTES};
 use crate::field_class::{FieldClass, LabelFilter};
-use crate::footer::RowShape;
 use crate::format::FieldChunk;
 use crate::format::text::get_span;
 use crate::notice::Notice;
 use crate::record_key::{KeyReader, RowKey};
-use crate::totals::{FieldRole, LabelKind, LabeledRow, find_label};
+use crate::row_shape::RowShape;
+use crate::totals::find_label;
+use crate::totals_labels::{FieldRole, LabelKind, LabeledRow};
 use crate::{IngestOptions, TotalsRows};
 
 /// The columns of a chunk: the mapped ones, then the unmapped ones.
