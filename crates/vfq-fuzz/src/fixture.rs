@@ -40,12 +40,12 @@ impl Fixture {
         let dataset = Dataset::new(DatasetConfig::default()).unwrap();
         let rows = dataset.owner(OWNER).generate_appended_rows(0, ROW_COUNT);
         registry.announce_attribute(OWNER, Attribute::new("smoker", ValueType::Boolean)).unwrap();
-        let (root, _) = registry.build_root(OWNER, ROW_COUNT as u64, Default::default());
+        let (root, _) = registry.build_root(OWNER, ROW_COUNT as u64);
         let segments = [OWNER, OwnerId(1)].map(|owner| {
             let key = BlindingKey::derive(&[7; 32], trust.network(), owner);
             let segment =
                 seal_segment(&key, &build_base_schema(), &rows, 0..root.row_count).unwrap();
-            let (mut root, proof) = registry.build_root(owner, root.row_count, Default::default());
+            let (mut root, proof) = registry.build_root(owner, root.row_count);
             let hash = Layout { segments: vec![segment.summary.clone()] }.compute_commitment();
             root.row_commitment =
                 Some(RowCommitment { hash, segment_row_counts: [ROW_COUNT as u32].into() });

@@ -44,8 +44,7 @@ pub fn build_writes() -> Vec<Write> {
     let new_member = MemberEnrollment::new(MemberId(4), new_key, "name", role);
     let new_owner = OwnerEnrollment::new(OwnerId(2), new_key, "clinic", "west", 1000);
     // The fixture's commitment has no segments to open, so its owner clears them.
-    let (mut next_root, row_log_proof) =
-        registry.build_root(OWNER, root.row_count, Default::default());
+    let (mut next_root, row_log_proof) = registry.build_root(OWNER, root.row_count);
     let (empty, counters) = (Lists::default(), &mut next_root.counters);
     let clearing = build_transition(&empty, counters, Some(&Change::Clear), &Lists::default());
     (counters.retracted_count, counters.purged_count) = (root.row_count, root.row_count);

@@ -105,7 +105,7 @@ mod tests {
 
     #[test]
     fn retention_starts_when_a_successor_is_logged() {
-        let (root, _) = TestRegistry::new(1).build_root(OwnerId(0), 0, Default::default());
+        let (root, _) = TestRegistry::new(1).build_root(OwnerId(0), 0);
         let mut served = ServedVersions::default();
         for version in 1..=3 {
             let root = OwnerRoot { version, ..root.clone() };

@@ -22,7 +22,7 @@ use vfq_core::keys::{SecretKey, Signed};
 use vfq_core::merkle::{
     LogHasher, MerkleWindow, TreeHasher, UniformTree, compute_root, prove_consistency,
 };
-use vfq_core::root::{LegacyViews, OwnerRoot, RowCommitment, VIEW_SLOT_COUNT};
+use vfq_core::root::{LegacyViews, OwnerRoot, RowCommitment};
 use vfq_core::round::ResultRoots;
 use vfq_core::schema::{Attribute, MAX_ROW_COUNT};
 use vfq_core::state::{Challenge, ChallengeStatus, Challenges};
@@ -219,15 +219,10 @@ impl TestRegistry {
 
     /// Builds the next root of `owner` and its row log proof. The root has processed every view
     /// and announcement, and its row log has equal leaves.
-    pub fn build_root(
-        &self,
-        owner: OwnerId,
-        row_count: u64,
-        view_slots: [Hash; VIEW_SLOT_COUNT],
-    ) -> (OwnerRoot, Vec<Hash>) {
+    pub fn build_root(&self, owner: OwnerId, row_count: u64) -> (OwnerRoot, Vec<Hash>) {
         let record = self.state.get_owner(owner).expect("owner is enrolled");
         let next = record.get_next_root(self.state.network());
-        let (view_count, slots) = (self.state.catalog().view_count(), view_slots);
+        let (view_count, slots) = (self.state.catalog().view_count(), Default::default());
         let is_current = self.state.catalog().format_version() >= FormatVersion::V4
             && self.state.catalog().views().is_empty();
         let appended_count = row_count + next.base_counters.retracted_count;
@@ -258,19 +253,14 @@ impl TestRegistry {
     /// real nodes and monitors admit it.
     pub fn build_uncommitted_root(&self, owner: OwnerId, row_count: u64) -> (OwnerRoot, Vec<Hash>) {
         let (view_count, slots) = (self.state.catalog().view_count(), Default::default());
-        let (root, proof) = self.build_root(owner, row_count, slots);
+        let (root, proof) = self.build_root(owner, row_count);
         let legacy_views = Some(Box::new(LegacyViews { view_count, slots }));
         (OwnerRoot { row_commitment: None, legacy_views, ..root }, proof)
     }
 
     /// Submits the result of [`Self::build_root`] and [`Self::sign_usable_root`].
-    pub fn publish_root(
-        &mut self,
-        owner: OwnerId,
-        row_count: u64,
-        view_slots: [Hash; VIEW_SLOT_COUNT],
-    ) -> Result<Receipt, Rejection> {
-        let (root, proof) = self.build_root(owner, row_count, view_slots);
+    pub fn publish_root(&mut self, owner: OwnerId, row_count: u64) -> Result<Receipt, Rejection> {
+        let (root, proof) = self.build_root(owner, row_count);
         self.submit(&self.sign_usable_root(root, proof, &derive_key("owner", owner.0)))
     }
 

@@ -7,9 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use vfq_core::entry::Write;
-use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_plan::{Plan, bind_plan};
 use vfq_replica::testing::{TestRegistry, derive_key};
@@ -66,7 +64,7 @@ fn build_registry() -> Result<TestRegistry> {
 
 fn publish_roots(registry: &mut TestRegistry) -> Result<()> {
     for owner in (0..OWNER_COUNT).map(OwnerId) {
-        registry.publish_root(owner, 1_000_000, [Hash::ZERO; VIEW_SLOT_COUNT])?;
+        registry.publish_root(owner, 1_000_000)?;
     }
     Ok(())
 }

@@ -172,8 +172,7 @@ fn publish_roots(
     for owner in owners {
         let state = registry.state();
         let row_count = state.get_owner(owner).context("no owner")?.row_count() + added_row_count;
-        let slots = [hash_value("slot", &state.tree_size()); _];
-        let (root, proof) = registry.build_root(owner, row_count, slots);
+        let (root, proof) = registry.build_root(owner, row_count);
         let write = registry.sign_usable_root(root, proof, &derive_key("owner", owner.0));
         registry.apply_write(&write)?;
     }

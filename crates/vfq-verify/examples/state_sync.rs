@@ -10,7 +10,6 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::Write;
-use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::sync::{StateUpdate, SyncScope};
@@ -122,7 +121,7 @@ fn add_attribute(registry: &mut TestRegistry, owner: OwnerId) {
 /// Signs a root of `owner` that appends rows.
 fn sign_root(registry: &TestRegistry, owner: OwnerId) -> Write {
     let row_count = registry.state().get_owner(owner).unwrap().row_count().max(3_000_000);
-    let (root, proof) = registry.build_root(owner, row_count + 250, [Hash::ZERO; _]);
+    let (root, proof) = registry.build_root(owner, row_count + 250);
     registry.sign_usable_root(root, proof, &derive_key("owner", owner.0))
 }
 

@@ -435,13 +435,13 @@ mod tests {
         registry
             .announce_attribute(owner, Attribute::new("patient_id", ValueType::PatientKey))
             .unwrap();
-        registry.publish_root(owner, 5_000, Default::default()).unwrap();
+        registry.publish_root(owner, 5_000).unwrap();
         let trust = crate::Trust::from_catalog(registry.state().catalog());
         let root = Arc::new(registry.state().get_owner(owner).unwrap().root.clone().unwrap());
         registry.seal(Vec::new());
         let update = registry.build_update(vfq_core::sync::SyncScope::Summary, 0);
         let state = VerifiedState::advance(&trust, None, &update).unwrap();
-        registry.publish_root(owner, 6_000, Default::default()).unwrap();
+        registry.publish_root(owner, 6_000).unwrap();
 
         let create_cell = |count| Aggregate {
             count,
@@ -485,7 +485,7 @@ mod tests {
     /// The owner proves 10 rows, then replaces some, and claims that its count has not fallen.
     #[test]
     fn earlier_proof_carries_over_appends_but_not_retractions() {
-        let (owner, view_slots) = (OwnerId(0), Default::default());
+        let owner = OwnerId(0);
         let scan = RowScan {
             filter: Predicate::TRUE,
             groups: Vec::new(),
@@ -498,7 +498,7 @@ mod tests {
         let input = RowProofInput { owner, scans: [scan].into(), proof };
         for (retracted_count, expected) in [(0, Some(3)), (2, None), (3, None)] {
             let mut registry = TestRegistry::new(1);
-            registry.publish_root(owner, 10, view_slots).unwrap();
+            registry.publish_root(owner, 10).unwrap();
             let trust = crate::Trust::from_catalog(registry.state().catalog());
             let root = registry.state().get_owner(owner).unwrap().root.clone().unwrap().into();
             registry.seal(Vec::new());
@@ -506,7 +506,7 @@ mod tests {
             let state = VerifiedState::advance(&trust, None, &update).unwrap();
             let (earlier, _) = decode_input(&state, input.clone(), root).unwrap();
 
-            let (mut root, proof) = registry.build_root(owner, 13, view_slots);
+            let (mut root, proof) = registry.build_root(owner, 13);
             root.row_count -= retracted_count;
             root.counters.retracted_count = retracted_count;
             let write = registry.sign_usable_root(root, proof, &derive_key("owner", 0));

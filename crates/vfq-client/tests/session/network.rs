@@ -234,8 +234,7 @@ impl Backend {
     /// Publishes a root of `owner` that retracts its last row, and for which it has no row proof.
     pub fn retract_row(&mut self, owner: u32) {
         let row_count = self.owners[owner as usize].rows.row_count as u64;
-        let (mut root, proof) =
-            self.registry.build_root(OwnerId(owner), row_count, Default::default());
+        let (mut root, proof) = self.registry.build_root(OwnerId(owner), row_count);
         root.row_count -= 1;
         (root.counters.retracted_count, root.counters.page_count) = (1, 1);
         root.retraction_segment_row_counts = [1].into();
@@ -251,7 +250,7 @@ impl Backend {
         let key = BlindingKey::derive(&[7; 32], network, id);
         let segment = seal_segment(&key, &build_base_schema(), &mock.rows, 0..row_count).unwrap();
         let hash = Layout { segments: vec![segment.summary.clone()] }.compute_commitment();
-        let (mut root, proof) = self.registry.build_root(id, row_count, Default::default());
+        let (mut root, proof) = self.registry.build_root(id, row_count);
         root.row_commitment =
             Some(RowCommitment { hash, segment_row_counts: [row_count as u32].into() });
         mock.segments.insert(root.version, (build_root_context(network, &root).unwrap(), segment));

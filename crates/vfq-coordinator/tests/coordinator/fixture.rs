@@ -77,7 +77,7 @@ impl Network {
     pub fn start(owner_count: u32) -> Self {
         let mut log = TestRegistry::new(owner_count);
         for owner in (0..owner_count).map(OwnerId) {
-            log.publish_root(owner, 1, [Hash::ZERO; _]).unwrap();
+            log.publish_root(owner, 1).unwrap();
         }
         let registry = Arc::new(Mutex::new(MockRegistry {
             log,

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use vfq_coordinator::limits::{MIN_OUTAGE_TIME, REDIAL_TIME};
 use vfq_core::entry::Write;
-use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::sync::{Nonce, SyncScope};
@@ -41,7 +40,7 @@ async fn sync_with_nonce(
 
 fn sign_next_root(network: &Network, row_count: u64) -> Write {
     let log = &network.registry.lock().log;
-    let (root, proof) = log.build_root(OwnerId(0), row_count, [Hash::ZERO; _]);
+    let (root, proof) = log.build_root(OwnerId(0), row_count);
     log.sign_usable_root(root, proof, &derive_key("owner", 0))
 }
 

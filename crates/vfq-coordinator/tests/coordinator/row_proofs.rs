@@ -134,7 +134,7 @@ async fn reads_a_replaced_root_from_the_log_for_the_analyst_and_the_owner() {
         let record = registry.log.state().get_owner(OwnerId(0)).unwrap().clone();
         let (target, root) = (record.get_root_id(), record.root.unwrap());
         registry.replaced_roots.insert(target.log_index, root.clone());
-        registry.log.publish_root(OwnerId(0), 2, Default::default()).unwrap();
+        registry.log.publish_root(OwnerId(0), 2).unwrap();
         (target, root, registry.log.state().tree_size())
     };
     let (mut owner, link) = (MockOwner::connect(&host, 0).await, host.connect("analyst", 0));

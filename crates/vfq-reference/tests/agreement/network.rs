@@ -248,8 +248,7 @@ impl Network {
         let layouts = segments.map(|list| Layout {
             segments: list.iter().map(|segment| segment.summary.clone()).collect(),
         });
-        let (mut root, proof) =
-            self.registry.build_root(owner, row_count + retracted_count, Default::default());
+        let (mut root, proof) = self.registry.build_root(owner, row_count + retracted_count);
         let sizes = layouts
             .map(|layout| layout.segments.iter().map(|segment| segment.row_count as u32).collect());
         root.row_commitment = Some(RowCommitment {

@@ -37,7 +37,7 @@ fn move_to_checkpoint(saved: &SavedAnswer, network: &Network) -> SavedAnswer {
 fn logged_events_exclude_owners_and_later_roots_do_not() {
     let (mut network, saved) = create_pinned_answer();
     let expected = compare_verifiers(&move_to_checkpoint(&saved, &network), "at once").unwrap();
-    network.registry.publish_root(OwnerId(1), 5_000, Default::default()).unwrap();
+    network.registry.publish_root(OwnerId(1), 5_000).unwrap();
     network.enroll_again(OwnerId(8), |owner| owner.public_key = derive_key("new", 8).public_key());
     let actual = compare_verifiers(&move_to_checkpoint(&saved, &network), "new root").unwrap();
     assert_eq!(actual.statements, expected.statements);

@@ -118,7 +118,7 @@ fn upgraded_network_in_a_later_epoch_gives_equal_exclusions() {
     );
     for (owner, version) in [(0, FormatVersion::V2), (1, FormatVersion::V3), (2, FormatVersion::V4)]
     {
-        registry.publish_root(OwnerId(owner), 10, Default::default()).unwrap();
+        registry.publish_root(OwnerId(owner), 10).unwrap();
         registry.submit_action(Action::Upgrade(version), &steward).unwrap();
     }
     let catalog = registry.state().catalog().clone();

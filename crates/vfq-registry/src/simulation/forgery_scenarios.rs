@@ -47,7 +47,7 @@ fn build_reset(state: &Replica, role: &str) -> Write {
 /// Builds a root with the owner's signature, and a row commitment that no transition proves.
 fn build_unproved_root(state: &Replica) -> Write {
     let registry = TestRegistry::new(1);
-    let (mut root, _) = registry.build_root(OWNER, 1, [Hash::ZERO; _]);
+    let (mut root, _) = registry.build_root(OWNER, 1);
     let next = state.get_owner(OWNER).unwrap().get_next_root(state.network());
     (root.version, root.previous_root) = (next.version, next.previous_root);
     registry.sign_usable_root(root, Vec::new(), &derive_key("owner", 0))

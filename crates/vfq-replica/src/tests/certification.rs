@@ -33,7 +33,7 @@ impl TestRegistry {
             .extend((0..count).map(|it| Signed::sign(build_enrollment(it), network, &key)));
         let mut registry = Self::from_genesis(genesis);
         for owner in (0..OWNER_COUNT).map(OwnerId) {
-            registry.publish_root(owner, 100, SLOTS).unwrap();
+            registry.publish_root(owner, 100).unwrap();
         }
         registry
     }
@@ -154,7 +154,7 @@ fn owner_is_overdue_only_with_two_thirds_of_the_other_owners_and_of_their_rows()
     ] {
         let mut registry = TestRegistry::with_certifiers(5);
         for (owner, row_count) in [OWNER, OwnerId(5)].into_iter().zip(row_counts) {
-            registry.publish_root(owner, row_count, SLOTS).unwrap();
+            registry.publish_root(owner, row_count).unwrap();
         }
         let (period, _) = registry.log_period();
         let certifier_count = if first_attested < OWNER_COUNT { 3 } else { 0 };

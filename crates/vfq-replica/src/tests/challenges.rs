@@ -45,7 +45,7 @@ fn deadlines_queue_behind_all_but_one_challenge_and_exclude_the_owner_until_it_a
         views: Vec::new(),
         ..build_genesis(1)
     });
-    registry.publish_root(OWNER, 1, SLOTS).unwrap();
+    registry.publish_root(OWNER, 1).unwrap();
     let challenges = [("analyst", 0, 1_000_000), ("analyst", 1, 100_000), ("steward", 0, 100_000)];
     let [costly, second, third] = challenges.map(|(role, index, proving_time_ms)| {
         let request = ChallengeRequest { proving_time_ms, ..registry.build_challenge(OWNER) };
@@ -132,7 +132,7 @@ fn challenge_ends_once_a_reset_or_a_new_key_makes_it_unanswerable_and_at_the_upg
 #[test]
 fn upgrade_ends_the_challenges_of_version_1_and_refuses_its_writes() {
     let mut registry = TestRegistry::with_format_version(1, FormatVersion::V1);
-    registry.publish_root(OWNER, 1, SLOTS).unwrap();
+    registry.publish_root(OWNER, 1).unwrap();
     let too_early = sign_challenge(&registry, 0, registry.build_challenge(OWNER));
     assert_rejected!(registry, too_early, Rejection::OutOfSequence { .. });
     let challenge = Action::ChallengeV1 { owner: OWNER, view: ViewId(0), keys: Vec::new() };

@@ -22,7 +22,7 @@ fn start_challenge() -> TestRegistry {
         sign_challenge(&registry, Vec::new()),
         Rejection::ViewNotCommitted { .. }
     );
-    registry.publish_root(OWNER, 1, SLOTS).unwrap();
+    registry.publish_root(OWNER, 1).unwrap();
     assert_rejected!(
         registry,
         sign_challenge(&registry, vec![vec![Value::Null; 9]]),
@@ -46,18 +46,18 @@ fn publishing_after_timeout_excludes_owner_until_it_answers() {
         sign_challenge(&registry, Vec::new()),
         Rejection::ChallengeOpen { .. }
     );
-    registry.publish_root(OWNER, 2, SLOTS).unwrap();
+    registry.publish_root(OWNER, 2).unwrap();
     let stale_answer = sign_answer(&registry, Some(Vec::new()));
     registry.advance_clock(6_000);
     assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
-    registry.publish_root(OWNER, 3, SLOTS).unwrap();
+    registry.publish_root(OWNER, 3).unwrap();
     assert_eq!(registry.get_record().get_status(), OwnerStatus::ChallengeOverdue);
 
     assert_rejected!(registry, stale_answer.clone(), Rejection::RootConflict { .. });
     registry.submit_with_retry(sign_answer(&registry, Some(Vec::new())));
     assert_rejected!(registry, stale_answer, Rejection::UnknownChallenge(_));
     registry.advance_clock(60_000);
-    registry.publish_root(OWNER, 4, SLOTS).unwrap();
+    registry.publish_root(OWNER, 4).unwrap();
     assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
 }
 
@@ -92,7 +92,7 @@ fn suspension_lasts_until_reset_and_stays_on_record() {
     );
 
     registry.submit(&registry.sign_action("steward", Action::ResetOwner(OWNER))).unwrap();
-    registry.publish_root(OWNER, 1, SLOTS).unwrap();
+    registry.publish_root(OWNER, 1).unwrap();
     assert_rejected!(
         registry,
         registry.sign_action("analyst", report),
@@ -106,7 +106,7 @@ fn suspension_lasts_until_reset_and_stays_on_record() {
 fn withdrawn_view_stays_withdrawn_in_later_roots() {
     let mut registry = start_challenge();
     registry.submit_with_retry(sign_answer(&registry, None));
-    registry.publish_root(OWNER, 2, SLOTS).unwrap();
+    registry.publish_root(OWNER, 2).unwrap();
     let (record, views) = (registry.get_record(), registry.state().catalog().views());
     assert_eq!(record.get_status(), OwnerStatus::Active);
     assert!(!record.has_view(&views[0].view) && record.has_view(&views[1].view));

@@ -91,7 +91,7 @@ fn enrolls_only_next_identifier_with_unused_key_and_steward_signature() {
 fn rotation_and_revocation_disable_keys_and_cannot_be_replayed() {
     let mut registry = TestRegistry::new(1);
     let (old_key, new_key) = (derive_key("owner", 0), derive_key("new", 0));
-    registry.publish_root(OWNER, 5, SLOTS).unwrap();
+    registry.publish_root(OWNER, 5).unwrap();
     let rotation = registry.sign_owner_change(|body| body.public_key = new_key.public_key());
     registry.submit_with_retry(rotation.clone());
     assert_eq!(find_principal(&registry, "owner", 0), None);

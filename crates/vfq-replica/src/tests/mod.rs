@@ -23,7 +23,7 @@ use vfq_core::ids::{AttributeId, MemberId, OwnerId, ViewId};
 use vfq_core::keys::{SecretKey, Signable};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::root::{OwnerRoot, VIEW_SLOT_COUNT};
+use vfq_core::root::OwnerRoot;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::state::*;
 use vfq_core::value_set::ValueSet;
@@ -34,7 +34,6 @@ use crate::legacy::view_rules::*;
 use crate::testing::{TestRegistry, build_genesis, build_versioned_genesis, derive_key};
 
 const OWNER: OwnerId = OwnerId(0);
-const SLOTS: [Hash; VIEW_SLOT_COUNT] = [Hash::ZERO; VIEW_SLOT_COUNT];
 
 /// Asserts that the registry rejects a write as `$pattern`, and that nothing changes.
 macro_rules! assert_rejected {
@@ -74,7 +73,7 @@ impl TestRegistry {
         key: &SecretKey,
         edit: impl FnOnce(&mut OwnerRoot),
     ) -> Write {
-        let (mut root, proof) = self.build_root(OWNER, row_count, SLOTS);
+        let (mut root, proof) = self.build_root(OWNER, row_count);
         edit(&mut root);
         self.sign_usable_root(root, proof, key)
     }

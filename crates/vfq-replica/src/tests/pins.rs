@@ -21,10 +21,10 @@ impl TestRegistry {
     fn with_two_pins() -> Self {
         let mut registry = Self::new(2);
         for (name, row_count) in [("first", 10), ("second", 20)] {
-            registry.publish_root(OWNER, row_count, SLOTS).unwrap();
+            registry.publish_root(OWNER, row_count).unwrap();
             registry.apply_action("steward", build_creation(name, row_count * DAY_MS));
         }
-        registry.publish_root(OWNER, 30, SLOTS).unwrap();
+        registry.publish_root(OWNER, 30).unwrap();
         registry
     }
 }
@@ -34,10 +34,10 @@ fn pin_has_the_records_of_the_next_seal() {
     let mut registry = TestRegistry::new(2);
     registry.apply_write(&registry.sign_action("steward", build_creation("a", DAY_MS))).unwrap();
     assert_eq!(registry.get_pinned_row_count(0), None);
-    registry.publish_root(OWNER, 10, SLOTS).unwrap();
+    registry.publish_root(OWNER, 10).unwrap();
     let (size, timestamp_ms) =
         (registry.state().tree_size(), registry.state().catalog().timestamp_ms());
-    registry.publish_root(OWNER, 20, SLOTS).unwrap();
+    registry.publish_root(OWNER, 20).unwrap();
 
     assert_eq!(registry.get_pinned_row_count(0), Some(10));
     let state_root = registry.state().select_root_state(Some(PinId(0))).unwrap().root();

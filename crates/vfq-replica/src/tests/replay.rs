@@ -16,11 +16,12 @@ fn run_random_step(registry: &mut TestRegistry, rng: &mut ChaCha8Rng) {
     let new_key = derive_key("new", rng.random_range(0..3)).public_key();
     let row_count = registry.state().tree_size();
     let _ = match rng.random_range(0..12) {
-        0 | 1 => registry.publish_root(
-            owner,
-            row_count,
-            SLOTS.map(|_| Hash([rng.random_range(0..2); 32])),
-        ),
+        0 | 1 => {
+            let (mut root, proof) = registry.build_root(owner, row_count);
+            let slots = std::array::from_fn(|_| Hash([rng.random_range(0..2); 32]));
+            root.legacy_views.iter_mut().for_each(|views| views.slots = slots);
+            registry.submit(&registry.sign_usable_root(root, proof, &derive_key("owner", owner.0)))
+        }
         2 => registry
             .announce_attribute(owner, build_attribute(&format!("a{}", rng.random_range(0..4)), 9)),
         3 | 4 => registry
@@ -134,7 +135,7 @@ fn largest_seal_fits_one_leaf() {
 #[test]
 fn replay_rejects_leaves_that_no_correct_registry_appends() {
     let mut registry = TestRegistry::new(1);
-    let index = registry.publish_root(OWNER, 1, SLOTS).unwrap().index;
+    let index = registry.publish_root(OWNER, 1).unwrap().index;
     let replay_leaf = |leaf: &[u8]| registry.state().clone().replay_leaf(leaf).unwrap_err();
     let (root_leaf, seal_leaf) =
         (&registry.leaves()[index as usize], registry.leaves().last().unwrap());
@@ -173,7 +174,7 @@ fn log_with_every_kind_of_write_matches_test_vector() {
         registry
             .announce_attribute(OWNER, Attribute::new(&format!("a{index}"), value_type))
             .unwrap();
-        registry.publish_root(OWNER, 3 * index as u64, SLOTS).unwrap();
+        registry.publish_root(OWNER, 3 * index as u64).unwrap();
     }
     let key_set =
         RegistryKeySet { sequence: 1, ..registry.state().catalog().key_set().body.clone() };

@@ -12,8 +12,8 @@ fn sign_restoration(registry: &TestRegistry, edit: impl FnOnce(&mut OwnerRestora
 fn owner_is_excluded_until_a_root_has_the_lost_rows_or_it_is_reset() {
     for (reset_count, is_reset_again) in [(0, false), (2, false), (0, true)] {
         let mut registry = TestRegistry::new(1);
-        registry.publish_root(OWNER, 5, SLOTS).unwrap();
-        let row_log_root = registry.build_root(OWNER, 9, SLOTS).0.row_log_root;
+        registry.publish_root(OWNER, 5).unwrap();
+        let row_log_root = registry.build_root(OWNER, 9).0.row_log_root;
         let write = sign_restoration(&registry, |lost| {
             (lost.reset_count, lost.row_count, lost.row_log_root) = (reset_count, 9, row_log_root)
         });
@@ -22,13 +22,13 @@ fn owner_is_excluded_until_a_root_has_the_lost_rows_or_it_is_reset() {
         assert_eq!(registry.get_record().row_count(), if reset_count > 0 { 0 } else { 5 });
         let lowered = registry.sign_owner_change(|enrollment| enrollment.max_rows = 8);
         assert_rejected!(registry, lowered, Rejection::LimitExceeded { .. });
-        registry.publish_root(OWNER, 8, SLOTS).unwrap();
+        registry.publish_root(OWNER, 8).unwrap();
         assert_eq!(registry.get_record().get_status(), OwnerStatus::NoRoot);
 
         if is_reset_again {
             registry.submit(&registry.sign_action("steward", Action::ResetOwner(OWNER))).unwrap();
         }
-        registry.publish_root(OWNER, if is_reset_again { 1 } else { 9 }, SLOTS).unwrap();
+        registry.publish_root(OWNER, if is_reset_again { 1 } else { 9 }).unwrap();
         assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
     }
 }
@@ -37,8 +37,8 @@ fn owner_is_excluded_until_a_root_has_the_lost_rows_or_it_is_reset() {
 fn root_that_was_signed_before_the_restoration_does_not_end_the_exclusion() {
     for (logged_row_count, row_count) in [(5, 9), (5, 12), (10, 10), (10, 12)] {
         let mut registry = TestRegistry::new(1);
-        registry.publish_root(OWNER, logged_row_count, SLOTS).unwrap();
-        let (root, proof) = registry.build_root(OWNER, row_count, SLOTS);
+        registry.publish_root(OWNER, logged_row_count).unwrap();
+        let (root, proof) = registry.build_root(OWNER, row_count);
         let pending = registry.sign_usable_root(root, proof, &derive_key("owner", 0));
         let restoration = sign_restoration(&registry, |lost| {
             (lost.row_count, lost.row_log_root) = (9, Hash([1; 32]))

@@ -8,7 +8,7 @@ const DAY_MS: u64 = 86_400_000;
 impl TestRegistry {
     fn with_rows(row_count: u64) -> Self {
         let mut registry = Self::new(1);
-        registry.publish_root(OWNER, row_count, SLOTS).unwrap();
+        registry.publish_root(OWNER, row_count).unwrap();
         registry
     }
 
@@ -102,7 +102,8 @@ fn rejects_counters_that_fall_or_leave_the_logged_ones() {
         }),
         registry.sign_root(990, &key, |root| {
             (root.row_count, root.counters) = (1_000, Default::default());
-            root.legacy_views = Some(Box::new(LegacyViews { view_count: 0, slots: SLOTS }));
+            root.legacy_views =
+                Some(Box::new(LegacyViews { view_count: 0, slots: Default::default() }));
         }),
     ] {
         assert_rejected!(registry, write, Rejection::Malformed(_));
@@ -147,7 +148,7 @@ fn reset_frees_only_the_voided_retractions_and_only_until_every_attribute_is_com
 #[test]
 fn first_row_commitment_uses_the_quota_for_the_rows_that_it_drops() {
     let mut registry = TestRegistry::with_format_version(1, FormatVersion::V1);
-    registry.publish_root(OWNER, 100_000, SLOTS).unwrap();
+    registry.publish_root(OWNER, 100_000).unwrap();
     registry.submit(&registry.sign_action("steward", Action::Upgrade(FormatVersion::V4))).unwrap();
     registry.announce_attribute(OWNER, build_attribute("height", 300)).unwrap();
     let sign_first_commitment = |registry: &TestRegistry, purged_count| {
@@ -170,7 +171,7 @@ fn first_row_commitment_uses_the_quota_for_the_rows_that_it_drops() {
 fn retractions_replay_and_only_they_resend_the_record() {
     let limits = Limits { period_ms: 1, ..Limits::default() };
     let mut registry = TestRegistry::with_limits(FormatVersion::V4, limits);
-    registry.publish_root(OWNER, 1_000, SLOTS).unwrap();
+    registry.publish_root(OWNER, 1_000).unwrap();
     let mut synced = RegistryState::apply_delta(None, &registry.state().delta_since(0)).unwrap();
     for retracted_count in (0..20).map(|step| step % 2) {
         let mut replayed = Replica::from(synced.clone());
@@ -193,7 +194,7 @@ fn upgrade_removes_views_and_admits_a_root_that_was_signed_before_it() {
     let (mut registry, key) =
         (TestRegistry::with_format_version(1, FormatVersion::V3), derive_key("owner", 0));
     registry.announce_attribute(OWNER, build_attribute("weight", 500)).unwrap();
-    registry.publish_root(OWNER, 10, SLOTS).unwrap();
+    registry.publish_root(OWNER, 10).unwrap();
     let earlier = registry.sign_change(1, 0);
     let later = registry.sign_root(12, &key, |root| {
         (root.legacy_views, root.row_commitment) =
@@ -223,7 +224,7 @@ fn rejects_a_root_that_states_no_pages_or_a_genesis_with_views() {
 #[test]
 fn only_the_first_row_commitment_is_not_bound_to_earlier_rows() {
     let mut registry = TestRegistry::with_format_version(1, FormatVersion::V1);
-    registry.publish_root(OWNER, 5, SLOTS).unwrap();
+    registry.publish_root(OWNER, 5).unwrap();
     registry.submit(&registry.sign_action("steward", Action::Upgrade(FormatVersion::V4))).unwrap();
     let commitment =
         vfq_core::root::RowCommitment { hash: Hash([1; 32]), segment_row_counts: [5].into() };

@@ -12,7 +12,7 @@ fn admits_one_root_per_version() {
         (registry.sign_root(5, &key, |_| ()), registry.sign_root(6, &key, |_| ()));
     registry.submit_with_retry(first.clone());
     assert_rejected!(registry, competing, Rejection::RootConflict { current_version: 1, .. });
-    registry.publish_root(OWNER, 9, SLOTS).unwrap();
+    registry.publish_root(OWNER, 9).unwrap();
     assert_rejected!(registry, first, Rejection::RootConflict { current_version: 2, .. });
     assert_eq!(registry.get_record().active_root().unwrap().row_count, 9);
 }
@@ -22,7 +22,7 @@ fn rejects_roots_that_do_not_extend_logged_one() {
     let (mut registry, key) =
         (TestRegistry::with_format_version(2, FormatVersion::V3), derive_key("owner", 0));
     registry.submit(&registry.sign_owner_change(|body| body.max_rows = 100)).unwrap();
-    registry.publish_root(OWNER, 5, SLOTS).unwrap();
+    registry.publish_root(OWNER, 5).unwrap();
     let other_hash = Hash([1; 32]);
 
     assert_rejected!(
@@ -69,7 +69,7 @@ fn rejects_roots_that_do_not_extend_logged_one() {
         registry.sign_root(9, &key, |root| root.attribute_count = 1),
         Rejection::LimitExceeded { .. }
     );
-    registry.publish_root(OWNER, 100, SLOTS).unwrap();
+    registry.publish_root(OWNER, 100).unwrap();
     assert_rejected!(
         registry,
         registry.sign_owner_change(|body| body.max_rows = 99),
@@ -91,7 +91,7 @@ fn reset_restarts_row_log_and_keeps_versions_rising() {
     assert_eq!(registry.get_record().get_status(), OwnerStatus::NoRoot);
     assert_rejected!(registry, old_root, Rejection::RootConflict { .. });
 
-    registry.publish_root(OWNER, 3, SLOTS).unwrap();
+    registry.publish_root(OWNER, 3).unwrap();
     let record = registry.get_record();
     assert_eq!(
         (record.reset_count, record.active_root().unwrap().version, record.row_count()),
@@ -103,7 +103,7 @@ fn reset_restarts_row_log_and_keeps_versions_rising() {
 fn announcement_creates_views_that_count_from_next_root() {
     let (mut registry, key) =
         (TestRegistry::with_format_version(2, FormatVersion::V3), derive_key("owner", 0));
-    registry.publish_root(OWNER, 5, SLOTS).unwrap();
+    registry.publish_root(OWNER, 5).unwrap();
     let network = registry.state().network();
     registry.submit_with_retry(Write::sign_announcement(
         OWNER,
@@ -116,11 +116,11 @@ fn announcement_creates_views_that_count_from_next_root() {
 
     registry.submit(&registry.sign_root(8, &key, |root| root.attribute_count = 0)).unwrap();
     assert!(!registry.get_record().has_view(&view));
-    registry.publish_root(OWNER, 20, SLOTS).unwrap();
-    registry.publish_root(OWNER, 30, SLOTS).unwrap();
+    registry.publish_root(OWNER, 20).unwrap();
+    registry.publish_root(OWNER, 30).unwrap();
     assert!(registry.get_record().has_view(&view));
     assert_eq!(registry.get_record().count_predating_rows(NEW_ATTRIBUTE), Some(8));
-    registry.publish_root(OwnerId(1), 20, SLOTS).unwrap();
+    registry.publish_root(OwnerId(1), 20).unwrap();
     assert!(!registry.state().get_owner(OwnerId(1)).unwrap().has_view(&view));
 }
 

@@ -49,7 +49,7 @@ fn row_commitment_needs_version_2_and_must_continue_from_the_logged_one() {
     let (mut registry, key) =
         (TestRegistry::with_format_version(1, FormatVersion::V1), derive_key("owner", 0));
     let sign_uncommitted_root = |registry: &TestRegistry| {
-        let (root, proof) = registry.build_root(OWNER, 5, SLOTS);
+        let (root, proof) = registry.build_root(OWNER, 5);
         Write::sign_root(root, proof, registry.state().network(), &key)
     };
     assert_rejected!(
@@ -63,7 +63,7 @@ fn row_commitment_needs_version_2_and_must_continue_from_the_logged_one() {
         registry.submit(&write).unwrap();
         assert_eq!(registry.get_record().get_status(), OwnerStatus::NoRowCommitment);
     }
-    registry.publish_root(OWNER, 5, SLOTS).unwrap();
+    registry.publish_root(OWNER, 5).unwrap();
     assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
 
     assert_rejected!(registry, sign_uncommitted_root(&registry), Rejection::Malformed(_));
@@ -85,7 +85,7 @@ fn row_commitment_needs_version_2_and_must_continue_from_the_logged_one() {
 fn upgrade_from_version_2_keeps_the_owners_and_admits_detached_fraud_reports() {
     let (mut registry, owner) =
         (TestRegistry::with_format_version(1, FormatVersion::V2), OwnerId(0));
-    let (root, proof) = registry.build_root(owner, 5, std::array::from_fn(|_| Hash::ZERO));
+    let (root, proof) = registry.build_root(owner, 5);
     registry.submit(&registry.sign_usable_root(root, proof, &derive_key("owner", 0))).unwrap();
     let challenge = registry.build_challenge(owner);
     let report =

@@ -75,7 +75,7 @@ impl Fixture {
                 [id, id + owner_count].map(|id| Arc::new(dataset.owner(OwnerId(id))) as _);
             let versions = (0..VERSION_COUNT as u64).map(|index| {
                 let row_count = 30 + u64::from(id % 7) + 10 * index;
-                let (root, proof) = registry.build_root(OwnerId(id), row_count, Default::default());
+                let (root, proof) = registry.build_root(OwnerId(id), row_count);
                 let write = registry.sign_usable_root(root.clone(), proof, &key);
                 registry.apply_write(&write).unwrap();
                 let indexes = sources.each_ref().map(|source: &Arc<dyn RowSource>| {

@@ -36,7 +36,7 @@ impl Owner {
         let id = AttributeId(self.network.schema().len() as _);
         let attribute = Attribute::new("patient_id", ValueType::PatientKey);
         self.network.registry.announce_attribute(OwnerId(0), attribute).unwrap();
-        self.network.registry.publish_root(OwnerId(0), 1_000_000, Default::default()).unwrap();
+        self.network.registry.publish_root(OwnerId(0), 1_000_000).unwrap();
         self.with_column(id, keys)
     }
 

@@ -15,7 +15,7 @@ impl Network {
     pub fn new(owner_count: u32) -> Self {
         let mut registry = TestRegistry::new(owner_count);
         for owner in (0..owner_count).map(OwnerId) {
-            registry.publish_root(owner, 1_000_000, Default::default()).unwrap();
+            registry.publish_root(owner, 1_000_000).unwrap();
         }
         Self { registry }
     }

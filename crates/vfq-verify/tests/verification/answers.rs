@@ -15,7 +15,7 @@ use vfq_verify::answer::{
 };
 use vfq_verify::results::{BlockResult, CheckedBlocks};
 
-use crate::{OWNER, SLOTS, verify_state};
+use crate::{OWNER, verify_state};
 
 const SQL: &str = "SELECT COUNT(*) FROM records GROUP BY dispense_amount";
 const GROUP_LIMIT: u64 = MAX_SCAN_GROUPS as u64;
@@ -24,7 +24,7 @@ const GROUP_LIMIT: u64 = MAX_SCAN_GROUPS as u64;
 fn commit_owners(ranges: &[Range<u64>]) -> TestRegistry {
     let mut registry = TestRegistry::new(ranges.len() as u32);
     for (owner, range) in (0..).map(OwnerId).zip(ranges) {
-        registry.publish_root(owner, range.end - range.start, SLOTS).unwrap();
+        registry.publish_root(owner, range.end - range.start).unwrap();
     }
     registry
 }
@@ -54,7 +54,7 @@ fn list_results(entries: &[CheckedBlocks]) -> Vec<BlockResult<'_>> {
 /// Publishes a root of [`OWNER`] that retracts `retracted_count` rows and has `page_count` pages.
 fn retract_rows(registry: &mut TestRegistry, retracted_count: u64, page_count: u64) {
     let row_count = registry.state().get_owner(OWNER).unwrap().row_count();
-    let (mut root, proof) = registry.build_root(OWNER, row_count, SLOTS);
+    let (mut root, proof) = registry.build_root(OWNER, row_count);
     root.row_count -= retracted_count;
     root.counters = RowCounters { retracted_count, page_count, ..root.counters };
     root.retraction_segment_row_counts = [retracted_count as u32].into();

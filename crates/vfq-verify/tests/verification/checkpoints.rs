@@ -7,7 +7,7 @@ use vfq_verify::{
     CheckpointError, SyncError, Trust, VerifiedCheckpoint, VerifiedState, verify_receipt,
 };
 
-use crate::{OWNER, SLOTS, start_session};
+use crate::{OWNER, start_session};
 
 #[test]
 fn requires_majority_or_higher_threshold_of_distinct_keys() {
@@ -112,7 +112,7 @@ fn key_set_change_keeps_old_checkpoints_valid_and_retires_old_keys() {
 fn receipt_proves_only_its_own_write() {
     let (mut registry, trust, _) = start_session();
     let [write, other_write] = [11, 12].map(|row_count| {
-        let (root, proof) = registry.build_root(OWNER, row_count, SLOTS);
+        let (root, proof) = registry.build_root(OWNER, row_count);
         registry.sign_usable_root(root, proof, &derive_key("owner", 0))
     });
     let receipt = registry.submit(&write).unwrap();

@@ -14,8 +14,8 @@ use vfq_verify::answer::{
 use vfq_verify::results::{CheckedBlocks, EntryHistory, ResultStatus, RoundError, VerifiedRound};
 use vfq_verify::{SyncError, Trust};
 
+use crate::OWNER;
 use crate::rounds::*;
-use crate::{OWNER, SLOTS};
 
 /// Returns the checked blocks in which `owners` each count 4, and their entry.
 fn check_counts(round: &TestRound, owners: &[OwnerId]) -> (CheckedBlocks, ResultBlocks) {
@@ -55,7 +55,7 @@ fn counts_only_logged_cells_whatever_was_prepared() {
 #[test]
 fn result_of_another_round_or_scan_does_not_count() {
     let mut registry = build_registry();
-    registry.publish_root(OWNER, 11, SLOTS).unwrap();
+    registry.publish_root(OWNER, 11).unwrap();
     let (later, mut answer) =
         (TestRound::open(&registry, [&build_scan(0)]), create_answer(&open_round(|_| (), |_| ())));
     let other_scan = TestRound::open(&registry, [&build_scan(1)]);
@@ -218,7 +218,7 @@ fn rejects_a_log_proof_that_is_unsigned_incomplete_or_not_linked_to_the_round() 
 fn entry_from_a_fork_before_the_round_implicates_the_registry() {
     let rounds = [11, 12].map(|row_count| {
         let mut registry = build_registry();
-        registry.publish_root(OwnerId(1), row_count, SLOTS).unwrap();
+        registry.publish_root(OwnerId(1), row_count).unwrap();
         TestRound::open(&registry, [&build_scan(0)])
     });
     let [round, mut forked] = rounds;

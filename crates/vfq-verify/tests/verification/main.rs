@@ -7,20 +7,17 @@ mod rounds;
 mod tags;
 mod updates;
 
-use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::sync::SyncScope;
 use vfq_replica::testing::TestRegistry;
 use vfq_verify::{Trust, VerifiedState};
 
 const OWNER: OwnerId = OwnerId(0);
-const SLOTS: [Hash; VIEW_SLOT_COUNT] = [Hash::ZERO; VIEW_SLOT_COUNT];
 
 /// Returns a registry in which `OWNER` has one root, and a client's state at that checkpoint.
 fn start_session() -> (TestRegistry, Trust, VerifiedState) {
     let mut registry = TestRegistry::new(3);
-    registry.publish_root(OWNER, 10, SLOTS).unwrap();
+    registry.publish_root(OWNER, 10).unwrap();
     let trust = Trust::from_catalog(registry.state().catalog());
     let state = verify_state(&registry);
     (registry, trust, state)

@@ -19,7 +19,7 @@ use vfq_verify::answer::{AnswerVerifier, ContributionError, Statement};
 use vfq_verify::results::{CheckedBlocks, EntryHistory, RoundError, VerifiedRound};
 
 use crate::answers::bind_statement;
-use crate::{OWNER, SLOTS, verify_state};
+use crate::{OWNER, verify_state};
 
 pub const OWNERS: [OwnerId; 3] = [OwnerId(0), OwnerId(1), OwnerId(2)];
 
@@ -36,7 +36,7 @@ pub fn encode_count(count: u64) -> Vec<u8> {
 /// Returns a registry in which each of [`OWNERS`] has 10 rows.
 pub fn build_registry() -> TestRegistry {
     let mut registry = TestRegistry::new(OWNERS.len() as u32);
-    OWNERS.into_iter().for_each(|owner| drop(registry.publish_root(owner, 10, SLOTS).unwrap()));
+    OWNERS.into_iter().for_each(|owner| drop(registry.publish_root(owner, 10).unwrap()));
     registry
 }
 
@@ -138,7 +138,7 @@ fn accepts_a_round_only_with_its_own_manifest_checkpoint_and_nonce() {
     let mut altered = proof.clone();
     altered.manifest.lanes[0][0].askers.push(Hash::ZERO);
     assert!(verify_round(&registry, altered).is_err());
-    registry.publish_root(OWNER, 11, SLOTS).unwrap();
+    registry.publish_root(OWNER, 11).unwrap();
     let entry_proof = registry.log().prove_inclusion(round.id().0, registry.log().size()).unwrap();
     assert!(verify_round(&registry, RoundProof { entry_proof, ..proof }).is_err());
 }

@@ -10,7 +10,7 @@ use vfq_core::sync::{Nonce, PrefixProof, SealedCheckpoint, StateUpdate, SyncScop
 use vfq_replica::testing::{ORIGIN, TestRegistry, derive_key};
 use vfq_verify::{ForkError, ForkEvidence, SyncError, VerifiedOwnerState, VerifiedState};
 
-use crate::{OWNER, SLOTS, start_session, verify_state};
+use crate::{OWNER, start_session, verify_state};
 
 fn replace_records(update: &mut StateUpdate, owners: Vec<Row<OwnerRecord>>) {
     update.delta.records = RecordsDelta::Full { members: Vec::new(), owners, roots: Vec::new() };
@@ -51,7 +51,7 @@ fn seal_false_delta(
 
 /// Returns an update that names `public_key`, but is signed with `key`.
 fn sign_root_as(registry: &TestRegistry, key: &SecretKey, public_key: PublicKey) -> Write {
-    let (root, proof) = registry.build_root(OWNER, 11, SLOTS);
+    let (root, proof) = registry.build_root(OWNER, 11);
     let Write::UpdateRoot(update) = registry.sign_usable_root(root, proof, key) else {
         unreachable!()
     };
@@ -61,7 +61,7 @@ fn sign_root_as(registry: &TestRegistry, key: &SecretKey, public_key: PublicKey)
 #[test]
 fn update_carries_only_changed_roots() {
     let (mut registry, trust, known) = start_session();
-    registry.publish_root(OWNER, 17, SLOTS).unwrap();
+    registry.publish_root(OWNER, 17).unwrap();
     let mut update = registry.build_update(SyncScope::Full, known.tree_size());
     assert!(
         matches!(&update.delta.records, RecordsDelta::Full { owners, roots, .. } if owners.is_empty() && roots.len() == 1)
@@ -86,7 +86,7 @@ fn update_spans_several_versions_and_carries_only_the_last_root() {
     let (mut registry, trust, first) = start_session();
     let mut states = vec![first];
     for row_count in 11..14 {
-        registry.publish_root(OWNER, row_count, SLOTS).unwrap();
+        registry.publish_root(OWNER, row_count).unwrap();
         states.push(crate::verify_state(&registry));
     }
     let sizes = [0, 1, 2].map(|index| {
@@ -126,7 +126,7 @@ fn rejects_every_altered_byte_without_reporting_fork() {
     let attribute =
         vfq_core::schema::Attribute::new("smoker", vfq_core::schema::ValueType::Boolean);
     registry.announce_attribute(OwnerId(1), attribute).unwrap();
-    registry.publish_root(OWNER, 11, SLOTS).unwrap();
+    registry.publish_root(OWNER, 11).unwrap();
     for scope in [SyncScope::Full, SyncScope::Summary, owner_scope] {
         let advance_state = |update: &StateUpdate| match scope {
             SyncScope::Full | SyncScope::Summary => {
@@ -171,7 +171,7 @@ fn rejects_stale_checkpoint_and_missing_consistency_proof() {
 #[test]
 fn rejects_current_checkpoint_with_earlier_seal() {
     let (mut registry, trust, old) = start_session();
-    let signed = registry.publish_root(OWNER, 11, SLOTS).unwrap().checkpoint;
+    let signed = registry.publish_root(OWNER, 11).unwrap().checkpoint;
     let mut update = old.to_update();
     update.checkpoint.seal_proof =
         registry.log().prove_inclusion(old.tree_size() - 1, signed.body.size).unwrap();
@@ -200,7 +200,7 @@ fn fork_yields_evidence_at_every_pair_of_sizes() {
     let (registry, trust, _) = start_session();
     let build_branch = |row_count, seal_count: u64| {
         let mut branch = registry.clone();
-        branch.publish_root(OWNER, row_count, SLOTS).unwrap();
+        branch.publish_root(OWNER, row_count).unwrap();
         branch.advance_clock(seal_count * 2_000);
         branch
     };
@@ -230,8 +230,8 @@ fn fork_yields_evidence_at_every_pair_of_sizes() {
 #[test]
 fn registry_quorum_cannot_forge_or_roll_back_records() {
     let (mut registry, trust, first) = start_session();
-    registry.publish_root(OWNER, 11, SLOTS).unwrap();
-    registry.publish_root(OwnerId(1), 5, SLOTS).unwrap();
+    registry.publish_root(OWNER, 11).unwrap();
+    registry.publish_root(OwnerId(1), 5).unwrap();
     let known =
         VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Full, 0)).unwrap();
     let advance_edited = |edit: &dyn Fn(&mut OwnerRecord)| {
@@ -240,7 +240,7 @@ fn registry_quorum_cannot_forge_or_roll_back_records() {
     };
     let sign_root = |row_count, role| {
         Some(Signed::sign(
-            registry.build_root(OWNER, row_count, SLOTS).0,
+            registry.build_root(OWNER, row_count).0,
             trust.network(),
             &derive_key(role, 0),
         ))

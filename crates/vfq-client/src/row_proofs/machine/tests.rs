@@ -31,7 +31,7 @@ impl Harness {
         let tasks = (0..owner_count).map(|id| ((0, OwnerId(id)), vec![0, 1], Duration::ZERO));
         let cells = ProvedCells::default();
         let mut registry = vfq_replica::testing::TestRegistry::new(1);
-        registry.publish_root(OwnerId(0), 1, Default::default()).unwrap();
+        registry.publish_root(OwnerId(0), 1).unwrap();
         let root = registry.state().get_owner(OwnerId(0)).unwrap().root.clone().unwrap();
         let (start, proof) = (Instant::now(), RowProofOutcome::Proof(cells, root.into()));
         let machine = ProofMachine::new(start, tasks, priority, times);

@@ -32,7 +32,7 @@ static REGISTRY: LazyLock<(TestRegistry, PairKeys)> = LazyLock::new(|| {
     let mut registry = TestRegistry::new(OWNER_COUNT);
     let keys = (0..OWNER_COUNT).map(|owner| {
         let key = derive_key("owner", owner);
-        let (root, proof) = registry.build_root(OwnerId(owner), ROW_COUNT, Default::default());
+        let (root, proof) = registry.build_root(OwnerId(owner), ROW_COUNT);
         registry.submit(&registry.sign_usable_root(root, proof, &key)).unwrap();
         PairKey::derive(&key, &derive_key("analyst", 0).public_key())
     });

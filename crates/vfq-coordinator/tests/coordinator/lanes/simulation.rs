@@ -131,7 +131,7 @@ impl Simulation {
             LaneMachine::new(derive_key("coordinator", index), [index as u8; 32], MAX_MEMORY_BYTES)
         });
         for owner in (0..owner_count).map(OwnerId) {
-            registry.publish_root(owner, 1, [Hash::ZERO; _]).unwrap();
+            registry.publish_root(owner, 1).unwrap();
             machines
                 .iter_mut()
                 .for_each(|machine| machine.handle_serving(get_connection(owner), true));

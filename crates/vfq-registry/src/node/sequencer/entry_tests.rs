@@ -16,7 +16,7 @@ const OWNER_COUNT: u32 = 20;
 fn start_sequencer() -> Sequencer {
     let mut registry = TestRegistry::new(OWNER_COUNT);
     for owner in (0..OWNER_COUNT).map(OwnerId) {
-        registry.publish_root(owner, 1, [Hash::ZERO; _]).unwrap();
+        registry.publish_root(owner, 1).unwrap();
     }
     Sequencer { proposed_state: Some(registry.state().clone()), ..Sequencer::default() }
 }

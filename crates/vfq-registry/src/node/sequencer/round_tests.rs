@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use vfq_core::encoding::encode;
-use vfq_core::hash::{Hash, hash_value};
+use vfq_core::hash::hash_value;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Asker, Lane, LaneId, Round, RoundId};
@@ -59,7 +59,7 @@ impl Leader {
     fn new() -> Self {
         let mut registry = TestRegistry::new(OWNER_COUNT);
         for owner in (0..OWNER_COUNT).map(OwnerId) {
-            registry.publish_root(owner, 1, [Hash::ZERO; _]).unwrap();
+            registry.publish_root(owner, 1).unwrap();
         }
         Self { queue: RoundQueue::default(), state: registry.state().clone(), now_ms: 1_000 }
     }

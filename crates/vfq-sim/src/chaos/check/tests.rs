@@ -73,7 +73,7 @@ impl HistoryBuilder {
         let (owner, state) = (OwnerId(owner_index), self.registry.state());
         let first_row = state.get_owner(owner).unwrap().row_count();
         let rows = first_row..first_row + APPEND_ROW_COUNT;
-        let (root, proof) = self.registry.build_root(owner, rows.end, Default::default());
+        let (root, proof) = self.registry.build_root(owner, rows.end);
         let signed = self.registry.sign_usable_root(root, proof, &derive_key("owner", owner_index));
         let receipt = self.registry.submit(&signed).unwrap();
         let Write::UpdateRoot(update) = signed else { unreachable!() };

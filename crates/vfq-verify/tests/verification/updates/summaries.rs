@@ -34,7 +34,7 @@ fn summaries_follow_appends_retractions_and_changed_records() {
     let mut known = advance_state(&registry, None);
     for (appended_count, retracted_count, max_size_bytes) in [(20, 0, 45), (30, 4, 75), (40, 4, 45)]
     {
-        let (mut root, proof) = registry.build_root(OWNER, appended_count, SLOTS);
+        let (mut root, proof) = registry.build_root(OWNER, appended_count);
         (root.row_count, root.counters.retracted_count) =
             (appended_count - retracted_count, retracted_count);
         registry.submit(&registry.sign_usable_root(root, proof, &derive_key("owner", 0))).unwrap();
@@ -61,7 +61,7 @@ fn summaries_follow_appends_retractions_and_changed_records() {
 fn state_accepts_only_the_logged_root_with_its_signature() {
     let (mut registry, trust, _) = start_session();
     let replaced = get_signed_root(&registry);
-    registry.publish_root(OWNER, 11, SLOTS).unwrap();
+    registry.publish_root(OWNER, 11).unwrap();
     let (state, root) = (advance_state(&registry, None), get_signed_root(&registry));
     assert_eq!(LoggedRoot::from_state(&state, OWNER), None);
     let completed = state.with_roots([&root]).unwrap();
@@ -88,7 +88,7 @@ fn state_accepts_only_the_logged_root_with_its_signature() {
 fn registry_quorum_cannot_pair_a_root_with_a_false_summary() {
     let (mut registry, trust, _) = start_session();
     let known = advance_state(&registry, None);
-    registry.publish_root(OWNER, 11, SLOTS).unwrap();
+    registry.publish_root(OWNER, 11).unwrap();
     let advance_edited = |edit: fn(&mut RootSummary)| {
         let mut update = registry.build_update(SyncScope::Summary, known.tree_size());
         edit(&mut get_root_changes(&mut update)[0].value.summary);
