@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyTypeError;
@@ -80,8 +81,7 @@ impl Session {
         timeout: Option<f64>,
         on_progress: Bound<'_, PyAny>,
     ) -> PyResult<Answer> {
-        let session = self.get_open_session()?;
-        let timeout = timeout.map(parse_timeout).transpose().map_err(report_usage_error)?;
+        let (session, timeout) = (self.get_open_session()?, parse_optional_timeout(timeout)?);
         fetch_answer(python, options, &on_progress, |options| async move {
             session.finalize_answer(&answer.get().answer, timeout, options.on_progress).await
         })
@@ -95,8 +95,7 @@ impl Session {
         timeout: Option<f64>,
         on_progress: Bound<'_, PyAny>,
     ) -> PyResult<Answer> {
-        let session = self.get_open_session()?;
-        let timeout = timeout.map(parse_timeout).transpose().map_err(report_usage_error)?;
+        let (session, timeout) = (self.get_open_session()?, parse_optional_timeout(timeout)?);
         fetch_answer(python, options, &on_progress, |options| async move {
             session.finalize_file(&path, None, timeout, options.on_progress).await
         })
@@ -171,6 +170,10 @@ fn fetch_answer<F: Future<Output = Result<vfq_client::Answer, QueryError>> + Sen
     let answer = run_interruptibly(python, start_fetch, report_progress)?;
     let answer = answer.map_err(|error| convert_masked_error(error, settings.min_cell_count))?;
     Ok(Answer::new(answer, settings.min_cell_count))
+}
+
+fn parse_optional_timeout(seconds: Option<f64>) -> PyResult<Option<Duration>> {
+    seconds.map(parse_timeout).transpose().map_err(report_usage_error)
 }
 
 fn parse_settings(options: Keywords<'_>) -> PyResult<QuerySettings> {

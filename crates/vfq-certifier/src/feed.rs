@@ -159,7 +159,7 @@ impl FeedStore {
 
     /// Deletes every entry, because a new epoch reuses the log indexes.
     pub fn clear(&self) {
-        self.delete_segments(RoundId(u64::MAX));
+        self.delete_segments(RoundId::MAX);
         self.state.lock().first_accepted_round = 0;
     }
 

@@ -261,8 +261,7 @@ impl BoundPlan {
             let sort_cells = sort_keys.iter().map(|key| group.evaluate_term(key.term));
             Ok(Some((sort_cells.collect::<Result<Vec<_>, _>>()?, index)))
         })?;
-        let [offset, limit] = [query.offset, query.limit.unwrap_or(u64::MAX)]
-            .map(|count| count.try_into().unwrap_or(usize::MAX));
+        let [offset, limit] = convert_row_range(query.offset, query.limit);
         let compare = |left: &(Vec<Cell>, usize), right: &(Vec<Cell>, usize)| {
             compare_rows(&sort_keys, &left.0, &right.0).then(left.1.cmp(&right.1))
         };
@@ -373,6 +372,11 @@ impl SortKey {
         };
         if is_reversed { ordering.reverse() } else { ordering }
     }
+}
+
+/// Returns the number of rows to skip and to return. Each saturates at `usize::MAX`.
+pub(crate) fn convert_row_range(offset: u64, limit: Option<u64>) -> [usize; 2] {
+    [offset, limit.unwrap_or(u64::MAX)].map(|count| count.try_into().unwrap_or(usize::MAX))
 }
 
 pub(super) fn compare_rows(sort_keys: &[SortKey], left: &[Cell], right: &[Cell]) -> Ordering {

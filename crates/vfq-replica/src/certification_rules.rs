@@ -51,7 +51,8 @@ struct Period {
     /// The owners of its entries.
     owners: OwnerSet,
     attested: BTreeMap<MemberId, OwnerSet>,
-    /// Has each of its rounds, and no other round.
+    /// Has each of its rounds, and no other round. The range of the current period ends at
+    /// [`RoundId::MAX`].
     rounds: RangeInclusive<RoundId>,
     /// `None` until the deadline.
     overdue: Option<OwnerSet>,
@@ -199,7 +200,7 @@ impl Replica {
         }
         // The range stays open until the period ends, so that most entries change nothing.
         let is_current = number == self.catalog().get_period();
-        let last_round = if is_current { RoundId(u64::MAX) } else { round };
+        let last_round = if is_current { RoundId::MAX } else { round };
         let period = self.edit_ledger().periods.entry(number).or_insert_with(|| Period {
             owners: OwnerSet::default(),
             attested: BTreeMap::new(),

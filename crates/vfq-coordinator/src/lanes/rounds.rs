@@ -69,7 +69,7 @@ impl RetainedRounds {
 
     /// Returns the lanes of the committed rounds that have `request`.
     pub fn find_lanes(&self, request: &Hash) -> Vec<LaneId> {
-        let rounds = self.requests.range((*request, RoundId(0))..=(*request, RoundId(u64::MAX)));
+        let rounds = self.requests.range((*request, RoundId(0))..=(*request, RoundId::MAX));
         rounds.flat_map(|&(_, round)| Lane::ALL.map(|lane| LaneId { round, lane })).collect()
     }
 

@@ -44,6 +44,11 @@ pub const MAX_REQUEST_BYTES: usize = 2 << 20;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoundId(pub u64);
 
+impl RoundId {
+    /// Greater than the identifier of every round, and so the end of an unbounded range.
+    pub const MAX: Self = Self(u64::MAX);
+}
+
 /// A part of a round that each owner evaluates, signs and sends by itself.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {

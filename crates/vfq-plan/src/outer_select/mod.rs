@@ -5,7 +5,7 @@ mod statistics;
 
 use self::row::Row;
 use self::statistics::compute_aggregate;
-use crate::evaluation::compare_rows;
+use crate::evaluation::{compare_rows, convert_row_range};
 use crate::query::{OuterColumn, OuterSelect, SortKey, Term};
 use crate::table::ResultRow;
 use crate::term_values::{TermError, TermValues};
@@ -28,8 +28,7 @@ impl OuterSelect {
             rows = self.group_rows(&rows, keys, are_disjoint)?;
         }
         self.fill_windows(&mut rows, are_disjoint)?;
-        let [offset, limit] = [self.offset, self.limit.unwrap_or(u64::MAX)]
-            .map(|count| count.try_into().unwrap_or(usize::MAX));
+        let [offset, limit] = convert_row_range(self.offset, self.limit);
         let indexes = sort_rows(&rows, &self.order)?.concat().into_iter().skip(offset).take(limit);
         indexes.map(|index| rows[index].build_result(&self.outputs)).collect()
     }
