@@ -27,7 +27,7 @@ use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::pair_keys::PairKeyCache;
 use crate::query::{ConcurrencyLimit, PinnedStates, Subscriptions};
 use crate::row_proofs::{ProofTimes, ProofWindow};
-use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
+use crate::synchronizer::{SyncStats, Synchronizer, TimedState};
 use crate::{Answer, ClientConfig, QueryError};
 
 /// An operation that finds the state older than this syncs before it starts.
@@ -174,7 +174,7 @@ impl Session {
 
     /// Returns the latest state. Syncs first if that is old or lacks one of the session's writes.
     pub async fn get_recent_state(&self) -> Result<VerifiedState, QueryError> {
-        Ok(self.get_recent_snapshot().await?.state)
+        Ok(self.get_recent_timed_state().await?.state)
     }
 
     /// Returns a state that includes every write that was acknowledged to anyone before this call.
@@ -221,7 +221,7 @@ impl Session {
 
     /// Signs `action` with the session's key and submits it.
     pub async fn submit_action(&self, action: Action) -> Result<VerifiedReceipt, QueryError> {
-        let state = self.get_recent_snapshot().await?.state;
+        let state = self.get_recent_timed_state().await?.state;
         self.submit(Write::sign_request(action, state.catalog(), &self.0.key)).await
     }
 
@@ -274,7 +274,7 @@ impl Session {
     }
 
     /// Returns the latest state. Syncs first if that is old or lacks one of the session's writes.
-    pub(crate) async fn get_recent_snapshot(&self) -> Result<Snapshot, QueryError> {
+    pub(crate) async fn get_recent_timed_state(&self) -> Result<TimedState, QueryError> {
         let synchronizer = self.synchronizer();
         synchronizer.check_history()?;
         let recent = synchronizer.get_latest().filter(|latest| {
@@ -282,7 +282,7 @@ impl Session {
                 && latest.state.tree_size() >= self.0.acknowledged_size.load(Ordering::SeqCst)
         });
         match recent {
-            Some(snapshot) => Ok(snapshot),
+            Some(timed_state) => Ok(timed_state),
             None => synchronizer.sync().await,
         }
     }

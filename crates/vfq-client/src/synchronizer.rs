@@ -44,7 +44,7 @@ pub struct SyncStats {
 
 /// A verified state with a bound on its age.
 #[derive(Clone)]
-pub(crate) struct Snapshot {
+pub(crate) struct TimedState {
     pub state: VerifiedState,
     /// A time on the session's clock that precedes the sealing of `state`.
     pub sealed_after: Duration,
@@ -57,7 +57,7 @@ pub(crate) struct Synchronizer {
     clock: Arc<dyn Clock>,
     file: Option<SessionFile>,
     sync_lock: tokio::sync::Mutex<()>,
-    latest: watch::Sender<Option<Snapshot>>,
+    latest: watch::Sender<Option<TimedState>>,
     noted_checkpoints: Mutex<Vec<VerifiedCheckpoint>>,
     stats: Mutex<SyncStats>,
     /// When the latest successful sync sent its nonce. Rounds do not count.
@@ -92,7 +92,7 @@ impl Synchronizer {
         }
     }
 
-    pub fn get_latest(&self) -> Option<Snapshot> {
+    pub fn get_latest(&self) -> Option<TimedState> {
         self.latest.borrow().clone()
     }
 
@@ -100,9 +100,9 @@ impl Synchronizer {
         *self.stats.lock()
     }
 
-    /// Returns an upper bound on the time since the state of `snapshot` was sealed.
-    pub fn get_age(&self, snapshot: &Snapshot) -> Duration {
-        self.clock.now().checked_sub(snapshot.sealed_after).unwrap_or(Duration::MAX)
+    /// Returns an upper bound on the time since the state of `timed_state` was sealed.
+    pub fn get_age(&self, timed_state: &TimedState) -> Duration {
+        self.clock.now().checked_sub(timed_state.sealed_after).unwrap_or(Duration::MAX)
     }
 
     /// Fails if the session has seen a fork, or an epoch that lacks its checkpoint.
@@ -115,11 +115,11 @@ impl Synchronizer {
     }
 
     /// Returns a state that was sealed after this call began. Concurrent calls share a sync.
-    pub async fn sync(&self) -> Result<Snapshot, QueryError> {
+    pub async fn sync(&self) -> Result<TimedState, QueryError> {
         let call_time = self.clock.now();
-        let is_fresh = |latest: &Snapshot| latest.sealed_after > call_time;
-        let mut snapshots = self.latest.subscribe();
-        let shared_sync = snapshots.wait_for(|latest| latest.as_ref().is_some_and(is_fresh));
+        let is_fresh = |latest: &TimedState| latest.sealed_after > call_time;
+        let mut timed_states = self.latest.subscribe();
+        let shared_sync = timed_states.wait_for(|latest| latest.as_ref().is_some_and(is_fresh));
         // The callers that a sync serves return together. Taking the lock in turn would cost each
         // of them one round of a busy runtime.
         let _guard = tokio::select! {
@@ -150,52 +150,52 @@ impl Synchronizer {
     }
 
     /// The caller must hold `sync_lock`.
-    async fn run_sync(&self) -> Result<Snapshot, QueryError> {
+    async fn run_sync(&self) -> Result<TimedState, QueryError> {
         let known = self.get_latest().map(|latest| latest.state);
         let is_first_sync = known.is_none();
         let known = self.read_session_file(known).await?;
         let start_time = std::time::Instant::now();
-        let snapshot = self.fetch_snapshot(known.as_ref()).await?;
-        self.adopt_snapshot(&snapshot, known.as_ref()).await?;
+        let timed_state = self.fetch_timed_state(known.as_ref()).await?;
+        self.adopt_timed_state(&timed_state, known.as_ref()).await?;
         *self.last_sync_time.lock() = Some(start_time);
         if is_first_sync {
             // Coordinators can prove a fork only against a checkpoint of their own history.
             self.migrate_result_checkpoint().await?;
         }
-        Ok(self.get_latest().expect("a snapshot has been adopted"))
+        Ok(self.get_latest().expect("a state has been adopted"))
     }
 
-    /// Adds `snapshot`, which extends `known`, to the session's history. Rounds and syncs run
+    /// Adds `timed_state`, which extends `known`, to the session's history. Rounds and syncs run
     /// concurrently, so it is first compared with each state that was adopted since `known`.
-    pub async fn adopt_snapshot(
+    pub async fn adopt_timed_state(
         &self,
-        snapshot: &Snapshot,
+        timed_state: &TimedState,
         known: Option<&VerifiedState>,
     ) -> Result<(), QueryError> {
-        let (state, prefix) = (&snapshot.state, known.map(VerifiedState::checkpoint));
+        let (state, prefix) = (&timed_state.state, known.map(VerifiedState::checkpoint));
         self.store_checkpoint(state.checkpoint(), prefix, Some(state)).await?;
         let (size, mut linked_size) =
-            (snapshot.state.tree_size(), known.map(|known| known.tree_size()));
+            (timed_state.state.tree_size(), known.map(|known| known.tree_size()));
         loop {
             let mut unlinked = None;
             self.latest.send_modify(|latest| match latest {
-                // Every later state of the session extends one that extends `snapshot`.
+                // Every later state of the session extends one that extends `timed_state`.
                 Some(latest) if linked_size >= Some(size) => {
-                    latest.sealed_after = latest.sealed_after.max(snapshot.sealed_after);
+                    latest.sealed_after = latest.sealed_after.max(timed_state.sealed_after);
                 }
                 Some(latest) if linked_size != Some(latest.state.tree_size()) => {
                     unlinked = Some(latest.state.checkpoint().clone());
                 }
                 _ => {
-                    self.coordinators.prune_bootstrap_endpoints(&snapshot.state);
-                    self.coordinators.update_table(&snapshot.state);
+                    self.coordinators.prune_bootstrap_endpoints(&timed_state.state);
+                    self.coordinators.update_table(&timed_state.state);
                     let earlier = latest.as_ref().map_or(Duration::ZERO, |old| old.sealed_after);
-                    let sealed_after = earlier.max(snapshot.sealed_after);
-                    *latest = Some(Snapshot { state: snapshot.state.clone(), sealed_after });
+                    let sealed_after = earlier.max(timed_state.sealed_after);
+                    *latest = Some(TimedState { state: timed_state.state.clone(), sealed_after });
                 }
             });
             let Some(unlinked) = unlinked else { return Ok(()) };
-            self.verify_consistency([snapshot.state.checkpoint(), &unlinked]).await?;
+            self.verify_consistency([timed_state.state.checkpoint(), &unlinked]).await?;
             linked_size = Some(unlinked.size());
         }
     }
@@ -233,7 +233,7 @@ impl Synchronizer {
     /// Verifies that the noted checkpoints are consistent with the latest one. Each extends its
     /// round's checkpoint, but could still begin a fork.
     pub async fn verify_noted_checkpoints(&self) -> Result<(), QueryError> {
-        let Some(Snapshot { state, .. }) = self.get_latest() else { return Ok(()) };
+        let Some(TimedState { state, .. }) = self.get_latest() else { return Ok(()) };
         let mut noted = self.noted_checkpoints.lock().clone();
         noted.retain(|checkpoint| checkpoint.size() <= state.tree_size());
         let checks = noted.iter().map(|other| self.verify_consistency([other, state.checkpoint()]));
@@ -354,7 +354,10 @@ impl Synchronizer {
         Ok(())
     }
 
-    async fn fetch_snapshot(&self, known: Option<&VerifiedState>) -> Result<Snapshot, QueryError> {
+    async fn fetch_timed_state(
+        &self,
+        known: Option<&VerifiedState>,
+    ) -> Result<TimedState, QueryError> {
         let hedge_delay = if known.is_some() { HEDGE_DELAY } else { FIRST_HEDGE_DELAY };
         // Before the first sync, the table may list any number of revoked coordinators.
         let is_exhaustive = self.get_latest().is_none();
@@ -373,7 +376,7 @@ impl Synchronizer {
         link: Link,
         known: Option<&VerifiedState>,
         verification_lock: &tokio::sync::Mutex<()>,
-    ) -> Result<Snapshot, QueryError> {
+    ) -> Result<TimedState, QueryError> {
         let sealed_after = self.clock.now();
         let nonce = Nonce(rand::random());
         let known_size = known.map_or(0, |known| known.checkpoint().size());
@@ -382,7 +385,7 @@ impl Synchronizer {
 
         let _guard = verification_lock.lock().await;
         let state = self.verify_update(known, update, size_bytes, Some(nonce)).await?;
-        Ok(Snapshot { state, sealed_after })
+        Ok(TimedState { state, sealed_after })
     }
 
     /// Verifies that `update`, which took `size_bytes`, continues `known` and seals any `nonce`.

@@ -9,7 +9,7 @@ use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{CellCodec, Cells, RowScan};
 use vfq_row_proof::{
-    BlindingKey, CommittedRows, Layout, Lists, RootContext, SegmentSummary, seal_segment,
+    BlindingKey, CommittedRows, Layout, Lists, RootContext, SegmentSummary, encode_segment,
 };
 use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig};
@@ -52,7 +52,7 @@ static PERIOD: LazyLock<Period> = LazyLock::new(|| {
     let (data, key) =
         (Dataset::new(config).unwrap().owner(owner), BlindingKey::derive(&[0; 32], network, owner));
     let [rows, retractions, appended] =
-        [0..6, 0..2, 6..9].map(|range| seal_segment(&key, &schema, &data, range).unwrap());
+        [0..6, 0..2, 6..9].map(|range| encode_segment(&key, &schema, &data, range).unwrap());
     let segments = Lists { rows, retractions };
     let layouts = segments.map(|segment| Layout { segments: vec![segment.summary.clone()] });
     let (row_count, commitment) = (layouts.row_count(), layouts.compute_commitment());

@@ -8,7 +8,7 @@ use vfq_core::root::{OwnerRoot, RowCommitment};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::sync::SyncScope;
 use vfq_replica::testing::{TestRegistry, derive_key};
-use vfq_row_proof::{BlindingKey, Layout, SealedSegment, seal_segment};
+use vfq_row_proof::{BlindingKey, EncodedSegment, Layout, encode_segment};
 use vfq_rows::RowBatch;
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_verify::{Trust, VerifiedState};
@@ -29,7 +29,7 @@ pub struct Fixture {
     pub rows: RowBatch,
     pub root: OwnerRoot,
     /// The sealed rows of each owner.
-    pub segments: [SealedSegment; 2],
+    pub segments: [EncodedSegment; 2],
 }
 
 impl Fixture {
@@ -44,7 +44,7 @@ impl Fixture {
         let segments = [OWNER, OwnerId(1)].map(|owner| {
             let key = BlindingKey::derive(&[7; 32], trust.network(), owner);
             let segment =
-                seal_segment(&key, &build_base_schema(), &rows, 0..root.row_count).unwrap();
+                encode_segment(&key, &build_base_schema(), &rows, 0..root.row_count).unwrap();
             let (mut root, proof) = registry.build_root(owner, root.row_count);
             let hash = Layout { segments: vec![segment.summary.clone()] }.compute_commitment();
             root.row_commitment =

@@ -74,7 +74,7 @@ static VERSIONS: LazyLock<Vec<Version>> = LazyLock::new(|| {
     let (data, key) =
         (Dataset::new(config).unwrap().owner(OWNER), BlindingKey::derive(&[0; 32], NETWORK, OWNER));
     let [first, second, retracted, compacted, third] = [0..3, 3..6, 0..2, 2..6, 6..9]
-        .map(|range| seal_segment(&key, &build_base_schema(), &data, range).unwrap());
+        .map(|range| encode_segment(&key, &build_base_schema(), &data, range).unwrap());
     let rewrite = Rewrite {
         list: ListKind::Rows,
         replaced: list_summaries(&[&first, &second]),
@@ -123,7 +123,7 @@ static VERSIONS: LazyLock<Vec<Version>> = LazyLock::new(|| {
 fn build_version(
     Transition { layouts, counters, .. }: &Transition,
     transition: RowTransition,
-    segments: &Lists<Vec<&SealedSegment>>,
+    segments: &Lists<Vec<&EncodedSegment>>,
 ) -> Version {
     let (row_count, commitment) = (layouts.row_count(), layouts.compute_commitment());
     let context = RootContext { network: NETWORK, owner: OWNER, version: 1, row_count, commitment };
@@ -157,6 +157,6 @@ fn build_scans() -> [RowScan; 1] {
     [RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: vec![AGE], patients: None }]
 }
 
-fn list_summaries(segments: &[&SealedSegment]) -> Vec<SegmentSummary> {
+fn list_summaries(segments: &[&EncodedSegment]) -> Vec<SegmentSummary> {
     segments.iter().map(|segment| segment.summary.clone()).collect()
 }

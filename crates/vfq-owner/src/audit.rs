@@ -118,18 +118,18 @@ impl AuditReport {
             return Ok(());
         }
         let rows = PurgedRows::new(rows.clone(), commitment.purged_count);
-        let seal_list = |locations: Vec<SegmentLocation>| {
+        let encode_list = |locations: Vec<SegmentLocation>| {
             let segments = locations.into_iter().map(|location| {
                 Ok(rows
-                    .seal_segment(&identity.blinding_key, catalog.attributes(), &location)?
+                    .encode_segment(&identity.blinding_key, catalog.attributes(), &location)?
                     .summary)
             });
             Ok::<_, OwnerError>(Layout { segments: segments.collect::<Result<_, OwnerError>>()? })
         };
         let locations = rows.locate_commitment(&commitment);
         let layouts = Lists {
-            rows: seal_list(locations.rows)?,
-            retractions: seal_list(locations.retractions)?,
+            rows: encode_list(locations.rows)?,
+            retractions: encode_list(locations.retractions)?,
         };
         if layouts.compute_commitment() != commitment.get_hash() {
             self.findings.push(Finding::RowCommitmentMismatch);

@@ -15,7 +15,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::root::{OwnerRoot, RowCommitment};
 use vfq_core::schema::Attribute;
 use vfq_row_proof::{
-    BlindingKey, ListKind, Lists, ProveError, SealedSegment, SegmentLocation, seal_segment,
+    BlindingKey, EncodedSegment, ListKind, Lists, ProveError, SegmentLocation, encode_segment,
 };
 use vfq_rows::{RowBatch, RowSource};
 use vfq_store::{LoadHistory, Position, StoredRows};
@@ -140,14 +140,14 @@ impl PurgedRows {
         row_counts.into_iter().map(locate_segment).collect()
     }
 
-    pub fn seal_segment(
+    pub fn encode_segment(
         &self,
         key: &BlindingKey,
         schema: &[Attribute],
         location: &SegmentLocation,
-    ) -> Result<SealedSegment, ProveError> {
+    ) -> Result<EncodedSegment, ProveError> {
         let key = key.select_purged_count(self.get_purged_count());
-        seal_segment(&key, schema, &ListSource(self, location.list), location.clone())
+        encode_segment(&key, schema, &ListSource(self, location.list), location.clone())
     }
 }
 

@@ -73,7 +73,7 @@ pub struct OwnerOptions {
     pub interceptor: Option<Arc<dyn crate::Interceptor>>,
     /// Performs the writes of rows, versions and segments.
     pub disk: Arc<dyn Disk>,
-    /// Without this, the owner saves 7 bytes of disk a row, and seals its rows for each row proof.
+    /// Without this, the owner saves 7 bytes of disk a row, and encodes its rows for each row proof.
     pub stores_segments: bool,
     /// Without this, the owner proves no period. Only a waiver then keeps it in answers.
     pub certifies: bool,

@@ -1,4 +1,4 @@
-//! The sealed segments of an owner's rows and retractions.
+//! The encoded segments of an owner's rows and retractions.
 //!
 //! A segment is a function of its rows and the row secret. So the stored ones are only a cache,
 //! which is checked against a signed commitment before each use, and rebuilt if it fails. A new
@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use vfq_core::schema::Attribute;
 use vfq_files::{FileError, create_private_directory};
 use vfq_row_proof::{
-    CommittedRows, Layout, ListKind, Lists, MIN_SORTED_ROW_COUNT, ProveError, SealedSegment,
+    CommittedRows, EncodedSegment, Layout, ListKind, Lists, MIN_SORTED_ROW_COUNT, ProveError,
     SegmentLocation, SegmentSource, SegmentSummary,
 };
 
@@ -26,7 +26,7 @@ use crate::storage::segment_file::{open_segment_file, remove_segment_files, writ
 
 const PIN_DIRECTORY_PREFIX: &str = "pinned-segments-";
 
-type MemorySegments = HashMap<SegmentLocation, Arc<SealedSegment>>;
+type MemorySegments = HashMap<SegmentLocation, Arc<EncodedSegment>>;
 
 /// The part of the cache that is in memory.
 #[derive(Default)]
@@ -51,9 +51,9 @@ pub struct PinnedSegments {
 pub struct SegmentStore<'a> {
     pub context: &'a Context,
     pub schema: &'a [Attribute],
-    /// Fails the job at its next seal or read.
+    /// Fails the job at its next encoding or read.
     pub cancellation: &'a CancellationToken,
-    /// Receives every segment that the job seals, and is searched first.
+    /// Receives every segment that the job encodes, and is searched first.
     pub pin: Option<&'a PinnedSegments>,
 }
 
@@ -61,7 +61,7 @@ pub struct SegmentStore<'a> {
 pub struct OpenSegment<'a> {
     pub summary: SegmentSummary,
     bytes: Option<Arc<dyn SegmentSource>>,
-    /// Whether this job has sealed the segment.
+    /// Whether this job has encoded the segment.
     is_fresh: bool,
     cancellation: &'a CancellationToken,
 }
@@ -118,7 +118,7 @@ impl<'a> SegmentStore<'a> {
     }
 
     /// Calls `read` on the segments of `commitment`, of which it may read those whose list and
-    /// index satisfy `is_read`. Repeats the call after sealing any segment that it finds corrupt.
+    /// index satisfy `is_read`. Repeats the call after encoding any segment that it finds corrupt.
     pub fn read_segments<T>(
         self,
         commitment: &Commitment,
@@ -140,7 +140,7 @@ impl<'a> SegmentStore<'a> {
             let slots = segments.rows.iter_mut().chain(&mut segments.retractions);
             for (slot, location) in slots.zip(locations.rows.iter().chain(&locations.retractions)) {
                 if slot.is_none() {
-                    *slot = Some(self.seal_and_store(&rows, location)?);
+                    *slot = Some(self.encode_and_store(&rows, location)?);
                 }
             }
             let layouts = segments.map(|segments| Layout {
@@ -175,22 +175,25 @@ impl<'a> SegmentStore<'a> {
             if self.pin.is_none() {
                 tracing::warn!(
                     suspect_count,
-                    "stored segments are damaged or stale; sealing them again"
+                    "stored segments are damaged or stale; encoding them again"
                 );
             }
         }
     }
 
-    /// Seals and stores the segments at `locations`, one at a time: each takes up to 400 MB.
+    /// Encodes and stores the segments at `locations`, one at a time: each takes up to 400 MB.
     pub fn add_segments(
         self,
         rows: &PurgedRows,
         locations: &[SegmentLocation],
     ) -> Result<Vec<SegmentSummary>, OwnerError> {
-        locations.iter().map(|location| Ok(self.seal_and_store(rows, location)?.summary)).collect()
+        locations
+            .iter()
+            .map(|location| Ok(self.encode_and_store(rows, location)?.summary))
+            .collect()
     }
 
-    /// Opens the segment with `summary` that [`Self::add_segments`] has sealed at `location`.
+    /// Opens the segment with `summary` that [`Self::add_segments`] has encoded at `location`.
     pub fn open_added_segment(
         self,
         rows: &PurgedRows,
@@ -198,10 +201,10 @@ impl<'a> SegmentStore<'a> {
         summary: &SegmentSummary,
     ) -> Result<OpenSegment<'a>, OwnerError> {
         let cached = self.open_cached(location, true).filter(|segment| segment.summary == *summary);
-        cached.map_or_else(|| self.seal_and_store(rows, location), Ok)
+        cached.map_or_else(|| self.encode_and_store(rows, location), Ok)
     }
 
-    fn seal_and_store(
+    fn encode_and_store(
         self,
         rows: &PurgedRows,
         location: &SegmentLocation,
@@ -209,33 +212,33 @@ impl<'a> SegmentStore<'a> {
         if self.cancellation.is_cancelled() {
             return Err(OwnerError::Stopped);
         }
-        let sealed = Arc::new(rows.seal_segment(
+        let encoded = Arc::new(rows.encode_segment(
             &self.context.identity.blinding_key,
             self.schema,
             location,
         )?);
         if !has_file(location) {
             match self.pin {
-                Some(pin) => pin.segments.lock().insert(location.clone(), sealed.clone()),
+                Some(pin) => pin.segments.lock().insert(location.clone(), encoded.clone()),
                 None => self
                     .context
                     .segment_cache
                     .lock()
                     .segments
-                    .insert(location.clone(), sealed.clone()),
+                    .insert(location.clone(), encoded.clone()),
             };
         } else if rows.get_purged_count()
             >= self.context.access_rows(|store| store.get_erased_count())
         {
-            // Otherwise the file would bring back values that were erased during the seal.
-            self.write_file(location, &sealed);
+            // Otherwise the file would bring back values that were erased during the encoding.
+            self.write_file(location, &encoded);
         }
-        let (summary, cancellation) = (sealed.summary.clone(), self.cancellation);
-        Ok(OpenSegment { summary, bytes: Some(sealed), is_fresh: true, cancellation })
+        let (summary, cancellation) = (encoded.summary.clone(), self.cancellation);
+        Ok(OpenSegment { summary, bytes: Some(encoded), is_fresh: true, cancellation })
     }
 
-    /// A failure only makes later jobs seal `segment` again.
-    fn write_file(self, location: &SegmentLocation, segment: &SealedSegment) {
+    /// A failure only makes later jobs encode `segment` again.
+    fn write_file(self, location: &SegmentLocation, segment: &EncodedSegment) {
         let Context { config, options, .. } = self.context;
         let write_file = |stores_bytes| {
             let (directory, content) =
@@ -249,7 +252,7 @@ impl<'a> SegmentStore<'a> {
             let result = check_space_for_rows(config, segment.bytes.len() as u64 + reserve_bytes);
             let Err(error) = result.and_then(|()| Ok(write_file(true)?)) else { return };
             let rows = &location.indexes;
-            tracing::warn!(%error, ?rows, "cannot store a segment, so each row proof seals it again");
+            tracing::warn!(%error, ?rows, "cannot store a segment, so each row proof encodes it again");
         }
         write_file(false).unwrap_or_else(|error| self.context.report_error(error));
     }
@@ -269,11 +272,11 @@ impl<'a> SegmentStore<'a> {
             let (summary, file) = open_segment_file(self.get_directory(), location)?;
             (summary, file.map(|file| Arc::new(file) as _))
         } else {
-            let sealed = match self.pin {
+            let encoded = match self.pin {
                 Some(pin) => pin.segments.lock().get(location)?.clone(),
                 None => self.context.segment_cache.lock().segments.get(location)?.clone(),
             };
-            (sealed.summary.clone(), Some(sealed))
+            (encoded.summary.clone(), Some(encoded))
         };
         let cancellation = self.cancellation;
         (bytes.is_some() || !needs_bytes).then_some(OpenSegment {

@@ -1,4 +1,4 @@
-//! Bounded thread pools that keep hashing, sealing and disk waits off the path of queries.
+//! Bounded thread pools that keep hashing, encoding and disk waits off the path of queries.
 
 use std::cell::Cell;
 use std::panic::resume_unwind;

@@ -56,9 +56,9 @@ pub use self::layout::{
 };
 #[cfg(feature = "prover")]
 pub use self::prover::{
-    Allocation, BlindingKey, CommittedRows, InstructionSet, Objective, OnPrefix, RewritePlan,
-    SealedSegment, SegmentLocation, SegmentSource, Transition, build_transition, prepare_prover,
-    prove_rewrite_part, prove_scans, seal_segment,
+    Allocation, BlindingKey, CommittedRows, EncodedSegment, InstructionSet, Objective, OnPrefix,
+    RewritePlan, SegmentLocation, SegmentSource, Transition, build_transition, encode_segment,
+    prepare_prover, prove_rewrite_part, prove_scans,
 };
 pub use self::rewrite::{ProvedPart, Rewrite};
 pub use self::scan_proof::{ProvedCells, ScanClaim, read_proof, verify_scan_batch, verify_scans};

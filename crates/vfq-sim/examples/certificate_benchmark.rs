@@ -16,8 +16,8 @@ use vfq_index::{RowIndex, Scratch};
 use vfq_plan::{Plan, bind_plan};
 use vfq_replica::testing::TestRegistry;
 use vfq_row_proof::{
-    BlindingKey, CommittedRows, InstructionSet, Layout, ListKind, Lists, RootContext,
-    SealedSegment, SegmentLocation, prepare_prover, seal_segment,
+    BlindingKey, CommittedRows, EncodedSegment, InstructionSet, Layout, ListKind, Lists,
+    RootContext, SegmentLocation, encode_segment, prepare_prover,
 };
 use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig};
@@ -150,27 +150,27 @@ fn main() -> anyhow::Result<()> {
     // The retractions are copies of the first rows.
     prepare_prover();
     let key = BlindingKey::derive(&[1; 32], NETWORK, OWNER);
-    let seal_ranges = |list, ranges: Vec<_>| {
-        let seal_range = |range| {
-            seal_segment(
+    let encode_ranges = |list, ranges: Vec<_>| {
+        let encode_range = |range| {
+            encode_segment(
                 &key,
                 &schema,
                 &data,
                 SegmentLocation { list, ..SegmentLocation::from(range) },
             )
         };
-        ranges.into_iter().map(seal_range).collect::<Result<Vec<_>, _>>()
+        ranges.into_iter().map(encode_range).collect::<Result<Vec<_>, _>>()
     };
     let first_segments = Lists {
-        rows: seal_ranges(ListKind::Rows, Layout::default().plan_append(options.rows))?,
-        retractions: seal_ranges(
+        rows: encode_ranges(ListKind::Rows, Layout::default().plan_append(options.rows))?,
+        retractions: encode_ranges(
             ListKind::Retractions,
             Layout::default().plan_retractions(options.retractions),
         )?,
     };
     let ranges = (0..options.appends).map(|version| get_end_row(version)..get_end_row(version + 1));
-    let appended = seal_ranges(ListKind::Rows, ranges.collect())?;
-    let list_summaries = |segments: &[SealedSegment]| {
+    let appended = encode_ranges(ListKind::Rows, ranges.collect())?;
+    let list_summaries = |segments: &[EncodedSegment]| {
         Vec::from_iter(segments.iter().map(|segment| segment.summary.clone()))
     };
     let layouts = first_segments.map(|segments| Layout { segments: list_summaries(segments) });

@@ -89,7 +89,7 @@ fn main() -> Result<()> {
     let (network, owner) = (NetworkId(Hash::ZERO), OwnerId(0));
     let key = BlindingKey::derive(&[0; 32], network, owner);
     let ranges = Layout::default().plan_append(rows).into_iter();
-    let segments = ranges.map(|range| seal_segment(&key, schema, &dataset.owner(owner), range));
+    let segments = ranges.map(|range| encode_segment(&key, schema, &dataset.owner(owner), range));
     let segments = segments.collect::<Result<Vec<_>, _>>()?;
     let layout = Layout { segments: segments.iter().map(|it| it.summary.clone()).collect() };
     let sources = Vec::from_iter(segments.iter().map(|segment| segment as _));

@@ -1,4 +1,4 @@
-//! Measures sealing, row proofs, merges and compaction for one synthetic owner.
+//! Measures encoding, row proofs, merges and compaction for one synthetic owner.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -89,14 +89,14 @@ type Sample = [f64; 5];
 struct Version {
     layouts: Lists<Layout>,
     counters: RowCounters,
-    segments: Lists<Vec<SealedSegment>>,
+    segments: Lists<Vec<EncodedSegment>>,
     cost: TransitionCost,
 }
 
 /// The cost of the transitions since the last report.
 #[derive(Default)]
 struct TransitionCost {
-    seal_ms: f64,
+    encode_ms: f64,
     prove_ms: f64,
     verify_ms: f64,
     proof_sizes: Vec<usize>,
@@ -318,16 +318,16 @@ impl Version {
     }
 
     /// The time includes that of generating the rows.
-    fn seal_range(
+    fn encode_range(
         &mut self,
         sources: Sources,
         list: ListKind,
         positions: Range<u64>,
-    ) -> Result<SealedSegment, ProveError> {
+    ) -> Result<EncodedSegment, ProveError> {
         let (schema, location) =
             (build_base_schema(), SegmentLocation { list, ..positions.into() });
-        add_cpu_ms(&mut self.cost.seal_ms, || {
-            seal_segment(&derive_key(), &schema, sources[list], location)
+        add_cpu_ms(&mut self.cost.encode_ms, || {
+            encode_segment(&derive_key(), &schema, sources[list], location)
         })
     }
 
@@ -344,7 +344,7 @@ impl Version {
             ListKind::Retractions => layout.plan_retractions(layout.row_count() + added_count),
         };
         for positions in ranges.split_off(layout.segments.len()) {
-            let segment = self.seal_range(sources, list, positions)?;
+            let segment = self.encode_range(sources, list, positions)?;
             appended[list].push(segment.summary.clone());
             self.segments[list].push(segment);
         }
@@ -357,7 +357,7 @@ impl Version {
         let (mut created, mut start) =
             (Vec::new(), self.layouts[plan.list].list_ranges()[plan.replaced.start].start);
         for row_count in &plan.row_counts {
-            created.push(self.seal_range(sources, plan.list, start..start + row_count)?);
+            created.push(self.encode_range(sources, plan.list, start..start + row_count)?);
             start += row_count;
         }
         let summaries = created.iter().map(|segment| segment.summary.clone()).collect();
@@ -405,12 +405,12 @@ impl Version {
     }
 
     fn print_cost(&mut self, name: &str) {
-        let TransitionCost { seal_ms, prove_ms, verify_ms, proof_sizes } =
+        let TransitionCost { encode_ms, prove_ms, verify_ms, proof_sizes } =
             std::mem::take(&mut self.cost);
         let segments = Vec::from_iter(self.segments.rows.iter().chain(&self.segments.retractions));
         let stored_bytes: usize = segments.iter().map(|segment| segment.bytes.len()).sum();
         println!(
-            "{name}: seal {seal_ms:.0} ms, prove {prove_ms:.0} ms, admit {verify_ms:.0} ms, {} log \
+            "{name}: encode {encode_ms:.0} ms, prove {prove_ms:.0} ms, admit {verify_ms:.0} ms, {} log \
              bytes in {} transitions (largest {}), {} segments, {:.1} stored bytes a row",
             proof_sizes.iter().sum::<usize>(),
             proof_sizes.len(),

@@ -29,7 +29,7 @@ use crate::sumcheck::Sumcheck;
 
 type Result<T> = std::result::Result<T, ProveError>;
 
-/// The sealed segments of a period. An owner keeps them until the period is attested, even if a
+/// The encoded segments of a period. An owner keeps them until the period is attested, even if a
 /// merge or a compaction has replaced them.
 #[derive(Clone, Copy)]
 pub struct PeriodSegments<'a> {

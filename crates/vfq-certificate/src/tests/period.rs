@@ -11,8 +11,8 @@ use vfq_core::schema::Attribute;
 use vfq_core::value::Value;
 use vfq_index::{RowIndex, Scratch};
 use vfq_row_proof::{
-    BlindingKey, CommittedRows, Layout, ListKind, Lists, RootContext, SealedSegment,
-    SegmentLocation, SegmentSummary, seal_segment,
+    BlindingKey, CommittedRows, EncodedSegment, Layout, ListKind, Lists, RootContext,
+    SegmentLocation, SegmentSummary, encode_segment,
 };
 use vfq_rows::{Column, RowBatch, RowSource};
 
@@ -35,8 +35,8 @@ pub struct LoggedPeriod {
 
 pub struct Period {
     pub logged: LoggedPeriod,
-    pub first_segments: Lists<Vec<SealedSegment>>,
-    pub appended_segments: Vec<SealedSegment>,
+    pub first_segments: Lists<Vec<EncodedSegment>>,
+    pub appended_segments: Vec<EncodedSegment>,
     /// The live rows of each version.
     indexes: Vec<RowIndex>,
 }
@@ -63,23 +63,23 @@ impl Period {
     /// later end appends a segment.
     pub fn new(schema: &[Attribute], rows: &RowBatch, ends: &[usize], retracted: &[u32]) -> Self {
         let key = BlindingKey::derive(&[3; 32], NETWORK, OWNER);
-        let seal_range = |list, rows: &RowBatch, range: Range<usize>| {
+        let encode_range = |list, rows: &RowBatch, range: Range<usize>| {
             let (indexes, row_count) = (range.start as u64..range.end as u64, range.len() as u64);
             let location = SegmentLocation { list, indexes, row_count };
-            (row_count > 0).then(|| seal_segment(&key, schema, rows, location).unwrap())
+            (row_count > 0).then(|| encode_segment(&key, schema, rows, location).unwrap())
         };
-        let seal_rows = |range| seal_range(ListKind::Rows, rows, range);
+        let encode_rows = |range| encode_range(ListKind::Rows, rows, range);
         let retractions =
-            seal_range(ListKind::Retractions, &rows.take_rows(retracted), 0..retracted.len());
+            encode_range(ListKind::Retractions, &rows.take_rows(retracted), 0..retracted.len());
         let first_segments = Lists {
             rows: [0..ends[0] / 8, ends[0] / 8..ends[0]]
                 .into_iter()
-                .filter_map(seal_rows)
+                .filter_map(encode_rows)
                 .collect(),
             retractions: Vec::from_iter(retractions),
         };
         let appended_segments =
-            Vec::from_iter(ends.windows(2).filter_map(|ends| seal_rows(ends[0]..ends[1])));
+            Vec::from_iter(ends.windows(2).filter_map(|ends| encode_rows(ends[0]..ends[1])));
         let build_index = |&end: &usize| {
             let live = Vec::from_iter((0..end as u32).filter(|row| !retracted.contains(row)));
             let live = rows.take_rows(&live);
@@ -154,7 +154,7 @@ impl Period {
     }
 }
 
-fn list_summaries(segments: &[SealedSegment]) -> Vec<SegmentSummary> {
+fn list_summaries(segments: &[EncodedSegment]) -> Vec<SegmentSummary> {
     segments.iter().map(|segment| segment.summary.clone()).collect()
 }
 

@@ -55,7 +55,7 @@ impl Session {
         if count_encoded_bytes(proof) <= MAX_FRAUD_PROOF_BYTES {
             return Ok(self.submit_action(proof.to_action()).await?.index());
         }
-        let state = self.get_recent_snapshot().await?.state;
+        let state = self.get_recent_timed_state().await?.state;
         let action = Action::ReportDetachedFraud(proof.to_subject());
         let write = Write::sign_request(action, state.catalog(), self.key());
         Ok(self.submit_with_evidence(write, encode(proof).into()).await?.index())

@@ -21,7 +21,7 @@ use vfq_verify::results::VerifiedRound;
 use super::machine::{Action, Analyst, MIN_SILENCE_TIMEOUT, PairKeys, QueryMachine, QueryPlan};
 use super::subscriptions::{Notice, NoticeSender, Registration};
 use crate::clock::measure_cpu_time;
-use crate::synchronizer::Snapshot;
+use crate::synchronizer::TimedState;
 use crate::{AnswerStats, QueryError, Session};
 
 /// The interval at which a query that waits for row proofs renews its round's openings.
@@ -31,7 +31,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Contributions {
     pub verifier: AnswerVerifier,
     /// The state of the answer.
-    pub snapshot: Snapshot,
+    pub timed_state: TimedState,
     /// The latest state at which no owner had seen the scans.
     pub first_state: VerifiedState,
     /// Each makes coordinators retain a round's openings until it is dropped.
@@ -73,8 +73,8 @@ struct Driver<'a> {
     /// The checks that add checkpoints to the session's history. They run one at a time.
     history_checks: VecDeque<BoxFuture<'a, Result<(), QueryError>>>,
     /// The round that the machine has last received, and the state that it extends.
-    received: Option<(Snapshot, VerifiedState)>,
-    adopted: Vec<Snapshot>,
+    received: Option<(TimedState, VerifiedState)>,
+    adopted: Vec<TimedState>,
     /// When each coordinator got its first retry.
     retry_times: HashMap<PublicKey, Instant>,
 }
@@ -90,7 +90,7 @@ impl Session {
         let join_start = Some(Instant::now());
         self.prepare_queries().await;
         let _permit = self.concurrency_limit().acquire_permit(plan.result_bytes).await;
-        let state = self.get_recent_snapshot().await?.state;
+        let state = self.get_recent_timed_state().await?.state;
         let analyst = Analyst {
             key: self.key().clone(),
             subscription: self.subscriptions().get_id(),
@@ -222,13 +222,14 @@ impl Driver<'_> {
                 self.stats.round_count += 1;
                 self.stats.join_time +=
                     self.join_start.take().map_or(Duration::ZERO, |start| start.elapsed());
-                let (snapshot, known) = self.received.take().expect("the machine has got a round");
-                self.adopted.push(snapshot.clone());
+                let (timed_state, known) =
+                    self.received.take().expect("the machine has got a round");
+                self.adopted.push(timed_state.clone());
                 if let Some(verifier) = self.machine.get_verifier() {
-                    (self.on_round)(&snapshot.state, verifier);
+                    (self.on_round)(&timed_state.state, verifier);
                 }
                 self.history_checks.push_back(Box::pin(async move {
-                    synchronizer.adopt_snapshot(&snapshot, Some(&known)).await?;
+                    synchronizer.adopt_timed_state(&timed_state, Some(&known)).await?;
                     session.subscriptions().follow_table(&synchronizer.coordinators.get_table());
                     Ok(())
                 }));
@@ -300,11 +301,11 @@ impl Driver<'_> {
         let earlier = known_states.filter(|_| self.requests.len() > self.adopted.len());
         let first_state = earlier.min_by_key(|state| state.tree_size());
         let first_state = first_state.unwrap_or(&self.adopted[0].state).clone();
-        let snapshot = self.adopted.pop().expect("an answer has a round");
-        let round = RoundId::from_checkpoint_size(snapshot.state.tree_size());
+        let timed_state = self.adopted.pop().expect("an answer has a round");
+        let round = RoundId::from_checkpoint_size(timed_state.state.tree_size());
         let renewal =
             AbortOnDropHandle::new(tokio::spawn(self.session.clone().renew_openings(round)));
-        Ok(Contributions { verifier, snapshot, first_state, renewals: vec![renewal] })
+        Ok(Contributions { verifier, timed_state, first_state, renewals: vec![renewal] })
     }
 
     /// Fails if the session must stop. Any other error concerns only `coordinator`.
@@ -319,7 +320,7 @@ impl Driver<'_> {
             Ok((round, pair_keys)) => {
                 let SentRequest { ref known, sealed_after, .. } = self.requests[digest];
                 let state = round.state().clone();
-                self.received = Some((Snapshot { state, sealed_after }, known.clone()));
+                self.received = Some((TimedState { state, sealed_after }, known.clone()));
                 self.call_machine(|machine, now| {
                     machine.handle_round(now, coordinator, digest, round, pair_keys)
                 });
@@ -353,8 +354,8 @@ impl Driver<'_> {
 
     /// Tells the machine which coordinators are sending a slow frame or the blocks of earlier rounds.
     fn report_transfers(&mut self) {
-        let Some(snapshot) = self.adopted.last() else { return };
-        let round = RoundId::from_checkpoint_size(snapshot.state.tree_size());
+        let Some(timed_state) = self.adopted.last() else { return };
+        let round = RoundId::from_checkpoint_size(timed_state.state.tree_size());
         for peer in self.session.synchronizer().coordinators.get_table().get_enrolled_peers() {
             let coordinator = &peer.link.endpoint().public_key;
             let block_time = self.session.subscriptions().find_transfer_time(coordinator, round);

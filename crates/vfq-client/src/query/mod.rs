@@ -88,7 +88,7 @@ impl Session {
                     self.fetch_contributions(sqls, plans, options, &mut stats, on_round).await
                 }
             };
-            let Contributions { verifier, mut snapshot, first_state, renewals: _renewals } =
+            let Contributions { verifier, mut timed_state, first_state, renewals: _renewals } =
                 contributions?;
             let earliest_state = earliest_state.get_or_insert(first_state);
             let initial_cpu_time = stats.verify_cpu_time;
@@ -120,7 +120,7 @@ impl Session {
                 let Some(fresh) = self.refresh_pinned_answer(name, &mut committed).await? else {
                     continue;
                 };
-                snapshot = fresh;
+                timed_state = fresh;
             }
             let mut refinements = committed.list_refinements();
             let result = result
@@ -139,7 +139,7 @@ impl Session {
                     {
                         plan.keep_boundaries(previous);
                     }
-                    let query = parse_statement(&sql, options.dialect, &snapshot.state)?;
+                    let query = parse_statement(&sql, options.dialect, &timed_state.state)?;
                     refined_plans.insert(sql, (query, plan));
                 }
                 continue;
@@ -147,7 +147,7 @@ impl Session {
             // This is the moment of acceptance. In a new attempt, the row proofs so far still prove
             // unchanged roots, and bound the contributions of the others.
             synchronizer.check_history()?;
-            if synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE {
+            if synchronizer.get_age(&timed_state) <= MAX_CHECKPOINT_AGE {
                 stats.latency = start.elapsed();
                 return match result {
                     Ok(verified) => Ok(Answer::new(verified, stats, self.key())),
@@ -175,10 +175,10 @@ impl Session {
     ) -> Result<Contributions, QueryError> {
         let (synchronizer, mut has_synced) = (self.synchronizer(), false);
         loop {
-            let snapshot = self.get_recent_snapshot().await?;
+            let timed_state = self.get_recent_timed_state().await?;
             let planned = measure_cpu_time(&mut stats.verify_cpu_time, || {
                 let sqls = sqls.iter().map(|&sql| sql.to_owned()).collect();
-                QueryPlan::new(sqls, refined_plans.clone(), options.clone(), &snapshot.state)
+                QueryPlan::new(sqls, refined_plans.clone(), options.clone(), &timed_state.state)
             });
             // The statement may name an attribute that was announced after the last sync.
             if matches!(planned, Err(QueryError::Sql { .. }))
@@ -193,9 +193,14 @@ impl Session {
                 return self.run_machine(plan, stats, on_round).await;
             }
             // Another process of the session may have answered at the stored checkpoint.
-            if snapshot.state.tree_size() >= synchronizer.read_stored_size().await? {
-                let first_state = snapshot.state.clone();
-                return Ok(Contributions { verifier, snapshot, first_state, renewals: Vec::new() });
+            if timed_state.state.tree_size() >= synchronizer.read_stored_size().await? {
+                let first_state = timed_state.state.clone();
+                return Ok(Contributions {
+                    verifier,
+                    timed_state,
+                    first_state,
+                    renewals: Vec::new(),
+                });
             }
             synchronizer.sync().await?;
         }

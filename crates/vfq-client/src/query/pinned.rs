@@ -20,7 +20,7 @@ use super::planning::{QueryPlan, RefinedPlans};
 use super::size_limits::check_group_limit;
 use crate::clock::measure_cpu_time;
 use crate::failover::{Timeouts, ask_any_coordinator};
-use crate::synchronizer::Snapshot;
+use crate::synchronizer::TimedState;
 use crate::{AnswerStats, ErrorKind, PinError, Progress, QueryError, QueryOptions, Session};
 
 /// The delay before the missing owners are asked again doubles from this
@@ -38,7 +38,7 @@ pub(crate) type PendingOwners = Mutex<BTreeMap<OwnerId, ReportedReason>>;
 impl Session {
     /// Returns the state of the pin `name` under a fresh checkpoint.
     pub async fn get_pinned_state(&self, name: &str) -> Result<VerifiedState, QueryError> {
-        Ok(self.find_pinned_snapshot(name).await?.state)
+        Ok(self.find_pinned_timed_state(name).await?.state)
     }
 
     /// Returns `state` with the pin `id` selected, whose state is downloaded once.
@@ -81,13 +81,13 @@ impl Session {
     ) -> Result<Contributions, QueryError> {
         let mut is_fresh = false;
         'plan: loop {
-            let snapshot = self.get_pinned_snapshot(name).await?;
+            let timed_state = self.get_pinned_timed_state(name).await?;
             let (plan, mut verifier) = measure_cpu_time(&mut stats.verify_cpu_time, || {
                 let sqls = sqls.iter().map(|&sql| sql.to_owned()).collect();
-                QueryPlan::new(sqls, refined_plans.clone(), options.clone(), &snapshot.state)
+                QueryPlan::new(sqls, refined_plans.clone(), options.clone(), &timed_state.state)
             })?;
             if let Some(owners) = &options.owners {
-                require_owners(&mut verifier, owners, &snapshot.state)?;
+                require_owners(&mut verifier, owners, &timed_state.state)?;
             }
             verifier.skip_results_if_refused();
             let mut missing = list_missing_owners(&verifier);
@@ -120,7 +120,7 @@ impl Session {
                 }
                 missing = list_missing_owners(&verifier);
                 pending.lock().clone_from(&missing);
-                if self.has_new_pin_events(&snapshot.state).await? {
+                if self.has_new_pin_events(&timed_state.state).await? {
                     continue 'plan;
                 }
                 let mut declined = missing.clone();
@@ -136,8 +136,8 @@ impl Session {
                 }
             }
             pending.lock().clear();
-            let first_state = snapshot.state.clone();
-            return Ok(Contributions { verifier, snapshot, first_state, renewals });
+            let first_state = timed_state.state.clone();
+            return Ok(Contributions { verifier, timed_state, first_state, renewals });
         }
     }
 
@@ -146,16 +146,16 @@ impl Session {
         &self,
         name: &str,
         answer: &mut CommittedAnswer,
-    ) -> Result<Option<Snapshot>, QueryError> {
-        let snapshot = self.get_pinned_snapshot(name).await?;
-        if !answer.advance_checkpoint(&snapshot.state) {
+    ) -> Result<Option<TimedState>, QueryError> {
+        let timed_state = self.get_pinned_timed_state(name).await?;
+        if !answer.advance_checkpoint(&timed_state.state) {
             return Ok(None);
         }
         match answer.find_unlogged_exclusion() {
             Some(exclusion @ (_, ExclusionReason::CrossCheckFailed)) => {
                 Err(QueryError::Unproved(vec![exclusion]))
             }
-            _ => Ok(Some(snapshot)),
+            _ => Ok(Some(timed_state)),
         }
     }
 
@@ -165,32 +165,33 @@ impl Session {
         state: &VerifiedState,
     ) -> Result<bool, QueryError> {
         let Some((_, pin)) = state.get_pin() else { return Ok(false) };
-        let latest = self.get_pinned_snapshot(&pin.name).await?.state;
+        let latest = self.get_pinned_timed_state(&pin.name).await?.state;
         Ok(list_pin_events(&latest) != list_pin_events(state))
     }
 
     /// Waits for a recent checkpoint through any outage, since the query has a timeout.
-    async fn get_pinned_snapshot(&self, name: &str) -> Result<Snapshot, QueryError> {
+    async fn get_pinned_timed_state(&self, name: &str) -> Result<TimedState, QueryError> {
         loop {
-            match self.find_pinned_snapshot(name).await {
+            match self.find_pinned_timed_state(name).await {
                 Err(error) if is_transient(&error) => sleep(MAX_RETRY_DELAY).await,
                 result => return result,
             }
         }
     }
 
-    async fn find_pinned_snapshot(&self, name: &str) -> Result<Snapshot, QueryError> {
-        let mut snapshot = self.get_recent_snapshot().await?;
-        if snapshot.state.catalog().find_pin(name).is_none() {
-            snapshot = self.synchronizer().sync().await?;
+    async fn find_pinned_timed_state(&self, name: &str) -> Result<TimedState, QueryError> {
+        let mut timed_state = self.get_recent_timed_state().await?;
+        if timed_state.state.catalog().find_pin(name).is_none() {
+            timed_state = self.synchronizer().sync().await?;
         }
-        let (name, pin) = (name.to_owned(), snapshot.state.catalog().find_pin(name));
+        let (name, pin) = (name.to_owned(), timed_state.state.catalog().find_pin(name));
         match pin {
             None => Err(PinError::Unknown(name).into()),
             Some((_, pin)) if pin.is_removed => Err(PinError::Removed(name).into()),
-            Some((id, _)) => {
-                Ok(Snapshot { state: self.select_pin(&snapshot.state, id).await?, ..snapshot })
-            }
+            Some((id, _)) => Ok(TimedState {
+                state: self.select_pin(&timed_state.state, id).await?,
+                ..timed_state
+            }),
         }
     }
 }

@@ -18,7 +18,7 @@ use vfq_verify::results::VerifiedRound;
 pub use self::sampling::AuditedRound;
 use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::query::require_current_format;
-use crate::synchronizer::Snapshot;
+use crate::synchronizer::TimedState;
 use crate::{QueryError, Session};
 
 impl Session {
@@ -28,7 +28,8 @@ impl Session {
         &self,
         scans: Vec<(Bytes, OwnerSet)>,
     ) -> Result<(VerifiedRound, Hash), QueryError> {
-        let (synchronizer, state) = (self.synchronizer(), self.get_recent_snapshot().await?.state);
+        let (synchronizer, state) =
+            (self.synchronizer(), self.get_recent_timed_state().await?.state);
         require_current_format(&state)?;
         let Some(Principal::Analyst(analyst)) = state.find_principal(&self.key().public_key())
         else {
@@ -55,8 +56,8 @@ impl Session {
         let table = synchronizer.coordinators.get_table();
         let (round, sealed_after, request) =
             ask_any_coordinator(&table, "no round", timeouts, attempt).await?;
-        let snapshot = Snapshot { state: round.state().clone(), sealed_after };
-        synchronizer.adopt_snapshot(&snapshot, Some(&state)).await?;
+        let timed_state = TimedState { state: round.state().clone(), sealed_after };
+        synchronizer.adopt_timed_state(&timed_state, Some(&state)).await?;
         Ok((round, request))
     }
 

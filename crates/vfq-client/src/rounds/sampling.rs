@@ -62,7 +62,8 @@ impl Session {
     /// For a round before the session's state, this downloads the whole state again.
     pub async fn get_round(&self, first: Option<RoundId>) -> Result<AuditedRound, QueryError> {
         self.require_analyst()?;
-        let (synchronizer, latest) = (self.synchronizer(), self.get_recent_snapshot().await?.state);
+        let (synchronizer, latest) =
+            (self.synchronizer(), self.get_recent_timed_state().await?.state);
         let first = first.unwrap_or(RoundId::from_checkpoint_size(latest.tree_size()));
         let known = Some(&latest).filter(|latest| latest.tree_size() <= first.checkpoint_size());
         let attempt = async |link: Link| {

@@ -39,7 +39,8 @@ use vfq_protocol::row_proofs::{
 use vfq_protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_replica::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_row_proof::{
-    BlindingKey, CommittedRows, Layout, Lists, Objective, RootContext, SealedSegment, seal_segment,
+    BlindingKey, CommittedRows, EncodedSegment, Layout, Lists, Objective, RootContext,
+    encode_segment,
 };
 use vfq_rows::{Column, RowBatch};
 use vfq_verify::row_proof::SharedScans;
@@ -103,7 +104,7 @@ pub struct MockOwner {
     /// The rows from which a dishonest owner computes its results.
     pub false_rows: Option<RowBatch>,
     rows: RowBatch,
-    pub segments: BTreeMap<u64, (RootContext, SealedSegment)>,
+    pub segments: BTreeMap<u64, (RootContext, EncodedSegment)>,
 }
 
 type BackendHook = Box<dyn FnOnce(&mut Backend) + Send>;
@@ -248,7 +249,7 @@ impl Backend {
         let row_count = mock.rows.row_count as u64;
         let (network, id) = (self.registry.state().network(), OwnerId(owner));
         let key = BlindingKey::derive(&[7; 32], network, id);
-        let segment = seal_segment(&key, &build_base_schema(), &mock.rows, 0..row_count).unwrap();
+        let segment = encode_segment(&key, &build_base_schema(), &mock.rows, 0..row_count).unwrap();
         let hash = Layout { segments: vec![segment.summary.clone()] }.compute_commitment();
         let (mut root, proof) = self.registry.build_root(id, row_count);
         root.row_commitment =

@@ -1,6 +1,6 @@
 //! Proves the spans and the samples of a listing. This blocks.
 //!
-//! Segments are a function of the stored rows, so the owner retains none for a period. It seals
+//! Segments are a function of the stored rows, so the owner retains none for a period. It encodes
 //! those again that a merge or a compaction has replaced.
 
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use vfq_core::encoding::decode;
 use vfq_core::keys::Signable;
 use vfq_core::root::OwnerRoot;
 use vfq_protocol::certification::{Listing, MAX_SAMPLE_COUNT, Sample, Span};
-use vfq_row_proof::{Layout, ListKind, Objective, SealedSegment, SegmentSource};
+use vfq_row_proof::{EncodedSegment, Layout, ListKind, Objective, SegmentSource};
 use vfq_verify::VerifiedOwnerState;
 
 use super::CertificationError::{self, ErasedVersion, InvalidListing};
@@ -51,7 +51,7 @@ pub fn prove_spans(
         let store = SegmentStore { context, schema, cancellation, pin: own_segments.as_ref() };
         let (mut rows, mut appended) = (select_rows(context, commitment.purged_count), Vec::new());
         for [previous, root] in roots.array_windows() {
-            let segments = seal_appended_rows(store, &mut rows, &previous.body, &root.body)?;
+            let segments = encode_appended_rows(store, &mut rows, &previous.body, &root.body)?;
             let summaries = Vec::from_iter(segments.iter().map(|segment| segment.summary.clone()));
             span_rows.push_root(&root.body, &summaries);
             appended.extend(segments);
@@ -107,14 +107,14 @@ pub fn prove_spans(
     listing.spans.iter().map(prove_span).chain(listing.samples.iter().map(prove_sample)).collect()
 }
 
-/// Seals the segments that `root` has appended to `previous`. A stored one may have the same
+/// Encodes the segments that `root` has appended to `previous`. A stored one may have the same
 /// location and other content, and no commitment would show that.
-fn seal_appended_rows(
+fn encode_appended_rows(
     store: SegmentStore,
     rows: &mut PurgedRows,
     previous: &OwnerRoot,
     root: &OwnerRoot,
-) -> Result<Vec<SealedSegment>, CertificationError> {
+) -> Result<Vec<EncodedSegment>, CertificationError> {
     let (start, end) = (previous.count_appended_rows(), root.count_appended_rows());
     let purged_count = previous.counters.purged_count;
     if (previous.version + 1, previous.counters.retracted_count)
@@ -136,6 +136,7 @@ fn seal_appended_rows(
         Layout::default().plan_append(end - start).into_iter().map(|it| it.end - it.start);
     let locations = rows.locate_segments(ListKind::Rows, start - purged_count, row_counts);
     let key = &store.context.identity.blinding_key;
-    let segments = locations.iter().map(|location| rows.seal_segment(key, store.schema, location));
+    let segments =
+        locations.iter().map(|location| rows.encode_segment(key, store.schema, location));
     Ok(segments.collect::<Result<_, _>>().map_err(OwnerError::from)?)
 }

@@ -87,7 +87,7 @@ pub fn create_version(
     let row_log_proof = row_log.prove_extension(&appended_row_log);
     row_log.append(&appended_row_log);
 
-    // Erased rows cannot be sealed, so a first commitment holds only the live ones.
+    // Erased rows cannot be encoded, so a first commitment holds only the live ones.
     let base_counters = match base.get_commitment() {
         Some(_) => next_root.base_counters,
         None => {
@@ -136,9 +136,9 @@ pub fn create_version(
     Ok((record, Arc::new(Version { root, reset_count, index })))
 }
 
-/// Seals the rows and the retractions between `base` and `position`.
+/// Encodes the rows and the retractions between `base` and `position`.
 ///
-/// Each new row is sealed even if a new retraction cancels it. A compaction in `change` purges only
+/// Each new row is encoded even if a new retraction cancels it. A compaction in `change` purges only
 /// earlier rows, so the new segments have the same locations before and after it.
 fn commit_rows(
     store: SegmentStore,
@@ -157,7 +157,7 @@ fn commit_rows(
         return Ok(build_transition(&old, base_counters, Some(&Change::Clear), &Lists::default())?);
     }
     let rows = select_rows(store.context, base_counters.purged_count);
-    let seal_list = |list, plan_segments: fn(&Layout, u64) -> Vec<_>, end_count: u64| {
+    let encode_list = |list, plan_segments: fn(&Layout, u64) -> Vec<_>, end_count: u64| {
         let ranges: Vec<std::ops::Range<u64>> =
             plan_segments(&old[list], end_count - base_counters.purged_count);
         let row_counts =
@@ -165,8 +165,8 @@ fn commit_rows(
         store.add_segments(&rows, &rows.locate_segments(list, old[list].row_count(), row_counts))
     };
     let appended = Lists {
-        rows: seal_list(ListKind::Rows, Layout::plan_append, position.appended_count)?,
-        retractions: seal_list(
+        rows: encode_list(ListKind::Rows, Layout::plan_append, position.appended_count)?,
+        retractions: encode_list(
             ListKind::Retractions,
             Layout::plan_retractions,
             position.retracted_count,

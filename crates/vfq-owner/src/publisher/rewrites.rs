@@ -1,6 +1,6 @@
 //! Prepares merges and compactions in the background. Both are rewrites of segments, in parts.
 //!
-//! Each part joins a later version, so a load seals only its own rows. A merge of one part waits
+//! Each part joins a later version, so a load encodes only its own rows. A merge of one part waits
 //! for the next load. Every other part gets a version of its own.
 
 use std::future::pending;
@@ -30,8 +30,8 @@ const COMPACTION_RETRY_INTERVAL: Duration = Duration::from_mins(10);
 /// The most versions that pass an unfinished part. It bounds the number of segments.
 const MAX_VERSIONS_DURING_PART: u32 = 32;
 
-/// A rewrite whose new segments are sealed. It applies while the old ones are unchanged.
-struct SealedRewrite {
+/// A rewrite whose new segments are encoded. It applies while the old ones are unchanged.
+struct EncodedRewrite {
     rewrite: Rewrite,
     /// The `purged_count` after the last part.
     purged_count: u64,
@@ -41,7 +41,7 @@ struct SealedRewrite {
 /// A part of a rewrite that the next version can hold.
 pub struct PreparedPart {
     pub change: Change,
-    sealed: Arc<SealedRewrite>,
+    encoded: Arc<EncodedRewrite>,
     is_last: bool,
 }
 
@@ -56,7 +56,7 @@ pub struct RewriteSchedule {
     /// The result of `job`.
     part: Option<PreparedPart>,
     /// The rewrite of which a version has taken a part, but not the last.
-    unfinished: Option<Arc<SealedRewrite>>,
+    unfinished: Option<Arc<EncodedRewrite>>,
     last_job_key: Option<JobKey>,
     /// The versions that may still pass `job`. It starts at 0, because a process that publishes
     /// only one version would otherwise never merge.
@@ -113,8 +113,8 @@ impl RewriteSchedule {
 
     /// Returns whether a part is ready that should not wait for a load.
     pub fn needs_version(&self) -> bool {
-        self.part.as_ref().is_some_and(|PreparedPart { sealed, .. }| {
-            !sealed.rewrite.purged.is_empty() || sealed.rewrite.count_parts() > 1
+        self.part.as_ref().is_some_and(|PreparedPart { encoded, .. }| {
+            !encoded.rewrite.purged.is_empty() || encoded.rewrite.count_parts() > 1
         })
     }
 
@@ -149,7 +149,8 @@ impl RewriteSchedule {
             self.wait_for_job().await?;
         }
         let Some(part) = self.part.take() else { return Ok(None) };
-        (self.unfinished, self.last_job_key) = ((!part.is_last).then(|| part.sealed.clone()), None);
+        (self.unfinished, self.last_job_key) =
+            ((!part.is_last).then(|| part.encoded.clone()), None);
         if root.is_some_and(|root| part.omits_segment(root)) {
             self.is_repeating_first_compaction = true;
             return Ok(None);
@@ -162,7 +163,7 @@ impl PreparedPart {
     /// Returns whether the part ends the first compaction of `root`. From then on every sorted
     /// segment must have decoy rows, so its version can append none.
     pub fn starts_purging(&self, root: &OwnerRoot) -> bool {
-        self.is_last && root.counters.purged_count == 0 && self.sealed.purged_count > 0
+        self.is_last && root.counters.purged_count == 0 && self.encoded.purged_count > 0
     }
 
     /// Returns whether the part would leave a sorted segment of `root` without decoy rows, because a
@@ -170,7 +171,7 @@ impl PreparedPart {
     fn omits_segment(&self, root: &OwnerRoot) -> bool {
         let is_sorted = |&row_count: &u64| row_count >= MIN_SORTED_ROW_COUNT;
         let logged = root.row_commitment.iter().flat_map(|rows| rows.segment_row_counts.iter());
-        let replaced = self.sealed.rewrite.replaced.iter().map(|segment| segment.row_count);
+        let replaced = self.encoded.rewrite.replaced.iter().map(|segment| segment.row_count);
         self.starts_purging(root)
             && logged.copied().map(u64::from).filter(is_sorted).count()
                 > replaced.filter(is_sorted).count()
@@ -178,7 +179,7 @@ impl PreparedPart {
 
     /// Returns the number of segments that the part removes, less those that it adds.
     pub fn count_saved_segments(&self) -> isize {
-        let Rewrite { replaced, purged, created, .. } = &self.sealed.rewrite;
+        let Rewrite { replaced, purged, created, .. } = &self.encoded.rewrite;
         if self.is_last {
             (replaced.len() + purged.len()) as isize - created.len() as isize
         } else {
@@ -200,13 +201,13 @@ fn prepare_part(
     store: SegmentStore,
     commitment: &Commitment,
     counters: &RowCounters,
-    unfinished: Option<Arc<SealedRewrite>>,
+    unfinished: Option<Arc<EncodedRewrite>>,
     is_overdue: bool,
 ) -> Result<Option<PreparedPart>, OwnerError> {
     let (context, layouts) = (store.context, store.read_layouts(commitment)?);
     let resumed =
-        unfinished.and_then(|sealed| Some((find_replaced(&layouts, &sealed.rewrite)?, sealed)));
-    let (first_index, sealed) = match resumed {
+        unfinished.and_then(|encoded| Some((find_replaced(&layouts, &encoded.rewrite)?, encoded)));
+    let (first_index, encoded) = match resumed {
         Some(resumed) => resumed,
         None => {
             context.segment_cache.lock().reserved.clear();
@@ -214,10 +215,10 @@ fn prepare_part(
             let Some(plan) = plan_rewrite(context, &rows, commitment, &layouts, is_overdue) else {
                 return Ok(None);
             };
-            (plan.replaced.start, Arc::new(seal_rewrite(store, commitment, &layouts, &plan)?))
+            (plan.replaced.start, Arc::new(encode_rewrite(store, commitment, &layouts, &plan)?))
         }
     };
-    let SealedRewrite { rewrite, purged_count, created_locations } = &*sealed;
+    let EncodedRewrite { rewrite, purged_count, created_locations } = &*encoded;
     let rows = select_rows(context, *purged_count);
     let created = created_locations.iter().zip(&rewrite.created);
     let created =
@@ -249,7 +250,7 @@ fn prepare_part(
         )
     })?;
     let is_last = part_index + 1 == rewrite.count_parts();
-    Ok(Some(PreparedPart { change: Change::Rewrite(part), sealed, is_last }))
+    Ok(Some(PreparedPart { change: Change::Rewrite(part), encoded, is_last }))
 }
 
 /// Compacts if that is overdue, if the retractions are many, or if no merge relieves crowded lists.
@@ -284,12 +285,12 @@ fn plan_rewrite(
     })
 }
 
-fn seal_rewrite(
+fn encode_rewrite(
     store: SegmentStore,
     commitment: &Commitment,
     layouts: &Lists<Layout>,
     plan: &RewritePlan,
-) -> Result<SealedRewrite, OwnerError> {
+) -> Result<EncodedRewrite, OwnerError> {
     let count_rows =
         |segments: &[SegmentSummary]| segments.iter().map(|segment| segment.row_count).sum::<u64>();
     let purged_count = commitment.purged_count
@@ -300,7 +301,7 @@ fn seal_rewrite(
         rows.locate_segments(plan.list, first_position, plan.row_counts.iter().copied());
     store.context.segment_cache.lock().reserved.clone_from(&created_locations);
     let rewrite = Rewrite::new(layouts, plan, store.add_segments(&rows, &created_locations)?);
-    Ok(SealedRewrite { rewrite, purged_count, created_locations })
+    Ok(EncodedRewrite { rewrite, purged_count, created_locations })
 }
 
 /// Returns the index of the first segment that `rewrite` replaces, if it still applies.

@@ -1,7 +1,7 @@
 //! The files of an owner's data directory.
 //!
 //! Only the `rows` file, which `vfq-store` writes, is irreplaceable. Without the others, the owner
-//! seals its rows again and publishes a new version.
+//! encodes its rows again and publishes a new version.
 
 pub mod commitment_history;
 pub mod directory_lock;

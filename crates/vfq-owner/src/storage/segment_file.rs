@@ -1,4 +1,4 @@
-//! The `segment-START-END` files: the sealed form of the rows with those indexes. If some of
+//! The `segment-START-END` files: the encoded form of the rows with those indexes. If some of
 //! them are purged, the name ends in the number of the others.
 //!
 //! A file is one checksummed record with the segment's summary, followed by the segment's bytes,

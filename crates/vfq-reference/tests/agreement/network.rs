@@ -18,8 +18,8 @@ use vfq_core::value::Value;
 use vfq_plan::{BoundPlan, EvaluationError, Plan, bind_plan};
 use vfq_replica::testing::{TestRegistry, TestRound, build_genesis, derive_key};
 use vfq_row_proof::{
-    BlindingKey, CommittedRows, Layout, ListKind, Lists, Objective, SealedSegment, SegmentLocation,
-    seal_segment,
+    BlindingKey, CommittedRows, EncodedSegment, Layout, ListKind, Lists, Objective,
+    SegmentLocation, encode_segment,
 };
 use vfq_rows::{Column, RowBatch};
 use vfq_sql::parse_query;
@@ -68,7 +68,7 @@ pub struct FalseRows {
 pub struct Owner {
     claimed_rows: RowBatch,
     layouts: Lists<Layout>,
-    segments: Lists<Vec<SealedSegment>>,
+    segments: Lists<Vec<EncodedSegment>>,
 }
 
 impl Network {
@@ -242,7 +242,7 @@ impl Network {
         ] {
             if !indexes.is_empty() {
                 let location = SegmentLocation { list, ..indexes.into() };
-                segments[list].push(seal_segment(&key, schema, &rows, location).unwrap());
+                segments[list].push(encode_segment(&key, schema, &rows, location).unwrap());
             }
         }
         let layouts = segments.map(|list| Layout {

@@ -33,15 +33,15 @@ fn check_seed(schema: &[Attribute], ordinary_scans: &[RowScan], seed: u64) {
         (&mut ChaCha8Rng::seed_from_u64(seed), NETWORK.registry.state().network());
     let (owner, rows) = (OwnerId(1), generate_rows(schema, OwnerId(1), seed));
     let (key, retracted_count) = (BlindingKey::derive(&[7; 32], network, owner), 40 * (seed % 2));
-    let seal_rows = |list, row_count| {
+    let encode_rows = |list, row_count| {
         let location = SegmentLocation { list, ..(0..row_count).into() };
         Vec::from_iter(
-            (row_count > 0).then(|| seal_segment(&key, schema, &rows, location).unwrap()),
+            (row_count > 0).then(|| encode_segment(&key, schema, &rows, location).unwrap()),
         )
     };
     let segments = Lists {
-        rows: seal_rows(ListKind::Rows, rows.row_count as u64),
-        retractions: seal_rows(ListKind::Retractions, retracted_count),
+        rows: encode_rows(ListKind::Rows, rows.row_count as u64),
+        retractions: encode_rows(ListKind::Retractions, retracted_count),
     };
     let layouts = segments
         .map(|list| Layout { segments: list.iter().map(|it| it.summary.clone()).collect() });

@@ -11,7 +11,7 @@ use super::recovery::{
     Recovery, RecoveryReport, RecoveryRequest, RecoveryTarget, ReportedPhase, get_generation,
     is_stopped,
 };
-use super::replica::Replica;
+use super::replica::RaftReplica;
 use super::scrubber::Scrubber;
 use super::store::{DiskCondition, Store};
 use super::verification::{verify_entries, verify_snapshot};
@@ -24,7 +24,7 @@ const LOG_REQUEST_TIMEOUT_TICKS: u64 = count_ticks(1_000);
 
 pub(super) enum Phase {
     Recovering(Box<Recovery>),
-    Active(Box<Replica>),
+    Active(Box<RaftReplica>),
 }
 
 pub(super) struct Incarnation {
@@ -47,9 +47,11 @@ impl Incarnation {
             DiskCondition::Current if is_stopped(&log) => {
                 Self::start_recovery(store, log, nonce, LogId::default())
             }
-            DiskCondition::Current => {
-                Self::new(Phase::Active(Box::new(Replica::start(&mut store, log)?)), store, nonce)
-            }
+            DiskCondition::Current => Self::new(
+                Phase::Active(Box::new(RaftReplica::start(&mut store, log)?)),
+                store,
+                nonce,
+            ),
             DiskCondition::Unproved { lost_id } => Self::start_recovery(store, log, nonce, lost_id),
         })
     }
@@ -357,7 +359,7 @@ impl Incarnation {
         // An earlier incarnation may have voted in this term. A vote for itself elects nobody,
         // because a campaign starts a new term.
         log.hard_state.vote = get_raft_id(self.store.settings.node_index);
-        self.phase = Phase::Active(Box::new(Replica::start(&mut self.store, log)?));
+        self.phase = Phase::Active(Box::new(RaftReplica::start(&mut self.store, log)?));
         tracing::info!(tree_size = self.store.machine.state.tree_size(), "recovery finished");
         Ok(())
     }

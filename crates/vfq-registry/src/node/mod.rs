@@ -38,7 +38,7 @@ use vfq_protocol::rounds::RoundProposal;
 
 use self::incarnation::{Incarnation, Phase};
 use self::message::PeerMessage;
-use self::replica::Replica;
+use self::replica::RaftReplica;
 use self::sequencer::{AuthenticatedWrite, Sequencer};
 use crate::key_set::check_key_set;
 use crate::rounds::AuthenticatedRequest;
@@ -381,7 +381,7 @@ impl Node {
         (index != self.settings.node_index).then_some(Peer { index, key })
     }
 
-    fn get_replica(&mut self) -> Option<&mut Replica> {
+    fn get_replica(&mut self) -> Option<&mut RaftReplica> {
         match &mut self.incarnation {
             Ok(Incarnation { phase: Phase::Active(replica), .. }) => Some(replica),
             _ => None,
@@ -393,7 +393,7 @@ impl Node {
         let leader = (leader_index.filter(|&index| index != self.settings.node_index))
             .and_then(|index| Some(self.key_set.body.get_node(index)?.key.public_key));
         self.get_replica()
-            .and_then(Replica::get_sequencer)
+            .and_then(RaftReplica::get_sequencer)
             .ok_or(RequestError::NotLeader { leader })
     }
 

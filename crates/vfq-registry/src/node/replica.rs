@@ -50,7 +50,7 @@ const MAX_UNCOMMITTED_BATCH_COUNT: u64 = 8;
 const MAX_INFLIGHT_APPEND_COUNT: usize = 16;
 const MAX_APPEND_SIZE_BYTES: u64 = 1 << 20;
 
-pub(super) struct Replica {
+pub(super) struct RaftReplica {
     settings: Arc<NodeSettings>,
     raw_node: RawNode<RaftStorage>,
     /// The key set of the applied state, whose nodes `raw_node` has.
@@ -88,7 +88,7 @@ struct CatchUp {
     contact_tick: u64,
 }
 
-impl Replica {
+impl RaftReplica {
     /// Starts from a `log` that is known to be current.
     pub fn start(store: &mut Store, log: RaftLog) -> Result<Self, IncarnationError> {
         // After a failed sync, a read can return data that is not on the disk. Writing everything

@@ -1,4 +1,4 @@
-//! Decides which segments an owner seals: those of appends, of merges and of compactions.
+//! Decides which segments an owner encodes: those of appends, of merges and of compactions.
 
 use std::ops::Range;
 
@@ -25,7 +25,7 @@ const MIN_COMPACTED_ROW_COUNT: u64 = 4 * MIN_SORTED_ROW_COUNT;
 /// A compaction is due once one row in this many has a pending retraction.
 const COMPACTION_RATIO: u64 = 20;
 
-/// A merge or a compaction whose new segments are not sealed yet.
+/// A merge or a compaction whose new segments are not encoded yet.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RewritePlan {
     /// The list of the replaced and the new segments.
@@ -144,7 +144,7 @@ fn divide_range(Range { start, end }: Range<u64>, count: u64) -> Vec<Range<u64>>
 }
 
 impl Layout {
-    /// Returns [`Self::list_ranges`], followed by the ranges of the row segments to seal for an
+    /// Returns [`Self::list_ranges`], followed by the ranges of the row segments to encode for an
     /// append up to `new_row_count` rows. They are as few as possible, and of equal size.
     pub fn plan_append(&self, new_row_count: u64) -> Vec<Range<u64>> {
         self.extend_ranges(new_row_count, MAX_SEGMENT_ROW_COUNT)

@@ -86,7 +86,7 @@ pub(super) type ProveResult<T = Vec<u8>> = Result<T, ProveError>;
 
 /// Evaluates `scans` on the live rows of `context`, and proves all results at once.
 ///
-/// Like sealing and rewriting, it works on the current `rayon` thread pool.
+/// Like encoding and rewriting, it works on the current `rayon` thread pool.
 pub fn prove_scans<'a>(
     context: &RootContext,
     schema: &[Attribute],

@@ -7,8 +7,8 @@ use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::root::RowCounters;
 
 use super::chunks::{build_trees, list_opened_chunks, take_pages};
+use super::encoder::BlindingKey;
 use super::planning::RewritePlan;
-use super::seal::BlindingKey;
 use super::segment::{SegmentReader, SegmentSource};
 use crate::error::ProveError;
 use crate::field::ZERO;

@@ -36,7 +36,7 @@ fn build_announced_row(code: impl Into<Value>) -> (Vec<Attribute>, RowBatch) {
 }
 
 /// Returns the version in which `merged` replaces the only segment, if its transition is accepted.
-fn replace_segment(owner: &Owner, merged: SealedSegment) -> Result<Owner, VerifyError> {
+fn replace_segment(owner: &Owner, merged: EncodedSegment) -> Result<Owner, VerifyError> {
     let (next, merge) = owner.merge_segments(0..1, merged);
     let proof = owner.encode_transition(Some(&merge), Lists::default());
     owner.verify_transition(&next.get_state(), &proof).map(|()| next)
@@ -45,7 +45,7 @@ fn replace_segment(owner: &Owner, merged: SealedSegment) -> Result<Owner, Verify
 /// Returns a strategy that commits to an invalid key of `attribute` in the first row.
 fn invalidate_first_row(attribute: AttributeId) -> impl FnMut(Secret) + Clone {
     move |secret| {
-        if let Secret::SealedPage(page) = secret {
+        if let Secret::EncodedPage(page) = secret {
             page.get_slot_mut(attribute.index())[0] = 1 << 60;
         }
     }
@@ -93,12 +93,12 @@ fn rejects_a_merge_that_fills_a_slot_of_no_attribute() {
     let (schema, rows) = build_announced_row("A");
     let (owner, mut page_count) = (Owner::load(&schema, &rows), 0);
     let fill_slot = move |secret: Secret| {
-        if let Secret::SealedPage(page) = secret {
+        if let Secret::EncodedPage(page) = secret {
             page.get_slot_mut(8)[0] = page_count;
             page_count += 1;
         }
     };
-    let merged = run_malicious_prover(fill_slot, || owner.seal_range(&rows, 0..1));
+    let merged = run_malicious_prover(fill_slot, || owner.encode_range(&rows, 0..1));
     assert_eq!(replace_segment(&owner, merged).err(), Some(InvalidArgument));
 }
 
@@ -140,7 +140,7 @@ fn words_outside_their_range_stand_only_for_their_weighted_sum() {
     const CODE: &str = "AAAAAAAMX";
     let (schema, rows) = build_announced_row(CODE);
     let borrow_from_first_word = |secret: Secret| {
-        if let Secret::SealedPage(page) = secret
+        if let Secret::EncodedPage(page) = secret
             && page.values[0] != 0
         {
             page.get_slot_mut(0)[0] -= 1;

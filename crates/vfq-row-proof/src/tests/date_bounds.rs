@@ -49,7 +49,7 @@ fn build_original_rows() -> RowBatch {
 fn replace_key(old_key: u64, new_key: u64) -> impl FnMut(Secret) + Clone {
     let mut new_key = Some(new_key);
     move |secret| {
-        if let Secret::SealedPage(page) = secret
+        if let Secret::EncodedPage(page) = secret
             && page.get_slot(SERVICE_DATE.index())[0] == old_key
         {
             page.get_slot_mut(SERVICE_DATE.index())[0] = new_key.take().unwrap_or(old_key);

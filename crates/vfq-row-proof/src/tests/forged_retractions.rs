@@ -129,12 +129,12 @@ fn rejects_a_match_of_rows_that_differ_in_any_slot_of_any_column_group() {
     for changed_slot in (0..20).map(Some).chain([None]) {
         let mut slots = 0..;
         let change_word = move |secret: Secret| {
-            let Secret::SealedPage(page) = secret else { return };
+            let Secret::EncodedPage(page) = secret else { return };
             for (slot, index) in (0..10).zip(&mut slots) {
                 page.get_slot_mut(slot)[0] ^= u64::from(Some(index) == changed_slot);
             }
         };
-        let segment = run_malicious_prover(change_word, || base.seal_retractions(&rows));
+        let segment = run_malicious_prover(change_word, || base.encode_retractions(&rows));
         let (digest, owner) = (segment.summary.digest, base.append_retractions(segment).0);
         let (mut match_all, mut group) = (set_marks([&[CANCELLED; 8], &[MATCHED; 8]]), 0);
         let result = verify_count(&owner, &scans, move |secret| match secret {
@@ -200,7 +200,7 @@ fn at_most_one_of_two_rows_outside_their_bounds_is_cancelled() {
                 bounds.fill(Bounds::ALL);
                 (bounds[0].0[later], bounds[1].0[earlier]) = ([0, 0], [0, 0]);
             }
-            Secret::SealedPage(page) => {
+            Secret::EncodedPage(page) => {
                 // Only the first row of each of the first two chunks keeps its values.
                 for slot in 0..3 {
                     page.get_slot_mut(slot)[usize::from(page_count < 2)..].fill(0);
@@ -225,7 +225,7 @@ fn at_most_one_of_two_rows_outside_their_bounds_is_cancelled() {
 fn retractions_get_bounds_only_from_a_merge_that_validates_them() {
     let rows = build_sorted_rows();
     let owner = load_base_rows(&rows);
-    let (next, proof) = owner.append_retractions(owner.seal_retractions(&rows));
+    let (next, proof) = owner.append_retractions(owner.encode_retractions(&rows));
     let violation = "an appended retraction segment has MIN_SORTED_ROW_COUNT rows or more";
     assert_eq!(owner.verify_transition(&next.get_state(), &proof), Err(Malformed(violation)));
 
@@ -235,7 +235,7 @@ fn retractions_get_bounds_only_from_a_merge_that_validates_them() {
             bounds[0] = bounds[1];
         }
     };
-    let merged = run_malicious_prover(hide_first_chunk, || owner.seal_retractions(&rows));
+    let merged = run_malicious_prover(hide_first_chunk, || owner.encode_retractions(&rows));
     let plan = RewritePlan { list: ListKind::Retractions, ..plan_rewrite(0..2, 0) };
     let (next, mut parts) = owner.prove_rewrite(&plan, &[merged]);
     let proof = owner.encode_transition(Some(&Change::Rewrite(parts.remove(0))), Lists::default());

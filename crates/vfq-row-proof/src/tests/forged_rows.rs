@@ -21,7 +21,7 @@ fn rejects_scans_of_a_key_outside_its_domain() {
     for (attribute, least_key) in least_invalid_keys {
         for key in [least_key, u64::MAX] {
             let commit_key = move |secret: Secret| {
-                if let Secret::SealedPage(page) = secret {
+                if let Secret::EncodedPage(page) = secret {
                     page.get_slot_mut(attribute.index())[0] = key;
                 }
             };
@@ -44,7 +44,7 @@ fn rejects_scans_of_a_key_outside_its_domain() {
 #[test]
 fn rejects_a_sum_that_includes_padding() {
     let fill_padding = |secret: Secret| {
-        if let Secret::SealedPage(page) | Secret::ReadPage(_, page) = secret {
+        if let Secret::EncodedPage(page) | Secret::ReadPage(_, page) = secret {
             page.get_slot_mut(AGE.index())[2] = 50;
         } else if let Secret::Cells([cells]) = secret {
             cells.values_mut().for_each(|cell| cell.measures[0].sum += 50);
@@ -100,7 +100,7 @@ fn rejects_scans_that_read_a_date_outside_its_bounds() {
 fn treats_a_key_of_no_admitted_text_as_the_admitted_text_below_it() {
     let rows = build_rows(DIAGNOSIS_CODE, ["A01"]);
     let append_control_character = |secret: Secret| {
-        if let Secret::SealedPage(page) = secret {
+        if let Secret::EncodedPage(page) = secret {
             page.get_slot_mut(DIAGNOSIS_CODE.index())[0] += 1;
         }
     };

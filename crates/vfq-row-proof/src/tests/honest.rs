@@ -76,7 +76,7 @@ fn proves_every_transition_of_a_growing_owner() {
 }
 
 #[test]
-fn every_instruction_set_and_thread_count_seals_the_same_bytes_and_proves() {
+fn every_instruction_set_and_thread_count_encodes_the_same_bytes_and_proves() {
     let mut sampler = Sampler::new(2, build_wide_schema());
     let rows = sampler.sample_rows(600);
     let expected = Owner::load(&sampler.schema, &rows);

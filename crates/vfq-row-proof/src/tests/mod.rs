@@ -40,7 +40,7 @@ pub enum Secret<'a> {
     /// The bounds of each chunk of a sorted segment.
     Bounds(&'a mut [Bounds]),
     /// A page before its commitment.
-    SealedPage(&'a mut Page),
+    EncodedPage(&'a mut Page),
     /// A page that was read for a proof.
     ReadPage(&'a SegmentSummary, &'a mut Page),
     /// The marks of one chunk. Those of rows come first.

@@ -27,8 +27,8 @@ pub struct BatchedRows<'a>(pub &'a RowBatch, pub usize);
 #[derive(Clone, Default)]
 pub struct Owner {
     pub schema: Vec<Attribute>,
-    pub segments: Vec<SealedSegment>,
-    pub retractions: Vec<SealedSegment>,
+    pub segments: Vec<EncodedSegment>,
+    pub retractions: Vec<EncodedSegment>,
     /// Without `page_count`, which follows from the segments.
     pub counters: RowCounters,
 }
@@ -66,17 +66,17 @@ impl Owner {
         BlindingKey::derive(&[3; 32], Self::NETWORK, Self::ID)
     }
 
-    pub fn seal_range(&self, rows: &RowBatch, range: Range<u64>) -> SealedSegment {
-        seal_segment(&Self::derive_key(), &self.schema, &BatchedRows(rows, 5_000), range).unwrap()
+    pub fn encode_range(&self, rows: &RowBatch, range: Range<u64>) -> EncodedSegment {
+        encode_segment(&Self::derive_key(), &self.schema, &BatchedRows(rows, 5_000), range).unwrap()
     }
 
-    pub fn seal_retractions(&self, rows: &RowBatch) -> SealedSegment {
+    pub fn encode_retractions(&self, rows: &RowBatch) -> EncodedSegment {
         let (indexes, row_count) = (0..rows.row_count as u64, rows.row_count as u64);
         let location = SegmentLocation { list: ListKind::Retractions, indexes, row_count };
-        seal_segment(&Self::derive_key(), &self.schema, rows, location).unwrap()
+        encode_segment(&Self::derive_key(), &self.schema, rows, location).unwrap()
     }
 
-    pub fn get_lists(&self) -> Lists<&[SealedSegment]> {
+    pub fn get_lists(&self) -> Lists<&[EncodedSegment]> {
         Lists { rows: &self.segments, retractions: &self.retractions }
     }
 
@@ -138,7 +138,7 @@ impl Owner {
     pub fn prove_rewrite(
         &self,
         plan: &RewritePlan,
-        created: &[SealedSegment],
+        created: &[EncodedSegment],
     ) -> (Self, Vec<ProvedPart>) {
         let rewrite = Rewrite::new(&self.get_layouts(), plan, list_summaries(created));
         let mut next = self.clone();
@@ -162,7 +162,7 @@ impl Owner {
     }
 
     /// Returns the version in which `merged` replaces the row segments `replaced`, and its change.
-    pub fn merge_segments(&self, replaced: Range<usize>, merged: SealedSegment) -> (Self, Change) {
+    pub fn merge_segments(&self, replaced: Range<usize>, merged: EncodedSegment) -> (Self, Change) {
         let (next, parts) = self.prove_rewrite(&plan_rewrite(replaced, 0), &[merged]);
         let [part] = parts.try_into().unwrap();
         (next, Change::Rewrite(part))
@@ -172,7 +172,7 @@ impl Owner {
     pub fn encode_transition(
         &self,
         change: Option<&Change>,
-        appended: Lists<&[SealedSegment]>,
+        appended: Lists<&[EncodedSegment]>,
     ) -> Vec<u8> {
         let (counters, appended) =
             (self.get_state().counters, appended.map(|list| list_summaries(list)));
@@ -186,12 +186,12 @@ impl Owner {
         let plan = layouts.plan_merge(vfq_core::root::MAX_SEGMENT_COUNT);
         if let Some(RewritePlan { list: ListKind::Rows, replaced, row_counts, .. }) = plan {
             let start = layouts.rows.list_ranges()[replaced.start].start;
-            let merged =
-                self.merge_segments(replaced, self.seal_range(rows, start..start + row_counts[0]));
+            let merged = self
+                .merge_segments(replaced, self.encode_range(rows, start..start + row_counts[0]));
             (next, change) = (merged.0, Some(merged.1));
         }
         let ranges = layouts.rows.plan_append(row_count).split_off(self.segments.len());
-        let added = Vec::from_iter(ranges.into_iter().map(|range| self.seal_range(rows, range)));
+        let added = Vec::from_iter(ranges.into_iter().map(|range| self.encode_range(rows, range)));
         let proof =
             self.encode_transition(change.as_ref(), Lists { rows: &added, retractions: &[] });
         next.segments.extend(added);
@@ -199,7 +199,7 @@ impl Owner {
     }
 
     /// Returns the version that has one more retraction segment, and its proof.
-    pub fn append_retractions(&self, segment: SealedSegment) -> (Self, Vec<u8>) {
+    pub fn append_retractions(&self, segment: EncodedSegment) -> (Self, Vec<u8>) {
         let (mut next, added) = (self.clone(), [segment]);
         let proof = self.encode_transition(None, Lists { rows: &[], retractions: &added });
         next.counters.retracted_count += added[0].summary.row_count;
@@ -209,7 +209,7 @@ impl Owner {
 
     /// Returns the admitted version that retracts `rows`, whether or not they exist.
     pub fn retract_rows(&self, rows: &RowBatch) -> Self {
-        let (next, proof) = self.append_retractions(self.seal_retractions(rows));
+        let (next, proof) = self.append_retractions(self.encode_retractions(rows));
         assert_eq!(self.verify_transition(&next.get_state(), &proof), Ok(()));
         next
     }
@@ -256,15 +256,15 @@ impl Owner {
     }
 }
 
-pub fn list_summaries(segments: &[SealedSegment]) -> Vec<SegmentSummary> {
+pub fn list_summaries(segments: &[EncodedSegment]) -> Vec<SegmentSummary> {
     segments.iter().map(|segment| segment.summary.clone()).collect()
 }
 
-fn list_sources(segments: &[SealedSegment]) -> Vec<&dyn SegmentSource> {
+fn list_sources(segments: &[EncodedSegment]) -> Vec<&dyn SegmentSource> {
     segments.iter().map(|segment| segment as _).collect()
 }
 
-/// Returns a plan for rows, without the sizes that only sealing needs.
+/// Returns a plan for rows, without the sizes that only encoding needs.
 pub fn plan_rewrite(replaced: Range<usize>, purged_segment_count: usize) -> RewritePlan {
     RewritePlan { list: ListKind::Rows, replaced, purged_segment_count, row_counts: Vec::new() }
 }

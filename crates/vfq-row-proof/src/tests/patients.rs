@@ -151,11 +151,11 @@ fn proves_patients_in_many_groups() {
 #[test]
 fn a_column_of_null_keys_changes_no_commitment() {
     let rows = build_rows(AGE, [1, 2, 3]);
-    let seal =
+    let encode =
         |key| Owner::load(&build_patient_schema(), &add_patients(rows.clone(), |_| key)).segments;
-    assert!(seal(NULL_INTEGER) == load_base_rows(&rows).segments);
-    assert!(seal(1)[0].summary.digest != seal(2)[0].summary.digest);
-    assert_eq!(seal(1)[0].summary.column_groups, [0]);
+    assert!(encode(NULL_INTEGER) == load_base_rows(&rows).segments);
+    assert!(encode(1)[0].summary.digest != encode(2)[0].summary.digest);
+    assert_eq!(encode(1)[0].summary.column_groups, [0]);
 }
 
 #[test]
@@ -167,7 +167,7 @@ fn merges_and_compactions_keep_every_patient() {
     let retracting = owner.retract_rows(&rows.slice(0..100));
     for (created_rows, is_valid) in [(&rows, true), (&other_rows, false)] {
         for (owner, first_row) in [(&owner, 0), (&retracting, 100)] {
-            let created = owner.seal_range(created_rows, first_row..600);
+            let created = owner.encode_range(created_rows, first_row..600);
             let plan = plan_rewrite(0..2, owner.retractions.len());
             let (next, parts) = owner.prove_rewrite(&plan, &[created]);
             let change = Change::Rewrite(parts[0].clone());

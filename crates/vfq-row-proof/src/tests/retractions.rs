@@ -55,7 +55,7 @@ fn matches_rows_of_segments_with_different_column_groups() {
     let mut narrow_rows = wide_rows.clone();
     narrow_rows.columns.retain(|attribute, _| attribute.0 < 9);
     let mut owner = Owner::load(&sampler.schema, &narrow_rows);
-    owner.segments.push(owner.seal_range(&wide_rows, 0..40));
+    owner.segments.push(owner.encode_range(&wide_rows, 0..40));
     let mut owner = owner.retract_rows(&narrow_rows.slice(0..20));
 
     owner = owner.retract_rows(&wide_rows.slice(0..5)).retract_rows(&narrow_rows.slice(20..40));
@@ -71,7 +71,7 @@ fn omits_chunks_of_both_lists_and_has_marks_only_with_an_opened_retraction() {
     let retracted =
         build_rows(DIAGNOSIS_CODE, codes.iter().map(String::as_str).cycle().take(16_384));
     let mut owner = load_base_rows(&rows);
-    owner.segments.push(owner.seal_range(&retracted, 0..16_384));
+    owner.segments.push(owner.encode_range(&retracted, 0..16_384));
     owner = owner
         .retract_rows(&retracted.slice(0..9_000))
         .retract_rows(&retracted.slice(9_000..16_384));
@@ -83,7 +83,7 @@ fn omits_chunks_of_both_lists_and_has_marks_only_with_an_opened_retraction() {
 
     let plan = owner.get_layouts().plan_merge(4_096).unwrap();
     assert_eq!((plan.list, plan.replaced.clone()), (ListKind::Retractions, 0..2));
-    let (merged, parts) = owner.prove_rewrite(&plan, &[owner.seal_retractions(&retracted)]);
+    let (merged, parts) = owner.prove_rewrite(&plan, &[owner.encode_retractions(&retracted)]);
     let proof = owner.encode_transition(Some(&Change::Rewrite(parts[0].clone())), Lists::default());
     assert_eq!(owner.verify_transition(&merged.get_state(), &proof), Ok(()));
     assert_eq!([count_marks(&merged, "A07"), count_marks(&merged, "B07")], [0, 2]);

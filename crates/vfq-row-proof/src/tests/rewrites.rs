@@ -69,7 +69,7 @@ fn compaction_purges_a_prefix_of_the_retractions_and_keeps_the_live_rows() {
     let mut end = ranges[plan.replaced.start].start;
     let created = Vec::from_iter(plan.row_counts.iter().map(|row_count| {
         end += row_count;
-        owner.seal_range(&unpurged, end - row_count..end)
+        owner.encode_range(&unpurged, end - row_count..end)
     }));
     let (next, parts) = owner.prove_rewrite(&plan, &created);
     assert_eq!(log_parts(&owner, &parts, &next), Ok(()));
@@ -102,7 +102,7 @@ fn rejects_a_compaction_that_changes_the_live_rows() {
     ] {
         let owner = load_base_rows(&build_rows(AGE, [1, 2, 2, 3]))
             .retract_rows(&build_rows(AGE, retracted));
-        let created = [owner.seal_range(&build_rows(AGE, remaining), 0..2)];
+        let created = [owner.encode_range(&build_rows(AGE, remaining), 0..2)];
         // The prover commits to its true total, to zero, or states zero beside its true commitment.
         for strategy in 0..3 {
             let clear_total = move |secret: Secret| match secret {
@@ -128,7 +128,7 @@ fn rejects_a_compaction_that_purges_other_than_the_first_retractions() {
     let mut swapped = owner.clone();
     swapped.retractions.reverse();
     let (next, mut parts) =
-        swapped.prove_rewrite(&plan_rewrite(0..1, 1), &[owner.seal_range(&rows, 1..3)]);
+        swapped.prove_rewrite(&plan_rewrite(0..1, 1), &[owner.encode_range(&rows, 1..3)]);
     let change = Change::Rewrite(parts.remove(0));
     let mut proof: TransitionProof =
         decode(&swapped.encode_transition(Some(&change), Lists::default())).unwrap();
@@ -147,7 +147,7 @@ fn rejects_a_compaction_that_purges_other_than_the_first_retractions() {
 #[test]
 fn accepts_the_parts_of_a_compaction_only_in_order_and_complete() {
     let (rows, owner) = load_large_owner();
-    let created = [owner.seal_range(&rows, 100..LARGE_ROW_COUNT as u64)];
+    let created = [owner.encode_range(&rows, 100..LARGE_ROW_COUNT as u64)];
     let (next, parts) = owner.prove_rewrite(&plan_rewrite(0..1, 1), &created);
     let log_indexes = |indexes: &[usize]| {
         log_parts(&owner, &Vec::from_iter(indexes.iter().map(|&index| parts[index].clone())), &next)
@@ -189,7 +189,7 @@ fn accepts_the_parts_of_a_compaction_only_in_order_and_complete() {
 fn rejects_the_last_part_of_a_false_compaction() {
     let (rows, owner) = load_large_owner();
     let prove_rewrite = |start: u64| {
-        let created = [owner.seal_range(&rows, start..start + LARGE_ROW_COUNT as u64 - 100)];
+        let created = [owner.encode_range(&rows, start..start + LARGE_ROW_COUNT as u64 - 100)];
         owner.prove_rewrite(&plan_rewrite(0..1, 1), &created)
     };
     let ((_, true_parts), (next, parts)) = (prove_rewrite(100), prove_rewrite(99));
@@ -204,12 +204,12 @@ fn rejects_the_last_part_of_a_false_compaction() {
 #[test]
 fn compaction_continues_between_appends_but_needs_its_old_segments() {
     let (rows, first) = load_large_owner();
-    let created = [first.seal_range(&rows, 100..LARGE_ROW_COUNT as u64)];
+    let created = [first.encode_range(&rows, 100..LARGE_ROW_COUNT as u64)];
     let (_, parts) = first.prove_rewrite(&plan_rewrite(0..1, 1), &created);
     let (mut layouts, mut state) = (first.get_layouts(), first.get_state());
     let appended = Lists {
-        rows: list_summaries(&[first.seal_range(&rows, 0..5)]),
-        retractions: list_summaries(&[first.seal_retractions(&rows.slice(200..202))]),
+        rows: list_summaries(&[first.encode_range(&rows, 0..5)]),
+        retractions: list_summaries(&[first.encode_retractions(&rows.slice(200..202))]),
     };
     for (index, part) in parts.iter().enumerate() {
         assert_eq!(
@@ -242,7 +242,7 @@ fn compaction_continues_between_appends_but_needs_its_old_segments() {
     let proof =
         started.encode_transition(Some(&Change::Rewrite(parts[2].clone())), Lists::default());
     let changed =
-        Owner { retractions: vec![started.seal_retractions(&rows.slice(1..101))], ..started };
+        Owner { retractions: vec![started.encode_retractions(&rows.slice(1..101))], ..started };
     let result = decode::<TransitionProof>(&proof).unwrap().apply(&changed.get_state());
     assert_eq!(result, Err(CommitmentMismatch));
 }
@@ -252,9 +252,9 @@ fn rejects_counters_that_do_not_match_the_segments() {
     let rows = build_rows(AGE, [1, 2, 3, 4]);
     let loaded = load_base_rows(&rows);
     let (retracted, retraction) =
-        loaded.append_retractions(loaded.seal_retractions(&rows.slice(0..2)));
+        loaded.append_retractions(loaded.encode_retractions(&rows.slice(0..2)));
     let (compacted, mut parts) =
-        retracted.prove_rewrite(&plan_rewrite(0..1, 1), &[loaded.seal_range(&rows, 2..4)]);
+        retracted.prove_rewrite(&plan_rewrite(0..1, 1), &[loaded.encode_range(&rows, 2..4)]);
     let compaction =
         retracted.encode_transition(Some(&Change::Rewrite(parts.remove(0))), Lists::default());
     let counters = RowCounters { retracted_count: 4, purged_count: 4, ..RowCounters::default() };
@@ -323,7 +323,8 @@ fn transition_without_a_base_starts_only_from_purged_rows() {
 #[test]
 fn rejects_more_retractions_than_rows() {
     let owner = load_base_rows(&build_rows(AGE, [1]));
-    let (next, proof) = owner.append_retractions(owner.seal_retractions(&build_rows(AGE, [1, 1])));
+    let (next, proof) =
+        owner.append_retractions(owner.encode_retractions(&build_rows(AGE, [1, 1])));
     assert_eq!(owner.verify_transition(&next.get_state(), &proof), Err(CounterMismatch));
 }
 

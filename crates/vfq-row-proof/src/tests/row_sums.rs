@@ -17,7 +17,7 @@ fn retract_age(age: i64) -> Owner {
 /// Appends a row of age 30, and proves the sum that weights version 0 by 1 and version 1 by 100.
 /// Returns whether the verifier's commitment is that of `expected`.
 fn check_sum(owner: &Owner, expected: u64) -> Result<Result<bool, VerifyError>, ProveError> {
-    let (segment, root) = (owner.seal_range(&build_rows(AGE, [30]), 0..1), owner.get_context());
+    let (segment, root) = (owner.encode_range(&build_rows(AGE, [30]), 0..1), owner.get_context());
     let (appended, sources) = ([segment.summary.clone()], [&segment as _]);
     let scope = RowScope { root: &root, appended: &appended, column_groups: &[0].into() };
     let build_sum = || RowSum {

@@ -1,4 +1,4 @@
-//! Sealing, stored segments, the key encoding and the merge policy.
+//! Encoding, stored segments, the key encoding and the merge policy.
 
 mod purged_rows;
 
@@ -19,14 +19,14 @@ use crate::scan_proof::ScanProof;
 use crate::*;
 
 #[test]
-fn sealing_depends_neither_on_batches_nor_on_later_attributes() {
+fn encoding_depends_neither_on_batches_nor_on_later_attributes() {
     let mut rows = Sampler::new(0, build_wide_schema()).sample_rows(1_000);
-    let seal = |schema: &[_], rows: BatchedRows| {
-        seal_segment(&Owner::derive_key(), schema, &rows, 3..400).unwrap()
+    let encode = |schema: &[_], rows: BatchedRows| {
+        encode_segment(&Owner::derive_key(), schema, &rows, 3..400).unwrap()
     };
-    let expected = seal(&build_wide_schema(), BatchedRows(&rows, 7));
+    let expected = encode(&build_wide_schema(), BatchedRows(&rows, 7));
     rows.columns.retain(|attribute, _| attribute.0 < 9);
-    assert!(seal(&build_base_schema(), BatchedRows(&rows, 1_000)) == expected);
+    assert!(encode(&build_base_schema(), BatchedRows(&rows, 1_000)) == expected);
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn no_two_different_chunks_share_a_blinding_factor() {
         let row_count = location.row_count as usize + location.indexes.start as usize;
         let (schema, rows, sender) =
             (build_base_schema(), build_rows(AGE, vec![age; row_count]), sender.clone());
-        let segment = seal_segment(&key, &schema, &BatchedRows(&rows, 99), location).unwrap();
+        let segment = encode_segment(&key, &schema, &BatchedRows(&rows, 99), location).unwrap();
         let record_blinding = move |secret: Secret| {
             if let Secret::ReadPage(_, page) = secret {
                 sender.send(page.blinding).unwrap();
@@ -97,8 +97,12 @@ fn bounds_show_a_period_only_if_it_has_many_rows() {
 fn refuses_rows_that_do_not_match_the_schema_or_the_range() {
     for (age, range) in [(111, 0..1), (-1, 0..1), (1, 1..1), (1, 0..MAX_SEGMENT_ROW_COUNT + 1)] {
         let rows = build_rows(AGE, [age]);
-        let result =
-            seal_segment(&Owner::derive_key(), &build_base_schema(), &BatchedRows(&rows, 1), range);
+        let result = encode_segment(
+            &Owner::derive_key(),
+            &build_base_schema(),
+            &BatchedRows(&rows, 1),
+            range,
+        );
         assert!(matches!(result, Err(ProveError::InvalidInput(_))));
     }
 }

@@ -25,7 +25,7 @@ pub fn load_halves(rows: &RowBatch) -> Owner {
 /// It commits to a total of zero, true or not.
 pub fn verify_merge(
     owner: &Owner,
-    merged: SealedSegment,
+    merged: EncodedSegment,
     mut strategy: impl FnMut(Secret) + 'static,
 ) -> Result<(), VerifyError> {
     let strategy = move |secret: Secret| match secret {
@@ -78,7 +78,7 @@ fn rejects_invalid_appended_segments() {
         (1, (0..MAX_TRANSITION_PROOF_BYTES as u32).collect()),
     ] {
         let summary = SegmentSummary { row_count, column_groups, digest: Hash::ZERO };
-        let segments = vec![SealedSegment { summary, bytes: Vec::new() }];
+        let segments = vec![EncodedSegment { summary, bytes: Vec::new() }];
         let (empty, next) = (Owner::default(), Owner { segments, ..Owner::default() });
         let proof = empty.encode_transition(None, next.get_lists());
         assert!(matches!(empty.verify_transition(&next.get_state(), &proof), Err(Malformed(_))));
@@ -90,7 +90,7 @@ fn accepts_only_a_merge_that_permutes_the_rows() {
     let owner = load_halves(&build_rows(AGE, AGES));
     let verify_ages = |ages: [Option<i64>; 4]| {
         let rows = build_rows(AGE, ages.map(|age| age.map_or(Value::Null, Value::from)));
-        verify_merge(&owner, owner.seal_range(&rows, 0..4), |_| {})
+        verify_merge(&owner, owner.encode_range(&rows, 0..4), |_| {})
     };
     assert_eq!(verify_ages([4, 1, 3, 2].map(Some)), Ok(()));
     assert_eq!(verify_ages([1, 2, 3, 5].map(Some)), Err(InvalidArgument));
@@ -107,7 +107,7 @@ fn rejects_a_merge_that_changes_any_slot_or_moves_a_row_into_padding() {
     for slot in 0..=20 {
         let mut group = 0;
         let change_page = move |secret: Secret| {
-            if let Secret::SealedPage(page) = secret {
+            if let Secret::EncodedPage(page) = secret {
                 if slot == 20 {
                     (0..9).for_each(|slot| page.get_slot_mut(slot).swap(7, 8));
                 } else if slot / 10 == group {
@@ -116,7 +116,7 @@ fn rejects_a_merge_that_changes_any_slot_or_moves_a_row_into_padding() {
                 group += 1;
             }
         };
-        let merged = run_malicious_prover(change_page, || owner.seal_range(&rows, 0..8));
+        let merged = run_malicious_prover(change_page, || owner.encode_range(&rows, 0..8));
         // Stored segments lack the last slot.
         let (digest, mut group) = (merged.summary.digest, 0);
         let restore_last_slot = move |secret: Secret| match secret {
@@ -134,7 +134,7 @@ fn rejects_a_merge_that_changes_any_slot_or_moves_a_row_into_padding() {
 #[test]
 fn rejects_a_merge_that_is_proved_on_other_rows() {
     let owner = load_halves(&build_rows(AGE, AGES));
-    let merged = owner.seal_range(&build_rows(AGE, [1, 2, 3, 5]), 0..4);
+    let merged = owner.encode_range(&build_rows(AGE, [1, 2, 3, 5]), 0..4);
     let result = verify_merge(&owner, merged, |secret| {
         if let Secret::ReadPage(SegmentSummary { row_count: 4, .. }, page) = secret {
             page.get_slot_mut(AGE.index())[3] -= 1;
@@ -149,7 +149,7 @@ fn rejects_a_merge_that_is_proved_on_other_rows() {
 fn rejects_a_false_sum_of_fractions_wherever_the_prover_moves_the_error() {
     let owner = load_halves(&build_rows(AGE, AGES));
     for repair_count in 0..=8 {
-        let (merged, mut count) = (owner.seal_range(&build_rows(AGE, [1, 2, 3, 5]), 0..4), 0);
+        let (merged, mut count) = (owner.encode_range(&build_rows(AGE, [1, 2, 3, 5]), 0..4), 0);
         let result = verify_merge(&owner, merged, move |secret| {
             let Secret::Variables(mut variables) = secret else { return };
             let Some(last) = variables.values.len().checked_sub(1) else { return };
@@ -191,7 +191,7 @@ fn rejects_altered_merges() {
     for row_count in [4, 6, 8] {
         owner = owner.append_rows(&rows, row_count).0;
     }
-    let (next, merge) = owner.merge_segments(1..3, owner.seal_range(&rows, 2..6));
+    let (next, merge) = owner.merge_segments(1..3, owner.encode_range(&rows, 2..6));
     let (state, original) =
         (next.get_state(), owner.encode_transition(Some(&merge), Lists::default()));
     assert_eq!(owner.verify_transition(&state, &original), Ok(()));

@@ -73,7 +73,7 @@ fn segment_with_purged_rows_matches_the_test_vector() {
     let location = SegmentLocation { row_count: 3, ..(0..5).into() };
     let rows = build_rows(vfq_core::base_schema::AGE, [1, 2, 3]);
     let segment =
-        seal_segment(&Owner::derive_key(), &owner.schema, &BatchedRows(&rows, 3), location);
+        encode_segment(&Owner::derive_key(), &owner.schema, &BatchedRows(&rows, 3), location);
     assert_eq!(
         segment.unwrap().summary.digest.to_string(),
         "e866ea08775857d4fe5c7d7508b5ecceba35597ce12581dbf0c67b29204adbfb"

@@ -18,7 +18,7 @@ use crate::transition_v1::{Merge, TransitionProof};
 use crate::*;
 
 /// Returns the version in which `merged` replaces the segments `replaced`, and the merge.
-fn prove_merge(owner: &Owner, replaced: Range<usize>, merged: SealedSegment) -> (Owner, Merge) {
+fn prove_merge(owner: &Owner, replaced: Range<usize>, merged: EncodedSegment) -> (Owner, Merge) {
     let mut next = owner.clone();
     let mut segments = Vec::from_iter(next.segments.splice(replaced.clone(), [merged.clone()]));
     segments.push(merged);
@@ -47,7 +47,7 @@ fn prove_merge(owner: &Owner, replaced: Range<usize>, merged: SealedSegment) -> 
 fn verify_with_counters(
     [old, new]: [(&Owner, RowCounters); 2],
     merge: Option<Merge>,
-    appended: &[SealedSegment],
+    appended: &[EncodedSegment],
 ) -> Result<(), VerifyError> {
     let [old, new] =
         [old, new].map(|(owner, counters)| RootState { counters, ..owner.get_state() });
@@ -79,7 +79,7 @@ fn accepts_an_append_only_between_roots_without_counters() {
 fn accepts_only_a_merge_that_permutes_the_rows_within_their_bounds() {
     let owner = load_halves(&build_rows(AGE, [1, 2, 3, 4]));
     for (ages, expected) in [([4, 1, 3, 2], Ok(())), ([1, 2, 3, 5], Err(InvalidArgument))] {
-        let merged = owner.seal_range(&build_rows(AGE, ages), 0..4);
+        let merged = owner.encode_range(&build_rows(AGE, ages), 0..4);
         assert_eq!(verify_merge(&owner, prove_merge(&owner, 0..2, merged)), expected);
     }
     let rows = build_sorted_rows();
@@ -89,7 +89,8 @@ fn accepts_only_a_merge_that_permutes_the_rows_within_their_bounds() {
             Secret::Bounds(bounds) if is_hidden => bounds[0] = bounds[1],
             _ => {}
         };
-        let merged = run_malicious_prover(hide_first_chunk, || owner.seal_range(&rows, 0..16_384));
+        let merged =
+            run_malicious_prover(hide_first_chunk, || owner.encode_range(&rows, 0..16_384));
         assert_eq!(verify_merge(&owner, prove_merge(&owner, 0..2, merged)), expected);
     }
 }
@@ -101,7 +102,7 @@ fn rejects_altered_merges_of_version_1() {
     for row_count in [4, 6, 8] {
         owner = owner.append_rows(&rows, row_count).0;
     }
-    let original = prove_merge(&owner, 1..3, owner.seal_range(&rows, 2..6));
+    let original = prove_merge(&owner, 1..3, owner.encode_range(&rows, 2..6));
     let assert_result = |change: fn(&mut Merge), expected| {
         let mut changed = original.clone();
         change(&mut changed.1);

@@ -35,7 +35,7 @@ pub(super) fn select_storage_options(
     options.query_log_sync_interval = options.query_log_sync_interval.max(SYNC_TIME * owner_count);
     if row_count * SEGMENT_BYTES_PER_ROW > usable_bytes {
         tracing::warn!(
-            "the disk has no space for segments, so each row proof will seal them again"
+            "the disk has no space for segments, so each row proof will encode them again"
         );
         options.stores_segments = false;
     }

@@ -95,7 +95,7 @@ fn every_accepted_proof_agrees_on_the_row_that_a_retraction_cancels() {
                     }
                 }
             }
-            Secret::SealedPage(page) => {
+            Secret::EncodedPage(page) => {
                 // Only the first row of each of the first two chunks keeps its values.
                 (0..3).for_each(|slot| {
                     page.get_slot_mut(slot)[usize::from(page_count < 2)..].fill(0)
@@ -152,7 +152,7 @@ fn rejects_a_match_or_a_purge_if_only_one_list_has_a_column_group() {
         assert_eq!(owner.verify_transition(&next.get_state(), &proof), expected);
     }
     let owner = Owner::load(&sampler.schema, &wide_rows);
-    let merged = owner.seal_range(&narrow_rows, 0..8);
+    let merged = owner.encode_range(&narrow_rows, 0..8);
     assert_eq!(
         crate::tests::transitions::verify_merge(&owner, merged, |_| {}),
         Err(InvalidArgument)
@@ -213,8 +213,8 @@ fn rejects_an_unmatched_retraction_that_any_scan_of_a_batch_selects() {
 fn rejects_a_proof_that_omits_a_selected_chunk_of_sorted_retractions() {
     let rows = build_sorted_rows();
     let mut owner = load_base_rows(&rows);
-    owner.segments.push(owner.seal_range(&rows, 0..16_384));
-    let owner = owner.append_retractions(owner.seal_retractions(&rows)).0;
+    owner.segments.push(owner.encode_range(&rows, 0..16_384));
+    let owner = owner.append_retractions(owner.encode_retractions(&rows)).0;
     let scans = count_value(DIAGNOSIS_CODE, "A07");
     let original = owner.assert_proves(&rows, &scans);
     let mut proof = ScanProof::decode(&original.proof).unwrap();

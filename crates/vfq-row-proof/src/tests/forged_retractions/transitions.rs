@@ -40,12 +40,12 @@ fn list_openings(segments: &[SegmentSummary], joined_commitment: Hash) -> Vec<Li
 fn no_opening_applies_a_part_to_other_segments() {
     let rows = build_rows(AGE, [1, 2, 3]);
     let mut owner = load_base_rows(&Default::default());
-    let segments = [0..1, 1..2, 2..3].map(|range| owner.seal_range(&rows, range));
+    let segments = [0..1, 1..2, 2..3].map(|range| owner.encode_range(&rows, range));
     owner.segments = segments.to_vec();
     for segment in &segments[..2] {
         owner = owner.append_retractions(segment.clone()).0;
     }
-    let (state, merged) = (owner.get_state(), [owner.seal_range(&rows, 0..2)]);
+    let (state, merged) = (owner.get_state(), [owner.encode_range(&rows, 0..2)]);
     let openings = list_openings(&list_summaries(&segments), state.commitment);
     let retraction_openings = list_openings(&list_summaries(&segments[..2]), state.commitment);
     let openings = [openings, retraction_openings].concat();
@@ -74,7 +74,8 @@ fn no_opening_applies_a_part_to_other_segments() {
 fn argument_of_a_part_is_bound_to_its_owner_and_to_the_roles_of_its_segments() {
     let rows = build_rows(AGE, [1, 2, 3]);
     let owner = load_base_rows(&rows).retract_rows(&rows.slice(0..1));
-    let (_, parts) = owner.prove_rewrite(&plan_rewrite(0..1, 1), &[owner.seal_range(&rows, 1..3)]);
+    let (_, parts) =
+        owner.prove_rewrite(&plan_rewrite(0..1, 1), &[owner.encode_range(&rows, 1..3)]);
     let verify_part = |owner, change: fn(&mut Rewrite)| {
         let mut part = parts[0].clone();
         change(&mut part.rewrite);

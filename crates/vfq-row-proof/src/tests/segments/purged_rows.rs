@@ -34,20 +34,20 @@ fn list_bounds(owner: &Owner) -> Vec<Bounds> {
 }
 
 /// Returns the owner whose only segment has all `rows` but the one at `purged_index`, and those rows.
-fn seal_without_row(owner: &Owner, rows: &RowBatch, purged_index: usize) -> (Owner, RowBatch) {
+fn encode_without_row(owner: &Owner, rows: &RowBatch, purged_index: usize) -> (Owner, RowBatch) {
     let live = select_rows(rows, (0..rows.row_count).filter(|&index| index != purged_index));
     let end = rows.row_count - usize::from(purged_index + 1 == rows.row_count);
     let location = SegmentLocation { row_count: live.row_count as u64, ..(0..end as u64).into() };
     let source = BatchedRows(&live, 5_000);
     let key = Owner::derive_key().select_purged_count(1);
-    let segment = seal_segment(&key, &owner.schema, &source, location).unwrap();
+    let segment = encode_segment(&key, &owner.schema, &source, location).unwrap();
     (Owner { segments: vec![segment], ..owner.clone() }, live)
 }
 
 /// Returns the first chunk whose bounds differ after the row at `purged_index` is purged.
 fn find_first_shifted_chunk(rows: &RowBatch, purged_index: usize) -> Option<usize> {
     let owner = load_base_rows(rows);
-    let [old, new] = [&owner, &seal_without_row(&owner, rows, purged_index).0].map(list_bounds);
+    let [old, new] = [&owner, &encode_without_row(&owner, rows, purged_index).0].map(list_bounds);
     old.iter().zip(&new).position(|(old, new)| old != new)
 }
 
@@ -89,11 +89,11 @@ fn shifted_bounds_do_not_locate_a_purged_row_at_the_end_of_a_segment() {
     assert_ne!(find_first_shifted_chunk(&rows, ROW_COUNT - 1), Some(9_000 / CHUNK_ROW_COUNT),);
 }
 
-/// An owner seals a lost segment again, so no release may choose other decoy rows.
+/// An owner encodes a lost segment again, so no release may choose other decoy rows.
 #[test]
 fn segment_with_decoy_rows_matches_the_test_vector() {
     let (owner, _) =
-        seal_without_row(&load_base_rows(&RowBatch::default()), &build_distinct_rows(), 7);
+        encode_without_row(&load_base_rows(&RowBatch::default()), &build_distinct_rows(), 7);
     assert_eq!(
         owner.segments[0].summary.digest.to_string(),
         "2775e410ac7616b9f22b9fe0142823cdfaa0315225740252974ba927a777e7e7"
@@ -107,8 +107,8 @@ fn segment_with_a_purged_row_is_reproducible_and_proves_its_rows() {
         let mut sampler = Sampler::new(seed, build_wide_schema());
         let rows = sampler.sample_rows(row_count);
         let owner = Owner::load(&sampler.schema, &rows);
-        let (purged, live) = seal_without_row(&owner, &rows, 7);
-        assert!(purged.segments == seal_without_row(&owner, &rows, 7).0.segments);
+        let (purged, live) = encode_without_row(&owner, &rows, 7);
+        assert!(purged.segments == encode_without_row(&owner, &rows, 7).0.segments);
         purged.assert_proves(&live, &count_value(AGE, Value::Null));
         purged.assert_proves(&live, &[sampler.sample_scan(), sampler.sample_scan()]);
 

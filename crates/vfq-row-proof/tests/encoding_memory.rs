@@ -1,4 +1,4 @@
-//! The memory of sealing. The test has a process of its own, since it measures the whole process.
+//! The memory of encoding. The test has a process of its own, since it measures the whole process.
 #![cfg(target_os = "linux")]
 
 use std::collections::BTreeSet;
@@ -10,7 +10,7 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::value::Value;
-use vfq_row_proof::{BlindingKey, seal_segment};
+use vfq_row_proof::{BlindingKey, encode_segment};
 use vfq_rows::{Column, RowBatch, RowSource};
 
 const ROW_COUNT: usize = 1 << 17;
@@ -54,7 +54,7 @@ fn memory_does_not_grow_with_the_column_groups() {
         (0..CATEGORY_COUNT).map(|index| Attribute::new(&format!("kind_{index}"), CATEGORY)),
     );
     let key = BlindingKey::derive(&[1; 32], NetworkId(Hash([2; 32])), OwnerId(3));
-    let summary = seal_segment(&key, &schema, &WideRows, 0..ROW_COUNT as u64).unwrap().summary;
+    let summary = encode_segment(&key, &schema, &WideRows, 0..ROW_COUNT as u64).unwrap().summary;
     // The result of encoding all groups in one pass.
     assert_eq!(
         summary.digest.to_string(),
