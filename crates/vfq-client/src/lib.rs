@@ -2,6 +2,26 @@
 //!
 //! This crate decides what to fetch, from where, and whether it is fresh. Every decision about
 //! what is true is made by `vfq-verify`. `docs/querying.md` describes the behavior.
+//!
+//! # Reading order
+//!
+//! A query passes through these modules. Most add methods to [`Session`], whose fields are in
+//! `session`.
+//!
+//! | Step | Crate | Modules |
+//! | --- | --- | --- |
+//! | Plans the statements, and repeats attempts | This one | `query`, `query::planning` |
+//! | Requests a round | This one | `query::driver` does the I/O for `query::machine`, which decides |
+//! | Relays the request | `vfq-coordinator` | `requests`, `round_requests` |
+//! | Admits it, and logs the round | `vfq-registry` | `server::rounds`, `node::sequencer` |
+//! | Asks the owners | `vfq-coordinator` | `driver` does the I/O for `lanes`, which decides |
+//! | Receives a lane | `vfq-net` | `link::answers` |
+//! | Evaluates and signs it | `vfq-owner` | `link_prover`, `rounds`, and then `vfq-index` |
+//! | Logs and delivers the blocks | `vfq-coordinator` | `lanes::entries`, `subscription` |
+//! | Checks them with `vfq-verify` | This one | `query::subscriptions`, `query::machine::lane` |
+//! | Adds row proofs, and reports lies | This one | `row_proofs`, `checks` |
+//!
+//! The module `rounds` holds the request for a round and its verification, which audits use too.
 
 mod answer;
 mod answer_file;

@@ -3,6 +3,10 @@
 //! Its only durable state is a copy of the log, and it is trusted only to keep the aggregates that it relays
 //! confidential. So it admits only enrolled keys, while everything that it sends is verified by
 //! the receiver.
+//!
+//! A request passes `server`, `connection` and `requests`. A round starts from the leader's proposal
+//! instead: `driver` gives that to the state machine in `lanes`, which asks the `owners`, and whose
+//! updates reach analysts through `subscription`. `docs/protocol.md` is the manual.
 
 mod admission;
 mod backend;

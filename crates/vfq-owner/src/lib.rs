@@ -3,13 +3,19 @@
 //!
 //! A load takes four steps, each durable before the next begins:
 //!
-//! 1. Its rows and retractions are written to the row store.
-//! 2. The new version's signed root is written to the version journal.
-//! 3. The root is submitted until a verified receipt shows it in a checkpoint.
-//! 4. The row store records that confirmation, and the caller is answered.
+//! 1. Its rows and retractions are written to the row store: `control::server`, `load::stream`,
+//!    and then [`vfq_store::commit_load`].
+//! 2. The new version's signed root is written to the version journal: `publisher::next_version`.
+//! 3. The root is submitted until a verified receipt shows it in a checkpoint: `publisher::head`.
+//!    The registry admits it by `owner_rules` in `vfq-replica`.
+//! 4. The row store records that confirmation, and the caller is answered: `load::publication`.
+//!
+//! Step 1 does not call step 2. The `publisher` is a task that finds the new load in the row store.
 //!
 //! So after a crash the owner can reproduce every version whose signature has left the machine.
 //! Coordinators are not trusted: only verified receipts and state change what the owner does.
+//!
+//! Rounds enter at `link_prover`, and requests for row proofs at `row_proofs::transport`.
 //! `docs/owner.md` is the manual.
 
 mod audit;

@@ -24,10 +24,10 @@
 //!
 //! | Step | Modules | Establishes | Relies on |
 //! | --- | --- | --- | --- |
-//! | 1 | `trust`, `checkpoint`, `fork` | A quorum signed the log, and it extends the known one | In [`vfq_core`]: `encoding`, `hash`, `batch_hash`, `ids`, `keys`, `merkle`, `checkpoint`, `entry`, `sync`, `format_version` |
-//! | 2 | `state`, `records`, `owner_summary` | The last leaf seals this catalog and these signed owner roots | `state`, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate` |
+//! | 1 | `trust`, `checkpoint`, `fork` | A quorum signed the log, and it extends the known one | In [`vfq_core`]: `encoding`, `hash`, `batch_hash`, `ids`, `keys`, `merkle`, `checkpoint`, `entry`, `sync`, `nonce`, `format_version` |
+//! | 2 | `state`, `records`, `owner_summary`, `pin` | The last leaf seals this catalog and these signed owner roots | `state`, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate` |
 //! | 3 | [`results`] | Owners have tagged these cells for one row scan, and the log commits to them | `round`, `row_scan`, `scan`, `aggregate`, `interner`, `owner_set`, `assignment` |
-//! | 4 | [`answer`] | The scans compute the query, over exactly the listed owners | [`vfq_plan`] |
+//! | 4 | [`answer`] | The scans compute the query, over exactly the listed owners | `attestation`, and [`vfq_plan`] |
 //! | 5 | [`row_proof`], `root_context` | An owner's committed rows yield its cells | [`vfq_row_proof`], without its prover |
 //!
 //! No answer depends on [`fraud`], which shows that an owner has contradicted or proved a claim.

@@ -66,6 +66,9 @@ impl Session {
         result
     }
 
+    /// Repeats the attempt, in a new round, if its row proofs cannot be completed at its checkpoint,
+    /// a pin's owners have changed, an order statistic needs a finer plan, or the checkpoint has
+    /// expired. The caller's timeout bounds the loop.
     async fn run_query(
         &self,
         sqls: &[&str],

@@ -1,4 +1,4 @@
-//! Answers the batches that a coordinator sends to an owner.
+//! The owner's side of a round: queues the lanes that a coordinator sends, and writes their replies.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
