@@ -16,7 +16,7 @@
 //! | Admits it, and logs the round | `vfq-registry` | `server::rounds`, `node::sequencer` |
 //! | Asks the owners | `vfq-coordinator` | `driver` does the I/O for `lanes`, which decides |
 //! | Receives a lane | `vfq-net` | `link::answers` |
-//! | Evaluates and signs it | `vfq-owner` | `link_prover`, `rounds`, and then `vfq-index` |
+//! | Evaluates and signs it | `vfq-owner` | `link_service`, `rounds`, and then `vfq-index` |
 //! | Logs and delivers the blocks | `vfq-coordinator` | `lanes::entries`, `subscription` |
 //! | Checks them with `vfq-verify` | This one | `query::subscriptions`, `query::machine::lane` |
 //! | Adds row proofs, and reports lies | This one | `row_proofs`, `checks` |

@@ -107,7 +107,7 @@ impl Session {
         let link_options = LinkOptions {
             #[cfg(feature = "simulation")]
             shape: options.link_shape,
-            prover: None,
+            service: None,
         };
         let synchronizer = Arc::new(Synchronizer::new(
             trust,

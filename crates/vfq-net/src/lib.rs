@@ -23,7 +23,7 @@ mod tls;
 
 pub use connection::{ConnectError, Connection, Endpoint, Refusal, connect, connect_with_timeout};
 pub use dual_instant::DualInstant;
-pub use link::{Link, LinkError, LinkOptions, LinkStatus, Prover, ResponseStream};
+pub use link::{LaneService, Link, LinkError, LinkOptions, LinkStatus, ResponseStream};
 pub use listener::Listener;
 pub use registry_client::RegistryClient;
 pub use request_parts::RequestAssembler;

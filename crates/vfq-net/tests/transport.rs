@@ -20,8 +20,8 @@ use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_net::frame::{FrameError, FrameReader, FrameWriter};
 use vfq_net::{
-    ConnectError, Connection, Endpoint, Link, LinkError, LinkOptions, LinkShape, Listener, Prover,
-    Refusal, RegistryClient, Responder, connect, serve_requests,
+    ConnectError, Connection, Endpoint, LaneService, Link, LinkError, LinkOptions, LinkShape,
+    Listener, Refusal, RegistryClient, Responder, connect, serve_requests,
 };
 use vfq_protocol::limits::{
     MAX_CONCURRENT_HANDSHAKES, MAX_OPEN_REQUESTS, MAX_SERVER_FRAME_BYTES, MAX_UNREAD_BYTES,
@@ -117,7 +117,7 @@ async fn multiplexes_requests_of_any_size_with_and_without_shaping() {
     let shape = LinkShape::new(Duration::from_millis(4), Some(1 << 24), Some(1 << 30));
     for shape in [None, Some(shape)] {
         let (mut listener, endpoint) = start_listener();
-        let link = Link::new(endpoint, build_key(CLIENT), LinkOptions { shape, prover: None });
+        let link = Link::new(endpoint, build_key(CLIENT), LinkOptions { shape, service: None });
         tokio::spawn(serve_requests(listener.accept().await.0, send_chunk));
         join_all((0..23).rev().map(|exponent| check_round_trip(&link, (1 << exponent) - 1))).await;
     }
@@ -127,7 +127,7 @@ async fn multiplexes_requests_of_any_size_with_and_without_shaping() {
 async fn shaped_link_is_never_faster_than_its_delay_and_rate() {
     let shape = Some(LinkShape::new(Duration::from_millis(40), None, Some(100_000_000)));
     let (mut listener, endpoint) = start_listener();
-    let link = Link::new(endpoint, build_key(CLIENT), LinkOptions { shape, prover: None });
+    let link = Link::new(endpoint, build_key(CLIENT), LinkOptions { shape, service: None });
     tokio::spawn(serve_requests(listener.accept().await.0, send_chunk));
     link.wait_until_connected().await;
     let start_time = Instant::now();
@@ -141,7 +141,7 @@ async fn disabled_shape_does_not_apply_to_new_connections() {
     shape.set_enabled(false);
     let (mut listener, endpoint) = start_listener();
     let link =
-        Link::new(endpoint, build_key(CLIENT), LinkOptions { shape: Some(shape), prover: None });
+        Link::new(endpoint, build_key(CLIENT), LinkOptions { shape: Some(shape), service: None });
     tokio::spawn(async move { serve_requests(listener.accept().await.0, send_chunk).await });
     check_round_trip(&link, 1).await;
 }
@@ -289,11 +289,11 @@ async fn request_with_evidence_does_not_block_the_search_for_the_leader() {
 
 /// Evaluates a lane until `is_released` is set, or until the deadline.
 #[derive(Default)]
-struct BlockingProver {
+struct BlockingService {
     is_released: AtomicBool,
 }
 
-impl Prover for BlockingProver {
+impl LaneService for BlockingService {
     /// The reply has `request.version` bytes.
     fn evaluate_lane(
         &self,
@@ -312,10 +312,10 @@ impl Prover for BlockingProver {
     }
 }
 
-/// Returns a link with `prover`, and the coordinator's end of its connection.
-async fn connect_prover(prover: Arc<dyn Prover>) -> (Link, FrameReader, FrameWriter) {
+/// Returns a link with `service`, and the coordinator's end of its connection.
+async fn connect_service(service: Arc<dyn LaneService>) -> (Link, FrameReader, FrameWriter) {
     let (mut listener, endpoint) = start_listener();
-    let options = LinkOptions { prover: Some(prover), ..Default::default() };
+    let options = LinkOptions { service: Some(service), ..Default::default() };
     let link = Link::new(endpoint, build_key(CLIENT), options);
     let (reader, writer) = listener.accept().await.0.into_split();
     (link, reader, writer)
@@ -346,21 +346,21 @@ async fn read_owner_message(reader: &mut FrameReader) -> OwnerMessage {
 
 #[tokio::test]
 async fn slow_evaluation_in_the_fast_lane_blocks_no_other_request() {
-    let prover = Arc::<BlockingProver>::default();
-    let (link, mut reader, mut writer) = connect_prover(prover.clone()).await;
+    let service = Arc::<BlockingService>::default();
+    let (link, mut reader, mut writer) = connect_service(service.clone()).await;
     writer.queue_message(&build_lane_request(Lane::Fast, 0));
     writer.write_message(&ServerMessage::StateChanged(7)).await.unwrap();
     link.watch_state_changes().wait_for(|&size| size == 7).await.unwrap();
-    prover.is_released.store(true, Ordering::Relaxed);
+    service.is_released.store(true, Ordering::Relaxed);
     let message = read_owner_message(&mut reader).await;
     let OwnerMessage::LaneOutcomes(Lane::Fast, outcome) = message else { panic!("{message:?}") };
     assert_eq!(outcome, encode(&Outcome::Proof(&[])));
 }
 
 /// Reports each wait before a reply, and ends it once the report is dropped.
-struct WaitingProver(mpsc::UnboundedSender<oneshot::Sender<()>>);
+struct WaitingService(mpsc::UnboundedSender<oneshot::Sender<()>>);
 
-impl Prover for WaitingProver {
+impl LaneService for WaitingService {
     fn evaluate_lane(
         &self,
         _: &LaneRequest<'_>,
@@ -378,10 +378,11 @@ impl Prover for WaitingProver {
 }
 
 #[tokio::test]
-async fn reply_to_a_lane_waits_once_for_its_prover_while_other_replies_pass() {
+async fn reply_to_a_lane_waits_once_for_its_service_while_other_replies_pass() {
     for [lane, other_lane] in [[Lane::Fast, Lane::Slow], [Lane::Slow, Lane::Fast]] {
         let (sender, mut waits) = mpsc::unbounded_channel();
-        let (_link, mut reader, mut writer) = connect_prover(Arc::new(WaitingProver(sender))).await;
+        let (_link, mut reader, mut writer) =
+            connect_service(Arc::new(WaitingService(sender))).await;
         writer.write_message(&build_lane_request(lane, 0)).await.unwrap();
         let lane_wait = tokio::select! {
             wait = waits.recv() => wait,
@@ -399,9 +400,9 @@ async fn reply_to_a_lane_waits_once_for_its_prover_while_other_replies_pass() {
 
 /// Refuses requests while its value is false, and makes them wait until it is true.
 #[derive(Default)]
-struct LeasedProver(tokio::sync::watch::Sender<bool>);
+struct LeasedService(tokio::sync::watch::Sender<bool>);
 
-impl Prover for LeasedProver {
+impl LaneService for LeasedService {
     fn evaluate_lane(
         &self,
         _: &LaneRequest<'_>,
@@ -417,13 +418,13 @@ impl Prover for LeasedProver {
 }
 
 #[tokio::test]
-async fn link_reads_further_messages_while_requests_wait_for_their_prover() {
-    let prover = Arc::<LeasedProver>::default();
-    let (link, mut reader, mut writer) = connect_prover(prover.clone()).await;
+async fn link_reads_further_messages_while_requests_wait_for_their_service() {
+    let service = Arc::<LeasedService>::default();
+    let (link, mut reader, mut writer) = connect_service(service.clone()).await;
     Lane::ALL.iter().for_each(|&lane| writer.queue_message(&build_lane_request(lane, 0)));
     writer.write_message(&ServerMessage::StateChanged(7)).await.unwrap();
     link.watch_state_changes().wait_for(|&size| size == 7).await.unwrap();
-    prover.0.send_replace(true);
+    service.0.send_replace(true);
     for _ in Lane::ALL {
         let message = read_owner_message(&mut reader).await;
         let OwnerMessage::LaneOutcomes(_, outcome) = &message else {
@@ -436,8 +437,8 @@ async fn link_reads_further_messages_while_requests_wait_for_their_prover() {
 #[tokio::test]
 async fn other_replies_pass_between_the_parts_of_a_large_result() {
     const REPLY_BYTES: usize = 4_000_000;
-    let prover = Arc::new(BlockingProver { is_released: true.into() });
-    let (_link, mut reader, mut writer) = connect_prover(prover).await;
+    let service = Arc::new(BlockingService { is_released: true.into() });
+    let (_link, mut reader, mut writer) = connect_service(service).await;
     writer.write_message(&build_lane_request(Lane::Slow, REPLY_BYTES as u64)).await.unwrap();
     let (mut outcomes, mut has_other_reply) = (Vec::new(), false);
     loop {
@@ -460,8 +461,8 @@ async fn other_replies_pass_between_the_parts_of_a_large_result() {
 async fn reply_passes_the_parts_of_row_proofs() {
     use vfq_protocol::row_proofs::{PART_BYTES, TaskId, TaskReport};
     const PART_COUNT: usize = 24;
-    let prover = Arc::new(BlockingProver { is_released: true.into() });
-    let (link, mut reader, mut writer) = connect_prover(prover).await;
+    let service = Arc::new(BlockingService { is_released: true.into() });
+    let (link, mut reader, mut writer) = connect_service(service).await;
     let part = TaskReport::Part { bytes: vec![0; PART_BYTES].into(), remaining_bytes: 0 };
     let _upload = link.send_request(Request::ReportRowProofs(vec![(TaskId(0), part); PART_COUNT]));
     writer.write_message(&build_lane_request(Lane::Fast, 0)).await.unwrap();
@@ -481,7 +482,7 @@ async fn both_ends_notice_a_frame_that_arrives_slowly() {
     // The request takes 4.8 s, which exceeds the time that the link waits for a pong.
     let shape = Some(LinkShape::new(Duration::ZERO, Some(1_000_000), Some(8_000_000)));
     let (mut listener, endpoint) = start_listener();
-    let link = Link::new(endpoint, build_key(CLIENT), LinkOptions { shape, prover: None });
+    let link = Link::new(endpoint, build_key(CLIENT), LinkOptions { shape, service: None });
     let handle_request = |_, _| async { Ok(build_chunk(SIZE_BYTES)) };
     tokio::spawn(serve_requests(listener.accept().await.0, handle_request));
     assert_eq!(link.get_transfer_time(), None);

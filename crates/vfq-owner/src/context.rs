@@ -19,7 +19,7 @@ use crate::coordinators::Coordinators;
 use crate::error::OwnerError;
 use crate::identity::Identity;
 use crate::limits::{AnalystLimit, UploadLimit, limit_disk};
-use crate::link_prover::{LinkProver, RequestHandler};
+use crate::link_service::{LinkService, RequestHandler};
 use crate::pins::PinnedRoots;
 use crate::query_log::QueryBuffer;
 use crate::segments::SegmentCache;
@@ -54,7 +54,7 @@ pub struct Context {
     pub identity: Arc<Identity>,
     pub coordinators: Coordinators,
     pub handler: Arc<RequestHandler>,
-    pub link_prover: Arc<LinkProver>,
+    pub link_service: Arc<LinkService>,
     pub journal: Mutex<Journal>,
     pub segment_cache: Mutex<SegmentCache>,
     pub pinned_roots: PinnedRoots,
@@ -102,7 +102,7 @@ impl Context {
             interceptor: options.interceptor.clone(),
         });
         let state = watch::Sender::default();
-        let prover = Arc::new(LinkProver {
+        let service = Arc::new(LinkService {
             handler: handler.clone(),
             identity: identity.clone(),
             state: state.subscribe(),
@@ -119,7 +119,7 @@ impl Context {
         let link_options = LinkOptions {
             #[cfg(feature = "simulation")]
             shape: options.link_shape.clone(),
-            prover: None,
+            service: None,
         };
         let progress = Progress {
             stored_row_count: row_store.row_count(),
@@ -133,9 +133,9 @@ impl Context {
                 #[cfg(feature = "simulation")]
                 options.availability,
             )
-            .with_state(state, prover.clone()),
+            .with_state(state, service.clone()),
             journal: Mutex::new(Journal::open(disk.clone(), directory.clone())?),
-            link_prover: prover,
+            link_service: service,
             segment_cache: Mutex::default(),
             pinned_roots: PinnedRoots::default(),
             load_lock: Arc::default(),

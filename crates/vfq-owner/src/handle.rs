@@ -130,7 +130,7 @@ impl OwnerHandle {
 
     /// Returns whether the owner has derived its key for each analyst that was enrolled at its start.
     pub fn has_pair_keys(&self) -> bool {
-        self.context.link_prover.pair_keys.is_preloaded()
+        self.context.link_service.pair_keys.is_preloaded()
     }
 
     /// Returns the owner's status.

@@ -15,7 +15,7 @@
 //! So after a crash the owner can reproduce every version whose signature has left the machine.
 //! Coordinators are not trusted: only verified receipts and state change what the owner does.
 //!
-//! Rounds enter at `link_prover`, and requests for row proofs at `row_proofs::transport`.
+//! Rounds enter at `link_service`, and requests for row proofs at `row_proofs::transport`.
 //! `docs/owner.md` is the manual.
 
 mod audit;
@@ -37,7 +37,7 @@ mod identity;
 mod interceptor;
 mod lease;
 mod limits;
-mod link_prover;
+mod link_service;
 mod link_tasks;
 mod load;
 mod pins;

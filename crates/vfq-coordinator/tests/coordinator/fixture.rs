@@ -24,7 +24,7 @@ use vfq_core::round::{
 use vfq_core::state::RegistryState;
 use vfq_core::sync::{Nonce, PrefixProof};
 use vfq_net::{
-    Endpoint, Link, LinkError, LinkOptions, Listener, Prover, Responder, serve_requests,
+    Endpoint, LaneService, Link, LinkError, LinkOptions, Listener, Responder, serve_requests,
 };
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{LaneEvent, LaneRequest, LaneStatus, OwnerDelay, RetryRequest};
@@ -228,9 +228,9 @@ impl Host {
         get_cells: impl Fn(&[u8]) -> Vec<u8> + Send + Sync + 'static,
     ) -> Link {
         let state = RegistryState::clone(self.registry.lock().log.state());
-        let prover =
-            MockProver { owner: MockOwner::new(OwnerId(owner), "owner"), state, get_cells };
-        let options = LinkOptions { prover: Some(Arc::new(prover)), shape: None };
+        let service =
+            MockService { owner: MockOwner::new(OwnerId(owner), "owner"), state, get_cells };
+        let options = LinkOptions { service: Some(Arc::new(service)), shape: None };
         let link = Link::new(self.endpoint.clone(), derive_key("owner", owner), options);
         link.set_serving(true);
         link
@@ -259,13 +259,13 @@ pub fn label_cells(label: u32) -> impl Fn(&[u8]) -> Vec<u8> {
     move |scan| [&label.to_le_bytes(), scan].concat()
 }
 
-struct MockProver<F> {
+struct MockService<F> {
     owner: MockOwner,
     state: RegistryState,
     get_cells: F,
 }
 
-impl<F: Fn(&[u8]) -> Vec<u8> + Send + Sync> Prover for MockProver<F> {
+impl<F: Fn(&[u8]) -> Vec<u8> + Send + Sync> LaneService for MockService<F> {
     fn evaluate_lane(
         &self,
         request: &LaneRequest<'_>,

@@ -170,7 +170,7 @@ async fn waits_for_a_part_whose_bytes_arrive_slowly() {
     // The part takes 7 s.
     let shape = Some(LinkShape::new(Duration::ZERO, Some(1_000_000), None));
     let proved = ProvedCells { proof: vec![7; 875_000].into(), ..Default::default() };
-    let options = LinkOptions { shape, prover: None };
+    let options = LinkOptions { shape, service: None };
     let link = Link::new(host.endpoint.clone(), derive_key("owner", 0), options);
     let mut owner = MockOwner::subscribe(link).await;
     let mut outcomes =

@@ -11,7 +11,7 @@ use tokio::time::timeout_at;
 use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::round::Lane;
 
-use super::Prover;
+use super::LaneService;
 use crate::frame::{FrameError, FrameWriter};
 use vfq_protocol::limits::MAX_PROOF_BYTES;
 use vfq_protocol::proofs::{MissingReason, Outcome, append_item};
@@ -51,7 +51,7 @@ pub struct LaneQueue {
     evaluation: Option<(JoinHandle<Result<LaneAnswer, FrameError>>, Instant)>,
     /// The remainder of a reply whose first parts have been sent.
     unsent_outcome: Bytes,
-    /// The [`Prover::wait_before_reply`] that precedes the first part. `Shared` makes it `Sync`.
+    /// The [`LaneService::wait_before_reply`] that precedes the first part. `Shared` makes it `Sync`.
     reply_wait: Option<Shared<BoxFuture<'static, ()>>>,
 }
 
@@ -96,18 +96,18 @@ impl LaneQueue {
     /// be ready. Cancel safe.
     pub async fn answer_next(
         &mut self,
-        prover: Option<&Arc<dyn Prover>>,
+        service: Option<&Arc<dyn LaneService>>,
     ) -> Result<ClientMessage, FrameError> {
         if self.unsent_outcome.is_empty() {
-            let prover =
-                prover.ok_or(FrameError::ProtocolViolation("the link has no prover"))?.clone();
-            let Some(answer) = self.evaluate_next(&prover).await? else {
+            let service =
+                service.ok_or(FrameError::ProtocolViolation("the link has no service"))?.clone();
+            let Some(answer) = self.evaluate_next(&service).await? else {
                 return Ok(ClientMessage::Owner(OwnerMessage::LaneProgress(self.lane)));
             };
             (self.batches[0].0, self.unsent_outcome) = (answer.remaining_requests, answer.outcome);
             self.batches.pop_front_if(|(batch, _)| batch.is_empty());
             self.reply_wait =
-                Some(async move { prover.wait_before_reply().await }.boxed().shared());
+                Some(async move { service.wait_before_reply().await }.boxed().shared());
         }
         if let Some(reply_wait) = &mut self.reply_wait {
             reply_wait.await;
@@ -126,22 +126,22 @@ impl LaneQueue {
     /// Returns `None` when a progress report is due.
     async fn evaluate_next(
         &mut self,
-        prover: &Arc<dyn Prover>,
+        service: &Arc<dyn LaneService>,
     ) -> Result<Option<LaneAnswer>, FrameError> {
         if self.evaluation.is_none() {
-            prover.wait_before_request().await;
+            service.wait_before_request().await;
         }
         let ((batch, deadline), start_time) = (self.batches[0].clone(), Instant::now());
         if self.lane == Lane::Fast && self.evaluation.is_none() {
             let inline_deadline = deadline.min(start_time + INLINE_TIMEOUT);
-            let answer = answer_first_request(&**prover, &batch, inline_deadline)?;
+            let answer = answer_first_request(&**service, &batch, inline_deadline)?;
             if !answer.is_timed_out {
                 return Ok(Some(answer));
             }
         }
         let (evaluation, progress_time) = self.evaluation.get_or_insert_with(|| {
-            let (runtime, prover) = (prover.get_slow_lane_runtime(), prover.clone());
-            let evaluate = move || answer_first_request(&*prover, &batch, deadline);
+            let (runtime, service) = (service.get_slow_lane_runtime(), service.clone());
+            let evaluate = move || answer_first_request(&*service, &batch, deadline);
             (runtime.spawn_blocking(evaluate), start_time + FIRST_PROGRESS_DELAY)
         });
         let Ok(result) = timeout_at((*progress_time).into(), evaluation).await else {
@@ -154,14 +154,14 @@ impl LaneQueue {
 }
 
 fn answer_first_request(
-    prover: &dyn Prover,
+    service: &dyn LaneService,
     batch: &Bytes,
     deadline: Instant,
 ) -> Result<LaneAnswer, FrameError> {
     let (request, remainder) =
         postcard::take_from_bytes(batch).map_err(|error| FrameError::Malformed(error.into()))?;
     let mut reply = Vec::with_capacity(INITIAL_REPLY_BYTES);
-    let result = prover.evaluate_lane(&request, deadline, &mut reply);
+    let result = service.evaluate_lane(&request, deadline, &mut reply);
     let mut outcome = Vec::with_capacity(count_encoded_bytes(&build_outcome(result, &reply)));
     append_item(&mut outcome, &build_outcome(result, &reply));
     Ok(LaneAnswer {

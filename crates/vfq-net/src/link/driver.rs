@@ -152,15 +152,15 @@ impl Driver {
     }
 
     async fn run_connection(&mut self, connection: Connection) -> Result<Infallible, FrameError> {
-        if self.options.prover.is_some() {
+        if self.options.service.is_some() {
             connection.stream.get_ref().0.limit_kernel_queue(UPLOAD_PART_BYTES as u32)?;
         }
         let (mut reader, mut writer) = connection.into_split();
-        let prover = self.options.prover.clone();
+        let service = self.options.service.clone();
         let mut readiness = pin!(
             async move {
-                if let Some(prover) = prover {
-                    prover.wait_before_serving().await;
+                if let Some(service) = service {
+                    service.wait_before_serving().await;
                 }
             }
             .fuse()
@@ -197,10 +197,10 @@ impl Driver {
                     }
                     timer.as_mut().reset(Instant::now() + BUSY_PING_INTERVAL);
                 }
-                answer = self.fast_lane.answer_next(self.options.prover.as_ref()), if evaluates_fast_lane => {
+                answer = self.fast_lane.answer_next(self.options.service.as_ref()), if evaluates_fast_lane => {
                     writer.queue_message(&answer?);
                 }
-                answer = self.slow_lane.answer_next(self.options.prover.as_ref()), if evaluates_slow_lane => {
+                answer = self.slow_lane.answer_next(self.options.service.as_ref()), if evaluates_slow_lane => {
                     writer.queue_message(&answer?);
                 }
                 () = std::future::ready(()), if can_upload => {}

@@ -33,7 +33,7 @@ use vfq_protocol::row_proofs::PART_BYTES;
 use vfq_protocol::{Request, RequestError, RequestId, Response, SyncRequest};
 
 /// Answers the requests for lanes that arrive on an owner's link.
-pub trait Prover: Send + Sync {
+pub trait LaneService: Send + Sync {
     /// Writes the reply to a lane's request to the empty `reply`, or returns
     /// [`MissingReason::Stalled`] soon after `deadline`. It runs on a blocking thread of
     /// [`Self::get_slow_lane_runtime`], for the fast lane only after a timeout on the link's task.
@@ -50,13 +50,13 @@ pub trait Prover: Send + Sync {
         Box::pin(async {})
     }
 
-    /// Returns once the link may pass a request to the prover. The link keeps reading responses
+    /// Returns once the link may pass a request to the service. The link keeps reading responses
     /// meanwhile, and restarts this wait after each.
     fn wait_before_request(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {})
     }
 
-    /// Returns once the link may send the replies that the prover has written so far.
+    /// Returns once the link may send the replies that the service has written so far.
     fn wait_before_reply(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {})
     }
@@ -73,8 +73,8 @@ pub struct LinkOptions {
     /// The simulated delay and rate limits.
     #[cfg(feature = "simulation")]
     pub shape: Option<LinkShape>,
-    /// An owner's prover. It receives requests once [`Link::set_serving`] enables them.
-    pub prover: Option<Arc<dyn Prover>>,
+    /// An owner's service. It receives requests once [`Link::set_serving`] enables them.
+    pub service: Option<Arc<dyn LaneService>>,
 }
 
 /// The state of a link's connection.

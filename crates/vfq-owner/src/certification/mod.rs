@@ -86,7 +86,7 @@ struct RegistryClock(Mutex<(u64, Instant)>);
 
 /// Certifies periods until the owner stops.
 pub async fn certify_periods(context: Arc<Context>) {
-    let (mut states, journal) = (context.coordinators.watch_state(), &context.link_prover.journal);
+    let (mut states, journal) = (context.coordinators.watch_state(), &context.link_service.journal);
     loop {
         let state = context.coordinators.wait_for_state(|_| true).await;
         let (settings, clock) = (Settings::from_state(&state), RegistryClock::new(&state));
@@ -231,7 +231,7 @@ async fn follow_certifier(
             }
         }
         context
-            .link_prover
+            .link_service
             .journal
             .remove_older_than(settings.get_retention().max(MIN_REPLY_RETENTION));
         sleep_until(next_poll_time).await;
@@ -330,7 +330,7 @@ async fn prove_listing(
     });
     let certificates = proof.await??;
     if let Some(round) = last_round.filter(|_| quorum == Quorum::Majority) {
-        context.link_prover.journal.remove_through(round);
+        context.link_service.journal.remove_through(round);
     }
     Ok(encode(&certificates).into())
 }

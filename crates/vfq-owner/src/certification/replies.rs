@@ -61,7 +61,7 @@ pub async fn collect_replies<'a>(
     };
     let read_journal = context.run_job(queue, move |context| {
         let mut missing = HashSet::from_iter(listing.list_replies().copied());
-        let replies = context.link_prover.journal.find_replies(&mut missing);
+        let replies = context.link_service.journal.find_replies(&mut missing);
         Ok((listing, replies, Vec::from_iter(missing)))
     });
     let (listing, mut replies, missing) = read_journal.await?;

@@ -30,7 +30,7 @@ pub use self::submit::UploadTime;
 use crate::config::Availability;
 use crate::identity::Identity;
 use crate::lease::Lease;
-use crate::link_prover::{CoordinatorProver, LinkProver};
+use crate::link_service::{CoordinatorService, LinkService};
 use crate::status::CoordinatorStatus;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -78,7 +78,7 @@ pub struct Coordinators {
     preferred_link: AtomicUsize,
     state: watch::Sender<Option<VerifiedOwnerState>>,
     lease: Lease,
-    prover: Option<Arc<LinkProver>>,
+    service: Option<Arc<LinkService>>,
     /// Held from the comparison of a fetched state with `state` until its installation.
     install_lock: Mutex<()>,
     /// Cancelled when a new epoch has abandoned the history of `state`.
@@ -122,20 +122,20 @@ impl Coordinators {
             preferred_link: AtomicUsize::new(0),
             state: watch::Sender::default(),
             lease: Lease::default(),
-            prover: None,
+            service: None,
             install_lock: Mutex::default(),
             abandonment: CancellationToken::new(),
         }
     }
 
     /// Publishes the verified states to `state`, which may have receivers already. Passes the
-    /// links' requests to `prover`, and renews its lease.
+    /// links' requests to `service`, and renews its lease.
     pub fn with_state(
         self,
         state: watch::Sender<Option<VerifiedOwnerState>>,
-        prover: Arc<LinkProver>,
+        service: Arc<LinkService>,
     ) -> Self {
-        Self { state, lease: prover.lease.clone(), prover: Some(prover), ..self }
+        Self { state, lease: service.lease.clone(), service: Some(service), ..self }
     }
 
     /// Opens, closes or stalls the connections.
@@ -190,10 +190,10 @@ impl Coordinators {
     /// Opens a link that answers no proof requests yet.
     pub fn dial(&self, endpoint: &Endpoint) -> Link {
         let (mut options, coordinator_key) = (self.link_options.clone(), endpoint.public_key);
-        if let Some(shared) = self.prover.clone() {
-            let prover =
-                CoordinatorProver { shared, coordinator_key, proving_budget: Default::default() };
-            options.prover = Some(Arc::new(prover));
+        if let Some(shared) = self.service.clone() {
+            let service =
+                CoordinatorService { shared, coordinator_key, proving_budget: Default::default() };
+            options.service = Some(Arc::new(service));
         }
         Link::new(endpoint.clone(), self.identity.key.clone(), options)
     }

@@ -20,27 +20,27 @@ pub(crate) use self::recent_lanes::RecentLanes;
 pub use self::results::LaneEvaluator;
 use self::results::{list_attributes, validate_task};
 use crate::certification::JournalItem;
-use crate::link_prover::CoordinatorProver;
+use crate::link_service::CoordinatorService;
 
 /// The size of a scan's item in a reply without its cells, for one asker, at most.
 const LEAF_OVERHEAD_BYTES: usize = 36;
 
 /// Writes the reply to `request`, unless its evaluation is unfinished at `deadline`.
 pub(crate) fn answer_lane(
-    CoordinatorProver { shared: prover, coordinator_key, proving_budget }: &CoordinatorProver,
+    CoordinatorService { shared: service, coordinator_key, proving_budget }: &CoordinatorService,
     request: &LaneRequest<'_>,
     deadline: Instant,
     reply: &mut Vec<u8>,
 ) -> Result<(), MissingReason> {
     let task = &request.task;
     validate_task(task)?;
-    let query_buffer = prover.handler.query_buffer.as_ref();
-    let state = prover.state.borrow().clone().ok_or(MissingReason::UnknownVersion);
-    let state = prover.authorize_coordinator(*coordinator_key).and(state);
-    let served = prover.handler.served.read();
+    let query_buffer = service.handler.query_buffer.as_ref();
+    let state = service.state.borrow().clone().ok_or(MissingReason::UnknownVersion);
+    let state = service.authorize_coordinator(*coordinator_key).and(state);
+    let served = service.handler.served.read();
     let version = match task.pin {
-        Some(pin) => prover.handler.pins.require_version(pin, request.version, &served),
-        None => served.require_version(request.version, &prover.identity.trust),
+        Some(pin) => service.handler.pins.require_version(pin, request.version, &served),
+        None => served.require_version(request.version, &service.identity.trust),
     };
     drop(served);
     let ((version, root_digest), state) =
@@ -50,17 +50,17 @@ pub(crate) fn answer_lane(
             }
         })?;
     let evaluator = LaneEvaluator {
-        key: &prover.identity.key,
+        key: &service.identity.key,
         root: &version.root,
         root_digest,
         index: &version.index,
         catalog: state.catalog(),
-        disclosure: prover.disclosure,
+        disclosure: service.disclosure,
         deadline: Some(deadline),
         #[cfg(feature = "simulation")]
-        interceptor: prover.handler.interceptor.as_deref(),
+        interceptor: service.handler.interceptor.as_deref(),
     };
-    let recent_lanes = &prover.recent_lanes;
+    let recent_lanes = &service.recent_lanes;
     #[cfg(feature = "simulation")]
     let recent_lanes = match evaluator.interceptor {
         Some(hooks) if hooks.repeats_evaluations() => &RecentLanes::default(),
@@ -70,19 +70,19 @@ pub(crate) fn answer_lane(
     let results = recent_lanes.get_or_evaluate(&evaluator.root_digest, task, deadline, evaluate)?;
 
     let overhead_bytes = Opening::SIGNATURE_BYTES + task.scans.len() * LEAF_OVERHEAD_BYTES;
-    prover.upload_limit.charge_reply(overhead_bytes);
+    service.upload_limit.charge_reply(overhead_bytes);
     let charges = task.scans.iter().zip(results.list_leaves()).flat_map(|(scan, (digest, ..))| {
         scan.askers.iter().map(move |&(analyst, _)| (analyst, digest))
     });
     let limited_analysts =
-        prover.analyst_limit.charge_lane(task.lane.round, request.version, charges);
+        service.analyst_limit.charge_lane(task.lane.round, request.version, charges);
     let is_limited = |analyst: MemberId| limited_analysts.contains(&analyst);
     let mut refusals = SmallVec::<[Option<Refusal>; 64]>::new();
-    let (certifies, now) = (prover.journal.is_enabled(), Instant::now());
+    let (certifies, now) = (service.journal.is_enabled(), Instant::now());
     let charge_certificate = |index: usize| {
         let period = Duration::from_millis(state.catalog().limits().period_ms);
         let askers = task.scans[index].askers.iter().map(|&(analyst, _)| analyst);
-        let capacity = (period, prover.workers.get_thread_count());
+        let capacity = (period, service.workers.get_thread_count());
         proving_budget.charge_scan(askers, results.get_proving_time_ns(index), capacity, now)
     };
     let withhold_leaf = |index: usize, leaf: ResultLeaf<'_>| {
@@ -93,7 +93,7 @@ pub(crate) fn answer_lane(
                 Some(Refusal::RateLimit)
             }
             ResultLeaf::Cells(_, cells) => {
-                prover.upload_limit.take_bytes(cells.len()).err().map(|_| Refusal::BandwidthLimit)
+                service.upload_limit.take_bytes(cells.len()).err().map(|_| Refusal::BandwidthLimit)
             }
             _ => None,
         };
@@ -104,7 +104,7 @@ pub(crate) fn answer_lane(
         reason
     };
     let get_pair_key = |analyst, analyst_key: &_| {
-        prover.pair_keys.get_or_derive(evaluator.key, analyst, analyst_key, deadline)
+        service.pair_keys.get_or_derive(evaluator.key, analyst, analyst_key, deadline)
     };
     evaluator.write_reply(task, &results, withhold_leaf, is_limited, get_pair_key, reply)?;
     if certifies {
@@ -115,7 +115,9 @@ pub(crate) fn answer_lane(
             }
             _ => None,
         });
-        prover.journal.record_reply(&results.root, &items.collect::<SmallVec<[JournalItem; 16]>>());
+        service
+            .journal
+            .record_reply(&results.root, &items.collect::<SmallVec<[JournalItem; 16]>>());
     }
     if let Some(buffer) = query_buffer {
         buffer.record_lane(request, &results.announced_attributes, |index, analyst| {

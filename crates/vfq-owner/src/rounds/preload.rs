@@ -30,7 +30,7 @@ pub async fn preload_pair_keys(context: Arc<Context>) {
         }
     };
     let job = context.run_job(Queue::Background, move |context| {
-        let pair_keys = &context.link_prover.pair_keys;
+        let pair_keys = &context.link_service.pair_keys;
         let batches = analysts.chunks(BATCH_KEY_COUNT);
         for batch in batches.take_while(|_| !context.cancellation.is_cancelled()) {
             pair_keys.derive_keys(&context.identity.key, batch);

@@ -128,7 +128,7 @@ impl RowProofService {
         queue: &FairQueue,
         prefix_sender: oneshot::Sender<Bytes>,
     ) -> Result<(Bytes, bool), TaskReport> {
-        let (context, limits) = (&self.context, &self.context.link_prover);
+        let (context, limits) = (&self.context, &self.context.link_service);
         limits.lease.wait_for_validity().await;
         let state = context.coordinators.wait_for_state(|_| true).await;
         limits.authorize_coordinator(coordinator_key)?;

@@ -45,7 +45,7 @@ pub async fn serve_link(service: &RowProofService, link: &Link) {
     let queues = SLOT_COUNTS.map(FairQueue::new);
     loop {
         link.wait_until_connected().await;
-        service.context.link_prover.lease.wait_until_renewed().await;
+        service.context.link_service.lease.wait_until_renewed().await;
         let Err(error) = serve_subscription(service, link, &queues).await;
         tracing::debug!(%error, "the subscription to row-proof tasks has ended");
         if !link.is_disconnected() {

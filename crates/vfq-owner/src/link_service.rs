@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tracing::trace;
 use vfq_core::keys::PublicKey;
-use vfq_net::Prover;
+use vfq_net::LaneService;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{LaneRequest, is_timed_lane};
 use vfq_verify::VerifiedOwnerState;
@@ -47,8 +47,8 @@ impl RequestHandler {
     }
 }
 
-/// What the provers of the owner's connections share.
-pub struct LinkProver {
+/// What the services of the owner's connections share.
+pub struct LinkService {
     pub handler: Arc<RequestHandler>,
     pub identity: Arc<Identity>,
     pub state: watch::Receiver<Option<VerifiedOwnerState>>,
@@ -64,7 +64,7 @@ pub struct LinkProver {
     pub workers: Arc<WorkerPool>,
 }
 
-impl LinkProver {
+impl LinkService {
     /// Fails unless the lease is valid and `coordinator_key` is enrolled. The link of a revoked
     /// coordinator outlives the renewal that reveals its revocation.
     pub fn authorize_coordinator(&self, coordinator_key: PublicKey) -> Result<(), MissingReason> {
@@ -84,14 +84,14 @@ impl LinkProver {
     }
 }
 
-/// The prover of the link to one coordinator.
-pub struct CoordinatorProver {
-    pub shared: Arc<LinkProver>,
+/// The service of the link to one coordinator.
+pub struct CoordinatorService {
+    pub shared: Arc<LinkService>,
     pub coordinator_key: PublicKey,
     pub proving_budget: ProvingBudget,
 }
 
-impl Prover for CoordinatorProver {
+impl LaneService for CoordinatorService {
     fn evaluate_lane(
         &self,
         request: &LaneRequest<'_>,
