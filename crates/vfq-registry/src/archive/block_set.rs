@@ -6,7 +6,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::blocks::{BlockId, Stream};
+use super::block_id::{BlockId, Stream};
 
 /// Blocks of the archive, by stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,8 +11,9 @@ use std::sync::Arc;
 use vfq_files::{FileError, create_private_directory, sync_directory};
 
 use super::Archive;
+use super::block_id::{BLOCKS_PER_FILE, BlockId, RECORD_SIZE_BYTES};
 use super::block_set::BlockSet;
-use super::blocks::{BLOCKS_PER_FILE, BlockId, BlockStore, RECORD_SIZE_BYTES};
+use super::blocks::BlockStore;
 use crate::RegistryError;
 use crate::state_machine::StateMachine;
 use crate::storage::directory::Directory;

@@ -7,6 +7,7 @@
 //! The streams are the files `entries-N.blocks`, `offsets-N.blocks` and `tiles-L-N.blocks`.
 //! `missing.ranges` lists the blocks that the node has yet to fetch.
 
+pub(crate) mod block_id;
 pub(crate) mod block_set;
 pub(crate) mod blocks;
 pub(crate) mod cold_storage;
@@ -27,8 +28,10 @@ use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleError, NodeReader, TreeHasher, compute_root};
 use vfq_protocol::RequestError;
 
-use blocks::{BLOCK_SIZE_BYTES, BlockId, BlockStore, Stream};
+use blocks::BlockStore;
 use tile_reader::TileReader;
+
+use self::block_id::{BLOCK_SIZE_BYTES, BlockId, Stream};
 
 /// A tile spans this many levels of the tree.
 pub(crate) const TILE_HEIGHT: u8 = 8;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use vfq_core::merkle::{LogHasher, TreeHasher};
 
-use super::blocks::{BLOCK_SIZE_BYTES, BlockId, Stream};
+use super::block_id::{BLOCK_SIZE_BYTES, BlockId, Stream};
 use super::{Archive, ArchiveError, TILE_WIDTH, hash_tile, split_bundle};
 
 pub(super) const OFFSETS_PER_BLOCK: u64 = (BLOCK_SIZE_BYTES / size_of::<u64>()) as u64;

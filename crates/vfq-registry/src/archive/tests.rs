@@ -158,7 +158,7 @@ fn cold_storage_bounds_every_stream_and_is_needed_only_for_old_entries_and_proof
     for stream in archive.head.list_streams() {
         let first = archive.store.find_local_block(BlockId { stream, index: 0 });
         let blocks = archive.read_local_blocks(first, usize::MAX);
-        assert!(blocks.len() < 2 * blocks::BLOCKS_PER_FILE as usize * BLOCK_SIZE_BYTES);
+        assert!(blocks.len() < 2 * block_id::BLOCKS_PER_FILE as usize * BLOCK_SIZE_BYTES);
         wiped.store.write_blocks(first, blocks.as_chunks().0).unwrap();
     }
     assert_eq!(count_moved_files(&wiped, &wiped_data).unwrap(), 11);

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use super::blocks::{BLOCK_SIZE_BYTES, BlockId, Stream};
+use super::block_id::{BLOCK_SIZE_BYTES, BlockId, Stream};
 use super::rebuild::{OFFSETS_PER_BLOCK, hash_bundle};
 use super::{Archive, ArchiveError, TILE_WIDTH, hash_tile};
 

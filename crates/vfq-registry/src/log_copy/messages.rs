@@ -11,8 +11,8 @@ use vfq_net::{Link, LinkError};
 use vfq_protocol::{Request, RequestError, Response};
 
 use super::snapshot::SignedSnapshot;
+use crate::archive::block_id::BlockId;
 use crate::archive::block_set::BlockSet;
-use crate::archive::blocks::BlockId;
 use crate::storage::raft_log::LogImage;
 
 /// The most blocks in one message: 512 KiB.

@@ -13,8 +13,8 @@ use vfq_net::Link;
 
 use super::messages::{CopyRequest, CopyResponse, MAX_BLOCK_COUNT, NodeReport, call_server};
 use super::store::SharedCopy;
+use crate::archive::block_id::{BLOCK_SIZE_BYTES, BlockId, Stream};
 use crate::archive::block_set::BlockSet;
-use crate::archive::blocks::{BLOCK_SIZE_BYTES, BlockId, Stream};
 use crate::node::slow_leader::{SlownessHistory, is_slower_than_majority};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);

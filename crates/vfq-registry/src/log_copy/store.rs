@@ -20,8 +20,9 @@ use vfq_verify::Trust;
 
 use super::messages::{CopyResponse, MAX_BLOCK_COUNT};
 use super::snapshot::SignedSnapshot;
+use crate::archive::block_id::{BLOCKS_PER_FILE, BlockId, Stream};
 use crate::archive::block_set::BlockSet;
-use crate::archive::blocks::{BLOCKS_PER_FILE, BlockId, BlockStore, Stream};
+use crate::archive::blocks::BlockStore;
 use crate::archive::{Archive, ArchiveHead};
 use crate::storage::directory::{Directory, FRAMING};
 

@@ -9,7 +9,8 @@ use vfq_replica::testing::{build_genesis, derive_key};
 use vfq_verify::Trust;
 
 use super::{CopyStore, SignedSnapshot};
-use crate::archive::blocks::{BLOCKS_PER_FILE, BlockId, BlockStore, Stream};
+use crate::archive::block_id::{BLOCKS_PER_FILE, BlockId, Stream};
+use crate::archive::blocks::BlockStore;
 use crate::archive::{Archive, split_bundle};
 use crate::state_machine::{Batch, StateMachine};
 use crate::storage::directory::Directory;
@@ -90,7 +91,7 @@ fn check_blocks(copy: &CopyStore, log: &Log) -> u64 {
     while let Some((first, bytes)) = copy.read_blocks(Stream::Entries, index..end_index) {
         assert!(first_index.is_none() || first.index == index, "block {index} is absent");
         first_index.get_or_insert(first.index);
-        let block_count = bytes.len() / crate::archive::blocks::BLOCK_SIZE_BYTES;
+        let block_count = bytes.len() / crate::archive::block_id::BLOCK_SIZE_BYTES;
         assert!(bytes == log.archive.read_local_blocks(first, block_count));
         index = first.index + block_count as u64;
     }

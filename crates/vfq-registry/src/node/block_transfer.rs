@@ -8,8 +8,8 @@ use super::recovery::get_generation;
 use super::store::Store;
 use super::{Environment, count_ticks};
 use crate::archive::Archive;
+use crate::archive::block_id::{BlockId, Stream};
 use crate::archive::block_set::BlockSet;
-use crate::archive::blocks::{BlockId, Stream};
 use crate::state_machine::StateMachine;
 
 /// 2 MiB.

@@ -14,7 +14,7 @@ use vfq_core::sync::Nonce;
 
 use super::recovery::{RecoveryReport, RecoveryRequest, RecoveryTarget};
 use super::store::AppliedPosition;
-use crate::archive::blocks::BlockId;
+use crate::archive::block_id::BlockId;
 use crate::storage::raft_log::{LogImage, RaftEntry, Snapshot};
 
 /// The Raft messages that cross the network. [`RaftMessage`] encodes an index into this list.

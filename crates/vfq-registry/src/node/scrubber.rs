@@ -4,7 +4,7 @@
 use std::io;
 
 use super::count_ticks;
-use crate::archive::blocks::{BLOCK_SIZE_BYTES, BLOCKS_PER_FILE, BlockId, Stream};
+use crate::archive::block_id::{BLOCK_SIZE_BYTES, BLOCKS_PER_FILE, BlockId, Stream};
 use crate::archive::{Archive, TILE_WIDTH};
 
 /// 5 MiB a second.

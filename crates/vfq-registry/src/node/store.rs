@@ -277,7 +277,7 @@ mod tests {
     use vfq_replica::testing::{build_genesis, derive_key};
 
     use super::*;
-    use crate::archive::blocks::BlockId;
+    use crate::archive::block_id::BlockId;
     use crate::state_machine::Batch;
     use crate::storage::memory_disk::MemoryDisk;
 

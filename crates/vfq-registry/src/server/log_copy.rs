@@ -12,7 +12,7 @@ use vfq_protocol::RequestError;
 
 use super::driver::{DriverHandle, Input};
 use super::service_state::{RequestResult, build_out_of_service_error};
-use crate::archive::blocks::BlockId;
+use crate::archive::block_id::BlockId;
 use crate::archive::split_bundle;
 use crate::log_copy::messages::MAX_BLOCK_COUNT;
 use crate::log_copy::{CopyRequest, CopyResponse};

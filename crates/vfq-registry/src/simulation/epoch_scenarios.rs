@@ -9,7 +9,7 @@ use super::faults::WRITE_FAULTS;
 use super::history_scenarios::extend_history;
 use super::host::Host;
 use super::scenarios::wait_for_problem;
-use crate::archive::blocks::{BLOCK_SIZE_BYTES, BlockId, Stream};
+use crate::archive::block_id::{BLOCK_SIZE_BYTES, BlockId, Stream};
 use crate::log_copy::{CopyRequest, CopyResponse, SignedSnapshot};
 use crate::node::STALL_TIMEOUT_MS;
 

@@ -8,7 +8,8 @@ use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::keys::{SecretKey, Signed};
 use vfq_protocol::rounds::RoundProposal;
 
-use crate::archive::blocks::{BlockId, BlockStore};
+use crate::archive::block_id::BlockId;
+use crate::archive::blocks::BlockStore;
 use crate::node::message::PeerMessage;
 use crate::node::{Environment, Node};
 use crate::state_machine::SealedLog;
