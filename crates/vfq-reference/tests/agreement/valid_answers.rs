@@ -187,13 +187,13 @@ fn root_without_every_attribute_after_a_reset_keeps_the_owner_and_its_rows_exclu
         network.registry.submit_action(Action::ResetOwner(LARGE_OWNER), &steward_key).unwrap();
         let coverage = compute_coverage(&mut network);
         assert_eq!(*expected.get_or_insert(coverage), coverage);
-        let (mut root, proof) = network.registry.build_root(LARGE_OWNER, 1, Default::default());
+        let (mut root, proof) = network.registry.build_root(LARGE_OWNER, 1);
         root.attribute_count = 0;
         let write = network.registry.sign_usable_root(root, proof, &owner_key);
         network.registry.submit(&write).unwrap();
         assert_eq!(network.registry.state().get_owner(LARGE_OWNER).unwrap().active_root(), None);
         assert_eq!(compute_coverage(&mut network), coverage);
     }
-    network.registry.publish_root(LARGE_OWNER, 2, Default::default()).unwrap();
+    network.registry.publish_root(LARGE_OWNER, 2).unwrap();
     assert!(network.registry.state().get_owner(LARGE_OWNER).unwrap().active_root().is_some());
 }
