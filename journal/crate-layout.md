@@ -43,7 +43,7 @@ the two commands and the client's query loop whole, and the later steps by their
 
 | Hard to follow | Change |
 | --- | --- |
-| The architecture page named steps and crates, but no files. A query changes crate nine times, mostly through a socket, where a search for callers ends | A reading order in `vfq-client/src/lib.rs` |
+| The architecture page named steps and crates, but no files. A query passes through four programs, and each hop is a socket, where a search for callers ends | A reading order in `vfq-client/src/lib.rs` |
 | At a coordinator, a request does not lead to its round. That starts from the leader's proposal | Stated in the coordinator's `lib.rs` |
 | At an owner, a stored load does not lead to its root. It notifies the publisher's task | The owner's `lib.rs` names the module of each step |
 | Rounds entered the owner through a `Prover` in `link_prover.rs`, which proved nothing | `LaneService`, in `link_service.rs` |
@@ -59,16 +59,16 @@ Every source file has a header, and those were enough to choose a file once the 
 
 | Measure | `abfe360` | Now | Target |
 | --- | --- | --- | --- |
-| Lines of Rust under `src/`, without test files | 133,200 | @SRC@ | 143,000: **missed** |
-| The same without inline tests, the simulator, the fuzz targets and the reference verifier | 109,900 | @PROD@ | |
-| Import cycles, as counted below | 35 | @CYC@ | 10 |
+| Lines of Rust under `src/`, without test files | 133,200 | 167,400 | 143,000: **missed** |
+| The same without inline tests, the simulator, the fuzz targets and the reference verifier | 109,900 | 139,300 | |
+| Import cycles, as counted below | 35 | 10 | 10 |
 | Source files of over 500 lines | 11 | 7 | |
 | Crates that branch on the network's format, outside tests | 9 | 5 | 1: **missed** |
 | Lines that verification links, without the prover and `unsafe` | | 28,000 | An afternoon: **missed** |
 | The reference verifier, which checks the same saved answers | 3,800 | 4,600 | |
 | Uses of the client's `Unavailable(String)` | 24 | 25 | Fields: **missed** |
-| Words of the README | 3,264 | @README@ | 900 |
-| Words in `docs/` | 40,000 | @DOCS@ | 35,000: **missed** |
+| Words of the README | 3,264 | 838 | 900 |
+| Words in `docs/` | 40,000 | 46,200 | 35,000: **missed** |
 
 The design review counted 132,000 lines without test files. No method that was tried reproduced the 143,000 from which the target
 comes. The new features outweigh the removed views: certificates and certifiers add 6,100 lines, row proofs 4,500, the registry 3,400
@@ -76,14 +76,14 @@ and SQL 3,300.
 
 **Cycles.** The review counted 36 and gave no method. The nearest match was the number of groups of files in which each imports all
 others, directly or not. It ignores test files and imports between a module and its descendants, and does not follow re-exports. That count
-had risen to 39. Moving a shared type or constant to the lower file, or to a file of its own, removed 29. Stricter counts remain high:
+had risen to 39. Moving a shared type or constant to the lower file, or to a file of its own, removed 30, while other work added one. Stricter counts remain high:
 
 | Count | `abfe360` | Before the moves | After |
 | --- | --- | --- | --- |
 | Groups | 35 | 39 | 10 |
 | Groups, following re-exports | 42 | 47 | 23 |
-| Pairs that import each other | 57 | 64 | 29 |
-| Pairs, following re-exports | 77 | 98 | 66 |
+| Pairs that import each other | 57 | 64 | 30 |
+| Pairs, following re-exports | 77 | 98 | 67 |
 
 The largest groups are the SQL parser (12 files, since its grammar is recursive), the owner's `Context` (10) and the index's
 evaluation (6). No check keeps these counts down.
