@@ -32,3 +32,7 @@ exclude or fail, and it receives the same messages in both cases. Waiting longer
 Without the bucket, one owner that always replies after 4.9 s would delay every query. A paused owner reports no progress, and costs
 only the grace period, as before. `owner_far_slower_than_the_estimate_is_not_excluded` tests an owner that is 2.5 s late. Its earlier
 form had an owner that needs 22 s, which no fresh answer can include, and passed only if the query failed.
+
+**That test was wrong at first,** and failed in 7 of 12 concurrent runs. Its hook slept for 2.5 s in one scan of the fast lane, which runs on
+the thread of the owner's links. The owner was therefore silent, and is rightly excluded after 1.5 s at both coordinators. A real evaluation
+checks its deadline, and moves to another thread after 200 ms. The test now sleeps 100 ms in each of 25 scans, and passed 36 of 36 such runs.

@@ -159,24 +159,31 @@ async fn query_fails_if_the_estimated_cost_explains_the_timeout_of_one_owner() {
     assert!(matches!(result, Err(QueryError::Unavailable(_))), "{result:?}");
 }
 
-/// With 64 owners, the grace period is below 1 s.
+/// The delay is divided among scans, between which the owner checks its deadline. One long sleep in
+/// the fast lane would block its links, and make it a silent owner.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn owner_far_slower_than_the_estimate_is_not_excluded() {
-    let is_next_scan_slow = Arc::new(AtomicBool::new(false));
-    let is_slow = is_next_scan_slow.clone();
+    const SCAN_COUNT: usize = 25;
+    let evaluation_count = Arc::new(AtomicUsize::new(0));
+    let counter = evaluation_count.clone();
     let settings = ClusterSettings { owner_count: 64, ..build_settings(100) };
     let (_cluster, session) = start_network(settings, move |owner, _| {
-        if owner == OwnerId(0) && is_slow.swap(false, Ordering::SeqCst) {
-            std::thread::sleep(Duration::from_millis(2_500));
+        if owner == OwnerId(0) {
+            counter.fetch_add(1, Ordering::SeqCst);
+            std::thread::sleep(Duration::from_millis(100));
         }
     })
     .await;
-    query_until_timely(&session, "SELECT COUNT(*) FROM records GROUP BY sex", 1.0).await.unwrap();
-    is_next_scan_slow.store(true, Ordering::SeqCst);
-    let sql = "SELECT COUNT(*) FROM records GROUP BY payer";
-    let answer = session.query(sql, &skip_row_proofs(0.0)).await.unwrap();
-    assert!(!is_next_scan_slow.load(Ordering::SeqCst), "the owner has not evaluated the scan");
+    query_until_timely(&session, SQL, 1.0).await.unwrap();
+    let counts = (0..SCAN_COUNT).map(|age| format!("COUNT(*) FILTER (WHERE age > {age})"));
+    let sql = format!("SELECT {} FROM records GROUP BY payer", Vec::from_iter(counts).join(", "));
+    // This is a coordinator's timeout for a silent owner. With 64 owners, nothing extends it.
+    let grace_period = Duration::from_millis(1_500);
+    let options = QueryOptions { grace_period, ..skip_row_proofs(0.0) };
+    let answer = session.query(&sql, &options).await.unwrap();
     assert!(!list_exclusions(&answer).contains(&"0 stalled".into()));
+    let evaluation_count = evaluation_count.load(Ordering::SeqCst);
+    assert!(evaluation_count > SCAN_COUNT, "no restart after {evaluation_count} evaluations");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
