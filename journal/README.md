@@ -6,7 +6,7 @@ are those of its time. [Benchmarks](../docs/benchmarks.md) has the current ones.
 | Area | Entries |
 | --- | --- |
 | Proofs | [Tree layout](tree-layout.md), [view map](view-map.md), [homomorphic commitments](homomorphic-commitments.md), [verification speed](verification-speed.md), [verifier review](verifier-review.md), [delta proofs](delta-proofs.md), [most-frequent codes](most-frequent-codes.md) |
-| Row proofs | [Protocol](row-proofs.md), [review](row-proof-review.md), [commitments](row-commitments.md), [when to require one](proof-rule.md), [the cost of that rule](proof-rule-cost.md), [latency](proof-latency.md), [overlap](proof-overlap.md), [small proofs](small-proofs.md), [shared proofs](shared-proofs.md), [withheld proofs](withheld-proofs.md), [reference verifier](reference-verifier.md), [retractions](retraction-proofs.md), [their review](retraction-proof-review.md), [patients](patient-proofs.md), [certificates](certificates.md), [Certified files](certified-files.md), [certifiers](certifiers.md), [their review](certifiers-review.md) |
+| Row proofs | [Protocol](row-proofs.md), [review](row-proof-review.md), [commitments](row-commitments.md), [when to require one](proof-rule.md), [the cost of that rule](proof-rule-cost.md), [latency](proof-latency.md), [overlap](proof-overlap.md), [small proofs](small-proofs.md), [shared proofs](shared-proofs.md), [withheld proofs](withheld-proofs.md), [reference verifier](reference-verifier.md), [retractions](retraction-proofs.md), [their review](retraction-proof-review.md), [patients](patient-proofs.md), [certificates](certificates.md), [Certified files](certified-files.md), [certifiers](certifiers.md), [their review](certifiers-review.md), [certification under load](certification-under-load.md) |
 | Views | [Default catalog](catalog.md), [on-demand views](on-demand-views.md), [tree memory](tree-memory.md), [their removal](removing-views.md), [from the owner](owner-without-views.md), [old answers](legacy-formats.md) |
 | The query path | [The client's machine](query-machine.md), [the coordinator's machine](lane-machine.md), [the owner's data plane](owner-data-plane.md), [entries and admission](round-admission.md), [checks and evidence](result-evidence.md), [root summaries](root-summaries.md), [a third coordinator](third-coordinator.md), [the simulation](query-path-simulation.md), [the review](query-path-review.md), [the roofline of one machine](one-machine-roofline.md), [full size](full-size.md), [where the time goes](where-the-time-goes.md), [pins](pins.md), [overload and slow parties](slow-parties.md), [bytes of a slow lane](slow-lanes.md) |
 | Statements and scans | [Row index](row-index.md), [cell encoding](cell-encoding.md), [order statistics](order-statistics.md), [outer `SELECT`s](outer-select.md), [patients in SQL](patient-sql.md) |

@@ -53,8 +53,8 @@ Release builds on 32 cores, 60,000 to 180,000 rows for each owner, and the reali
 | `--period 130`, while certifiers close on two threads each | 0.4 to 0.7 s, and 4 s in one interval of 6 s |
 | The same run, once up to 64 threads of the owners prove | 1.1 to 2.2 s, with 10% to 70% unanswered in each interval |
 
-- The feed costs the coordinators 7% more CPU time, nearly all in the kernel. A run in which 6.6 GB were written back was no slower than one with 0.8 GB, which speaks against the registry's `fsync` as the cause.
+- The feed costs the coordinators 7% more CPU time, nearly all in the kernel. One run in which 6.6 GB were written back had no higher p50 than one with 0.8 GB.
+  That was taken to clear the registry's `fsync`, wrongly: [writeback does delay it](certification-under-load.md#the-feed), in bursts that a run's p50 hides.
 - With larger owners, one first run had 437 ms against 277 ms without certifiers. The first use of the VM's memory for the feed's page cache may explain it. That is not established.
 - Niceness does not protect the servers. Each process has its own session, and Linux's autogroups share the CPU equally among sessions.
-- A large local cluster therefore limits threads: a third of the cores for certifiers, and a quarter for certificates. With all cores, closing had a p50 of 2.3 s for 10 s, with larger owners.
-  The limit for certificates is not in this table. It makes certification slower: one certificate took roughly 3 s of CPU time.
+  With all cores, closing had a p50 of 2.3 s for 10 s, with larger owners. One certificate took roughly 3 s of CPU time.
