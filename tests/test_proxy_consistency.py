@@ -107,8 +107,8 @@ def private_cluster(tmp_path_factory):
         cluster.run_command("down")
 
 
-@pytest.mark.parametrize("limit", [3, 11])
-def test_refusal_masks_a_claimed_count(tmp_path_factory, limit):
+@pytest.mark.parametrize(("limit", "has_patients"), [(3, False), (11, False), (3, True)])
+def test_refusal_masks_a_claimed_count(tmp_path_factory, limit, has_patients):
     cluster = Cluster(tmp_path_factory.mktemp("net"))
     sql = f"{COUNT} WHERE diagnosis_code = 'A00.0'"
     try:
@@ -118,7 +118,7 @@ def test_refusal_masks_a_claimed_count(tmp_path_factory, limit):
             "--rows=500..500",
             "--registry-nodes=1",
             "--false-rows=0:3",
-            "--patients=false",
+            f"--patients={str(has_patients).lower()}",
             "--no-audit",
         )
         with (
@@ -131,7 +131,7 @@ def test_refusal_masks_a_claimed_count(tmp_path_factory, limit):
         cluster.run_command("down")
     detail = raised.value.diag.message_detail
     assert "these owners could add" in detail
-    assert ("claimed a count of 3" in detail) == (limit == 3)
+    assert ("claimed a count of 3" in detail) == (limit == 3 and not has_patients)
 
 
 def test_prepared_statement_fails_after_its_column_type_changes(private_cluster, tmp_path):
