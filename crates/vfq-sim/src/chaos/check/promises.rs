@@ -10,7 +10,7 @@ use vfq_core::entry::Write;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signable;
 use vfq_core::schema::find_attribute;
-use vfq_core::state::{OwnerRecord, RegistryState};
+use vfq_core::state::{OwnerRecord, RegistryState, RootState};
 use vfq_owner::Publication;
 use vfq_verify::verify_receipt;
 
@@ -229,8 +229,12 @@ fn check_answer_coverage(
 }
 
 /// Returns the `row_count` of the last logged root, which a reset does not remove from coverage.
+/// The past roots that an owner repeats after a reset do not replace it.
 fn count_logged_rows(record: &OwnerRecord) -> u64 {
-    record.root.as_ref().map_or(0, |root| root.body.row_count)
+    match record.root_state {
+        RootState::Restoring { row_count, .. } => row_count,
+        _ => record.root.as_ref().map_or(0, |root| root.body.row_count),
+    }
 }
 
 /// Returns the share of `selected` that owners with these `row_counts` make up.
