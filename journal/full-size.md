@@ -86,3 +86,8 @@ so the two owner machines were probably too few. That was not confirmed.
 
 Do [the bounds on a late lane's bytes](where-the-time-goes.md) end the collapse with 16 coordinators? It appeared only on separate machines. If they do, the same cluster
 runs the hard cases of the third question, which the collapse prevented. Four more generators keep the analysts' machines from being the limit.
+
+## Sixth question
+
+What are the final figures of the headline, in three runs of ten minutes with certifiers at the default period, and does the coordinators' limit on requests end the collapse at four times the rate?
+The cluster is the last one with five certifiers of 8 cores, and with 4 cores for each registry node, because the leader used 90% of two: 572 cores.
