@@ -39,6 +39,7 @@ impl Publisher {
             reset_count: record.reset_count,
             epoch_number: state.catalog().key_set().body.epoch.number,
             logged: self.base.root.is_some().then_some(position),
+            is_restoring: matches!(record.root_state, RootState::Restoring { .. }),
             voided: voided.map(|(reset_count, root)| VoidedRoot {
                 reset_count,
                 retracted_count: root.body.counters.retracted_count,

@@ -19,6 +19,8 @@ pub struct LoggedResets {
     pub epoch_number: u32,
     /// The position of the root, if one was published after the last reset.
     pub logged: Option<Position>,
+    /// Whether that root only repeats a past state, and so does not show that a file is current.
+    pub is_restoring: bool,
     /// The last root before the last reset.
     pub voided: Option<VoidedRoot>,
 }
@@ -75,6 +77,7 @@ impl RowStore {
                 && load.end.appended_count + load.end.retracted_count > history_count
         });
         let predates_reset = has_rows && stored_count.unwrap_or(0) < reset_count;
+        let is_accepted = self.log.accepted_reset_count == Some(reset_count);
         let loss = match resets.logged {
             _ if !predates_reset => None,
             Some(logged) => {
@@ -85,8 +88,9 @@ impl RowStore {
                     |index| stored_count.is_some() || !self.index.unconfirmed.contains(index);
                 (later_loads.iter().any(is_old))
                     .then_some(RowLoss::Diverged { logged_row_count: logged.appended_count })
+                    .or((resets.is_restoring && !is_accepted).then_some(RowLoss::Outdated))
             }
-            None if self.log.accepted_reset_count == Some(reset_count) => None,
+            None if is_accepted => None,
             None => {
                 let is_old =
                     resets.voided.is_some_and(|root| stored_count.unwrap_or(0) < root.reset_count);
@@ -104,7 +108,7 @@ impl RowStore {
         }
         self.log.passed_reset_count = Some(reset_count);
         self.log.is_unverified_backup = predates_reset && resets.logged.is_some();
-        if self.log.accepted_reset_count == Some(reset_count) && predates_reset {
+        if is_accepted && predates_reset {
             self.discard_loads(self.index.unverified_replacements.iter().copied().collect())?;
             self.close_gaps()?;
         }

@@ -92,6 +92,20 @@ fn accepted_backup_does_not_publish_erased_rows() {
     assert!(matches!(refusal, Refusal::LostKeys { .. }), "{refusal}");
 }
 
+#[test]
+fn backup_that_matches_only_a_repeated_past_root_must_be_accepted() {
+    let mut site = Site::new();
+    site.store_batch(&declare(Append, false, 1), &build_keyless(&build_rows(0..6, 40)));
+    site.publish();
+    let mut store = site.store.lock();
+    let logged = Some(store.get_position());
+    let resets = LoggedResets { reset_count: 1, logged, is_restoring: true, ..Default::default() };
+    assert!(!store.reconcile_resets(&resets).unwrap());
+    assert_eq!(store.loss(), Some(&RowLoss::Outdated));
+    store.accept_backup().unwrap();
+    assert!(store.reconcile_resets(&resets).unwrap());
+}
+
 /// Begins a load and writes its columns, without committing it.
 fn stage_rows(site: &Site, rows: &[testing::Row]) {
     let mut store = site.store.lock();
