@@ -31,6 +31,9 @@ const REQUEST_TIMEOUT_TICKS: u64 = count_ticks(1_000);
 /// While other blocks are being fetched, the interval at which unavailable ones are tried again.
 const RETRY_INTERVAL_TICKS: u64 = count_ticks(10_000);
 
+/// The time after a response for which a transfer counts as active.
+const ACTIVE_TRANSFER_TICKS: u64 = count_ticks(5_000);
+
 /// Answers a [`PeerMessage::BlockRequest`].
 pub(super) fn read_requested_blocks(
     machine: &StateMachine,
@@ -71,6 +74,8 @@ pub(super) struct BlockTransfer {
     /// coordinators can supply them until `quarantine_end_tick`.
     quarantined_blocks: BlockSet,
     quarantine_end_tick: u64,
+    /// When a peer last supplied blocks.
+    response_tick: Option<u64>,
     tick_count: u64,
 }
 
@@ -195,9 +200,19 @@ impl BlockTransfer {
             let ids =
                 first.iter_from().take(blocks.len()).filter(|&id| self.lost_blocks.contains(id));
             ids.for_each(|id| self.supplied_blocks.insert(id.stream, id.index..id.index + 1));
-            self.needs_sync = true;
+            (self.needs_sync, self.response_tick) = (true, Some(self.tick_count));
         }
         Ok(())
+    }
+
+    /// Returns whether peers may hold missing blocks. A partition makes all of them count as lost,
+    /// so a recent response shows that too.
+    pub fn is_fetching_blocks(&self, archive: &Archive) -> bool {
+        let missing_blocks = archive.get_missing_blocks();
+        let is_recent = |tick| self.tick_count < tick + ACTIVE_TRANSFER_TICKS;
+        let is_active = self.response_tick.is_some_and(is_recent);
+        (is_active && missing_blocks.iter().next().is_some())
+            || !missing_blocks.intersect(&self.lost_blocks).iter().eq(missing_blocks.iter())
     }
 
     /// Returns the missing and damaged blocks that no peer had.

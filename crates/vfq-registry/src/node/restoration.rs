@@ -43,16 +43,12 @@ impl Node {
                 let term = incarnation.get_log().hard_state.term;
                 let archive = &incarnation.store.machine.archive;
                 let lost_blocks = incarnation.block_transfer.list_lost_blocks(archive);
-                let missing_blocks = archive.get_missing_blocks();
                 Ok(CopyResponse::Report(Box::new(NodeReport {
                     node_index: self.settings.node_index,
                     is_recovering: matches!(incarnation.phase, Phase::Recovering(_)),
                     epoch_number: logged_epoch.number.max(get_epoch_number(term)),
                     key_set: is_steward.then(|| self.key_set.clone()),
-                    is_fetching_blocks: !missing_blocks
-                        .intersect(&lost_blocks)
-                        .iter()
-                        .eq(missing_blocks.iter()),
+                    is_fetching_blocks: incarnation.block_transfer.is_fetching_blocks(archive),
                     lost_blocks,
                 })))
             }

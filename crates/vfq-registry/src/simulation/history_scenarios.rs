@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::keys::PublicKey;
+use vfq_replica::testing::derive_key;
 
 use super::checker::Violation;
 use super::cluster::Cluster;
@@ -11,6 +12,7 @@ use super::host::{Effects, Host};
 use crate::NodeStatus;
 use crate::archive::block_id::{BLOCK_SIZE_BYTES, BlockId, Stream};
 use crate::archive::blocks::BlockStore;
+use crate::log_copy::{CopyRequest, CopyResponse};
 use crate::node::message::PeerMessage;
 use crate::node::{STALL_TIMEOUT_MS, TICK_INTERVAL};
 use crate::storage::memory_disk::Files;
@@ -87,6 +89,42 @@ fn wiped_node_fetches_from_several_peers_at_once_and_survives_their_failures()
     cluster.run_for(60)?;
     cluster.cut_power(0);
     cluster.check_after_faults()
+}
+
+/// The steward removes or moves no other node while this one reports that it is fetching.
+#[test]
+fn node_reports_that_it_is_fetching_again_after_a_partition() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(10, 3)?;
+    extend_history(&mut cluster)?;
+    let is_fetching = |cluster: &mut Cluster| {
+        let report = cluster.send_copy_request(0, &derive_key("steward", 0), CopyRequest::PROBE);
+        let Ok(Some(CopyResponse::Report(report))) = report else { panic!("node 0 runs") };
+        report.is_fetching_blocks
+    };
+    // Further entries would make the node miss blocks that have never been unavailable.
+    let workload = cluster.workload.take();
+    cluster.run_for(1_000)?;
+    cluster.isolate_nodes(&[0]);
+    let archive = cluster.hosts[0].latest_log.as_ref().unwrap().archive.clone();
+    let block_count = archive.head.get_block_count(Stream::Entries);
+    let first = BlockId { stream: Stream::Entries, index: 0 };
+    archive.store.write_blocks(first, &vec![[0; BLOCK_SIZE_BYTES]; block_count as usize]).unwrap();
+    archive.store.mark_missing(Stream::Entries, 0..block_count);
+    assert!(is_fetching(&mut cluster));
+    cluster.run_for(8_000)?;
+    assert!(!is_fetching(&mut cluster), "no peer has supplied a block");
+
+    cluster.network.blocked_links.clear();
+    for elapsed_ms in (0..).take_while(|_| archive.get_missing_blocks().contains(first)) {
+        assert!(elapsed_ms < 20_000, "the transfer has not resumed");
+        cluster.run_for(1)?;
+    }
+    assert!(archive.get_missing_blocks().contains(BlockId { index: block_count - 1, ..first }));
+    assert!(is_fetching(&mut cluster), "the transfer has resumed");
+    cluster.workload = workload;
+    cluster.check_after_faults()?;
+    assert!(!is_fetching(&mut cluster));
+    Ok(())
 }
 
 /// A late response may still be on a slow link, where each repetition would queue behind it.
