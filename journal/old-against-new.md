@@ -66,8 +66,18 @@ The sampled answers with the owner matched a row scan; the control had no such c
 instead of 55, but the benchmark then reached its own timeout, so they have no table and no control. In the three runs the owner used 2.8, 2.8 and 3.3 cores, and peaked at 2,634 MB.
 
 Statements that need no proof kept being answered in about a second. The control is too poor to show that they are unaffected: it ran right after the start,
-and the VM's cores waited 842 s for the host during the benchmark. Nothing was profiled. [A declined query waits](overload-of-rounds.md) if its session has another
-query at that owner, which may be why waits are unbounded.
+and the VM's cores waited 842 s for the host during the benchmark. Nothing was profiled.
+
+**The client's queue had no bound.** [A declined query waited](overload-of-rounds.md) if its session had another query at that owner, and the session's later
+queries waited behind it. While a session sent more than the owner could prove, that queue grew until the timeout. A test with a mock owner reproduces the wait.
+Now a query is refused 8 s after a backlog first delays it. **The runs above were not repeated.** A query that is admitted just in time can still take about
+18 s in all, so the target of 10 s holds only for refusals.
+
+| Option | Why not |
+| --- | --- |
+| Bound every wait in the session's queue | It would refuse a long batch on an idle network, where no owner reports a backlog |
+| Count from the query's start | A query that a fault has delayed would fail at its first backlog |
+| A bound of 2 s, so that answers also take about 10 s | It would refuse queries during a brief backlog of a small owner. The fault tests allow no refusal, and were not run with it |
 
 ## A re-export with 1% changes
 

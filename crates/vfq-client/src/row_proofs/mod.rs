@@ -26,7 +26,7 @@ use self::limits::{check_circuit_limits, check_proof_limits, check_request_size}
 pub(crate) use self::machine::{ProofTimes, ROW_PROOF_BATCH_SIZE};
 use self::machine::{TaskFailure, TaskKey};
 pub(crate) use self::window::ProofWindow;
-use self::window::Reservation;
+use self::window::{BacklogTimer, Reservation};
 use crate::checks::QueryReports;
 use crate::clock::measure_cpu_time;
 use crate::query::PendingOwners;
@@ -60,6 +60,7 @@ pub(crate) struct RowProofs<'a> {
     has_deferred_proofs: bool,
     /// Lasts through all attempts.
     reservation: Option<Reservation>,
+    backlog_timer: BacklogTimer,
     /// The requests that were sent before the current attempt's results.
     early_fetch: Mutex<Option<(ProofFetch, Reservation)>>,
     pub pending_owners: PendingOwners,
@@ -84,6 +85,7 @@ impl<'a> RowProofs<'a> {
             min_requested_count: None,
             has_deferred_proofs: false,
             reservation: None,
+            backlog_timer: BacklogTimer::default(),
             early_fetch: Mutex::default(),
             pending_owners: PendingOwners::default(),
         }
@@ -203,7 +205,13 @@ impl<'a> RowProofs<'a> {
             if priority == Priority::DefaultRule && self.reservation.is_none() {
                 let owners = missing.iter().flat_map(|missing| missing.owners.iter().copied());
                 let (start, window) = (Instant::now(), session.proof_window());
-                self.reservation = Some(window.reserve_owners(owners.collect()).await);
+                self.reservation = Some(if state.get_pin().is_some() {
+                    window.reserve_owners(owners.collect()).await
+                } else {
+                    let timer = &mut self.backlog_timer;
+                    let result = window.reserve_owners_with_timer(owners.collect(), timer).await;
+                    result.map_err(build_backlog_error)?
+                });
                 if start.elapsed() > MAX_WINDOW_DELAY && state.get_pin().is_none() {
                     return Ok(Err(AnswerError::MissingRowProof(missing[0].owners[0])));
                 }
@@ -233,6 +241,7 @@ impl<'a> RowProofs<'a> {
                 && state.get_pin().is_none()
             {
                 self.reservation = None;
+                self.backlog_timer.record_delay(owner).map_err(build_backlog_error)?;
                 return Ok(Err(AnswerError::MissingRowProof(owner)));
             }
             // An owner's limits may allow the scan that it has answered, but not a part of it.
@@ -275,9 +284,7 @@ impl<'a> RowProofs<'a> {
                 }
                 TaskFailure::Owner(_) => {}
                 TaskFailure::Backlogged | TaskFailure::Overloaded => {
-                    return Err(QueryError::Overloaded(format!(
-                        "owner {owner} has a backlog of row proofs"
-                    )));
+                    return Err(build_backlog_error(owner));
                 }
                 TaskFailure::Unreachable => {
                     return Err(QueryError::Unavailable(format!(
@@ -291,4 +298,8 @@ impl<'a> RowProofs<'a> {
         }
         Ok(())
     }
+}
+
+fn build_backlog_error(owner: OwnerId) -> QueryError {
+    QueryError::Overloaded(format!("owner {owner} has a backlog of row proofs"))
 }

@@ -1,17 +1,24 @@
 //! Bounds the queries of a session that wait for row proofs from each owner.
 //!
 //! An owner admits only the proofs that it can create in time. The rest of a session's batch waits
-//! here for the session's own proofs, instead of being refused.
+//! here for the session's own proofs, instead of being refused. Once the owner has reported a
+//! backlog, a [`BacklogTimer`] bounds that wait.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
 use vfq_core::ids::OwnerId;
 
 /// Half of what a coordinator accepts from one analyst.
 const MAX_QUERIES_PER_OWNER: usize = 32;
+/// Leaves 2 s for a query's rounds, so that it is refused within 10 s.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(8);
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Admits a query for all of its owners at once, so one that waits delays no other. Clones share it.
 #[derive(Clone, Default)]
@@ -22,6 +29,10 @@ pub(crate) struct Reservation {
     window: ProofWindow,
     owners: BTreeSet<OwnerId>,
 }
+
+/// Runs from the first backlog that delays a query, through all of its attempts.
+#[derive(Default)]
+pub(super) struct BacklogTimer(Option<Instant>);
 
 #[derive(Default)]
 struct WindowState {
@@ -41,6 +52,24 @@ impl ProofWindow {
         receiver.await.expect("the window keeps the sender of each open channel")
     }
 
+    /// Like [`Self::reserve_owners`], but fails with an owner that has a backlog once `timer` expires.
+    pub(super) async fn reserve_owners_with_timer(
+        &self,
+        owners: BTreeSet<OwnerId>,
+        timer: &mut BacklogTimer,
+    ) -> Result<Reservation, OwnerId> {
+        let mut reservation = pin!(self.reserve_owners(owners.clone()));
+        loop {
+            if let Ok(reservation) = timeout(BACKLOG_POLL_INTERVAL, &mut reservation).await {
+                return Ok(reservation);
+            }
+            let backlogged = self.0.lock().credits.keys().copied().find(|id| owners.contains(id));
+            if let Some(owner) = backlogged {
+                timer.record_delay(owner)?;
+            }
+        }
+    }
+
     /// Returns a reservation only if no other query of the session has one of `owners`.
     pub fn reserve_idle_owners(&self, owners: BTreeSet<OwnerId>) -> Option<Reservation> {
         let counts = &mut self.0.lock().query_counts;
@@ -56,6 +85,14 @@ impl ProofWindow {
         while let Some((owners, sender)) = select_waiter() {
             sender.send(Reservation { window: self.clone(), owners }).ok();
         }
+    }
+}
+
+impl BacklogTimer {
+    /// Records that the backlog of `owner` delays the query. Fails with `owner` after [`BACKLOG_TIMEOUT`].
+    pub fn record_delay(&mut self, owner: OwnerId) -> Result<(), OwnerId> {
+        let start_time = self.0.get_or_insert_with(Instant::now);
+        if start_time.elapsed() < BACKLOG_TIMEOUT { Ok(()) } else { Err(owner) }
     }
 }
 
@@ -113,6 +150,23 @@ mod tests {
         assert!(reserve().is_some());
         assert!(!admitted.pop().unwrap().record_backlog(owner));
         assert_eq!(Vec::from_iter(std::iter::from_fn(reserve)).len(), MAX_QUERIES_PER_OWNER);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_backlog_of_its_own_owner_bounds_the_wait_of_a_query() {
+        let (window, owner) = (ProofWindow::default(), OwnerId(0));
+        let reserve = |owner| window.reserve_owners([owner].into()).now_or_never();
+        let admitted = Vec::from_iter(std::iter::from_fn(|| reserve(owner)));
+        let other = reserve(OwnerId(1)).unwrap();
+        other.record_backlog(OwnerId(1));
+        let mut timer = BacklogTimer::default();
+        let mut waiter = pin!(window.reserve_owners_with_timer([owner].into(), &mut timer));
+        assert!(timeout(BACKLOG_TIMEOUT * 10, &mut waiter).await.is_err());
+
+        let start_time = Instant::now();
+        admitted[0].record_backlog(owner);
+        assert_eq!(waiter.await.err(), Some(owner));
+        assert_eq!(start_time.elapsed().as_secs(), BACKLOG_TIMEOUT.as_secs());
     }
 
     #[test]

@@ -92,6 +92,25 @@ async fn backlog_refuses_the_queries_of_any_session() {
     }
 }
 
+#[tokio::test]
+async fn lasting_backlog_refuses_a_query_while_its_session_has_another_at_the_owner() {
+    let network = MockNetwork::start();
+    let (session, sql) = (network.connect().await, format!("{COUNT_ALL} WHERE owner_id = 1"));
+    let options = QueryOptions { timeout: Duration::from_secs(40), ..require_share(SHARE) };
+    let (sender, request_received) = tokio::sync::oneshot::channel();
+    network.lock().owners[1].row_proof_outcome = Some(RowProofOutcome::Accepted);
+    network.lock().before_next_row_proof = Some(Box::new(|_| sender.send(()).unwrap()));
+    // This query is not polled after its request, so it keeps its reservation of the owner.
+    let mut admitted_query = std::pin::pin!(session.query(&sql, &options));
+    tokio::select! {
+        result = &mut admitted_query => panic!("returned without a proof: {:?}", result.err()),
+        _ = request_received => {}
+    }
+    network.lock().owners[1].row_proof_outcome = Some(RowProofOutcome::Backlogged);
+    let error = session.query(&sql, &options).await.unwrap_err();
+    assert_eq!(error.to_string(), "overloaded: owner 1 has a backlog of row proofs");
+}
+
 /// The batch exceeds the queries that a session may have at one owner.
 #[tokio::test]
 async fn batch_that_needs_the_proofs_of_one_owner_waits_for_them() {
