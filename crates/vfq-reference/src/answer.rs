@@ -191,15 +191,19 @@ impl<'a> Verifier<'a> {
         self.registry.get_owner(owner).get_latest_root()
     }
 
+    fn is_restoring(&self, owner: OwnerId) -> bool {
+        matches!(self.registry.get_owner(owner).root_status, RootStatus::Restoring { .. })
+    }
+
     /// A reset owner has `no_root` first, so the counted root also decides `missing_attribute`.
     fn lacks_attribute(&self, owner: OwnerId) -> bool {
         let plans = self.statements.iter().map(|statement| &statement.plan);
         let plans = plans.filter(|plan| plan.selected_owners.contains(&owner));
         let mut attributes = plans.flat_map(|plan| &plan.required_attributes);
         let (record, root) = (self.registry.get_owner(owner), self.get_counted_root(owner));
-        let attribute_count = match record.root_status {
-            RootStatus::Restoring { .. } => u32::MAX,
-            _ => root.map_or(0, |root| root.attribute_count),
+        let attribute_count = match self.is_restoring(owner) {
+            true => u32::MAX,
+            false => root.map_or(0, |root| root.attribute_count),
         };
         let committed = record.announced.iter().take(attribute_count as usize);
         attributes.any(|&attribute| {
@@ -217,7 +221,9 @@ impl<'a> Verifier<'a> {
             !(self.inputs.policy.counts_only_holders && self.lacks_attribute(owner))
         });
         let get_row_count = |&owner: &OwnerId| match self.registry.count_rows(owner) {
-            0 => self.get_counted_root(owner).map_or(0, |root| root.row_count),
+            0 if !self.is_restoring(owner) => {
+                self.get_counted_root(owner).map_or(0, |root| root.row_count)
+            }
             row_count => row_count,
         };
         let count_rows = |owners: &[OwnerId]| owners.iter().map(get_row_count).sum();

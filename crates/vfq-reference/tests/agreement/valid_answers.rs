@@ -182,18 +182,25 @@ fn root_without_every_attribute_after_a_reset_keeps_the_owner_and_its_rows_exclu
         compare_verifiers(&saved, "restoring").unwrap().statements[0].coverage
     };
     let (steward_key, owner_key) = (derive_key("steward", 0), derive_key("owner", LARGE_OWNER.0));
-    let mut expected = None;
+    // The second pass starts from an owner without rows.
     for _ in 0..2 {
+        let mut expected = None;
+        for _ in 0..2 {
+            network.registry.submit_action(Action::ResetOwner(LARGE_OWNER), &steward_key).unwrap();
+            let coverage = compute_coverage(&mut network);
+            assert_eq!(*expected.get_or_insert(coverage), coverage);
+            let (mut root, proof) = network.registry.build_root(LARGE_OWNER, 1);
+            root.attribute_count = 0;
+            let write = network.registry.sign_usable_root(root, proof, &owner_key);
+            network.registry.submit(&write).unwrap();
+            assert_eq!(
+                network.registry.state().get_owner(LARGE_OWNER).unwrap().active_root(),
+                None
+            );
+            assert_eq!(compute_coverage(&mut network), coverage);
+        }
         network.registry.submit_action(Action::ResetOwner(LARGE_OWNER), &steward_key).unwrap();
-        let coverage = compute_coverage(&mut network);
-        assert_eq!(*expected.get_or_insert(coverage), coverage);
-        let (mut root, proof) = network.registry.build_root(LARGE_OWNER, 1);
-        root.attribute_count = 0;
-        let write = network.registry.sign_usable_root(root, proof, &owner_key);
-        network.registry.submit(&write).unwrap();
-        assert_eq!(network.registry.state().get_owner(LARGE_OWNER).unwrap().active_root(), None);
-        assert_eq!(compute_coverage(&mut network), coverage);
+        network.registry.publish_root(LARGE_OWNER, 0).unwrap();
+        assert!(network.registry.state().get_owner(LARGE_OWNER).unwrap().active_root().is_some());
     }
-    network.registry.publish_root(LARGE_OWNER, 2).unwrap();
-    assert!(network.registry.state().get_owner(LARGE_OWNER).unwrap().active_root().is_some());
 }
