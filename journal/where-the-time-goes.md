@@ -42,3 +42,41 @@ In the second, two of 48 machines, which lost 61 and 45%, had half of them. More
 **The product then multiplied that tail.** Nine tenths of the owners reply within 134 ms in every run, and computing is 2% of that. But a late lane has more entries, each entry's log proof repeats
 all checkpoints since the round, and secondaries ask every owner again. The bytes saturated the coordinators' links and the analysts' cores, which made more lanes late. With 16 coordinators
 this did not recover within the run. So the work to do was in how parties coordinate, not in the kernels.
+
+## After the changes
+
+The changes are in [slow lanes](slow-lanes.md) and [overlapping row proofs](proof-overlap.md). All columns have 16 coordinators and 48 owner machines. The first is 90 s of `79e1cd23` with the first changes to lanes,
+without certifiers, and with 8 generators instead of 4. The others are the first and the third run of [the headline](../docs/benchmarks.md#peak-load), commit `f5d7ce0a` with certifiers. Their lanes and machines are from four minutes of each.
+
+| | Bounded bytes | The headline's best run | Its worst run |
+| --- | --- | --- | --- |
+| **An answer, p50 and p99; limit 115 and 225** | **515; 1,657** | **415; 1,454** | **786; 3,468** |
+| Joining a round, p50 and p99, which overlaps the lane | 104; 261 | 112; 367 | 143; 729 |
+| Receiving the results | 390; 1,401 | 284; 1,232 | 591; 2,941 |
+| Row proofs, for the 3.5% that need them | 287; 1,383 | 346; 2,027 | 500; 5,332 |
+| Owners: evaluation alone | 0.5, 0.8, 37 | 0.7, 1.0, 29 | 0.9, 1.6, 39 |
+| Owners: reply received | 60, 83, 245 | 63, 86, 216 | 67, 98, 355 |
+| The same in the slowest 1% of lanes | 74, 105, 954 | 76, 121, 724 | 97, 143, 2,076 |
+| Coordinators: first entry logged | 135, 157, 212 | 134, 164, 186 | 170, 203, 235 |
+| Coordinators: last entry logged | 233, 281, 297 | 208, 249, 272 | 358, 427, 454 |
+| The first 90% of replies: computing, sending, WAN, queues | 0.7, 0.7, 40, 20 | 0.8, 0.8, 40, 22 | 1.3, 0.9, 40, 28 |
+| The last 1%: the same | 3.7, 0.7, 40, 185 | 3.3, 0.9, 40, 139 | 5.3, 0.9, 40, 298 |
+| Owner machines, %: computing, kernel and network, disk, taken by the host, idle | 14, 7, 0, 11, 67 | 17, 7, 0, 9, 65 | 45, 11, 0, 9, 35 |
+| Coordinators: the same | 13, 24, 1, 14, 49 | 16, 27, 1, 10, 46 | 16, 27, 1, 11, 45 |
+| Analysts' machines: the same | 14, 11, 0, 7, 67 | | 23, 13, 0, 17, 46 |
+| Entries in a lane; replies of an owner | 37; 1.10 | 34; 1.06 | 45; 1.07 |
+| An answer's bytes; a coordinator's MB/s | 0.41 MB; 21 | 0.48 MB; 65 | 0.46 MB; 58 |
+
+**Why the last were last.** In the best run, slower machines: three of 48, which lost 33 to 49% of their time to their hosts, had 67% of the last 1% of replies.
+In the worst, more work: two machines had 63% of them, and were 2 and 4% idle. They spent 58 and 32% of their time at the priority of row proofs. Certificates that are a period late restart at that priority,
+and one of the two also had an owner with a backlog of row proofs. The counters do not tell those apart. Proving on idle cores did no harm: it filled 45 machines in the last minutes of the best run, whose p50 stayed at 431 and 371 ms.
+
+## What stands in the way
+
+The best p50 is 3.6 times the limit, and the best p99 6.5 times.
+
+1. **An answer needs its slowest owner, and nobody else has that owner's rows.** So the tail cannot be repeated elsewhere, only cut off, which would exclude healthy owners. From 90% to the last reply takes 130 ms in the median lane
+   and 600 ms in the slowest 1%. Here 84 owners share each VM. Whether owners on machines of their own have a shorter tail is not measured.
+2. **Late certificates compete with rounds** on a machine that cannot keep up. Each machine here proves for 8 owners and evaluates for 84.
+3. **Row proofs are in 31% of the slowest 1% of answers,** and add 346 ms at the median. On a quiet network the p99 would be theirs.
+4. **Even without a tail, the last first entry is logged at 186 ms,** 100 ms after 90% of the replies, and the analyst's round trip comes on top. A p50 of 150 ms needs shorter rounds and less batching of signatures, which cost CPU time.
