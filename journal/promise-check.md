@@ -48,7 +48,7 @@ After a reset, roots are void until one has every announced attribute. A void ro
 
 ## Runs of format 4
 
-All ran on one machine of 32 cores, beside builds that kept its load between 100 and 1,300.
+All ran on one machine of 32 cores. Builds kept its load between 100 and 1,300 for seeds 1 to 7. Seeds 8 and 9 ran once each, on 8 of those cores.
 
 | Commit | Seed | Faults | Results | Result |
 | --- | --- | --- | --- | --- |
@@ -56,12 +56,17 @@ All ran on one machine of 32 cores, beside builds that kept its load between 100
 | `59dbe569` | 5 | 58, each kind then written | 2,905 | One late load |
 | `9630568d` | 6 | 34: disks, lies and replaced nodes, also while servers fail | 2,130 | Two roots with earlier rows |
 | `79e1cd23` | 7 | 68, each kind | 3,037 | One root with earlier rows |
+| `f5d7ce0a` | 8 | 68, each kind | 4,047 | No wrong value, lost write or fork. Five violations of `availability`, all at pins of an overdue owner |
+| `7484796e` | 9 | 44 of the 68 kinds, in 570 s | 1,916 | No violation. No owner became overdue, so it does not retest the finding of seed 8 |
 
 Two shorter runs on the branches that added changes of members and of the steward's key found the late load, and the last error below.
 
 | Finding | Status |
 | --- | --- |
 | **After a reset, an owner first logs the rows that it had when it announced an attribute, and that root is active.** A pin at that moment gave a Verified answer with 10 deleted rows, and without 400,000 confirmed ones. A current answer excluded the owner, but reported 99% of the rows instead of 0.2%. No answer of the runs used such a root, which lasted 0.1 s in seed 6 | [Fixed](bugs/past-root-after-a-reset.md) in `a8e60b0e` |
+| **If an owner died at such a root and was restored from a copy of that age, it published the copy.** A Verified answer counted 10 deleted rows, and lacked 120,000 confirmed ones. Found in a review of the first fix | Fixed in `1d3161a7`. On `7484796e`, the owner stays excluded and reports an outdated copy. With an empty data directory, on `f5d7ce0a`, it became active once the first file was loaded again |
+| If the root before a reset had no live rows, the reference verifier counts those of the repeated root. It reported 99.0% of the rows, and `vfq verify` the correct 100%. Found in the same review | Fixed in the reference verifier after `7484796e`. The saved answer was not verified again |
+| In seed 8, two pins were created while a paused owner was `certificate_overdue`. They still excluded it 40 s after it had caught up, although `pins.md` said that it returns | The product follows `saved-answers.md`, which takes the status from the pinned record, so the pin's numbers stay the same. `pins.md` is corrected. The check is unchanged, and reports any run that queries such a pin |
 | A load that waited for the rate of retractions announced 7 s and took 57 s, without a fault. It needs an owner that has published steadily for a minute | Fixed in `9089b317`. Its reproduction takes the announced 3 s instead of 36 |
 | In seed 2, three paused owners ended without a message when they were resumed | Unexplained. The exit status was not recorded, and the processes shared the caller's process group. Both have changed, and no later pause has repeated it |
 
