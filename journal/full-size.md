@@ -97,7 +97,7 @@ The cluster is the last one with five certifiers of 8 cores, and with 4 cores fo
 - The collapse with 16 coordinators is gone: 0.41 MB an answer instead of 3.6, and no failure. That run also had twice the generators, so the gain of the changes alone is not known.
 - At 1,170 statements a second, the build of the fifth question answered 445 a second in the first ten seconds and 33 in the next. 2,030 of 23,441 failed, and refusals took 9.5 s at the median.
   With the coordinators' limit and 4 cores for the leader, it answered 479 and 675 a second, 21 failed, and refusals took 183 ms. The two changes were not measured apart.
-- One certifier, whose host took 55% of its time, could not rebuild about 3,600 or more entries of the first period. The cause was not investigated.
+- One certifier could not rebuild at least 3,600 entries of the first period. The cause was not investigated.
 - The runs with 10,000 owners at 1,000 a second started up to 20 s apart on the generators, and two of the eight wrote no record within 110 s. So their 3% is rough.
 
 The clusters of the last four questions used 764 core-hours.

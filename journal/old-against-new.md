@@ -104,3 +104,8 @@ back and forth, until the retraction quota refused the sixth. Each figure is the
 
 **The default misses the target of 2 GB from the third re-export.** Without huge pages all five stay under it, for up to 15% more time. Faster loads have
 [peaked higher](load-modes.md#memory-in-successive-re-exports). The default stays, because what huge pages gain in an owner's row proofs is unmeasured.
+
+## The final check
+
+[The benchmarks](../docs/benchmarks.md#one-machine) have its table. The p99 fell by 18 to 26% on all three seeds, and the p50 on two. That machine sustained about 75 queries a second at a p99 of 1 s.
+The 130 of [the roofline](one-machine-roofline.md) were its goodput, without certifiers or patients and at a p99 above 1.7 s.
