@@ -1,5 +1,6 @@
 //! Opens and upgrades whole networks that earlier releases wrote, and that were killed under load.
 
+mod format_4;
 mod load_modes;
 
 use std::fs;
@@ -15,7 +16,8 @@ use walkdir::WalkDir;
 
 use crate::harness::{TestCluster, run_vfq, wait_until};
 
-const FIXTURE_PORT_COUNT: u16 = 11;
+/// Those of three registry nodes, two coordinators and up to three certifiers.
+const FIXTURE_PORT_COUNT: u16 = 14;
 const REGISTRY_PORT_COUNT: usize = 9;
 const CLINIC_SQL: &str = "SELECT diagnosis_code, COUNT(*), SUM(weight) FROM records \
     WHERE owner_id = 2 GROUP BY 1 ORDER BY 1";
@@ -80,13 +82,15 @@ fn start_released_registry(
         .write(&network_file, &read_secret_key(&key_file).unwrap())
         .unwrap();
     let directory = cluster.open_directory();
-    let nodes =
-        [0, 1, 2].map(|index| directory.find_process(&format!("registry-{index}")).unwrap());
-    directory.start_processes(env!("CARGO_BIN_EXE_vfq").as_ref(), &nodes).unwrap();
-    directory.wait_until_ready(&nodes, |_| {}).unwrap();
+    // After a power loss, the nodes wait for the coordinators' copies of the log.
+    let servers = ["registry-0", "registry-1", "registry-2", "coordinator-0", "coordinator-1"]
+        .map(|name| directory.find_process(name).unwrap());
+    directory.start_processes(env!("CARGO_BIN_EXE_vfq").as_ref(), &servers).unwrap();
+    directory.wait_until_ready(&servers[..3], |_| {}).unwrap();
     let roster = fs::read_to_string(cluster.get_path("roster.csv")).unwrap();
     let header = roster.lines().next().unwrap();
-    for row in roster.lines().filter(|row| row.starts_with("coordinator,")) {
+    let has_address = |row: &&str| row.starts_with("coordinator,") || row.starts_with("certifier,");
+    for row in roster.lines().filter(has_address) {
         fs::write(cluster.get_path("row.csv"), format!("{header}\n{row}\n")).unwrap();
         cluster
             .run_command("steward rotate --config DIR/steward.toml DIR/row.csv")
