@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use vfq_core::schema::ValueType;
 use vfq_core::value::Value;
 use vfq_rows::{Column, NULL_INTEGER};
+use vfq_store::PatientSpelling;
 
 use crate::columns::MappedColumn;
 use crate::date::find_time_of_day;
@@ -78,6 +79,11 @@ impl ColumnReader {
 
     pub fn parser(&self) -> &ValueParser {
         &self.parser
+    }
+
+    /// See [`ValueParser::take_spellings`].
+    pub fn take_spellings(&mut self) -> Vec<PatientSpelling> {
+        self.parser.take_spellings()
     }
 
     /// Returns the value of the field with `bytes`, if it is valid, without adding it to the column.

@@ -12,6 +12,7 @@ pub(crate) enum Conversion {
     FloatNoise,
     Rounding,
     MarkerAsText,
+    PossiblePlaceholder,
     TimestampToDate,
     TimestampToLocalDate,
     UtcMidnightToDate,
@@ -106,6 +107,9 @@ impl fmt::Display for Notice {
                     Conversion::FloatNoise => "numbers stored without their floating-point error",
                     Conversion::Rounding => "numbers rounded",
                     Conversion::MarkerAsText => "texts such as N/A stored as text; see --null",
+                    Conversion::PossiblePlaceholder => {
+                        "possible placeholders, such as a run of nines, stored as patients; see --null"
+                    }
                     Conversion::TimestampToLocalDate => "timestamps stored as their local date",
                     Conversion::TimestampToDate => "timestamps stored as their written date",
                     Conversion::UtcMidnightToDate => {

@@ -74,5 +74,5 @@ pub use status::{
     CertificationStatus, CoordinatorStatus, FileReport, PinStatus, Publication, Status, WaitReason,
 };
 pub use vfq_files::disk::{Disk, LocalDisk};
-pub use vfq_store::{ContentHasher, LoadId, RowLoss, StoredLoad, StoredRows};
+pub use vfq_store::{CommittedRows, ContentHasher, LoadId, RowLoss, StoredLoad, StoredRows};
 pub use workers::WorkerPool;

@@ -227,10 +227,11 @@ impl<'a> SegmentStore<'a> {
                     .segments
                     .insert(location.clone(), encoded.clone()),
             };
-        } else if rows.get_purged_count()
-            >= self.context.access_rows(|store| store.get_erased_count())
+        } else if self.pin.is_some()
+            || rows.get_purged_count() >= self.context.access_rows(|store| store.get_erased_count())
         {
             // Otherwise the file would bring back values that were erased during the encoding.
+            // A pin's files are deleted with it.
             self.write_file(location, &encoded);
         }
         let (summary, cancellation) = (encoded.summary.clone(), self.cancellation);

@@ -6,6 +6,7 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_protocol::proofs::MissingReason;
 use vfq_row_proof::{Allocation, Objective, OnPrefix, RootContext};
+use vfq_store::CommittedRows;
 use vfq_verify::VerifiedOwnerState;
 use vfq_verify::row_proof::RowProof;
 
@@ -37,9 +38,10 @@ pub fn prove_version<Guard>(
         }
         (commitment, _) => commitment,
     };
-    let Some(commitment) = commitment.filter(|commitment| !is_erased(context, state, commitment))
-    else {
-        return Ok(Err(MissingReason::UnknownVersion));
+    let commitment = match commitment {
+        // Erasure spares the rows of a pin.
+        Some(commitment) if pin.is_some() || !is_erased(context, state, &commitment)? => commitment,
+        _ => return Ok(Err(MissingReason::UnknownVersion)),
     };
     let (network, owner, schema) =
         (state.catalog().network(), state.record().id(), state.catalog().attributes());
@@ -66,11 +68,18 @@ pub fn prove_version<Guard>(
 }
 
 /// Returns whether `commitment` holds rows whose values have been erased.
-pub fn is_erased(context: &Context, state: &VerifiedOwnerState, commitment: &Commitment) -> bool {
+pub fn is_erased(
+    context: &Context,
+    state: &VerifiedOwnerState,
+    commitment: &Commitment,
+) -> Result<bool, OwnerError> {
     // After a reset, a root can hold erased rows as NULL, together with their retractions.
     let logged_count = state.record().current_root().map_or(0, |root| root.counters.purged_count);
-    commitment.purged_count
-        < context.access_rows(|store| store.get_erased_count()).min(logged_count)
+    let (purged_count, appended_count) =
+        (commitment.purged_count, commitment.get_position().appended_count);
+    let rows = context.access_rows(|store| store.create_snapshot());
+    Ok(purged_count < logged_count
+        && rows.has_erased_rows(CommittedRows { appended_count, purged_count })?)
 }
 
 fn get_commitment(

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use vfq_core::hash::Hash;
 use vfq_rows::RowBatch;
 
+use crate::format::patient_spelling::PatientSpelling;
 use crate::load::LoadId;
 
 /// The version of a record, compared lexicographically. A part is `i128::MIN` if it is unused or
@@ -66,8 +67,12 @@ pub struct Declaration {
     pub mode: Option<LoadMode>,
     /// The normalized names of the key's columns. Keys of different lists never match.
     pub key_columns: Vec<String>,
-    /// Whether a `delete` lists patients: each batch has one column, that of the patient key.
+    /// Whether the input lists patients. A `delete` opts them out, and an `upsert` lifts that.
     pub is_by_patient: bool,
+    /// Whether patient identifiers that differ only in case are one person without a confirmation.
+    pub ignores_patient_case: bool,
+    /// Whether patient identifiers with one bare form are different people without a confirmation.
+    pub allows_similar_patients: bool,
     /// Whether several rows may have one key and version.
     pub has_multirow_keys: bool,
     /// Whether each record has a version.
@@ -92,6 +97,8 @@ pub struct LoadBatch {
     pub versions: Vec<RecordVersion>,
     /// Marks the records that are not stored, and whose key is deleted. A `delete` needs none.
     pub is_deleted: Vec<bool>,
+    /// The spellings of patient identifiers that no earlier batch has, in any number.
+    pub spellings: Vec<PatientSpelling>,
 }
 
 /// What the command knows only after it has read the input, and what it wants done.

@@ -28,9 +28,11 @@ pub use declaration::{
     RecordVersion, VersionKind,
 };
 pub use engine::{
-    LoadInput, StoreHost, clear_rows, commit_changes, commit_load, erase_retractions, undo_load,
+    CommittedRows, LoadInput, StoreHost, clear_rows, commit_changes, commit_load,
+    erase_unpinned_rows, undo_load,
 };
 pub use error::{RowLoss, StoreError};
+pub use format::patient_spelling::PatientSpelling;
 pub use load::{ContentHasher, LoadId, StoredLoad};
 pub use load_history::LoadHistory;
 pub use outcome::{
@@ -41,3 +43,5 @@ pub use refusal::Refusal;
 pub use row_log::{RowHasher, RowLogRange};
 pub use row_store::{LoggedResets, RowStore, SchemaVersion, UnloggedAttribute, VoidedRoot};
 pub use stored_rows::StoredRows;
+#[cfg(any(test, feature = "testing"))]
+pub use testing::erase_retractions;

@@ -47,6 +47,8 @@ pub struct LoadIndex {
     /// The latest epoch in which the log had a `reset_count` above 0.
     pub reset_epoch_number: u32,
     pub attributes: BTreeMap<AttributeId, HeldAttribute>,
+    /// The records of patient spellings, in the order of the file.
+    pub spelling_extents: Vec<Extent>,
     /// For each announced attribute that has values, the first rows of the loads with those.
     pub loads_by_attribute: BTreeMap<AttributeId, BTreeSet<u64>>,
 }
@@ -143,6 +145,7 @@ impl LoadIndex {
                     }
                 });
             }
+            RowRecord::PatientSpellings(_) => self.spelling_extents.push(extent),
             _ => unreachable!("only `into_load` reads the records of earlier releases"),
         }
         self.file_length = extent.byte_range().end;

@@ -37,6 +37,12 @@ pub struct Plan {
     pub superseded_count: u64,
     /// The deletions of keys that have no live row, and the flagged records of an input without a key.
     pub unmatched_deletion_count: u64,
+    /// The rows of the input that are not stored, because their patients have opted out.
+    pub omitted_count: u64,
+    /// The patients that get an opt-out.
+    pub opt_out_count: u64,
+    /// The patients whose opt-out is lifted.
+    pub lifted_count: u64,
     /// The dates that gain or lose a row, ascending.
     pub dates: Vec<DateChange>,
     /// The earlier loads that lose a row, with the number that each loses.
@@ -109,6 +115,20 @@ pub enum Violation {
         format_attribute(*attribute)
     )]
     AttributeLoss { attribute: AttributeId, retracted_count: u64 },
+    #[error(
+        "{patient_count} patient identifiers differ only in case from others that are stored or in \
+         this input, and patient keys ignore case. If they are different people, export identifiers \
+         that differ otherwise. If each pair is one person, confirm this load, or pass \
+         --ignore-patient-case"
+    )]
+    PatientCase { record_index: u64, patient_count: u64 },
+    #[error(
+        "{patient_count} patient identifiers differ from others that are stored or in this input only \
+         in spaces, punctuation or the form of a FHIR reference, so one person may have two patient \
+         keys. Export one form, or list each form in an opt-out. If they are different people, \
+         confirm this load, or pass --allow-similar-patients"
+    )]
+    PatientForm { record_index: u64, patient_count: u64 },
     /// No confirmation overrides this one.
     #[error(transparent)]
     QuotaExceeded(Box<Rejection>),
@@ -142,6 +162,8 @@ pub struct UndoOutcome {
     pub stored: StoredLoad,
     /// The reverted loads, in their order. Empty if the load was undone already.
     pub undone_loads: Vec<LoadSummary>,
+    /// The rows that are not restored, because their patients have opted out.
+    pub omitted_count: u64,
 }
 
 /// The result of a discard.
@@ -151,6 +173,18 @@ pub struct DiscardedLoads {
     pub loads: Vec<LoadSummary>,
     /// Truncating the `rows` file to this length undoes the discard and all later changes.
     pub previous_file_length: u64,
+}
+
+impl Violation {
+    /// Returns the index of the first record of the input that the violation concerns.
+    pub fn get_record_index(&self) -> Option<u64> {
+        match *self {
+            Self::PatientCase { record_index, .. } | Self::PatientForm { record_index, .. } => {
+                Some(record_index)
+            }
+            _ => None,
+        }
+    }
 }
 
 fn format_attribute(id: AttributeId) -> String {

@@ -58,6 +58,12 @@ pub enum Refusal {
     )]
     IncomparableVersions { record_index: u64 },
     #[error(
+        "the record's key is stored with the same version and other values, and the source has a \
+         load with a later --as-of, so either may be newer. Remove the record if the stored one is, \
+         and otherwise pass the latest --as-of"
+    )]
+    EqualVersions { record_index: u64 },
+    #[error(
         "{key_count} keys are stored with other values or were deleted, and an append changes no \
          record. Pass --mode upsert to apply the changes"
     )]
@@ -104,6 +110,14 @@ pub enum Refusal {
          undo them too, and load their files again"
     )]
     DependentLoads { load_numbers: Vec<u64> },
+    #[error(
+        "the later loads {load_numbers:?} may have omitted or changed rows of this list's patients; \
+         pass --cascade to undo them too, in every source, and load their files again. To end \
+         opt-outs without restoring rows, use vfq owner ingest --lift-opt-outs"
+    )]
+    LoadsAfterOptOut { load_numbers: Vec<u64> },
+    #[error("load {0} has lifted opt-outs; to renew them, use --mode delete --by-patient")]
+    LiftNotUndoable(u64),
     #[error("load {0} cannot change its source, because it is not an append without a key")]
     NotAssignable(u64),
     #[error("row {0} cannot be retracted, because it is not live")]
@@ -116,6 +130,7 @@ impl Refusal {
         match *self {
             Self::OutsideRange { record_index, .. }
             | Self::IncomparableVersions { record_index }
+            | Self::EqualVersions { record_index }
             | Self::ChangedRecords { record_index, .. } => {
                 vec![record_index]
             }

@@ -355,9 +355,15 @@ pub enum ValueError {
     RoundedIdentifier,
     #[error(
         "an earlier identifier differs from it only in case, leading zeros or digit groups, which \
-         patient keys ignore; export one spelling for each person, or add a distinguishing prefix"
+         patient keys ignore; export one spelling for each person, or add a distinguishing prefix. \
+         If a difference of case is one person, pass --ignore-patient-case"
     )]
     SimilarIdentifiers,
+    #[error(
+        "programs write such a text for a missing identifier, so it would join unrelated records; pass \
+         --null patient_id=TEXT with that text, or --value patient_id=TEXT=TEXT if it is one person"
+    )]
+    PlaceholderIdentifier,
     #[error("expected one valid string, number or boolean, not an array or an object")]
     NotScalar,
     #[error("expected a number such as -1234.5")]

@@ -1,11 +1,50 @@
-//! Errors without the text of the data file, for logs.
+//! Errors without the text of the data file, for logs, or without its patient identifiers.
 
 use super::{ColumnError, IngestError, ValueError};
+use crate::columns::is_similar_name;
+use crate::totals_labels::is_totals_phrase;
 
 /// Replaces the text of a data file in a redacted error.
 pub(crate) const REDACTED_TEXT: &str = "<not logged>";
 
 impl IngestError {
+    /// Removes what may be a patient identifier from the error of a file whose identifiers are in
+    /// `patient_column`. A subtotal's label can have one in any column, and a header that lacks
+    /// `patient_column` can be a record.
+    pub(crate) fn redact_patients(&mut self, patient_column: &str) {
+        let redact_numbers = |text: &mut String| {
+            let words = text.split(' ');
+            let words = words
+                .map(|word| if word.contains(char::is_numeric) { REDACTED_TEXT } else { word });
+            *text = Vec::from_iter(words).join(" ");
+        };
+        match self {
+            Self::InvalidHeader { cause, .. } | Self::InvalidColumns(cause) => {
+                if let ColumnError::NoMatch { names, .. }
+                | ColumnError::Missing { names, .. }
+                | ColumnError::MissingRequired { names, .. } = cause
+                    && !names.iter().any(|name| is_similar_name(name, patient_column))
+                {
+                    names.iter_mut().for_each(redact_numbers);
+                }
+            }
+            Self::AmbiguousTotalsRow { column, label, .. }
+            | Self::TimestampedTotalsRow { column, label, .. }
+            | Self::AmbiguousSubtotal { column, label, .. }
+            | Self::AmbiguousLastRow { column, value: label, .. } => {
+                match is_similar_name(column, patient_column) {
+                    true => *label = REDACTED_TEXT.into(),
+                    false => redact_numbers(label),
+                }
+            }
+            Self::InvalidValue(error) if is_totals_phrase(error.value.as_bytes()) => {
+                redact_numbers(&mut error.value);
+            }
+            Self::InvalidJson { reason, .. } => redact_numbers(reason),
+            _ => {}
+        }
+    }
+
     /// Removes the text that comes from the data file, for a log. A header can be a record too.
     pub fn redact_values(&mut self) {
         let mut redact = |text: &mut String| *text = REDACTED_TEXT.into();

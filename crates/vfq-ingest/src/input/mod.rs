@@ -21,7 +21,9 @@ use self::directory::list_data_files;
 use self::file::DataFile;
 pub use self::file::{FileVersion, has_complete_ending};
 pub use self::locations::RecordLocations;
-use crate::error::IngestError;
+use crate::columns::find_matches;
+use crate::error::{ColumnError, IngestError};
+use crate::key_secret::KeySecret;
 use crate::notice::{Notice, Notices};
 use crate::options::IngestOptions;
 use crate::partition::Partition;
@@ -151,6 +153,29 @@ impl LoadInput {
         ids.collect::<Result<_, _>>().map(combine_ids)
     }
 
+    /// Returns whether every file lacks all `version_columns` of `options`, which list keys.
+    pub fn lacks_versions(&self, options: &IngestOptions, key_secret: KeySecret) -> bool {
+        let mut options = options.clone();
+        (options.mappings, options.nulls, options.rounding, options.values) = Default::default();
+        options.required_attributes.clear();
+        let settings =
+            ReadSettings { attributes: Vec::new(), options, key_secret, is_released_source: false };
+        let list_names = |mut reader: RowReader<'_>| {
+            // The load reports any error.
+            reader.next();
+            Ok(reader.list_column_names())
+        };
+        self.files.iter().all(|file| match file.read(&settings, list_names) {
+            Ok((names, _))
+            | Err(
+                IngestError::InvalidHeader { cause: ColumnError::Missing { names, .. }, .. }
+                | IngestError::InvalidColumns(ColumnError::Missing { names, .. }),
+            ) => (settings.options.version_columns.iter())
+                .all(|column| find_matches(&names, column).is_empty()),
+            Err(_) => false,
+        })
+    }
+
     /// Passes each batch to `visit`, with the index of its file.
     pub fn read_batches(
         &self,
@@ -172,8 +197,8 @@ impl LoadInput {
                         .map(|()| (report, content_id)),
                     None => self.read_file(file, &settings, |batch| visit(file_index, batch)),
                 };
-            let (report, content_id) =
-                result.map_err(|cause| InputError::new(&file.name, cause))?;
+            let (report, content_id) = result
+                .map_err(|cause| InputError::new(&file.name, settings.redact_patients(cause)))?;
             let content = (content_id, report.partition_values.clone());
             if let Some(other_name) = name_by_content.insert(content, file.name.clone())
                 && report.row_count > 0

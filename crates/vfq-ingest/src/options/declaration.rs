@@ -53,8 +53,12 @@ impl IngestOptions {
         self.mode == Some(LoadMode::Delete) && !self.by_patient
     }
 
-    /// With `by_patient`, makes a single key column the column of the patient key.
+    /// With `by_patient`, makes a single key column the column of the patient key. The file of
+    /// `lift_opt_outs` is read as such a list too.
     pub fn map_patient_column(mut self) -> Self {
+        if self.lift_opt_outs {
+            (self.mode, self.by_patient) = (Some(LoadMode::Delete), true);
+        }
         if self.by_patient && self.id_columns.len() == 1 {
             self.mappings
                 .retain(|mapping| !mapping.attribute.eq_ignore_ascii_case(PATIENT_KEY_NAME));
@@ -120,9 +124,11 @@ impl IngestOptions {
         Ok(Declaration {
             name: String::new(),
             source: self.source.clone().unwrap_or_default(),
-            mode: self.mode.map(LoadMode::into),
+            mode: self.lift_opt_outs.then_some(LoadMode::Upsert).or(self.mode).map(LoadMode::into),
             key_columns,
             is_by_patient: self.by_patient,
+            ignores_patient_case: self.ignore_patient_case,
+            allows_similar_patients: self.allow_similar_patients,
             has_multirow_keys: self.multirow_keys,
             is_versioned: !self.version_columns.is_empty(),
             range: self.compute_range()?,
@@ -141,6 +147,8 @@ impl IngestOptions {
             max_lost_share: None,
             max_equal_share: None,
             allow_unterminated_line: false,
+            ignore_patient_case: false,
+            allow_similar_patients: false,
             ..self.clone()
         };
         hash_value("vfq/load-mapping/v1", &toml::to_string(&options).expect("a mapping is TOML"))

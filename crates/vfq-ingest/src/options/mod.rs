@@ -47,6 +47,18 @@ pub struct IngestOptions {
     #[arg(long, help_heading = LOAD_HEADING)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub by_patient: bool,
+    /// The file lists patients who have withdrawn their opt-outs, so that later loads store their rows
+    #[arg(long, help_heading = LOAD_HEADING, conflicts_with_all = ["mode", "by_patient"])]
+    #[serde(skip)]
+    pub lift_opt_outs: bool,
+    /// Patient identifiers that differ only in case are one person
+    #[arg(long, help_heading = LOAD_HEADING)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub ignore_patient_case: bool,
+    /// Patient identifiers that differ only in punctuation, such as 1-11 and 11-1, are different people
+    #[arg(long, help_heading = LOAD_HEADING)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_similar_patients: bool,
     /// A key can have several rows, such as the lines of a claim, which change together
     #[arg(long, help_heading = LOAD_HEADING)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -55,6 +67,10 @@ pub struct IngestOptions {
     #[arg(long = "version-column", value_name = "COLUMN", help_heading = LOAD_HEADING)]
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "deserialize_list")]
     pub version_columns: Vec<String>,
+    /// Whether a `delete` has `version_columns` from the mapping of another mode, so its files may lack them.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub has_optional_versions: bool,
     /// Do not store a row with COLUMN=TEXT or COLUMN!=TEXT, and delete its key
     #[arg(long, value_name = "CONDITION", help_heading = LOAD_HEADING)]
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "deserialize_list")]
@@ -278,13 +294,10 @@ impl IngestOptions {
         defaults.values.retain(|Setting { attribute, value }| {
             select_settings(&self.nulls, attribute).all(|text| text.trim() != value.text.trim())
         });
-        // A list of keys has no other column.
-        if self.mode == Some(LoadMode::Delete) && defaults.mode != self.mode {
-            defaults.version_columns.clear();
-        }
         // A list of patients has only their column, and no range.
-        if self.by_patient && !defaults.by_patient {
-            (defaults.id_columns, defaults.delete_if) = Default::default();
+        if (self.by_patient || self.lift_opt_outs) && !defaults.by_patient {
+            (defaults.id_columns, defaults.version_columns, defaults.delete_if) =
+                Default::default();
             (defaults.from, defaults.to, defaults.window_days, defaults.source) =
                 Default::default();
             (defaults.multirow_keys, defaults.required_attributes) = Default::default();
@@ -301,6 +314,13 @@ impl IngestOptions {
             source: self.source.or(defaults.source),
             id_columns: override_list(defaults.id_columns, self.id_columns),
             by_patient: self.by_patient || defaults.by_patient,
+            lift_opt_outs: self.lift_opt_outs,
+            ignore_patient_case: self.ignore_patient_case || defaults.ignore_patient_case,
+            allow_similar_patients: self.allow_similar_patients || defaults.allow_similar_patients,
+            has_optional_versions: self.mode == Some(LoadMode::Delete)
+                && defaults.mode != self.mode
+                && self.version_columns.is_empty()
+                && !defaults.version_columns.is_empty(),
             multirow_keys: self.multirow_keys || defaults.multirow_keys,
             version_columns: override_list(defaults.version_columns, self.version_columns),
             delete_if: override_list(defaults.delete_if, self.delete_if),

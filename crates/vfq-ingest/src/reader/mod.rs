@@ -10,7 +10,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::value::Value;
 use vfq_rows::{Column, RowBatch};
-use vfq_store::LoadBatch;
+use vfq_store::{LoadBatch, PatientSpelling};
 
 use crate::IngestOptions;
 use crate::column::ColumnReader;
@@ -101,6 +101,17 @@ pub struct RowReader<'a> {
 }
 
 impl ReadSettings {
+    /// Returns `error` without patient identifiers, if the input can have any.
+    pub(crate) fn redact_patients(&self, mut error: IngestError) -> IngestError {
+        let columns =
+            self.create_mapping(Partition::default()).into_iter().flat_map(|it| it.columns);
+        for column in columns.filter(|column| column.attribute.value_type == ValueType::PatientKey)
+        {
+            error.redact_patients(&column.name);
+        }
+        error
+    }
+
     pub(crate) fn create_mapping(&self, partition: Partition) -> Result<Mapping, IngestError> {
         let Self { attributes, options, key_secret, is_released_source } = self;
         Mapping::new(attributes, options, partition, *key_secret, !is_released_source)
@@ -126,7 +137,7 @@ impl<'a> RowReader<'a> {
         let create_reader = |(column, decoder): (MappedColumn, _)| {
             let parser = ValueParser::new(&column, options, zone.clone(), source.get_delimiter())
                 .with_zone_requirement(mapping.is_strict)
-                .with_key_secret(mapping.keys.secret);
+                .with_key_secret(mapping.keys.secret, options.ignore_patient_case);
             (column.clone(), ColumnReader::new(column, decoder, parser))
         };
         let (columns, column_readers): (Vec<_>, _) =
@@ -201,10 +212,12 @@ impl<'a> RowReader<'a> {
         outcome?;
         rows.row_count = positions.len();
         self.record_count += rows.row_count as u64;
+        let mut spellings =
+            Vec::from_iter(self.column_readers.iter_mut().flat_map(ColumnReader::take_spellings));
         if rows.row_count > 0 {
             self.totals.add_batch(&self.columns, &rows, &positions, &shapes)?;
             self.patterns.add_batch(&rows, &positions);
-            self.add_partition_columns(&mut rows)?;
+            self.add_partition_columns(&mut rows, &mut spellings)?;
         } else if self.deletions.positions.is_empty() {
             self.is_at_end = true;
             self.check_complete_file()?;
@@ -212,7 +225,9 @@ impl<'a> RowReader<'a> {
         if let Some((position, error)) = key_error {
             return Err(self.attribute_to_footer(position, error));
         }
-        Ok(SourceBatch::new(rows, keys, positions, false))
+        let mut batch = SourceBatch::new(rows, keys, positions, false);
+        batch.records.spellings = spellings;
+        Ok(batch)
     }
 
     fn check_complete_file(&mut self) -> Result<(), IngestError> {
@@ -233,7 +248,11 @@ impl<'a> RowReader<'a> {
     }
 
     /// Adds the columns that only the file's directories supply. In JSON, they replace each NULL.
-    fn add_partition_columns(&mut self, rows: &mut RowBatch) -> Result<(), IngestError> {
+    fn add_partition_columns(
+        &mut self,
+        rows: &mut RowBatch,
+        spellings: &mut Vec<PatientSpelling>,
+    ) -> Result<(), IngestError> {
         for column @ MappedColumn { attribute_id, attribute, name } in &self.mapping.columns {
             let Some(text) = self.mapping.partition.find_value(name) else { continue };
             let get_value = |row_index| rows.get_value(*attribute_id, row_index);
@@ -247,15 +266,19 @@ impl<'a> RowReader<'a> {
             let mut parser =
                 ValueParser::new(column, &self.options, self.options.find_time_zone()?, None)
                     .with_zone_requirement(self.mapping.is_strict)
-                    .with_key_secret(self.mapping.keys.secret);
+                    .with_key_secret(self.mapping.keys.secret, false);
             parser.infer_notation([text].into_iter());
-            let (default, conversion) =
-                parser.parse_field(&Field::Text(text.into())).map_err(|cause| {
-                    let is_key = attribute.value_type == ValueType::PatientKey;
-                    let text = if is_key { REDACTED_TEXT } else { text };
-                    let (directory, attribute) = (format!("{name}={text}"), attribute.name.clone());
-                    IngestError::InvalidPartition { directory, attribute, cause }
-                })?;
+            let field = Field::Text(text.into());
+            let result = parser.parse_field(&field);
+            let result =
+                result.and_then(|parsed| parser.check_spelling(&field, &parsed).and(Ok(parsed)));
+            spellings.extend(parser.take_spellings());
+            let (default, conversion) = result.map_err(|cause| {
+                let is_key = attribute.value_type == ValueType::PatientKey;
+                let text = if is_key { REDACTED_TEXT } else { text };
+                let (directory, attribute) = (format!("{name}={text}"), attribute.name.clone());
+                IngestError::InvalidPartition { directory, attribute, cause }
+            })?;
             if let Some(conversion) = conversion {
                 let notice = Notice::Converted { column: name.clone(), conversion };
                 self.notices.add_rows(notice, null_count as u64);
@@ -391,7 +414,10 @@ impl SourceBatch {
     fn new(rows: RowBatch, keys: RecordKeys, positions: Vec<Position>, is_deleted: bool) -> Self {
         let RecordKeys { hashes: keys, versions } = keys;
         let is_deleted = if is_deleted { vec![true; rows.row_count] } else { Vec::new() };
-        Self { records: LoadBatch { rows, keys, versions, is_deleted }, positions }
+        Self {
+            records: LoadBatch { rows, keys, versions, is_deleted, spellings: Vec::new() },
+            positions,
+        }
     }
 }
 

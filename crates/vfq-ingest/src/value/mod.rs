@@ -11,6 +11,7 @@ use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::schema::spelling::{SpellingError, normalize_text};
 use vfq_core::schema::{CodeSystem, ValueType};
 use vfq_core::value::{MAX_TEXT_BYTES, Value, encode_date};
+use vfq_store::PatientSpelling;
 
 pub(crate) use self::spellings::is_null_marker;
 use self::spellings::{
@@ -28,7 +29,7 @@ use crate::notation::Notation;
 use crate::notice::Conversion;
 use crate::number::{has_ambiguous_dash, interpret_number, parse_number};
 use crate::options::{Delimiter, IngestOptions, Rounding, SentinelDates, select_settings};
-use crate::patient_key::PatientHasher;
+use crate::patient_key::{PatientHasher, check_placeholder};
 use crate::time_zone::{
     convert_timestamp, get_local_date, has_time_after_midnight, is_utc_timestamp, may_be_time_range,
 };
@@ -121,9 +122,9 @@ impl ValueParser {
     }
 
     /// Gives the parser of the patient key the owner's `secret`, without which no field is valid.
-    pub fn with_key_secret(self, secret: KeySecret) -> Self {
+    pub fn with_key_secret(self, secret: KeySecret, ignores_case: bool) -> Self {
         let is_key = self.value_type == ValueType::PatientKey;
-        Self { patient_hasher: is_key.then(|| PatientHasher::new(secret)), ..self }
+        Self { patient_hasher: is_key.then(|| PatientHasher::new(secret, ignores_case)), ..self }
     }
 
     /// Fails if the valid `field` is a patient identifier that the file also spells in another way.
@@ -132,12 +133,21 @@ impl ValueParser {
         field: &Field<'_>,
         parsed: &ParsedValue,
     ) -> Result<(), ValueError> {
-        match (&mut self.patient_hasher, parsed) {
-            (Some(hasher), (Value::Integer(_), None)) => {
-                hasher.check_spelling(remove_formula(field.to_string().trim()))
-            }
-            _ => Ok(()),
+        let (Some(hasher), (Value::Integer(_), _)) = (&mut self.patient_hasher, parsed) else {
+            return Ok(());
+        };
+        let text = field.to_string();
+        match self.replacements.get(text.trim()) {
+            // A declared value needs no confirmation.
+            Some(value) => hasher.check_spelling(value).or(Ok(())),
+            None => hasher.check_spelling(remove_formula(text.trim())),
         }
+    }
+
+    /// Returns the spellings that [`Self::check_spelling`] has recorded since the last call.
+    pub fn take_spellings(&mut self) -> Vec<PatientSpelling> {
+        let hasher = self.patient_hasher.as_mut();
+        hasher.map(|hasher| std::mem::take(&mut hasher.new_spellings)).unwrap_or_default()
     }
 
     pub fn requires_zone(&self) -> bool {
@@ -292,6 +302,9 @@ impl ValueParser {
         }
         let result = self.parse_value(text, notation);
         if !is_null_marker(text.as_bytes()) {
+            if self.patient_hasher.is_some() && check_placeholder(text)? {
+                return Ok((result?.0, Some(Conversion::PossiblePlaceholder)));
+            }
             return result;
         }
         match &self.value_type {

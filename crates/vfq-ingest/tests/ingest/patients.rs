@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use parquet::data_type::{ByteArray, DoubleType, FixedLenByteArrayType, Int64Type};
+use vfq_store::PatientSpelling;
 
 use crate::parquet::convert_value;
 use crate::support::*;
@@ -69,4 +70,41 @@ fn damaged_identifier_is_an_error_that_omits_it() {
         let message = load_values(format!("patient_id,sex\n{rows}\n"), FLAGS).unwrap_err();
         assert!(message.contains("patient_id") && !message.contains("417"), "{message}");
     }
+}
+
+fn load_spelling(identifier: &str) -> Option<PatientSpelling> {
+    let input = format!("patient_id\tsex\n{identifier}\t\n");
+    let mut reader = open_reader(input.as_bytes(), &parse_options(FLAGS)).unwrap();
+    reader.next().unwrap().unwrap().records.spellings.pop()
+}
+
+#[test]
+fn spelling_has_the_case_and_the_bare_form() {
+    for (bare_form, forms) in [
+        ("0999000018", &["099 900 0018", "099-900-0018", "Patient/0999000018"][..]),
+        ("a1", &["A-1", "Patient/a1/_history/2", "https://x.example/Patient/a1", "urn:uuid:a1"]),
+    ] {
+        for form in forms {
+            let spelling = load_spelling(form).unwrap();
+            assert_eq!(Ok(spelling.key.to_string()), load_key(form));
+            assert_eq!(Ok(spelling.get_bare_key().to_string()), load_key(bare_form), "{form}");
+        }
+    }
+    assert_eq!(load_spelling("1,234.0"), None);
+    assert_ne!(load_spelling("aB"), load_spelling("ab"));
+    assert_eq!(load_spelling("zo\u{eb}"), load_spelling("zoe\u{308}"));
+    assert!(load_values("patient_id\naB\nab\n", &format!("{FLAGS} --ignore-patient-case")).is_ok());
+}
+
+#[test]
+fn placeholder_needs_a_declaration() {
+    for text in ["UNKNOWN", "Patient/unknown", "9999999999999999", "000-00-0000", "?", "-"] {
+        assert!(load_key(text).unwrap_err().contains("--null patient_id="), "{text}");
+        let input = format!("patient_id,sex\n{text},F\n");
+        let load_with = |flag| load_values(&input, &format!("{FLAGS} {flag}")).unwrap().concat();
+        assert_eq!(load_with(format!("--null patient_id={text}")), "");
+        assert_ne!(load_with(format!("--value patient_id={text}={text}")), "");
+    }
+    let (_, notices) = load(b"patient_id\n99999\n7\n", &parse_options(FLAGS)).unwrap();
+    assert!(notices.concat().ends_with("see --null: 1"), "{notices:?}");
 }

@@ -10,7 +10,8 @@ use vfq_core::ids::OwnerId;
 use vfq_replica::testing::{build_genesis, derive_key};
 use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 use vfq_store::{
-    CommitRequest, Declaration, LoadBatch, LoadId, LoadInput, LoadMode, RowHasher, StoredLoad,
+    CommitRequest, Declaration, LoadBatch, LoadId, LoadInput, LoadMode, PatientSpelling, RowHasher,
+    StoredLoad,
 };
 
 use super::server::decode_request;
@@ -26,6 +27,7 @@ pub fn build_control_requests() -> Vec<Vec<u8>> {
         keys: vec![1, 0, u128::MAX],
         versions: vec![[1, i128::MIN], [-5, 0], [i128::MAX; 2]],
         is_deleted: vec![false, true, false],
+        spellings: vec![PatientSpelling { key: 1, bare_hash: u64::MAX, case_hash: 7 }],
     };
     let id = LoadId::from_label("label");
     let requests = build_base_schema().into_iter().map(Request::Announce).chain([

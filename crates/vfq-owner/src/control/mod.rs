@@ -28,7 +28,7 @@ use crate::status::FileReport;
 
 const SOCKET_FILE_NAME: &str = "control.sock";
 /// The first byte of every request. The client's timeout and a [`Request`] follow.
-const PROTOCOL_VERSION: u8 = 6;
+const PROTOCOL_VERSION: u8 = 7;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// The most loads in one response.
 const MAX_LISTED_LOADS: usize = 1024;

@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::OwnedMutexGuard;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::AttributeId;
-use vfq_core::schema::Attribute;
+use vfq_core::schema::{Attribute, find_patient_key};
 use vfq_core::state::{OwnerRecord, Suspension};
 use vfq_replica::{Rejection, check_retraction_quota};
 use vfq_rows::RowBatch;
@@ -135,6 +135,10 @@ impl StoreHost for Host<'_> {
             .map_err(|error| StoreError::NoSpace(error.to_string()))
     }
 
+    fn get_patient_attribute(&self) -> Option<AttributeId> {
+        find_patient_key(self.rules.state.catalog().attributes())
+    }
+
     fn get_clock_ms(&self) -> u64 {
         let state = self.context.coordinators.watch_state().borrow().clone();
         state.as_ref().unwrap_or(&self.rules.state).catalog().clock_ms()
@@ -187,7 +191,7 @@ async fn revert_loads(
     }
 }
 
-/// See [`vfq_store::erase_retractions`].
+/// See [`vfq_store::erase_unpinned_rows`].
 pub(crate) async fn erase_retractions(
     context: &Arc<Context>,
     count: u64,
@@ -196,7 +200,8 @@ pub(crate) async fn erase_retractions(
     let runtime = Handle::current();
     let job = context.run_job(Queue::Background, move |context| {
         let _load_lock = load_lock;
-        let result = vfq_store::erase_retractions(&Host { context, rules: &rules, runtime }, count);
+        let host = Host { context, rules: &rules, runtime };
+        let result = vfq_store::erase_unpinned_rows(&host, count, &[]);
         // After a failed rename, the publisher's next step reads the file again.
         context.rows_changed.notify_one();
         Ok(result?)

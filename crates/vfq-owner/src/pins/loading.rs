@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 use vfq_core::ids::PinId;
 use vfq_core::state::Catalog;
+use vfq_store::CommittedRows;
 
 use super::{HeldPin, LoadedPin, PinnedRoot};
 use crate::commitment::{Commitment, get_position};
@@ -127,11 +128,16 @@ fn load_version(
     let (root, position) = (pinned.root.clone(), get_position(&pinned.root));
     let has_rows = context.access_rows(|store| {
         let has_rows = store.get_position().covers(position)
-            && store.get_erased_count() <= position.retracted_count
             && store.read_row_log(0..position.appended_count)?.root() == root.row_log_root;
         Ok::<_, OwnerError>(has_rows)
     })?;
-    let commitment = Commitment::from_root(&root).filter(|_| has_rows);
+    let live_rows = CommittedRows {
+        appended_count: position.appended_count,
+        purged_count: position.retracted_count,
+    };
+    let is_erased =
+        context.access_rows(|store| store.create_snapshot()).has_erased_rows(live_rows)?;
+    let commitment = Commitment::from_root(&root).filter(|_| has_rows && !is_erased);
     let commitment = commitment.ok_or(OwnerError::RowCommitmentMismatch)?;
     // The row log does not cover retractions, and a reload can have changed their order.
     if position.retracted_count > 0 {

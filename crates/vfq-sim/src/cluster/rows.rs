@@ -37,9 +37,11 @@ impl ClusterDirectory {
             position.appended_count,
             position.retracted_count,
         );
-        let erased_rows = stored.list_retractions(retracted_count..stored.get_erased_count());
         anyhow::ensure!(
-            erased_rows.iter().all(|&row| row >= appended_count),
+            !stored.has_erased_rows(vfq_owner::CommittedRows {
+                appended_count,
+                purged_count: retracted_count
+            })?,
             "owner {owner} has erased rows of that version"
         );
         let retracted_rows = stored.list_retractions(0..retracted_count);

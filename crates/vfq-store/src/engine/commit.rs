@@ -7,11 +7,15 @@ use super::StoreHost;
 use super::guards::list_violations;
 use super::history::History;
 use super::input::{Input, LoadInput};
+use super::opt_outs::encode_patient_entries;
 use super::patient_deletion::plan_patient_deletion;
+use super::patient_keys::PatientColumn;
 use super::rules::{
     check_key_columns, check_order, check_undeclared_append, compute_identity, find_duplicate,
+    find_watched_load,
 };
 use super::source_state::SourceState;
+use super::spelling_guard::check_spellings;
 use super::writing::{LoadWriter, write_added_records, write_changed_entries};
 use crate::declaration::{CommitRequest, Declaration, LoadMode};
 use crate::error::StoreError;
@@ -55,7 +59,10 @@ pub fn commit_load(
     check_order(&history, declaration, &loads)?;
     let source = SourceState::read(&history, &declaration.source, loads)?;
     check_key_columns(&source, declaration)?;
-    let changes = source.compute_changes(&input, input_entries)?;
+    let attribute = host.get_patient_attribute();
+    let opt_outs = history.read_opt_outs(attribute, None)?;
+    let omitted = PatientColumn { rows: &input, attribute }.select_rows(&input.rows, &opt_outs)?;
+    let changes = source.compute_changes(&input, input_entries, &omitted)?;
     if declaration.mode.is_none() && !declaration.has_key() && !request.is_labeled {
         check_undeclared_append(&source, &input, &changes)?;
     }
@@ -63,6 +70,9 @@ pub fn commit_load(
         (compute_identity(declaration, request), changes.retracted_rows.list_members());
     let mut plan = source.describe_changes(&input, &changes)?;
     plan.violations = list_violations(&source, &input, &changes, &plan, request.is_labeled)?;
+    let remaining_rows = history.live_rows.subtract(&changes.retracted_rows);
+    let spellings = check_spellings(host, &history, &input, &remaining_rows, &opt_outs)?;
+    plan.violations.extend(spellings.violations);
     plan.confirm_code = compute_confirm_code(id, &input, &plan, &retracted_rows);
     // Other options may find rows in an input that has none with these.
     let has_identity = input.record_count > 0 || declaration.get_mode() != LoadMode::Append;
@@ -83,6 +93,7 @@ pub fn commit_load(
         return Ok(LoadOutcome::Stored(history.describe_load(index), plan));
     }
     writer.check_gap()?;
+    host.access_store(|store| store.write_spellings(&spellings.changed_spellings))?;
     write_added_records(&writer, &input, &changes.added_records)?;
     let (entry_count, entry_digest) = write_changed_entries(&writer, &changes)?;
     let kind = LoadKind::Declared(DeclaredLoad {
@@ -97,29 +108,37 @@ pub fn commit_load(
     Ok(LoadOutcome::Stored(writer.commit(header)?, plan))
 }
 
-/// A known list applies again if its patients have new rows, unless `request.skips_undone`.
+/// A known list applies again if it would change a row or an opt-out, unless `request.skips_undone`.
 fn commit_patient_deletion(
     host: &impl StoreHost,
     history: &History,
     input: &Input,
     request: &CommitRequest,
 ) -> Result<LoadOutcome, StoreError> {
-    let id = LoadId::derive(&("patients", compute_identity(&input.declaration, request)));
-    let (rows, mut plan) = plan_patient_deletion(history, input)?;
-    if let Some((index, is_undone)) = history.stored.loads.find_identity(id)
-        && (!is_undone && plan.retracted_count == 0
-            || request.skips_undone && Some(index) > history.find_last_clear())
+    if let Some(index) = find_watched_load(history, &input.declaration, request) {
+        return Ok(LoadOutcome::Duplicate(history.describe_load(index)));
+    }
+    let id = compute_identity(&input.declaration, request);
+    let opt_outs = history.read_opt_outs(host.get_patient_attribute(), None)?;
+    let (keys, rows, mut plan) = plan_patient_deletion(host, history, input, &opt_outs)?;
+    if let Some((index, false)) = history.stored.loads.find_identity(id)
+        && plan.retracted_count + plan.opt_out_count + plan.lifted_count == 0
     {
         return Ok(LoadOutcome::Duplicate(history.describe_load(index)));
     }
+    let spellings = check_spellings(host, history, input, &history.live_rows, &opt_outs)?;
+    plan.violations.extend(spellings.violations);
     let rows = rows.list_members();
     plan.confirm_code = compute_confirm_code(id, input, &plan, &rows);
-    let writer = LoadWriter::new(host, 0, rows, false);
+    let writer = LoadWriter::new(host, 0, rows, !keys.is_empty());
     if !should_store(&plan, request) {
         return report_plan(plan, request, writer.err());
     }
-    let (writer, kind) = (writer?, LoadKind::Declared(describe_input(input, request)));
+    let (writer, entry_count) = (writer?, keys.len() as u64);
     writer.check_gap()?;
+    host.access_store(|store| store.write_spellings(&spellings.changed_spellings))?;
+    encode_patient_entries(keys).iter().try_for_each(|block| writer.write_key_block(block))?;
+    let kind = LoadKind::Declared(DeclaredLoad { entry_count, ..describe_input(input, request) });
     let header = LoadHeader::new(id, input.declaration.name.clone(), Source::Detached, kind);
     Ok(LoadOutcome::Stored(writer.commit(header)?, plan))
 }

@@ -8,8 +8,9 @@ pub fn check_declaration(declaration: &Declaration) -> Result<(), StoreError> {
     let Declaration { range, limits, .. } = declaration;
     let mode = declaration.get_mode();
     let refusal = if declaration.is_by_patient {
-        let reason = "a list of patients needs the mode delete, and no key";
-        let is_valid = mode == LoadMode::Delete && !declaration.has_key();
+        let reason = "a list of patients needs the mode delete or upsert, and no key";
+        let is_valid =
+            matches!(mode, LoadMode::Delete | LoadMode::Upsert) && !declaration.has_key();
         return if is_valid { Ok(()) } else { Err(StoreError::InvalidInput(reason.into())) };
     } else if !declaration.has_key() && matches!(mode, LoadMode::Upsert | LoadMode::Delete) {
         Refusal::MissingKey(mode)

@@ -1,8 +1,8 @@
-//! Erasure: rewrites the `rows` file without the values and the keys of retracted rows.
+//! Erasure: rewrites the `rows` file without the values of retracted rows.
 //!
 //! An erased row becomes NULL, and its leaf is kept. A load whose retractions are erased can no
 //! longer be undone, and so neither can the earlier ones of its source. Their key entries are
-//! therefore merged into its own, without superseded entries and tombstones that have no version.
+//! therefore merged into its own, without superseded entries. Tombstones and opt-outs stay for good.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,8 +14,9 @@ use vfq_rows::RowBatch;
 use super::StoreHost;
 use super::bitmap::Bitmap;
 use super::history::{History, list_key_states};
+use super::opt_outs::encode_patient_entries;
+use super::retained_rows::CommittedRows;
 use super::spill::PARTITION_COUNT;
-use crate::declaration::NO_VERSION;
 use crate::error::StoreError;
 use crate::format::block::{Block, EncodedBlock};
 use crate::format::key_entry::{MAX_BLOCK_ENTRIES, encode_key_blocks};
@@ -24,9 +25,13 @@ use crate::position::Position;
 use crate::row_log::RowHasher;
 use crate::row_store::rewrite::RewrittenFile;
 
-/// Erases the rows of the confirmed loads whose retractions are all among the first `count`.
-/// After a crash, the file has all of them or none.
-pub fn erase_retractions(host: &impl StoreHost, count: u64) -> Result<(), StoreError> {
+/// Erases the rows of the confirmed loads whose retractions are all among the first `count`,
+/// except those that one of `pins` holds. After a crash, the file has all of them or none.
+pub fn erase_unpinned_rows(
+    host: &impl StoreHost,
+    count: u64,
+    pins: &[CommittedRows],
+) -> Result<(), StoreError> {
     let (stored, hasher, confirmed, loss) = host.access_store(|store| {
         (
             store.create_snapshot(),
@@ -42,8 +47,10 @@ pub fn erase_retractions(host: &impl StoreHost, count: u64) -> Result<(), StoreE
         retracted_count: count.min(confirmed.retracted_count),
         ..confirmed
     });
-    let min_count = stored.get_erased_count() + u64::from(!stored.has_reloaded_erased_rows());
-    if erased.retracted_count < min_count {
+    if erased.retracted_count < stored.get_erased_count()
+        || !stored.has_reloaded_erased_rows()
+            && !stored.has_erasable_rows(erased.retracted_count, pins)?
+    {
         return Ok(());
     }
     if stored.loads.get_chain().len() < stored.loads.len() {
@@ -55,13 +62,12 @@ pub fn erase_retractions(host: &impl StoreHost, count: u64) -> Result<(), StoreE
         !load.retracted_rows.is_empty() && erased.covers(load.end)
     };
     let erased_rows = Bitmap::new(history.stored.get_position().appended_count);
-    for index in (0..history.undos.len()).filter(|&index| is_erased(index)) {
-        erased_rows.insert_ascending(history.get_load(index).retracted_rows.iter().copied());
-    }
+    let rows = history.stored.list_unpinned_rows(0..erased.retracted_count, pins);
+    rows.into_iter().for_each(|row| erased_rows.insert(row as u32));
     // For each source, the last declared load that can no longer be undone.
-    let holders = history
-        .list_active_loads()
-        .filter(|&(index, load)| is_erased(index) && load.get_declaration().is_some());
+    let holders = history.list_active_loads().filter(|&(index, load)| {
+        is_erased(index) && load.get_declaration().is_some() && !load.is_patient_deletion()
+    });
     let holders =
         BTreeMap::from_iter(holders.map(|(index, load)| (load.header.source.get_name(), index)));
 
@@ -86,6 +92,15 @@ pub fn erase_retractions(host: &impl StoreHost, count: u64) -> Result<(), StoreE
         let holder = holders.get(&entry.header.source.get_name()).copied();
         if holder == Some(index) {
             merge_key_entries(&history, index, &mut file, &mut load)?;
+        } else if entry.is_patient_deletion() && !entry.has_patient_entries() {
+            // Only the rows that are about to be erased tell the patients of this list.
+            let keys = history.read_listed_patients(host.get_patient_attribute(), index)?;
+            if let LoadKind::Declared(declared) = &mut load.header.kind {
+                (declared.entry_count, load.header.key_storage) =
+                    (keys.len() as u64, KeyStorage::Own);
+            }
+            (encode_patient_entries(keys).iter())
+                .try_for_each(|block| file.write_key_block(&mut load, block))?;
         } else if entry.header.key_storage == KeyStorage::Own && !stored.key_blocks.is_empty() {
             match history.undos[index] {
                 Some(undo)
@@ -164,8 +179,7 @@ fn merge_key_entries(
     let (mut entries, mut entry_count) = (Vec::new(), 0);
     for partition in 0..PARTITION_COUNT {
         let stored = spill.read_sorted(partition)?;
-        let states = list_key_states(&stored).flatten();
-        entries.extend(states.filter(|entry| entry.row.is_some() || entry.version != NO_VERSION));
+        entries.extend(list_key_states(&stored).flatten());
         if entries.len() >= MAX_BLOCK_ENTRIES || partition + 1 == PARTITION_COUNT {
             encode_key_blocks(&entries)
                 .iter()

@@ -23,6 +23,7 @@ use crate::format::InputDigest;
 use crate::format::block::MAX_BLOCK_ROWS;
 use crate::format::column_codec::{decode_column, encode_column};
 use crate::format::key_entry::KeyEntry;
+use crate::format::patient_spelling::PatientSpelling;
 use crate::refusal::Refusal;
 use crate::row_log::RowHasher;
 use crate::stored_rows::{Attributes, StoredRows};
@@ -42,6 +43,7 @@ pub struct LoadInput {
     keys: Spill<KeyEntry>,
     hashes: Option<ReplacementHashes>,
     blocks: Mutex<Vec<InputBlock>>,
+    spellings: Mutex<Vec<PatientSpelling>>,
 }
 
 pub struct InputBlock {
@@ -65,6 +67,8 @@ pub struct Input {
     pub digest: InputDigest,
     pub blocks: Vec<InputBlock>,
     pub hashes: Option<ReplacementHashes>,
+    /// Sorted and distinct.
+    pub spellings: Vec<PatientSpelling>,
     values: Scratch,
 }
 
@@ -89,6 +93,7 @@ impl LoadInput {
             values: Scratch::new(directory),
             keys: Spill::new(directory),
             blocks: Mutex::default(),
+            spellings: Mutex::default(),
         })
     }
 
@@ -106,6 +111,7 @@ impl LoadInput {
                 return Err(StoreError::InvalidInput(reason));
             }
         }
+        self.spellings.lock().extend(&batch.spellings);
         (0..row_count).step_by(MAX_BLOCK_ROWS).try_for_each(|start| {
             let offsets = start..row_count.min(start + MAX_BLOCK_ROWS);
             let slice = (offsets.len() < row_count).then(|| batch.rows.slice(offsets.clone()));
@@ -188,8 +194,20 @@ impl LoadInput {
     /// Returns the input and its key entries.
     pub(super) fn finish(self) -> (Input, Spill<KeyEntry>) {
         let Self {
-            declaration, attributes, hasher, directory, values, keys, hashes, blocks, ..
+            declaration,
+            attributes,
+            hasher,
+            directory,
+            values,
+            keys,
+            hashes,
+            blocks,
+            spellings,
+            ..
         } = self;
+        let mut spellings = spellings.into_inner();
+        spellings.par_sort_unstable();
+        spellings.dedup();
         let mut blocks = blocks.into_inner();
         blocks.sort_by_key(|block| block.records.start);
         let record_count = blocks.last().map_or(0, |block| block.records.end);
@@ -215,6 +233,7 @@ impl LoadInput {
             digest,
             blocks,
             hashes,
+            spellings,
             values,
         };
         (input, keys)

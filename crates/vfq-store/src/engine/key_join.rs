@@ -9,17 +9,24 @@ use super::input::Input;
 use super::spill::{Spill, iterate_partitions};
 use crate::declaration::{LoadMode, NO_VERSION, RecordVersion, VersionKind};
 use crate::error::StoreError;
+use crate::format::LOST_ROW;
 use crate::format::key_entry::{KeyEntry, get_prefix};
 use crate::refusal::Refusal;
 
 /// The tag of a changed entry whose index is that of a record of the input, and not of a row.
 pub const INPUT_TAG: u32 = 1;
+/// The row of a key whose record was omitted. Unlike a tombstone, it lets a later load add the record.
+const OMITTED_ROW: Option<(u64, u32)> = Some((0, LOST_ROW));
 
 pub struct KeyJoin<'a> {
     pub history: &'a History,
     pub input: &'a Input,
     /// The index of the source's last `replace`. `--as-of` orders each later load after it.
     pub last_replace: Option<usize>,
+    /// Whether a load of the source has a later `--as-of`.
+    pub is_late: bool,
+    /// The records of patients who have opted out, if there are any.
+    pub omitted_records: Option<&'a Bitmap>,
     /// The rows that a `replace` replaces. Empty in other modes.
     pub range_rows: &'a Bitmap,
     /// The rows that no key keeps. It starts empty.
@@ -36,12 +43,15 @@ pub struct KeyCounts {
     pub winning_row_count: u64,
     pub superseded_count: u64,
     pub unmatched_deletion_count: u64,
+    pub omitted_count: u64,
     /// The `range_rows` that have a key.
     keyed_range_count: u64,
     /// The first record that differs from another with its key and version, and that other.
     conflict: Option<(u32, u32)>,
     /// The first record whose version has another kind than another version of its key.
     first_incomparable: Option<u32>,
+    /// The first record of a late load that would change a row with the same version.
+    first_tied: Option<u32>,
     /// The keys that an append would change, and their first record.
     changed_count: u64,
     first_changed: Option<u32>,
@@ -87,6 +97,9 @@ impl KeyJoin<'_> {
         }
         if let Some(record_index) = counts.first_incomparable.map(u64::from) {
             return Err(Refusal::IncomparableVersions { record_index }.into());
+        }
+        if let Some(record_index) = counts.first_tied.map(u64::from) {
+            return Err(Refusal::EqualVersions { record_index }.into());
         }
         if let Some(record_index) = counts.first_changed.map(u64::from) {
             return Err(
@@ -201,27 +214,58 @@ impl KeyJoin<'_> {
             join.counts.first_incomparable =
                 select_min(join.counts.first_incomparable, Some(get_index(&winners[0])));
         }
+        let (mode, first_index) = (declaration.get_mode(), get_index(&winners[0]));
+        let stored_row = state.first().map(|entry| entry.row);
+        // A deletion often has the version of the row that it deletes, so it wins a tie in any order.
+        let is_tied = mode == LoadMode::Upsert
+            && declaration.is_versioned
+            && version == stored_version
+            && row.is_some();
         if !declaration.is_versioned {
             version = stored_version;
-        } else if is_ordered && version < stored_version && !self.is_replace() {
+        } else if is_ordered && version < stored_version && !self.is_replace()
+            || is_tied && stored_row == Some(None)
+        {
             join.counts.superseded_count += records.len() as u64;
             return;
         }
         join.counts.superseded_count += (records.len() - winners.len()) as u64;
-        join.counts.winning_row_count += row.map_or(0, |_| winners.len() as u64);
 
         self.find_live_rows(join, state);
         let stored_values = join.live_rows.iter().map(|&(value_hash, _)| value_hash);
-        if stored_values.eq(winners.iter().filter_map(get_values)) {
-            join.counts.unmatched_deletion_count += u64::from(row.is_none());
+        let mut is_unchanged = stored_values.clone().eq(winners.iter().filter_map(get_values));
+        let kept_winners: Vec<_>;
+        if let Some(omitted) = self.omitted_records
+            && winners.iter().any(|winner| omitted.contains(get_index(winner)))
+            // An earlier release can have stored the rows, and an append changes no record.
+            && !(is_unchanged && mode == LoadMode::Append)
+        {
+            let is_kept = |winner: &KeyEntry| !omitted.contains(get_index(winner));
+            kept_winners = winners.iter().copied().filter(is_kept).collect();
+            join.counts.omitted_count += (winners.len() - kept_winners.len()) as u64;
+            winners = &kept_winners;
+            is_unchanged = stored_values.eq(winners.iter().filter_map(get_values));
+        }
+        join.counts.winning_row_count += row.map_or(0, |_| winners.len() as u64);
+        let omitted_entry = KeyEntry { key, tag: 0, version, row: OMITTED_ROW };
+        let is_new_key = stored_row.is_none_or(|row| row == OMITTED_ROW);
+
+        if is_unchanged && winners.is_empty() {
             if state.is_empty() || version != stored_version {
+                join.changed_entries.push(omitted_entry);
+            }
+        } else if is_unchanged {
+            join.counts.unmatched_deletion_count += u64::from(row.is_none());
+            if is_new_key || version != stored_version {
                 join.keep_live_rows(key, version);
             }
-        } else if declaration.get_mode() == LoadMode::Append && !state.is_empty() {
+        } else if mode == LoadMode::Append && !is_new_key {
             join.counts.changed_count += 1;
-            join.counts.first_changed =
-                select_min(join.counts.first_changed, Some(get_index(&winners[0])));
+            join.counts.first_changed = select_min(join.counts.first_changed, Some(first_index));
+        } else if is_tied && self.is_late && !join.live_rows.is_empty() {
+            join.counts.first_tied = select_min(join.counts.first_tied, Some(first_index));
         } else {
+            join.changed_entries.extend(winners.is_empty().then_some(omitted_entry));
             join.live_rows.iter().for_each(|&(_, row)| self.removed_rows.insert(row));
             for winner in winners {
                 winner.row.inspect(|&(_, record)| self.added_records.insert(record));
@@ -262,6 +306,8 @@ impl KeyCounts {
             superseded_count: self.superseded_count + other.superseded_count,
             unmatched_deletion_count: self.unmatched_deletion_count
                 + other.unmatched_deletion_count,
+            omitted_count: self.omitted_count + other.omitted_count,
+            first_tied: select_min(self.first_tied, other.first_tied),
             keyed_range_count: self.keyed_range_count + other.keyed_range_count,
             conflict: select_min(self.conflict, other.conflict),
             first_incomparable: select_min(self.first_incomparable, other.first_incomparable),

@@ -13,19 +13,26 @@ mod guards;
 mod history;
 mod input;
 mod key_join;
+mod opt_outs;
 mod patient_deletion;
+mod patient_keys;
 mod planning;
 mod replacement;
+mod retained_rows;
 mod rules;
 mod scan;
 mod source_state;
+mod spelling_guard;
 mod spill;
 mod undo;
 mod writing;
 
+use vfq_core::ids::AttributeId;
+
 pub use self::commit::{commit_changes, commit_load};
-pub use self::erasure::erase_retractions;
+pub use self::erasure::erase_unpinned_rows;
 pub use self::input::LoadInput;
+pub use self::retained_rows::CommittedRows;
 pub use self::undo::{clear_rows, undo_load};
 use crate::error::StoreError;
 use crate::position::Position;
@@ -42,6 +49,11 @@ pub trait StoreHost: Sync {
 
     /// Fails if the rows that were just written exceed the limit on disk space.
     fn check_space(&self) -> Result<(), StoreError>;
+
+    /// Returns the attribute of the patient key, if the network has one.
+    fn get_patient_attribute(&self) -> Option<AttributeId> {
+        None
+    }
 
     /// Returns the registry's clock.
     fn get_clock_ms(&self) -> u64;

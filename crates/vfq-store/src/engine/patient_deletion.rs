@@ -1,47 +1,35 @@
-//! The deletion of all rows of some patients, in every source.
+//! The plan of a patient list, which deletes all rows of its patients in every source, or lifts their
+//! opt-outs.
 
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use vfq_files::FileError;
-use vfq_rows::{Column, NULL_INTEGER};
 
+use super::StoreHost;
 use super::bitmap::Bitmap;
 use super::guards::MAX_UNGUARDED_LOSS;
 use super::history::History;
 use super::input::Input;
+use super::patient_keys::{PatientColumn, PatientKeys};
 use super::scan::SelectableRows;
+use crate::declaration::LoadMode;
 use crate::outcome::{DateChange, Plan, Violation};
 
-/// Returns the live rows of the patients in `input`, and the plan without its code.
+/// Returns the patients of `input`, the rows to retract, and the plan without its code.
 pub fn plan_patient_deletion(
+    host: &impl StoreHost,
     history: &History,
     input: &Input,
-) -> Result<(Bitmap, Plan), FileError> {
-    let (stored, listed) = (&history.stored, Mutex::new((None, FxHashMap::default())));
-    input.visit_selection(&input.rows, None, &|_, batch| {
-        if let Some((&id, Column::Integers(keys))) = batch.columns.first_key_value() {
-            let (attribute, has_rows) = &mut *listed.lock();
-            *attribute = Some(id);
-            has_rows
-                .extend(keys.iter().filter(|&&key| key != NULL_INTEGER).map(|&key| (key, false)));
-        }
-        Ok(())
-    })?;
-    let (attribute, has_rows) = listed.into_inner();
-    let (rows, has_rows) = (history.live_rows.create_empty(), Mutex::new(has_rows));
-    let attributes = attribute.into_iter().collect();
-    stored.visit_selection(&history.live_rows, Some(&attributes), &|indexes, batch| {
-        if let Some(Column::Integers(keys)) = attribute.and_then(|id| batch.columns.get(&id)) {
-            let mut has_rows = has_rows.lock();
-            for (&index, key) in indexes.iter().zip(keys) {
-                if let Some(has_row) = has_rows.get_mut(key) {
-                    *has_row = true;
-                    rows.insert(index);
-                }
-            }
-        }
-        Ok(())
-    })?;
+    opt_outs: &PatientKeys,
+) -> Result<(PatientKeys, Bitmap, Plan), FileError> {
+    let (stored, attribute) = (&history.stored, host.get_patient_attribute());
+    let keys = PatientColumn { rows: input, attribute }.collect_keys(&input.rows)?;
+    let known_count = keys.intersection(opt_outs).count() as u64;
+    let plan = Plan { input_count: input.record_count, ..Plan::default() };
+    if input.declaration.get_mode() == LoadMode::Upsert {
+        let plan = Plan { lifted_count: known_count, ..plan };
+        return Ok((keys, history.live_rows.create_empty(), plan));
+    }
+    let column = PatientColumn { rows: stored, attribute };
+    let rows = column.select_rows(&history.live_rows, &keys)?;
     let (lost_count, range_count) = (rows.count_members(), history.live_rows.count_members());
     let is_excessive = lost_count > MAX_UNGUARDED_LOSS
         && lost_count as f64 > input.declaration.limits.max_lost_share * range_count as f64;
@@ -52,17 +40,16 @@ pub fn plan_patient_deletion(
         added_count: 0,
         retracted_count,
     });
-    let unmatched = has_rows.into_inner().into_values().filter(|has_row| !has_row);
     let plan = Plan {
-        input_count: input.record_count,
         retracted_count: lost_count,
-        unmatched_deletion_count: unmatched.count() as u64,
+        unmatched_deletion_count: (keys.len() - column.collect_keys(&rows)?.len()) as u64,
+        opt_out_count: keys.len() as u64 - known_count,
         dates: dates.collect(),
         earlier_loads: history.describe_losses(&rows),
         violations: Vec::from_iter(
             is_excessive.then_some(Violation::RangeLoss { lost_count, range_count }),
         ),
-        ..Plan::default()
+        ..plan
     };
-    Ok((rows, plan))
+    Ok((keys, rows, plan))
 }

@@ -27,24 +27,32 @@ pub struct Changes {
 }
 
 impl SourceState<'_> {
+    /// `omitted_records` are those of patients who have opted out.
     pub fn compute_changes(
         &self,
         input: &Input,
         input_entries: Spill<KeyEntry>,
+        omitted_records: &Bitmap,
     ) -> Result<Changes, StoreError> {
         let (declaration, stored) = (&input.declaration, &self.history.stored);
         let (removed_rows, range_rows) =
             (self.rows.create_empty(), self.select_range(declaration)?);
         let added_records = match declaration.has_key() {
             true => Bitmap::new(input.record_count),
-            false => input.rows.clone(),
+            false => input.rows.subtract(omitted_records),
         };
         let changed_entries = Spill::new(&input.directory);
         let is_replace = |&index: &usize| {
             let load = self.history.get_load(index).get_declaration();
             load.is_some_and(|load| load.mode == LoadMode::Replace)
         };
+        let is_later = |&index: &usize| {
+            let load = self.history.get_load(index).get_declaration();
+            load.is_some_and(|load| load.as_of_us > declaration.as_of_us)
+        };
         let join = KeyJoin {
+            is_late: declaration.as_of_us.is_some() && self.loads.iter().any(is_later),
+            omitted_records: Some(omitted_records).filter(|records| records.count_members() > 0),
             last_replace: self.loads.iter().copied().rfind(is_replace),
             history: self.history,
             input,
@@ -53,11 +61,14 @@ impl SourceState<'_> {
             added_records: &added_records,
             changed_entries: &changed_entries,
         };
-        let key_counts = join.run(input_entries, &self.key_chain.loads)?;
+        let mut key_counts = join.run(input_entries, &self.key_chain.loads)?;
+        if !declaration.has_key() {
+            key_counts.omitted_count = omitted_records.count_members();
+        }
 
         let adopted_rows = Mutex::new(Vec::new());
         let difference =
-            input.hashes.as_ref().map(|hashes| hashes.find_difference(self, &input.rows));
+            input.hashes.as_ref().map(|hashes| hashes.find_difference(self, &added_records));
         let (removed_rows, added_records) = match difference.transpose()?.flatten() {
             Some(difference) => difference,
             None => {
@@ -100,7 +111,10 @@ impl SourceState<'_> {
         let added_count = changes.added_records.count_members();
         let (kept_count, unmatched_deletion_count) = match input.declaration.has_key() {
             true => (key_counts.winning_row_count, key_counts.unmatched_deletion_count),
-            false => (input.digest.row_count, input.record_count - input.digest.row_count),
+            false => (
+                input.digest.row_count - key_counts.omitted_count,
+                input.record_count - input.digest.row_count,
+            ),
         };
         Ok(Plan {
             input_count: input.record_count,
@@ -109,6 +123,7 @@ impl SourceState<'_> {
             unchanged_count: kept_count - added_count,
             superseded_count: key_counts.superseded_count,
             unmatched_deletion_count,
+            omitted_count: key_counts.omitted_count,
             dates: dates.collect(),
             earlier_loads: self.history.describe_losses(retracted_rows),
             ..Plan::default()

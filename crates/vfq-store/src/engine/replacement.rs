@@ -62,7 +62,7 @@ impl ReplacementHashes {
             return Ok(None);
         };
         let (retracted_rows, added_records) = (source.rows.create_empty(), records.create_empty());
-        join_values(rows, &self.records, |join| {
+        join_values(rows, &self.records, records, |join| {
             join.unpaired_rows.into_iter().for_each(|row| retracted_rows.insert(row));
             join.unpaired_records.into_iter().for_each(|record| added_records.insert(record));
         })?;

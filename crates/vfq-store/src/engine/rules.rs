@@ -21,7 +21,7 @@ use crate::refusal::Refusal;
 pub fn compute_identity(declaration: &Declaration, request: &CommitRequest) -> LoadId {
     let Declaration { source, mode, key_columns, range, as_of_us, .. } = declaration;
     let key_options = (key_columns, declaration.has_multirow_keys, declaration.is_versioned);
-    match declaration.get_mode() {
+    let id = match declaration.get_mode() {
         LoadMode::Append => request.input_id,
         _ => LoadId::derive(&(
             request.input_id,
@@ -32,7 +32,36 @@ pub fn compute_identity(declaration: &Declaration, request: &CommitRequest) -> L
             range,
             as_of_us,
         )),
-    }
+    };
+    if declaration.is_by_patient { LoadId::derive(&("patients", id)) } else { id }
+}
+
+/// With `request.skips_undone`, returns the index of the load that has stored this watched file
+/// since the last clear, even if it is undone or had another mapping.
+pub fn find_watched_load(
+    history: &History,
+    declaration: &Declaration,
+    request: &CommitRequest,
+) -> Option<usize> {
+    let loads = history.stored.loads.get_chain().iter().zip(&history.undos);
+    let source = Some(declaration.source.as_str()).filter(|_| !declaration.is_by_patient);
+    let index = request.skips_undone.then_some(loads)?.rposition(|(load, undo)| {
+        // An undone load without a time stays skipped once the mapping has `as_of_pattern`.
+        let declared = load.get_declaration();
+        let has_time = |load: &DeclaredLoad| {
+            load.as_of_us == declaration.as_of_us || load.as_of_us.is_none() && undo.is_some()
+        };
+        load.header.has_identity
+            && load.header.source.get_name() == source
+            && (source.is_some()
+                || declared.is_some_and(|load| load.mode == declaration.get_mode()))
+            && declared.map_or(load.header.id, |load| load.input_id) == request.input_id
+            && declared.is_none_or(has_time)
+    })?;
+    // A clear keeps the patient lists.
+    let is_kept = source.is_none()
+        && history.undos[index].is_none_or(|undo| !history.get_load(undo).is_clear());
+    (is_kept || Some(index) > history.find_last_clear()).then_some(index)
 }
 
 /// Returns the index of the load that has stored this input, unless it must be stored (again).
@@ -41,24 +70,10 @@ pub fn find_duplicate(
     input: &Input,
     request: &CommitRequest,
 ) -> Result<Option<usize>, StoreError> {
-    let (declaration, loads) = (&input.declaration, &history.stored.loads);
-    if request.skips_undone {
-        let index = loads.get_chain().iter().zip(&history.undos).rposition(|(load, undo)| {
-            // An undone load without a time stays skipped once the mapping has `as_of_pattern`.
-            let declared = load.get_declaration();
-            let has_time = |load: &DeclaredLoad| {
-                load.as_of_us == declaration.as_of_us || load.as_of_us.is_none() && undo.is_some()
-            };
-            load.header.has_identity
-                && load.header.source.get_name() == Some(&declaration.source)
-                && declared.map_or(load.header.id, |load| load.input_id) == request.input_id
-                && declared.is_none_or(has_time)
-        });
-        if index > history.find_last_clear() {
-            return Ok(index);
-        }
+    if let Some(index) = find_watched_load(history, &input.declaration, request) {
+        return Ok(Some(index));
     }
-    match loads.find_identity(compute_identity(declaration, request)) {
+    match history.stored.loads.find_identity(compute_identity(&input.declaration, request)) {
         Some((index, false)) => {
             check_duplicate(history, input, request, index).map(|()| Some(index))
         }

@@ -168,7 +168,7 @@ pub fn match_values(
             .for_each(|filter| values.retain(|value| filter.may_contain(value.get_prefix())));
         row_values.add_values(&values)
     })?;
-    join_values(&row_values, &record_values, |join| visit(&join.pairs))
+    join_values(&row_values, &record_values, records, |join| visit(&join.pairs))
 }
 
 /// Returns the values that [`join_values`] compares: 96 bits of each hash, and its index.
@@ -176,16 +176,19 @@ pub fn index_hashes(hashes: &[u128], indexes: impl Iterator<Item = u32>) -> Vec<
     hashes.iter().zip(indexes).map(|(hash, index)| hash >> 32 << 32 | u128::from(index)).collect()
 }
 
-/// Passes the result of each partition to `visit`. See [`match_values`].
+/// Passes the result of each partition to `visit`, without records outside `selection`. See [`match_values`].
 pub fn join_values(
     row_values: &Spill<u128>,
     record_values: &Spill<u128>,
+    selection: &Bitmap,
     visit: impl Fn(ValueJoin) + Sync,
 ) -> Result<(), FileError> {
     let value_count = row_values.count_values() + record_values.count_values();
+    let is_partial = selection.count_members() < record_values.count_values();
     iterate_partitions(value_count).try_for_each(|partition| {
         let (mut rows, mut records) =
             (row_values.read_sorted(partition)?, record_values.read_sorted(partition)?);
+        records.retain(|&value| !is_partial || selection.contains(value as u32));
         let mut join = ValueJoin::default();
         while !rows.is_empty() || !records.is_empty() {
             let hash = rows.last().max(records.last()).map(|value| value >> 32);

@@ -14,7 +14,7 @@ use super::planning::Changes;
 use super::spill::PARTITION_COUNT;
 use crate::error::StoreError;
 use crate::format::block::{EncodedBlock, MAX_BLOCK_ROWS};
-use crate::format::key_entry::{KeyEntry, encode_key_blocks};
+use crate::format::key_entry::{EncodedKeyBlock, KeyEntry, encode_key_blocks};
 use crate::format::{LoadHeader, compute_digest};
 use crate::outcome::LoadSummary;
 use crate::position::Position;
@@ -91,6 +91,10 @@ impl<'a, H: StoreHost> LoadWriter<'a, H> {
         Ok(())
     }
 
+    pub fn write_key_block(&self, block: &EncodedKeyBlock) -> Result<(), StoreError> {
+        self.host.access_store(|store| store.write_key_block(block))
+    }
+
     pub fn commit(self, mut header: LoadHeader) -> Result<LoadSummary, StoreError> {
         header.is_rowless = self.end.rowless_count > self.start.rowless_count;
         header.clock_ms = Some(self.host.get_clock_ms());
@@ -160,7 +164,7 @@ pub fn write_changed_entries(
         let groups: Vec<_> =
             groups.par_iter().map(encode_group).collect::<Result<_, FileError>>()?;
         for (hash, block) in groups.iter().flatten() {
-            writer.host.access_store(|store| store.write_key_block(block))?;
+            writer.write_key_block(block)?;
             digest = compute_digest(&(digest, hash));
         }
         // A deletion must be possible when the space for rows is full.

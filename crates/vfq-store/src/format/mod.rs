@@ -9,6 +9,7 @@ pub mod block;
 pub mod column_codec;
 pub mod key_entry;
 mod legacy;
+pub mod patient_spelling;
 
 use std::ops::Range;
 
@@ -23,6 +24,7 @@ use vfq_files::record_log::{Extent, RecordReader};
 use self::block::{Block, MAX_BLOCK_ROWS};
 use self::key_entry::KeyBlock;
 use self::legacy::{CheckedLoad, EmptyLoad, LegacyLoad, RepeatedLoad};
+use self::patient_spelling::PatientSpelling;
 use crate::declaration::{DateRange, LoadMode};
 use crate::load::LoadId;
 use crate::position::Position;
@@ -69,6 +71,8 @@ pub enum RowRecord<'a> {
         loads: Vec<LoadReference>,
         source: String,
     },
+    /// Replaces the spellings of each patient key that it has.
+    PatientSpellings(Vec<PatientSpelling>),
 }
 
 /// An attribute that the log has shown the owner to hold.

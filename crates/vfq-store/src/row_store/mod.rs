@@ -8,6 +8,7 @@ mod attributes;
 mod reconciliation;
 mod renumbering;
 pub mod rewrite;
+mod spellings;
 mod staging;
 
 use std::ops::Range;

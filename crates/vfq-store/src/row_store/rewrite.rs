@@ -100,13 +100,15 @@ impl RowStore {
         self.abort_load();
         remove_unfinished_file(&*self.disk, &self.file.path)?;
         let writer = RecordWriter::open(self.disk.clone(), get_temporary_path(&self.file.path), 0)?;
-        Ok(RewrittenFile {
+        let mut file = RewrittenFile {
             path: TemporaryPath { disk: self.disk.clone(), rows_path: self.file.path.clone() },
             writer,
             index: LoadIndex::default(),
             secret_fingerprint: self.hasher.fingerprint(),
             reset_count: self.index.reset_count,
-        })
+        };
+        self.copy_spellings(&mut file)?;
+        Ok(file)
     }
 
     /// Completes `file` with the state that is not in its loads, and makes it the `rows` file.

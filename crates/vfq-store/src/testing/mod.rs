@@ -72,8 +72,6 @@ struct StoredLoad {
     load: ModelLoad,
     is_undone: bool,
     retracts: bool,
-    /// The keys that had no row or version, before and after. Deleting one again renews nothing.
-    tombstones: BTreeSet<Key>,
     is_erased: bool,
 }
 
@@ -82,6 +80,7 @@ struct SourceState {
     rows: Vec<(Option<Key>, Row)>,
     /// Has every key that is stored or deleted.
     versions: BTreeMap<Key, Option<i128>>,
+    latest_as_of_us: Option<i64>,
 }
 
 impl Model {
@@ -110,7 +109,6 @@ impl Model {
             load,
             is_undone: false,
             retracts: false,
-            tombstones: BTreeSet::new(),
             is_erased: false,
         }));
         self.legacy_count += 1;
@@ -152,11 +150,7 @@ impl Model {
         for (_, stored) in
             self.list_active_loads().filter(|(_, stored)| stored.load.declaration.source == source)
         {
-            // An erasure can only make an append more permissive, so each load still applies.
-            let erased_keys = &stored.tombstones - &state.list_tombstones();
             state = state.apply_load(&stored.load).expect("the load was stored");
-            let erased_keys = if stored.is_erased { state.list_tombstones() } else { erased_keys };
-            state.versions.retain(|key, _| !erased_keys.contains(key));
         }
         state
     }
@@ -211,7 +205,6 @@ impl Model {
             load: load.clone(),
             is_undone: false,
             retracts,
-            tombstones: &before.list_tombstones() & &after.list_tombstones(),
             is_erased: false,
         }));
         Effect::Stored
@@ -243,15 +236,6 @@ impl Model {
 }
 
 impl SourceState {
-    /// Returns the deleted keys that have no version.
-    fn list_tombstones(&self) -> BTreeSet<Key> {
-        let keys =
-            self.versions.iter().filter(|(_, version)| version.is_none()).map(|(key, _)| key);
-        keys.filter(|&key| self.rows.iter().all(|row| row.0.as_ref() != Some(key)))
-            .cloned()
-            .collect()
-    }
-
     /// Returns `None` if the load is refused.
     fn apply_load(mut self, ModelLoad { declaration, records }: &ModelLoad) -> Option<Self> {
         let (mode, columns) = (declaration.get_mode(), &declaration.key_columns);
@@ -261,6 +245,8 @@ impl SourceState {
         if !records.iter().flat_map(|record| &record.row).all(is_in_range) {
             return None;
         }
+        let is_late = declaration.as_of_us.is_some() && declaration.as_of_us < self.latest_as_of_us;
+        self.latest_as_of_us = self.latest_as_of_us.max(declaration.as_of_us);
         if mode == LoadMode::Replace {
             self.rows.retain(|(_, row)| !is_in_range(row));
         }
@@ -301,6 +287,13 @@ impl SourceState {
             let stored = self.rows.extract_if(.., |(other, _)| other.as_ref() == Some(&key));
             let mut stored = Vec::from_iter(stored.map(|(_, row)| row));
             stored.sort();
+            if mode == LoadMode::Upsert && version.is_some() && Some(version) == stored_version {
+                if stored.is_empty() {
+                    continue;
+                } else if is_late && !rows.is_empty() && stored != rows {
+                    return None;
+                }
+            }
             if mode == LoadMode::Append && stored_version.is_some() && stored != rows {
                 return None;
             }
@@ -327,6 +320,7 @@ impl ModelLoad {
                 })
                 .collect(),
             is_deleted: records.iter().map(|record| record.row.is_none()).collect(),
+            spellings: Vec::new(),
         };
         self.records.chunks(batch_size).map(build_batch).collect()
     }
@@ -335,6 +329,14 @@ impl ModelLoad {
     pub fn build_request(&self, confirm_code: Option<String>) -> CommitRequest {
         CommitRequest { confirm_code, ..CommitRequest::new(LoadId::derive(&self.records)) }
     }
+}
+
+/// See [`crate::erase_unpinned_rows`], for an owner without pins.
+pub fn erase_retractions(
+    host: &impl crate::StoreHost,
+    count: u64,
+) -> Result<(), crate::StoreError> {
+    crate::erase_unpinned_rows(host, count, &[])
 }
 
 /// Returns a batch with the base attributes of `rows`.

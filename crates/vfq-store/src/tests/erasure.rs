@@ -60,6 +60,43 @@ fn versioned_tombstone_survives_an_erasure() {
     assert_eq!((plan.superseded_count, site.list_rows()), (1, vec![]));
 }
 
+#[test]
+fn append_refuses_a_deleted_key_after_its_erasure() {
+    let (mut site, rows) = (Site::new(), build_rows(0..4, 40));
+    site.store_batch(&declare(Append, true, 1), &build_keyed(&rows, 0));
+    site.store_batch(&declare(Delete, true, 2), &build_keyed(&rows[..1], 0));
+    site.store_batch(&declare(Replace, true, 3), &build_keyed(&rows[2..], 0));
+    erase_retractions(&site, u64::MAX).unwrap();
+    assert_eq!(site.restart(), None);
+    let refusal = site.refuse_batch(&declare(Append, true, 4), &build_keyed(&rows[..3], 0));
+    assert_eq!(refusal, Refusal::ChangedRecords { record_index: 0, key_count: 2 });
+}
+
+#[test]
+fn pin_delays_the_erasure_of_only_its_own_rows() {
+    let (mut site, mut rows) = (Site::new(), build_rows(0..4, 40));
+    rows[0].insert(DIAGNOSIS_CODE, "B20.111".into());
+    rows[3].insert(DIAGNOSIS_CODE, "B20.333".into());
+    site.store_batch(&declare(Append, true, 1), &build_keyed(&rows[..2], 0));
+    let pin = CommittedRows { appended_count: 2, purged_count: 0 };
+    site.store_batch(&declare(Append, true, 2), &build_keyed(&rows[2..], 0));
+    let removed = [rows[0].clone(), rows[3].clone()];
+    site.store_batch(&declare(Delete, true, 3), &build_keyed(&removed, 0));
+
+    erase_unpinned_rows(&site, 2, &[pin]).unwrap();
+    assert!(contains_bytes(&site, b"B20.111") && !contains_bytes(&site, b"B20.333"));
+    assert_eq!(site.restart(), None);
+    let stored = site.get_snapshot();
+    assert!(!stored.has_erased_rows(pin).unwrap() && !stored.has_erasable_rows(2, &[pin]).unwrap());
+    assert!(stored.has_erased_rows(CommittedRows { appended_count: 4, ..pin }).unwrap());
+
+    erase_unpinned_rows(&site, 2, &[]).unwrap();
+    assert!(
+        !contains_bytes(&site, b"B20.111") && site.get_snapshot().has_erased_rows(pin).unwrap()
+    );
+    assert_eq!((site.restart(), site.list_rows()), (None, rows[1..3].to_vec()));
+}
+
 /// Damages the first load, and repeats it with `batch`.
 fn repair_first_load(site: &mut Site, batch: &LoadBatch) {
     assert!(site.flip_bit(20).is_some());

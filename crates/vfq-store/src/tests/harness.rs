@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SERVICE_DATE};
 use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
-use vfq_core::ids::{NetworkId, OwnerId};
+use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
 use vfq_core::keys::SecretKey;
 use vfq_files::disk::{Disk, LocalDisk};
 
@@ -18,6 +18,8 @@ use crate::testing::{Row, build_batch, list_batch_rows};
 use crate::*;
 
 pub const FIRST_DATE: i64 = 20_000;
+/// The store does not know the types of attributes, so an integer stands in for the patient key.
+pub const PATIENT_ATTRIBUTE: AttributeId = AGE;
 
 /// Fails every operation after a number of them, as a killed process does. The first failed one
 /// takes effect.
@@ -75,6 +77,10 @@ impl StoreHost for Site {
 
     fn check_space(&self) -> Result<(), StoreError> {
         Ok(())
+    }
+
+    fn get_patient_attribute(&self) -> Option<AttributeId> {
+        Some(PATIENT_ATTRIBUTE)
     }
 
     fn get_clock_ms(&self) -> u64 {

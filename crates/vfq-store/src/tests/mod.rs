@@ -7,3 +7,4 @@ mod harness;
 mod migration;
 mod model;
 mod modes;
+mod patients;

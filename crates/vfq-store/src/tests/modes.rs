@@ -216,3 +216,27 @@ fn replace_sees_a_load_that_was_stored_while_its_input_arrived() {
     site.run_load(|| commit_load(&site, input, &build_request(&batch))).unwrap();
     assert_eq!(site.list_rows(), rows);
 }
+
+#[test]
+fn equal_versions_restore_no_deleted_row_and_overwrite_no_later_extract() {
+    let (old_rows, new_rows) = (build_rows(0..1, 40), build_rows(0..1, 41));
+    let declare_versioned =
+        |mode, as_of_us| Declaration { is_versioned: true, ..declare(mode, true, as_of_us) };
+    let build_version = |rows: &[_], version| LoadBatch {
+        versions: vec![[VersionKind::Integer.encode_part(version).unwrap(), i128::MIN]],
+        ..build_keyed(rows, 0)
+    };
+    for modes in [[Upsert, Delete, Upsert], [Delete, Upsert, Upsert]] {
+        let mut site = Site::new();
+        for (mode, as_of_us) in modes.into_iter().zip([2, 1, 3]) {
+            site.store_batch(&declare_versioned(mode, as_of_us), &build_version(&old_rows, 5));
+        }
+        assert!(site.list_rows().is_empty());
+        site.store_batch(&declare_versioned(Upsert, 5), &build_version(&new_rows, 6));
+        let refusal =
+            site.refuse_batch(&declare_versioned(Upsert, 4), &build_version(&old_rows, 6));
+        assert_eq!(refusal, Refusal::EqualVersions { record_index: 0 });
+        site.store_batch(&declare_versioned(Upsert, 6), &build_version(&old_rows, 6));
+        assert_eq!(site.list_rows(), old_rows);
+    }
+}

@@ -17,7 +17,7 @@ const COLUMN_NAMES: [&str; 9] =
 pub struct UndoArguments {
     #[command(flatten)]
     pub(super) publish: PublishArguments,
-    /// Also undo the later loads of the source that may depend on it
+    /// Also undo the later loads that may depend on it: those of its source, or all after a list of patients
     #[arg(long)]
     cascade: bool,
     /// The number in the column `load` of `vfq owner loads`
@@ -61,7 +61,7 @@ pub async fn print_loads(config: ConfigArgument) -> CommandResult {
         let (rows, retractions) = (&load.stored.rows, &load.stored.retractions);
         let state = match (load.is_undone, &load.source, load.mode) {
             (true, ..) => "undone",
-            (false, None, Some(LoadMode::Delete)) => "stored",
+            (false, None, Some(LoadMode::Delete | LoadMode::Upsert)) => "stored",
             (false, None, Some(_)) => "unassigned",
             _ => "stored",
         };
@@ -78,20 +78,26 @@ impl UndoArguments {
     pub async fn run(&self) -> CommandResult {
         let operation = self.publish.control_owner(async |client| {
             let outcome = client.undo_load(self.load, self.cascade).await;
-            let UndoOutcome { stored, undone_loads } = outcome.map_err(classify_error)?;
+            let UndoOutcome { stored, undone_loads, omitted_count } =
+                outcome.map_err(classify_error)?;
             for later_load in undone_loads.iter().filter(|load| load.number != self.load) {
                 let LoadSummary { number, name, as_of_us, .. } = later_load;
                 let as_of = as_of_us.map(|time_us| format!(" --as-of {}", format_time(time_us)));
                 let flags =
                     format!("--mode {}{}", format_mode(later_load), as_of.unwrap_or_default());
                 let name = escape_for_terminal(name);
-                let is_by_patient =
-                    later_load.source.is_none() && later_load.mode == Some(LoadMode::Delete);
-                let scope = if is_by_patient { " --by-patient" } else { "" };
+                let source = later_load.source.as_deref().filter(|source| !source.is_empty());
+                let source =
+                    source.map(|source| format!(" --source {source:?}")).unwrap_or_default();
                 writeln!(
                     io::stdout(),
-                    "also undid load {number}; to keep it, load {name} again with {flags}{scope}"
+                    "also undid load {number}; to keep it, load {name} again with {flags}{source}"
                 )?;
+            }
+            if omitted_count > 0 {
+                print_diagnostic(format_args!(
+                    "note: {omitted_count} rows of opted-out patients are not restored"
+                ));
             }
             let (rows, retractions) = (&stored.rows, &stored.retractions);
             let summary = match undone_loads.is_empty() {

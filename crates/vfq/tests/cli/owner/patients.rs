@@ -15,7 +15,7 @@ const COHORT_SQL: &str =
 const VISITS: &str = "patient_id,sex,diagnosis_code,days_supply\n0070311,F,E11.9,30\n\
     0070311,F,I10,30\n0070311,F,I10,30\nQX-40417,F,I10,\nQX-51528,M,I10,\n,M,I10,\n";
 /// A spreadsheet has dropped the leading zeros.
-const DISPENSINGS: &str = "patient_id,drug_code\n70311,A10BA02\nqx-51528,A10BA02\n";
+const DISPENSINGS: &str = "patient_id,drug_code\n70311,A10BA02\nQX-51528,A10BA02\n";
 
 impl TestCluster {
     /// Restarts the standalone owner `name` with `allow_cohorts`.
@@ -48,7 +48,7 @@ fn owner_adds_keys_allows_cohorts_and_deletes_patients() {
     check_masking_of_one_patient(&clinic);
     check_cohort_permission(&clinic);
 
-    let (flags, list) = ("--mode delete --by-patient", "patient_id\n70311\nunknown\n");
+    let (flags, list) = ("--mode delete --by-patient", "patient_id\n70311\nQX-1\n");
     clinic.assert_load(&format!("{flags} --dry-run"), list, "4");
     assert_eq!(clinic.0.query_rows(PATIENTS_SQL), json!([[3, 8]]));
     clinic.assert_load(flags, list, "4 retracted");
@@ -111,4 +111,65 @@ fn check_cohort_permission(clinic: &Clinic) {
     wait_until("the cohort's subquery is logged", || {
         clinic.run_command("queries").stdout.contains("A10")
     });
+}
+
+#[test]
+fn opt_out_holds_in_any_spelling_until_it_is_lifted() {
+    let clinic = Clinic::start();
+    clinic.run_command("announce patient_id").assert_success();
+    let format_rows =
+        |identifiers: &[&str]| format!("patient_id,sex\n{},F\n", identifiers.join(",F\n"));
+    let replace = |day| format!("--mode replace --as-of 2026-02-0{day}");
+    let export = format_rows(&["9990000018", "a0B5aA", "Patient/c3"]);
+    clinic.assert_load(&replace(1), &export, "loaded 3 rows");
+
+    let opt_out = "--mode delete --by-patient";
+    for (identifier, cause) in
+        [("999 000 0018", "punctuation"), ("c3", "FHIR"), ("a0B5aa", "only in case")]
+    {
+        for flags in [opt_out, "--source labs"] {
+            let output = clinic.ingest_text(flags, &format_rows(&["7", identifier]));
+            output.assert_failure(2, cause);
+            assert!(output.stderr.contains("line 3: ") && !output.stderr.contains(identifier));
+        }
+    }
+    let list = format_rows(&["09990000018", "A0B5AA"]);
+    let refusal = clinic.ingest_text(opt_out, &list);
+    let code = refusal.stderr.split_whitespace().next_back().unwrap();
+    clinic.assert_load(&format!("{opt_out} --confirm {code}"), &list, "2 patients opted out");
+    clinic.assert_load(&replace(2), &export, "2 rows of opted-out patients omitted");
+    assert_eq!(clinic.0.query_rows(PATIENTS_SQL), json!([[1, 1]]));
+
+    clinic.assert_load("--lift-opt-outs", &format_rows(&["9990000018"]), "1 opt-outs lifted");
+    clinic.assert_load(&replace(3), &export, "1 rows of opted-out patients omitted");
+    assert_eq!(clinic.0.query_rows(PATIENTS_SQL), json!([[2, 2]]));
+
+    for content in [
+        "patient_id,sex,age\nQX,F,1\nQX-4417 Total,,1\nQY,F,2\n",
+        "patient_id,sex,age\nQX,F,1\n,Total for 4417,1\nQY,F,2\n",
+        "4417,F,1\n5820,F,2\n",
+    ] {
+        let output = clinic.ingest_text("--source labs", content);
+        let (_, message) = output.assert_exit_code(2).stderr.split_once("rows.csv").unwrap();
+        assert!(!message.contains("4417"), "{message}");
+    }
+}
+
+#[test]
+fn delete_uses_the_version_column_of_a_mapping_if_its_file_has_it() {
+    let clinic = Clinic::start();
+    let path = clinic.0.get_path("mapping.toml");
+    fs::write(&path, "mode = 'upsert'\nid_columns = ['id']\nversion_columns = ['v']\n").unwrap();
+    let content = "id,v,age\n1,5,40\n2,5,41\n3,5,42\n";
+    clinic.assert_load(&format!("--mapping {path}"), content, "loaded 3 rows");
+    let flags = format!("--mapping {path} --mode delete --as-of 2026-02-01");
+    for (content, expected) in [
+        ("id,v\n1,3\n", "1 superseded"),
+        ("{\"id\": 1, \"v\": 4}\n", "1 superseded"),
+        ("id,v\n1,5\n", "1 retracted"),
+        ("id\n2\n", "1 retracted"),
+        ("{\"id\": 3}\n", "1 retracted"),
+    ] {
+        clinic.assert_load(&flags, content, expected);
+    }
 }

@@ -33,7 +33,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     mapping: Option<PathBuf>,
     /// Save the columns and options, given or inferred, once the load is stored
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", conflicts_with = "lift_opt_outs")]
     save_mapping: Option<PathBuf>,
     /// Identify the load by this text instead of its bytes
     #[arg(long, value_name = "TEXT")]
@@ -85,13 +85,17 @@ impl Arguments {
         // No connection is open while a pipe is read, since its writer can take hours.
         let input = LoadInput::open(&self.data_files, self.file_pattern.as_ref())
             .map_err(|error| reporter.report_input_error(error))?;
-        declaration.name = input.absolute_name.clone();
         let name = input.name.clone();
         // Exiting aborts the load.
         vfq_ingest::set_decoder_panic_handler(move |error| {
             reporter.report_input_error(InputError::new(&name, error)).report();
             std::process::exit(FailureKind::Usage as i32);
         });
+        if options.has_optional_versions && input.lacks_versions(&options, key_secret) {
+            options.version_columns.clear();
+            declaration = options.declare_load().map_err(Failure::usage)?;
+        }
+        declaration.name = input.absolute_name.clone();
         let input = input.into();
         let load = Load { arguments: self, input, options, declaration, key_secret, reporter };
         let operation = self.publish.control_owner(async |client| {
@@ -171,7 +175,7 @@ impl Load<'_> {
                 )?);
             }
             LoadOutcome::Refused(plan) => {
-                return Err(reporter.report_refused_plan(&input.name, &plan));
+                return Err(reporter.report_refused_plan(input, &locations, &plan));
             }
         };
         if let Some(path) = arguments.save_mapping.as_ref().filter(|_| !arguments.dry_run) {

@@ -7,7 +7,7 @@ use anyhow::anyhow;
 use vfq_core::value::decode_date;
 use vfq_ingest::{InputError, LoadInput, RecordLocations};
 use vfq_owner::OwnerError;
-use vfq_store::{DateChange, LoadSummary, Plan};
+use vfq_store::{DateChange, LoadSummary, Plan, Violation};
 
 use crate::commands::owner::get_failure_kind;
 use crate::exit::Failure;
@@ -53,26 +53,23 @@ impl Reporter {
             }
             error => return Failure::new(kind, anyhow::Error::from(error).context(context)),
         };
-        let mut records = Vec::from_iter(
-            refusal
-                .list_record_indexes()
-                .into_iter()
-                .filter_map(|index| locations?.find_record(index)),
-        );
-        records.sort();
-        let describe_record = |&(file_index, position)| match input.get_part_name(file_index) {
-            Some(name) => format!("{position} of {name}"),
-            None => format!("{position}"),
-        };
-        let mut lines = Vec::from_iter(records.iter().map(describe_record)).join(" and ");
-        lines.extend((!records.is_empty()).then_some(": "));
+        let lines = describe_records(input, locations, refusal.list_record_indexes());
         Failure::new(kind, anyhow!("{context}: {lines}{}", self.redact_dates(&refusal)))
     }
 
     /// Reports a `plan` that a guard has refused, or that is not the confirmed one.
-    pub fn report_refused_plan(self, name: &str, plan: &Plan) -> Failure {
-        let mut reasons =
-            Vec::from_iter(plan.violations.iter().map(|violation| self.redact_dates(violation)));
+    pub fn report_refused_plan(
+        self,
+        input: &LoadInput,
+        locations: &RecordLocations,
+        plan: &Plan,
+    ) -> Failure {
+        let describe_violation = |violation: &Violation| {
+            describe_records(input, Some(locations), violation.get_record_index())
+                + &self.redact_dates(violation)
+        };
+        let (name, mut reasons) =
+            (&input.name, Vec::from_iter(plan.violations.iter().map(describe_violation)));
         if reasons.is_empty() {
             reasons.push("the confirmed plan has changed, or the code is of another load".into());
         }
@@ -119,6 +116,38 @@ impl Reporter {
     }
 }
 
+/// Returns the lines of the records with `indexes`, as the prefix of a message.
+fn describe_records(
+    input: &LoadInput,
+    locations: Option<&RecordLocations>,
+    indexes: impl IntoIterator<Item = u64>,
+) -> String {
+    let mut records =
+        Vec::from_iter(indexes.into_iter().filter_map(|index| locations?.find_record(index)));
+    records.sort();
+    let describe_record = |&(file_index, position)| match input.get_part_name(file_index) {
+        Some(name) => format!("{position} of {name}"),
+        None => format!("{position}"),
+    };
+    let mut lines = Vec::from_iter(records.iter().map(describe_record)).join(" and ");
+    lines.extend((!records.is_empty()).then_some(": "));
+    lines
+}
+
+/// Returns each label with its count, unless that is 0.
+fn format_counts(counts: &[(u64, &str)]) -> String {
+    let counts = counts.iter().filter(|(count, _)| *count > 0);
+    String::from_iter(counts.map(|(count, label)| format!(", {count} {label}")))
+}
+
+fn describe_opt_outs(plan: &Plan) -> String {
+    format_counts(&[
+        (plan.omitted_count, "rows of opted-out patients omitted"),
+        (plan.opt_out_count, "patients opted out"),
+        (plan.lifted_count, "opt-outs lifted"),
+    ])
+}
+
 /// Describes the `load` of the input `name`, which has made the changes of `plan`.
 pub fn describe_stored_load(name: &str, load: &LoadSummary, plan: &Plan) -> String {
     let details = [
@@ -127,8 +156,7 @@ pub fn describe_stored_load(name: &str, load: &LoadSummary, plan: &Plan) -> Stri
         (plan.superseded_count, "superseded or repeated"),
         (plan.unmatched_deletion_count, "deletions without a stored row"),
     ];
-    let details = details.iter().filter(|(count, _)| *count > 0);
-    let details = String::from_iter(details.map(|(count, label)| format!(", {count} {label}")));
+    let details = format_counts(&details) + &describe_opt_outs(plan);
     match plan.added_count + plan.retracted_count {
         0 => format!("{name} changes no row (load {}{details}), so nothing was added", load.number),
         _ => {
@@ -153,7 +181,8 @@ fn summarize_plan(plan: &Plan) -> String {
     let Plan { added_count, retracted_count, unchanged_count, input_count, .. } = plan;
     format!(
         "add {added_count} rows, retract {retracted_count} and leave {unchanged_count} of its \
-         {input_count} records as they are stored"
+         {input_count} records as they are stored{}",
+        describe_opt_outs(plan)
     )
 }
 

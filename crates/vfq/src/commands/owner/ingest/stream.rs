@@ -82,12 +82,13 @@ pub async fn send_input(
 
 fn concatenate_batches(batches: Vec<LoadBatch>) -> LoadBatch {
     let (mut output, mut parts, mut row_count) = (LoadBatch::default(), Vec::new(), 0);
-    for LoadBatch { rows, keys, versions, is_deleted } in batches {
+    for LoadBatch { rows, keys, versions, is_deleted, spellings } in batches {
         if !is_deleted.is_empty() {
             output.is_deleted.resize(row_count, false);
         }
         output.is_deleted.extend(is_deleted);
         output.keys.extend(keys);
+        output.spellings.extend(spellings);
         output.versions.extend(versions);
         row_count += rows.row_count;
         parts.push(rows);

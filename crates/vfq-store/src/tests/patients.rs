@@ -1,0 +1,218 @@
+//! Opt-outs, and the spellings of patient identifiers.
+
+use super::harness::*;
+use crate::LoadMode::{Append, Delete, Replace, Upsert};
+use crate::format::{DeclaredLoad, LoadKind};
+use crate::testing::Row;
+use crate::*;
+
+fn declare_list(mode: LoadMode) -> Declaration {
+    Declaration { mode: Some(mode), is_by_patient: true, ..Declaration::default() }
+}
+
+fn declare_source(source: &str, mode: LoadMode, has_key: bool, as_of_us: i64) -> Declaration {
+    Declaration { source: source.into(), ..declare(mode, has_key, as_of_us) }
+}
+
+fn build_list(patients: &[i64]) -> LoadBatch {
+    let build_row = |&patient: &i64| Row::from([(PATIENT_ATTRIBUTE, patient.into())]);
+    build_keyless(&Vec::from_iter(patients.iter().map(build_row)))
+}
+
+/// Returns one row for each of `patients`, with its number as the key.
+fn build_patient_rows(patients: &[i64]) -> Vec<Row> {
+    patients.iter().flat_map(|&patient| build_rows([patient], patient)).collect()
+}
+
+fn list_patients(site: &Site) -> Vec<i64> {
+    let rows = site.list_rows();
+    let mut keys = Vec::from_iter(rows.iter().flat_map(|row| row[&PATIENT_ATTRIBUTE].as_integer()));
+    keys.sort_unstable();
+    keys
+}
+
+fn store_patients(site: &mut Site, declaration: &Declaration, patients: &[i64]) -> Plan {
+    let rows = build_patient_rows(patients);
+    let batch = if declaration.has_key() { build_keyed(&rows, 0) } else { build_keyless(&rows) };
+    site.store_batch(declaration, &batch)
+}
+
+#[test]
+fn opt_out_holds_in_every_mode_until_it_is_lifted() {
+    let modes =
+        [(Append, false), (Append, true), (Upsert, true), (Replace, false), (Replace, true)];
+    for (mode, has_key) in modes {
+        for erases in [false, true] {
+            let mut site = Site::new();
+            store_patients(&mut site, &declare(mode, has_key, 1), &[1]);
+            site.store_batch(&declare_list(Delete), &build_list(&[1]));
+            let backup = site.read_file();
+            // This patient has no row yet.
+            site.store_batch(&declare_list(Delete), &build_list(&[2]));
+            let file = site.read_file();
+            assert!(site.restore_file(&backup).is_some());
+            assert_eq!(site.restore_file(&file), None);
+            if erases {
+                erase_retractions(&site, u64::MAX).unwrap();
+                assert_eq!(site.restart(), None);
+            }
+            let plan = store_patients(&mut site, &declare(mode, has_key, 2), &[1, 2, 3]);
+            assert_eq!((plan.omitted_count, plan.unchanged_count), (2, 0), "{mode}, {has_key}");
+            assert_eq!(list_patients(&site), [3]);
+
+            assert_eq!(site.store_batch(&declare_list(Upsert), &build_list(&[2])).lifted_count, 1);
+            assert!(matches!(
+                site.undo(5, true),
+                Err(StoreError::Refused(Refusal::LiftNotUndoable(5)))
+            ));
+            let patients: &[_] = if mode == Append && !has_key { &[2, 1] } else { &[3, 2, 1] };
+            store_patients(&mut site, &declare(mode, has_key, 3), patients);
+            assert_eq!(list_patients(&site), [2, 3], "{mode}, {has_key}");
+            assert_eq!(
+                site.store_batch(&declare_list(Delete), &build_list(&[2])).retracted_count,
+                1
+            );
+        }
+    }
+}
+
+#[test]
+fn record_that_moves_to_an_opted_out_patient_loses_its_row() {
+    let mut site = Site::new();
+    store_patients(&mut site, &declare(Upsert, true, 1), &[1, 2]);
+    site.store_batch(&declare_list(Delete), &build_list(&[9]));
+    site.store_batch(&declare(Upsert, true, 2), &build_keyed(&build_rows([1], 9), 0));
+    assert_eq!(list_patients(&site), [2]);
+}
+
+#[test]
+fn opt_out_survives_a_clear() {
+    let mut site = Site::new();
+    store_patients(&mut site, &declare(Append, false, 1), &[1, 2]);
+    site.store_batch(&declare_list(Delete), &build_list(&[1]));
+    site.run_load(|| clear_rows(&site, 1)).unwrap();
+    store_patients(&mut site, &declare(Append, false, 1), &[1, 2]);
+    assert_eq!(list_patients(&site), [2]);
+}
+
+#[test]
+fn undo_reverts_only_its_own_source_and_restores_no_opted_out_patient() {
+    let mut site = Site::new();
+    store_patients(&mut site, &declare_source("visits", Append, false, 1), &[1, 2]);
+    store_patients(&mut site, &declare_source("fills", Replace, true, 1), &[1, 3, 4]);
+    store_patients(&mut site, &declare_source("fills", Replace, true, 2), &[5]);
+    site.store_batch(&declare_list(Delete), &build_list(&[1, 3]));
+    site.store_batch(&declare_list(Delete), &build_list(&[3]));
+    store_patients(&mut site, &declare_source("visits", Append, false, 2), &[6]);
+
+    let outcome = site.undo(3, true).unwrap();
+    assert_eq!((outcome.undone_loads.len(), outcome.omitted_count), (1, 2));
+    assert_eq!(list_patients(&site), [2, 4, 6]);
+
+    let Err(StoreError::Refused(refusal)) = site.undo(4, false) else { panic!("not refused") };
+    assert_eq!(refusal, Refusal::LoadsAfterOptOut { load_numbers: vec![6] });
+    site.undo(4, true).unwrap();
+    assert_eq!(list_patients(&site), [1, 1, 2, 4]);
+    site.undo(5, false).unwrap();
+    assert_eq!(list_patients(&site), [1, 1, 2, 3, 4]);
+}
+
+#[test]
+fn watched_list_stays_undone_with_another_mapping() {
+    let (mut site, list) = (Site::new(), [build_list(&[1])]);
+    store_patients(&mut site, &declare(Append, false, 1), &[1, 2]);
+    site.store_batch(&declare_list(Delete), &list[0]);
+    site.undo(2, false).unwrap();
+    let mapping_digest = vfq_core::hash::Hash([1; 32]);
+    let request = CommitRequest { skips_undone: true, mapping_digest, ..build_request(&list[0]) };
+    let outcome = site.commit(&declare_list(Delete), &list, &request).unwrap();
+    assert!(matches!(outcome, LoadOutcome::Duplicate(LoadSummary { is_undone: true, .. })));
+}
+
+#[test]
+fn list_without_entries_holds_for_the_patients_of_its_rows_across_an_erasure() {
+    let mut site = Site::new();
+    store_patients(&mut site, &declare(Append, false, 1), &[1, 2]);
+    site.store_batch(&declare_list(Delete), &build_list(&[2]));
+    // Earlier releases stored a list like that one, but without its entries.
+    let mut header = site.get_snapshot().loads[1].header.clone();
+    site.undo(2, false).unwrap();
+    let LoadKind::Declared(declared) = header.kind else { panic!("the list is declared") };
+    header.kind = LoadKind::Declared(DeclaredLoad { entry_count: 0, ..declared });
+    site.run_load(|| site.store.lock().commit_load(header, vec![0])).unwrap();
+    site.publish();
+
+    assert_eq!(store_patients(&mut site, &declare(Append, false, 2), &[1, 3]).omitted_count, 1);
+    erase_retractions(&site, u64::MAX).unwrap();
+    assert_eq!(site.restart(), None);
+    store_patients(&mut site, &declare(Append, false, 3), &[1, 4]);
+    assert_eq!(list_patients(&site), [2, 3, 4]);
+}
+
+/// The key of an identifier, the key of its bare form, and its case. A plain number has the case 0.
+type Identifier = (i64, i64, u32);
+
+/// Stores one row for each of `identifiers`, unless a guard refuses. Returns the violations.
+fn load_identifiers(
+    site: &mut Site,
+    declaration: &Declaration,
+    identifiers: &[Identifier],
+) -> Vec<Violation> {
+    let number = site.get_snapshot().loads.len() as i64;
+    let rows = Vec::from_iter(identifiers.iter().flat_map(|it| build_rows([number], it.0)));
+    let spellings = identifiers.iter().filter(|it| it.2 > 0).map(|&(key, bare_key, case_hash)| {
+        PatientSpelling { key, bare_hash: bare_key as u64 - 1, case_hash }
+    });
+    let batch = LoadBatch { spellings: spellings.collect(), ..build_keyless(&rows) };
+    match site.load(declaration, &batch).unwrap() {
+        LoadOutcome::Refused(plan) => plan.violations,
+        _ => {
+            site.publish();
+            Vec::new()
+        }
+    }
+}
+
+#[test]
+fn other_case_of_a_held_patient_needs_a_confirmation() {
+    let (mut site, append) = (Site::new(), declare(Append, false, 1));
+    let (lower, upper, other) = ((1, 1, 1), (1, 1, 2), (2, 2, 0));
+    let expected = [Violation::PatientCase { record_index: 1, patient_count: 1 }];
+    assert_eq!(load_identifiers(&mut site, &append, &[other, lower, upper]), expected);
+    assert_eq!(load_identifiers(&mut site, &append, &[upper]), []);
+    site.undo(1, false).unwrap();
+    assert_eq!(load_identifiers(&mut site, &append, &[lower]), []);
+    erase_retractions(&site, u64::MAX).unwrap();
+    assert_eq!(site.restart(), None);
+    assert_eq!(load_identifiers(&mut site, &append, &[other, upper]), expected);
+    assert_eq!(load_identifiers(&mut site, &declare_list(Delete), &[other, upper]), expected);
+
+    let declared = Declaration { ignores_patient_case: true, ..append.clone() };
+    assert_eq!(load_identifiers(&mut site, &declared, &[upper]), []);
+    assert_eq!(load_identifiers(&mut site, &append, &[lower, upper]), []);
+    // The spelling of a row without one is unknown.
+    assert_eq!(load_identifiers(&mut site, &append, &[other]), []);
+    assert_eq!(load_identifiers(&mut site, &append, &[(2, 2, 7)]), []);
+}
+
+#[test]
+fn other_form_of_a_held_patient_needs_a_confirmation() {
+    let (plain, spaced, dashed) = ((1, 1, 0), (2, 1, 1), (3, 1, 1));
+    let (append, list) = (declare(Append, false, 1), declare_list(Delete));
+    let expected = [Violation::PatientForm { record_index: 0, patient_count: 1 }];
+    for (first, second) in [(plain, spaced), (spaced, plain), (spaced, dashed)] {
+        let mut site = Site::new();
+        let violations = load_identifiers(&mut site, &append, &[first, second]);
+        assert_eq!(violations, [Violation::PatientForm { record_index: 0, patient_count: 2 }]);
+        assert_eq!(load_identifiers(&mut site, &append, &[first]), []);
+        assert_eq!(load_identifiers(&mut site, &append, &[second]), expected);
+        assert_eq!(load_identifiers(&mut site, &list, &[second]), expected);
+        assert_eq!(load_identifiers(&mut site, &list, &[first]), []);
+        assert_eq!(load_identifiers(&mut site, &append, &[second]), expected);
+
+        let declared = Declaration { allows_similar_patients: true, ..append.clone() };
+        assert_eq!(load_identifiers(&mut site, &declared, &[second]), []);
+        assert_eq!(load_identifiers(&mut site, &append, &[second, first]), []);
+        assert_eq!(list_patients(&site), [second.0; 2]);
+    }
+}
