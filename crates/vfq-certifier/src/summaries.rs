@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rayon::ThreadPoolBuilder;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use vfq_client::verify_limited_file;
 use vfq_core::keys::{PublicKey, Signable};
 use vfq_core::state::Principal;
 use vfq_net::{Connection, serve_requests};
+use vfq_panic::{catch_panic, enter_request_thread};
 use vfq_protocol::certification::{
     CertifierRequest, CertifierResponse, FilePart, MAX_SUMMARIZED_BYTES,
 };
@@ -70,10 +72,12 @@ pub async fn serve_analyst(context: Arc<Context>, limits: SummaryLimits, connect
             (context.clone(), limits.verification.clone().acquire_owned().await);
         let verification = tokio::task::spawn_blocking(move || {
             let (Upload { content, permit: _bytes }, _permit) = (upload, permit);
-            let answer = verify_limited_file(content.into(), &context.trust, Some(MAX_GROUP_COUNT));
-            let answer = answer.map_err(|error| error.to_string())?;
-            let summary =
-                Summary::new(&answer, part.min_cell_count).map_err(|it| it.to_string())?;
+            let summary = run_on_request_threads(|| {
+                let answer =
+                    verify_limited_file(content.into(), &context.trust, Some(MAX_GROUP_COUNT));
+                let answer = answer.map_err(|error| error.to_string())?;
+                Summary::new(&answer, part.min_cell_count).map_err(|it| it.to_string())
+            })??;
             Ok(context.key.sign_bytes(&summary.compute_digest(context.trust.network()).0))
         });
         let signature =
@@ -82,6 +86,13 @@ pub async fn serve_analyst(context: Arc<Context>, limits: SummaryLimits, connect
         Ok(Response::Certifier(CertifierResponse::SummarySignature(signature)))
     });
     let _ = timeout(CONNECTION_LIFETIME, serving).await;
+}
+
+/// Runs `operation`, which may use `rayon`, so that its panic fails only this request.
+fn run_on_request_threads<T: Send>(operation: impl FnOnce() -> T + Send) -> Result<T, String> {
+    let builder = ThreadPoolBuilder::new().start_handler(|_| enter_request_thread());
+    let threads = builder.build().map_err(|error| error.to_string())?;
+    catch_panic("a summary", || threads.install(operation)).map_err(|panic| panic.to_string())
 }
 
 impl Upload {

@@ -53,7 +53,7 @@ impl<T: Send + 'static> Listener<T> {
         key: &SecretKey,
         authorize: impl Fn(&PublicKey) -> Result<T, Refusal> + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        #[cfg(all(feature = "simulation", panic = "unwind"))]
+        #[cfg(feature = "simulation")]
         crate::task_panics::abort_on_task_panic();
         SockRef::from(&socket).listen(LISTEN_BACKLOG)?;
         socket.set_nonblocking(true)?;

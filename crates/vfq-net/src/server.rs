@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use vfq_core::encoding::decode;
+use vfq_panic::{Panic, catch_future_panic, catch_panic};
 
 use crate::connection::Connection;
 use crate::frame::{FrameError, FrameWriter, encode_frame};
@@ -101,10 +102,15 @@ pub async fn serve_connection<S: Service>(connection: Connection, service: S) ->
     error
 }
 
+fn report_panic(panic: Panic) -> Result<Response, RequestError> {
+    Err(RequestError::Unavailable(panic.to_string()))
+}
+
 async fn run_connection<S: Service>(
     connection: Connection,
     mut service: S,
 ) -> Result<std::convert::Infallible, FrameError> {
+    const WORK: &str = "a request";
     let (mut reader, mut writer) = connection.into_split();
     let (frame_sender, mut frames) = mpsc::unbounded_channel();
     let mut queue = SendQueue::default();
@@ -174,8 +180,10 @@ async fn run_connection<S: Service>(
                         };
                         let responder =
                             Responder { id, progress: Arc::default(), frames: frame_sender.clone() };
-                        let future = service.handle_request(request, responder.clone());
-                        let (future, abort_handle) = abortable(future.map(move |result| (id, result)));
+                        let future = catch_panic(WORK, || service.handle_request(request, responder.clone()));
+                        let future = async move { catch_future_panic(WORK, future?).await };
+                        let (future, abort_handle) =
+                            abortable(future.map(move |result| (id, result.unwrap_or_else(report_panic))));
                         open_requests.insert(id, (abort_handle, responder));
                         results.push(future);
                     }

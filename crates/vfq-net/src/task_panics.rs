@@ -1,24 +1,12 @@
-//! Makes a panic in a server's task end a test, as it ends a release build.
+//! Makes a panic in a server's task end a test, as it ends the program.
 
-use std::io::{self, Write};
-use std::sync::Once;
-use std::{panic, process};
-
-/// Aborts the process at any later panic of product code in a Tokio task, which the runtime would otherwise catch.
+/// Aborts the process at any later uncaught panic of product code in a Tokio task, unless the
+/// program has selected its own policy.
 pub(crate) fn abort_on_task_panic() {
-    static INSTALLATION: Once = Once::new();
-    INSTALLATION.call_once(|| {
-        let previous_hook = panic::take_hook();
-        panic::set_hook(Box::new(move |information| {
-            // A mock can panic at a request that arrives after its test has moved on.
-            let is_mock = information.location().is_some_and(|at| at.file().contains("/test"));
-            if tokio::task::try_id().is_some() && !is_mock {
-                // The test harness would discard captured output at an abort.
-                let _ = writeln!(io::stderr(), "a task {information}");
-                process::abort();
-            }
-            previous_hook(information);
-        }));
+    vfq_panic::abort_on_panic_if(|information| {
+        // A mock can panic at a request that arrives after its test has moved on.
+        let is_mock = information.location().is_some_and(|at| at.file().contains("/test"));
+        tokio::task::try_id().is_some() && !is_mock
     });
 }
 

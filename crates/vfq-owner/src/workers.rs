@@ -144,10 +144,9 @@ impl WorkerPool {
             }
             Queue::InteractiveProof => self.interactive_proof.acquire_threads().await,
             Queue::SmallProof => {
-                let ProofQueue { name, initialize_thread, permits, .. } = &self.small_proof;
-                let permit = acquire_permit(permits).await;
+                let permit = acquire_permit(&self.small_proof.permits).await;
                 let idle = self.idle_threads.lock().pop();
-                (idle.unwrap_or_else(|| start_threads(name, 1, *initialize_thread)), permit)
+                (idle.unwrap_or_else(|| self.small_proof.start_threads(1)), permit)
             }
             Queue::SaveProof => self.save_proof.acquire_threads().await,
             Queue::BulkProof => self.bulk_proof.acquire_threads().await,
@@ -219,11 +218,24 @@ impl ProofQueue {
         let permit = acquire_permit(&self.permits).await;
         let job_count = self.permit_count - self.permits.available_permits();
         let thread_count = self.thread_count.div_ceil(job_count);
-        (start_threads(self.name, thread_count, self.initialize_thread), permit)
+        (self.start_threads(thread_count), permit)
+    }
+
+    /// A job must catch the panics of its proof. Any other one aborts the process when it leaves the job.
+    fn start_threads(&self, thread_count: usize) -> Arc<ThreadPool> {
+        let initialize_thread = self.initialize_thread;
+        start_threads(self.name, thread_count, move || {
+            vfq_panic::enter_request_thread();
+            initialize_thread();
+        })
     }
 }
 
-fn start_threads(name: &'static str, thread_count: usize, initialize: fn()) -> Arc<ThreadPool> {
+fn start_threads(
+    name: &'static str,
+    thread_count: usize,
+    initialize: impl Fn() + Send + Sync + 'static,
+) -> Arc<ThreadPool> {
     ThreadPoolBuilder::new()
         .num_threads(thread_count)
         .thread_name(move |_| name.to_owned())

@@ -31,6 +31,10 @@ fn main() -> ExitCode {
         commands::Command::Demo => "error",
         _ => "warn,vfq=info",
     });
+    match arguments.command {
+        commands::Command::Proxy(_) => vfq_panic::unwind_on_every_panic(),
+        _ => vfq_panic::abort_on_uncaught_panic(),
+    }
     if matches!(arguments.command, commands::Command::Query(_)) {
         process::disable_huge_pages();
     }

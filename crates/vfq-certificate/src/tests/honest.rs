@@ -197,7 +197,7 @@ fn cancellation_stops_every_phase() {
         (result, poll_count.into_inner())
     };
     let poll_count = prove_until(usize::MAX).1;
-    for max_poll_count in (0..poll_count).step_by(poll_count / 12).chain([poll_count - 1]) {
+    for max_poll_count in 0..poll_count {
         assert!(matches!(prove_until(max_poll_count).0, Err(ProveError::Cancelled)));
     }
 }

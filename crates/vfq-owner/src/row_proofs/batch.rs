@@ -15,6 +15,7 @@ use vfq_core::ids::MemberId;
 use vfq_core::keys::Signed;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
+use vfq_panic::catch_panic;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::{MAX_PROVED_CELLS_BYTES, ProvedCells};
 use vfq_row_proof::{Objective, OnPrefix, RootContext};
@@ -131,15 +132,18 @@ impl Batch {
         (cancellation, on_prefix): (&CancellationToken, OnPrefix),
     ) -> Result<RowProof, MissingReason> {
         let reserve_memory = |allocation| self.memory.reserve_bytes(allocation, cancellation);
-        let result = prove_version(
-            context,
-            &self.state,
-            (version, self.pin.as_deref()),
-            self.root.clone(),
-            (scans, scan_roots, self.objective),
-            (cancellation, on_prefix),
-            reserve_memory,
-        );
+        let prove = || {
+            prove_version(
+                context,
+                &self.state,
+                (version, self.pin.as_deref()),
+                self.root.clone(),
+                (scans, scan_roots, self.objective),
+                (cancellation, on_prefix),
+                reserve_memory,
+            )
+        };
+        let result = catch_panic("a row proof", prove).map_err(|_| MissingReason::Offline)?;
         if let Err(OwnerError::InvalidFile(_)) = result {
             context.scrub_request.notify_one();
         }

@@ -5,11 +5,14 @@ use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::Signable;
+use vfq_core::root::OwnerRoot;
 use vfq_core::round::{
     Lane, LaneId, Opening, PairKey, Refusal, ResultLeaf, ResultTag, RoundId, ScanResult,
     TagSubject, compute_context,
 };
 use vfq_core::row_scan::RowScan;
+use vfq_core::schema::Attribute;
+use vfq_owner::OwnerOptions;
 use vfq_protocol::proofs::decode_items;
 use vfq_protocol::rounds::{AssignedScan, LaneRequest, LaneTask, ScanReply, compress_scan};
 use vfq_replica::testing::derive_key;
@@ -141,4 +144,27 @@ async fn known_issue_forged_task_uses_up_no_limit_of_an_owner() {
     let reply = request_reply(&network, MANIFEST, &group_by(&[AGE]), &[(2, 1)]).await;
     let has_tag = decode_item(&reply).tags[0].is_some();
     assert!(has_tag, "known issue: a forged task uses up an analyst's rate limit");
+}
+
+/// Panics after it has evaluated a scan by age.
+struct PanickingScan;
+
+impl vfq_owner::Interceptor for PanickingScan {
+    fn alter_cells(&self, scan: &RowScan, _: &[Attribute], _: &OwnerRoot, _: &mut Vec<u8>) {
+        assert!(*scan != group_by(&[AGE]), "injected");
+    }
+}
+
+#[tokio::test]
+async fn panic_in_a_scan_refuses_only_that_scan() {
+    let (network, batches) = (Network::start(), generate_batches::<1>());
+    let interceptor = Some(std::sync::Arc::new(PanickingScan) as _);
+    let owner = network.start_owner_with(OwnerOptions { interceptor, ..build_options() }).await;
+    await_with_timeout(owner.wait_until_ready()).await.unwrap();
+    load_batch(&owner, &batches[0]).await.unwrap();
+    network.assert_committed_rows(&batches).await;
+    let reply = request_reply(&network, MANIFEST, &group_by(&[AGE]), &[(1, 0)]).await;
+    let item = decode_item(&reply);
+    assert!(matches!(item.leaf, ResultLeaf::Refused(_, Refusal::InvalidScan)), "{item:?}");
+    network.assert_committed_rows(&batches).await;
 }

@@ -7,6 +7,7 @@ use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as Request};
+use vfq_panic::catch_future_panic;
 use vfq_plan::table::Cell;
 use vfq_report::Report;
 use vfq_sql::split_statements;
@@ -85,11 +86,11 @@ impl<'a> Connection<'a> {
                     "the statement is not valid UTF-8",
                 )),
                 Request::Flush(_) => Ok(self.transport.flush().await?),
-                Request::Query(query) => self.run_script(&query.query).await,
-                Request::Parse(parse) => self.prepare_statement(parse).await,
-                Request::Bind(bind) => self.bind_portal(bind),
-                Request::Describe(describe) => self.describe_target(describe),
-                Request::Execute(execute) => self.execute_portal(execute).await,
+                Request::Query(query) => run_step(self.run_script(&query.query)).await,
+                Request::Parse(parse) => run_step(self.prepare_statement(parse)).await,
+                Request::Bind(bind) => run_step(async { self.bind_portal(bind) }).await,
+                Request::Describe(target) => run_step(async { self.describe_target(target) }).await,
+                Request::Execute(execute) => run_step(self.execute_portal(execute)).await,
                 Request::Close(close) => self.close_target(close),
                 _ => {
                     return Err(PostgresError::new(
@@ -264,4 +265,12 @@ impl<'a> Connection<'a> {
         self.transport
             .queue_message(Reply::ReadyForQuery(ReadyForQuery::new(self.transaction.status())));
     }
+}
+
+/// Reports a panic in `step` as the error of its statement.
+async fn run_step(
+    step: impl Future<Output = Result<(), PostgresError>>,
+) -> Result<(), PostgresError> {
+    let result = catch_future_panic("a statement", step).await;
+    result.map_err(|panic| PostgresError::new(SqlState::Other, panic))?
 }

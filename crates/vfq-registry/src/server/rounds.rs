@@ -6,6 +6,7 @@ use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::round::{ResultBlocks, RoundRequest};
 use vfq_net::Responder;
+use vfq_panic::catch_panic;
 use vfq_protocol::{RequestError, Response};
 
 use super::driver::{DriverHandle, Input};
@@ -101,7 +102,9 @@ impl RoundService {
             RequestError::Overloaded(format!("{MAX_QUEUED_BYTES} bytes wait for signature checks"))
         })?;
         let _thread = self.threads.acquire().await;
-        tokio::task::spawn_blocking(check).await.map_err(|_| build_out_of_service_error())
+        let result = tokio::task::spawn_blocking(|| catch_panic("a signature check", check)).await;
+        let result = result.map_err(|_| build_out_of_service_error())?;
+        result.map_err(|panic| RequestError::Unavailable(panic.to_string()))
     }
 
     async fn send_input(

@@ -81,7 +81,9 @@ fn visit_selections(
             let (pages, row_count) = (chunk.get_pages(), chunk.row_count());
             let patients = pages[0].get_slot(PATIENT_SLOT);
             let list_rows = |filter| {
-                let row_count = if is_cancelled() { 0 } else { row_count };
+                if is_cancelled() {
+                    return Vec::new();
+                }
                 let is_selected = evaluate_filter(plan, filter, pages, row_count);
                 let rows = (0..row_count).filter(|&row| is_selected[row] && patients[row] != 0);
                 rows.filter(|&row| matches!(get_mark(first_chunk + index, row), LIVE | UNMATCHED))

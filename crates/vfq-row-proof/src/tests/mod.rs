@@ -1,5 +1,6 @@
 //! Tests of whole proofs, and the means by which they turn the prover into a malicious one.
 
+mod cancellation;
 mod consistency;
 mod date_bounds;
 mod forged_arguments;

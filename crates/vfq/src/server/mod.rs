@@ -7,7 +7,7 @@ use std::future::{pending, ready};
 use std::time::Duration;
 
 use anyhow::Context;
-use metrics::{describe_gauge, gauge};
+use metrics::{describe_counter, describe_gauge, gauge};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::net::TcpListener;
 use vfq_http::{Response, StatusCode, build_message_response, build_response, serve_http};
@@ -70,6 +70,7 @@ impl Monitoring {
         let listener = TcpListener::from_std(listener.try_clone()?)?;
         server.describe_metrics();
         metrics_process::Collector::default().describe();
+        describe_counter!(vfq_panic::PANIC_COUNTER, "The requests that a bug has failed, by work.");
         describe_gauge!("vfq_build_info", "The version of the program.");
         gauge!("vfq_build_info", "version" => env!("CARGO_PKG_VERSION")).set(1);
         let upkeep = async {
