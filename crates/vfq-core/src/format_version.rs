@@ -19,11 +19,13 @@ pub enum FormatVersion {
     V3 = 3,
     /// Owners retract rows, and there are no views.
     V4 = 4,
+    /// The encodings of version 4, with the admission rules that `docs/log-format.md` lists.
+    V5 = 5,
 }
 
 impl FormatVersion {
     /// The version of a new network.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 }
 
 /// The first field of a structure that had no version in [`FormatVersion::V1`], with its version.
@@ -88,6 +90,7 @@ impl TryFrom<u8> for FormatVersion {
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
             4 => Ok(Self::V4),
+            5 => Ok(Self::V5),
             _ => Err(format!("format version {number} is not supported")),
         }
     }
@@ -204,7 +207,7 @@ mod tests {
             let decoded: Versioned<u64> = decode(bytes).unwrap();
             assert_eq!((decoded.0, decoded.1), (version, 7));
         }
-        for bytes in [&[0, 1, 7][..], &[0, 5, 7], &[0, 2], &[0]] {
+        for bytes in [&[0, 1, 7][..], &[0, 6, 7], &[0, 2], &[0]] {
             assert!(decode::<Versioned<u64>>(bytes).is_err(), "{bytes:?}");
         }
     }

@@ -183,7 +183,9 @@ impl<'de> Visitor<'de> for RootVisitor {
                 let (view_count, attribute_count, slots) = read_field(&mut fields)?;
                 (attribute_count, Some(Box::new(LegacyViews { view_count, slots })))
             }
-            FormatVersion::V3 => return Err(A::Error::custom("no root has format version 3")),
+            FormatVersion::V3 | FormatVersion::V5 => {
+                return Err(A::Error::custom(format!("no root has format version {format}")));
+            }
             FormatVersion::V4 => (read_field(&mut fields)?, None),
         };
         let row_commitment =

@@ -20,7 +20,7 @@ use rustls::{
 use vfq_core::keys::{PublicKey, SecretKey, Signature};
 
 /// The ALPN name, which carries the version of the wire protocol.
-const PROTOCOL_NAME: &[u8] = b"vfq/4";
+const PROTOCOL_NAME: &[u8] = b"vfq/5";
 
 /// The DER bytes that precede the key in an Ed25519 `SubjectPublicKeyInfo` (RFC 8410).
 const KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";

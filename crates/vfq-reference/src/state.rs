@@ -241,7 +241,7 @@ impl Owner {
 impl VersionedNumber {
     pub fn get_number(&self) -> Result<u64> {
         match *self {
-            Self::Plain(number) | Self::Extended(_, (2..=4, number)) => Ok(number),
+            Self::Plain(number) | Self::Extended(_, (2..=5, number)) => Ok(number),
             Self::Extended(_, (version, _)) => bail!("unknown format version {version}"),
         }
     }

@@ -83,7 +83,7 @@ impl Publisher {
         let is_logged = root.version < self.base.next_root.version;
         let is_usable = self.can_continue_from(root, newest.reset_count, state.record())
             && (is_logged || update.public_key == self.context.identity.key.public_key())
-            && root.format_version() == FormatVersion::CURRENT
+            && root.format_version() >= FormatVersion::V4
             && root.attribute_count as usize <= state.record().attributes.len()
             && self.is_admissible(root);
         if !is_usable {

@@ -121,6 +121,7 @@ fn upgraded_network_in_a_later_epoch_gives_equal_exclusions() {
         registry.publish_root(OwnerId(owner), 10).unwrap();
         registry.submit_action(Action::Upgrade(version), &steward).unwrap();
     }
+    registry.submit_action(Action::Upgrade(FormatVersion::V5), &steward).unwrap();
     let catalog = registry.state().catalog().clone();
     let mut key_set = catalog.key_set().body.clone();
     (key_set.sequence, key_set.epoch.number, key_set.epoch.has_own_origin) = (1, 1, true);

@@ -79,7 +79,7 @@ pub(super) fn has_room_for_attribute_views(catalog: &Catalog) -> bool {
         FormatVersion::V2 | FormatVersion::V3 => {
             count_attribute_views(catalog) < MAX_ATTRIBUTE_VIEWS
         }
-        FormatVersion::V4 => false,
+        FormatVersion::V4 | FormatVersion::V5 => false,
     }
 }
 
