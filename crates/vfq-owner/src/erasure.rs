@@ -90,11 +90,11 @@ async fn erase_due_retractions(
         *first_due = None;
         return Ok(());
     };
-    // A pin that has just ended can have results to certify. After this delay the owner is either
-    // attested or overdue.
+    // A pin that has just ended can have results to certify. After this delay their period has
+    // expired, so it can no longer make the owner overdue.
     if catalog.has_certification() {
         let (due_count, due_at_ms) = *first_due.get_or_insert((count, catalog.clock_ms()));
-        let delay_ms = catalog.limits().period_ms.saturating_mul(5).max(MIN_CERTIFICATION_DELAY_MS);
+        let delay_ms = catalog.limits().period_ms.saturating_mul(8).max(MIN_CERTIFICATION_DELAY_MS);
         if catalog.clock_ms() < due_at_ms.saturating_add(delay_ms) {
             return Ok(());
         }
