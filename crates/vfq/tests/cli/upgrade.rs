@@ -125,7 +125,7 @@ fn released_network_opens_whole_and_keeps_one_history_through_the_upgrade() {
     let root = audit_clinic(&cluster);
     assert_eq!((&root["row_count"], &root["row_commitment"]), (&json!(4), &Value::Null));
 
-    for expected in ["from format version 1 to 4", "already has format version 4"] {
+    for expected in ["from format version 1 to 5", "already has format version 5"] {
         let output = cluster.run_command("steward upgrade --config DIR/steward.toml");
         assert!(output.assert_success().stdout.contains(expected), "{output:?}");
     }

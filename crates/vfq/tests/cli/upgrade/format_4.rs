@@ -30,7 +30,8 @@ fn files_of_format_4_keep_their_values() {
 fn network_of_format_4_opens_whole_and_keeps_one_history() {
     let mut ports = PortAllocator::default();
     let cluster = start_released_registry(FIXTURE, FIRST_PORT, &mut ports);
-    cluster.run_command("steward upgrade --config DIR/steward.toml").assert_success();
+    let output = cluster.run_command("steward upgrade --config DIR/steward.toml");
+    assert!(output.assert_success().stdout.contains("from format version 4 to 5"), "{output:?}");
     // This waits for owner `damaged`, which is ready only once its second load is repeated.
     std::thread::scope(|scope| {
         scope.spawn(|| {
