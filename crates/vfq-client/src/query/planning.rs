@@ -117,8 +117,9 @@ impl QueryPlan {
 }
 
 /// Fails unless the network of `state` has the format that this program queries.
+/// A pin may be older than the upgrade.
 pub(crate) fn require_current_format(state: &VerifiedState) -> Result<(), QueryError> {
-    match state.catalog().format_version() {
+    match state.current_catalog().format_version() {
         FormatVersion::CURRENT => Ok(()),
         version => Err(QueryError::NotUpgraded(version)),
     }
