@@ -62,13 +62,17 @@ impl LoggedScopes {
         self.0.lock().retain(|&period, _| is_retained(period));
     }
 
-    /// Returns the number of attestations of `owner` that differ from the most common one.
-    fn count_deviations(&self, period: PeriodNumber, owner: OwnerId) -> usize {
+    /// Returns how many of the `logged_count` attestations of `owner` may differ from the most common
+    /// one. Those from before this process's start are taken to be equal only if all are that old.
+    fn count_deviations(&self, period: PeriodNumber, owner: OwnerId, logged_count: usize) -> usize {
         let mut counts = BTreeMap::<Hash, usize>::new();
         for (&(_, scope), owners) in self.0.lock().get(&period).into_iter().flatten() {
             *counts.entry(scope).or_default() += usize::from(owners.contains(owner));
         }
-        counts.values().sum::<usize>() - counts.values().max().unwrap_or(&0)
+        match counts.values().max() {
+            None | Some(0) => 0,
+            Some(equal_count) => logged_count.max(counts.values().sum()) - equal_count,
+        }
     }
 }
 
@@ -78,12 +82,28 @@ impl Context {
         self.find_own_id(state).is_some_and(|id| state.awaits_attestation(period, owner, id))
     }
 
+    /// Returns whether the registry has admitted `write`, and then waits for its checkpoint.
+    pub async fn submit_write(&self, write: Write) -> bool {
+        match self.registry.submit(write).await {
+            Ok(receipt) => {
+                let size = receipt.checkpoint.body.size;
+                let _ = timeout(MAX_INTERVAL, self.wait_for_size(size)).await;
+                true
+            }
+            Err(error) => {
+                tracing::debug!(%error, "cannot log an attestation or an overdue report");
+                false
+            }
+        }
+    }
+
     /// Returns whether `owner` also lacks three equal attestations. One with needless exceptions
     /// certifies too little, so it does not relieve a fallback.
     pub fn needs_certificate(&self, state: &Replica, period: PeriodNumber, owner: OwnerId) -> bool {
+        let count = state.count_attestations(period, owner);
         self.may_attest(state, period, owner)
-            && state.count_attestations(period, owner)
-                < REQUIRED_ATTESTATION_COUNT + self.scopes.count_deviations(period, owner)
+            && count
+                < REQUIRED_ATTESTATION_COUNT + self.scopes.count_deviations(period, owner, count)
     }
 }
 
@@ -103,15 +123,15 @@ pub async fn attest_periods(context: Arc<Context>) {
                 || selected.iter().take(REQUIRED_ATTESTATION_COUNT).any(|&id| Some(id) == own_id)
         };
         for period in periods.iter().filter(|period| period.is_of_epoch(state)) {
-            let routes = period.uploads.lock().take_due_uploads(is_due);
-            for route in routes {
+            let keys = period.uploads.lock().take_due_uploads(is_due);
+            for key in keys {
                 let (context, period) = (context.clone(), period.clone());
                 verifications.spawn(async move {
                     let verify = |priority| {
                         let (shared, period) = (context.clone(), period.clone());
                         context
                             .workers
-                            .run_job(priority, move || verify_upload(&shared, &period, route))
+                            .run_job(priority, move || verify_upload(&shared, &period, key))
                     };
                     run_in_time((period_ms, IDLE_TIME_DIVISOR), verify).await;
                 });
@@ -140,14 +160,7 @@ async fn attest_owners(context: &Context, state: &Replica, period: &ClosedPeriod
     let public_key = context.key.public_key();
     let body = Attestation { certifier, public_key, owners, ..period.manifest.scope.clone() };
     let write = Write::Attest(Signed::sign(body, state.network(), &context.key).into());
-    match context.registry.submit(write).await {
-        Ok(receipt) => {
-            counter!("vfq_certifier_attestations_total").increment(1);
-            let _ =
-                timeout(MAX_INTERVAL, context.wait_for_size(receipt.checkpoint.body.size)).await;
-        }
-        Err(error) => {
-            tracing::debug!(%error, period = period.number(), "cannot log the attestation")
-        }
+    if context.submit_write(write).await {
+        counter!("vfq_certifier_attestations_total").increment(1);
     }
 }

@@ -41,8 +41,8 @@ enum CloseError {
     File(#[from] FileError),
     #[error("neither this certifier nor a peer has the period's part of the log")]
     MissingLog,
-    #[error("the period is past its deadline, and peers no longer have all of its entries")]
-    Expired,
+    #[error("peers no longer have all of the period's entries")]
+    MissingEntries,
 }
 
 /// One attempt to close a period.
@@ -76,10 +76,9 @@ pub async fn close_periods(context: Arc<Context>) {
             if latest.checkpoint.signed.epoch_number() == 0 { state.tree_size() + 1 } else { 0 };
         let due = state.list_periods().filter_map(|(number, rounds, owners)| {
             let retry_time = context.retry_times.lock().get(&number).copied();
-            let is_due = context.feed.is_final(*rounds.end())
-                && !context.periods.lock().contains_key(&number)
+            let is_due = state.is_period_closed(number)
                 && retry_time.is_none_or(|time| time.is_some_and(|time| time <= Instant::now()))
-                && owners.iter().any(|owner| context.needs_certificate(state, number, owner));
+                && context.needs_closing(state, number, owners);
             let owners = owners.iter().filter(|&owner| context.may_attest(state, number, owner));
             is_due.then(|| (number, *rounds.start(), Vec::from_iter(owners)))
         });
@@ -110,6 +109,7 @@ pub async fn close_periods(context: Arc<Context>) {
 impl Closing<'_> {
     async fn close_period(self, owners: Vec<OwnerId>) -> Result<ClosedPeriod, CloseError> {
         let history = self.find_history().await.ok_or(CloseError::MissingLog)?;
+        let _ = timeout(self.get_transfer_timeout(), self.wait_for_feed(&history)).await;
         // If this future is dropped, its job fails at the next write, and affects no later attempt.
         let parent = &self.context.temporary_directory;
         let directory = tempfile::Builder::new()
@@ -140,10 +140,13 @@ impl Closing<'_> {
             }
         }
         // An attestation with needless exceptions would release an overdue owner without a proof.
-        if self.latest.is_past_deadline(self.number)
+        // Nor may a rebuild replace a period that has none.
+        let known = self.context.periods.lock().get(&self.number).cloned();
+        if (self.latest.is_past_deadline(self.number)
+            || known.is_some_and(|known| known.manifest.scope.exceptions.is_empty()))
             && !(failed.is_empty() && builder.history.is_complete)
         {
-            return Err(CloseError::Expired);
+            return Err(CloseError::MissingEntries);
         }
         let mut counts = BTreeMap::<_, u64>::new();
         failed.iter().for_each(|&it| {
@@ -163,6 +166,17 @@ impl Closing<'_> {
 
     async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         self.context.workers.run_job(self.priority, job).await
+    }
+
+    /// Waits until the feed has every entry of `history`, or accepts no further one.
+    async fn wait_for_feed(&self, history: &History) {
+        let (feed, last_round) = (&self.context.feed, RoundId(history.log_range.end - 1));
+        for logged in &history.entries {
+            let key = compute_entry_key(&logged.entry);
+            while !feed.has_entry(&key) && !feed.is_final(last_round) {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
     }
 
     /// Returns the first complete history, or else this certifier's incomplete one.

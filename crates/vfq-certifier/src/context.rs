@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::num::NonZero;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use vfq_core::attestation::PeriodNumber;
 use vfq_core::ids::MemberId;
-use vfq_core::keys::SecretKey;
+use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_core::owner_set::OwnerSet;
 use vfq_core::state::Principal;
 use vfq_files::{FileError, create_private_directory, read_secret_key, read_toml};
 use vfq_net::RegistryClient;
@@ -26,6 +27,8 @@ use crate::workers::Workers;
 use crate::{CertifierConfig, CertifierError};
 
 const DEFAULT_MAX_DISK_MIB: u32 = 256 << 10;
+/// With an older checkpoint, the certifier may have missed a revocation, and discloses nothing.
+const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(10);
 
 pub struct Context {
     pub key: SecretKey,
@@ -39,6 +42,8 @@ pub struct Context {
     pub directory_lock: File,
     pub latest: watch::Sender<Option<Arc<SealedReplica>>>,
     pub updated_at: Mutex<Instant>,
+    /// The peer's key of each connection that is not an analyst's. Its task holds the reference.
+    connections: Mutex<Vec<Weak<PublicKey>>>,
     pub feed: FeedStore,
     pub periods: Mutex<BTreeMap<PeriodNumber, Arc<ClosedPeriod>>>,
     /// For each period that could not be closed or was deleted early, when to try again, if ever.
@@ -71,19 +76,21 @@ impl Context {
             Some((number, Arc::new(period.ok()?)))
         });
         let max_disk_mib = config.max_disk_mib.map_or(DEFAULT_MAX_DISK_MIB, NonZero::get);
+        let max_disk_bytes = u64::from(max_disk_mib) << 20;
         Ok(Self {
             periods: Mutex::new(periods.collect()),
-            feed: FeedStore::open(feed_directory)?,
+            feed: FeedStore::open(feed_directory, max_disk_bytes / 2)?,
             registry: RegistryClient::new(&config.registry_nodes, &key),
             key,
             trust,
             log_directory,
             periods_directory,
             temporary_directory,
-            max_disk_bytes: u64::from(max_disk_mib) << 20,
+            max_disk_bytes,
             directory_lock,
             latest: watch::Sender::new(None),
             updated_at: Mutex::new(Instant::now()),
+            connections: Mutex::default(),
             retry_times: Mutex::default(),
             scopes: LoggedScopes::default(),
             disk_bytes: Mutex::default(),
@@ -93,6 +100,22 @@ impl Context {
 
     pub fn get_latest(&self) -> Option<Arc<SealedReplica>> {
         self.latest.borrow().clone()
+    }
+
+    pub fn has_recent_checkpoint(&self) -> bool {
+        self.updated_at.lock().elapsed() <= MAX_CHECKPOINT_AGE
+    }
+
+    /// Makes [`Self::is_connected`] hold for `key` until the result is dropped.
+    pub fn register_connection(&self, key: PublicKey) -> Arc<PublicKey> {
+        let (registration, mut connections) = (Arc::new(key), self.connections.lock());
+        connections.retain(|connection| connection.strong_count() > 0);
+        connections.push(Arc::downgrade(&registration));
+        registration
+    }
+
+    pub fn is_connected(&self, key: &PublicKey) -> bool {
+        self.connections.lock().iter().filter_map(Weak::upgrade).any(|peer_key| *peer_key == *key)
     }
 
     /// Returns the latest checkpoint once it has at least `size` leaves.
@@ -115,6 +138,16 @@ impl Context {
 
     pub fn list_periods(&self) -> Vec<Arc<ClosedPeriod>> {
         self.periods.lock().values().cloned().collect()
+    }
+
+    /// Returns whether closing `period`, for the first time or again, would let this certifier
+    /// verify a certificate that one of `owners` needs.
+    pub fn needs_closing(&self, state: &Replica, period: PeriodNumber, owners: &OwnerSet) -> bool {
+        let closed = self.periods.lock().get(&period).cloned();
+        owners.iter().any(|owner| {
+            closed.as_ref().is_none_or(|closed| !closed.can_attest(owner))
+                && self.needs_certificate(state, period, owner)
+        })
     }
 
     /// Deletes the files of `period`. It is closed again if the log still awaits it.

@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
-use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -21,17 +20,21 @@ use vfq_files::record_log::{Extent, RecordReader, scan_records};
 use vfq_protocol::certification::FedEntry;
 use vfq_replica::Replica;
 
+use crate::context::divide_period;
 use crate::entry::reduce_entry;
 use crate::files::{RecordFile, list_numbers};
 
-/// The time after the first checkpoint in which coordinators reconnect and send their backlog.
-const WARM_UP_TIME: Duration = Duration::from_secs(3);
+/// After it has seen a period closed, a certifier accepts its entries for the period divided by
+/// this, and at least [`MIN_GRACE_TIME`], because coordinators' queues can lag behind the log.
+const GRACE_TIME_DIVISOR: u64 = 10;
+const MIN_GRACE_TIME: Duration = Duration::from_secs(5);
 /// The least that a record counts against its coordinator's quota. It bounds the index's memory.
 const MIN_CHARGED_BYTES: u64 = 1 << 10;
 
 pub struct FeedStore {
     directory: PathBuf,
-    first_checkpoint_time: OnceLock<Instant>,
+    /// Coordinators have equal shares of it.
+    max_bytes: u64,
     state: Mutex<State>,
 }
 
@@ -40,8 +43,10 @@ struct State {
     segments: BTreeMap<u64, Segment>,
     /// The file of the last segment, and the period in which it was started.
     open_file: Option<(RecordFile, PeriodNumber)>,
-    /// Coordinators' entries of earlier rounds are dropped.
+    /// Coordinators' entries of earlier rounds are refused.
     first_accepted_round: u64,
+    /// Later values of `first_accepted_round`, each with the time from which it applies.
+    grace_ends: BTreeMap<u64, Instant>,
 }
 
 #[derive(Default)]
@@ -65,13 +70,8 @@ pub fn compute_entry_key(entry: &ResultBlocks) -> Hash {
     hash_value("vfq/fed-entry/v1", entry)
 }
 
-/// Returns each coordinator's share of `max_bytes`.
-fn compute_quota(latest: &Replica, max_bytes: u64) -> u64 {
-    max_bytes / latest.catalog().coordinators().count().max(1) as u64
-}
-
 impl FeedStore {
-    pub fn open(directory: PathBuf) -> Result<Self, FileError> {
+    pub fn open(directory: PathBuf, max_bytes: u64) -> Result<Self, FileError> {
         let mut state = State::default();
         for number in list_numbers(&directory) {
             let segment = state.segments.entry(number).or_default();
@@ -80,42 +80,48 @@ impl FeedStore {
                 Ok(())
             })?;
         }
-        Ok(Self { directory, first_checkpoint_time: OnceLock::new(), state: Mutex::new(state) })
+        Ok(Self { directory, max_bytes, state: Mutex::new(state) })
     }
 
-    /// Stores a coordinator's new `entries`, as far as they fit its share of `max_bytes`. `latest`
-    /// must have reached their rounds.
-    pub fn store_fed_entries(
-        &self,
-        entries: Vec<FedEntry>,
-        latest: &Replica,
-        max_bytes: u64,
-    ) -> Result<(), FileError> {
-        let quota_bytes = compute_quota(latest, max_bytes);
+    /// Stores a coordinator's `entries` up to the first for which its share or the disk has no room.
+    /// Returns for each earlier one whether it is stored. `latest` must have reached their rounds.
+    pub fn store_fed_entries(&self, entries: Vec<FedEntry>, latest: &Replica) -> Vec<bool> {
         let is_waived = |owner| latest.is_waived(latest.catalog().get_period(), owner);
         let store_entry = |fed: FedEntry| {
             let mut state = self.state.lock();
-            let used_bytes = state.count_charged_bytes(fed.entry.coordinator);
-            if used_bytes + (fed.round.len() + fed.replies.len()) as u64 > quota_bytes {
-                Ok("over_quota")
+            if state.find_entry(&compute_entry_key(&fed.entry)).is_some() {
+                ("repeated", Some(true))
             } else if fed.entry.lane.round.0 < state.first_accepted_round {
-                Ok("late")
-            } else if state.find_entry(&compute_entry_key(&fed.entry)).is_some() {
-                Ok("repeated")
+                ("late", Some(false))
+            } else if !self.fits_quota(&state, &fed, latest) {
+                ("over_quota", None)
+            } else if let Err(error) = self.append_entry(&mut state, fed, latest) {
+                tracing::warn!(%error, "cannot store a coordinator's entry");
+                ("disk_error", None)
             } else {
-                self.append_entry(&mut state, fed, latest).map(|()| "stored")
+                ("stored", Some(true))
             }
         };
-        for fed in entries {
-            let outcome = reduce_entry(fed, is_waived).map_or(Ok("invalid"), store_entry)?;
+        let receipt = entries.into_iter().map_while(|fed| {
+            let (outcome, is_stored) =
+                reduce_entry(fed, is_waived).map_or(("invalid", Some(false)), store_entry);
             counter!("vfq_certifier_fed_entries_total", "outcome" => outcome).increment(1);
-        }
-        Ok(())
+            is_stored
+        });
+        receipt.collect()
     }
 
-    /// Stores a peer's valid entry. It replaces what the coordinator has sent.
+    /// Stores a peer's valid entry, if it fits. It replaces what the coordinator has sent.
     pub fn store_rebuilt_entry(&self, fed: FedEntry, latest: &Replica) -> Result<(), FileError> {
-        self.append_entry(&mut self.state.lock(), fed, latest)
+        let mut state = self.state.lock();
+        match self.fits_quota(&state, &fed, latest) {
+            true => self.append_entry(&mut state, fed, latest),
+            false => Ok(()),
+        }
+    }
+
+    pub fn has_entry(&self, key: &Hash) -> bool {
+        self.state.lock().find_entry(key).is_some()
     }
 
     /// Returns the entry with `key`, unless it is missing or damaged.
@@ -129,16 +135,17 @@ impl FeedStore {
         Some(FedEntry { entry, round, replies })
     }
 
-    /// Ends the feed of the periods that are closed in `latest`. Certifiers ask each other only
-    /// after that, so a coordinator cannot give their listings different entries by sending late.
-    pub fn reject_closed_periods(&self, latest: &Replica) {
-        if self.first_checkpoint_time.get_or_init(Instant::now).elapsed() < WARM_UP_TIME {
-            return;
-        }
+    /// Ends the feed of the closed periods whose grace time has passed. Certifiers ask each other
+    /// only after that, so a coordinator cannot give their listings different entries by sending late.
+    pub fn reject_closed_periods(&self, latest: &Replica, now: Instant) {
+        let state = &mut *self.state.lock();
         let closed = latest.list_periods().filter(|(number, ..)| latest.is_period_closed(*number));
         if let Some((_, rounds, _)) = closed.last() {
-            let first_round = &mut self.state.lock().first_accepted_round;
-            *first_round = rounds.end().0.saturating_add(1).max(*first_round);
+            let grace_end = now + divide_period(latest, GRACE_TIME_DIVISOR, MIN_GRACE_TIME);
+            state.grace_ends.entry(rounds.end().0.saturating_add(1)).or_insert(grace_end);
+        }
+        for (first_round, _) in state.grace_ends.extract_if(.., |_, end| *end <= now) {
+            state.first_accepted_round = first_round.max(state.first_accepted_round);
         }
     }
 
@@ -160,18 +167,29 @@ impl FeedStore {
     /// Deletes every entry, because a new epoch reuses the log indexes.
     pub fn clear(&self) {
         self.delete_segments(RoundId::MAX);
-        self.state.lock().first_accepted_round = 0;
+        let mut state = self.state.lock();
+        (state.first_accepted_round, state.grace_ends) = Default::default();
     }
 
-    /// Returns whether every coordinator uses less than half of its share of `max_bytes`.
-    pub fn has_room(&self, latest: &Replica, max_bytes: u64) -> bool {
-        let (state, limit_bytes) = (self.state.lock(), compute_quota(latest, max_bytes) / 2);
+    /// Returns whether every coordinator uses less than half of its share.
+    pub fn has_room(&self, latest: &Replica) -> bool {
+        let (state, limit_bytes) = (self.state.lock(), self.compute_quota(latest) / 2);
         latest.catalog().coordinators().all(|it| state.count_charged_bytes(it.member) < limit_bytes)
     }
 
     /// Returns an upper bound on the size of the files.
     pub fn count_bytes(&self) -> u64 {
         self.state.lock().segments.values().flat_map(|it| it.charged_bytes.values()).sum()
+    }
+
+    /// Returns each coordinator's share in bytes.
+    fn compute_quota(&self, latest: &Replica) -> u64 {
+        self.max_bytes / latest.catalog().coordinators().count().max(1) as u64
+    }
+
+    fn fits_quota(&self, state: &State, fed: &FedEntry, latest: &Replica) -> bool {
+        let used_bytes = state.count_charged_bytes(fed.entry.coordinator);
+        used_bytes + (fed.round.len() + fed.replies.len()) as u64 <= self.compute_quota(latest)
     }
 
     fn append_entry(
@@ -227,6 +245,8 @@ impl Segment {
 
 #[cfg(test)]
 mod tests {
+    use vfq_core::ids::OwnerId;
+    use vfq_core::round::{Lane, LaneId, Round};
     use vfq_replica::testing::{TestRegistry, build_genesis};
 
     use super::*;
@@ -237,24 +257,49 @@ mod tests {
         const MAX_BYTES: u64 = 256 << 10;
         let (registry, directory) =
             (TestRegistry::from_genesis(build_genesis(1)), tempfile::tempdir().unwrap());
-        let (state, feed) = (registry.state(), FeedStore::open(directory.path().into()).unwrap());
+        let (state, feed) =
+            (registry.state(), FeedStore::open(directory.path().into(), MAX_BYTES).unwrap());
         let store_entry = |round| {
             let fed = build_entry(round, b"scan", &[0; 3_300]);
             let key = compute_entry_key(&fed.entry);
-            feed.store_fed_entries(vec![fed], state, MAX_BYTES).unwrap();
-            feed.read_entry(&key).map(|_| feed.has_room(state, MAX_BYTES))
+            let receipt = feed.store_fed_entries(vec![fed], state);
+            assert_eq!(receipt, Vec::from_iter(feed.read_entry(&key).map(|_| true)));
+            receipt.first().map(|_| feed.has_room(state))
         };
         let has_room = Vec::from_iter((0..).map_while(store_entry));
         assert_eq!(has_room, [[true; 6], [false; 6]].concat());
     }
 
     #[test]
+    fn stores_entries_of_a_closed_period_for_the_grace_time_and_then_refuses_them() {
+        let mut genesis = build_genesis(1);
+        genesis.limits.period_ms = 10_000;
+        let mut registry = TestRegistry::from_genesis(genesis);
+        (4..7).for_each(|id| registry.enroll_test_certifier(MemberId(id), false));
+        let lane = LaneId { round: registry.log_round(&Round::default()).0, lane: Lane::Fast };
+        let blocks = registry.sign_blocks(lane, MemberId(2), [OwnerId(0)], Hash::ZERO);
+        registry.log_blocks(blocks).unwrap();
+        registry.advance_clock(30_000);
+        let (directory, start_time) = (tempfile::tempdir().unwrap(), Instant::now());
+        let feed = FeedStore::open(directory.path().into(), u64::MAX).unwrap();
+        let store_entry = |cell, elapsed| {
+            feed.reject_closed_periods(registry.state(), start_time + elapsed);
+            let fed = build_entry(lane.round.0, b"scan", &[cell]);
+            feed.store_fed_entries(vec![fed], registry.state())
+        };
+        assert_eq!(store_entry(0, Duration::ZERO), [true]);
+        assert_eq!(store_entry(1, MIN_GRACE_TIME / 2), [true]);
+        assert_eq!(store_entry(2, MIN_GRACE_TIME), [false]);
+        assert_eq!(store_entry(1, MIN_GRACE_TIME), [true]);
+    }
+
+    #[test]
     fn stores_a_round_once_and_reads_its_entries_after_a_restart() {
         let (registry, directory) =
             (TestRegistry::from_genesis(build_genesis(1)), tempfile::tempdir().unwrap());
-        let open_feed = || FeedStore::open(directory.path().into()).unwrap();
+        let open_feed = || FeedStore::open(directory.path().into(), u64::MAX).unwrap();
         let entries = [0, 1, 2].map(|cell| build_entry(7, &[0; 50_000], &[cell]));
-        open_feed().store_fed_entries(entries.to_vec(), registry.state(), u64::MAX).unwrap();
+        assert_eq!(open_feed().store_fed_entries(entries.to_vec(), registry.state()), [true; 3]);
         let feed = open_feed();
         assert!(feed.count_bytes() < 60_000);
         for fed in entries {

@@ -170,7 +170,7 @@ impl Follower {
     fn publish_state(&mut self, replay: Replay) {
         let (context, state) = (&self.context, &replay.sealed.state);
         context.registry.accept_key_set(&state.catalog().key_set().body);
-        context.feed.reject_closed_periods(state);
+        context.feed.reject_closed_periods(state, Instant::now());
         *context.updated_at.lock() = Instant::now();
         context.latest.send_replace(Some(Arc::new(replay.sealed.clone())));
         self.replay = Some(replay);

@@ -18,6 +18,7 @@ mod log;
 mod peers;
 mod period;
 mod rebuild;
+mod reports;
 mod retention;
 mod sampling;
 mod server;
@@ -95,6 +96,7 @@ impl Certifier {
         tasks.spawn(server::accept_connections(context.clone(), listener));
         tasks.spawn(closing::close_periods(context.clone()));
         tasks.spawn(attestation::attest_periods(context.clone()));
+        tasks.spawn(reports::report_late_owners(context.clone()));
         tasks.spawn(retention::delete_obsolete_files(context.clone()));
         Ok(Self { context, local_address, tasks })
     }

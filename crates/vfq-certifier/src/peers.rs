@@ -114,9 +114,13 @@ pub fn answer_peer(context: &Context, request: &[u8]) -> Result<Bytes, RequestEr
             bytes.truncate(length.unwrap_or(0));
             encode(&Bytes::from(bytes))
         }
-        PeerRequest::GetEntries(round, _) if !context.feed.is_final(round) => {
+        // An entry that is missing now could still arrive.
+        PeerRequest::GetEntries(round, keys)
+            if !context.feed.is_final(round)
+                && !keys.iter().all(|key| context.feed.has_entry(key)) =>
+        {
             return Err(RequestError::Unavailable(format!(
-                "the period of round {round} is not closed"
+                "the feed of round {round} has not ended"
             )));
         }
         PeerRequest::GetEntries(_, keys) => {

@@ -2,7 +2,7 @@
 //!
 //! Each owner has its own files, so an overdue owner keeps only those on the disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,6 +35,8 @@ pub struct ClosedPeriod {
     pub directory: PathBuf,
     pub manifest: Manifest,
     pub uploads: Mutex<Uploads>,
+    /// The owners with a listing whose files are deleted.
+    deleted_owners: Mutex<BTreeSet<OwnerId>>,
     /// Loaded on demand.
     pub scans: Mutex<Option<Arc<Scans>>>,
 }
@@ -130,13 +132,18 @@ impl ClosedPeriod {
 
     /// Deletes any uploads, which owners repeat.
     pub fn open(directory: &Path) -> Result<Self, FileError> {
-        let manifest = FORMAT.read(&directory.join(MANIFEST_FILE))?;
+        let manifest: Manifest = FORMAT.read(&directory.join(MANIFEST_FILE))?;
+        let deleted_owners = manifest.listings.iter().filter_map(|(&owner, digest)| {
+            let path = get_owner_path(directory, owner, "listing");
+            (digest.is_some() && !path.exists()).then_some(owner)
+        });
         let paths =
             fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
         let uploads = paths.filter(|path| path.extension().is_some_and(|it| it == "upload"));
         uploads.for_each(|path| drop(fs::remove_file(path)));
         Ok(Self {
             directory: directory.into(),
+            deleted_owners: Mutex::new(deleted_owners.collect()),
             manifest,
             uploads: Mutex::default(),
             scans: Mutex::default(),
@@ -149,6 +156,28 @@ impl ClosedPeriod {
 
     pub fn get_listing_digest(&self, owner: OwnerId) -> Option<Hash> {
         *self.manifest.listings.get(&owner)?
+    }
+
+    /// Returns whether `owner` has nothing to prove, or its files are present.
+    pub fn can_attest(&self, owner: OwnerId) -> bool {
+        self.manifest.listings.contains_key(&owner) && !self.deleted_owners.lock().contains(&owner)
+    }
+
+    /// Deletes the listing and the replies of `owner`.
+    pub fn delete_owner(&self, owner: OwnerId) {
+        self.deleted_owners.lock().extend(self.get_listing_digest(owner).map(|_| owner));
+        for extension in ["listing", "replies"] {
+            let _ = fs::remove_file(get_owner_path(&self.directory, owner, extension));
+        }
+    }
+
+    /// Deletes the files of `owner` after an `error` in them, so that the period is rebuilt if they
+    /// are needed. Those of the other owners stay, because a rebuild may be impossible.
+    pub fn handle_damage(&self, owner: OwnerId, error: &FileError) {
+        if self.can_attest(owner) {
+            tracing::warn!(period = self.number(), %owner, %error, "the owner's files are damaged");
+            self.delete_owner(owner);
+        }
     }
 
     pub fn read_listing(&self, owner: OwnerId) -> Result<StoredListing, FileError> {

@@ -23,8 +23,6 @@ use crate::peers::answer_peer;
 use crate::period::ClosedPeriod;
 use crate::summaries::{SummaryLimits, is_analyst, serve_analyst};
 
-/// With an older checkpoint, the certifier may have missed a revocation, and discloses nothing.
-const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(10);
 /// The wait for the log to reach the rounds of a coordinator's entries.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most requests of one connection that read files at once, apart from the feed.
@@ -51,11 +49,15 @@ pub async fn accept_connections(context: Arc<Context>, mut listener: Listener<()
             connections.spawn(serve_analyst(context, summary_limits.clone(), connection));
             continue;
         }
+        let registration = context.register_connection(key);
         let slots = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
         let serving = serve_requests(connection, move |request, _| {
             execute_request(context.clone(), key, slots.clone(), request)
         });
-        connections.spawn(async { drop(serving.await) });
+        connections.spawn(async {
+            let _registration = registration;
+            drop(serving.await)
+        });
     }
 }
 
@@ -72,7 +74,7 @@ async fn execute_request(
     if let CertifierRequest::Feed(entries) = &request {
         // An entry of a round in the future would never be deleted.
         min_size = entries.iter().map(|fed| fed.entry.lane.round.0).max().unwrap_or(0);
-    } else if context.updated_at.lock().elapsed() > MAX_CHECKPOINT_AGE {
+    } else if !context.has_recent_checkpoint() {
         return Err(build_lag_error());
     } else {
         slot = slots.acquire_owned().await.ok();
@@ -85,11 +87,8 @@ async fn execute_request(
             (CertifierRequest::Feed(entries), Some(Principal::Coordinator(id)))
                 if entries.iter().all(|fed| fed.entry.coordinator == id) =>
             {
-                let result =
-                    context.feed.store_fed_entries(entries, state, context.max_disk_bytes / 2);
-                result
-                    .map(|()| Response::Done)
-                    .map_err(|it| RequestError::Unavailable(it.to_string()))
+                let receipt = context.feed.store_fed_entries(entries, state);
+                Ok(Response::Certifier(CertifierResponse::FeedReceipt(receipt)))
             }
             (CertifierRequest::Owner(request), Some(Principal::Coordinator(id)))
                 if is_authentic(state, &request, &key) =>
@@ -108,13 +107,17 @@ async fn execute_request(
 /// Returns whether the owner has signed `request`, and `relay_key` is one of its coordinators'.
 fn is_authentic(state: &Replica, request: &Signed<OwnerRequest>, relay_key: &PublicKey) -> bool {
     let owner = request.body.owner;
-    let keys = Vec::from_iter(state.catalog().coordinators().map(|it| it.public_key));
     let enrollment = state.get_owner(owner).map(|record| &record.enrollment.body);
-    select_coordinators(owner, &keys)
-        .is_some_and(|route| route.iter().any(|&it| keys[it] == *relay_key))
+    list_relay_keys(state, owner).any(|key| key == *relay_key)
         && enrollment.is_some_and(|it| {
             !it.is_revoked && request.verify(state.network(), &it.public_key).is_ok()
         })
+}
+
+/// Iterates over the keys of the coordinators of `owner`.
+pub fn list_relay_keys(state: &Replica, owner: OwnerId) -> impl Iterator<Item = PublicKey> {
+    let keys = Vec::from_iter(state.catalog().coordinators().map(|it| it.public_key));
+    select_coordinators(owner, &keys).into_iter().flatten().map(move |index| keys[index])
 }
 
 fn answer_owner(
@@ -129,8 +132,8 @@ fn answer_owner(
             RequestError::Invalid(format!("period {number} awaits no certificate of owner {owner}"))
         })
     };
-    let handle_damage = |period, error| {
-        context.handle_damage(period, owner, &error);
+    let handle_damage = |period: &ClosedPeriod, error| {
+        period.handle_damage(owner, &error);
         RequestError::Unavailable("the certifier's files of the period are damaged".into())
     };
     let response = match operation {
@@ -163,23 +166,30 @@ fn answer_owner(
                 ),
             }
         }
-        OwnerOperation::Upload { period, listing, offset, total_bytes, bytes } => {
+        OwnerOperation::Upload { period, listing, part } => {
             let period = find_period(period)?;
             if period.get_listing_digest(owner) != Some(listing) {
                 return Err(RequestError::Invalid(format!(
                     "the listing's digest is not {listing}"
                 )));
             }
-            period.store_part((owner, coordinator), (offset, total_bytes), &bytes)?;
-            return Ok(Response::Done);
+            let mut uploads = period.uploads.lock();
+            let offset = uploads.store_part(&period.directory, (owner, coordinator), part)?;
+            CertifierResponse::UploadOffset(offset)
         }
     };
     Ok(Response::Certifier(response))
 }
 
 /// Returns whether `owner` has a listing in `period`, and the log lacks its attestations.
-fn is_pending(context: &Context, state: &Replica, period: &ClosedPeriod, owner: OwnerId) -> bool {
+pub fn is_pending(
+    context: &Context,
+    state: &Replica,
+    period: &ClosedPeriod,
+    owner: OwnerId,
+) -> bool {
     period.is_of_epoch(state)
         && period.get_listing_digest(owner).is_some()
+        && period.can_attest(owner)
         && context.needs_certificate(state, period.number(), owner)
 }

@@ -1,20 +1,21 @@
 //! The links to certifiers: the feed of each entry's replies, and the relay of owners' requests.
 //!
-//! Rounds never wait for the feed. A certifier that lags loses entries, and asks its peers for them.
+//! Rounds never wait for the feed. A certifier that lags or is full loses entries once its queue
+//! overflows, and asks its peers for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use metrics::counter;
 use parking_lot::RwLock;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::SecretKey;
 use vfq_net::{Endpoint, Link, LinkError, LinkOptions};
-use vfq_protocol::certification::{CertifierRequest, FedEntry, RelayedRequest};
+use vfq_protocol::certification::{CertifierRequest, CertifierResponse, FedEntry, RelayedRequest};
 use vfq_protocol::{Request, RequestError, Response};
 
 use crate::lanes::NewEntry;
@@ -23,18 +24,30 @@ use crate::mirror::Mirror;
 /// The most bytes that wait for one certifier. All certifiers share the entries' memory.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 /// The size at which a request takes no further entry.
-const BATCH_BYTES: usize = 16 << 20;
+const BATCH_BYTES: usize = 4 << 20;
 /// No larger entry is sent. With a batch, it fits the memory in which a server assembles a request.
 const MAX_ENTRY_BYTES: usize = 64 << 20;
 const PART_BYTES: usize = 4 << 20;
 /// The least time between two requests of the feed, which keeps their number low.
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The delay after a request that has left an entry unsettled. It doubles with each further one.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A backlog is sent this many times as fast as it has arisen, or at [`MIN_BYTES_PER_SECOND`] if
+/// that is faster. Rounds share the network.
+const CATCH_UP_FACTOR: u32 = 2;
+const MIN_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
 const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The first feed that sends it encodes it for all, so the lanes' thread copies nothing.
 type SharedEntry = Arc<LazyLock<FedEntry, Box<dyn FnOnce() -> FedEntry + Send>>>;
-type QueuedEntry = (SharedEntry, OwnedSemaphorePermit);
+
+struct QueuedEntry {
+    entry: SharedEntry,
+    queued_at: Instant,
+    /// One permit for each byte.
+    permit: OwnedSemaphorePermit,
+}
 
 /// A link to each unrevoked certifier.
 #[derive(Default)]
@@ -86,7 +99,8 @@ impl CertifierLinks {
         for CertifierLink { queue, free_bytes, .. } in self.0.read().values() {
             match free_bytes.clone().try_acquire_many_owned(size_bytes as u32) {
                 Ok(permit) if size_bytes <= MAX_ENTRY_BYTES => {
-                    drop(queue.send((entry.clone(), permit)))
+                    let (entry, queued_at) = (entry.clone(), Instant::now());
+                    drop(queue.send(QueuedEntry { entry, queued_at, permit }))
                 }
                 _ => counter!("vfq_coordinator_unfed_entries_total").increment(1),
             }
@@ -120,32 +134,122 @@ impl CertifierLink {
     fn connect(endpoint: Endpoint, key: SecretKey) -> Self {
         let link = Link::new(endpoint, key, LinkOptions::default());
         let (queue, receiver) = mpsc::unbounded_channel();
-        let _feed = AbortOnDropHandle::new(tokio::spawn(send_feed(link.clone(), receiver)));
+        let feed_link = link.clone();
+        let feed = send_feed(receiver, move |entries| send_batch(feed_link.clone(), entries));
+        let _feed = AbortOnDropHandle::new(tokio::spawn(feed));
         Self { link, queue, free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)), _feed }
     }
 }
 
-/// Repeats each batch until the certifier has stored it, so that a short outage loses nothing.
-async fn send_feed(link: Link, mut queue: mpsc::UnboundedReceiver<QueuedEntry>) {
-    while let Some(first) = queue.recv().await {
-        let (mut size_bytes, mut batch) = (first.1.num_permits(), vec![first]);
-        while size_bytes < BATCH_BYTES
-            && let Ok(next) = queue.try_recv()
-        {
-            size_bytes += batch.push_mut(next).1.num_permits();
+/// Returns the certifier's receipt for `entries`, which is empty after an error.
+async fn send_batch(link: Link, entries: Vec<FedEntry>) -> Vec<bool> {
+    let (entry_count, request) =
+        (entries.len(), Request::Certifier(CertifierRequest::Feed(entries)));
+    link.wait_until_connected().await;
+    match link.call_in_parts(&request, PART_BYTES).await {
+        Ok(Response::Certifier(CertifierResponse::FeedReceipt(receipt))) => receipt,
+        Err(LinkError::Request(RequestError::Invalid(_))) => vec![false; entry_count],
+        _ => Vec::new(),
+    }
+}
+
+/// Repeats each entry until a receipt has it, so that a short outage loses nothing.
+async fn send_feed<F: Future<Output = Vec<bool>>>(
+    mut queue: mpsc::UnboundedReceiver<QueuedEntry>,
+    send_batch: impl Fn(Vec<FedEntry>) -> F,
+) {
+    let (mut pending, mut last_queued_at) = (VecDeque::new(), Instant::now());
+    let (mut max_entry_count, mut retry_delay) = (usize::MAX, MIN_RETRY_DELAY);
+    loop {
+        if pending.is_empty() {
+            let Some(first) = queue.recv().await else { return };
+            pending.push_back(first);
         }
-        let entries = batch.iter().map(|(entry, _)| FedEntry::clone(entry)).collect();
-        let request = Request::Certifier(CertifierRequest::Feed(entries));
-        loop {
-            link.wait_until_connected().await;
-            match link.call_in_parts(&request, PART_BYTES).await {
-                Ok(_) | Err(LinkError::Request(RequestError::Invalid(_))) => break,
-                Err(_) => sleep(RETRY_DELAY).await,
-            }
+        pending.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+        let (start_time, mut size_bytes) = (Instant::now(), 0);
+        let batch = pending.iter().take(max_entry_count).map_while(|queued| {
+            (size_bytes < BATCH_BYTES).then(|| {
+                size_bytes += queued.permit.num_permits();
+                FedEntry::clone(&queued.entry)
+            })
+        });
+        let batch = Vec::from_iter(batch);
+        let entry_count = batch.len();
+        let mut receipt = send_batch(batch).await;
+        receipt.truncate(entry_count);
+        let refused_count = receipt.iter().filter(|&&is_stored| !is_stored).count();
+        counter!("vfq_coordinator_unfed_entries_total").increment(refused_count as u64);
+        let settled_until = pending.drain(..receipt.len()).next_back().map(|it| it.queued_at);
+        let settled_until = settled_until.unwrap_or(last_queued_at);
+        let arrival_time = settled_until - std::mem::replace(&mut last_queued_at, settled_until);
+        if receipt.len() < entry_count {
+            // A full certifier gets one entry at a time, so repetitions take little bandwidth.
+            max_entry_count = 1;
+            sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+            continue;
         }
-        drop(batch);
-        if size_bytes < BATCH_BYTES {
+        (max_entry_count, retry_delay) = (max_entry_count.saturating_mul(2), MIN_RETRY_DELAY);
+        if pending.is_empty() && size_bytes < BATCH_BYTES {
             sleep(BATCH_INTERVAL).await;
+        } else {
+            let max_time = Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND);
+            sleep_until(start_time + max_time.min(arrival_time / CATCH_UP_FACTOR)).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use parking_lot::Mutex;
+    use vfq_core::hash::Hash;
+    use vfq_core::round::{Lane, LaneId, ResultBlocks, Round, RoundId};
+
+    use super::*;
+
+    const ENTRY_COUNT: u64 = 1_000;
+    const ENTRY_BYTES: u32 = 200_000;
+    const ENTRY_INTERVAL: Duration = Duration::from_millis(10);
+    const OUTAGE_TIME: Duration = Duration::from_secs(10);
+
+    fn build_entry(round_index: u64) -> FedEntry {
+        let entry = ResultBlocks {
+            lane: LaneId { round: RoundId(round_index), lane: Lane::Fast },
+            manifest: Hash::ZERO,
+            coordinator: MemberId(0),
+            owners: Default::default(),
+            root: Hash::ZERO,
+        };
+        FedEntry::new(entry, &Round::default(), &(Hash::ZERO, Vec::new()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn full_certifier_gets_single_entries_and_then_the_whole_backlog_at_twice_its_rate() {
+        let (start_time, (queue, receiver)) = (Instant::now(), mpsc::unbounded_channel());
+        let (stored, refused_count) = (Mutex::new(Vec::new()), Mutex::new(0));
+        let feed = send_feed(receiver, |entries| {
+            let is_full = start_time.elapsed() < OUTAGE_TIME;
+            *refused_count.lock() += if is_full { entries.len() } else { 0 };
+            let accepted = entries.iter().filter(|_| !is_full);
+            stored.lock().extend(accepted.clone().map(|fed| fed.entry.lane.round.0));
+            std::future::ready(accepted.map(|_| true).collect())
+        });
+        let produce_entries = async move {
+            let free_bytes = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
+            for index in 0..ENTRY_COUNT {
+                let entry: SharedEntry =
+                    Arc::new(LazyLock::new(Box::new(move || build_entry(index))));
+                let permit = free_bytes.clone().try_acquire_many_owned(ENTRY_BYTES).unwrap();
+                assert!(
+                    queue.send(QueuedEntry { entry, queued_at: Instant::now(), permit }).is_ok()
+                );
+                sleep(ENTRY_INTERVAL).await;
+            }
+        };
+        tokio::join!(feed, produce_entries);
+        assert_eq!(*stored.lock(), Vec::from_iter(0..ENTRY_COUNT));
+        assert!(*refused_count.lock() < 10);
+        let catch_up_time = start_time.elapsed() - OUTAGE_TIME;
+        assert!((5..8).contains(&catch_up_time.as_secs()), "{catch_up_time:?}");
     }
 }

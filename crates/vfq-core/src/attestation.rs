@@ -48,6 +48,20 @@ pub struct Attestation {
     pub owners: OwnerSet,
 }
 
+/// Lists the late owners whose certificates a certifier awaits and is able to verify. It replaces
+/// that certifier's earlier report.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OverdueReport {
+    /// The certifier.
+    pub certifier: MemberId,
+    /// Its key.
+    pub public_key: PublicKey,
+    /// The registry clock in the state from which the report derives.
+    pub clock_ms: u64,
+    /// Periods, strictly ascending, each with its owners.
+    pub periods: Vec<(PeriodNumber, OwnerSet)>,
+}
+
 /// The attestations of some rounds, with their positions in the log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttestationProofs {
@@ -84,6 +98,10 @@ impl Attestation {
 
 impl Signable for Attestation {
     const DOMAIN: &'static str = "vfq/attestation/v1";
+}
+
+impl Signable for OverdueReport {
+    const DOMAIN: &'static str = "vfq/overdue-report/v1";
 }
 
 /// Returns the at most [`CERTIFIERS_PER_OWNER`] certifiers of `owner`, the fallbacks last.

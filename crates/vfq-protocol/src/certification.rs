@@ -34,7 +34,8 @@ pub const MAX_URGENT_PERIOD_MS: u64 = 30_000;
 /// An operation that a certifier performs.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum CertifierRequest {
-    /// From a coordinator, before it submits these entries. The result is `Response::Done`.
+    /// From a coordinator, before it submits these entries. The result is
+    /// [`CertifierResponse::FeedReceipt`].
     Feed(Vec<FedEntry>),
     /// From one of the owner's coordinators.
     Owner(Box<Signed<OwnerRequest>>),
@@ -96,20 +97,29 @@ pub enum OwnerOperation {
     GetReplies(PeriodNumber, Vec<Hash>),
     /// A part of the encoded `Vec<Bytes>` with a certificate for each of [`Listing::spans`], and
     /// then the argument of a row proof for each of its samples. The
-    /// result is `Response::Done`. The certifier verifies them after the last part, and its status
-    /// lists the period again if they fail or are lost.
+    /// result is [`CertifierResponse::UploadOffset`]. The certifier verifies them after the last
+    /// part, and its status lists the period again if they fail or are lost.
     Upload {
         /// The period.
         period: PeriodNumber,
         /// The result of [`Listing::compute_content_digest`].
         listing: Hash,
-        /// The size of the earlier parts, which must have arrived. 0 starts again.
-        offset: u32,
-        /// The size of all parts, at most [`MAX_UPLOAD_BYTES`].
-        total_bytes: u32,
-        /// The content.
-        bytes: Bytes,
+        /// The part.
+        part: UploadPart,
     },
+}
+
+/// Consecutive bytes of an owner's certificates for one listing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadPart {
+    /// Identifies the content of all parts, so that an upload resumes through either coordinator.
+    pub upload_id: Nonce,
+    /// The position of `bytes`. The certifier ignores them unless it has exactly the earlier ones.
+    pub offset: u32,
+    /// The size of all parts, at most [`MAX_UPLOAD_BYTES`].
+    pub total_bytes: u32,
+    /// The content. An empty part only asks for the offset.
+    pub bytes: Bytes,
 }
 
 /// A certifier's response. Coordinators relay it, so the owner must check each signature.
@@ -125,6 +135,11 @@ pub enum CertifierResponse {
     Peer(Bytes),
     /// To an analyst: the signature of the uploaded file's summary.
     SummarySignature(Signature),
+    /// The number of bytes of an upload that have arrived.
+    UploadOffset(u32),
+    /// For each of the first fed entries, whether the certifier has stored it, or refuses it for
+    /// good. It has no room for the next one, so the coordinator must send the others again.
+    FeedReceipt(Vec<bool>),
 }
 
 /// One certifier's view of an owner's obligations.

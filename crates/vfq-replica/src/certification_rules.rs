@@ -3,6 +3,8 @@
 //! The ledger is outside the state root, so clients do not receive it. Only an owner's overdue flag
 //! is in its record.
 
+mod reports;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
@@ -18,6 +20,8 @@ use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::RoundId;
 use vfq_core::state::{OwnerRecord, OwnerStatus, Principal};
 
+pub use self::reports::MAX_REPORT_BYTES;
+use self::reports::Reports;
 use crate::error::check_limit;
 use crate::{Admission, Rejection, Replica};
 
@@ -40,6 +44,9 @@ pub(crate) struct Ledger {
     first_enforced_period: PeriodNumber,
     /// For each certifier, the rounds and the log index of its attestations, oldest first.
     indexes: BTreeMap<MemberId, Arc<AttestationIndex>>,
+    /// Empty before format version 5, and encoded apart from the other fields.
+    #[serde(skip)]
+    pub reports: Arc<Reports>,
     /// The hash of the other fields.
     #[serde(skip)]
     digest: OnceLock<Hash>,
@@ -60,7 +67,13 @@ struct Period {
 
 impl Ledger {
     pub fn get_digest(&self) -> Hash {
-        *self.digest.get_or_init(|| hash_value("vfq/certification-ledger/v1", self))
+        *self.digest.get_or_init(|| {
+            let digest = hash_value("vfq/certification-ledger/v1", self);
+            match self.reports.is_empty() {
+                true => digest,
+                false => hash_value("vfq/certification-ledger/v2", &(digest, &self.reports)),
+            }
+        })
     }
 
     fn is_waived(&self, owner: OwnerId, period: PeriodNumber) -> bool {
@@ -145,12 +158,16 @@ impl Replica {
         self.ledger.indexes.values().map(find_indexes).collect()
     }
 
+    /// Returns the time from the end of a period to its deadline.
+    pub fn get_deadline_delay_ms(&self) -> u64 {
+        let period_ms = self.catalog().limits().period_ms;
+        period_ms.saturating_mul(DEADLINE_PERIOD_COUNT).max(MIN_DEADLINE_DELAY_MS)
+    }
+
     /// Returns the registry clock at `multiple` times the deadline's delay after `period`.
     fn compute_deadline_ms(&self, period: PeriodNumber, multiple: u64) -> u64 {
-        let period_ms = self.catalog().limits().period_ms.max(1);
-        let delay_ms = period_ms.saturating_mul(DEADLINE_PERIOD_COUNT).max(MIN_DEADLINE_DELAY_MS);
-        (period.saturating_add(1).saturating_mul(period_ms))
-            .saturating_add(delay_ms.saturating_mul(multiple))
+        (period.saturating_add(1).saturating_mul(self.catalog().limits().period_ms.max(1)))
+            .saturating_add(self.get_deadline_delay_ms().saturating_mul(multiple))
     }
 
     /// Returns whether a majority of the certifiers of `owner` have yet to attest it. A minority
@@ -163,7 +180,7 @@ impl Replica {
 
     /// Returns those that lack attestations, if two thirds of the other owners and of their rows have
     /// all. Otherwise the cause is probably not theirs.
-    fn find_overdue_owners(&self, number: PeriodNumber, period: &Period) -> OwnerSet {
+    fn find_late_owners(&self, number: PeriodNumber, period: &Period) -> OwnerSet {
         let records = period.owners.iter().filter_map(|owner| self.get_owner(owner));
         let records = records.filter(|record| {
             !matches!(record.get_status(), OwnerStatus::Revoked | OwnerStatus::Suspended)
@@ -176,13 +193,13 @@ impl Replica {
         let (all_count, all_rows) =
             (records.clone().count(), records.clone().map(OwnerRecord::row_count).sum::<u64>());
         let is_enforced = number >= self.ledger.first_enforced_period && timely_count > 0;
-        let overdue = records.filter(|record| {
+        let late = records.filter(|record| {
             is_enforced
                 && self.lacks_attestations(number, period, record.id())
                 && 3 * timely_count >= 2 * (all_count - 1)
                 && 3 * timely_rows >= 2 * (all_rows - record.row_count())
         });
-        overdue.map(OwnerRecord::id).collect()
+        late.map(OwnerRecord::id).collect()
     }
 }
 
@@ -219,17 +236,25 @@ impl Replica {
             let ended = self.edit_ledger().periods.entry(previous_period);
             ended.and_modify(|period| period.rounds = *period.rounds.start()..=last_round);
         }
+        self.expire_overdue_reports();
         let find_change = |(&number, period): (&PeriodNumber, &Period)| match &period.overdue {
             None if self.is_past_deadline(number) => {
-                Some((number, Some(self.find_overdue_owners(number, period))))
+                Some((number, Some(self.find_late_owners(number, period))))
             }
             Some(overdue) if overdue.is_empty() => {
                 self.is_period_expired(number).then_some((number, None))
             }
             _ => None,
         };
-        for (number, overdue) in Vec::from_iter(self.ledger.periods.iter().filter_map(find_change))
-        {
+        for (number, late) in Vec::from_iter(self.ledger.periods.iter().filter_map(find_change)) {
+            // Before format version 5, each late owner is overdue at once.
+            let overdue = late.map(|late| match self.has_overdue_reports() {
+                true => {
+                    self.edit_reports().late_owners.insert(number, late);
+                    OwnerSet::default()
+                }
+                false => late,
+            });
             let periods = &mut self.edit_ledger().periods;
             match overdue {
                 Some(_) => drop(periods.entry(number).and_modify(|it| it.overdue = overdue)),
@@ -305,17 +330,22 @@ impl Replica {
         if releases_owners {
             let periods = self.edit_ledger().periods.values_mut();
             periods.flat_map(|it| &mut it.overdue).for_each(|it| *it = OwnerSet::default());
+            self.edit_ledger().reports = Arc::default();
         }
         self.update_overdue_owners();
     }
 
-    /// Releases the owners that have caught up, and makes each record's flag match the ledger.
+    /// Finds the overdue owners of each period, and makes each record's flag match the ledger.
     fn update_overdue_owners(&mut self) {
         let mut periods = self.ledger.periods.clone();
         let mut all_overdue = OwnerSet::default();
         for (&number, period) in &mut periods {
             let Some(overdue) = &period.overdue else { continue };
-            let overdue = overdue.iter().filter(|&it| self.lacks_attestations(number, period, it));
+            let overdue = self.ledger.reports.add_late_owners(number, overdue);
+            let overdue = overdue.iter().filter(|&owner| {
+                self.lacks_attestations(number, period, owner)
+                    && (!self.has_overdue_reports() || self.is_reported(number, period, owner))
+            });
             all_overdue = all_overdue.union(period.overdue.insert(overdue.collect()));
         }
         self.edit_ledger().periods = periods;

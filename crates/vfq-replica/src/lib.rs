@@ -51,6 +51,7 @@ use self::round_rules::{OpenRounds, require_rounds};
 
 pub use self::authentication::{authenticate_write, verify_detached_evidence, verify_evidence};
 pub use self::catalog_rules::MAX_ATTRIBUTES;
+pub use self::certification_rules::MAX_REPORT_BYTES;
 pub use self::enrollment_rules::MAX_ADDRESS_BYTES;
 pub use self::error::{Rejection, ReplayError};
 pub use self::owner_rules::MAX_ATTRIBUTES_PER_AUTHOR;
@@ -162,6 +163,7 @@ impl Replica {
             Write::AnswerChallengeV1(answer) => self.answer_challenge_v1(&answer.body),
             Write::AnswerChallenge(answer) => self.answer_challenge(&answer.body),
             Write::Attest(attestation) => self.admit_attestation(&attestation.body),
+            Write::ReportOverdue(report) => self.admit_overdue_report(&report.body),
             Write::Request(request) => self.apply_request(&request.body),
         }?;
         let (index, leaf_count) = (self.tree_size(), leaves.len() as u64);

@@ -129,7 +129,11 @@ impl Replica {
     /// Version 4 rewrites every owner's row, and ends its challenges.
     pub(crate) fn upgrade_format(&mut self, version: FormatVersion) -> Result<(), Rejection> {
         let was_v1 = self.catalog().format_version() == FormatVersion::V1;
+        let had_overdue_reports = self.has_overdue_reports();
         catalog_rules::upgrade_format(self.state.catalog_mut(), version)?;
+        if self.has_overdue_reports() && !had_overdue_reports {
+            self.assume_overdue_reports();
+        }
         for record in self.state.clone().owners() {
             if was_v1 && record.current_root().is_some() {
                 self.state.set_owner(OwnerRecord {

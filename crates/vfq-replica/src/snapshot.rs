@@ -1,6 +1,7 @@
 //! The encoding of a whole replica, as registry nodes store and send it.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -31,14 +32,19 @@ impl Replica {
 
 /// A snapshot for a registry node: the whole state, with the recent requests and, from format
 /// version 2 on, the open rounds. Version 3 adds the replaced keys. The first pin or certifier adds
-/// the pinned states and the ledger of periods.
+/// the pinned states and the ledger of periods, and from version 5 on the overdue reports.
 impl Serialize for Replica {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let common = (self.delta_since(0), &self.recent_requests);
         match require_rounds(self) {
             Ok(()) if self.has_pins_or_certifiers() => {
+                let (rounds, keys) = (&self.open_rounds, &self.replaced_keys);
                 let later_fields = (self.list_pinned_deltas(), &self.ledger);
-                (common, &self.open_rounds, &self.replaced_keys, later_fields).serialize(serializer)
+                if self.has_overdue_reports() {
+                    (common, rounds, keys, later_fields, &self.ledger.reports).serialize(serializer)
+                } else {
+                    (common, rounds, keys, later_fields).serialize(serializer)
+                }
             }
             Ok(()) if self.has_result_blocks() => {
                 (common, &self.open_rounds, &self.replaced_keys).serialize(serializer)
@@ -54,7 +60,7 @@ impl Serialize for Replica {
 
 impl<'de> Deserialize<'de> for Replica {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(4, SnapshotVisitor)
+        deserializer.deserialize_tuple(5, SnapshotVisitor)
     }
 }
 
@@ -84,6 +90,9 @@ impl<'de> Visitor<'de> for SnapshotVisitor {
             let deltas: Vec<_>;
             (deltas, replica.ledger) = read_field(&mut fields)?;
             replica.state.apply_pinned_deltas(&deltas).map_err(A::Error::custom)?;
+            if replica.has_overdue_reports() {
+                Arc::make_mut(&mut replica.ledger).reports = read_field(&mut fields)?;
+            }
         }
         Ok(replica)
     }

@@ -10,7 +10,7 @@ use super::{
     ChallengeAnswer, ChallengeAnswerV1, ChallengeRequest, Entry, EvidenceSubject, MemberEnrollment,
     OwnerEnrollment, OwnerRestoration,
 };
-use crate::attestation::{Attestation, PeriodNumber};
+use crate::attestation::{Attestation, OverdueReport, PeriodNumber};
 use crate::checkpoint::RegistryKeySet;
 use crate::format_version::{Extended, Extensible, FormatVersion};
 use crate::hash::Hash;
@@ -46,6 +46,8 @@ pub enum Write {
     AnswerChallenge(Signed<ChallengeAnswer>),
     /// From format version 4 on: a certifier has verified certificates.
     Attest(Box<Signed<Attestation>>),
+    /// From format version 5 on: a certifier lacks certificates after their deadline.
+    ReportOverdue(Box<Signed<OverdueReport>>),
 }
 
 /// An owner's next root.
@@ -321,6 +323,7 @@ impl Write {
                 (split_signed(signed, network), signed.body.public_key)
             }
             Self::Attest(signed) => (split_signed(signed, network), signed.body.public_key),
+            Self::ReportOverdue(signed) => (split_signed(signed, network), signed.body.public_key),
             Self::Request(signed) => (split_signed(signed, network), signed.body.author),
         }
     }

@@ -30,7 +30,7 @@ pub(crate) use self::budget::ProvingBudget;
 pub(crate) use self::journal::{JournalItem, JournalMemory, ReplyJournal};
 use self::relay::{Route, RouteError};
 pub(crate) use self::schedule::Schedule;
-use self::schedule::{DuePeriod, Job, Quorum};
+use self::schedule::{Job, Quorum};
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::workers::Queue;
@@ -203,20 +203,27 @@ async fn follow_certifier(
             let due_periods = route.fetch_due_periods().await?;
             schedule.send_modify(|it| it.set_due_periods(certifier.0, due_periods.clone()));
             let list_uploads = |schedule: &Schedule| {
-                let pair = |due: &DuePeriod| Some((*due, schedule.get_certificates(due)?));
-                Vec::from_iter(due_periods.iter().filter_map(pair))
+                Vec::from_iter(due_periods.iter().filter_map(|due| schedule.get_upload(due)))
             };
             let wait = changes.wait_for(|schedule| !list_uploads(schedule).is_empty());
             let uploads = async { list_uploads(&wait.await.expect("context holds the sender")) };
             let uploads = timeout_at(next_poll_time, uploads).await.unwrap_or_default();
             let start_time = Instant::now();
             let result = route.upload_certificates(&uploads).await;
-            // A certifier that asks again and again gets half of the time at most.
-            let pause = start_time.elapsed().max(settings.get_min_poll_interval());
-            if !uploads.is_empty() {
+            let pause = match result {
+                // A certifier that asks again and again gets half of the time at most.
+                Ok(true) => start_time.elapsed().max(settings.get_min_poll_interval()),
+                Ok(false) => Duration::ZERO,
+                Err(_) => settings.get_min_poll_interval(),
+            };
+            for upload in &uploads {
                 next_poll_time = Instant::now() + pause;
+                if !matches!(result, Ok(true)) {
+                    let lifetime = settings.get_retention();
+                    schedule.send_modify(|it| it.extend_lifetime(&upload.due, lifetime));
+                }
             }
-            result
+            result.map(drop)
         };
         match result.await {
             Ok(()) => failure_count = 0,

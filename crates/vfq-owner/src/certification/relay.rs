@@ -1,10 +1,10 @@
 //! Calls a certifier through a coordinator.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::time::error::Elapsed;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 use vfq_core::attestation::PeriodNumber;
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
@@ -13,19 +13,24 @@ use vfq_core::sync::Nonce;
 use vfq_net::{Link, LinkError};
 use vfq_protocol::certification::{
     CertifierResponse, Listing, MAX_DUE_PERIODS, OwnerOperation, OwnerRequest, SignedReply,
+    UploadPart,
 };
 use vfq_protocol::{Request, Response};
 
-use super::schedule::DuePeriod;
+use super::schedule::{DuePeriod, Upload};
 use crate::context::Context;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a listing or a page of replies, which can have several MB.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(30);
-/// The mean time for each part of an upload, beyond [`STATUS_TIMEOUT`].
-const UPLOAD_PART_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time after which an upload continues through the other coordinator, since one may delay it.
+const UPLOAD_SLICE_TIME: Duration = Duration::from_secs(5);
+const UPLOAD_PART_TIMEOUT: Duration = Duration::from_secs(5);
 /// Replies to rounds share the connection, and wait behind one part for each certifier at most.
-const UPLOAD_PART_BYTES: usize = 32 << 10;
+const MAX_UPLOAD_PART_BYTES: usize = 32 << 10;
+const MIN_UPLOAD_PART_BYTES: usize = 2 << 10;
+/// Parts shrink while their round trip exceeds the shortest one by more than this.
+const MAX_QUEUEING_TIME: Duration = Duration::from_millis(400);
 
 /// The reason that a route gives no valid response.
 #[derive(Debug, thiserror::Error)]
@@ -89,21 +94,44 @@ impl Route<'_> {
         }
     }
 
-    pub async fn upload_certificates(
-        &self,
-        uploads: &[(DuePeriod, Bytes)],
-    ) -> Result<(), RouteError> {
-        let mut deadline = Instant::now() + STATUS_TIMEOUT;
-        for &((period, listing), ref encoded) in uploads {
-            for start in (0..encoded.len()).step_by(UPLOAD_PART_BYTES) {
-                let bytes = encoded.slice(start..encoded.len().min(start + UPLOAD_PART_BYTES));
-                let (offset, total_bytes) = (start as u32, encoded.len() as u32);
-                let part = OwnerOperation::Upload { period, listing, offset, total_bytes, bytes };
-                deadline = (deadline + UPLOAD_PART_TIMEOUT).min(Instant::now() + DOWNLOAD_TIMEOUT);
-                timeout_at(deadline, self.call_certifier(part)).await??;
+    /// Continues `uploads` for up to [`UPLOAD_SLICE_TIME`], each at the offset that the certifier
+    /// has reached. Returns whether all are complete.
+    pub async fn upload_certificates(&self, uploads: &[Upload]) -> Result<bool, RouteError> {
+        let deadline = Instant::now() + UPLOAD_SLICE_TIME;
+        let (mut part_bytes, mut min_round_trip) = (MIN_UPLOAD_PART_BYTES, Duration::MAX);
+        for upload in uploads {
+            let mut range = 0..0;
+            loop {
+                let start_time = Instant::now();
+                let offset = self.upload_part(upload, range.clone()).await?;
+                if offset >= upload.bytes.len() {
+                    break;
+                } else if offset < range.end {
+                    return Err(RouteError::InvalidResponse);
+                } else if !range.is_empty() && Instant::now() >= deadline {
+                    return Ok(false);
+                }
+                let round_trip = start_time.elapsed();
+                min_round_trip = min_round_trip.min(round_trip);
+                let factor = MAX_QUEUEING_TIME.div_duration_f64(round_trip - min_round_trip);
+                part_bytes = ((part_bytes as f64 * factor.min(2.0)) as usize)
+                    .clamp(MIN_UPLOAD_PART_BYTES, MAX_UPLOAD_PART_BYTES);
+                range = offset..upload.bytes.len().min(offset + part_bytes);
             }
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// Sends `range` of `upload`, and returns the number of its bytes that the certifier has.
+    async fn upload_part(&self, upload: &Upload, range: Range<usize>) -> Result<usize, RouteError> {
+        let &Upload { due: (period, listing), upload_id, ref bytes } = upload;
+        let (offset, total_bytes) = (range.start as u32, bytes.len() as u32);
+        let part = UploadPart { upload_id, offset, total_bytes, bytes: bytes.slice(range) };
+        let call = self.call_certifier(OwnerOperation::Upload { period, listing, part });
+        match timeout(UPLOAD_PART_TIMEOUT, call).await?? {
+            Response::Certifier(CertifierResponse::UploadOffset(offset)) => Ok(offset as usize),
+            _ => Err(RouteError::InvalidResponse),
+        }
     }
 
     async fn call_certifier(&self, operation: OwnerOperation) -> Result<Response, LinkError> {

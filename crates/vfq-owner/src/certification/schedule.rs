@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use vfq_core::attestation::{PeriodNumber, REQUIRED_ATTESTATION_COUNT};
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
+use vfq_core::sync::Nonce;
 
 use crate::status::CertificationStatus;
 
@@ -31,6 +32,14 @@ pub struct Job {
     pub failure_count: u32,
 }
 
+/// The encoded certificates of a listing.
+pub struct Upload {
+    pub due: DuePeriod,
+    /// Differs for each proof of the listing.
+    pub upload_id: Nonce,
+    pub bytes: Bytes,
+}
+
 #[derive(Default)]
 pub struct Schedule {
     /// The latest status of each certifier that responds.
@@ -45,6 +54,8 @@ struct ListingState {
     is_running: bool,
     /// The encoded certificates or the error, and the time from which the owner proves again.
     result: Option<(Result<Bytes, String>, Instant)>,
+    /// Identifies the certificates in `result`.
+    upload_id: Nonce,
     failure_count: u32,
 }
 
@@ -56,6 +67,7 @@ impl Schedule {
                 first_listed_at: now,
                 is_running: false,
                 result: None,
+                upload_id: Nonce([0; 32]),
                 failure_count: 0,
             });
         }
@@ -70,8 +82,18 @@ impl Schedule {
         self.due_periods.remove(&certifier);
     }
 
-    pub fn get_certificates(&self, due: &DuePeriod) -> Option<Bytes> {
-        self.listings.get(due)?.result.as_ref()?.0.clone().ok()
+    pub fn get_upload(&self, due: &DuePeriod) -> Option<Upload> {
+        let state = self.listings.get(due)?;
+        let bytes = state.result.as_ref()?.0.clone().ok()?;
+        Some(Upload { due: *due, upload_id: state.upload_id, bytes })
+    }
+
+    /// Keeps the certificates of `due` for `lifetime` from now on, because their upload is
+    /// incomplete. Another proof would restart it.
+    pub fn extend_lifetime(&mut self, due: &DuePeriod, lifetime: Duration) {
+        if let Some((Ok(_), end)) = self.listings.get_mut(due).and_then(|it| it.result.as_mut()) {
+            *end = Instant::now() + lifetime;
+        }
     }
 
     /// Starts the next listing with `quorum`: the most widely awaited, and then the earliest. That
@@ -121,6 +143,7 @@ impl Schedule {
             }
             Err(_) => state.failure_count += 1,
         }
+        state.upload_id = Nonce(rand::random());
         (state.is_running, state.result) = (false, Some((result, Instant::now() + lifetime)));
     }
 
@@ -181,12 +204,25 @@ mod tests {
         for result in [Err("failure".to_owned()), Ok(Bytes::from("certificates"))] {
             assert_eq!(start_period(schedule, Quorum::Majority), Some(7));
             schedule.finish_job(due, result.clone(), SECOND, SECOND);
-            assert_eq!(schedule.get_certificates(&due), result.clone().ok());
+            assert_eq!(schedule.get_upload(&due).map(|it| it.bytes), result.clone().ok());
             assert_eq!(schedule.get_status().error, result.err());
             assert_eq!(start_period(schedule, Quorum::Majority), None);
             tokio::time::advance(SECOND).await;
         }
         (0..3).for_each(|id| schedule.set_due_periods(MemberId(id), Vec::new()));
-        assert_eq!(schedule.get_certificates(&due), None);
+        assert!(schedule.get_upload(&due).is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn listing_is_not_proved_again_while_its_upload_continues() {
+        let (schedule, due) = (&mut Schedule::default(), (7, Hash::ZERO));
+        (0..3).for_each(|id| schedule.set_due_periods(MemberId(id), vec![due]));
+        assert_eq!(start_period(schedule, Quorum::Majority), Some(7));
+        schedule.finish_job(due, Ok(Bytes::from("certificates")), SECOND, 2 * SECOND);
+        for _ in 0..3 {
+            schedule.extend_lifetime(&due, 2 * SECOND);
+            tokio::time::advance(SECOND).await;
+            assert_eq!(start_period(schedule, Quorum::Majority), None);
+        }
     }
 }

@@ -43,6 +43,9 @@ struct Certifiers {
     /// By certifier, the received bytes and their expected total.
     uploads: BTreeMap<u32, (Vec<u8>, u32)>,
     fetched_count: usize,
+    uploaded_bytes: usize,
+    /// Each part with content is stored, and then fails.
+    loses_upload_responses: bool,
     /// This coordinator replays a status without due periods, and only pretends to upload.
     dishonest_coordinator: Option<usize>,
     /// This certifier alters the cells that it returns, but not their digest.
@@ -98,14 +101,21 @@ impl Certifiers {
                 self.fetched_count += replies.len();
                 CertifierResponse::Replies(replies)
             }
-            OwnerOperation::Upload { offset, total_bytes, bytes, .. } => {
-                if !is_dishonest {
-                    let (received, total) = self.uploads.entry(id).or_default();
-                    received.truncate(offset as usize);
-                    received.extend(bytes);
-                    *total = total_bytes;
+            OwnerOperation::Upload { part, .. } if is_dishonest => {
+                CertifierResponse::UploadOffset(part.total_bytes)
+            }
+            OwnerOperation::Upload { part, .. } => {
+                let (received, total) = self.uploads.entry(id).or_default();
+                if part.offset as usize == received.len() {
+                    received.extend(&part.bytes);
                 }
-                return Ok(Response::Done);
+                *total = part.total_bytes;
+                let offset = received.len() as u32;
+                self.uploaded_bytes += part.bytes.len();
+                if self.loses_upload_responses && !part.bytes.is_empty() {
+                    return Err(RequestError::Unavailable("the response is lost".into()));
+                }
+                CertifierResponse::UploadOffset(offset)
             }
         }))
     }
@@ -307,6 +317,19 @@ async fn neither_a_coordinator_nor_two_certifiers_prevent_a_certificate_or_get_a
     }
     certified.assert_certification(&CERTIFIERS[2..]).await;
     assert_eq!(certified.certifiers.lock().uploads.len(), 3);
+}
+
+#[tokio::test]
+async fn interrupted_uploads_resume_without_repeating_a_byte() {
+    let mut certified = CertifiedNetwork::start(1_000);
+    let (_owner, _) = start_model(&certified.network, 500).await;
+    certified.run_round(&group_by(&[AGE])).await;
+    certified.certifiers.lock().loses_upload_responses = true;
+    certified.assert_certification(&CERTIFIERS).await;
+    let certifiers = certified.certifiers.lock();
+    let total_bytes = certifiers.uploads[&CERTIFIERS[0]].0.len();
+    assert!(total_bytes > 4 << 10, "{total_bytes} bytes fit too few parts");
+    assert_eq!(certifiers.uploaded_bytes, CERTIFIERS.len() * total_bytes);
 }
 
 #[tokio::test]

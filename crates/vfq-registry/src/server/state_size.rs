@@ -46,6 +46,7 @@ pub(super) fn get_size_limit(state: &Replica, write: &Write) -> Option<usize> {
             .then_some(LARGE_ROOT_LIMIT_BYTES),
         Write::InstallKeySet(_)
         | Write::Attest(_)
+        | Write::ReportOverdue(_)
         | Write::AnswerChallenge(_)
         | Write::AnswerChallengeV1(_) => None,
         Write::Request(request) => match request.body.action {

@@ -1,6 +1,6 @@
 //! The admission of attestations and waivers, and the deadlines of periods.
 
-use vfq_core::attestation::{Attestation, MAX_EXCEPTION_COUNT};
+use vfq_core::attestation::{Attestation, MAX_EXCEPTION_COUNT, OverdueReport};
 use vfq_core::entry::Role;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, LaneId, Round, RoundId};
@@ -25,7 +25,11 @@ fn build_enrollment(index: u32) -> MemberEnrollment {
 impl TestRegistry {
     /// Each owner has 100 rows.
     fn with_certifiers(count: u32) -> Self {
-        let mut genesis = build_genesis(OWNER_COUNT);
+        Self::with_versioned_certifiers(count, FormatVersion::CURRENT)
+    }
+
+    fn with_versioned_certifiers(count: u32, format_version: FormatVersion) -> Self {
+        let mut genesis = build_versioned_genesis(OWNER_COUNT, format_version);
         genesis.limits.period_ms = PERIOD_MS;
         let (network, key) = (genesis.network(), derive_key("steward", 0));
         genesis
@@ -76,10 +80,32 @@ impl TestRegistry {
         }
     }
 
-    /// Advances the clock beyond the deadline of the last period, and returns the overdue owners.
+    fn sign_report(&self, index: u32, edit: impl FnOnce(&mut OverdueReport)) -> Write {
+        let key = derive_key("certifier", index);
+        let periods = self.state().list_periods().map(|(number, ..)| (number, OwnerSet::all()));
+        let mut report = OverdueReport {
+            certifier: MemberId(FIRST_CERTIFIER + index),
+            public_key: key.public_key(),
+            clock_ms: self.state().catalog().clock_ms(),
+            periods: periods.collect(),
+        };
+        edit(&mut report);
+        Write::ReportOverdue(Signed::sign(report, self.state().network(), &key).into())
+    }
+
+    /// Each of `certifiers` reports every owner in every period. Returns the overdue owners.
+    fn report_all_owners(&mut self, certifiers: impl IntoIterator<Item = u32>) -> OwnerSet {
+        for index in certifiers {
+            self.submit(&self.sign_report(index, |_| {})).unwrap();
+        }
+        self.list_overdue()
+    }
+
+    /// Advances the clock beyond the deadline of the last period, lets all certifiers report, and
+    /// returns the overdue owners.
     fn pass_deadline(&mut self) -> OwnerSet {
         self.advance_clock(3 * PERIOD_MS);
-        self.list_overdue()
+        self.report_all_owners(0..self.state().catalog().certifiers().count() as u32)
     }
 
     fn list_overdue(&self) -> OwnerSet {
@@ -96,17 +122,24 @@ impl TestRegistry {
 
 #[test]
 fn owner_is_overdue_from_the_deadline_until_it_catches_up_is_waived_or_is_reset() {
-    let mut registry = TestRegistry::with_certifiers(5);
+    assert_overdue_until_settled(FormatVersion::V4, 0);
+    assert_overdue_until_settled(FormatVersion::V5, 5);
+}
+
+/// The first `reporting_count` certifiers renew their reports once a period.
+fn assert_overdue_until_settled(format_version: FormatVersion, reporting_count: u32) {
+    let mut registry = TestRegistry::with_versioned_certifiers(5, format_version);
     let (period, round) = registry.log_period();
     let (mut replayed, first_index) = (registry.state().clone(), registry.leaves().len());
     registry.attest(0..2, period, OwnerSet::all());
     registry.attest(2..3, period, build_set(2..OWNER_COUNT));
-    registry.advance_clock(2 * PERIOD_MS);
-    assert_eq!(registry.list_overdue(), build_set([]));
-    registry.advance_clock(PERIOD_MS);
-    assert_eq!(registry.list_overdue(), build_set([0, 1]));
-    registry.advance_clock(20 * PERIOD_MS);
-    assert_eq!(registry.list_overdue(), build_set([0, 1]));
+    for period_count in 1..=23 {
+        registry.advance_clock(PERIOD_MS);
+        let expected = build_set(if period_count < 3 { 0..0 } else { 0..2 });
+        assert_eq!(registry.report_all_owners(0..reporting_count), expected);
+    }
+    let restored: Replica = decode(&encode(registry.state())).unwrap();
+    assert_eq!(restored.compute_admission_digest(), registry.state().compute_admission_digest());
 
     replayed = decode(&encode(&replayed)).unwrap();
     registry.leaves()[first_index..].iter().for_each(|it| drop(replayed.replay_leaf(it).unwrap()));
@@ -139,6 +172,94 @@ fn minority_of_certifiers_makes_no_owner_overdue() {
         registry.attest(minority..count - 1, period, build_set(1..OWNER_COUNT));
         registry.attest(count - 1..count, period, OwnerSet::all());
         assert_eq!(registry.pass_deadline(), build_set([0]), "{count} certifiers");
+    }
+}
+
+/// Logs a period in which all owners but 0 are attested, and passes its deadline without a report.
+fn miss_deadline(registry: &mut TestRegistry) -> u64 {
+    let (period, _) = registry.log_period();
+    let certifier_count = registry.state().catalog().certifiers().count() as u32;
+    for index in 0..certifier_count {
+        let owners = build_set(1..OWNER_COUNT);
+        registry
+            .submit(&registry.sign_attestation(index, period, |it| it.owners = owners))
+            .unwrap();
+    }
+    registry.advance_clock(3 * PERIOD_MS);
+    period
+}
+
+#[test]
+fn late_owner_is_overdue_only_once_most_of_its_own_certifiers_report_it_before_the_expiry() {
+    let mut registry = TestRegistry::with_certifiers(8);
+    let period = miss_deadline(&mut registry);
+    let selected = registry.state().catalog().select_certifiers(OWNER);
+    let (own, others): (Vec<_>, Vec<_>) =
+        (0..8).partition(|index| selected.contains(&MemberId(FIRST_CERTIFIER + index)));
+    assert_eq!(registry.report_all_owners(others), build_set([]));
+    assert_eq!(registry.report_all_owners([own[0], own[1]]), build_set([]));
+    assert_eq!(registry.clone().report_all_owners([own[2]]), build_set([0]));
+    registry.advance_clock(3 * PERIOD_MS);
+    assert!(!registry.state().is_period_retained(period));
+    assert_eq!(registry.report_all_owners(own), build_set([]));
+}
+
+#[test]
+fn overdue_owner_is_released_only_once_its_attestations_outnumber_the_reports() {
+    let mut registry = TestRegistry::with_certifiers(5);
+    let period = miss_deadline(&mut registry);
+    assert_eq!(registry.report_all_owners(0..5), build_set([0]));
+    // Reports that expire waive nothing.
+    registry.advance_clock(20 * PERIOD_MS);
+    assert_eq!(registry.list_overdue(), build_set([0]));
+    registry.report_all_owners(0..5);
+    registry.attest(0..2, period, build_set([0]));
+    assert_eq!(registry.list_overdue(), build_set([0]));
+
+    let mut silent = registry.clone();
+    silent.advance_clock(3 * PERIOD_MS);
+    assert_eq!(silent.list_overdue(), build_set([]));
+    registry.advance_clock(PERIOD_MS);
+    for (index, expected) in [(2, build_set([0])), (3, build_set([]))] {
+        registry.submit(&registry.sign_report(index, |it| it.periods.clear())).unwrap();
+        assert_eq!(registry.list_overdue(), expected);
+    }
+}
+
+#[test]
+fn upgrade_to_format_5_releases_no_owner_before_the_certifiers_can_report() {
+    let mut registry = TestRegistry::with_versioned_certifiers(5, FormatVersion::V4);
+    let period = miss_deadline(&mut registry);
+    assert_rejected!(registry, registry.sign_report(0, |_| {}), Rejection::Malformed(_));
+    registry.attest(0..2, period, build_set([0]));
+    registry.submit(&registry.sign_action("steward", Action::Upgrade(FormatVersion::V5))).unwrap();
+    registry.advance_clock(2 * PERIOD_MS);
+    assert_eq!(registry.report_all_owners([2]), build_set([0]));
+    registry.advance_clock(PERIOD_MS);
+    assert_eq!(registry.list_overdue(), build_set([]));
+}
+
+#[test]
+fn rejects_reports_that_are_unauthorized_unsorted_oversized_early_or_replayed() {
+    let mut registry = TestRegistry::with_certifiers(5);
+    miss_deadline(&mut registry);
+    let write = registry.sign_report(0, |it| it.certifier = MemberId(5));
+    assert_rejected!(registry, write, Rejection::Unauthorized(_));
+    let write = registry.sign_report(0, |it| it.periods = vec![(0, OwnerSet::all()); 2]);
+    assert_rejected!(registry, write, Rejection::Malformed(_));
+    let edits: [fn(&mut OverdueReport); 2] = [
+        |it| it.clock_ms += 1,
+        |it| it.periods = (0..1 << 14).map(|period| (period, OwnerSet::all())).collect(),
+    ];
+    for edit in edits {
+        assert_rejected!(registry, registry.sign_report(0, edit), Rejection::LimitExceeded { .. });
+    }
+    let write = registry.sign_report(0, |_| {});
+    registry.submit(&write).unwrap();
+    assert_rejected!(registry, registry.sign_report(0, |_| {}), Rejection::RequestExpired { .. });
+    for _ in 0..4 {
+        registry.advance_clock(PERIOD_MS);
+        assert_rejected!(registry, write.clone(), Rejection::RequestExpired { .. });
     }
 }
 

@@ -104,6 +104,29 @@ async fn wiped_certifier_and_fallbacks_certify_despite_a_dead_and_a_dishonest_on
     wait_until(async || count_replies() == 0).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_dead_certifiers_of_eight_make_no_owner_overdue() {
+    let mut cluster = InProcessCluster::start(build_settings(9, 8)).await.unwrap();
+    let (session, options) = (cluster.connect_analyst(0).await.unwrap(), skip_row_proofs(1.0));
+    for certifier in cluster.certifiers.split_off(5) {
+        certifier.shutdown().await;
+    }
+    let answer = session.query(SQL, &options).await.unwrap();
+    let catalog = answer.summary().state.catalog();
+    let dead = Vec::from_iter(catalog.certifiers().skip(5).map(|certifier| certifier.member));
+    let affected = (0..9).map(|owner| catalog.select_certifiers(OwnerId(owner)));
+    let affected_count = affected.filter(|own| dead.iter().all(|id| own.contains(id))).count();
+    assert!((1..=3).contains(&affected_count), "{affected_count} owners lack three certifiers");
+    // The deadline is 30 s after the period.
+    let end_ms = catalog.clock_ms() + catalog.limits().period_ms + 35_000;
+    wait_until(async || {
+        let state = session.sync().await.unwrap();
+        assert!(state.owners().all(|record| record.get_status() == OwnerStatus::Active));
+        state.catalog().clock_ms() > end_ms
+    })
+    .await;
+}
+
 /// With three of four owners waived, certifiers store only the replies of the fourth.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn owners_among_waived_ones_are_certified() {

@@ -116,7 +116,7 @@ impl Probe for Coordinator {
         );
         describe_counter!(
             "vfq_coordinator_unfed_entries_total",
-            "The entries that a certifier's full queue has lost."
+            "The entries that a certifier has refused, or that its full queue has lost."
         );
         metrics::describe_gauge!(
             "vfq_coordinator_retained_bytes",

@@ -109,3 +109,47 @@ fn lies_of_one_record_are_never_certified_and_failures_only_delay_honest_owners(
     wait_for_certification(cluster, "first.vfq", &(2..=CLINIC).collect());
     wait_until("only the liars are overdue", || list_overdue_owners(cluster) == LIARS.into());
 }
+
+#[test]
+fn overdue_owner_catches_up_although_two_certifiers_are_full_and_three_are_wiped() {
+    let clinic = Clinic(TestCluster::start(
+        "--owners 12 --registry-nodes 1 --certifiers 5 --period 4 --no-audit",
+    ));
+    let (cluster, directory) = (&clinic.0, clinic.0.open_directory());
+    let names = [0, 1, 2, 3, 4].map(|index| format!("certifier-{index}"));
+    let start_process = |name: &str| {
+        cluster.run_cluster_command(&format!("start {name}")).assert_success();
+    };
+    cluster.run_cluster_command("add-owner clinic").assert_success();
+    clinic.ingest_text("", "age,diagnosis_code\n40,E11.9\n").assert_success();
+    // A certifier that is down cannot attest the owner before it is killed.
+    directory.kill_processes(&names.each_ref().map(String::as_str)).unwrap();
+    save_pending_answer(cluster, "first.vfq", &BTreeSet::from([CLINIC]));
+    clinic.kill_process();
+    names.iter().for_each(|name| start_process(name));
+    wait_until("the dead owner is overdue", || list_overdue_owners(cluster) == [CLINIC].into());
+
+    for name in &names[..2] {
+        for period in fs::read_dir(directory.get_data_directory(name).join("periods")).unwrap() {
+            let path = period.unwrap().path();
+            if path.join(format!("{CLINIC}.listing")).exists() {
+                fs::File::create(path.join("sparse")).unwrap().set_len(1 << 36).unwrap();
+            }
+        }
+    }
+    wait_until("both certifiers have deleted a period", || {
+        let read_log = |name: &String| fs::read_to_string(directory.get_log_file(name)).unwrap();
+        list_overdue_owners(cluster) == [CLINIC].into()
+            && names[..2].iter().all(|name| read_log(name).contains("because of max_disk_mib"))
+    });
+    // As after the period's expiry, nothing remains from which to rebuild it.
+    directory.kill_processes(&names.each_ref().map(String::as_str)).unwrap();
+    for (index, name) in names.iter().enumerate() {
+        let path = directory.get_data_directory(name);
+        fs::remove_dir_all(if index < 2 { path.join("feed") } else { path }).unwrap();
+        start_process(name);
+    }
+    assert_eq!(list_overdue_owners(cluster), [CLINIC].into());
+    start_process("clinic");
+    wait_until("the owner has caught up", || list_overdue_owners(cluster).is_empty());
+}
