@@ -17,12 +17,14 @@ use serde::{Deserialize, Serialize};
 
 use self::framing::MAX_PAYLOAD_BYTES;
 pub use self::framing::{Framing, HEADER_BYTES};
-pub use self::scan::{scan_bytes, scan_records};
+pub use self::scan::{scan_bytes, scan_readable_records, scan_records};
 use crate::FileError;
 use crate::disk::{Disk, LocalDisk};
 
 /// A longer payload is written apart from its header, which spares a copy.
 const MAX_COPIED_BYTES: usize = 1 << 20;
+/// The error number of a read that the device has failed.
+const EIO: i32 = 5;
 
 /// The position of one record in its file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -200,6 +202,10 @@ fn write_framed_record(
     Ok(Extent { offset, payload_length: payload.len() as u32 })
 }
 
+fn is_unreadable_sector(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(EIO)
+}
+
 /// Returns the length of the file, or 0 if it does not exist.
 pub fn read_file_length(path: &Path) -> Result<u64, FileError> {
     Ok(LocalDisk.read_length(path).map_err(FileError::with_path(path))?.unwrap_or(0))
@@ -246,6 +252,7 @@ impl RecordReader {
                 is_intact.then_some(payload).and_then(decode_payload)
             }
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
+            Err(error) if is_unreadable_sector(&error) => None,
             Err(error) => return Err(FileError::with_path(&self.path)(error)),
         };
         value.ok_or_else(|| {
