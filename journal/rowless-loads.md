@@ -28,4 +28,4 @@ before an announcement appended nothing, it also holds that change index and the
 An unchanged export now publishes a root. An owner that lacks only a rowless load answers nothing until that is repeated or the owner is reset,
 although its rows are right. Serving while refusing loads would have been a further state of the recovery.
 
-`assign` is still not covered. Its loss drops the keys of later loads, or leaves the rows in their former source, where the guards on overlap apply.
+An assignment is [a rowless load too](lost-loads.md).

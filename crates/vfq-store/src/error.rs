@@ -41,8 +41,8 @@ pub enum StoreError {
 pub enum RowLoss {
     #[error(
         "committed rows {missing_rows:?} of {logged_row_count} are missing; load their files \
-         again in the original order and with the original options, or ask the steward to reset \
-         this owner"
+         again in the original order and with the original options, or give them up by asking \
+         the steward to reset this owner"
     )]
     Missing { missing_rows: Range<u64>, logged_row_count: u64 },
     #[error(
@@ -56,16 +56,16 @@ pub enum RowLoss {
     )]
     MissingRetractions { missing_retractions: Range<u64> },
     #[error(
-        "{load_count} committed loads or undos that changed no row are missing, and with them any \
+        "{load_count} committed loads, undos or assignments that changed no row are missing, and with them any \
          change of keys; repeat them in the original order and with the original options, or ask \
          the steward to reset this owner"
     )]
     MissingLoads { load_count: u64 },
     #[error(
-        "the stored rows predate a reset or lack committed retractions, so they may include rows \
-         that were removed since. Restore a later copy, load the later files again in order, or \
-         load a complete export into an empty data directory after a reset. To publish them as they \
-         are, run vfq owner accept-backup after a reset"
+        "the stored rows predate a reset, or lack committed retractions, changes of keys or a list \
+         of patients, so removed rows may return. Restore a later copy, load the later files again \
+         in order, or load a complete export into an empty data directory after a reset. To publish \
+         the rows as they are, run vfq owner accept-backup after a reset, and repeat every deletion"
     )]
     Outdated,
 }

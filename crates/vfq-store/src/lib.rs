@@ -28,13 +28,13 @@ pub use declaration::{
     RecordVersion, VersionKind,
 };
 pub use engine::{
-    CommittedRows, LoadInput, StoreHost, clear_rows, commit_changes, commit_load,
+    CommittedRows, LoadInput, StoreHost, assign_loads, clear_rows, commit_changes, commit_load,
     erase_unpinned_rows, undo_load,
 };
 pub use error::{RowLoss, StoreError};
 pub use format::patient_spelling::PatientSpelling;
 pub use load::{ContentHasher, LoadId, StoredLoad};
-pub use load_history::LoadHistory;
+pub use load_history::{LoadDigest, LoadHistory};
 pub use outcome::{
     DateChange, DiscardedLoads, LoadOutcome, LoadSummary, Plan, UndoOutcome, Violation,
 };

@@ -27,6 +27,11 @@ impl LoadId {
         Self(hash_value("vfq/keyed-load/v1", &(source_key, self)))
     }
 
+    /// Returns the `input_id` under which a repair records an identity other than the original's.
+    pub(crate) fn derive_alias(self) -> Self {
+        Self::derive(&("alias", self))
+    }
+
     pub(crate) fn derive(value: &impl Serialize) -> Self {
         Self(hash_value("vfq/load-identity/v1", value))
     }

@@ -11,12 +11,15 @@ use vfq_core::hash::Hash;
 use vfq_core::root::OwnerRoot;
 
 use crate::format::LoadKind;
+use crate::load_list::LoadEntry;
 use crate::position::Position;
-use crate::row_log::RowHasher;
+use crate::row_log::{RowHasher, RowLogRange};
 use crate::stored_rows::StoredRows;
 
 /// Older limits are dropped, so that the encoding fits `MAX_LOAD_HISTORY_BYTES`.
 const MAX_ATTRIBUTE_LIMITS: usize = 64;
+/// The first rows of later attributes are dropped, for the same reason.
+const MAX_FIRST_ROWS: usize = 32;
 
 /// The content of [`OwnerRoot::load_history`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,41 +31,72 @@ pub struct LoadHistory {
     /// Ascending pairs of a change count and the most announced attributes of the loads before it.
     /// The log has only each attribute's first row, which does not order loads that append none.
     attribute_limits: Vec<(u64, u32)>,
+    /// Follows the other fields unless it is the default. Roots of format 4 have none.
+    #[serde(skip)]
+    extension: Extension,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Extension {
+    retraction_digest: Option<u64>,
+    /// The confirmed loads, if the root has only a part of them, as after a reset.
+    target: Option<LoadDigest>,
+    /// With a `target`, the first row of each attribute that the root does not commit to.
+    first_rows: Vec<u64>,
+}
+
+/// Identifies the content of the loads up to a position.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadDigest {
+    /// The end of the loads.
+    pub position: Position,
+    /// The root of their appended rows.
+    pub row_log_root: Hash,
+    /// See [`StoredRows::hash_rowless_loads`].
+    pub rowless_digest: Option<Hash>,
+    /// A keyed hash of the retracted row indexes, unless there are none or the root has format 4.
+    pub retraction_digest: Option<u64>,
 }
 
 impl LoadHistory {
-    /// Returns the history of a root at `position` with `attribute_count`, which follows `base`.
+    /// Returns the history of a root with `loads` and `attribute_count`. If it omits confirmed
+    /// loads, `target` has those too, and `first_rows` are those of the omitted attributes.
     pub fn new(
         rows: &StoredRows,
-        hasher: &RowHasher,
-        base: Option<&OwnerRoot>,
-        position: Position,
+        loads: LoadDigest,
         attribute_count: u32,
+        target: Option<LoadDigest>,
+        first_rows: impl Iterator<Item = u64>,
     ) -> Self {
-        let mut attribute_limits = base.map(Self::from_root).unwrap_or_default().attribute_limits;
-        let (base_count, appended_count) =
-            base.map_or((0, 0), |root| (root.attribute_count, root.count_appended_rows()));
-        if attribute_count > base_count {
-            let end = rows.find_position(Position { appended_count, ..position });
-            let load = rows.loads.get_chain().iter().find(|load| load.end == end);
-            if load.is_some_and(|load| !load.is_empty() && load.get_rows().is_empty()) {
-                attribute_limits.push((end.count_changes(), base_count));
-                attribute_limits
-                    .drain(..attribute_limits.len().saturating_sub(MAX_ATTRIBUTE_LIMITS));
-            }
+        let first_rows = first_rows.take(target.map_or(0, |_| MAX_FIRST_ROWS));
+        let first_rows = Vec::from_iter(first_rows);
+        let end = target.unwrap_or(loads).position;
+        Self {
+            rowless_count: loads.position.rowless_count,
+            rowless_digest: loads.rowless_digest,
+            attribute_limits: list_attribute_limits(
+                rows,
+                end,
+                attribute_count + first_rows.len() as u32,
+            ),
+            extension: Extension { retraction_digest: loads.retraction_digest, target, first_rows },
         }
-        let rowless_digest = rows.hash_rowless_loads(hasher, position.rowless_count);
-        Self { rowless_count: position.rowless_count, rowless_digest, attribute_limits }
     }
 
     /// Decodes the history of `root`. That of an earlier format is empty.
     pub fn from_root(root: &OwnerRoot) -> Self {
-        decode(&root.load_history).unwrap_or_default()
+        let (history, bytes): (Self, _) =
+            postcard::take_from_bytes(&root.load_history).unwrap_or_default();
+        Self { extension: decode(bytes).unwrap_or_default(), ..history }
     }
 
     /// Returns the bytes for a root. The default history has none.
     pub fn to_bytes(&self) -> Arc<[u8]> {
-        if *self == Self::default() { [].into() } else { encode(self).into() }
+        match self.extension == Extension::default() {
+            true if *self == Self::default() => [].into(),
+            true => encode(self).into(),
+            false => encode(&(self, &self.extension)).into(),
+        }
     }
 
     /// Returns the most announced attributes that the load at `start` could read.
@@ -71,6 +105,85 @@ impl LoadHistory {
         let limit = limits.find(|(change_count, _)| start.count_changes() < *change_count);
         limit.map_or(u32::MAX, |&(_, attribute_count)| attribute_count)
     }
+
+    /// Returns the first rows of the attributes that only later roots commit to, in their order.
+    pub fn get_omitted_first_rows(&self) -> &[u64] {
+        &self.extension.first_rows
+    }
+
+    /// Returns whether the root omits confirmed loads, and identifies them.
+    pub fn has_target(&self) -> bool {
+        self.extension.target.is_some()
+    }
+}
+
+impl LoadDigest {
+    /// Returns the confirmed loads that an owner must have before it continues from `root`.
+    pub fn from_root(root: &OwnerRoot) -> Self {
+        let LoadHistory { rowless_count, rowless_digest, extension, .. } =
+            LoadHistory::from_root(root);
+        let (appended_count, retracted_count) =
+            (root.count_appended_rows(), root.counters.retracted_count);
+        extension.target.unwrap_or(Self {
+            position: Position { appended_count, retracted_count, rowless_count },
+            row_log_root: root.row_log_root,
+            rowless_digest,
+            retraction_digest: extension.retraction_digest,
+        })
+    }
+
+    /// Returns whether `stored` has the same content, as far as this digest covers it.
+    pub(crate) fn matches(self, stored: Self) -> bool {
+        let retraction_digest = self.retraction_digest.and(stored.retraction_digest);
+        self == Self { retraction_digest, ..stored }
+    }
+}
+
+impl Default for LoadDigest {
+    fn default() -> Self {
+        Self {
+            position: Position::default(),
+            row_log_root: RowLogRange::empty(0).root(),
+            rowless_digest: None,
+            retraction_digest: None,
+        }
+    }
+}
+
+/// Returns a limit for each load up to `end` that appended no row, and was the last to be read
+/// without some of the `attribute_count` attributes.
+fn list_attribute_limits(
+    rows: &StoredRows,
+    end: Position,
+    mut attribute_count: u32,
+) -> Vec<(u64, u32)> {
+    let mut limits = Vec::new();
+    let loads = rows.loads.get_chain().iter().rev();
+    for load in loads.filter(|load| !load.is_empty() && end.covers(load.end)) {
+        let Some(declared) = load.get_declaration() else { continue };
+        if (declared.attributes.len() as u32) < attribute_count {
+            attribute_count = declared.attributes.len() as u32;
+            if load.get_rows().is_empty() && limits.len() < MAX_ATTRIBUTE_LIMITS {
+                limits.push((load.end.count_changes(), attribute_count));
+            }
+        }
+    }
+    limits.reverse();
+    limits
+}
+
+/// Returns a keyed hash of the rows that those of `loads` up to `end` retract, if there are any.
+pub(crate) fn hash_retractions<'a>(
+    hasher: &RowHasher,
+    loads: impl Iterator<Item = &'a LoadEntry>,
+    end: Position,
+) -> Option<u64> {
+    (end.retracted_count > 0).then(|| {
+        let loads = loads.filter(|load| load.end.retracted_count <= end.retracted_count);
+        let sum = loads.fold(0, |sum: u64, load| sum.wrapping_add(load.retraction_sum));
+        let hash = hasher.hash_secretly("vfq/retractions/v1", &sum);
+        u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+    })
 }
 
 impl StoredRows {
@@ -79,12 +192,14 @@ impl StoredRows {
     pub fn hash_rowless_loads(&self, hasher: &RowHasher, rowless_count: u64) -> Option<Hash> {
         let loads = self.loads.get_chain().iter().filter(|load| load.header.is_rowless);
         let inputs = Vec::from_iter(loads.take(rowless_count as usize).map(|load| {
-            let undone_rows = match &load.header.kind {
-                LoadKind::Undo { loads, .. } => loads.iter().map(|load| load.first_row).collect(),
+            let first_rows = match &load.header.kind {
+                LoadKind::Undo { loads, .. } | LoadKind::Assignment { loads } => {
+                    loads.iter().map(|load| load.first_row).collect()
+                }
                 _ => Vec::new(),
             };
             let input = load.get_declaration().map(|declared| declared.input);
-            (load.start, &load.header.source, input, undone_rows)
+            (load.start, &load.header.source, input, first_rows)
         }));
         (!inputs.is_empty()).then(|| hasher.hash_secretly("vfq/rowless-loads/v1", &inputs))
     }
@@ -99,10 +214,23 @@ mod tests {
 
     #[test]
     fn largest_history_fits_a_root() {
+        let position = Position {
+            appended_count: MAX_ROW_COUNT,
+            retracted_count: MAX_ROW_COUNT,
+            rowless_count: MAX_ROW_COUNT,
+        };
+        let (rowless_digest, retraction_digest) = (Some(Hash::ZERO), Some(u64::MAX));
+        let target =
+            LoadDigest { position, row_log_root: Hash::ZERO, rowless_digest, retraction_digest };
         let history = LoadHistory {
             rowless_count: u64::MAX,
-            rowless_digest: Some(Hash::ZERO),
+            rowless_digest,
             attribute_limits: vec![(4 * MAX_ROW_COUNT, u32::MAX); MAX_ATTRIBUTE_LIMITS],
+            extension: Extension {
+                retraction_digest,
+                target: Some(target),
+                first_rows: vec![MAX_ROW_COUNT; MAX_FIRST_ROWS],
+            },
         };
         assert!(history.to_bytes().len() <= MAX_LOAD_HISTORY_BYTES);
     }

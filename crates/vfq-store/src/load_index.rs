@@ -1,7 +1,6 @@
 //! What is kept in memory about the `rows` file: the result of replaying its records.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,15 +8,12 @@ use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::encoding::decode;
 use vfq_core::ids::AttributeId;
 use vfq_files::FileError;
-use vfq_files::record_log::{Extent, scan_records};
+use vfq_files::record_log::{Extent, scan_readable_records};
 
 use crate::format::block::Block;
-use crate::format::{
-    HeldAttribute, KeyStorage, LoadRecord, LoadRole, RowRecord, Source, hash_column,
-};
-use crate::load_list::{LoadEntry, LoadList};
+use crate::format::{HeldAttribute, LoadRecord, LoadRole, RowRecord, Source, hash_column};
+use crate::load_list::{DamagedLoad, LoadEntry, LoadList};
 use crate::position::Position;
-use crate::row_log::RowLogRange;
 
 /// The sets hold the change indexes of loads that are not empty.
 #[derive(Default)]
@@ -33,8 +29,6 @@ pub struct LoadIndex {
     /// were not compared with the later loads, so they can repeat those, or they were read without
     /// later attributes.
     pub unverified_replacements: BTreeSet<u64>,
-    /// The loads that have a damaged column, with their hashes.
-    pub damaged: BTreeMap<u64, (LoadEntry, RowLogRange)>,
     pub secret_fingerprint: Option<u64>,
     /// The end of the last record that is not a column. Later bytes belong to no load.
     pub file_length: u64,
@@ -58,7 +52,7 @@ impl LoadIndex {
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let mut index = Self::default();
         let mut digests = HashMap::new();
-        scan_records(path, |extent, payload| {
+        let unreadable_end = scan_readable_records(path, |extent, payload| {
             let record: RowRecord =
                 decode(payload).map_err(|error| FileError::invalid(path, error))?;
             match record.into_load() {
@@ -73,22 +67,24 @@ impl LoadIndex {
             }
             Ok(())
         })?;
+        if unreadable_end > index.file_length {
+            (index.file_length, index.staged_offset) = (unreadable_end, None);
+        } else if index.staged_offset < Some(unreadable_end) {
+            index.staged_offset = None;
+        }
         Ok(index)
     }
 
     /// Applies `load`, and removes what is damaged. `digests` has the intact columns, by offset.
-    fn replay_load(&mut self, mut load: LoadRecord, extent: Extent, digests: &HashMap<u64, u64>) {
+    fn replay_load(&mut self, load: LoadRecord, extent: Extent, digests: &HashMap<u64, u64>) {
         let add_digest =
             |digest: u64, extent: Extent| Some(digest ^ digests.get(&extent.byte_range().start)?);
         let mut key_extents = load.key_blocks.iter().map(|block| block.extent);
-        if key_extents.try_fold(0, add_digest) != Some(load.key_block_digest) {
-            tracing::error!(name = load.header.name, "the keys of a load are damaged");
-            load.header.key_storage = KeyStorage::Lost;
-        }
+        let has_intact_keys = key_extents.try_fold(0, add_digest) == Some(load.key_block_digest);
         let digest = (load.blocks.iter().flat_map(Block::list_extents))
             .chain(load.legacy.fingerprints.iter().copied())
             .try_fold(0, add_digest);
-        let is_intact =
+        let has_intact_rows =
             digest.is_some() && load.column_digest.is_none_or(|expected| digest == Some(expected));
         self.apply_load(&load, extent);
         let entry = LoadEntry::new(&load, extent);
@@ -99,9 +95,11 @@ impl LoadIndex {
         if load.role == LoadRole::Original {
             self.possibly_confirmed.insert(change_index);
         }
-        if !is_intact {
+        if !(has_intact_rows && has_intact_keys) {
             if !self.unverified_replacements.contains(&change_index) {
-                self.damaged.insert(change_index, (entry, load.row_log));
+                let entry = self.loads.get_load(change_index).clone();
+                let damaged = DamagedLoad { entry, row_log: load.row_log, has_intact_rows };
+                Arc::make_mut(&mut self.loads).damaged.insert(change_index, damaged.into());
             }
             self.remove_load(change_index);
         }
@@ -137,11 +135,21 @@ impl LoadIndex {
             RowRecord::MarkReplacement { change_index } => {
                 self.possibly_confirmed.remove(change_index);
             }
-            RowRecord::Assign { loads, source } => {
-                let references = self.loads.list_references();
-                Arc::make_mut(&mut self.loads).update_loads(|index, load| {
+            RowRecord::LegacyAssign { loads, source } => {
+                let (references, list) =
+                    (self.loads.list_references(), Arc::make_mut(&mut self.loads));
+                let keys = loads.iter().map(|load| (load.id, load.first_row));
+                list.legacy_assignments.extend(keys.map(|key| (key, source.clone())));
+                for damaged in list.damaged.values_mut() {
+                    let key = (damaged.entry.header.id, damaged.entry.start.appended_count);
+                    if let Some(source) = list.legacy_assignments.get(&key) {
+                        Arc::make_mut(damaged).entry.original_source =
+                            Source::Named(source.clone());
+                    }
+                }
+                list.update_loads(|index, load| {
                     if loads.contains(&references[index]) {
-                        Arc::make_mut(load).header.source = Source::Named(source.clone());
+                        Arc::make_mut(load).original_source = Source::Named(source.clone());
                     }
                 });
             }
@@ -168,13 +176,19 @@ impl LoadIndex {
             for change_index in self.loads.list_change_indexes(changes.clone()) {
                 self.discard_load(change_index);
             }
+            let damaged = &self.loads.damaged;
+            let replaces_damaged =
+                entry.is_replacement && damaged.range(changes.start..).next().is_some();
             let is_append = load.role != LoadRole::UnverifiedReplacement
+                && !replaces_damaged
                 && self.loads.list_change_indexes(changes.end..u64::MAX).is_empty();
-            let is_repair = self.damaged.get(&changes.start).is_some_and(|(damaged, row_log)| {
-                *row_log == load.row_log && damaged.retracted_rows == entry.retracted_rows
+            let is_repair = damaged.get(&changes.start).is_some_and(|damaged| {
+                damaged.row_log == load.row_log
+                    && damaged.entry.retracted_rows == entry.retracted_rows
+                    && (!entry.header.is_rowless || damaged.entry.header.id == entry.header.id)
             });
             if load.legacy.moved_from.is_some() || is_append {
-                self.damaged.split_off(&changes.start);
+                Arc::make_mut(&mut self.loads).damaged.split_off(&changes.start);
             } else if !is_repair {
                 self.unverified_replacements.insert(changes.start);
             }
@@ -234,7 +248,10 @@ impl LoadIndex {
 
     /// Removes a load, and the empty ones that were planned against it.
     fn discard_load(&mut self, change_index: u64) {
-        let Some(load) = self.remove_load(change_index) else { return };
+        let Some(load) = self.remove_load(change_index) else {
+            Arc::make_mut(&mut self.loads).damaged.remove(&change_index);
+            return;
+        };
         let (changes, offset) = (load.get_changes(), load.extent.byte_range().start);
         Arc::make_mut(&mut self.loads).retain_loads(|other| {
             !other.is_empty()
@@ -256,32 +273,5 @@ impl LoadIndex {
             });
         }
         Some(load)
-    }
-
-    /// Returns the damaged loads that no intact one has replaced, except without verification.
-    pub fn list_damaged_loads(&self) -> impl Iterator<Item = &LoadEntry> {
-        let loads = self.damaged.values().map(|(load, _)| load);
-        loads.filter(|load| {
-            self.loads
-                .list_change_indexes(load.get_changes())
-                .iter()
-                .all(|index| self.unverified_replacements.contains(index))
-        })
-    }
-
-    /// Returns whether the intact and the damaged loads have all retractions in `numbers`.
-    pub fn has_retractions(&self, numbers: Range<u64>) -> bool {
-        let loads = self
-            .loads
-            .iter()
-            .map(Arc::as_ref)
-            .filter(|load| !self.unverified_replacements.contains(&load.get_change_index()));
-        let loads = loads.chain(self.list_damaged_loads());
-        let mut ranges = Vec::from_iter(loads.map(LoadEntry::get_retractions));
-        ranges.sort_by_key(|range| range.start);
-        let extend = |end: u64, range: &Range<u64>| {
-            if range.start <= end { end.max(range.end) } else { end }
-        };
-        ranges.iter().fold(numbers.start, extend) >= numbers.end
     }
 }

@@ -145,7 +145,7 @@ pub struct LoadSummary {
     pub name: String,
     /// `None` if an earlier release recorded no source, or the rows come from no file.
     pub source: Option<String>,
-    /// `None` for an undo.
+    /// `None` for an undo or an assignment.
     pub mode: Option<LoadMode>,
     /// The time of the extract, in microseconds since 1970.
     pub as_of_us: Option<i64>,
@@ -153,6 +153,8 @@ pub struct LoadSummary {
     pub stored_at_ms: Option<u64>,
     /// Whether a later undo has reverted the load.
     pub is_undone: bool,
+    /// Whether the load has moved earlier ones to `source`.
+    pub is_assignment: bool,
 }
 
 /// The result of an undo.

@@ -40,10 +40,21 @@ pub enum Refusal {
     OtherKey { stored_columns: Vec<String>, declared_columns: Vec<String> },
     #[error(
         "the source's keys up to load {load_number} no longer count, because a load or its keys were \
-         damaged, lost or assigned since. Restore a backup of rows, or load a complete export once \
-         with --mode replace and --as-of"
+         damaged or lost since. Restore a backup of rows, or load a complete export once \
+         with --mode replace and --as-of, and without a range"
     )]
     LostKeys { load_number: u64 },
+    #[error(
+        "load {load_number} ({name}) has stored this input, but may lack rows that it shared with a \
+         load that a reset gave up. Repeating it would overwrite later changes, so load a complete \
+         export once with --mode replace and a later --as-of"
+    )]
+    IncompleteLoad { load_number: u64, name: String },
+    #[error(
+        "the missing load {load_number} ({name}) had other keys, or another source, mode or range; \
+         repeat it with its original files and options"
+    )]
+    OtherRepetition { load_number: u64, name: String },
     #[error("service_date {} is outside the range of --from and --to", format_date(*date))]
     OutsideRange { record_index: u64, date: Option<i64> },
     #[error(
@@ -96,7 +107,7 @@ pub enum Refusal {
     QuotaExceeded(Box<Rejection>),
     #[error("there is no load {0}; vfq owner loads lists them")]
     UnknownLoad(u64),
-    #[error("load {0} is an undo, or lost its rows; load the files again instead")]
+    #[error("load {0} is an undo or an assignment, or lost its rows; load the files again instead")]
     NotUndoable(u64),
     #[error(
         "clearing retracts all {row_count} rows and cannot be undone; to proceed, pass --confirm \
@@ -120,6 +131,12 @@ pub enum Refusal {
     LiftNotUndoable(u64),
     #[error("load {0} cannot change its source, because it is not an append without a key")]
     NotAssignable(u64),
+    #[error(
+        "load {load_number} cannot change its source, because the later load {later_load_number} was \
+         compared with the rows of the old or the new one; undo that load first, and repeat it \
+         afterwards"
+    )]
+    DependentAssignment { load_number: u64, later_load_number: u64 },
     #[error("row {0} cannot be retracted, because it is not live")]
     RowNotLive(u64),
 }

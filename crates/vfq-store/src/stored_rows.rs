@@ -70,10 +70,9 @@ impl StoredRows {
     /// Returns whether the file still has each of these loads, with every checksum intact.
     pub fn is_intact(&self) -> Result<bool, FileError> {
         let loads = LoadIndex::read(&self.file.path)?.loads;
-        let identify =
-            |load: &Arc<LoadEntry>| (load.extent.byte_range().start, load.header.key_storage as u8);
-        let stored = BTreeSet::from_iter(loads.iter().map(identify));
-        Ok(self.loads.iter().all(|load| stored.contains(&identify(load))))
+        let get_offset = |load: &Arc<LoadEntry>| load.extent.byte_range().start;
+        let offsets = BTreeSet::from_iter(loads.iter().map(get_offset));
+        Ok(self.loads.iter().all(|load| offsets.contains(&get_offset(load))))
     }
 
     /// Returns the position before the first missing load.

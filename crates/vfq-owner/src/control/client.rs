@@ -183,7 +183,7 @@ impl ControlClient {
         &mut self,
         numbers: Vec<u64>,
         source: String,
-    ) -> Result<(), OwnerError> {
+    ) -> Result<StoredLoad, OwnerError> {
         self.send_request(Request::AssignLoads { numbers, source }).await
     }
 

@@ -25,7 +25,9 @@ use crate::context::{Context, Progress};
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::handle::{announce_attribute, get_status};
-use crate::load::{LoadStream, change_store, clear_rows, undo_load, wait_until_published};
+use crate::load::{
+    LoadStream, assign_loads, change_store, clear_rows, undo_load, wait_until_published,
+};
 use crate::pins::drop_pin;
 use crate::workers::Queue;
 
@@ -184,9 +186,9 @@ async fn handle_request(
         Request::ClearRows { expected_row_count } => {
             encode_success(clear_rows(context, expected_row_count).await?)
         }
-        Request::AssignLoads { numbers, source } => encode_success(
-            change_store(context, move |store| store.assign_loads(&numbers, source)).await?,
-        ),
+        Request::AssignLoads { numbers, source } => {
+            encode_success(assign_loads(context, numbers, source).await?)
+        }
         Request::DiscardLoads { first_row } => encode_success(
             change_store(context, move |store| store.discard_replacements(first_row)).await?,
         ),

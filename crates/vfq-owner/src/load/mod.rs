@@ -168,7 +168,7 @@ pub(crate) async fn undo_load(
     number: u64,
     cascades: bool,
 ) -> Result<UndoOutcome, OwnerError> {
-    revert_loads(context, move |host| vfq_store::undo_load(host, number, cascades)).await
+    retry_load(context, move |host| vfq_store::undo_load(host, number, cascades)).await
 }
 
 /// See [`vfq_store::clear_rows`].
@@ -176,15 +176,26 @@ pub(crate) async fn clear_rows(
     context: &Arc<Context>,
     expected_row_count: u64,
 ) -> Result<UndoOutcome, OwnerError> {
-    revert_loads(context, move |host| vfq_store::clear_rows(host, expected_row_count)).await
+    retry_load(context, move |host| vfq_store::clear_rows(host, expected_row_count)).await
 }
 
-async fn revert_loads(
+/// See [`vfq_store::assign_loads`].
+pub(crate) async fn assign_loads(
     context: &Arc<Context>,
-    revert: impl Fn(&Host) -> Result<UndoOutcome, StoreError> + Copy + Send + 'static,
-) -> Result<UndoOutcome, OwnerError> {
+    numbers: Vec<u64>,
+    source: String,
+) -> Result<StoredLoad, OwnerError> {
+    retry_load(context, move |host| vfq_store::assign_loads(host, &numbers, &source)).await
+}
+
+/// Runs a load that has no input, until nothing interrupts it.
+async fn retry_load<T: Send + 'static>(
+    context: &Arc<Context>,
+    operation: impl Fn(&Host) -> Result<T, StoreError> + Clone + Send + 'static,
+) -> Result<T, OwnerError> {
     loop {
-        match run_load(context, move |host| Ok(revert(host)?)).await {
+        let operation = operation.clone();
+        match run_load(context, move |host| Ok(operation(host)?)).await {
             Err(OwnerError::LoadInterrupted) => {}
             result => return result,
         }
@@ -308,12 +319,19 @@ fn check_suspension(record: &OwnerRecord) -> Result<(), OwnerError> {
 /// file that is loaded again yield the same rows as the first time.
 fn list_attributes(record: &OwnerRecord, position: Position) -> Vec<AttributeId> {
     let base_attributes = (0..BASE_ATTRIBUTE_COUNT as u32).map(AttributeId);
-    let history = record.current_root().map(LoadHistory::from_root).unwrap_or_default();
+    let root = record.current_root();
+    let history = root.map(LoadHistory::from_root).unwrap_or_default();
+    let committed_count = root.map_or(0, |root| root.attribute_count as usize);
+    let find_first_row = |index: usize, id| {
+        let omitted_first_rows = history.get_omitted_first_rows();
+        (record.find_confirmed_first_row(id))
+            .or_else(|| omitted_first_rows.get(index.checked_sub(committed_count)?).copied())
+    };
     let announced = record.attributes.iter().take(history.get_attribute_limit(position) as usize);
-    let row_index = position.appended_count;
-    (base_attributes.chain(announced.map(|announced| announced.attribute)))
-        .filter(|&id| record.find_confirmed_first_row(id).is_some_and(|row| row <= row_index))
-        .collect()
+    let held = announced.map(|announced| announced.attribute).enumerate().filter(|&(index, id)| {
+        find_first_row(index, id).is_some_and(|row| row <= position.appended_count)
+    });
+    base_attributes.chain(held.map(|(_, id)| id)).collect()
 }
 
 fn report_disk_error(context: &Context, error: &OwnerError) {

@@ -101,10 +101,14 @@ pub fn create_version(
     let index = build_index(context, state.catalog().attributes(), previous, position)?;
     let row_counts = layouts
         .map(|layout| layout.segments.iter().map(|segment| segment.row_count as u32).collect());
-    let (rows, hasher) =
-        (context.access_rows(|store| store.create_snapshot()), &context.identity.row_hasher);
-    let load_history =
-        LoadHistory::new(&rows, hasher, base.root.as_ref(), position, attribute_count);
+    let load_history = context.access_rows(|store| {
+        let confirmed = Some(store.get_confirmed_position()).filter(|&end| !position.covers(end));
+        let target = confirmed.map(|end| store.compute_load_digest(end)).transpose()?;
+        let omitted = state.record().attributes.iter().skip(attribute_count as usize);
+        let first_rows = omitted.map_while(|announced| store.find_first_row(announced.attribute));
+        let (rows, loads) = (store.create_snapshot(), store.build_load_digest(position, &row_log));
+        Ok::<_, OwnerError>(LoadHistory::new(&rows, loads, attribute_count, target, first_rows))
+    })?;
     let root = OwnerRoot {
         owner: context.identity.owner_id,
         version: next_root.version,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use vfq_core::keys::Signable;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::{OwnerRecord, RootState};
-use vfq_store::{LoadHistory, LoggedResets, RowStore, StoredRows, VoidedRoot};
+use vfq_store::{LoadDigest, LoadHistory, LoggedResets, RowStore, StoredRows, VoidedRoot};
 use vfq_verify::VerifiedOwnerState;
 
 use super::Publisher;
@@ -31,18 +31,19 @@ impl Publisher {
             self.context.set_wait_reason(Some(WaitReason::LostRoot));
             return Ok(None);
         }
-        let (position, row_log_root) =
-            (self.base.get_position(), self.base.next_root.base_row_log_root);
-        let history = self.base.root.as_ref().map(LoadHistory::from_root).unwrap_or_default();
+        let root = self.base.root.as_ref();
+        let logged = root.map(LoadDigest::from_root);
         let voided = record.discarded_root_reset_count.zip(record.root.as_ref());
         let resets = LoggedResets {
             reset_count: record.reset_count,
             epoch_number: state.catalog().key_set().body.epoch.number,
-            logged: self.base.root.is_some().then_some(position),
-            is_restoring: matches!(record.root_state, RootState::Restoring { .. }),
+            logged: logged.map(|logged| logged.position),
+            purged_count: root.map_or(0, |root| root.counters.purged_count),
+            is_restoring: matches!(record.root_state, RootState::Restoring { .. })
+                && !root.is_some_and(|root| LoadHistory::from_root(root).has_target()),
             voided: voided.map(|(reset_count, root)| VoidedRoot {
                 reset_count,
-                retracted_count: root.body.counters.retracted_count,
+                loads: LoadDigest::from_root(&root.body),
             }),
         };
         // A head is the logged root or its successor, and has the stored retractions.
@@ -51,7 +52,7 @@ impl Publisher {
             if !store.reconcile_resets(&resets)? {
                 return Ok(None);
             }
-            store.reconcile(position, row_log_root, history.rowless_digest)?;
+            store.reconcile(logged.unwrap_or_default())?;
             if has_head {
                 store.confirm_retractions()?;
             }

@@ -8,16 +8,17 @@ use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::entry::{Action, Write};
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::state::{OwnerStatus, RETRACTION_BURST_COUNT};
 use vfq_owner::{
     Availability, ControlClient, LoadId, OwnerError, OwnerHandle, OwnerOptions, RowLoss,
 };
 use vfq_replica::testing::derive_key;
 use vfq_rows::{Column, RowBatch};
-use vfq_store::{CommitRequest, LoadOutcome};
+use vfq_store::{CommitRequest, Declaration, LoadMode, LoadOutcome, StoredLoad};
 
 use crate::coordinator::WriteHandling;
 use crate::harness::*;
-use crate::loads::{commit_labeled, connect_client, send_batches};
+use crate::loads::{commit_labeled, connect_client, expect_stored, send_batches};
 
 const FIRST_ID: AttributeId = AttributeId(BASE_ATTRIBUTE_COUNT as u32);
 
@@ -106,6 +107,71 @@ async fn reset_keeps_the_first_row_of_each_attribute() {
     flip_bit(&network.get_path("rows"), 20);
     let _owner = network.start_owner().await;
     assert_eq!(reset_owner(50).await, [Some(0), Some(20)]);
+}
+
+#[tokio::test]
+async fn owner_that_loses_its_directory_during_a_reset_is_excluded_until_it_has_all_loads() {
+    let network = Network::start();
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let id = announce_integer(&owner, "weight").await;
+    let batches = [generate_batch(100), add_column(generate_batch(30), id), generate_batch(20)];
+    for batch in &batches {
+        load_batch(&owner, batch).await.unwrap();
+    }
+    // Without a receipt, the owner stays at its first root.
+    network.set_write_handling(WriteHandling::DropReceipt);
+    network.submit_action(Action::ResetOwner(OWNER));
+    wait_until(|| network.get_record().current_root().is_some()).await;
+    owner.shutdown().await;
+    restore_rows(&network, &[]);
+    network.set_write_handling(WriteHandling::Forward);
+
+    let owner = network.start_owner().await;
+    for (batch, row_count) in batches.iter().zip([100, 130]) {
+        let loss = RowLoss::Missing { missing_rows: row_count..150, logged_row_count: 150 };
+        assert_eq!(load_batch(&owner, batch).await, Err(OwnerError::RowsLost(loss)));
+        assert_eq!(network.get_record().get_status(), OwnerStatus::NoRoot);
+    }
+    load_batch(&owner, &batches[2]).await.unwrap();
+    network.assert_committed_rows(&batches).await;
+    assert_eq!(network.get_record().count_predating_rows(id), Some(100));
+}
+
+/// Stores the export of `day`, which has one row less than the last, and a column `weight`.
+async fn store_export(client: &mut ControlClient, day: u64) -> StoredLoad {
+    let (mode, as_of_us) = (Some(LoadMode::Replace), Some(day as i64));
+    let schema = client.begin_load(Declaration { mode, as_of_us, ..Declaration::default() }).await;
+    let mut batch = generate_batch(100).slice(day as usize..100);
+    if schema.unwrap().attributes.iter().any(|(id, _)| *id == FIRST_ID) {
+        batch = add_column(batch, FIRST_ID);
+    }
+    client.append_rows(batch.into()).await.unwrap();
+    expect_stored(commit_labeled(client, &day.to_string()).await.unwrap())
+}
+
+#[tokio::test]
+async fn load_that_was_queued_during_an_announcement_is_restored() {
+    let (network, last_day) = (Network::start(), RETRACTION_BURST_COUNT + 1);
+    let owner = network.start_loaded_owner(&[]).await;
+    let mut client = connect_client(&network).await;
+    for day in 0..last_day {
+        let stored = store_export(&mut client, day).await;
+        client.wait_until_published(stored).await.unwrap();
+    }
+    let backup = fs::read(network.get_path("rows")).unwrap();
+    let stored = store_export(&mut client, last_day).await;
+    announce_integer(&owner, "weight").await;
+    assert_eq!(network.get_root().counters.retracted_count, last_day - 1);
+    network.pass_time(&owner, Duration::from_secs(600)).await;
+    client.wait_until_published(stored).await.unwrap();
+    owner.shutdown().await;
+
+    restore_rows(&network, &backup);
+    let _owner = network.start_owner().await;
+    let mut client = connect_client(&network).await;
+    let stored = store_export(&mut client, last_day).await;
+    client.wait_until_published(stored).await.unwrap();
+    network.assert_committed_rows(&[generate_batch(100).slice(last_day as usize..100)]).await;
 }
 
 /// Returns a `rows` file with 100 rows without a weight, and then 30 with one.

@@ -7,9 +7,11 @@ use super::StoreHost;
 use super::guards::list_violations;
 use super::history::History;
 use super::input::{Input, LoadInput};
+use super::lost_loads::find_spared_loads;
 use super::opt_outs::encode_patient_entries;
 use super::patient_deletion::plan_patient_deletion;
 use super::patient_keys::PatientColumn;
+use super::repair::repeat_legacy_load;
 use super::rules::{
     check_key_columns, check_order, check_undeclared_append, compute_identity, find_duplicate,
     find_watched_load,
@@ -36,28 +38,41 @@ pub fn commit_load(
     request: &CommitRequest,
 ) -> Result<LoadOutcome, StoreError> {
     let history = History::new(host.access_store(|store| store.create_snapshot()));
-    let (input, input_entries) = input.finish();
-    let declaration = &input.declaration;
+    let (mut input, input_entries) = input.finish();
     // Earlier releases stored identities without a key.
-    let mut request = request.clone();
+    let (mut request, unkeyed_id) = (request.clone(), request.input_id);
     if history.stored.loads.iter().all(|load| load.header.id != request.input_id) {
         request.input_id = request.input_id.apply_key(&input.hasher.derive_source_key());
     }
     let request = &request;
-    if declaration.is_by_patient {
+    if input.declaration.is_by_patient {
         return commit_patient_deletion(host, &history, &input, request);
     }
+    let mut spared_loads = Vec::new();
     if let Some(index) = find_duplicate(&history, &input, request)? {
-        // Only equal bytes reproduce a load: a label accepts its rows in any order.
-        let load = history.get_load(index);
-        if !request.is_labeled && !request.is_dry_run && !request.skips_undone && !load.is_empty() {
-            host.access_store(|store| store.mark_replacement(load.get_change_index()))?;
-        }
-        return Ok(LoadOutcome::Duplicate(history.describe_load(index)));
+        let Some(later_loads) = find_spared_loads(&history, index)? else {
+            // Only equal bytes reproduce a load: a label accepts its rows in any order.
+            let load = history.get_load(index);
+            if !request.is_labeled
+                && !request.is_dry_run
+                && !request.skips_undone
+                && !load.is_empty()
+            {
+                host.access_store(|store| store.mark_replacement(load.get_change_index()))?;
+            }
+            return Ok(LoadOutcome::Duplicate(history.describe_load(index)));
+        };
+        // The prepared comparison has the rows of the spared loads.
+        (spared_loads, input.hashes) = (later_loads, None);
+    } else if let Some(outcome) = repeat_legacy_load(host, &history, &input, request, unkeyed_id)? {
+        return Ok(outcome);
     }
+    let declaration = &input.declaration;
     let loads = history.list_source_loads(Some(&declaration.source));
-    check_order(&history, declaration, &loads)?;
-    let source = SourceState::read(&history, &declaration.source, loads)?;
+    check_order(&history, declaration, &loads[..loads.len() - spared_loads.len()])?;
+    let mut source = SourceState::read(&history, &declaration.source, loads)?;
+    source.spare_loads(&spared_loads)?;
+    source.check_lost_keys(declaration)?;
     check_key_columns(&source, declaration)?;
     let attribute = host.get_patient_attribute();
     let opt_outs = history.read_opt_outs(attribute, None)?;

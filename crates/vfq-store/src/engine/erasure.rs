@@ -75,7 +75,7 @@ pub fn erase_unpinned_rows(
     let reader = history.stored.file.open()?;
     for (index, entry) in history.stored.loads.iter().enumerate() {
         let stored = LoadRecord::read(&reader, entry.extent)?;
-        let mut load = LoadRecord::new(entry.header.clone(), entry.start);
+        let mut load = LoadRecord::new(entry.get_stored_header(), entry.start);
         for (block, first_row) in locate_blocks(stored.blocks, entry.start.appended_count) {
             let offsets = erased_rows.list_range(first_row..first_row + u64::from(block.row_count));
             let offsets = Vec::from_iter(offsets.into_iter().map(|row| row - first_row as u32));
@@ -127,8 +127,7 @@ pub fn erase_unpinned_rows(
         {
             return Err(StoreError::LoadInterrupted);
         }
-        let confirmed_change_count = store.get_confirmed_position().count_changes();
-        Ok(store.install_file(file, confirmed_change_count, |row| row)?)
+        store.install_file(file)
     })
 }
 

@@ -10,6 +10,7 @@ use super::bitmap::{Bitmap, PrefixFilter};
 use super::spill::Spill;
 use crate::format::key_entry::KeyEntry;
 use crate::format::{KeyStorage, LOST_ROW, LoadKind, LoadRecord, compute_digest};
+use crate::load::LoadId;
 use crate::load_list::LoadEntry;
 use crate::outcome::LoadSummary;
 use crate::stored_rows::StoredRows;
@@ -27,7 +28,7 @@ pub struct History {
 /// The loads of one source whose keys count.
 ///
 /// Each load records a digest of the loads that it was planned against. If any of them has since
-/// been lost, replaced by other rows or assigned elsewhere, its entries could bind one row to two
+/// been lost or replaced by other rows, its entries could bind one row to two
 /// keys. So all keys up to that load are dropped, and their rows count as having none.
 pub struct KeyChain {
     /// The load indexes.
@@ -35,6 +36,8 @@ pub struct KeyChain {
     pub digest: u64,
     /// The last load whose keys were dropped.
     pub last_invalid: Option<usize>,
+    /// The loads that were planned against others than the stored ones.
+    pub mismatched_loads: Vec<usize>,
 }
 
 impl History {
@@ -57,11 +60,11 @@ impl History {
         self.get_load(index).describe(index, self.undos.get(index).is_some_and(Option::is_some))
     }
 
-    /// Returns the loads that are in effect: neither undone nor undos.
+    /// Returns the loads that are in effect: neither undone, nor undos or assignments.
     pub fn list_active_loads(&self) -> impl Iterator<Item = (usize, &LoadEntry)> {
         let loads = self.stored.loads.get_chain().iter().map(AsRef::as_ref).enumerate();
         loads.filter(|(index, load): &(usize, &LoadEntry)| {
-            self.undos[*index].is_none() && !matches!(load.header.kind, LoadKind::Undo { .. })
+            self.undos[*index].is_none() && load.has_input()
         })
     }
 
@@ -116,7 +119,12 @@ impl History {
     pub fn build_key_chain(&self, source_loads: &[usize]) -> KeyChain {
         let holds_merged_keys = |&index: &usize| self.get_load(index).header.is_erased;
         let last_holder = source_loads.iter().copied().rfind(holds_merged_keys);
-        let mut chain = KeyChain { loads: Vec::new(), digest: 0, last_invalid: None };
+        let mut chain = KeyChain {
+            loads: Vec::new(),
+            digest: 0,
+            last_invalid: None,
+            mismatched_loads: Vec::new(),
+        };
         for &index in source_loads {
             let (load, mut entry_digest) = (self.get_load(index), 0);
             let mut is_valid = match load.header.key_storage {
@@ -125,10 +133,14 @@ impl History {
                 KeyStorage::Lost => false,
             };
             if let Some(declared) = load.get_declaration() {
-                is_valid &= load.is_keyless_append() || declared.base_digest == chain.digest;
+                if !load.is_keyless_append() && declared.base_digest != chain.digest {
+                    chain.mismatched_loads.push(index);
+                    is_valid = false;
+                }
                 entry_digest = declared.entry_digest;
             }
-            chain.digest = compute_digest(&(chain.digest, load.header.id, entry_digest, is_valid));
+            chain.digest =
+                extend_chain_digest(chain.digest, load.header.id, entry_digest, is_valid);
             if is_valid {
                 chain.loads.push(index);
             } else {
@@ -185,6 +197,11 @@ impl History {
         let declarations = loads.iter().filter_map(|&index| self.get_load(index).get_declaration());
         declarations.map(|declared| declared.entry_count).sum()
     }
+}
+
+/// Returns the digest of a [`KeyChain`] after one more load.
+pub fn extend_chain_digest(digest: u64, id: LoadId, entry_digest: u64, is_valid: bool) -> u64 {
+    compute_digest(&(digest, id, entry_digest, is_valid))
 }
 
 /// Splits sorted entries, tagged with their load index, into the current state of each key.

@@ -5,6 +5,7 @@
 //! cancels the remaining rows that are equal. Memory holds a few bits for each row and a few
 //! partitions, and the store is held only for single writes. There is no index besides `rows`.
 
+mod assignment;
 mod bitmap;
 mod commit;
 mod declaration_rules;
@@ -13,10 +14,12 @@ mod guards;
 mod history;
 mod input;
 mod key_join;
+mod lost_loads;
 mod opt_outs;
 mod patient_deletion;
 mod patient_keys;
 mod planning;
+mod repair;
 mod replacement;
 mod retained_rows;
 mod rules;
@@ -29,6 +32,7 @@ mod writing;
 
 use vfq_core::ids::AttributeId;
 
+pub use self::assignment::assign_loads;
 pub use self::commit::{commit_changes, commit_load};
 pub use self::erasure::erase_unpinned_rows;
 pub use self::input::LoadInput;

@@ -51,7 +51,7 @@ pub fn find_watched_load(
         let has_time = |load: &DeclaredLoad| {
             load.as_of_us == declaration.as_of_us || load.as_of_us.is_none() && undo.is_some()
         };
-        load.header.has_identity
+        load.has_identity()
             && load.header.source.get_name() == source
             && (source.is_some()
                 || declared.is_some_and(|load| load.mode == declaration.get_mode()))

@@ -11,6 +11,7 @@ use super::bitmap::Bitmap;
 use super::input::Input;
 use super::key_join::INPUT_TAG;
 use super::planning::Changes;
+use super::repair::adopt_identity;
 use super::spill::PARTITION_COUNT;
 use crate::error::StoreError;
 use crate::format::block::{EncodedBlock, MAX_BLOCK_ROWS};
@@ -96,6 +97,7 @@ impl<'a, H: StoreHost> LoadWriter<'a, H> {
     }
 
     pub fn commit(self, mut header: LoadHeader) -> Result<LoadSummary, StoreError> {
+        self.host.access_store(|store| adopt_identity(store, self.end, &mut header))?;
         header.is_rowless = self.end.rowless_count > self.start.rowless_count;
         header.clock_ms = Some(self.host.get_clock_ms());
         header.stored_at_ms = Some(self.host.read_wall_clock_ms());

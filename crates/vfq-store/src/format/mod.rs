@@ -66,8 +66,8 @@ pub enum RowRecord<'a> {
     MarkReplacement {
         change_index: u64,
     },
-    /// Moves loads to a source.
-    Assign {
+    /// Moves loads to a source. No root covers it, unlike [`LoadKind::Assignment`].
+    LegacyAssign {
         loads: Vec<LoadReference>,
         source: String,
     },
@@ -118,7 +118,7 @@ pub struct LoadRecord {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LoadHeader {
     pub id: LoadId,
-    /// Whether an input with `id` is a duplicate. Not if the load has relied on rows that are lost.
+    /// False if a repetition may have to store rows: the load is empty, lost, or follows a lost one.
     pub has_identity: bool,
     /// Whether the load counts in [`Position::rowless_count`].
     pub is_rowless: bool,
@@ -157,6 +157,10 @@ pub enum LoadKind {
     Undo {
         loads: Vec<LoadReference>,
         restored_rows: Vec<u32>,
+    },
+    /// Moves `loads` to the load's source.
+    Assignment {
+        loads: Vec<LoadReference>,
     },
 }
 

@@ -30,7 +30,6 @@ use crate::load::LoadId;
 use crate::load_index::LoadIndex;
 use crate::outcome::LoadSummary;
 use crate::position::Position;
-use crate::refusal::Refusal;
 use crate::row_log::{RowHasher, RowLogRange};
 use crate::stored_rows::{RowFile, StoredRows};
 
@@ -169,7 +168,7 @@ impl RowStore {
         for (index, (load, undo)) in loads.enumerate() {
             if let Some(source) = load.header.source.get_name()
                 && undo.is_none()
-                && !matches!(load.header.kind, LoadKind::Undo { .. })
+                && load.has_input()
             {
                 last_loads.insert(source, (index, load));
             }
@@ -188,27 +187,6 @@ impl RowStore {
             matches!(header.kind, LoadKind::Legacy { .. })
                 && header.source.get_name() == Some(source)
         })
-    }
-
-    /// Moves the loads with `numbers`, which must be appends without a key, to `source`.
-    pub fn assign_loads(&mut self, numbers: &[u64], source: String) -> Result<(), StoreError> {
-        let (references, mut loads) = (self.index.loads.list_references(), Vec::new());
-        for &number in numbers {
-            let index = number.wrapping_sub(1) as usize;
-            let load =
-                self.index.loads.get_chain().get(index).ok_or(Refusal::UnknownLoad(number))?;
-            if load.header.source != Source::Named(source.clone()) {
-                if !load.is_keyless_append() {
-                    return Err(Refusal::NotAssignable(number).into());
-                }
-                loads.push(references[index]);
-            }
-        }
-        if !loads.is_empty() {
-            self.abort_load();
-            self.write_durably(&RowRecord::Assign { loads, source })?;
-        }
-        Ok(())
     }
 
     pub(crate) fn get_hasher(&self) -> RowHasher {

@@ -1,11 +1,15 @@
 //! The comparison of the stored loads with the log, and the discarding of wrong replacements.
 
-use vfq_core::hash::Hash;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use vfq_files::FileError;
 
 use super::{RowStore, SchemaVersion};
 use crate::error::{RowLoss, StoreError};
 use crate::format::RowRecord;
+use crate::load_history::{LoadDigest, hash_retractions};
+use crate::load_list::LoadEntry;
 use crate::outcome::DiscardedLoads;
 use crate::position::Position;
 use crate::row_log::RowLogRange;
@@ -17,9 +21,11 @@ pub struct LoggedResets {
     pub reset_count: u32,
     /// The registry's epoch.
     pub epoch_number: u32,
-    /// The position of the root, if one was published after the last reset.
+    /// The end of the root's [`LoadDigest`], if one was published after the last reset.
     pub logged: Option<Position>,
-    /// Whether that root only repeats a past state, and so does not show that a file is current.
+    /// The retractions that this root has purged.
+    pub purged_count: u64,
+    /// Whether that root only repeats a past state, and does not identify the current one.
     pub is_restoring: bool,
     /// The last root before the last reset.
     pub voided: Option<VoidedRoot>,
@@ -30,23 +36,23 @@ pub struct LoggedResets {
 pub struct VoidedRoot {
     /// The number of resets before the root.
     pub reset_count: u32,
-    /// The root's number of retractions.
-    pub retracted_count: u64,
+    /// The loads that were confirmed.
+    pub loads: LoadDigest,
 }
 
 /// The state of the comparison.
 #[derive(Default)]
 pub(super) struct Reconciliation {
     /// The last argument of [`RowStore::reconcile_resets`].
-    resets: Option<LoggedResets>,
+    pub resets: Option<LoggedResets>,
     /// The last `reset_count` that the rows have passed.
     passed_reset_count: Option<u32>,
     /// The `reset_count` for which the operator has accepted outdated rows.
     accepted_reset_count: Option<u32>,
     /// Whether the file predates a reset, and has not yet matched the root that followed it.
     is_unverified_backup: bool,
-    /// The arguments of the last [`RowStore::reconcile`].
-    logged: Option<(Position, Hash, Option<Hash>)>,
+    /// The last argument of [`RowStore::reconcile`].
+    logged: Option<LoadDigest>,
     /// A logged position whose retractions differ from those of confirmed loads.
     rejected: Option<Position>,
     /// The longest prefix of the rows that has matched a logged root.
@@ -72,7 +78,7 @@ impl RowStore {
         self.log.resets = Some(*resets);
         // An empty directory starts with the history, so that alone is no backup.
         let history_count = self.history.as_ref().map_or(0, |history| history.row_count());
-        let has_rows = (self.index.loads.iter()).any(|load| {
+        let has_rows = self.list_recorded_loads().any(|load| {
             load.changes_rows()
                 && load.end.appended_count + load.end.retracted_count > history_count
         });
@@ -94,8 +100,7 @@ impl RowStore {
             None => {
                 let is_old =
                     resets.voided.is_some_and(|root| stored_count.unwrap_or(0) < root.reset_count);
-                (is_old || !self.index.has_retractions(0..self.count_logged_retractions()))
-                    .then_some(RowLoss::Outdated)
+                (is_old || !self.has_committed_deletions()).then_some(RowLoss::Outdated)
             }
         };
         if let Some(loss) = loss {
@@ -108,9 +113,12 @@ impl RowStore {
         }
         self.log.passed_reset_count = Some(reset_count);
         self.log.is_unverified_backup = predates_reset && resets.logged.is_some();
-        if is_accepted && predates_reset {
+        let adopts_reset = resets.logged.is_none() && stored_count.unwrap_or(0) < reset_count;
+        if adopts_reset || is_accepted && predates_reset {
             self.discard_loads(self.index.unverified_replacements.iter().copied().collect())?;
-            self.close_gaps()?;
+            if is_accepted || self.has_gaps() {
+                self.close_gaps(if adopts_reset { Some(reset_count) } else { stored_count })?;
+            }
         }
         if !self.log.is_unverified_backup {
             self.record_reset_count()?;
@@ -129,16 +137,75 @@ impl RowStore {
         Ok(())
     }
 
-    /// Returns how many retractions a checkpoint is known to have included before the last reset.
-    pub(super) fn count_logged_retractions(&self) -> u64 {
-        let is_unadopted = |resets: &LoggedResets| resets.logged.is_none();
-        let voided = self.log.resets.filter(is_unadopted).and_then(|resets| resets.voided);
-        let loads =
-            self.index.loads.iter().map(AsRef::as_ref).chain(self.index.list_damaged_loads());
-        let confirmed =
-            loads.filter(|load| load.end.count_changes() <= self.index.confirmed_change_count);
-        let counts = confirmed.map(|load| load.end.retracted_count);
-        counts.chain(voided.map(|root| root.retracted_count)).max().unwrap_or(0)
+    /// Returns the damaged loads whose last record is intact, and then the intact loads.
+    fn list_recorded_loads(&self) -> impl Iterator<Item = &LoadEntry> {
+        let damaged = self.index.loads.damaged.values().map(|damaged| &damaged.entry);
+        damaged.chain(self.index.loads.iter().map(AsRef::as_ref))
+    }
+
+    /// Returns the loads of the root that the last reset has voided, until the file adopts a reset.
+    fn find_voided_loads(&self) -> Option<LoadDigest> {
+        let voided = self.log.resets.filter(|resets| resets.logged.is_none())?.voided?;
+        (self.index.reset_count.unwrap_or(0) <= voided.reset_count).then_some(voided.loads)
+    }
+
+    /// Returns whether a checkpoint is known to have included a load that ends at `end`.
+    pub(super) fn is_committed(&self, end: Position) -> bool {
+        end.count_changes() <= self.index.confirmed_change_count
+            || self.find_voided_loads().is_some_and(|voided| voided.position.covers(end))
+    }
+
+    /// Returns whether the file records each committed retraction and rowless load, and has each
+    /// list of patients. A replacement counts only once a root has verified it.
+    fn has_committed_deletions(&self) -> bool {
+        let (index, voided) = (&self.index, self.find_voided_loads().unwrap_or_default());
+        let loads = self.list_recorded_loads().filter(|load| {
+            let fills_gap = index.unverified_replacements.contains(&load.get_change_index());
+            let is_unverified =
+                fills_gap || load.end.count_changes() > index.confirmed_change_count;
+            !(load.is_empty() || load.is_replacement && is_unverified)
+        });
+        let loads = BTreeMap::from_iter(loads.map(|load| (load.get_change_index(), load)));
+        let ends = loads.values().map(|load| load.end).filter(|&end| self.is_committed(end));
+        let end = ends.chain([voided.position]).max_by_key(|end| end.count_changes());
+        let has_numbers = |count: fn(Position) -> u64| {
+            let ranges = loads.values().map(|load| count(load.start)..count(load.end));
+            let extend = |end: u64, range: Range<u64>| {
+                if range.start <= end { end.max(range.end) } else { end }
+            };
+            ranges.fold(0, extend) >= end.map_or(0, count)
+        };
+        let lacks_patients = loads.values().any(|load| {
+            load.is_patient_deletion()
+                && self.is_committed(load.end)
+                && (index.loads.find_load(load.get_change_index()))
+                    .is_none_or(|intact| intact.header.id != load.header.id)
+        });
+        let stored_digest =
+            hash_retractions(&self.hasher, loads.values().copied(), voided.position);
+        has_numbers(|position| position.retracted_count)
+            && has_numbers(|position| position.rowless_count)
+            && voided.retraction_digest.is_none_or(|digest| stored_digest == Some(digest))
+            && !lacks_patients
+    }
+
+    /// Returns the digest of the loads up to `position`.
+    pub fn compute_load_digest(&self, position: Position) -> Result<LoadDigest, FileError> {
+        let row_log = self.read_row_log(0..position.appended_count)?;
+        Ok(self.build_load_digest(position, &row_log))
+    }
+
+    /// Like [`Self::compute_load_digest`], with the `row_log` of the rows up to `position`.
+    pub fn build_load_digest(&self, position: Position, row_log: &RowLogRange) -> LoadDigest {
+        let (hasher, loads) = (&self.hasher, self.index.loads.get_chain());
+        LoadDigest {
+            position,
+            row_log_root: row_log.root(),
+            rowless_digest: self
+                .create_snapshot()
+                .hash_rowless_loads(hasher, position.rowless_count),
+            retraction_digest: hash_retractions(hasher, loads.iter().map(AsRef::as_ref), position),
+        }
     }
 
     /// The stored count falls only in a later epoch, because only that can lose a reset.
@@ -157,18 +224,14 @@ impl RowStore {
         Ok(())
     }
 
-    /// Compares the loads up to `logged` with `row_log_root` and `rowless_digest`, and updates [`Self::loss`].
+    /// Compares the stored loads with `digest`, and updates [`Self::loss`].
     ///
-    /// The row log does not cover retractions, so loads from the first one with any stay unconfirmed
-    /// until [`Self::confirm_retractions`]. The arguments must not be older than any root that this
+    /// Without a `retraction_digest`, loads from the first one with any retraction stay unconfirmed
+    /// until [`Self::confirm_retractions`]. `digest` must not be older than any root that this
     /// directory has seen confirmed.
-    pub fn reconcile(
-        &mut self,
-        logged: Position,
-        row_log_root: Hash,
-        rowless_digest: Option<Hash>,
-    ) -> Result<(), FileError> {
-        self.log.logged = Some((logged, row_log_root, rowless_digest));
+    pub fn reconcile(&mut self, digest: LoadDigest) -> Result<(), FileError> {
+        self.log.logged = Some(digest);
+        let logged = digest.position;
         let loss = loop {
             let position = self.get_position();
             if position != logged && logged.covers(position) {
@@ -176,11 +239,9 @@ impl RowStore {
             }
             if self.is_boundary(logged) && self.log.rejected != Some(logged) {
                 let prefix = self.read_row_log(0..logged.appended_count)?;
-                let stored_digest =
-                    self.create_snapshot().hash_rowless_loads(&self.hasher, logged.rowless_count);
-                if prefix.root() == row_log_root && stored_digest == rowless_digest {
+                if digest.matches(self.build_load_digest(logged, &prefix)) {
                     self.log.verified_prefix = Some(prefix);
-                    let first_unchecked = self.find_unchecked_retractions(logged);
+                    let first_unchecked = self.find_unchecked_retractions(digest);
                     self.confirm_loads(first_unchecked.unwrap_or(logged.count_changes()))?;
                     let unverified = self.index.unverified_replacements.iter().copied();
                     let unverified = Vec::from_iter(unverified.filter(|&index| {
@@ -191,8 +252,14 @@ impl RowStore {
                         self.discard_loads(unverified)?;
                         continue;
                     }
+                    // The log can lack confirmed loads, which only a reset gives up.
+                    if let Some(next_load) = self.index.loads.find_load_after_gap()
+                        && position.count_changes() < self.index.confirmed_change_count
+                    {
+                        break Some(self.describe_gap(next_load.start));
+                    }
                     if first_unchecked.is_none() && self.has_gaps() {
-                        self.close_gaps()?;
+                        self.close_gaps(self.index.reset_count)?;
                     }
                     if self.log.is_unverified_backup && first_unchecked.is_none() {
                         self.record_reset_count()?;
@@ -216,8 +283,8 @@ impl RowStore {
     /// Records that the retractions of the last argument of [`Self::reconcile`] are the logged ones.
     pub fn confirm_retractions(&mut self) -> Result<(), FileError> {
         match self.log.logged.filter(|_| self.loss().is_none()) {
-            Some((logged, ..)) if self.find_unchecked_retractions(logged).is_some() => {
-                self.confirm_loads(logged.count_changes())?;
+            Some(logged) if self.find_unchecked_retractions(logged).is_some() => {
+                self.confirm_loads(logged.position.count_changes())?;
                 self.reconcile_again()
             }
             _ => Ok(()),
@@ -226,9 +293,10 @@ impl RowStore {
 
     /// Records that they differ. Discards the loads that can explain that, or sets [`Self::loss`].
     pub fn reject_retractions(&mut self) -> Result<(), FileError> {
-        let Some((logged, ..)) = self.log.logged.filter(|_| self.loss().is_none()) else {
+        let Some(digest) = self.log.logged.filter(|_| self.loss().is_none()) else {
             return Ok(());
         };
+        let logged = digest.position;
         if !self.discard_mismatched_loads(logged)? {
             self.log.rejected = Some(logged);
         }
@@ -270,9 +338,7 @@ impl RowStore {
     }
 
     pub(super) fn reconcile_again(&mut self) -> Result<(), FileError> {
-        self.log
-            .logged
-            .map_or(Ok(()), |(position, root, digest)| self.reconcile(position, root, digest))
+        self.log.logged.map_or(Ok(()), |digest| self.reconcile(digest))
     }
 
     fn stop_loads(&mut self, loss: RowLoss) {
@@ -309,9 +375,10 @@ impl RowStore {
             })
     }
 
-    /// Returns the first unconfirmed load before `logged` that retracts a row.
-    fn find_unchecked_retractions(&self, logged: Position) -> Option<u64> {
-        let mut change_indexes = self.index.unconfirmed.range(..logged.count_changes()).copied();
+    /// Returns the first unconfirmed load of `logged` with retractions that it does not cover.
+    fn find_unchecked_retractions(&self, logged: LoadDigest) -> Option<u64> {
+        let end = logged.retraction_digest.map_or(logged.position.count_changes(), |_| 0);
+        let mut change_indexes = self.index.unconfirmed.range(..end).copied();
         change_indexes.find(|&index| !self.index.loads.get_load(index).retracted_rows.is_empty())
     }
 

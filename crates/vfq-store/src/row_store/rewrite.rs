@@ -10,6 +10,7 @@ use vfq_files::record_log::{RecordReader, RecordWriter};
 
 use super::RowStore;
 use super::staging::write_column;
+use crate::error::StoreError;
 use crate::format::block::{Block, EncodedBlock};
 use crate::format::key_entry::{EncodedKeyBlock, KeyBlock};
 use crate::format::{LoadRecord, RowRecord};
@@ -23,7 +24,7 @@ pub struct RewrittenFile {
     index: LoadIndex,
     /// The fields that each load record repeats.
     secret_fingerprint: u64,
-    reset_count: Option<u32>,
+    pub(super) reset_count: Option<u32>,
 }
 
 struct TemporaryPath {
@@ -111,9 +112,24 @@ impl RowStore {
         Ok(file)
     }
 
+    /// Makes `file`, which has erased rows, the `rows` file. Fails if a reset or a lost root has
+    /// meanwhile made the logged root commit to their values again.
+    pub(crate) fn install_file(&mut self, file: RewrittenFile) -> Result<(), StoreError> {
+        let mut loads = file.index.loads.iter().zip(self.index.loads.iter());
+        let erased = loads.rfind(|(new, old)| new.header.is_erased && !old.header.is_erased);
+        let erased_count = erased.map_or(0, |(load, _)| load.end.retracted_count);
+        if file.reset_count != self.index.reset_count
+            || self.log.resets.is_some_and(|resets| resets.purged_count < erased_count)
+        {
+            return Err(StoreError::LoadInterrupted);
+        }
+        let confirmed_change_count = self.get_confirmed_position().count_changes();
+        Ok(self.replace_file(file, confirmed_change_count, |row| row)?)
+    }
+
     /// Completes `file` with the state that is not in its loads, and makes it the `rows` file.
     /// `map_row` gives the new index of the first row that could have a value in an attribute.
-    pub(crate) fn install_file(
+    pub(super) fn replace_file(
         &mut self,
         mut file: RewrittenFile,
         confirmed_change_count: u64,
@@ -125,7 +141,7 @@ impl RowStore {
             .for_each(|row_index| *row_index = map_row(*row_index));
         let attributes = attributes.into_iter().map(|(id, held)| (id, Some(held)));
         file.write_record(&RowRecord::Attributes(attributes.collect()))?;
-        if let Some(reset_count) = self.index.reset_count {
+        if let Some(reset_count) = file.reset_count {
             let epoch_number = self.index.reset_epoch_number;
             file.write_record(&RowRecord::ResetCount { reset_count, epoch_number })?;
         }

@@ -31,6 +31,11 @@ impl RowStore {
         Ok(())
     }
 
+    /// Lets the load in progress be published only if a logged root has all its rows.
+    pub(crate) fn require_verification(&mut self) {
+        self.staged.iter_mut().for_each(|load| load.role = LoadRole::UnverifiedReplacement);
+    }
+
     /// Removes what the load in progress has written.
     pub fn abort_load(&mut self) {
         self.staged = None;

@@ -5,6 +5,7 @@
 
 mod command;
 mod generator;
+mod recovery;
 mod sample;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use vfq_core::base_schema::{SERVICE_DATE, build_base_schema};
 use vfq_core::ids::AttributeId;
+use vfq_core::schema::ValueType;
 use vfq_core::value::Value;
 use vfq_rows::{Column, RowBatch};
 
@@ -339,11 +341,17 @@ pub fn erase_retractions(
     crate::erase_unpinned_rows(host, count, &[])
 }
 
-/// Returns a batch with the base attributes of `rows`.
+/// Returns a batch with the base attributes of `rows`, and the announced ones that they have.
 pub fn build_batch(rows: &[Row]) -> RowBatch {
-    let columns = (0..).map(AttributeId).zip(build_base_schema()).map(|(id, attribute)| {
+    let announced = rows.iter().flatten().map(|(&id, value)| match value.as_text() {
+        Some(_) => (id, ValueType::Category { values: None }),
+        None => (id, ValueType::Date),
+    });
+    let base_types = build_base_schema().into_iter().map(|attribute| attribute.value_type);
+    let value_types = BTreeMap::from_iter(announced.chain((0..).map(AttributeId).zip(base_types)));
+    let columns = value_types.into_iter().map(|(id, value_type)| {
         let values = rows.iter().map(|row| row.get(&id).cloned().unwrap_or(Value::Null));
-        (id, Column::from_values(&attribute.value_type, values))
+        (id, Column::from_values(&value_type, values))
     });
     RowBatch { row_count: rows.len(), columns: columns.collect() }
 }

@@ -5,20 +5,6 @@ use crate::LoadMode::{Append, Delete, Replace, Upsert};
 use crate::format::block::EncodedBlock;
 use crate::*;
 
-/// Applies a reset of the log as the publisher does, and returns the loss.
-fn reset_log(site: &mut Site) -> Option<RowLoss> {
-    let voided =
-        Some(VoidedRoot { reset_count: 0, retracted_count: site.logged.0.retracted_count });
-    let store = site.store.get_mut();
-    if store
-        .reconcile_resets(&LoggedResets { reset_count: 1, voided, ..LoggedResets::default() })
-        .unwrap()
-    {
-        store.reconcile(Position::default(), RowLogRange::empty(0).root(), None).unwrap();
-    }
-    store.loss().cloned()
-}
-
 #[test]
 fn any_flipped_bit_leaves_keyed_loads_exact_or_refused() {
     let mut site = Site::new();
@@ -32,10 +18,10 @@ fn any_flipped_bit_leaves_keyed_loads_exact_or_refused() {
     site.store_batch(&other, &build_keyed(&build_rows([9], 50), 0));
     let (original, logged, mut refused_count) = (site.read_file(), site.logged, 0);
     for offset in (0..original.len()).step_by(7) {
-        site.logged = logged;
+        (site.logged, site.reset_count) = (logged, 0);
         site.restore_file(&original);
         let is_lost = site.flip_bit(offset).is_some();
-        if is_lost && reset_log(&mut site).is_some() {
+        if is_lost && site.reset_log().is_some() {
             continue;
         }
         site.publish();
@@ -70,7 +56,7 @@ fn reset_keeps_the_keys_and_undos_of_other_sources() {
     site.undo(3, false).unwrap();
     site.publish();
     assert!(site.flip_bit(20).is_some());
-    assert_eq!(reset_log(&mut site), None);
+    assert_eq!(site.reset_log(), None);
     assert_eq!(site.list_rows(), rows);
     site.publish();
     site.store_batch(&declare_other(Upsert, 3), &build_keyed(&changed, 0));
@@ -85,9 +71,9 @@ fn accepted_backup_does_not_publish_erased_rows() {
     erase_retractions(&site, u64::MAX).unwrap();
     let offset = site.get_snapshot().loads[1].extent.byte_range().end as usize - 1;
     assert!(site.flip_bit(offset).is_some());
-    assert_eq!(reset_log(&mut site), Some(RowLoss::Outdated));
+    assert_eq!(site.reset_log(), Some(RowLoss::Outdated));
     site.store.lock().accept_backup().unwrap();
-    assert_eq!((reset_log(&mut site), site.list_rows()), (None, rows[2..].to_vec()));
+    assert_eq!((site.reset_log(), site.list_rows()), (None, rows[2..].to_vec()));
     let refusal = site.refuse_batch(&declare(Upsert, true, 3), &build_keyed(&rows[2..], 0));
     assert!(matches!(refusal, Refusal::LostKeys { .. }), "{refusal}");
 }
@@ -140,7 +126,7 @@ fn aborted_load_frees_its_space_although_another_was_confirmed_meanwhile() {
     site.store.lock().abort_load();
     assert!(site.read_file().len() < length + 100);
     assert_eq!((site.restart(), site.list_rows()), (None, rows));
-    assert_eq!(site.store.lock().get_confirmed_position(), site.logged.0);
+    assert_eq!(site.store.lock().get_confirmed_position(), site.logged.position);
 }
 
 #[test]

@@ -33,7 +33,10 @@ fn erasure_removes_values_and_their_hashes_but_keeps_the_row_log_and_snapshots()
     }
     assert_eq!(first_rows, [rows[0].clone(), Default::default()]);
     assert_eq!((site.restart(), site.store.lock().get_erased_count()), (None, 1));
-    assert_eq!(site.get_snapshot().hash_rows(&site.hasher, 0..50).unwrap().root(), site.logged.1);
+    assert_eq!(
+        site.get_snapshot().hash_rows(&site.hasher, 0..50).unwrap().root(),
+        site.logged.row_log_root
+    );
 
     assert!(matches!(site.undo(2, true), Err(StoreError::Refused(Refusal::ErasedRows(2)))));
     assert!(matches!(

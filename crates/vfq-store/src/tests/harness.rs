@@ -14,6 +14,7 @@ use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
 use vfq_core::keys::SecretKey;
 use vfq_files::disk::{Disk, LocalDisk};
 
+use crate::load_index::LoadIndex;
 use crate::testing::{Row, build_batch, list_batch_rows};
 use crate::*;
 
@@ -30,8 +31,9 @@ pub struct Site {
     pub disk: Arc<CrashingDisk>,
     pub store: Mutex<RowStore>,
     pub hasher: RowHasher,
-    /// The position, the row log root and the digest of rowless loads that the registry holds.
-    pub logged: (Position, Hash, Option<Hash>),
+    /// The loads that the registry holds.
+    pub logged: LoadDigest,
+    pub reset_count: u32,
 }
 
 impl CrashingDisk {
@@ -98,7 +100,9 @@ impl Site {
     pub fn open(directory: TempDir, hasher: RowHasher) -> Self {
         let disk = Arc::new(CrashingDisk(i64::MAX.into()));
         let store = RowStore::open(disk.clone(), directory.path(), None, hasher).unwrap().into();
-        let mut site = Self { directory, disk, store, hasher, logged: Default::default() };
+        let index = LoadIndex::read(&directory.path().join("rows")).unwrap();
+        let (logged, reset_count) = (LoadDigest::default(), index.reset_count.unwrap_or(0));
+        let mut site = Self { directory, disk, store, hasher, logged, reset_count };
         site.publish();
         site
     }
@@ -116,7 +120,12 @@ impl Site {
         self.disk.0.store(i64::MAX, Ordering::Relaxed);
         let mut store =
             RowStore::open(self.disk.clone(), self.directory.path(), None, self.hasher).unwrap();
-        store.reconcile(self.logged.0, self.logged.1, self.logged.2).unwrap();
+        let (reset_count, logged) = (self.reset_count, Some(self.logged.position));
+        let resets =
+            LoggedResets { reset_count, logged, purged_count: u64::MAX, ..LoggedResets::default() };
+        if store.reconcile_resets(&resets).unwrap() {
+            store.reconcile(self.logged).unwrap();
+        }
         self.store = store.into();
         self.store.lock().loss().cloned()
     }
@@ -136,14 +145,35 @@ impl Site {
     pub fn publish(&mut self) {
         let store = self.store.get_mut();
         assert_eq!(store.loss(), None);
-        let position = store.get_position();
-        self.logged = (
-            position,
-            store.read_row_log(0..position.appended_count).unwrap().root(),
-            store.create_snapshot().hash_rowless_loads(&self.hasher, position.rowless_count),
-        );
-        store.reconcile(self.logged.0, self.logged.1, self.logged.2).unwrap();
+        self.logged = store.compute_load_digest(store.get_position()).unwrap();
+        store.reconcile(self.logged).unwrap();
         store.confirm_retractions().unwrap();
+    }
+
+    /// Applies a reset of the log as the publisher does, and publishes unless it returns a loss.
+    pub fn reset_log(&mut self) -> Option<RowLoss> {
+        let voided = Some(VoidedRoot { reset_count: self.reset_count, loads: self.logged });
+        let mut resets =
+            LoggedResets { reset_count: self.reset_count + 1, voided, ..LoggedResets::default() };
+        let store = self.store.get_mut();
+        if store.reconcile_resets(&resets).unwrap() {
+            store.reconcile(LoadDigest::default()).unwrap();
+        }
+        if let Some(loss) = store.loss() {
+            return Some(loss.clone());
+        }
+        (resets.logged, resets.purged_count) = (Some(store.get_position()), u64::MAX);
+        assert!(store.reconcile_resets(&resets).unwrap());
+        self.reset_count += 1;
+        self.publish();
+        None
+    }
+
+    /// Moves loads to `source`, and publishes that.
+    pub fn assign_loads(&mut self, numbers: &[u64], source: &str) -> Result<(), StoreError> {
+        self.run_load(|| assign_loads(self, numbers, source))?;
+        self.publish();
+        Ok(())
     }
 
     /// Runs `operation` as the owner runs a load.

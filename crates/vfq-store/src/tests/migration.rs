@@ -13,7 +13,7 @@ use crate::LoadMode::{Append, Replace, Upsert};
 use crate::testing::{Model, Row, list_batch_rows};
 use crate::*;
 
-const RELEASES: [(&str, u32); 4] =
+pub const RELEASES: [(&str, u32); 4] =
     [("network-v1", 2), ("network-v2", 4), ("network-v3", 4), ("network-abfe360", 4)];
 
 fn open_fixture(directory: &str, [key_file, rows_file]: [&str; 2], owner_id: u32) -> Site {
@@ -24,11 +24,11 @@ fn open_fixture(directory: &str, [key_file, rows_file]: [&str; 2], owner_id: u32
     Site::open(copy, RowHasher::new(&key, trust.network(), OwnerId(owner_id)))
 }
 
-fn open_release((name, owner_id): (&str, u32)) -> Site {
+pub fn open_release((name, owner_id): (&str, u32)) -> Site {
     open_fixture(&format!("{name}/cluster"), ["keys/clinic.key", "data/clinic/rows"], owner_id)
 }
 
-fn list_loads(site: &Site) -> Vec<(LoadSummary, Vec<Row>)> {
+pub fn list_loads(site: &Site) -> Vec<(LoadSummary, Vec<Row>)> {
     let loads = site.store.lock().list_loads(0, usize::MAX);
     let add_rows = |load: LoadSummary| {
         let mut rows = Vec::new();
@@ -72,8 +72,8 @@ fn rows_without_a_source_must_be_assigned_and_adopt_keys_in_one_replace() {
     let declare_claims = |mode| Declaration { source: "claims".into(), ..declare(mode, true, 1) };
     let refusal = site.refuse_batch(&declare_claims(Replace), &claims);
     assert_eq!(refusal, Refusal::UnassignedLoads { load_count: 4, first_load_number: 1 });
-    site.store.lock().assign_loads(&[1], "claims".into()).unwrap();
-    site.store.lock().assign_loads(&[2, 3, 4], String::new()).unwrap();
+    site.assign_loads(&[1], "claims").unwrap();
+    site.assign_loads(&[2, 3, 4], "").unwrap();
     assert!(matches!(
         site.refuse_batch(&declare_claims(Upsert), &claims),
         Refusal::OtherKey { .. }
@@ -83,8 +83,8 @@ fn rows_without_a_source_must_be_assigned_and_adopt_keys_in_one_replace() {
     assert_eq!(site.store_batch(&declare_claims(Replace), &claims).unchanged_count, 3);
     assert_eq!(site.store_batch(&declare_claims(Append), &claims).unchanged_count, 3);
     assert_eq!(
-        (site.logged.0, site.logged.1),
-        (Position { rowless_count: 2, ..logged.0 }, logged.1)
+        (site.logged.position, site.logged.row_log_root),
+        (Position { rowless_count: 4, ..logged.position }, logged.row_log_root)
     );
     site.undo(4, false).unwrap();
     assert_eq!(site.list_rows().len(), 8);
@@ -93,12 +93,40 @@ fn rows_without_a_source_must_be_assigned_and_adopt_keys_in_one_replace() {
 #[test]
 fn random_operations_on_each_release_match_the_model() {
     for (seed, release) in (100..112).zip(RELEASES.into_iter().cycle()) {
-        let (site, mut model) = (open_release(release), Model::new(seed));
+        let (mut site, mut model) = (open_release(release), Model::new(seed));
+        let legacy_count = list_loads(&site).len();
         for (load, rows) in list_loads(&site) {
             let source = load.source.unwrap_or(["pharmacy", ""][load.number as usize % 2].into());
             model.add_legacy_load(&source, rows);
-            site.store.lock().assign_loads(&[load.number], source).unwrap();
+            site.assign_loads(&[load.number], &source).unwrap();
         }
+        list_loads(&site)[legacy_count..].iter().for_each(|_| model.skip_load());
         run_case(site, model, seed, 60);
     }
+}
+
+#[test]
+fn declared_loads_of_format_4_open_whole_or_report_what_is_damaged() {
+    let mut site = open_release(("network-v4", 4));
+    let (original, logged, reset_count) = (site.read_file(), site.logged, site.reset_count);
+    let (rows, loads) = (site.list_rows(), site.get_snapshot().loads);
+    assert_eq!((rows.len(), loads.len()), (6, 10));
+    let mut loss_count = 0;
+    for offset in (0..original.len()).step_by(5) {
+        (site.logged, site.reset_count) =
+            (LoadDigest { retraction_digest: None, ..logged }, reset_count);
+        site.restore_file(&original);
+        if site.flip_bit(offset).is_none() {
+            assert_eq!(site.list_rows(), rows, "offset {offset}");
+            assert_eq!(site.get_snapshot().loads.get_chain().len(), loads.len(), "offset {offset}");
+        } else if site.reset_log().is_none() {
+            // One load is lost, and none has over three live rows.
+            let actual = site.list_rows();
+            assert!(actual.len() + 3 >= rows.len(), "offset {offset}");
+            assert!(actual.iter().all(|row| rows.contains(row)), "offset {offset}");
+            assert!(actual.is_sorted_by(|left, right| left < right), "offset {offset}");
+            loss_count += 1;
+        }
+    }
+    assert!(loss_count > 100, "{loss_count}");
 }

@@ -8,3 +8,5 @@ mod migration;
 mod model;
 mod modes;
 mod patients;
+mod recovery;
+mod recovery_model;

@@ -11,7 +11,7 @@ use crate::testing::{Effect, Model, Operation};
 use crate::{LoadMode, LoadOutcome, StoreError, erase_retractions};
 
 /// Confirms any plan. Returns `None` after a disk error.
-fn run_operation(site: &Site, operation: &Operation, batch_size: usize) -> Option<Effect> {
+pub fn run_operation(site: &Site, operation: &Operation, batch_size: usize) -> Option<Effect> {
     let result = match operation {
         Operation::Load(load) => {
             let batches = load.build_batches(batch_size);
@@ -52,7 +52,7 @@ pub fn run_case(
         let context = format!("seed {seed}, step {step}: {operation:?}");
         let (expected, batch_size) =
             (model.apply_operation(&operation), random.random_range(1..20));
-        let (offset, row_count) = (site.read_file().len(), site.logged.0.appended_count);
+        let (offset, row_count) = (site.read_file().len(), site.logged.position.appended_count);
         if random.random_ratio(1, 5) {
             site.disk.0.store(random.random_range(0..8), Ordering::Relaxed);
         }
@@ -72,8 +72,10 @@ pub fn run_case(
         site.publish();
         *counts.entry(expected).or_default() += 1;
         if expected == Effect::Stored {
-            operations
-                .push((operation, (site.logged.0.appended_count > row_count).then_some(offset)));
+            operations.push((
+                operation,
+                (site.logged.position.appended_count > row_count).then_some(offset),
+            ));
         }
         let (logged, retractions) =
             (site.logged, site.get_snapshot().list_retractions(0..u64::MAX));
@@ -132,8 +134,8 @@ pub fn run_case(
             "{context}"
         );
         assert_eq!(
-            stored.hash_rows(&site.hasher, 0..logged.0.appended_count).unwrap().root(),
-            logged.1
+            stored.hash_rows(&site.hasher, 0..logged.position.appended_count).unwrap().root(),
+            logged.row_log_root
         );
         assert_eq!(site.list_rows(), model.list_rows(), "{context}");
     }

@@ -133,21 +133,25 @@ fn assignment_moves_the_rows_that_an_undo_has_restored() {
         3
     );
     assert!(matches!(
-        site.store.lock().assign_loads(&[3], "other".into()),
+        site.assign_loads(&[3], "other"),
         Err(StoreError::Refused(Refusal::NotAssignable(3)))
     ));
     site.undo(3, false).unwrap();
-    site.store.lock().assign_loads(&[2], "pharmacy".into()).unwrap();
+    site.assign_loads(&[2], "pharmacy").unwrap();
     assert_eq!(site.restart(), None);
     assert_eq!(
         site.store_batch(&declare(Replace, true, 2), &build_keyed(&visits, 0)).retracted_count,
         0
     );
 
-    // Rows without a key that join a keyed source must be adopted first.
-    site.store.lock().assign_loads(&[2], String::new()).unwrap();
-    let refusal = site.refuse_batch(&declare(Upsert, true, 3), &build_keyed(&fills, 10));
-    assert!(matches!(refusal, Refusal::LostKeys { .. }), "{refusal}");
+    // Neither source of the keyed load may change under it, so its keys stay valid.
+    for (number, source) in [(2, ""), (1, "pharmacy")] {
+        let expected = Refusal::DependentAssignment { load_number: number, later_load_number: 6 };
+        let result = site.assign_loads(&[number], source);
+        assert!(matches!(result, Err(StoreError::Refused(refusal)) if refusal == expected));
+    }
+    site.store_batch(&declare(Delete, true, 3), &build_keyed(&visits[..1], 0));
+    assert_eq!(site.list_rows().len(), 5);
 }
 
 #[test]

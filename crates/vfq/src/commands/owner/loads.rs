@@ -131,11 +131,12 @@ impl AssignArguments {
     pub async fn run(&self) -> CommandResult {
         let source = self.source.clone().unwrap_or_default();
         let operation = self.publish.control_owner(async |client| {
-            client.assign_loads(self.loads.clone(), source.clone()).await.map_err(classify_error)
+            let stored = client.assign_loads(self.loads.clone(), source.clone()).await;
+            let (count, source) = (self.loads.len(), format_source(&source));
+            let summary = format!("assigned {count} loads to {source}");
+            report_publication(client, stored.map_err(classify_error)?, &summary, false).await
         });
-        operation.await?;
-        let (count, source) = (self.loads.len(), format_source(&source));
-        Ok(writeln!(io::stdout(), "assigned {count} loads to {source}")?)
+        operation.await
     }
 }
 
@@ -167,7 +168,8 @@ pub async fn accept_backup(arguments: &PublishArguments) -> CommandResult {
 }
 
 pub fn format_mode(load: &LoadSummary) -> String {
-    load.mode.map_or("undo".into(), |mode| mode.to_string())
+    let command = if load.is_assignment { "assign" } else { "undo" };
+    load.mode.map_or(command.into(), |mode| mode.to_string())
 }
 
 pub fn format_source(source: &str) -> String {

@@ -75,7 +75,8 @@ fn run_case(fixture: &str, first_port: u16, owner_id: u32, seed: u64) {
     }
     let (mut model, mut random) = (Model::new(seed), ChaCha8Rng::seed_from_u64(seed));
     let stored = StoredRows::open(clinic.0.get_path("data/clinic").as_ref(), None).unwrap();
-    for load in list_loads(&clinic) {
+    let legacy_loads = list_loads(&clinic);
+    for load in &legacy_loads {
         let ([first_row, row_count], mut rows) =
             ([0, 1].map(|index| load[index].parse::<u64>().unwrap()), Vec::new());
         stored
@@ -88,6 +89,7 @@ fn run_case(fixture: &str, first_port: u16, owner_id: u32, seed: u64) {
             clinic.run_command(&format!("assign {}", load[3])).assert_success();
         }
     }
+    list_loads(&clinic)[legacy_loads.len()..].iter().for_each(|_| model.skip_load());
     let (path, mut operations) = (clinic.0.get_path("data/clinic/rows"), Vec::new());
     let backup = fs::read(&path).unwrap();
     while list_loads(&clinic).iter().filter(|load| load[6] != "0").count() < MAX_RETRACTING_COUNT {
