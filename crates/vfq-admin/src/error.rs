@@ -121,14 +121,26 @@ pub enum AdminError {
     #[error("the registry serves nobody until the steward runs `vfq steward recover`")]
     EpochClosed,
     #[error("the change is logged, but no copy of the log has it yet, so repeat the command: {0}")]
-    NoCopy(FileError),
+    NoCopy(Box<AdminError>),
     #[error(
         "nothing was changed, because coordinators {0:?} have sent no copy of the log, or a damaged \
-         one, and may have confirmed later writes; start them with their log_copy_directory, or \
-         pass --accept-loss if that is lost. If they have been revoked, replace network.vfq with \
-         the latest one"
+         or restored one, and may have confirmed later writes; start them with their original \
+         log_copy_directory, or pass --accept-loss if that is lost. If they have been revoked, \
+         replace network.vfq with the latest one. If they have missed a rotation of the steward's \
+         key, have them join and restart"
     )]
     SilentCoordinators(Vec<String>),
+    #[error(
+        "nothing was changed, because the steward's copy of the log is unreadable, and may be the \
+         only one with its latest changes; pass --accept-loss if it cannot be repaired: {0}"
+    )]
+    DamagedCopy(FileError),
+    #[error(
+        "the longest copy of the log lacks the latest enrollment or the revocation of {0:?}; restore \
+         log-copy.vfq or a coordinator's copy, or pass --accept-loss. The registry stays stopped \
+         until then"
+    )]
+    IncompleteCopies(String),
     #[error(
         "nothing was changed, because the longest copy, that of {holder}, is of a fork that lacks \
          the steward's checkpoint {size}, and both can hold confirmed writes; pass --accept-loss to \
@@ -144,7 +156,8 @@ pub enum AdminError {
     ShortCopies { size: u64, known_size: u64 },
     #[error(
         "{node_count} registry nodes take part, but a majority is {quorum_size} ({reason}); start \
-         or replace the others, and repeat the command"
+         or replace the others, and repeat the command. A node that has missed a rotation of the \
+         steward's key must join and restart"
     )]
     NoMajority { node_count: usize, quorum_size: usize, reason: String },
     #[error("there is no copy of the log, and that of the node at {address} is invalid: {error}")]

@@ -11,7 +11,7 @@ use vfq_files::{
     FileError, create_private_directory, generate_secret_key, read_secret_key, read_toml,
     resolve_path, sync_directory, write_secret_key, write_toml,
 };
-use vfq_registry::write_genesis_file;
+use vfq_registry::{create_usage_marker, write_genesis_file};
 use vfq_verify::Trust;
 
 use crate::configuration::{
@@ -186,6 +186,10 @@ impl PartyDirectory<'_> {
         update_config_file(&self.0.join(TRUST_FILE), previous, next, Network::build_trust)?;
         match role {
             PartyRole::Registry { .. } => {
+                // Otherwise the node may have run, with data that this directory lacks.
+                if previous.is_none() && !path.exists() && next.checkpoint_size == 0 {
+                    create_usage_marker(&self.0.join(KEY_FILE), next.id())?;
+                }
                 write_genesis_file(&self.0.join(GENESIS_FILE), &next.genesis)?;
                 write_toml(&self.0.join(KEY_SET_FILE), &next.key_set)?;
                 let build = |network: &Network| network.build_registry_config(id as usize);

@@ -116,6 +116,7 @@ impl FileFormat {
 
 /// Replaces `path` with `bytes`. After an error or a crash it holds the old or the new content.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    tracing::trace!(path = %path.display(), "replacing a file");
     let directory = get_parent_directory(path);
     let replace_file = || {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
@@ -125,6 +126,7 @@ pub fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
         file.persist(path).map_err(io::Error::from)
     };
     replace_file().map_err(FileError::with_path(path))?;
+    tracing::trace!(path = %path.display(), "replaced a file");
     sync_directory(directory)
 }
 

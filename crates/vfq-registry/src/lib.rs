@@ -43,3 +43,4 @@ pub use state_machine::compute_sealed_digest;
 pub use status::{NodeRole, NodeStatus};
 #[cfg(feature = "simulation")]
 pub use storage::fault::{FaultHook, WriteFault};
+pub use storage::usage_marker::create_usage_marker;

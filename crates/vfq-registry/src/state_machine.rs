@@ -117,6 +117,12 @@ pub(crate) struct LogPosition {
     pub tree_size: u64,
 }
 
+impl From<&SignedCheckpoint> for LogPosition {
+    fn from(checkpoint: &SignedCheckpoint) -> Self {
+        Self { epoch_number: checkpoint.epoch_number(), tree_size: checkpoint.body.size }
+    }
+}
+
 pub(crate) struct StateMachine {
     pub applied_id: LogId,
     pub state: Replica,

@@ -173,8 +173,12 @@ impl VirtualNode {
             if is_tick_due && effects.log.is_none() {
                 for key in node.list_coordinator_keys() {
                     let (checkpoint, slow_node_indexes) = Default::default();
-                    let report =
-                        CopyRequest::Report { checkpoint, is_copy_stated: true, slow_node_indexes };
+                    let report = CopyRequest::Report {
+                        checkpoint,
+                        is_copy_stated: true,
+                        is_copy_complete: true,
+                        slow_node_indexes,
+                    };
                     let _ = node.handle_copy_request(key, report, effects);
                 }
             }

@@ -109,6 +109,8 @@ fn classify_admin_error(error: &AdminError) -> FailureKind {
         | AdminError::RolledBack { .. }
         | AdminError::LostCheckpoint(_)
         | AdminError::ShortCopies { .. }
+        | AdminError::DamagedCopy(_)
+        | AdminError::IncompleteCopies(_)
         | AdminError::ConflictingCopy { .. }
         | AdminError::InvalidNodeLog { .. }
         | AdminError::LostEnrollment(_) => FailureKind::Verification,

@@ -5,10 +5,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_ok};
 use tokio::time::{Instant, sleep};
-use vfq_core::keys::PublicKey;
-use vfq_files::{FileFormat, resolve_path};
+use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_files::{FileError, FileFormat, resolve_path};
 use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::{Endpoint, Link, LinkOptions};
 use vfq_registry::log_copy::{CopyRequest, CopyResponse, SignedSnapshot, call_server};
@@ -16,11 +16,14 @@ use vfq_replica::Replica;
 use vfq_verify::Trust;
 
 use super::Steward;
+use crate::party_directory::ignore_missing_file;
 use crate::registry_session::RegistrySession;
 use crate::{AdminError, Membership};
 
 const COPY_FILE: &str = "log-copy.vfq";
-const COPY_FORMAT: FileFormat = FileFormat { magic: b"vfq-log-copy\n", version: 1 };
+/// The version rises with the network's format version.
+const COPY_FORMAT: FileFormat = FileFormat { magic: b"vfq-log-copy\n", version: 2 };
+const PREVIOUS_COPY_FORMAT: FileFormat = FileFormat { version: 1, ..COPY_FORMAT };
 
 /// The time that a coordinator has to answer, without the time in which its copy is arriving.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,7 +34,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(super) struct Copies {
     /// The longest valid copy of the latest epoch, with a description of its holder.
     pub longest: Option<(String, SignedSnapshot)>,
-    /// The enrolled coordinators that have not answered, or whose copy is empty or damaged.
+    /// The enrolled coordinators that have not answered, or whose copy is empty, damaged or restored.
     pub silent_names: Vec<String>,
 }
 
@@ -70,27 +73,42 @@ impl Steward {
         session: &RegistrySession,
     ) -> Result<Replica, AdminError> {
         let snapshot = session.fetch_snapshot().await?;
-        let Err(error) = COPY_FORMAT.write(&self.get_copy_file(), &snapshot) else {
-            return Ok(snapshot.sealed.state);
-        };
+        if let Err(error) = COPY_FORMAT.write(&self.get_copy_file(), &snapshot) {
+            self.wait_for_coordinator_copy(&snapshot.sealed.state, error.into()).await?;
+        }
+        Ok(snapshot.sealed.state)
+    }
+
+    /// Waits until a coordinator's copy has `state`, which the steward's files lack because of `error`.
+    pub(super) async fn wait_for_coordinator_copy(
+        &self,
+        state: &Replica,
+        error: AdminError,
+    ) -> Result<(), AdminError> {
+        let position = (state.catalog().key_set().body.epoch.number, state.tree_size());
         let deadline = Instant::now() + COORDINATOR_TIMEOUT;
         while Instant::now() < deadline {
-            let longest = self.collect_copies().await.longest;
-            if longest.is_some_and(|(_, copy)| get_position(&copy) >= get_position(&snapshot)) {
-                return Ok(snapshot.sealed.state);
+            let longest = self.request_copies(Copies::default()).await.longest;
+            if longest.is_some_and(|(_, copy)| get_position(&copy) >= position) {
+                return Ok(());
             }
             sleep(RETRY_DELAY).await;
         }
-        Err(AdminError::NoCopy(error))
+        Err(AdminError::NoCopy(error.into()))
     }
 
     /// Reads the steward's copy, and those of the coordinators in the latest membership known.
     pub(super) async fn collect_copies(&self) -> Copies {
-        let (mut copies, mut asked_keys) = (Copies::default(), Vec::new());
-        let mut silent_keys = Vec::<PublicKey>::new();
+        let mut copies = Copies::default();
         if let Some(snapshot) = self.read_own_copy() {
             copies.add_copy("the steward".to_owned(), snapshot);
         }
+        self.request_copies(copies).await
+    }
+
+    /// Adds the coordinators' copies to `copies`.
+    async fn request_copies(&self, mut copies: Copies) -> Copies {
+        let (mut asked_keys, mut silent_keys) = (Vec::new(), Vec::<PublicKey>::new());
         loop {
             // A network file from a backup can lack coordinators.
             let known = (self.network.key_set.body.epoch.number, self.network.checkpoint_size);
@@ -125,7 +143,18 @@ impl Steward {
 
     /// Returns the valid copy of `coordinator`, and whether it is complete.
     async fn request_copy(&self, coordinator: &Endpoint) -> Option<(SignedSnapshot, bool)> {
-        let link = Link::new(coordinator.clone(), self.key.clone(), LinkOptions::default());
+        // The coordinator admits only the latest key that it knows.
+        let keys = [&self.key].into_iter().chain(&self.replaced_key);
+        let request_as = async |key| self.request_copy_as(coordinator, key).await.ok_or(());
+        Some(select_ok(keys.map(|key| Box::pin(request_as(key)))).await.ok()?.0)
+    }
+
+    async fn request_copy_as(
+        &self,
+        coordinator: &Endpoint,
+        key: &SecretKey,
+    ) -> Option<(SignedSnapshot, bool)> {
+        let link = Link::new(coordinator.clone(), key.clone(), LinkOptions::default());
         let request = CopyRequest::ReadCopy(self.network.key_set.body.clone());
         // The coordinator may still be starting.
         let call_coordinator = async {
@@ -148,9 +177,16 @@ impl Steward {
         self.is_valid_copy(&copy).then_some((*copy, is_complete))
     }
 
-    /// A damaged file is like a missing one.
+    /// Returns the steward's copy, if it is readable and valid.
     pub(super) fn read_own_copy(&self) -> Option<SignedSnapshot> {
-        COPY_FORMAT.read(&self.get_copy_file()).ok().filter(|copy| self.is_valid_copy(copy))
+        self.read_copy_file().ok()?.filter(|copy| self.is_valid_copy(copy))
+    }
+
+    /// Returns `None` if the file does not exist.
+    pub(super) fn read_copy_file(&self) -> Result<Option<SignedSnapshot>, FileError> {
+        let path = self.get_copy_file();
+        let read_previous = |error| PREVIOUS_COPY_FORMAT.read(&path).map_err(|_| error);
+        ignore_missing_file(COPY_FORMAT.read(&path).or_else(read_previous))
     }
 
     fn is_valid_copy(&self, copy: &SignedSnapshot) -> bool {

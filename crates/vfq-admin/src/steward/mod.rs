@@ -1,6 +1,7 @@
 //! Applies the steward's changes to the log and to the network file.
 
 mod log_copies;
+mod losses;
 mod recovery;
 mod registry_nodes;
 mod rotation;
@@ -37,6 +38,8 @@ pub struct Steward {
     config_file: PathBuf,
     trust_file: PathBuf,
     key: SecretKey,
+    /// The key before an interrupted rotation to `key`. Servers admit it until they learn of that.
+    replaced_key: Option<SecretKey>,
     network: Network,
     /// What the network file holds.
     stored_network: Network,
@@ -48,21 +51,38 @@ pub struct Steward {
 impl Steward {
     /// Reads `config_file` and the network file beside it. Waits for any other user of the key.
     pub fn open(config_file: &Path) -> Result<Self, AdminError> {
+        Self::read_files(config_file)?.check_key()
+    }
+
+    /// Like [`Self::open`], for a command that needs no working registry. Nothing can then show
+    /// whether an interrupted rotation of the key is logged, so this continues under its new key.
+    pub fn open_offline(config_file: &Path) -> Result<Self, AdminError> {
+        let mut steward = Self::read_files(config_file)?;
+        steward.resume_rotation()?;
+        steward.check_key()
+    }
+
+    fn check_key(self) -> Result<Self, AdminError> {
+        if self.key.public_key() != *self.network.get_steward_key() {
+            return Err(FileError::invalid(&self.config_file, WRONG_KEY_REASON).into());
+        }
+        Ok(self)
+    }
+
+    fn read_files(config_file: &Path) -> Result<Self, AdminError> {
         let (key_file, trust_file) = read_key_paths(config_file)?;
         let lock = lock_file(&resolve_path(config_file, &key_file));
         // The other user may have rotated the key.
         if read_key_paths(config_file)?.0 != key_file {
-            return Self::open(config_file);
+            return Self::read_files(config_file);
         }
         let (lock, key) = (lock?, read_secret_key(&resolve_path(config_file, &key_file))?);
         let network = Network::read(&resolve_path(config_file, NETWORK_FILE.as_ref()))?;
-        if key.public_key() != *network.get_steward_key() {
-            return Err(FileError::invalid(config_file, WRONG_KEY_REASON).into());
-        }
         Ok(Self {
             config_file: config_file.to_owned(),
             trust_file: resolve_path(config_file, &trust_file),
             key,
+            replaced_key: None,
             stored_network: network.clone(),
             network,
             registry: None,
@@ -81,9 +101,7 @@ impl Steward {
 
     /// Connects to the registry, and brings [`Self::network`] up to date with the log.
     pub async fn connect(&mut self) -> Result<(), AdminError> {
-        let (session, state) = self.open_session().await?;
-        self.adopt_current_state(&state)?;
-        self.registry = Some((session, state));
+        self.registry = Some(self.open_session().await?);
         Ok(())
     }
 
@@ -133,7 +151,7 @@ impl Steward {
     }
 
     /// Raises the network to [`FormatVersion::CURRENT`], and returns the version that it had.
-    pub async fn upgrade_network(&self) -> Result<FormatVersion, AdminError> {
+    pub async fn upgrade_network(&mut self) -> Result<FormatVersion, AdminError> {
         let (mut session, state) = self.open_session().await?;
         let version = state.catalog().format_version();
         let upgrade = (version < FormatVersion::CURRENT).then_some(FormatVersion::CURRENT);
@@ -147,7 +165,7 @@ impl Steward {
 
     /// Sets and fills the retraction quota of `owner`. `None` selects the default capacity.
     pub async fn set_retraction_quota(
-        &self,
+        &mut self,
         owner: OwnerId,
         row_count: Option<u64>,
     ) -> Result<(), AdminError> {
@@ -158,7 +176,7 @@ impl Steward {
 
     /// Frees `owners` from certifying the periods up to the current one, or all periods.
     pub async fn waive_periods(
-        &self,
+        &mut self,
         owners: OwnerSet,
         is_indefinite: bool,
     ) -> Result<(), AdminError> {
@@ -171,7 +189,7 @@ impl Steward {
     /// Retires all of the attributes with `names` or none, and returns how many were not yet retired.
     ///
     /// An attribute that has taken the name of a retired one must be given as `NAME:ID`.
-    pub async fn retire_attributes(&self, names: &[String]) -> Result<usize, AdminError> {
+    pub async fn retire_attributes(&mut self, names: &[String]) -> Result<usize, AdminError> {
         let (mut session, state) = self.open_session().await?;
         let ids = Vec::from_iter(select_attributes(state.catalog().attributes(), names)?);
         let count = ids.len();
@@ -181,28 +199,37 @@ impl Steward {
 
     /// Logs `actions`, and stores a copy that has them or an earlier attempt's.
     async fn submit_actions(
-        &self,
+        &mut self,
         session: &mut RegistrySession,
         state: &Replica,
         actions: impl IntoIterator<Item = Action>,
     ) -> Result<(), AdminError> {
         let sign_action = |action| Write::sign_request(action, state.catalog(), &self.key);
         session.submit_writes(&Vec::from_iter(actions.into_iter().map(sign_action))).await?;
-        self.store_copy(session).await.map(drop)
+        let state = self.store_copy(session).await?;
+        // The size in the network file shows a recovery that the steward's copy is old or missing.
+        self.network.adopt_state(&state);
+        match self.check_node_addresses(&[]).and_then(|()| Ok(self.store_network()?)) {
+            Err(error) => self.wait_for_coordinator_copy(&state, error).await,
+            Ok(()) => Ok(()),
+        }
     }
 
-    /// Returns the current state. Fails if the log has lost the steward's copy.
-    async fn open_session(&self) -> Result<(RegistrySession, Replica), AdminError> {
+    /// Adopts and returns the current state. Fails if the log has lost the steward's copy.
+    async fn open_session(&mut self) -> Result<(RegistrySession, Replica), AdminError> {
         let next_file = get_next_key_file(&read_key_paths(&self.config_file)?.0);
         match self.open_session_as(&self.key).await {
             Err(AdminError::Unavailable(reason))
                 if resolve_path(&self.config_file, &next_file).exists() =>
             {
                 Err(AdminError::Unavailable(format!(
-                    "{reason}; if `vfq steward rotate-key` was interrupted, repeat it"
+                    "{reason}; if `vfq steward rotate-key` was interrupted, repeat it, or run `vfq steward \
+                     recover` if the registry cannot resume"
                 )))
             }
-            result => result,
+            result => result.and_then(|(session, state)| {
+                self.adopt_current_state(&state).map(|()| (session, state))
+            }),
         }
     }
 

@@ -3,12 +3,14 @@
 //! 1. Read every copy, and refuse if a missing or conflicting one could hold confirmed writes.
 //! 2. Stop a majority of the nodes, so that the old epoch confirms nothing more.
 //! 3. Select the longest copy, or the most up-to-date log of a node that extends it.
-//! 4. Give the nodes that history, followed by the key set of the new epoch.
+//! 4. Report what that history lacks.
+//! 5. Give the nodes that history, followed by the key set of the new epoch.
 //!
 //! After a failure at any step, the procedure can start again.
 
 use std::collections::BTreeMap;
-use std::fmt::Write as _;
+use std::convert::Infallible;
+use std::io;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -25,6 +27,7 @@ use vfq_verify::VerifiedCheckpoint;
 
 use super::Steward;
 use super::log_copies::Copies;
+use super::losses::Losses;
 use crate::AdminError;
 use crate::registry_session::RegistrySession;
 
@@ -39,15 +42,28 @@ const ATTEMPT_COUNT: usize = 20;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 impl Steward {
-    /// Starts the next epoch, and returns a report. Unless the caller `accepts_loss`, this fails if
-    /// the epoch might lack a confirmed write.
-    pub async fn recover_network(&mut self, accepts_loss: bool) -> Result<String, AdminError> {
+    /// Starts the next epoch, and returns a summary. Unless the caller `accepts_loss`, this fails if
+    /// the epoch might lack a confirmed write. `report_losses` gets those before the epoch starts.
+    pub async fn recover_network(
+        &mut self,
+        accepts_loss: bool,
+        report_losses: impl FnOnce(&str) -> io::Result<()>,
+    ) -> Result<String, AdminError> {
+        let mut losses = Losses::new(accepts_loss);
+        if let Err(error) = self.read_copy_file() {
+            let line = "Possibly lost: writes that only the steward's damaged copy held.";
+            losses.record_loss(line.to_owned(), AdminError::DamagedCopy(error))?;
+        }
         let mut copies = self.collect_copies().await;
         if let Some((_, copy)) = &copies.longest {
             self.network.adopt_signed_key_set(&copy.get_checkpoint().key_set);
         }
         let client = RegistryClient::new(&self.network.membership.list_registry_nodes(), &self.key);
-        let (links, epoch_number) = self.find_nodes(&client).await?;
+        let announcement = self.announce_rotation();
+        let (links, epoch_number) = tokio::select! {
+            result = self.find_nodes(&client) => result?,
+            never = announcement => match never {},
+        };
         let links = Vec::from_iter(&links);
         // A network file from a backup can list only coordinators that have been replaced since.
         if !copies.silent_names.is_empty()
@@ -57,11 +73,13 @@ impl Steward {
             self.network.membership.adopt_enrollments(log.get_state());
             copies = self.collect_copies().await;
         }
-        if !accepts_loss && !copies.silent_names.is_empty() {
-            return Err(AdminError::SilentCoordinators(copies.silent_names));
+        if let names @ [_, ..] = &copies.silent_names[..] {
+            let line = format!("Possibly lost: writes that only coordinators {names:?} held.");
+            losses.record_loss(line, AdminError::SilentCoordinators(names.to_vec()))?;
         }
-        if !accepts_loss {
-            self.check_copies_agree(&links, &copies).await?;
+        if let Err(error) = self.check_copies_agree(&links, &copies).await {
+            let line = "Lost: the steward's latest writes, which are of another fork.";
+            losses.record_loss(line.to_owned(), error)?;
         }
         self.check_node_addresses(&[])?;
         if copies.longest.is_none() {
@@ -77,20 +95,8 @@ impl Steward {
             copies.add_copy(holder, copy);
         }
         let (source, history) = self.select_history(links.clone(), copies).await?;
-        let (state, known_size) = (history.get_state(), self.network.checkpoint_size);
-        let size = state.tree_size();
-        let is_same_epoch = state.catalog().key_set().body.epoch.number
-            == self.stored_network.key_set.body.epoch.number;
-        if !accepts_loss && is_same_epoch && size < known_size {
-            return Err(AdminError::ShortCopies { size, known_size });
-        }
-        let mut report =
-            format!("Started epoch {epoch_number} at tree size {size}, from {source}.\n");
-        for lost in self.network.membership.list_unlogged(state) {
-            let (role, name) = (lost.party.role.name(), lost.party.name);
-            let change = if lost.is_revoked { "revocation" } else { "latest enrollment" };
-            let _ = writeln!(report, "Lost: the {change} of {role} {name:?}. Repeat it.");
-        }
+        let (state, size) = (history.get_state(), history.get_state().tree_size());
+        self.record_lost_changes(state, &mut losses)?;
 
         self.network.adopt_state(state);
         if *self.network.get_steward_key() != self.key.public_key() {
@@ -117,14 +123,43 @@ impl Steward {
         end_indexes.resize(next.sequence as usize, size);
         self.network.key_set = Signed::sign(next, self.network.id(), &self.key);
         let requests = history.build_requests(&self.network.key_set);
-        self.call_majority(links, &requests.map_err(|error| AdminError::Rejected(error.into()))?)
-            .await?;
+        let requests = requests.map_err(|error| AdminError::Rejected(error.into()))?;
+        report_losses(&self.store_losses(losses)?)
+            .map_err(FileError::with_path("standard output".as_ref()))?;
+        self.call_majority(links, &requests).await?;
         self.store_network()?;
 
         let state = self.store_copy(&RegistrySession::new(&self.network, &self.key)).await?;
         self.network.adopt_state(&state);
         self.store_network()?;
-        Ok(report)
+        let mut summary =
+            format!("Started epoch {epoch_number} at tree size {size}, from {source}.\n");
+        if self.replaced_key.is_some() {
+            let key_file = self.finish_rotation()?;
+            summary += &format!(
+                "Completed an interrupted rotation. The steward's key is now in {}.\n",
+                key_file.display()
+            );
+        }
+        self.remove_losses()?;
+        Ok(summary)
+    }
+
+    /// Keeps sending the key set of an interrupted rotation to the nodes that admit the replaced key.
+    fn announce_rotation(&self) -> impl Future<Output = Infallible> + use<> {
+        let nodes = self.network.membership.list_registry_nodes();
+        let client = self.replaced_key.as_ref().map(|key| RegistryClient::new(&nodes, key));
+        let request = CopyRequest::AdoptKeySet(self.network.key_set.clone());
+        async move {
+            let links = client.as_ref().map(RegistryClient::links).unwrap_or_default();
+            let announce_to = async |link| {
+                while call_server(link, &request).await.is_err() {
+                    sleep(RETRY_DELAY).await;
+                }
+            };
+            join_all(links.iter().map(announce_to)).await;
+            std::future::pending().await
+        }
     }
 
     /// Adopts a later key set from the copies, without the registry. A network file from a backup

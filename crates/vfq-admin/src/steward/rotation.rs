@@ -2,6 +2,9 @@
 //!
 //! The new key is stored before anything names it, in a file whose name follows from the configured
 //! one. The configuration changes last. So a repeated command finds the key, and completes the rotation.
+//!
+//! The signed key set is stored before it is sent. A command without the registry cannot tell whether
+//! it was logged, and continues as if it was: a new epoch can add the rotation, but cannot remove it.
 
 use std::path::{Path, PathBuf};
 
@@ -13,8 +16,8 @@ use vfq_core::checkpoint::{
 use vfq_core::entry::Write;
 use vfq_core::keys::{PublicKey, SecretKey, Signed};
 use vfq_files::{
-    FileError, create_private_directory, generate_secret_key, read_secret_key, resolve_path,
-    sync_directory, write_secret_key,
+    FileError, FileFormat, create_private_directory, generate_secret_key, read_secret_key,
+    resolve_path, sync_directory, write_secret_key,
 };
 
 use super::{Steward, lock_file, read_key_paths};
@@ -22,6 +25,10 @@ use crate::configuration::{KEY_FILE, TRUST_FILE, set_key_file};
 use crate::party_directory::ignore_missing_file;
 use crate::registry_session::RegistrySession;
 use crate::{AdminError, NETWORK_FILE, Network};
+
+/// Holds the latest key set that an unfinished rotation may have sent.
+const ROTATION_FILE: &str = "rotation.vfq";
+const ROTATION_FORMAT: FileFormat = FileFormat { magic: b"vfq-rotation\n", version: 1 };
 
 /// A stolen key can make an attempt fail by logging a rotation first, but only this often.
 const MAX_ATTEMPT_COUNT: usize = MAX_CONSECUTIVE_ROTATIONS + 4;
@@ -37,9 +44,34 @@ pub struct RotationOptions {
     pub is_offline: bool,
 }
 
+impl RotationOptions {
+    /// Returns whether the latest rotation of `network` is of the kind that these options request.
+    fn is_satisfied_by(&self, network: &Network) -> bool {
+        network.key_set.body.steward.rotations.last().is_some_and(|last| {
+            let is_listed = |(keys, threshold): &(Vec<PublicKey>, u8)| {
+                (keys, *threshold) == (&last.recovery_keys, last.threshold)
+            };
+            (self.signers.is_empty() || last.is_anchor())
+                && self.next_recovery_keys.as_ref().is_none_or(is_listed)
+                && (!self.is_offline || network.is_epoch_closed())
+        })
+    }
+}
+
 impl Steward {
     /// Replaces the key that `config_file` names, and returns the network and the new key's file.
     pub async fn rotate_key(
+        config_file: &Path,
+        options: &RotationOptions,
+    ) -> Result<(Network, PathBuf), AdminError> {
+        match Self::run_rotation(config_file, options).await? {
+            (network, key_file) if options.is_satisfied_by(&network) => Ok((network, key_file)),
+            _ => Self::run_rotation(config_file, options).await,
+        }
+    }
+
+    /// Completes an interrupted rotation, which may have had other options, or makes a new one.
+    async fn run_rotation(
         config_file: &Path,
         options: &RotationOptions,
     ) -> Result<(Network, PathBuf), AdminError> {
@@ -64,6 +96,7 @@ impl Steward {
             config_file: config_file.to_owned(),
             trust_file: resolve(&trust_file),
             key: stored_key.clone().unwrap_or_else(generate_secret_key),
+            replaced_key: None,
             stored_network: network.clone(),
             network,
             registry: None,
@@ -77,16 +110,62 @@ impl Steward {
         }
         if !options.is_offline {
             steward.log_rotation(options, &signers).await?;
-        } else if *steward.network.get_steward_key() != steward.key.public_key() {
+        } else if !steward.adopt_signed_rotation(steward.key.public_key())? {
             steward.network.key_set = steward.sign_rotation(options, &signers, true)?;
+        } else if !options.is_satisfied_by(&steward.network) {
+            // Servers may admit only the old key, which invalid `options` must not remove.
+            steward.sign_rotation(options, &signers, true)?;
         }
         steward.store_network()?;
-        set_key_file(config_file, &next_file)?;
+        let key_file = steward.finish_rotation()?;
+        Ok((steward.network, key_file))
+    }
+
+    /// Changes to the new key of an interrupted rotation, if the log may have that.
+    pub(super) fn resume_rotation(&mut self) -> Result<(), FileError> {
+        let next_file = get_next_key_file(&read_key_paths(&self.config_file)?.0);
+        let next_key = read_secret_key(&resolve_path(&self.config_file, &next_file));
+        if let Some(next_key) = ignore_missing_file(next_key)?
+            && self.adopt_signed_rotation(next_key.public_key())?
+        {
+            self.replaced_key = Some(std::mem::replace(&mut self.key, next_key));
+        }
+        Ok(())
+    }
+
+    /// Adopts any key set with a rotation to `next_key` that the log may have. Returns whether the
+    /// network then names that key.
+    fn adopt_signed_rotation(&mut self, next_key: PublicKey) -> Result<bool, FileError> {
+        let sent_set = ignore_missing_file(ROTATION_FORMAT.read(&self.get_rotation_file()))?;
+        let copied_set = self.read_own_copy().map(|copy| copy.get_checkpoint().key_set.clone());
+        for key_set in [copied_set, sent_set].iter().flatten() {
+            // If the old key has since used the sequence, the registry had not logged the rotation.
+            if key_set.body.steward.rotations.last().is_some_and(|last| last.key == next_key)
+                && key_set.body.sequence > self.network.key_set.body.sequence
+            {
+                self.network.adopt_signed_key_set(key_set);
+            }
+        }
+        Ok(*self.network.get_steward_key() == next_key)
+    }
+
+    /// Configures the new key, which the network file names, and returns its file.
+    pub(super) fn finish_rotation(&self) -> Result<PathBuf, FileError> {
+        let key_file = read_key_paths(&self.config_file)?.0;
+        let (old_file, next_file) =
+            (resolve_path(&self.config_file, &key_file), get_next_key_file(&key_file));
+        set_key_file(&self.config_file, &next_file)?;
         // Verifiers with an old trust file still accept the old key, so no copy should remain.
         if std::fs::remove_file(&old_file).is_ok() {
             sync_directory(&old_file.with_file_name("."))?;
         }
-        Ok((steward.network, next_path))
+        // A file that remains is ignored, because it names no next key.
+        let _ = std::fs::remove_file(self.get_rotation_file());
+        Ok(resolve_path(&self.config_file, &next_file))
+    }
+
+    fn get_rotation_file(&self) -> PathBuf {
+        resolve_path(&self.config_file, ROTATION_FILE.as_ref())
     }
 
     /// Returns once the log and a copy of it name `self.key` as the steward's key.
@@ -101,8 +180,8 @@ impl Steward {
         let mut last_error = None;
         for _ in 0..MAX_ATTEMPT_COUNT {
             // The registry admits the new key exactly if an earlier attempt has succeeded.
-            let sessions =
-                [&self.key, &signers[0]].map(|key| self.open_session_as(key).boxed_local());
+            let keys = [&self.key].into_iter().chain(signers);
+            let sessions = keys.map(|key| self.open_session_as(key).boxed_local());
             let (mut session, state) = match select_ok(sessions).await.map(|(opened, _)| opened) {
                 Ok(opened) => opened,
                 Err(error) => return Err(last_error.unwrap_or(error)),
@@ -118,10 +197,11 @@ impl Steward {
                 return self.store_copy(&session).await.map(drop);
             }
             let was_rejected = matches!(last_error, Some(AdminError::Rejected(_)));
-            let writes =
-                [Write::InstallKeySet(self.sign_rotation(options, signers, was_rejected)?)];
+            let key_set = self.sign_rotation(options, signers, was_rejected)?;
+            let writes = [Write::InstallKeySet(key_set.clone())];
             let result = state.clone().apply_write(&writes[0]);
             result.map_err(|rejection| AdminError::Rejected(rejection.into()))?;
+            ROTATION_FORMAT.write(&self.get_rotation_file(), &key_set)?;
             // The nodes close the connections of a replaced key, possibly before the receipt.
             let next_session = self.open_session_as(&self.key).map_ok(drop).boxed_local();
             last_error = tokio::select! {

@@ -8,7 +8,7 @@ use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 use vfq_files::{create_private_directory, write_secret_key, write_toml};
 use vfq_net::{Endpoint, connect};
-use vfq_registry::{RegistryConfig, write_genesis_file};
+use vfq_registry::{RegistryConfig, create_usage_marker, write_genesis_file};
 use vfq_replica::testing::{build_genesis, derive_key};
 
 use crate::{CLUSTER_SIZE, Port, Topology};
@@ -73,6 +73,7 @@ fn write_config(topology: &Topology, arguments: &Arguments) -> anyhow::Result<Pa
     write_genesis_file(&directory.join(&config.genesis_file), &genesis)?;
     let key = derive_key("registry", arguments.index.into());
     write_secret_key(&directory.join(&config.secret_key_file), &key)?;
+    create_usage_marker(&directory.join(&config.secret_key_file), genesis.body.network())?;
     let config_file = directory.join("registry.toml");
     write_toml(&config_file, &config)?;
     Ok(config_file)

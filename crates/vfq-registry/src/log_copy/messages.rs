@@ -27,6 +27,8 @@ pub enum CopyRequest {
         checkpoint: Option<Box<SignedCheckpoint>>,
         /// Whether `checkpoint` states the sender's copy, even if it is `None`.
         is_copy_stated: bool,
+        /// Whether the stated copy holds every write that the sender has confirmed.
+        is_copy_complete: bool,
         /// The nodes that have been answering the sender much more slowly than a majority has.
         slow_node_indexes: Vec<usize>,
     },
@@ -59,6 +61,9 @@ pub enum CopyRequest {
     },
     /// The result is the [`CopyResponse::Root`] in the entry at this log index.
     ReadRoot(u64),
+    /// From the steward's previous key: the key set of a rotation that the log may lack. The node
+    /// then admits the new key.
+    AdoptKeySet(Signed<RegistryKeySet>),
 }
 
 /// The result of a [`CopyRequest`]. Nothing in it is verified.
@@ -74,7 +79,7 @@ pub enum CopyResponse {
     Blocks(Bytes),
     /// Everything that a node's write-ahead log holds.
     Log(Box<NodeLog>),
-    /// A copy up to a damaged record. The entries after it may have been confirmed.
+    /// A copy that is damaged or restored. Later entries may have been confirmed.
     PartialSnapshot(Box<SignedSnapshot>),
     /// An owner's root, or `None` if the entry publishes none.
     Root(Option<Box<Signed<OwnerRoot>>>),
@@ -99,8 +104,12 @@ pub struct NodeReport {
 
 impl CopyRequest {
     /// A [`Self::Report`] that states nothing.
-    pub const PROBE: Self =
-        Self::Report { checkpoint: None, is_copy_stated: false, slow_node_indexes: Vec::new() };
+    pub const PROBE: Self = Self::Report {
+        checkpoint: None,
+        is_copy_stated: false,
+        is_copy_complete: false,
+        slow_node_indexes: Vec::new(),
+    };
 
     /// Decodes the content of a [`Request::LogCopy`].
     pub fn decode(bytes: &[u8]) -> Result<Self, RequestError> {
@@ -116,6 +125,7 @@ impl From<CopyResponse> for Response {
 
 /// Sends `request` to the node or the coordinator at `link`.
 pub async fn call_server(link: &Link, request: &CopyRequest) -> Result<CopyResponse, LinkError> {
+    tracing::trace!(kind = ?std::mem::discriminant(request), "sending a request about the copies");
     match link.call(Request::LogCopy(encode(request).into())).await? {
         Response::LogCopy(bytes) => decode(&bytes).map_err(|_| LinkError::UnexpectedResponse),
         _ => Err(LinkError::UnexpectedResponse),

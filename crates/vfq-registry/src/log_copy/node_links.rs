@@ -39,7 +39,8 @@ struct Probe {
 }
 
 /// Tells each node where the copy ends and which nodes are slow, and supplies the blocks that the
-/// registry has lost. `checkpoint` is the durable end of `copy`.
+/// registry has lost. `checkpoint` is the durable end of `copy`. Without a `copy`, it is reported as
+/// complete.
 pub async fn report_to_nodes(
     links: &[Link],
     copy: Option<&SharedCopy>,
@@ -48,7 +49,7 @@ pub async fn report_to_nodes(
     let probes = Mutex::new(vec![Probe::default(); links.len()]);
     let serve_node = async |(link_index, link)| {
         let (sender, reports) = watch::channel(None);
-        tokio::join!(send_reports(link, link_index, &probes, &checkpoint, sender), async {
+        tokio::join!(send_reports(link, link_index, &probes, copy, &checkpoint, sender), async {
             if let Some(copy) = copy {
                 match supply_lost_blocks(link, copy, &checkpoint, reports).await {}
             }
@@ -143,6 +144,7 @@ async fn send_reports(
     link: &Link,
     link_index: usize,
     probes: &Mutex<Vec<Probe>>,
+    copy: Option<&SharedCopy>,
     checkpoint: &watch::Receiver<Option<SignedCheckpoint>>,
     reports: watch::Sender<Option<NodeReport>>,
 ) -> Infallible {
@@ -153,6 +155,7 @@ async fn send_reports(
         let request = CopyRequest::Report {
             checkpoint: is_copy_stated.then(|| checkpoint.borrow().clone().map(Box::new)).flatten(),
             is_copy_stated,
+            is_copy_complete: copy.is_none_or(SharedCopy::is_complete),
             slow_node_indexes: (probes.lock().iter())
                 .filter_map(|probe| probe.node_index.filter(|_| probe.history.is_sustained()))
                 .collect(),

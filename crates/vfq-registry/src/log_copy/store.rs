@@ -1,7 +1,10 @@
 //! A coordinator's copy on disk: the block files of an archive, and `copy.wal`.
 //!
-//! `copy.wal` holds its format version, a [`SignedSnapshot`], and then the leaves of each later
-//! checkpoint. Blocks are durable only up to that snapshot, because the leaves recreate the others.
+//! `copy.wal` holds its format version, its identity, a [`SignedSnapshot`], and then the leaves of each
+//! later checkpoint. Blocks are durable only up to that snapshot, because the leaves recreate the others.
+//!
+//! `copy.end` holds the position that `copy.wal` has durably reached. It tells a last record that is
+//! damaged or cut off from a torn one, which confirmed nothing.
 
 use std::fs::File;
 use std::io;
@@ -9,6 +12,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use vfq_core::checkpoint::SignedCheckpoint;
@@ -24,10 +28,15 @@ use crate::archive::block_id::{BLOCKS_PER_FILE, BlockId, Stream};
 use crate::archive::block_set::BlockSet;
 use crate::archive::blocks::BlockStore;
 use crate::archive::{Archive, ArchiveHead};
-use crate::storage::directory::{Directory, FRAMING};
+use crate::state_machine::LogPosition;
+use crate::storage::directory::{Directory, FRAMING, decode_record, frame_record};
 
 const FILE_NAME: &str = "copy.wal";
-const FORMAT_VERSION: u32 = 1;
+const END_FILE_NAME: &str = "copy.end";
+/// It rises with the network's format version, so that no release replaces a copy that it cannot replay.
+const FORMAT_VERSION: u32 = 2;
+/// This version has neither the record with the file's identity, nor [`END_FILE_NAME`].
+const PREVIOUS_FORMAT_VERSION: u32 = 1;
 
 /// The growth of [`FILE_NAME`] that causes a new snapshot, unless the snapshot is larger.
 const COMPACTION_SIZE_BYTES: usize = if cfg!(test) { 64 << 10 } else { 16 << 20 };
@@ -37,7 +46,11 @@ type Update = (Vec<Vec<u8>>, SealedCheckpoint);
 
 /// A [`CopyStore`] that asynchronous tasks share.
 #[derive(Clone)]
-pub struct SharedCopy(Arc<Mutex<CopyStore>>);
+pub struct SharedCopy {
+    store: Arc<Mutex<CopyStore>>,
+    /// That of `store`, whose lock is held during disk writes.
+    is_complete: Arc<AtomicBool>,
+}
 
 /// A copy of the log. After an error, it must be [reloaded](Self::reload).
 pub struct CopyStore {
@@ -49,6 +62,8 @@ pub struct CopyStore {
     snapshot: Option<SignedSnapshot>,
     /// The last checkpoint in the file, if a damaged record separates it from `snapshot`.
     unreachable_end: Option<SignedCheckpoint>,
+    /// Whether `snapshot` provably includes every checkpoint that this copy has confirmed.
+    is_complete: Arc<AtomicBool>,
     /// `None` until the file is rewritten, which removes a torn record.
     writer: Option<RecordWriter>,
     bytes_until_compaction: usize,
@@ -64,9 +79,16 @@ impl SharedCopy {
             let lock = File::open(&directory.path)?;
             lock.lock()?;
             let store = CopyStore::open(directory, trust, max_file_count)?;
-            Ok(Self(Arc::new(Mutex::new(CopyStore { _lock: Some(lock), ..store }))))
+            let is_complete = store.is_complete.clone();
+            let store = Arc::new(Mutex::new(CopyStore { _lock: Some(lock), ..store }));
+            Ok(Self { store, is_complete })
         };
         tokio::task::spawn_blocking(open_store).await?
+    }
+
+    /// Returns whether the copy is neither empty, damaged nor restored.
+    pub(super) fn is_complete(&self) -> bool {
+        self.is_complete.load(Ordering::Relaxed)
     }
 
     /// Runs `operation` on a thread that may block on the disk.
@@ -74,7 +96,7 @@ impl SharedCopy {
         &self,
         operation: impl FnOnce(&mut CopyStore) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let store = self.0.clone();
+        let store = self.store.clone();
         tokio::task::spawn_blocking(move || operation(&mut store.lock())).await?
     }
 }
@@ -93,6 +115,7 @@ impl CopyStore {
             max_file_count,
             snapshot: None,
             unreachable_end: None,
+            is_complete: Arc::default(),
             writer: None,
             bytes_until_compaction: 0,
             _lock: None,
@@ -104,16 +127,39 @@ impl CopyStore {
     pub fn reload(&mut self) -> io::Result<()> {
         self.blocks = Arc::new(BlockStore::new(self.directory.clone()));
         (self.snapshot, self.unreachable_end, self.writer) = (None, None, None);
+        self.is_complete.store(false, Ordering::Relaxed);
         let bytes = self.directory.read_file(FILE_NAME)?.unwrap_or_default();
         let payloads = Vec::from_iter(scan_bytes(&bytes, FRAMING).map(|(_, payload)| payload));
-        self.replay_records(payloads.iter().copied())?;
+        let mut records = payloads.iter().copied();
+        let min_position = match records.next().and_then(|payload| decode::<u32>(payload).ok()) {
+            Some(FORMAT_VERSION) => {
+                let is_original = records.next() == Some(&self.directory.read_identity(FILE_NAME));
+                let end = self.directory.read_file(END_FILE_NAME)?.filter(|_| is_original);
+                self.replay_records(records)?;
+                end.and_then(|bytes| decode_record(&bytes))
+            }
+            Some(PREVIOUS_FORMAT_VERSION) => {
+                self.replay_records(records)?;
+                Some(LogPosition::default())
+            }
+            Some(version) => {
+                return Err(io::Error::other(format!(
+                    "{FILE_NAME} has format version {version}, expected {FORMAT_VERSION}"
+                )));
+            }
+            None => None,
+        };
         let size = self.get_end_checkpoint().map(|checkpoint| checkpoint.body.size);
         let last_update = payloads.last().and_then(|payload| decode::<Update>(payload).ok());
         self.unreachable_end = last_update
             .map(|(_, checkpoint)| checkpoint.signed)
             .filter(|checkpoint| Some(checkpoint.body.size) > size);
-        if self.unreachable_end.is_some() || (size.is_none() && !bytes.is_empty()) {
-            tracing::error!("{FILE_NAME} is damaged; copying the log again");
+        let is_complete = self.unreachable_end.is_none()
+            && min_position.is_some()
+            && self.get_position() >= min_position;
+        self.is_complete.store(is_complete, Ordering::Relaxed);
+        if !is_complete && !bytes.is_empty() {
+            tracing::error!("{FILE_NAME} is damaged or restored; copying the log again");
         }
         Ok(())
     }
@@ -122,14 +168,8 @@ impl CopyStore {
         &mut self,
         mut payloads: impl Iterator<Item = &'a [u8]>,
     ) -> io::Result<()> {
-        let version = payloads.next().and_then(|payload| decode::<u32>(payload).ok());
-        if let Some(version) = version.filter(|&version| version != FORMAT_VERSION) {
-            return Err(io::Error::other(format!(
-                "{FILE_NAME} has format version {version}, expected {FORMAT_VERSION}"
-            )));
-        }
         let snapshot = payloads.next().and_then(|payload| decode::<SignedSnapshot>(payload).ok());
-        let Some(snapshot) = snapshot.filter(|_| version.is_some()) else { return Ok(()) };
+        let Some(snapshot) = snapshot else { return Ok(()) };
         snapshot.verify(&self.trust).map_err(|error| {
             io::Error::other(format!("{FILE_NAME} is not a copy of this network's log: {error}"))
         })?;
@@ -163,7 +203,7 @@ impl CopyStore {
     /// Returns the copy as the steward receives it.
     pub fn build_response(&self) -> CopyResponse {
         match self.snapshot.clone().map(Box::new) {
-            Some(snapshot) if self.unreachable_end.is_some() => {
+            Some(snapshot) if !self.is_complete.load(Ordering::Relaxed) => {
                 CopyResponse::PartialSnapshot(snapshot)
             }
             snapshot => CopyResponse::Snapshot(snapshot),
@@ -210,7 +250,7 @@ impl CopyStore {
         // A write recreates a deleted file, without its start.
         let start = self.directory.read_at(FILE_NAME, 0, FRAMING.build_header(0, &[]).len())?;
         match start == FRAMING.build_header(0, &encode(&FORMAT_VERSION)) {
-            true => Ok(()),
+            true => self.write_end(),
             false => Err(io::Error::other(format!("{FILE_NAME} has been deleted or overwritten"))),
         }
     }
@@ -286,6 +326,16 @@ impl CopyStore {
         None
     }
 
+    fn get_position(&self) -> Option<LogPosition> {
+        self.snapshot.as_ref().map(|held| held.get_checkpoint().into())
+    }
+
+    /// Does not wait for the disk, so after a power loss the file can lag.
+    fn write_end(&self) -> io::Result<()> {
+        let record = frame_record(&encode(&self.get_position().unwrap_or_default()));
+        self.directory.write_at(END_FILE_NAME, 0, &record)
+    }
+
     fn list_retained_blocks(&self, stream: Stream) -> Range<u64> {
         let end = self.snapshot.as_ref().map_or(0, |held| held.head.get_block_count(stream));
         let first_file = (end / BLOCKS_PER_FILE).saturating_sub(self.max_file_count.get().into());
@@ -319,9 +369,11 @@ impl CopyStore {
         }
         self.blocks.sync()?;
         let payload = encode(snapshot);
-        let payloads = [&encode(&FORMAT_VERSION)[..], &payload];
-        self.writer = Some(self.directory.replace_records(FILE_NAME, &payloads)?);
+        self.writer = Some(self.directory.replace_log(FILE_NAME, FORMAT_VERSION, &[&payload])?);
+        self.write_end()?;
+        self.directory.sync_file(END_FILE_NAME)?;
         self.unreachable_end = None;
+        self.is_complete.store(true, Ordering::Relaxed);
         self.bytes_until_compaction = COMPACTION_SIZE_BYTES.max(payload.len());
         expired_names.iter().try_for_each(|name| self.directory.remove_file(name))
     }

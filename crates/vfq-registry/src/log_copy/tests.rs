@@ -8,7 +8,7 @@ use vfq_core::hash::Hash;
 use vfq_replica::testing::{build_genesis, derive_key};
 use vfq_verify::Trust;
 
-use super::{CopyStore, SignedSnapshot};
+use super::{CopyResponse, CopyStore, SignedSnapshot};
 use crate::archive::block_id::{BLOCKS_PER_FILE, BlockId, Stream};
 use crate::archive::blocks::BlockStore;
 use crate::archive::{Archive, split_bundle};
@@ -192,4 +192,28 @@ fn scrub_marks_a_damaged_block_as_missing_and_renews_a_damaged_file() {
     let copy = open_copy(disk.to_directory(), 8).unwrap();
     assert_eq!(copy.get_end_checkpoint(), Some(last.get_checkpoint()));
     assert!(check_blocks(&copy, &log) < damaged.index);
+}
+
+#[test]
+fn copy_is_incomplete_after_damage_to_its_last_record_but_not_after_a_torn_write() {
+    let (mut log, disk) = (build_log(3, 0), Arc::new(MemoryDisk::default()));
+    let (leaves, last) = log.updates.pop().unwrap();
+    log.updates.remove(0);
+    let mut copy = open_copy(disk.to_directory(), 8).unwrap();
+    store_log(&mut copy, &log);
+    // Returns the response of a copy whose last byte is lost.
+    let truncate_copy = || {
+        let truncated = Arc::new(MemoryDisk::default());
+        for name in ["copy.wal", "copy.end"] {
+            disk.to_directory().sync_file(name).unwrap();
+        }
+        let mut files = disk.copy_files();
+        files.get_mut("copy.wal").unwrap().pop();
+        truncated.restore_files(files);
+        open_copy(truncated.to_directory(), 8).unwrap().build_response()
+    };
+    assert!(copy.append_leaves(&leaves, &last.sealed).unwrap());
+    assert!(matches!(truncate_copy(), CopyResponse::Snapshot(Some(_))));
+    copy.sync().unwrap();
+    assert!(matches!(truncate_copy(), CopyResponse::PartialSnapshot(_)));
 }

@@ -253,11 +253,7 @@ impl Node {
         environment: &mut dyn Environment,
     ) {
         if let PeerMessage::KeySet(key_set) = message {
-            if key_set.body.supersedes(&self.key_set.body)
-                && check_key_set(&key_set, &self.settings.genesis.body).is_ok()
-            {
-                self.adopt_key_set(key_set, environment);
-            }
+            self.adopt_later_key_set(&key_set, environment);
         } else if let Some(peer) = self.find_peer(sender_key)
             && let Ok(incarnation) = &mut self.incarnation
             && let Err(stop) =
@@ -407,6 +403,19 @@ impl Node {
             && *logged != self.key_set
         {
             self.adopt_key_set(logged.clone(), environment);
+        }
+    }
+
+    /// Adopts `key_set`, from any sender, if the steward has signed it after the known one.
+    fn adopt_later_key_set(
+        &mut self,
+        key_set: &Signed<RegistryKeySet>,
+        environment: &mut dyn Environment,
+    ) {
+        if key_set.body.supersedes(&self.key_set.body)
+            && check_key_set(key_set, &self.settings.genesis.body).is_ok()
+        {
+            self.adopt_key_set(key_set.clone(), environment);
         }
     }
 

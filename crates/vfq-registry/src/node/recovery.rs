@@ -15,6 +15,7 @@
 //! In (2), a majority may have lost data without knowing it. So the adopted log must also reach the
 //! end of each coordinator's copy, and the size at which the steward signed the key set. One copy
 //! suffices to confirm a write, so the node waits for every coordinator, as it does for every peer.
+//! A copy that is empty, damaged or restored does not show where the log ended, and ends no wait.
 //!
 //! If neither way is open, the steward starts a new epoch. That is a new *generation*, the high bits
 //! of the term. A node whose term has a later generation than its log is *stopped*: it waits for a
@@ -127,13 +128,13 @@ pub(crate) enum RecoveryProblem {
     )]
     MissingNodes(BTreeSet<usize>),
     #[error(
-        "{0} of the coordinators have not reported their copies of the log; start them, or, if \
-         they cannot return, run `vfq steward recover`"
+        "{0} of the coordinators have not reported complete copies of the log; start them, or, if \
+         they or their copies cannot return, run `vfq steward recover`"
     )]
     MissingCoordinators(usize),
     #[error(
-        "a majority of nodes has lost entries that no node holds; restore their data directories, \
-         or run `vfq steward recover`"
+        "a majority of nodes has lost entries that no node holds, or cannot prove otherwise; mount \
+         their original directories, or run `vfq steward recover`"
     )]
     LostEntries,
     #[error("the steward has ended the epoch, and must run `vfq steward recover`")]
@@ -161,6 +162,8 @@ pub(super) struct Recovery {
     has_lost_entries: bool,
     /// The coordinators that have not reported their copies.
     silent_coordinators: BTreeSet<PublicKey>,
+    /// The coordinators that have not reported complete copies.
+    unproved_coordinators: BTreeSet<PublicKey>,
     /// What the steward had seen when it signed the latest key set, or `None` if that is closed.
     key_set_position: Option<LogPosition>,
     tick_count: u64,
@@ -194,15 +197,24 @@ impl Recovery {
             reports: BTreeMap::new(),
             previous_incarnations: Vec::new(),
             has_lost_entries: false,
-            silent_coordinators: coordinator_keys.into_iter().collect(),
+            silent_coordinators: coordinator_keys.iter().copied().collect(),
+            unproved_coordinators: coordinator_keys.into_iter().collect(),
             key_set_position: Some(LogPosition::default()),
             tick_count: 0,
         }
     }
 
     /// Records that a quorum has signed `position`, which a coordinator's copy ends at.
-    pub fn record_copy(&mut self, coordinator_key: PublicKey, position: LogPosition) {
+    pub fn record_copy(
+        &mut self,
+        coordinator_key: PublicKey,
+        position: LogPosition,
+        is_complete: bool,
+    ) {
         self.silent_coordinators.remove(&coordinator_key);
+        if is_complete {
+            self.unproved_coordinators.remove(&coordinator_key);
+        }
         self.own_report.copied_position = self.own_report.copied_position.max(position);
     }
 
@@ -260,8 +272,8 @@ impl Recovery {
         if self.has_lost_entries {
             return Some(RecoveryProblem::LostEntries);
         }
-        let silent_count = self.silent_coordinators.len();
-        (silent_count > 0).then_some(RecoveryProblem::MissingCoordinators(silent_count))
+        let unproved_count = self.unproved_coordinators.len();
+        (unproved_count > 0).then_some(RecoveryProblem::MissingCoordinators(unproved_count))
     }
 
     fn find_committed_nonce(&self) -> Option<(usize, RecoveryTarget)> {
@@ -308,8 +320,10 @@ impl Recovery {
         self.has_lost_entries = self
             .has_quorum(iter_reports(), |report| report.has_lost_entries_after(last_id))
             || Some(position) < copied_position.max(self.key_set_position);
-        let awaits_copy = !self.silent_coordinators.is_empty()
-            && (needs_copies || self.tick_count < COPY_TIMEOUT_TICKS);
+        let awaits_copy = match needs_copies {
+            true => !self.unproved_coordinators.is_empty(),
+            false => !self.silent_coordinators.is_empty() && self.tick_count < COPY_TIMEOUT_TICKS,
+        };
         if !is_stable || is_active || self.has_lost_entries || awaits_copy {
             return None;
         }

@@ -23,11 +23,20 @@ impl Node {
         request: CopyRequest,
         environment: &mut dyn Environment,
     ) -> Result<CopyResponse, RequestError> {
+        // A node that has lost a rotation of the steward's key would otherwise refuse the new key.
+        if let CopyRequest::Report { checkpoint: Some(checkpoint), .. } = &request {
+            self.adopt_later_key_set(&checkpoint.key_set, environment);
+        }
         let is_steward = client_key
             == *self.key_set.body.steward.get_key(&self.settings.genesis.body.steward_key);
         let incarnation = self.incarnation.as_mut().map_err(|_| build_outage_error())?;
         match request {
-            CopyRequest::Report { checkpoint, is_copy_stated, slow_node_indexes } => {
+            CopyRequest::Report {
+                checkpoint,
+                is_copy_stated,
+                is_copy_complete,
+                slow_node_indexes,
+            } => {
                 match &mut incarnation.phase {
                     Phase::Active(replica) if !is_steward => replica.handle_coordinator_report(
                         client_key,
@@ -35,7 +44,7 @@ impl Node {
                         environment,
                     ),
                     Phase::Recovering(_) if is_copy_stated => {
-                        incarnation.record_copy(client_key, checkpoint.as_deref())
+                        incarnation.record_copy(client_key, checkpoint.as_deref(), is_copy_complete)
                     }
                     _ => {}
                 }
@@ -77,6 +86,10 @@ impl Node {
             }
             CopyRequest::ReadLog(known_size) if is_steward => {
                 Ok(CopyResponse::Log(Box::new(incarnation.read_log(known_size))))
+            }
+            CopyRequest::AdoptKeySet(key_set) => {
+                self.adopt_later_key_set(&key_set, environment);
+                Ok(CopyResponse::Done)
             }
             _ => Err(RequestError::Forbidden),
         }
@@ -120,7 +133,12 @@ impl Node {
 }
 
 impl Incarnation {
-    fn record_copy(&mut self, coordinator_key: PublicKey, checkpoint: Option<&SignedCheckpoint>) {
+    fn record_copy(
+        &mut self,
+        coordinator_key: PublicKey,
+        checkpoint: Option<&SignedCheckpoint>,
+        is_complete: bool,
+    ) {
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let catalog = self.store.machine.state.catalog();
         // Whoever has obtained replaced keys must not be able to stop the registry.
@@ -128,11 +146,8 @@ impl Incarnation {
             !checkpoint.key_set.body.is_replaced_by(&catalog.key_set().body)
                 && VerifiedCheckpoint::verify(&Trust::from_catalog(catalog), checkpoint).is_ok()
         };
-        let position = checkpoint.filter(is_valid).map(|checkpoint| LogPosition {
-            epoch_number: checkpoint.epoch_number(),
-            tree_size: checkpoint.body.size,
-        });
-        recovery.record_copy(coordinator_key, position.unwrap_or_default());
+        let position = checkpoint.filter(is_valid).map(LogPosition::from);
+        recovery.record_copy(coordinator_key, position.unwrap_or_default(), is_complete);
     }
 
     fn read_log(&self, known_size: u64) -> NodeLog {

@@ -14,7 +14,8 @@ use crate::archive::tile_reader::TileReader;
 use crate::state_machine::{Batch, SnapshotContent, StateMachine};
 use crate::storage::mark::RestartMark;
 use crate::storage::raft_log::{HardState, LogId, LogImage, RaftEntry, RaftLog, Snapshot};
-use crate::storage::wal::{ScrubResult, WAL_FILE_NAME, WalWriter, load_wal};
+use crate::storage::usage_marker::{KeyUsage, UsageMarker};
+use crate::storage::wal::{ScrubResult, WAL_FILE_NAME, WalContents, WalWriter, load_wal};
 
 /// The pause before the write-ahead log is read back, after it was rewritten or read back.
 const SCRUB_INTERVAL_TICKS: u64 = count_ticks(5_000);
@@ -64,18 +65,11 @@ impl Store {
         settings: Arc<NodeSettings>,
     ) -> Result<(Self, RaftLog, DiskCondition), IncarnationError> {
         let contents = load_wal(&settings.data_directory)?;
-        let committed_id = match &settings.usage_marker {
-            Some(marker) => marker.read_committed_id()?,
-            None => None,
-        };
-        let is_wal_lost = committed_id.is_some() && contents.snapshot.is_none();
+        let usage = settings.usage_marker.as_ref().map(UsageMarker::read_usage).transpose()?;
         let condition = match RestartMark::read(&settings.mark_directory, &settings.mark_name) {
             Some(mark) if mark.matches_wal(&contents) => DiskCondition::Current,
             Some(mark) => DiskCondition::Unproved { lost_id: mark.last_id },
-            None if contents.is_damaged || is_wal_lost => {
-                DiskCondition::Unproved { lost_id: LogId::MAX }
-            }
-            None => DiskCondition::Unproved { lost_id: committed_id.unwrap_or_default() },
+            None => DiskCondition::Unproved { lost_id: compute_lost_id(usage, &contents) },
         };
         let blocks = Arc::new(BlockStore::new(settings.data_directory.clone()));
         blocks.load_cold_blocks()?;
@@ -122,9 +116,9 @@ impl Store {
         self.wal.replace_file(&self.settings.data_directory, content, applied_id, log)?;
         // A key can be on a read-only mount, which must not stop the node.
         if let Some(marker) = &self.settings.usage_marker
-            && let Err(error) = marker.create_file()
+            && let Err(error) = marker.record_first_use(applied_id)
         {
-            tracing::warn!(%error, "after a reboot, this node cannot notice a lost or old data_directory");
+            tracing::warn!(%error, "after a reboot, this node cannot prove that its data_directory is current");
         }
         self.has_loaded_snapshot &= self.snapshot_index == applied_id.index;
         self.snapshot_index = applied_id.index;
@@ -269,6 +263,20 @@ impl Store {
 
     fn write_mark(&self, log: &RaftLog) -> io::Result<()> {
         RestartMark::from(log).write(&self.settings.mark_directory, &self.settings.mark_name)
+    }
+}
+
+/// Returns the last entry that may have been on a disk without a restart mark. `usage` is `None` only
+/// in a simulation.
+fn compute_lost_id(usage: Option<KeyUsage>, contents: &WalContents) -> LogId {
+    match usage {
+        _ if contents.is_damaged || contents.is_copied => LogId::MAX,
+        Some(KeyUsage::Used(id)) if contents.snapshot.is_some() => id,
+        Some(KeyUsage::Unused) if contents.log.get_last_id() == LogId::default() => {
+            LogId::default()
+        }
+        Some(_) if !contents.predates_usage_marker => LogId::MAX,
+        _ => LogId::default(),
     }
 }
 

@@ -76,9 +76,12 @@ fn authorize_client(
     log: Option<&SealedLog>,
     client_key: &PublicKey,
 ) -> Result<(), Refusal> {
+    // A registry without a majority cannot log the steward's latest rotation.
+    if *client_key == driver.get_steward_key() {
+        return Ok(());
+    }
     let Some(log) = log else {
-        let is_known = *client_key == driver.get_steward_key()
-            || driver.coordinator_keys.borrow().contains(client_key);
+        let is_known = driver.coordinator_keys.borrow().contains(client_key);
         return is_known.then_some(()).ok_or(Refusal::NotReady);
     };
     match log.sealed.state.find_principal(client_key) {

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use vfq_core::hash::hash_value;
-use vfq_files::disk::LocalDisk;
 use vfq_files::{FileError, create_private_directory, read_secret_key, read_toml};
 
 use crate::key_set::check_key_set;
@@ -60,8 +59,7 @@ pub(super) fn load_settings(
     // id, no mark is ever found again, and every start goes through recovery.
     let boot_id = fs::read(BOOT_ID_FILE).unwrap_or_else(|_| rand::random::<[u8; 16]>().into());
     let mark_id = hash_value("vfq/restart-mark/v1", &(genesis.body.network(), public_key, boot_id));
-    let usage_id = hash_value("vfq/usage-marker/v1", &(genesis.body.network(), public_key));
-    let marker_path = config.secret_key_file.with_file_name(format!("{usage_id}.used"));
+    let marker = UsageMarker::new(&config.secret_key_file, genesis.body.network(), public_key);
 
     let data_directory = Directory::new(config.data_directory.clone());
     #[cfg(feature = "simulation")]
@@ -75,7 +73,7 @@ pub(super) fn load_settings(
         compaction_size_bytes: COMPACTION_SIZE_BYTES,
         data_directory,
         mark_directory: Directory::new(mark_directory),
-        usage_marker: Some(UsageMarker { disk: Arc::new(LocalDisk), path: marker_path }),
+        usage_marker: Some(marker),
         mark_name: format!("{mark_id}.mark"),
     };
     Ok((settings, lock))

@@ -60,7 +60,7 @@ pub(super) struct Cluster {
     pub is_recovery_enabled: bool,
     /// Whether a verification takes time, so that other events overtake it.
     pub delays_tasks: bool,
-    /// The coordinators that report an empty copy at each tick of a node.
+    /// The coordinators that report a complete copy without entries at each tick of a node.
     pub coordinator_keys: Vec<PublicKey>,
     /// For the nodes that start from now on. `None` selects a small size at random.
     pub compaction_size_bytes: Option<usize>,
@@ -320,6 +320,7 @@ impl Cluster {
                             let report = CopyRequest::Report {
                                 checkpoint: None,
                                 is_copy_stated: true,
+                                is_copy_complete: true,
                                 slow_node_indexes: Vec::new(),
                             };
                             let _ = node.handle_copy_request(key, report, effects);

@@ -23,8 +23,12 @@ fn take_copy(cluster: &mut Cluster) -> Result<SignedSnapshot, Violation> {
 
 fn report_copy(cluster: &mut Cluster, copy: &SignedSnapshot) -> Result<(), Violation> {
     let checkpoint = Some(Box::new(copy.get_checkpoint().clone()));
-    let report =
-        CopyRequest::Report { checkpoint, is_copy_stated: true, slow_node_indexes: vec![] };
+    let report = CopyRequest::Report {
+        checkpoint,
+        is_copy_stated: true,
+        is_copy_complete: true,
+        slow_node_indexes: vec![],
+    };
     cluster.send_copy_request(0, &derive_key("coordinator", 0), report).map(drop)
 }
 

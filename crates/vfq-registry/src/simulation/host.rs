@@ -25,7 +25,7 @@ pub(super) struct Host {
     pub key_set: Signed<RegistryKeySet>,
     pub disk: Arc<MemoryDisk>,
     pub mark_disk: Arc<MemoryDisk>,
-    /// Holds the usage marker. With `None`, the key directory is not writable.
+    /// Holds the usage marker. With `None`, the node has no evidence of its earlier use.
     pub key_disk: Option<Arc<MemoryDisk>>,
     pub backup: Files,
     pub write_fault: Arc<DelayedFault>,

@@ -114,6 +114,7 @@ fn complain_about_leader(
                 let report = CopyRequest::Report {
                     checkpoint: None,
                     is_copy_stated: false,
+                    is_copy_complete: false,
                     slow_node_indexes,
                 };
                 cluster.send_copy_request(

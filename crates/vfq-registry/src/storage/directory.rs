@@ -1,11 +1,13 @@
 //! A flat directory of a node, on a [`Disk`] that a simulation can replace.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use serde::de::DeserializeOwned;
-use vfq_core::encoding::decode;
+use vfq_core::encoding::{decode, encode};
 use vfq_files::FileError;
 use vfq_files::disk::{Disk, LocalDisk, evict_from_page_cache};
 use vfq_files::record_log::{Framing, RecordWriter, scan_bytes};
@@ -51,14 +53,44 @@ impl Directory {
         })
     }
 
+    /// Returns the file's encoded inode number and creation time. A rename keeps them, but a copy,
+    /// such as one that is restored from a backup, has others.
+    pub fn read_identity(&self, name: &str) -> Vec<u8> {
+        read_file_identity(&self.path.join(name))
+    }
+
     /// Replaces the file atomically and durably with one record for each of `payloads`.
     pub fn replace_records(&self, name: &str, payloads: &[&[u8]]) -> io::Result<RecordWriter> {
+        self.replace_file(name, None, payloads)
+    }
+
+    /// Like [`Self::replace_records`], after records with `format_version` and the file's identity.
+    pub fn replace_log(
+        &self,
+        name: &str,
+        format_version: u32,
+        payloads: &[&[u8]],
+    ) -> io::Result<RecordWriter> {
+        self.replace_file(name, Some(format_version), payloads)
+    }
+
+    fn replace_file(
+        &self,
+        name: &str,
+        format_version: Option<u32>,
+        payloads: &[&[u8]],
+    ) -> io::Result<RecordWriter> {
         self.disk.create_directory(&self.path)?;
         let path = self.path.join(name);
+        // A fixed name means that repeated crashes leave one temporary file, not many.
+        let temporary_path = path.with_extension("tmp");
         let write_file = || {
-            // A fixed name means that repeated crashes leave one temporary file, not many.
-            let mut writer = RecordWriter::open(self.disk.clone(), path.with_extension("tmp"), 0)?
+            let mut writer = RecordWriter::open(self.disk.clone(), temporary_path.clone(), 0)?
                 .with_framing(FRAMING);
+            if let Some(version) = format_version {
+                writer.append(&encode(&version))?;
+                writer.append(&read_file_identity(&temporary_path))?;
+            }
             payloads.iter().try_for_each(|payload| writer.append(payload).map(drop))?;
             writer.rename(&path).map(|()| writer)
         };
@@ -125,6 +157,14 @@ impl Disk for NullDisk {
     fn read_at(&self, _: &Path, _: u64, _: usize) -> io::Result<Vec<u8>> {
         Err(io::ErrorKind::NotFound.into())
     }
+}
+
+/// All files of a simulated disk have the same identity.
+fn read_file_identity(path: &Path) -> Vec<u8> {
+    encode(&path.metadata().ok().map(|metadata| {
+        let time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        (metadata.ino(), time)
+    }))
 }
 
 /// Decodes the content of a file with one record, unless it is damaged.

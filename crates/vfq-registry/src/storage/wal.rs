@@ -14,11 +14,13 @@ use super::raft_log::{HardState, LogId, LogImage, RaftEntry, RaftLog, Snapshot};
 
 pub(crate) const WAL_FILE_NAME: &str = "raft.wal";
 
-/// The payload of the first record. It covers the archive's files too.
-const FORMAT_VERSION: u32 = 3;
+/// The payload of the first record. It covers the archive's files too, and rises with the network's
+/// format version: a release that opens the file skips the writes that it cannot decode, and signs
+/// the rest.
+const FORMAT_VERSION: u32 = 4;
 
-/// The same encoding. Release 0.1.0 opens this version, and drops the writes that it cannot decode.
-const PREVIOUS_FORMAT_VERSION: u32 = 2;
+/// This version and the next have no record with the file's identity.
+const OLDEST_FORMAT_VERSION: u32 = 2;
 
 /// The most that one call of [`WalWriter::scrub_next_part`] reads.
 const SCRUB_PART_SIZE_BYTES: usize = 512 << 10;
@@ -37,6 +39,10 @@ pub(crate) struct WalContents {
     pub is_damaged: bool,
     /// Whether the list of missing blocks was stored before this file.
     pub requires_missing_list: bool,
+    /// Whether the file is a copy of the one that the node wrote, and so can be of any age.
+    pub is_copied: bool,
+    /// Whether the release that wrote the file kept no usage marker.
+    pub predates_usage_marker: bool,
 }
 
 /// Reads the write-ahead log without changing it. Fails on an unknown format version, so that an
@@ -57,8 +63,10 @@ pub(crate) fn load_wal(directory: &Directory) -> io::Result<WalContents> {
     let consecutive_count = consecutive.count();
     let mut payloads = records[..consecutive_count].iter().map(|(_, payload)| *payload);
     let version = payloads.next().and_then(|payload| decode::<u32>(payload).ok());
+    let is_copied = version == Some(FORMAT_VERSION)
+        && payloads.next() != Some(&directory.read_identity(WAL_FILE_NAME));
     let image = match version {
-        Some(PREVIOUS_FORMAT_VERSION | FORMAT_VERSION) => read_image(&mut payloads),
+        Some(OLDEST_FORMAT_VERSION..=FORMAT_VERSION) => read_image(&mut payloads),
         Some(version) => {
             return Err(io::Error::other(format!(
                 "{WAL_FILE_NAME} has format version {version}, expected {FORMAT_VERSION}"
@@ -84,7 +92,9 @@ pub(crate) fn load_wal(directory: &Directory) -> io::Result<WalContents> {
         log,
         previous_mark,
         is_damaged,
-        requires_missing_list: version == Some(FORMAT_VERSION),
+        requires_missing_list: version > Some(OLDEST_FORMAT_VERSION),
+        is_copied,
+        predates_usage_marker: version == Some(OLDEST_FORMAT_VERSION),
     })
 }
 
@@ -132,9 +142,11 @@ impl WalWriter {
         let entries: Vec<_> = log.iter_after(applied_id.index).collect();
         self.fill_buffer(state);
         let position = encode(&(applied_id, log.hard_state, entries));
-        let payloads = [&encode(&FORMAT_VERSION)[..], &self.buffer, &position];
-        self.writer = Some(directory.replace_records(WAL_FILE_NAME, &payloads)?);
+        let payloads = [&self.buffer[..], &position];
+        self.writer = Some(directory.replace_log(WAL_FILE_NAME, FORMAT_VERSION, &payloads)?);
         (self.written, self.scrubbed) = Default::default();
+        self.written.add_record(&encode(&FORMAT_VERSION));
+        self.written.add_record(&directory.read_identity(WAL_FILE_NAME));
         payloads.iter().for_each(|payload| self.written.add_record(payload));
         self.image_size_bytes = self.written.size_bytes;
         Ok(())
@@ -303,14 +315,16 @@ mod tests {
     fn writes_a_format_version_that_earlier_releases_refuse() {
         let disk = Arc::new(MemoryDisk::default());
         write_sample(&disk);
-        assert!(!read_bytes(&disk).starts_with(&frame_record(&encode(&2u32))));
+        for version in [2u32, 3] {
+            assert!(!read_bytes(&disk).starts_with(&frame_record(&encode(&version))));
+        }
     }
 
     #[test]
     fn refuses_an_unknown_format_version() {
         let disk = Arc::new(MemoryDisk::default());
-        write_bytes(&disk, &frame_record(&encode(&4u32)));
+        write_bytes(&disk, &frame_record(&encode(&5u32)));
         let error = load_wal(&disk.to_directory()).err().unwrap();
-        assert_eq!(error.to_string(), "raft.wal has format version 4, expected 3");
+        assert_eq!(error.to_string(), "raft.wal has format version 5, expected 4");
     }
 }

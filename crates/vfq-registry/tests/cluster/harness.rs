@@ -21,7 +21,7 @@ use vfq_protocol::RequestError;
 use vfq_registry::log_copy::report_to_nodes;
 use vfq_registry::{
     FaultHook, NodeRole, NodeStatus, Registry, RegistryConfig, RegistryListeners, RegistryOptions,
-    WriteFault, write_genesis_file,
+    WriteFault, create_usage_marker, write_genesis_file,
 };
 use vfq_replica::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_verify::{Trust, verify_receipt};
@@ -98,6 +98,7 @@ impl Cluster {
             };
             write_secret_key(&config.secret_key_file, &derive_key("registry", node_index as u32))
                 .unwrap();
+            create_usage_marker(&config.secret_key_file, genesis.network()).unwrap();
             let mut node = TestNode {
                 config,
                 write_fault: Arc::default(),

@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 
 use vfq_files::{write_secret_key, write_toml};
-use vfq_registry::{NodeRole, WriteFault, sign_next_key_set};
+use vfq_registry::{NodeRole, WriteFault, create_usage_marker, sign_next_key_set};
 use vfq_replica::testing::derive_key;
 
 use crate::harness::{Cluster, OWNER_COUNT, TestNode, wait_for};
@@ -151,6 +151,8 @@ async fn replaces_a_minority_and_then_a_majority_under_new_keys() {
             node.power_off().await;
             node.erase_disk();
             write_secret_key(&node.config.secret_key_file, key).unwrap();
+            // Without this record, an empty majority waits for a new epoch.
+            create_usage_marker(&node.config.secret_key_file, cluster.genesis.network()).unwrap();
             node.config.key_set_file = Some(key_set_file.clone());
         }
         for node in &mut cluster.nodes[dead_nodes] {

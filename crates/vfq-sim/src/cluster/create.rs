@@ -18,7 +18,7 @@ use vfq_coordinator::CoordinatorConfig;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_files::{create_private_directory, generate_secret_key, write_secret_key, write_toml};
-use vfq_registry::{RegistryConfig, write_genesis_file};
+use vfq_registry::{RegistryConfig, create_usage_marker, write_genesis_file};
 
 use super::directory::{
     ClusterDirectory, Manifest, ProcessKind, ProcessSpec, TRUST_FILE, get_relative_data_directory,
@@ -241,6 +241,9 @@ impl ClusterDirectory {
         })?;
         network.write(&self.path.join(NETWORK_FILE), &steward_key)?;
         write_genesis_file(&self.path.join(GENESIS_FILE), &network.genesis)?;
+        for key in &network.key_set().body.keys {
+            create_usage_marker(&self.path.join(get_relative_key_file(&key.name)), network.id())?;
+        }
         write_toml(&self.path.join(TRUST_FILE), &network.build_trust())?;
         Ok(network)
     }

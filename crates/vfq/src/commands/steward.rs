@@ -113,7 +113,7 @@ pub enum StewardCommand {
         /// The steward's configuration
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// Continue although a copy is missing. Confirmed writes that only it holds are lost
+        /// Continue although a copy is missing, damaged or restored. Confirmed writes that only it holds are lost
         #[arg(long)]
         accept_loss: bool,
     },
@@ -198,7 +198,9 @@ impl StewardCommand {
                 change.apply_plan(offline, |membership| {
                     membership.plan_rotations(&rows, reinstate)
                 })?;
-                if !change.dry_run && Steward::open(&change.config)?.network().is_epoch_closed() {
+                if !change.dry_run
+                    && Steward::open_offline(&change.config)?.network().is_epoch_closed()
+                {
                     print_notice("start the new nodes, and then run `vfq steward recover`");
                 }
                 Ok(())
@@ -219,8 +221,7 @@ impl StewardCommand {
                 change.apply_plan(false, |membership| membership.plan_revocations(&names))
             }
             Self::Retire { config, names } => block_on(async {
-                let steward = Steward::open(&config)?;
-                let count = steward.retire_attributes(&names).await?;
+                let count = Steward::open(&config)?.retire_attributes(&names).await?;
                 Ok(writeln!(
                     stdout(),
                     "Retired {count} attribute{}.",
@@ -244,8 +245,9 @@ impl StewardCommand {
                 Ok(writeln!(stdout(), "Waived the periods of owner {owner_id} {extent}.")?)
             }),
             Self::Recover { config, accept_loss } => block_on(async {
-                let report = Steward::open(&config)?.recover_network(accept_loss).await?;
-                Ok(write!(stdout(), "{report}")?)
+                let print_text = |text: &str| write!(stdout(), "{text}");
+                let mut steward = Steward::open_offline(&config)?;
+                Ok(print_text(&steward.recover_network(accept_loss, print_text).await?)?)
             }),
             Self::List { config, format } => block_on(async {
                 let mut steward = Steward::open(&config)?;
@@ -306,7 +308,8 @@ impl ChangeArguments {
         is_offline: bool,
         plan: impl FnOnce(&Membership) -> Result<Vec<Change>, Problems>,
     ) -> CommandResult {
-        let mut steward = Steward::open(&self.config)?;
+        let open_steward = if is_offline { Steward::open_offline } else { Steward::open };
+        let mut steward = open_steward(&self.config)?;
         let network_file = steward.get_network_file();
         let changes = block_on(async {
             if is_offline {
@@ -366,8 +369,7 @@ impl RosterArguments {
 
 async fn upgrade_network(config_file: &Path) -> CommandResult {
     let current = FormatVersion::CURRENT;
-    let steward = Steward::open(config_file)?;
-    let previous = steward.upgrade_network().await?;
+    let previous = Steward::open(config_file)?.upgrade_network().await?;
     if previous == current {
         return Ok(writeln!(stdout(), "The network already has format version {current}.")?);
     }

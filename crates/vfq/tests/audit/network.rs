@@ -23,7 +23,8 @@ use vfq_owner::{Interceptor, OwnerConfig, OwnerHandle, OwnerOptions, WorkerPool,
 use vfq_protocol::row_proofs::{Priority, RowProofOutcome, RowProofRequest};
 use vfq_protocol::{Request, Response};
 use vfq_registry::{
-    Registry, RegistryConfig, RegistryListeners, RegistryOptions, write_genesis_file,
+    Registry, RegistryConfig, RegistryListeners, RegistryOptions, create_usage_marker,
+    write_genesis_file,
 };
 use vfq_replica::testing::{ORIGIN, build_genesis, derive_key};
 use vfq_sim::data::{Dataset, DatasetConfig};
@@ -129,6 +130,7 @@ impl Network {
             listeners: Some(RegistryListeners { client, peer, http: Some(http) }),
             fault_hook: None,
         };
+        create_usage_marker(&config.secret_key_file, network).unwrap();
         let registry = Registry::start(config, options).await.unwrap();
         let mut coordinators = Vec::new();
         for (index, listener) in (0..).zip(listeners) {

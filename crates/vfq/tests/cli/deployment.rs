@@ -258,7 +258,7 @@ impl Deployment {
         format!("http://{}", self.get_address(name, PORT_COUNT - 1))
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
+    pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_vfq"));
         command.args(arguments.split_whitespace()).current_dir(self.directory.path());
         command

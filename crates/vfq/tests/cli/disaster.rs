@@ -7,6 +7,9 @@ use std::process::Command;
 use serde_json::{Value, json};
 use vfq_coordinator::CoordinatorConfig;
 use vfq_core::format_version::FormatVersion;
+use vfq_files::read_secret_key;
+use vfq_net::RegistryClient;
+use vfq_registry::log_copy::report_to_nodes;
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
 use crate::harness::wait_until;
@@ -35,13 +38,16 @@ pub fn extend_log(deployment: &Deployment) {
     deployment.repeat_command(&format!("steward enroll {STEWARD} many.csv"));
 }
 
-/// Copies the whole directory of each of the nodes `names`, with its key and its `*.used` file.
+/// Copies the whole directory of each of the nodes `names`, with its key and its `*.used` file. As
+/// in a disk image, `raft.wal` keeps its inode, which the restarted node no longer writes to.
 pub fn back_up_nodes(deployment: &mut Deployment, names: &[&str]) {
     deployment.wait_until_all_nodes_are_current();
     for name in names {
         deployment.kill_server(name);
         let paths = ["", ".backup"].map(|end| deployment.get_path(&format!("{name}{end}")));
-        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+        assert!(Command::new("cp").arg("-a").args(&paths).status().unwrap().success());
+        let [original, backup] = paths.map(|path| path.join("data/raft.wal"));
+        fs::remove_file(&backup).and_then(|()| fs::hard_link(original, backup)).unwrap();
         deployment.start_server(name);
         deployment.wait_until_ready(name);
     }
@@ -78,6 +84,14 @@ pub fn erase_nodes(deployment: &mut Deployment) {
     }
 }
 
+/// Kills the nodes `names`, and removes their restart marks as a reboot does.
+pub fn cut_power(deployment: &mut Deployment, names: &[&str]) {
+    names.iter().for_each(|name| deployment.kill_server(name));
+    for name in names {
+        fs::remove_dir_all(deployment.get_path(&format!("{name}/mark"))).unwrap();
+    }
+}
+
 /// Waits until the readiness probe of node `name` asks for `steward recover`.
 pub fn wait_until_recovery_is_required(deployment: &Deployment, name: &str) {
     wait_until("the readiness probe names `steward recover`", || {
@@ -105,19 +119,21 @@ pub fn restart_coordinators(deployment: &mut Deployment) {
     COORDINATORS.iter().for_each(|name| deployment.start_server(name));
 }
 
-/// Like [`restore_nodes`] for all nodes, which then sign a fork: the coordinators report empty copies
-/// in the meantime. They are stopped afterwards, and have their copies again.
+/// Like [`restore_nodes`] for all nodes, which then sign a fork: complete copies without entries are
+/// reported under the keys of the coordinators, which must not be running.
 pub fn start_fork(deployment: &mut Deployment) {
-    let paths = COORDINATORS.map(|name| get_copy_directory(deployment, name));
-    paths.iter().for_each(|path| fs::rename(path, path.with_extension("kept")).unwrap());
     restore_nodes(deployment, &NODES);
-    COORDINATORS.iter().for_each(|name| deployment.start_server(name));
-    NODES.iter().for_each(|name| deployment.wait_until_ready(name));
-    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
-    for path in paths {
-        fs::remove_dir_all(&path).unwrap();
-        fs::rename(path.with_extension("kept"), path).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    for name in COORDINATORS {
+        let config_file = deployment.get_path(&format!("{name}/coordinator.toml"));
+        let config = CoordinatorConfig::load(&config_file).unwrap();
+        let key = read_secret_key(&config.secret_key_file).unwrap();
+        let client = RegistryClient::new(&config.registry_nodes, &key);
+        let (_, empty_copy) = tokio::sync::watch::channel(None);
+        runtime.spawn(async move { report_to_nodes(&client.links(), None, empty_copy).await });
     }
+    NODES.iter().for_each(|name| deployment.wait_until_ready(name));
 }
 
 /// Returns the exit code of the first query of `analyst` that is not refused as unavailable.

@@ -3,15 +3,13 @@
 use std::fs;
 
 use serde_json::json;
-use vfq_coordinator::CoordinatorConfig;
 use vfq_core::checkpoint::Checkpoint;
 use vfq_core::entry::Write;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signed;
 use vfq_files::read_secret_key;
 use vfq_monitor::{HttpSource, LogSource};
-use vfq_net::{Link, RegistryClient};
-use vfq_registry::log_copy::report_to_nodes;
+use vfq_net::Link;
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
 use crate::disaster::{
@@ -92,8 +90,6 @@ fn refuses_if_the_only_copy_of_a_write_is_damaged_or_deleted() {
     deployment.kill_server("c1");
     deployment.ingest_text("clinic", "age\n1\n");
     deployment.ingest_text("clinic", "age\n2\n");
-    // A damaged last record is like a torn one, so another must follow the loads.
-    list_values(&deployment, "owners", "status");
     ["clinic", "c0"].iter().for_each(|name| deployment.kill_server(name));
     erase_nodes(&mut deployment);
     deployment.start_server("c1");
@@ -104,7 +100,9 @@ fn refuses_if_the_only_copy_of_a_write_is_damaged_or_deleted() {
         bytes[offset] ^= 1;
         bytes
     };
-    for bytes in [flip_bit(100), flip_bit(intact.len() * 2 / 3), Vec::new()] {
+    let damaged = [100, intact.len() * 2 / 3].map(flip_bit);
+    let truncated = [0, intact.len() * 2 / 3].map(|length| intact[..length].to_vec());
+    for bytes in damaged.into_iter().chain(truncated) {
         fs::write(&path, bytes).unwrap();
         deployment.start_server("c0");
         let output = deployment.run_command(&format!("steward recover {STEWARD}"));
@@ -183,20 +181,9 @@ fn coordinator_relays_no_receipt_of_a_fork_that_is_shorter_than_its_copy() {
     extend_log(&deployment);
     list_values(&deployment, "owners", "status");
     COORDINATORS.iter().for_each(|name| deployment.pause_server(name));
-    restore_nodes(&mut deployment, &NODES);
+    start_fork(&mut deployment);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _context = runtime.enter();
-    // The nodes sign the fork because empty copies are reported under the coordinators' keys.
-    let reporters = COORDINATORS.map(|name| {
-        let config_file = deployment.get_path(&format!("{name}/coordinator.toml"));
-        let config = CoordinatorConfig::load(&config_file).unwrap();
-        let key = read_secret_key(&config.secret_key_file).unwrap();
-        let client = RegistryClient::new(&config.registry_nodes, &key);
-        let (_, empty_copy) = tokio::sync::watch::channel(None);
-        runtime.spawn(async move { report_to_nodes(&client.links(), None, empty_copy).await })
-    });
-    NODES.iter().for_each(|name| deployment.wait_until_ready(name));
-    reporters.iter().for_each(|reporter| reporter.abort());
     COORDINATORS.iter().for_each(|name| deployment.resume_server(name));
 
     let network = deployment.read_network();

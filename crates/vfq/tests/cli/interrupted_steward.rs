@@ -1,0 +1,275 @@
+//! Kills the steward's commands at each of their file writes and requests, and follows
+//! `docs/runbook.md` from there, with the registry up and down. `VFQ_INTERRUPTION_SEED` selects other
+//! delays and disasters.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+use vfq_core::format_version::FormatVersion;
+
+use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
+use crate::disaster::{SQL, cut_power, erase_nodes};
+
+/// Logs a line before and after each file write, and before each request about the copies. Every
+/// other request is between two of those.
+const STEP_FILTER: &str = "off,vfq_files=trace,vfq_registry::log_copy::messages=trace";
+const RECOVERY_FLAGS: &str = "--recovery-key 0.key --recovery-key 1.key";
+const MAX_KILL_DELAY_US: u64 = 2_000;
+
+struct Scenario {
+    deployment: Deployment,
+    rng: ChaCha8Rng,
+    /// The flags that set the keys of [`RECOVERY_FLAGS`].
+    set_flags: String,
+}
+
+impl Scenario {
+    fn start() -> Self {
+        let deployment = Deployment::start(FormatVersion::CURRENT);
+        deployment.ingest_text("clinic", "age\n1\n");
+        let keys = [0, 1].map(|index| {
+            deployment.repeat_command(&format!("steward create-recovery-key {index}.key"))
+        });
+        let keys = keys.each_ref().map(|key| key.trim()).join(",");
+        let seed = std::env::var("VFQ_INTERRUPTION_SEED").map_or(1, |seed| seed.parse().unwrap());
+        let set_flags = format!("--set-recovery-keys {keys} --threshold 2");
+        Self { deployment, rng: ChaCha8Rng::seed_from_u64(seed), set_flags }
+    }
+
+    fn start_with_recovery_keys() -> Self {
+        let scenario = Self::start();
+        scenario.run_steward(&format!("rotate-key {}", scenario.set_flags));
+        scenario
+    }
+
+    /// Repeats a command only while it is unavailable, and returns its standard output.
+    #[track_caller]
+    fn run_steward(&self, arguments: &str) -> String {
+        let output = self.deployment.run_until_available(&format!("steward {arguments} {STEWARD}"));
+        output.assert_success().stdout.clone()
+    }
+
+    /// Kills a command after the first step for which `is_last` holds, given the step's index and
+    /// its line. Returns the standard output, or `None` if there was no such step.
+    fn kill_steward(
+        &mut self,
+        arguments: &str,
+        is_last: impl Fn(usize, &str) -> bool,
+    ) -> Option<String> {
+        let mut command = self.deployment.build_command(&format!("steward {arguments} {STEWARD}"));
+        command.env("VFQ_LOG", STEP_FILTER).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        let mut steps = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+        // A request to several servers, or its retry, is one step.
+        let (mut index, mut previous_step) = (0, String::new());
+        let last_step = steps.find(|line| {
+            let Some((_, step)) = line.split_once("TRACE") else { return false };
+            let is_new = std::mem::replace(&mut previous_step, step.to_owned()) != step;
+            index += usize::from(is_new);
+            is_new && is_last(index - 1, step)
+        });
+        std::thread::sleep(Duration::from_micros(self.rng.random_range(0..MAX_KILL_DELAY_US)));
+        child.kill().unwrap();
+        let output = child.wait_with_output().unwrap();
+        eprintln!("killed `steward {arguments}` at {last_step:?}");
+        last_step.map(|_| String::from_utf8(output.stdout).unwrap())
+    }
+
+    /// Kills a command once its rotation is logged, and before it writes the network file.
+    fn interrupt_logged_rotation(&mut self, flags: &str) {
+        let is_last = |_, line: &str| line.contains("sending a request");
+        self.kill_steward(&format!("rotate-key {flags}"), is_last).unwrap();
+    }
+
+    /// Cuts the power of all nodes, and recovers without r2. r0 may also lose its disk.
+    fn recover_from_disaster(&mut self) {
+        cut_power(&mut self.deployment, &NODES);
+        if self.rng.random() {
+            fs::remove_dir_all(self.deployment.get_path("r0/data")).unwrap();
+        }
+        NODES[..2].iter().for_each(|name| self.deployment.start_server(name));
+        let output = self.deployment.run_command(&format!("steward recover {STEWARD}"));
+        let report = match output.exit_code {
+            Some(0) => output.stdout,
+            _ => {
+                // The disaster can closely follow a completed rotation, which a server then lacks.
+                output.assert_failure(5, "join and restart");
+                self.join_and_restart(&[&NODES[..2], &COORDINATORS].concat());
+                self.run_steward("recover")
+            }
+        };
+        assert!(report.starts_with("Started epoch"), "{report}");
+        self.deployment.start_server("r2");
+    }
+
+    fn join_and_restart(&mut self, names: &[&str]) {
+        for name in names {
+            self.deployment.kill_server(name);
+            self.join_network(name);
+            self.deployment.start_server(name);
+        }
+    }
+
+    fn join_network(&self, name: &str) {
+        self.deployment.join_network(name).assert_success();
+    }
+
+    /// Interrupts the result of `prepare_command` at each step in turn, and repeats it. With
+    /// `is_registry_down`, a disaster and a recovery precede the repetition.
+    fn interrupt_each_step(
+        mut self,
+        is_registry_down: bool,
+        mut prepare_command: impl FnMut(&mut Self, usize) -> String,
+    ) {
+        for step_index in 0.. {
+            let arguments = prepare_command(&mut self, step_index);
+            if self.kill_steward(&arguments, |index, _| index == step_index).is_none() {
+                assert!(step_index >= 8, "`steward {arguments}` has only {step_index} steps");
+                break;
+            }
+            if is_registry_down {
+                self.recover_from_disaster();
+            }
+            self.run_steward(&arguments);
+            NODES.iter().for_each(|name| self.deployment.wait_until_ready(name));
+        }
+        self.assert_service();
+    }
+
+    fn assert_service(&mut self) {
+        self.run_steward("rotate-key");
+        self.deployment.enroll_party("analyst", "last");
+        self.join_network("alice");
+        self.deployment.ingest_text("clinic", "age\n2\n");
+        assert_eq!(self.deployment.query_rows("", SQL), json!([[2]]));
+        let urls = self.deployment.format_log_urls();
+        self.deployment.repeat_command(&format!("monitor --trust steward/trust.toml {urls}"));
+    }
+}
+
+/// Runs one scenario with the registry up, and one with it down.
+fn interrupt_command(prepare_command: impl Fn(&mut Scenario, usize) -> String + Sync) {
+    std::thread::scope(|scope| {
+        for is_registry_down in [false, true] {
+            let prepare_command = &prepare_command;
+            scope.spawn(move || {
+                let scenario = Scenario::start_with_recovery_keys();
+                scenario.interrupt_each_step(is_registry_down, prepare_command)
+            });
+        }
+    });
+}
+
+#[test]
+fn rotation_of_the_key_can_be_killed_at_each_step() {
+    interrupt_command(|scenario, step_index| {
+        // The recovery keys end each run of rotations before its limit.
+        let uses_recovery_keys = step_index % 4 == 3 || scenario.rng.random_bool(0.3);
+        format!("rotate-key {}", if uses_recovery_keys { RECOVERY_FLAGS } else { "" })
+    });
+}
+
+#[test]
+fn recovery_can_be_killed_at_each_step() {
+    interrupt_command(|_, _| "recover".to_owned());
+}
+
+#[test]
+fn change_of_a_party_can_be_killed_at_each_step() {
+    interrupt_command(|scenario, step_index| {
+        scenario.deployment.initialize_party("analyst", &format!("analyst{step_index}"));
+        format!("enroll analyst{step_index}.csv")
+    });
+}
+
+#[test]
+fn action_can_be_killed_at_each_step() {
+    interrupt_command(|_, step_index| format!("set-retraction-quota 0 {}", 1_000 + step_index));
+}
+
+#[test]
+fn change_of_a_node_can_be_killed_at_each_step() {
+    interrupt_command(|scenario, step_index| {
+        // A learner that never runs is added and removed in turn.
+        let name = format!("learner{}", step_index / 2);
+        if step_index % 2 == 1 {
+            return format!("revoke {name}");
+        }
+        scenario.deployment.initialize_party("registry", &name);
+        format!("enroll {name}.csv")
+    });
+}
+
+#[test]
+fn recovery_completes_an_interrupted_first_rotation() {
+    let mut scenario = Scenario::start();
+    scenario.interrupt_logged_rotation(&scenario.set_flags.clone());
+    scenario.recover_from_disaster();
+    scenario.run_steward(&format!("rotate-key {RECOVERY_FLAGS}"));
+    scenario.assert_service();
+}
+
+#[test]
+fn recovery_completes_an_interrupted_rotation_that_no_server_knows() {
+    let mut scenario = Scenario::start();
+    COORDINATORS.iter().for_each(|name| scenario.deployment.kill_server(name));
+    scenario.interrupt_logged_rotation(&scenario.set_flags.clone());
+    erase_nodes(&mut scenario.deployment);
+    COORDINATORS.iter().for_each(|name| scenario.deployment.start_server(name));
+    assert!(scenario.run_steward("recover").contains("is now in steward/secret.2.key"));
+    scenario.run_steward(&format!("rotate-key {RECOVERY_FLAGS}"));
+    scenario.assert_service();
+}
+
+#[test]
+fn empty_nodes_learn_the_key_of_the_steward_from_the_coordinators() {
+    let mut scenario = Scenario::start_with_recovery_keys();
+    scenario.deployment.wait_until_all_nodes_are_current();
+    scenario.deployment.repeat_command("owners --config alice/analyst.toml");
+    erase_nodes(&mut scenario.deployment);
+    scenario.run_steward("recover");
+    scenario.assert_service();
+}
+
+#[test]
+fn offline_rotation_follows_an_interrupted_rotation_and_can_be_killed_at_each_step() {
+    let mut scenario = Scenario::start_with_recovery_keys();
+    scenario.interrupt_logged_rotation("");
+    let arguments = format!("rotate-key --offline {RECOVERY_FLAGS}");
+    let mut step_index = 0;
+    while scenario.kill_steward(&arguments, |index, _| index == step_index).is_some() {
+        step_index += 1;
+    }
+    scenario.join_and_restart(&[&NODES[..], &COORDINATORS].concat());
+    scenario.run_steward("recover");
+    scenario.assert_service();
+}
+
+#[test]
+fn rotation_with_other_options_does_not_stop_at_the_interrupted_one() {
+    let mut scenario = Scenario::start();
+    scenario.interrupt_logged_rotation("");
+    let output = scenario.run_steward(&format!("rotate-key {}", scenario.set_flags));
+    assert!(output.contains("Any 2 of 2 recovery keys"), "{output}");
+}
+
+#[test]
+fn killed_and_repeated_recovery_both_list_a_lost_revocation() {
+    let mut scenario = Scenario::start();
+    COORDINATORS.iter().for_each(|name| scenario.deployment.kill_server(name));
+    scenario.run_steward("revoke alice");
+    fs::remove_file(scenario.deployment.get_path("steward/log-copy.vfq")).unwrap();
+    erase_nodes(&mut scenario.deployment);
+    COORDINATORS.iter().for_each(|name| scenario.deployment.start_server(name));
+    let is_last = |_, line: &str| line.contains("replaced a file") && line.contains("network.vfq");
+    let killed = scenario.kill_steward("recover --accept-loss", is_last).unwrap();
+    for report in [killed, scenario.run_steward("recover")] {
+        assert!(report.contains("Lost: the revocation of analyst \"alice\""), "{report}");
+    }
+    assert!(scenario.run_steward("recover").starts_with("Started epoch"));
+}

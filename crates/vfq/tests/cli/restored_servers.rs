@@ -1,0 +1,155 @@
+//! Servers and stewards whose files are restored, damaged or missing lose no write silently.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::json;
+use vfq_core::format_version::FormatVersion;
+use vfq_files::fixtures::copy_directory;
+
+use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
+use crate::disaster::{
+    back_up_nodes, cut_power, erase_nodes, get_copy_directory, list_values, restore_nodes,
+    wait_until_recovery_is_required,
+};
+use crate::harness::wait_until;
+
+fn remove_usage_marker(deployment: &Deployment, directory: &str) {
+    let entries = fs::read_dir(deployment.get_path(directory)).unwrap();
+    let is_marker = |path: &PathBuf| path.extension().is_some_and(|extension| extension == "used");
+    fs::remove_file(entries.map(|entry| entry.unwrap().path()).find(is_marker).unwrap()).unwrap();
+}
+
+/// Returns a network without running coordinators. Only the nodes and the steward, and no backup
+/// of a node, hold the revocation of `clinic`.
+fn start_with_uncopied_revocation() -> Deployment {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    back_up_nodes(&mut deployment, &NODES);
+    deployment.repeat_command(&format!("steward revoke {STEWARD} clinic"));
+    deployment
+}
+
+/// Starts the coordinators, whose copies cannot show the loss of the revocation.
+fn assert_only_recovery_continues(mut deployment: Deployment) {
+    COORDINATORS.iter().for_each(|name| deployment.start_server(name));
+    wait_until("r0 reports the loss", || {
+        let output = deployment.run_command("ready --timeout 0 --config r0/registry.toml");
+        output.assert_exit_code(5).stderr.contains("has lost entries")
+    });
+    deployment.recover_network();
+    assert_eq!(list_values(&deployment, "owners", "status"), [json!("revoked")]);
+}
+
+#[test]
+fn nodes_that_are_restored_without_usage_markers_sign_nothing() {
+    let mut deployment = start_with_uncopied_revocation();
+    NODES.iter().for_each(|name| remove_usage_marker(&deployment, &format!("{name}.backup")));
+    restore_nodes(&mut deployment, &NODES);
+    assert_only_recovery_continues(deployment);
+}
+
+#[test]
+fn nodes_that_are_restored_from_copied_files_with_usage_markers_sign_nothing() {
+    let mut deployment = start_with_uncopied_revocation();
+    for name in NODES {
+        let path = deployment.get_path(&format!("{name}.backup/data/raft.wal"));
+        vfq_files::write_atomically(&path, &fs::read(&path).unwrap()).unwrap();
+    }
+    restore_nodes(&mut deployment, &NODES);
+    assert_only_recovery_continues(deployment);
+}
+
+#[test]
+fn nodes_that_have_kept_only_their_keys_start_no_second_log() {
+    let mut deployment = start_with_uncopied_revocation();
+    cut_power(&mut deployment, &NODES);
+    for name in NODES {
+        let path = deployment.get_path(&format!("{name}/secret.key"));
+        let key = vfq_files::read_secret_key(&path).unwrap();
+        fs::remove_dir_all(deployment.get_path(name)).unwrap();
+        fs::create_dir(deployment.get_path(name)).unwrap();
+        vfq_files::write_secret_key(&path, &key).unwrap();
+        deployment.join_network(name).assert_success();
+        deployment.start_server(name);
+    }
+    wait_until_recovery_is_required(&deployment, "r0");
+    assert_only_recovery_continues(deployment);
+}
+
+#[test]
+fn nodes_on_old_disk_images_take_no_empty_copy_as_evidence() {
+    let mut deployment = start_with_uncopied_revocation();
+    restore_nodes(&mut deployment, &NODES);
+    for name in COORDINATORS {
+        fs::remove_dir_all(get_copy_directory(&deployment, name)).unwrap();
+        deployment.start_server(name);
+    }
+    // This takes the reports of both coordinators.
+    let command = format!("steward recover {STEWARD}");
+    wait_until("the steward refuses", || {
+        deployment.run_command(&command).assert_exit_code(5).stderr.contains("have sent no copy")
+    });
+    NODES.iter().for_each(|name| wait_until_recovery_is_required(&deployment, name));
+    let report = deployment.repeat_command(&format!("{command} --accept-loss"));
+    assert!(report.contains(r#"only coordinators ["c0", "c1"] held"#), "{report}");
+    deployment.join_network("alice").assert_success();
+    assert_eq!(list_values(&deployment, "owners", "status"), [json!("revoked")]);
+}
+
+#[test]
+fn recovery_refuses_a_restored_copy_and_names_the_pins_among_its_losses() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    let (directory, backup) = (get_copy_directory(&deployment, "c0"), deployment.get_path("old"));
+    copy_directory(&directory, &backup);
+    deployment.start_server("c0");
+    deployment.repeat_command(&format!("pin create {STEWARD} study"));
+    deployment.kill_server("c0");
+    copy_directory(&backup, &directory);
+    erase_nodes(&mut deployment);
+    COORDINATORS.iter().for_each(|name| deployment.start_server(name));
+    let command = format!("steward recover {STEWARD}");
+    wait_until("the steward refuses", || {
+        let output = deployment.run_command(&command);
+        output.assert_exit_code(5).stderr.contains(r#"coordinators ["c0"] have sent no copy"#)
+    });
+    let report = deployment.repeat_command(&format!("{command} --accept-loss"));
+    assert!(report.contains("Possibly lost") && report.contains("dropped pins"), "{report}");
+}
+
+#[test]
+fn recovery_refuses_if_the_only_copy_of_an_action_is_damaged_old_or_missing() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    let path = deployment.get_path("steward/log-copy.vfq");
+    let old = fs::read(&path).unwrap();
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    deployment.repeat_command(&format!("steward set-retraction-quota {STEWARD} 0 7"));
+    erase_nodes(&mut deployment);
+    COORDINATORS.iter().for_each(|name| deployment.start_server(name));
+    let (command, intact) = (format!("steward recover {STEWARD}"), fs::read(&path).unwrap());
+    let mut damaged = intact.clone();
+    damaged[intact.len() / 2] ^= 1;
+    for (bytes, expected) in [(damaged, "is unreadable"), (old, "the steward has seen size")] {
+        fs::write(&path, bytes).unwrap();
+        deployment.run_until_available(&command).assert_failure(4, expected);
+    }
+    fs::remove_file(&path).unwrap();
+    deployment.run_until_available(&command).assert_failure(4, "the steward has seen size");
+    fs::write(&path, intact).unwrap();
+    let report = deployment.recover_network();
+    assert!(report.starts_with("Started") && report.contains("of the steward"), "{report}");
+}
+
+#[test]
+fn recovery_refuses_if_no_copy_has_the_latest_epoch() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    deployment.repeat_command(&format!("steward recover {STEWARD} --accept-loss"));
+    deployment.repeat_command(&format!("steward set-retraction-quota {STEWARD} 0 7"));
+    fs::remove_file(deployment.get_path("steward/log-copy.vfq")).unwrap();
+    erase_nodes(&mut deployment);
+    COORDINATORS.iter().for_each(|name| deployment.start_server(name));
+    let output = deployment.run_until_available(&format!("steward recover {STEWARD}"));
+    output.assert_failure(4, "the steward has seen size");
+}

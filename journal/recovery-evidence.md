@@ -1,0 +1,42 @@
+# Evidence that nothing was lost
+
+## Problem
+
+Nodes and `steward recover` asked whether anything showed a loss, and continued if nothing did. A restore removes exactly that
+evidence. Restoring as the runbook said gave a signed fork, and a restored copy gave a silent loss. The question is now whether
+something shows that nothing was lost. This replaces "What has no fix" in [the entry on copies](log-copies.md).
+
+## Telling a new network from empty nodes
+
+| Option | Why, or why not |
+| --- | --- |
+| Wait for every coordinator's copy | Deployments start their nodes first, and empty coordinators prove nothing |
+| A flag for the first start | It stays in service files, and breaks existing scripts |
+| A marker from `party init` | That command does not know the network, so a key could serve only one |
+| A marker from the first `join`, if the network file has seen no checkpoint | Chosen. The usage marker gets a state before its first use, and the runbook already keeps it out of backups |
+
+## Telling a restored file from the original
+
+| Option | Why, or why not |
+| --- | --- |
+| The inode number | File systems reuse the number of a file that has just been deleted |
+| The change time | `chown` changes it, and after a power loss it can be ahead of the content |
+| The identity of the usage marker | That file is never replaced, so `cp` over it keeps its identity |
+| The inode number and creation time of `raft.wal` and `copy.wal`, stored in each | Chosen. Every start replaces those files, so a restore in place is noticed too |
+| The same for the steward's copy | That directory is kept offline and copied routinely, so every recovery would need `--accept-loss`. The published `network.vfq` records each change instead |
+
+A disk image keeps both values, and no file can notice it. A moved directory looks restored. For a minority of nodes, or a
+coordinator beside a working registry, that costs nothing.
+
+## An interrupted rotation
+
+Asking the servers whether it was logged fails exactly in a disaster: a node that is down may have it, and would later announce a key
+set that supersedes the new epoch's. Adding a rotation is always possible, so commands without the registry complete it.
+
+## Wrong guesses
+
+- Counting an empty copy as silent everywhere would have delayed each new network by the 3 s timeout. An empty report still ends that
+  wait, which applies only to an empty or not yet upgraded log.
+- The first test of interruptions erased all nodes about once a second. A coordinator fetches the blocks that a new epoch's snapshot
+  skips up to a second later, so one block was on no disk, and the monitor could not replay the log. That is the documented limit on
+  entries that no holder has. The test now keeps one disk, and separate tests erase all.
