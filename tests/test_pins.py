@@ -4,7 +4,7 @@ import psycopg
 import pytest
 import vfq
 from console_page import run_query
-from harness import CLINIC_ID, OFFLINE_ID, VFQ, run_program
+from harness import CLINIC_ID, OFFLINE_ID, VFQ, run_program, start_proxy
 from playwright.sync_api import expect
 from psycopg.rows import dict_row
 
@@ -63,3 +63,27 @@ def test_console_labels_the_answer_as_historical(page, pinned_count):
     run_query(page, SQL)
     expect(page.locator(".badge:visible")).to_contain_text(f"historical, at pin {PIN}")
     expect(page.locator(".totals dd")).to_have_text(f"{pinned_count:,}")
+
+
+def test_proxy_prepares_with_the_schema_of_a_pin_named_default(tmp_path):
+    def run_in_directory(*arguments):
+        run_program(VFQ, *arguments, cwd=tmp_path)
+
+    flags = ["--owners=1", "--rows=100..200", "--registry-nodes=1", "--certifiers=0"]
+    run_in_directory("cluster", "up", "--dir=.", "--analysts=0", "--no-audit", *flags)
+    try:
+        (tmp_path / "rows.csv").write_text("weight\n60\n70\n80\n")
+        run_in_directory("cluster", "add-owner", "--dir=.", "clinic")
+        run_in_directory("owner", "announce", "--config=clinic.toml", "weight", "--type=integer")
+        run_in_directory("owner", "ingest", "--config=clinic.toml", "rows.csv")
+        run_in_directory("pin", "create", "--config=steward.toml", "default")
+        run_in_directory("steward", "retire", "--config=steward.toml", "weight")
+        with (
+            start_proxy(tmp_path / "analyst.toml") as proxy,
+            psycopg.connect(proxy.uri, autocommit=True) as connection,
+        ):
+            connection.execute("SET vfq.pin = 'default'")
+            sql = "SELECT COUNT(*) FROM records WHERE owner_id = 1 AND weight >= %s"
+            assert connection.execute(sql, [70]).fetchall() == [(2,)]
+    finally:
+        run_in_directory("cluster", "down", "--dir=.")

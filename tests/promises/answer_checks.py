@@ -10,8 +10,7 @@ from .history import RunningMaximum, get_data_size, is_overlapping
 
 FRESHNESS_SECONDS = 10
 DOUBLING_BEHAVIORS = {"double_results", "sign_two_roots"}
-PIN_REASONS = {"suspended", "reset", "certificate_overdue", "no_root", "missing_attribute"}
-PIN_REASONS |= {"other_statement"}
+PIN_REASONS = {"suspended", "reset", "no_root", "missing_attribute", "other_statement"}
 
 
 def normalize_value(value):

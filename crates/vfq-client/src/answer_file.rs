@@ -120,19 +120,19 @@ pub fn verify_limited_file(
     let mut worker_cpu_time = Duration::ZERO;
     let (mut min_cell_count, mut logged) = (None, None);
     let (verified, author) = measure_cpu_time(&mut stats.verify_cpu_time, || {
-        if content.starts_with(LOGGED_ANSWER_FORMAT.magic) {
-            let file: LoggedAnswer =
-                decode_file(LOGGED_ANSWER_FORMAT, &content, trust, |it: &LoggedAnswer| it.author)?;
-            let (state, author) =
-                verify_state(trust, &file.state, file.pin.as_ref(), &file.author)?;
-            let (verified, _) =
-                file.verify(trust, &state, &parse_logged_query, budget).map_err(report_invalid)?;
-            (min_cell_count, logged) = (file.min_cell_count, Some(Arc::new(file)));
-            return Ok((verified, Some(author)));
-        }
         let mut verify_proofs = |state: &VerifiedState, inputs: &[RowProofInput]| {
             verify_in_parallel(state, inputs, &mut worker_cpu_time)
         };
+        if content.starts_with(LOGGED_ANSWER_FORMAT.magic) {
+            let file = decode_logged_file(&content, trust)?;
+            let (state, author) =
+                verify_state(trust, &file.state, file.pin.as_ref(), &file.author)?;
+            let (verified, _) = file
+                .verify(trust, &state, &parse_logged_query, &mut verify_proofs, budget)
+                .map_err(report_invalid)?;
+            (min_cell_count, logged) = (file.min_cell_count, Some(Arc::new(file)));
+            return Ok((verified, Some(author)));
+        }
         if max_group_count.is_none()
             && let Some(result) =
                 vfq_legacy::answer::verify_answer_file(&content, trust, &mut verify_proofs)
@@ -192,6 +192,15 @@ impl SavedAnswer {
     }
 }
 
+/// Like [`decode_file`], for a pending or Certified file of either version.
+fn decode_logged_file(content: &[u8], trust: &Trust) -> Result<LoggedAnswer, QueryError> {
+    let earlier = FileFormat { version: 1, ..LOGGED_ANSWER_FORMAT };
+    if content[earlier.magic.len()..].starts_with(&earlier.version.to_le_bytes()) {
+        return Ok(decode_file(earlier, content, trust, |it: &LoggedAnswer<()>| it.author)?.into());
+    }
+    decode_file(LOGGED_ANSWER_FORMAT, content, trust, |it: &LoggedAnswer| it.author)
+}
+
 /// Decodes the `content` of a file, and checks that its author has signed it.
 fn decode_file<T: Signable + DeserializeOwned>(
     format: FileFormat,
@@ -234,7 +243,7 @@ fn verify_state(
 }
 
 /// Verifies `inputs` on all cores, and adds the CPU time of the other threads to `worker_cpu_time`.
-fn verify_in_parallel(
+pub(crate) fn verify_in_parallel(
     state: &VerifiedState,
     inputs: &[RowProofInput],
     worker_cpu_time: &mut Duration,

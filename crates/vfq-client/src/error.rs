@@ -16,6 +16,10 @@ use crate::{AnswerStats, FinalizationError};
 
 const MAX_LISTED_OWNERS: usize = 10;
 
+/// What to do about an owner for which an answer at a pin waits.
+pub(crate) const PIN_REMEDY: &str = "if an owner cannot return, the steward removes it from the \
+    pin with `vfq steward revoke` or `vfq owner reset`";
+
 /// The reason that an operation of a session has no result.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants and their fields")]
@@ -87,7 +91,7 @@ pub enum PinError {
     #[error("a query can name its owners only at a pin")]
     OwnersWithoutPin,
     #[error(
-        "an answer at a pin needs all of its owners, and these did not answer within {timeout:?}: {}",
+        "an answer at a pin needs all of its owners, and these did not answer within {timeout:?}: {}; {PIN_REMEDY}",
         describe_reasons(.owners)
     )]
     Pending { owners: BTreeMap<OwnerId, ReportedReason>, timeout: Duration },

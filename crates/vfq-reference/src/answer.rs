@@ -135,6 +135,13 @@ impl<'a> Verifier<'a> {
         Ok(verifier)
     }
 
+    /// From format version 5 on, a pin includes overdue owners.
+    fn is_excluded_as_overdue(&self, record: &Owner) -> bool {
+        let tree_size = &self.inputs.current.state.catalog.tree_size;
+        let is_included = matches!(tree_size, Extensible::Extended(_, (5.., _)));
+        record.is_certificate_overdue() && !(self.inputs.pinned.is_some() && is_included)
+    }
+
     /// Step 3.
     fn apply_pin_events(&mut self, pin: &Pin, current: &Registry) {
         for ((id, _, pinned), (.., record)) in
@@ -147,7 +154,7 @@ impl<'a> Verifier<'a> {
                 ("reset", record.reset_count.get_value() != reset_count),
                 ("data_lost", pin.dropped_owners.contains(id)),
                 ("challenge_overdue", record.has_overdue_challenge()),
-                ("certificate_overdue", record.is_certificate_overdue()),
+                ("certificate_overdue", self.is_excluded_as_overdue(record)),
             ];
             if let Some((reason, _)) = reasons.into_iter().find(|&(_, applies)| applies) {
                 self.excluded.insert(OwnerId(*id), reason);
@@ -162,7 +169,7 @@ impl<'a> Verifier<'a> {
             let reasons = [
                 ("suspended", record.is_suspended()),
                 ("challenge_overdue", record.has_overdue_challenge()),
-                ("certificate_overdue", record.is_certificate_overdue()),
+                ("certificate_overdue", self.is_excluded_as_overdue(record)),
                 ("no_root", record.get_root().is_none() || record.get_lost_row_count().is_some()),
                 ("no_row_commitment", record.root_status == RootStatus::LacksRowCommitment),
                 ("compaction_pending", record.is_compaction_pending()),
@@ -234,7 +241,7 @@ impl<'a> Verifier<'a> {
     }
 
     /// Step 5. Returns the cells of each scan that targets `owner`.
-    fn verify_cells(
+    pub fn verify_cells(
         &self,
         plan: &BoundPlan,
         owner: OwnerId,

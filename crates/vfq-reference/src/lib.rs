@@ -32,7 +32,7 @@ pub use self::steward::Trust;
 
 /// Verifies the saved, pending or Certified answer `file` for the network that `trust` describes.
 pub fn verify_answer(file: &[u8], trust: &Trust) -> anyhow::Result<Answer> {
-    if file.starts_with(logged::HEADER) {
+    if file.starts_with(logged::MAGIC) {
         return logged::verify_logged_answer(file, trust);
     }
     answer::verify_saved_answer(file, trust)

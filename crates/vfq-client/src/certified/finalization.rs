@@ -34,6 +34,7 @@ struct Search<'a> {
     session: &'a Session,
     catalog: &'a Catalog,
     entries: &'a [CountedEntry],
+    is_pinned: bool,
     /// The reply with the fewest uncertified owners.
     checkpoint: VerifiedCheckpoint,
     attestations: Vec<LoggedAttestation>,
@@ -45,7 +46,8 @@ impl Session {
     /// already Certified or Verified in a file is returned as it is.
     ///
     /// After `timeout`, the owners without attestations are excluded, **which can change the
-    /// values**. At a pin, this fails instead. The default ends five minutes and one period after the answer's checkpoint.
+    /// values**. At a pin, this fails instead, and the row proofs of overdue owners replace their
+    /// attestations. The default ends five minutes and one period after the answer's checkpoint.
     pub async fn finalize_answer(
         &self,
         answer: &Answer,
@@ -69,7 +71,14 @@ impl Session {
         search.run(start + timeout, report_progress).await?;
 
         let Search { checkpoint, mut attestations, certification, .. } = search;
-        let Certification { used_indexes, uncertified, excepted_indexes, .. } = certification;
+        let Certification { used_indexes, mut uncertified, excepted_indexes, .. } = certification;
+        let mut overdue = BTreeSet::new();
+        if logged.pin.is_some() && !uncertified.is_empty() {
+            let current = self.get_recent_state().await?;
+            (overdue, uncertified) = uncertified.into_iter().partition(|&owner| {
+                get_status(&current, owner) == Some(OwnerStatus::CertificateOverdue)
+            });
+        }
         if !excepted_indexes.is_empty() {
             let excepted = entries.iter().filter(|entry| excepted_indexes.contains(&entry.index));
             let owners = excepted.flat_map(|entry| &entry.owners).copied().collect();
@@ -83,6 +92,9 @@ impl Session {
         }
         let mut logged = logged;
         mark_certified(&mut logged, &pending, &uncertified);
+        if !overdue.is_empty() {
+            self.replace_attestations((&mut logged, &pending), &overdue, start + timeout).await?;
+        }
         attestations.retain(|attestation| used_indexes.contains(&attestation.index));
         logged.proofs.attestations = attestations;
         self.synchronizer().sync_after(Instant::now().into_std()).await?;
@@ -91,7 +103,7 @@ impl Session {
         match self.accept_logged_answer(logged, answer).await {
             Ok((certified, _)) => Ok(certified),
             Err(error) if needs_refinement(&error) => {
-                Err(FinalizationError::NeedsRefinement(uncertified).into())
+                Err(FinalizationError::NeedsRefinement(&uncertified | &overdue).into())
             }
             Err(error) => Err(convert_error(error)),
         }
@@ -168,6 +180,7 @@ impl<'a> Search<'a> {
             checkpoint: checkpoint.map_err(|error| QueryError::InvalidAnswer(error.to_string()))?,
             attestations: Vec::new(),
             certification: Certification::assess(catalog, &[], entries),
+            is_pinned: logged.pin.is_some(),
             session,
             catalog,
             entries,
@@ -245,15 +258,13 @@ impl<'a> Search<'a> {
 
     async fn is_exhausted(&self) -> bool {
         let Certification { uncertified, has_final_exception, .. } = &self.certification;
-        let is_removed = |state: &VerifiedState, owner: OwnerId| {
-            let summary = state.owner_summaries().get(owner.index());
-            summary.is_some_and(|it| {
-                matches!(it.status, OwnerStatus::Suspended | OwnerStatus::Revoked)
-            })
+        let is_settled = |state: &VerifiedState, owner: OwnerId| match get_status(state, owner) {
+            Some(OwnerStatus::Suspended | OwnerStatus::Revoked) => true,
+            status => self.is_pinned && status == Some(OwnerStatus::CertificateOverdue),
         };
         *has_final_exception
             || (self.session.get_recent_state().await)
-                .is_ok_and(|state| uncertified.iter().all(|&owner| is_removed(&state, owner)))
+                .is_ok_and(|state| uncertified.iter().all(|&owner| is_settled(&state, owner)))
     }
 }
 
@@ -269,6 +280,10 @@ fn mark_certified(logged: &mut LoggedAnswer, answer: &Answer, uncertified: &BTre
             }
         }
     }
+}
+
+fn get_status(state: &VerifiedState, owner: OwnerId) -> Option<OwnerStatus> {
+    Some(state.owner_summaries().get(owner.index())?.status)
 }
 
 fn get_period_length(catalog: &Catalog) -> Duration {

@@ -3,6 +3,7 @@
 mod exceptions;
 mod finalization;
 mod log_proofs;
+mod replacement;
 mod study;
 mod summary;
 
@@ -16,22 +17,25 @@ use vfq_core::schema::Attribute;
 use vfq_files::FileFormat;
 use vfq_plan::EvaluationError;
 use vfq_plan::query::Query;
+use vfq_verify::VerifiedState;
 use vfq_verify::answer::logged::{
     CountedEntry, LoggedAnswer, LoggedError, LoggedGroup, Uncertifiable,
 };
 use vfq_verify::answer::{AnswerError, GroupBudget};
+use vfq_verify::row_proof::RowProofInput;
 
 pub(crate) use self::exceptions::ContradictedOwners;
 pub use self::study::Study;
 use crate::answer::Origin;
+use crate::answer_file::verify_in_parallel;
 use crate::blocking::run_blocking;
 use crate::clock::measure_cpu_time;
-use crate::error::describe_owners;
+use crate::error::{PIN_REMEDY, describe_owners};
 use crate::{Answer, ErrorKind, QueryError, Session};
 
 /// The format of a file that holds one signed [`LoggedAnswer`].
 pub const LOGGED_ANSWER_FORMAT: FileFormat =
-    FileFormat { magic: b"vfq-logged-answer\n", version: 1 };
+    FileFormat { magic: b"vfq-logged-answer\n", version: 2 };
 
 /// The reason that an answer has not become Certified. Its pending form stays valid.
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +50,16 @@ pub enum FinalizationError {
         describe_owners(.owners)
     )]
     Timeout { owners: BTreeSet<OwnerId>, timeout: Duration },
+    #[error(
+        "the answer is still pending, because these owners of the pin are overdue and have given no \
+         row proof: {}; {PIN_REMEDY}",
+        describe_owners(.0)
+    )]
+    Unproved(BTreeSet<OwnerId>),
+    #[error(
+        "repeat the query: a logged event, such as a suspension, has removed an owner from the pin"
+    )]
+    PinChanged,
     #[error(
         "repeat the query: the certifiers could not rebuild the coordinators' entries at these log \
          indexes: {}",
@@ -100,6 +114,7 @@ impl Session {
                 prefixes: Vec::new(),
                 attestations: Vec::new(),
             },
+            row_proofs: Default::default(),
         };
         self.prove_prefixes(&mut logged, &checkpoint).await?;
         Ok(logged)
@@ -122,9 +137,21 @@ impl Session {
                     |known| Ok(Query::clone(&known.query)),
                 )
             };
+            let mut worker_cpu_time = Duration::ZERO;
+            let mut verify_proofs = |state: &VerifiedState, inputs: &[RowProofInput]| {
+                verify_in_parallel(state, inputs, &mut worker_cpu_time)
+            };
             let (verified, entries) = measure_cpu_time(&mut stats.verify_cpu_time, || {
-                logged.verify(&trust, &summary.state, &parse, GroupBudget::UNLIMITED)
+                // Row proofs need their owners' signed roots, which only the file's state has.
+                let state = match logged.row_proofs.is_empty() {
+                    true => summary.state.clone(),
+                    false => {
+                        summary.state.to_current().select_saved_pin(&trust, logged.pin.as_ref())?
+                    }
+                };
+                logged.verify(&trust, &state, &parse, &mut verify_proofs, GroupBudget::UNLIMITED)
             })?;
+            stats.verify_cpu_time += worker_cpu_time;
             let min_cell_count = logged.min_cell_count;
             let origin = Origin::Logged { logged: Arc::new(logged), key: key.into() };
             Ok((Answer { min_cell_count, ..Answer::with_origin(verified, stats, origin) }, entries))

@@ -7,14 +7,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
-use tokio::time::sleep;
 use vfq_core::ids::AttributeId;
 use vfq_sql::PlanningError;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::logged::{LoggedError, LoggedGroup, MAX_FILE_STATEMENTS};
-use vfq_verify::answer::{
-    AnswerError, ExclusionReason, MAX_STATEMENTS, PROVE_NONE, list_pin_events,
-};
+use vfq_verify::answer::{AnswerError, Finality, MAX_STATEMENTS, PROVE_NONE, list_pin_events};
 
 use super::{FinalizationError, convert_error};
 use crate::query::QueryPlan;
@@ -24,9 +21,9 @@ use crate::{Answer, ErrorKind, Progress, QueryError, QueryOptions, Session, veri
 const WRITE_INTERVAL_FACTOR: u32 = 4;
 /// Each query waits for every owner, so in sequence each would wait for another outage.
 const MAX_CONCURRENT_QUERIES: usize = 32;
-/// The most times that statements are repeated because certifiers could not rebuild their entries.
+/// The most times that statements are repeated because certifiers could not rebuild their entries,
+/// or because a row proof has changed the histogram that a quantile needs.
 const MAX_REPEAT_COUNT: usize = 3;
-const OVERDUE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Statements that each have the result that they would have alone at the pin.
 pub struct Study<'a> {
@@ -48,6 +45,8 @@ struct Results {
     groups: BTreeMap<usize, LoggedGroup>,
     /// The answer with the latest checkpoint, whose state applies to all of `groups`.
     latest: Option<Answer>,
+    /// Whether a group that had awaited attestations has turned out not to be certifiable.
+    needs_row_proofs: bool,
 }
 
 /// The result of `AnswerVerifier::classify_statements`. Only statements of one class share a query.
@@ -70,15 +69,30 @@ impl Session {
             Ok(planned?.1.classify_statements())
         });
         let classes = classes.collect::<Result<Vec<_>, QueryError>>()?;
-        let deadline = Instant::now() + study.options.timeout;
-        let state = self.wait_for_overdue_owners(&study.options, deadline).await?;
         let (mut results, mut repeat_count) = (self.read_results(study, &state)?, 0);
         loop {
-            let pending = self.complete_results(study, &classes, deadline, &mut results).await?;
+            let pending = self.complete_results(study, &classes, &mut results).await?;
             let (timeout, on_progress) = (study.certification_timeout, &study.options.on_progress);
-            match self.finalize_answer(&pending, timeout, on_progress.clone()).await {
+            let result = match self.finalize_answer(&pending, timeout, on_progress.clone()).await {
                 Err(QueryError::Finalization(FinalizationError::Uncertifiable(_))) => {
-                    return Ok(pending);
+                    Ok(pending.clone())
+                }
+                result => result,
+            };
+            match result {
+                Ok(answer) => {
+                    if !results.remove_unchecked_groups(&answer, study.options.max_unproved_share) {
+                        return Ok(answer);
+                    }
+                }
+                Err(QueryError::Finalization(FinalizationError::PinChanged)) => {
+                    results.groups.clear();
+                }
+                Err(QueryError::Finalization(FinalizationError::NeedsRefinement(_)))
+                    if repeat_count < MAX_REPEAT_COUNT =>
+                {
+                    results.groups.clear();
+                    repeat_count += 1;
                 }
                 Err(QueryError::Finalization(FinalizationError::Exception(indexes)))
                     if repeat_count < MAX_REPEAT_COUNT =>
@@ -96,33 +110,8 @@ impl Session {
                     }
                     results.groups.clear();
                 }
-                result => return result,
+                Err(error) => return Err(error),
             }
-        }
-    }
-
-    /// Returns the pin's state once it has no overdue owner, or at `deadline`. An outage can make an
-    /// owner overdue, and must not change the tables.
-    async fn wait_for_overdue_owners(
-        &self,
-        options: &QueryOptions,
-        deadline: Instant,
-    ) -> Result<VerifiedState, QueryError> {
-        let pin = options.pin.as_deref().expect("a study names its pin");
-        loop {
-            let state = self.get_pinned_state(pin).await?;
-            let (overdue_count, owner_count) =
-                (count_overdue_owners(&state), state.owners().count());
-            if overdue_count == 0 || Instant::now() >= deadline {
-                return Ok(state);
-            }
-            let progress = Progress::for_subject(
-                "owners that are not overdue",
-                owner_count - overdue_count,
-                owner_count,
-            );
-            options.on_progress.iter().for_each(|on_progress| on_progress(progress));
-            sleep(OVERDUE_POLL_INTERVAL).await;
         }
     }
 
@@ -155,7 +144,11 @@ impl Session {
             end = start + sqls.len();
             Some((start, group.clone()))
         });
-        Ok(Results { groups: groups.collect(), latest: Some(answer.clone()) })
+        Ok(Results {
+            groups: groups.collect(),
+            latest: Some(answer.clone()),
+            needs_row_proofs: false,
+        })
     }
 
     /// Runs the statements that `results` lacks, and writes the pending file.
@@ -163,7 +156,6 @@ impl Session {
         &self,
         study: &Study<'_>,
         classes: &[Class],
-        deadline: Instant,
         results: &mut Results,
     ) -> Result<Answer, QueryError> {
         let (mut queries, mut queue) = (JoinSet::new(), VecDeque::new());
@@ -175,7 +167,8 @@ impl Session {
             while queries.len() < MAX_CONCURRENT_QUERIES
                 && let Some(batch) = queue.pop_front()
             {
-                let query = self.start_batch(study, batch.clone(), &classes[batch.start], deadline);
+                let is_certifiable = classes[batch.start].0 && !results.needs_row_proofs;
+                let query = self.start_batch(study, batch.clone(), is_certifiable);
                 queries.spawn(async { (batch, query.await) });
             }
             let done_count = results.groups.values().map(|group| group.statements.len()).sum();
@@ -207,31 +200,17 @@ impl Session {
         &self,
         study: &Study,
         batch: Range<usize>,
-        &(is_covered, _): &Class,
-        deadline: Instant,
+        is_certifiable: bool,
     ) -> impl Future<Output = Result<Answer, QueryError>> + use<> {
         let sqls = Vec::from_iter(study.statements[batch].iter().map(|&sql| sql.to_owned()));
         let (session, mut options) = (self.clone(), study.options.clone());
         // Nothing is shown before it is Certified, so row proofs would add only cost.
-        if is_covered && self.state().catalog().has_certification() {
+        if is_certifiable && self.state().catalog().has_certification() {
             options.max_unproved_share = PROVE_NONE;
         }
         async move {
             let sqls = Vec::from_iter(sqls.iter().map(String::as_str));
-            loop {
-                let result = session.query_group(&sqls, &options).await;
-                let overdue_count = match &result {
-                    Ok(answer) => count_overdue_owners(&answer.summary().state),
-                    Err(QueryError::Refused { summary, .. }) => {
-                        count_overdue_owners(&summary.state)
-                    }
-                    Err(_) => 0,
-                };
-                if overdue_count == 0 || Instant::now() >= deadline {
-                    return result;
-                }
-                session.wait_for_overdue_owners(&options, deadline).await?;
-            }
+            session.query_group(&sqls, &options).await
         }
     }
 
@@ -277,6 +256,18 @@ impl Results {
         batches
     }
 
+    /// Removes the groups that `answer` has not certified, and that ran without the row proofs of
+    /// `max_unproved_share`, as when certifiers were revoked meanwhile. Returns whether there was one.
+    fn remove_unchecked_groups(&mut self, answer: &Answer, max_unproved_share: f64) -> bool {
+        let (statements, group_count) = (&answer.summary().statements, self.groups.len());
+        self.groups.retain(|&start, group| {
+            statements[start].finality == Some(Finality::Certified)
+                || group.max_unproved_share <= max_unproved_share
+        });
+        self.needs_row_proofs |= self.groups.len() < group_count;
+        self.groups.len() < group_count
+    }
+
     /// All tables have the same owners, so a logged event discards the results that precede it.
     fn add_answer(&mut self, start: usize, answer: Answer) {
         let latest = self.latest.as_ref().unwrap_or(&answer);
@@ -294,11 +285,6 @@ impl Results {
             self.latest = Some(answer);
         }
     }
-}
-
-fn count_overdue_owners(state: &VerifiedState) -> usize {
-    let events = list_pin_events(state).into_iter();
-    events.filter(|(_, reason)| *reason == ExclusionReason::CertificateOverdue).count()
 }
 
 fn is_too_large(error: &QueryError) -> bool {

@@ -229,13 +229,23 @@ impl OwnerRecord {
 
     /// Returns whether answers can include the owner.
     pub fn get_status(&self) -> OwnerStatus {
+        self.select_status(self.is_certificate_overdue)
+    }
+
+    /// Returns whether answers at a pin of this record can include the owner. An outage can make
+    /// an owner overdue, and must not change a pin's numbers.
+    pub fn get_pinned_status(&self) -> OwnerStatus {
+        self.select_status(false)
+    }
+
+    fn select_status(&self, is_certificate_overdue: bool) -> OwnerStatus {
         if self.enrollment.body.is_revoked {
             OwnerStatus::Revoked
         } else if self.find_suspension(self.reset_count).is_some() {
             OwnerStatus::Suspended
         } else if self.challenges.is_overdue() {
             OwnerStatus::ChallengeOverdue
-        } else if self.is_certificate_overdue {
+        } else if is_certificate_overdue {
             OwnerStatus::CertificateOverdue
         } else if self.current_summary().is_none()
             || matches!(self.root_state, RootState::Incomplete { .. } | RootState::Restoring { .. })
@@ -282,7 +292,13 @@ impl OwnerRecord {
 
     /// Returns the root that answers use, if the owner is [`OwnerStatus::Active`].
     pub fn active_root(&self) -> Option<&OwnerRoot> {
-        self.current_root().filter(|_| self.get_status() == OwnerStatus::Active)
+        self.select_active_root(false)
+    }
+
+    /// Like [`Self::active_root`], with [`Self::get_pinned_status`] if `is_pinned`.
+    pub fn select_active_root(&self, is_pinned: bool) -> Option<&OwnerRoot> {
+        let status = if is_pinned { self.get_pinned_status() } else { self.get_status() };
+        self.current_root().filter(|_| status == OwnerStatus::Active)
     }
 
     /// Returns the `row_count` of the current root, or 0.

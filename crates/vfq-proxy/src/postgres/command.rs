@@ -64,7 +64,7 @@ impl Command {
     /// Classifies `sql`, which holds at most one statement.
     pub fn parse(sql: &str) -> Result<Self, PostgresError> {
         use SessionCommand::*;
-        let Some(words) = list_words(sql) else { return Ok(Self::Select) };
+        let Some((words, is_last_quoted)) = list_words(sql) else { return Ok(Self::Select) };
         let words: Vec<_> = words.iter().map(String::as_str).collect();
         if let Some(target) = parse_show_target(&words) {
             return Ok(Self::Show(target));
@@ -91,16 +91,18 @@ impl Command {
             ["release", name] | ["release", "savepoint", name] => Release((*name).to_owned()),
             ["close", "all"] => Ignore("CLOSE CURSOR ALL"),
             ["unlisten", _] => Ignore("UNLISTEN"),
-            ["set", "local", assignment @ ..] => parse_assignment(assignment, true)?,
+            ["set", "local", assignment @ ..] => {
+                parse_assignment(assignment, is_last_quoted, true)?
+            }
             ["set", "session", assignment @ ..] | ["set", assignment @ ..] => {
-                parse_assignment(assignment, false)?
+                parse_assignment(assignment, is_last_quoted, false)?
             }
             ["reset", "all"] => ResetAll,
             ["reset", name @ ..] => {
                 Set { name: name.concat().to_ascii_lowercase(), value: None, is_local: false }
             }
             ["deallocate", name] | ["deallocate", "prepare", name] => {
-                Deallocate((*name != "all").then(|| (*name).to_owned()))
+                Deallocate((is_last_quoted || *name != "all").then(|| (*name).to_owned()))
             }
             ["discard", "all"] => DiscardAll,
             ["discard", "plans"] => Ignore("DISCARD PLANS"),
@@ -119,8 +121,12 @@ impl Command {
 }
 
 /// Returns the text of each token, without quotes. A word without quotes becomes lowercase.
-fn list_words(sql: &str) -> Option<Vec<String>> {
+/// Also returns whether the last token has quotes, which make it a value and no keyword.
+fn list_words(sql: &str) -> Option<(Vec<String>, bool)> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().ok()?;
+    let last_token = tokens.iter().rfind(|token| !matches!(token, Token::Whitespace(_)));
+    let is_last_quoted =
+        !matches!(last_token, Some(Token::Word(word)) if word.quote_style.is_none());
     let words = tokens.into_iter().filter_map(|token| match token {
         Token::Whitespace(_) => None,
         Token::Word(word) if word.quote_style.is_none() => Some(word.value.to_ascii_lowercase()),
@@ -128,10 +134,14 @@ fn list_words(sql: &str) -> Option<Vec<String>> {
         Token::SingleQuotedString(text) => Some(text),
         other => Some(other.to_string()),
     });
-    Some(words.collect())
+    Some((words.collect(), is_last_quoted))
 }
 
-fn parse_assignment(words: &[&str], is_local: bool) -> Result<SessionCommand, PostgresError> {
+fn parse_assignment(
+    words: &[&str],
+    is_last_quoted: bool,
+    is_local: bool,
+) -> Result<SessionCommand, PostgresError> {
     let (name, value) = match words {
         ["time", "zone", value @ ..] => ("timezone".to_owned(), value),
         ["names", value @ ..] => ("client_encoding".to_owned(), value),
@@ -140,7 +150,7 @@ fn parse_assignment(words: &[&str], is_local: bool) -> Result<SessionCommand, Po
             None => return Err(PostgresError::new(SqlState::Syntax, "expected SET name = value")),
         },
     };
-    let value = (value != ["default"]).then(|| value.concat());
+    let value = (is_last_quoted || value != ["default"]).then(|| value.concat());
     Ok(SessionCommand::Set { name, value, is_local })
 }
 
@@ -213,6 +223,9 @@ mod tests {
                 "SET LOCAL timezone TO DEFAULT",
                 Set { name: "timezone".into(), value: None, is_local: true },
             ),
+            ("SET vfq.pin = 'default'", set("vfq.pin", "default")),
+            ("SET vfq.pin TO \"default\" ", set("vfq.pin", "default")),
+            ("DEALLOCATE \"all\"", Deallocate(Some("all".into()))),
             ("DEALLOCATE PREPARE \"S_1\"", Deallocate(Some("S_1".into()))),
         ] {
             assert_eq!(Command::parse(sql).unwrap(), Command::Session(expected), "{sql}");

@@ -11,6 +11,7 @@ use vfq_panic::catch_future_panic;
 use vfq_plan::table::Cell;
 use vfq_report::Report;
 use vfq_sql::split_statements;
+use vfq_verify::VerifiedState;
 
 use super::PostgresServer;
 use super::command::{Command, SessionCommand};
@@ -45,6 +46,8 @@ pub(super) struct Connection<'a> {
     pub described_statements: VecDeque<Weak<PreparedStatement>>,
     /// Whether the client has sent [`ODBC_QUERY`].
     pub is_odbc: bool,
+    /// The state of the pin that a prepared statement has last used.
+    pub pinned_state: Option<VerifiedState>,
 }
 
 impl<'a> Connection<'a> {
@@ -62,6 +65,7 @@ impl<'a> Connection<'a> {
             has_deferred_queries: false,
             described_statements: VecDeque::new(),
             is_odbc: false,
+            pinned_state: None,
         }
     }
 
@@ -88,7 +92,13 @@ impl<'a> Connection<'a> {
                 Request::Flush(_) => Ok(self.transport.flush().await?),
                 Request::Query(query) => run_step(self.run_script(&query.query)).await,
                 Request::Parse(parse) => run_step(self.prepare_statement(parse)).await,
-                Request::Bind(bind) => run_step(async { self.bind_portal(bind) }).await,
+                Request::Bind(bind) => {
+                    run_step(async {
+                        self.load_pinned_state().await?;
+                        self.bind_portal(bind)
+                    })
+                    .await
+                }
                 Request::Describe(target) => run_step(async { self.describe_target(target) }).await,
                 Request::Execute(execute) => run_step(self.execute_portal(execute)).await,
                 Request::Close(close) => self.close_target(close),

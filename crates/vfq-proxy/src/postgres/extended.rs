@@ -17,6 +17,7 @@ use vfq_sql::{
     BoundSql, MAX_LITERALS, Parameter, PlaceholderComparison, StatementTypes, Template,
     TextComparison, describe_query, split_statements,
 };
+use vfq_verify::VerifiedState;
 
 use super::command::{Command, ShowTarget};
 use super::connection::Connection;
@@ -125,16 +126,12 @@ impl PreparedStatement {
 
 impl Connection<'_> {
     pub async fn prepare_statement(&mut self, parse: Parse) -> Result<(), PostgresError> {
+        self.load_pinned_state().await?;
         let statement = match self.build_statement(parse.query.clone(), parse.type_oids.clone()) {
             // The statement may name an attribute that was announced after the last sync.
             Err(error) if error.state == SqlState::Syntax => {
-                let (server, cancel_key) = (self.server, self.login.cancel_key);
-                tokio::select! {
-                    biased;
-                    error = server.wait_for_cancel(cancel_key) => return Err(error),
-                    () = self.transport.wait_for_disconnect() => return Err(report_cancel()),
-                    result = server.backend.session.sync() => result.map_err(|_| error)?,
-                };
+                let session = &self.server.backend.session;
+                self.wait_unless_canceled(session.sync()).await?.map_err(|_| error)?;
                 self.build_statement(parse.query, parse.type_oids)?
             }
             result => result?,
@@ -143,6 +140,34 @@ impl Connection<'_> {
         insert_within_limit(&mut self.statements, parse.name, statement, limit)?;
         self.transport.queue_message(Reply::ParseComplete(ParseComplete::new()));
         Ok(())
+    }
+
+    /// Fetches the schema of the selected pin. Without it, the statement's execution reports why.
+    pub async fn load_pinned_state(&mut self) -> Result<(), PostgresError> {
+        if let Some(name) = self.settings().query.pin.clone()
+            && self.find_pinned_state().is_none()
+        {
+            let state = self.server.backend.session.get_pinned_state(&name);
+            self.pinned_state = self.wait_unless_canceled(state).await?.ok();
+        }
+        Ok(())
+    }
+
+    fn find_pinned_state(&self) -> Option<&VerifiedState> {
+        let (state, name) = self.pinned_state.as_ref().zip(self.settings().query.pin.as_ref())?;
+        state.get_pin().filter(|(_, pin)| pin.name == *name).map(|_| state)
+    }
+
+    async fn wait_unless_canceled<F: Future>(
+        &mut self,
+        future: F,
+    ) -> Result<F::Output, PostgresError> {
+        tokio::select! {
+            biased;
+            error = self.server.wait_for_cancel(self.login.cancel_key) => Err(error),
+            () = self.transport.wait_for_disconnect() => Err(report_cancel()),
+            output = future => Ok(output),
+        }
     }
 
     fn build_statement(
@@ -163,7 +188,8 @@ impl Connection<'_> {
             (Template::parse(sql).map_err(locate_error)?, Command::parse(sql)?);
         let (columns, description) = match &command {
             Command::Select => {
-                let state = self.server.backend.session.state();
+                let state = self.find_pinned_state().cloned();
+                let state = state.unwrap_or_else(|| self.server.backend.session.state());
                 let schema = state.catalog().attributes();
                 let description = describe_query(sql, schema).map_err(locate_error)?;
                 let mut columns = convert_columns(&description.columns, schema)?;

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vfq_sql::model::OwnerId;
 
-use crate::format::{Checkpoint, Plan, Policy, Records, ReportedReason, State};
+use crate::format::{Checkpoint, Plan, Policy, Records, ReportedReason, RowProof, State};
 use crate::hashing::{Hash, Key, Signed};
 
 /// The number of identifiers that owners can have.
 const OWNER_ID_COUNT: usize = 65_536;
 
 #[derive(Serialize, Deserialize)]
-pub struct LoggedAnswer {
+pub struct LoggedAnswer<Proofs> {
     pub author: Key,
     pub state: State,
     pub pin: Option<(u32, Records)>,
@@ -22,7 +22,12 @@ pub struct LoggedAnswer {
     /// The size and the root of each prefix, with its consistency proof.
     pub prefixes: Vec<((u64, Hash), Vec<Hash>)>,
     pub attestations: Vec<LoggedAttestation>,
+    /// [`RowProofs`], or nothing in file version 1.
+    pub row_proofs: Proofs,
 }
+
+/// By the index of the statement among those of all groups, and by owner.
+pub type RowProofs = BTreeMap<(u32, OwnerId), RowProof>;
 
 #[derive(Serialize, Deserialize)]
 pub struct Group {

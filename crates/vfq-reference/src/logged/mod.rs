@@ -19,7 +19,7 @@ use crate::hashing::{Hash, Key, Signed, compute_merkle_root, encode, hash_value}
 use crate::state::list_records;
 use crate::steward::{Trust, is_continuation};
 
-pub const HEADER: &[u8] = b"vfq-logged-answer\n\x01\x00";
+pub const MAGIC: &[u8] = b"vfq-logged-answer\n";
 const MAX_STATEMENTS: usize = 4_096;
 const CERTIFIERS_PER_OWNER: usize = 5;
 const REQUIRED_ATTESTATIONS: usize = 3;
@@ -30,17 +30,31 @@ const ATTESTATION_ENTRY: [u8; 2] = [2, 8];
 /// By scan digest and owner: the encoded cells, and their entry.
 type Contributions<'a> = BTreeMap<(Hash, u32), (&'a [u8], &'a SavedEntry)>;
 
-struct File<'a> {
-    saved: &'a LoggedAnswer,
+struct File<'a, Proofs> {
+    saved: &'a LoggedAnswer<Proofs>,
+    row_proofs: &'a RowProofs,
     inputs: &'a Inputs<'a>,
     /// The key of each unrevoked certifier.
     certifiers: BTreeMap<u32, Key>,
 }
 
 pub fn verify_logged_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
-    let signed: Signed<LoggedAnswer> = decode_file(file, HEADER)?;
-    let saved = &signed.body;
-    signed.verify("vfq/logged-answer/v1", trust.network(), saved.author)?;
+    let [first_header, header] = [1, 2].map(|version| [MAGIC, &[version, 0]].concat());
+    if file.starts_with(&first_header) {
+        let signed: Signed<LoggedAnswer<()>> = decode_file(file, &first_header)?;
+        signed.verify("vfq/logged-answer/v1", trust.network(), signed.body.author)?;
+        return verify_content(&signed.body, &RowProofs::new(), trust);
+    }
+    let signed: Signed<LoggedAnswer<RowProofs>> = decode_file(file, &header)?;
+    signed.verify("vfq/logged-answer/v2", trust.network(), signed.body.author)?;
+    verify_content(&signed.body, &signed.body.row_proofs, trust)
+}
+
+fn verify_content<Proofs>(
+    saved: &LoggedAnswer<Proofs>,
+    row_proofs: &RowProofs,
+    trust: &Trust,
+) -> Result<Answer> {
     let count: usize = saved.groups.iter().map(|group| group.statements.len()).sum();
     ensure!((1..=MAX_STATEMENTS).contains(&count), "the file has {count} statements");
 
@@ -49,8 +63,12 @@ pub fn verify_logged_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     let servers = list_records(&saved.state.records.catalog.coordinators).map(|it| &it.body);
     let certifiers =
         servers.filter(|it| matches!(it.role, Role::Certifier { .. }) && !it.is_revoked);
-    let file =
-        File { saved, inputs, certifiers: certifiers.map(|it| (it.member, it.key)).collect() };
+    let file = File {
+        saved,
+        row_proofs,
+        inputs,
+        certifiers: certifiers.map(|it| (it.member, it.key)).collect(),
+    };
 
     file.verify_history(trust)?;
     for attestation in &saved.attestations {
@@ -58,12 +76,20 @@ pub fn verify_logged_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     }
     let mut results = Vec::new();
     for group in &saved.groups {
-        results.extend(file.verify_group(group)?);
+        results.extend(file.verify_group(group, results.len())?);
+    }
+    for (index, owner) in row_proofs.keys() {
+        let is_included =
+            results.get(*index as usize).is_some_and(|it| it.included.contains(owner));
+        ensure!(
+            is_included,
+            "statement {index} does not include owner {owner}, which has a row proof"
+        );
     }
     Ok(inputs.build_answer(results))
 }
 
-impl File<'_> {
+impl<Proofs> File<'_, Proofs> {
     /// Step 2.
     fn verify_history(&self, trust: &Trust) -> Result<()> {
         let LoggedAnswer { state, checkpoint, prefixes, .. } = self.saved;
@@ -132,8 +158,8 @@ impl File<'_> {
         Ok(())
     }
 
-    /// Steps 4 to 6.
-    fn verify_group(&self, group: &Group) -> Result<Vec<StatementResult>> {
+    /// Steps 4 to 6, for the statements from `first_index` on.
+    fn verify_group(&self, group: &Group, first_index: usize) -> Result<Vec<StatementResult>> {
         ensure!((0.0..=1.0).contains(&group.max_unproved_share), "the share is outside 0 to 1");
         let mut contributions = Contributions::new();
         for (manifest, entries) in &group.rounds {
@@ -148,7 +174,12 @@ impl File<'_> {
             let mut scans = verifier.statements.iter().flat_map(|it| it.plan.list_value_scans());
             ensure!(scans.all(is_covered), "certificates do not cover a scan");
         }
-        let get_cells = |plan: &BoundPlan, owner: OwnerId| {
+        let find_proof = |index, owner| self.row_proofs.get(&((first_index + index) as u32, owner));
+        let get_cells = |index: usize, plan: &BoundPlan, owner: OwnerId| {
+            if let Some(proof) = find_proof(index, owner) {
+                let cells = verifier.verify_cells(plan, owner, proof);
+                return cells.with_context(|| format!("row proof of owner {owner}"));
+            }
             let row_count = verifier.registry.get_root(owner)?.row_count;
             let cells = list_scans(plan, owner).map(|(_, scan, _)| {
                 let found = contributions.get(&(hash_value("vfq/row-scan/v1", scan), owner.0));
@@ -161,8 +192,16 @@ impl File<'_> {
             cells.collect()
         };
         let assurance = if group.is_certified { "certified" } else { "committed" };
-        let indexes = 0..group.statements.len();
-        indexes.map(|index| verifier.compute_result(index, assurance, get_cells)).collect()
+        let compute_result = |index| {
+            let get_cells = |plan: &BoundPlan, owner| get_cells(index, plan, owner);
+            let mut result = verifier.compute_result(index, assurance, get_cells)?;
+            let is_proved = |&owner: &OwnerId| find_proof(index, owner).is_some();
+            if !result.included.is_empty() && result.included.iter().all(is_proved) {
+                result.assurance = "proved";
+            }
+            Ok(result)
+        };
+        (0..group.statements.len()).map(compute_result).collect()
     }
 
     /// Step 6. Returns the number of certifiers of `owner` that attest its results in `entry`.

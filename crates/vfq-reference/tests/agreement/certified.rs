@@ -104,7 +104,7 @@ fn list_certifiers() -> Vec<MemberId> {
 }
 
 fn sign_body(body: &[u8]) -> Vec<u8> {
-    sign_file_as(LOGGED_ANSWER_FORMAT, LoggedAnswer::DOMAIN, body, &derive_key("analyst", 0))
+    sign_file_as(LOGGED_ANSWER_FORMAT, <LoggedAnswer>::DOMAIN, body, &derive_key("analyst", 0))
 }
 
 fn compare_verifiers(logged: &LoggedAnswer, case: &str) -> Result<Answer, Errors> {
@@ -303,10 +303,34 @@ fn dropped_owner_must_be_listed_and_leave_enough_coverage() {
 }
 
 #[test]
+fn row_proofs_replace_the_attestations_and_the_logged_cells_of_their_owner() {
+    let (network, case) =
+        (&*CERTIFIED_NETWORK, Case::run(&CERTIFIED_NETWORK, &STATEMENTS, Some(PinId(0))));
+    let mut logged = case.build_with(Vec::new());
+    assert_rejected(&logged, TOO_FEW);
+    let root = network.registry.state().get_owner(OWNER).unwrap().root.as_ref();
+    logged.pin = case.answer.summary().state.with_roots(root).unwrap().to_saved_pin();
+    let (scans, _) = case.answer.statements()[0].group_owners([OWNER]).remove(0);
+    let proof = network.prove_scans(OWNER, &scans);
+    logged.row_proofs.insert((0, OWNER), proof.clone());
+    let results = compare_verifiers(&logged, "a row proof").unwrap().statements;
+    assert_eq!((results[0].assurance, &results[0].table), ("certified", case.answer.table()));
+
+    for key in [(0, OwnerId(4)), (1, OWNER), (2, OWNER), (0, OwnerId(OWNER_COUNT))] {
+        let mut forged = logged.clone();
+        forged.row_proofs.insert(key, proof.clone());
+        assert!(compare_verifiers(&forged, "a surplus row proof").is_err(), "{key:?}");
+    }
+    let other_cells = network.prove_scans(OwnerId(4), &scans).cells;
+    logged.row_proofs.get_mut(&(0, OWNER)).unwrap().cells = other_cells;
+    assert!(compare_verifiers(&logged, "other cells").is_err());
+}
+
+#[test]
 fn only_the_author_can_change_a_file() {
     let body = encode(&Case::new(&STATEMENTS).build_certified());
     let key = derive_key("analyst", 1);
-    let file = sign_file_as(LOGGED_ANSWER_FORMAT, LoggedAnswer::DOMAIN, &body, &key);
+    let file = sign_file_as(LOGGED_ANSWER_FORMAT, <LoggedAnswer>::DOMAIN, &body, &key);
     let errors = compare_on_file(&file, &build_trust(), "another key").unwrap_err();
     assert!(errors.iter().all(|error| error.contains("signature")), "{errors:?}");
 }

@@ -56,6 +56,19 @@ fn logged_events_exclude_owners_and_later_roots_do_not() {
 }
 
 #[test]
+fn owner_that_is_overdue_before_or_after_the_creation_of_a_pin_stays_in_it() {
+    let (mut network, saved) = create_pinned_answer();
+    let expected = compare_verifiers(&move_to_checkpoint(&saved, &network), "at once").unwrap();
+    network.registry.mark_overdue(OwnerId(4));
+    submit_action(&mut network, Action::CreatePin { name: "later".into(), lifetime_ms: 1 << 30 });
+    let later = network.registry.state().select_root_state(Some(PinId(1))).unwrap().to_delta();
+    for pin in [saved.pin.clone(), Some((PinId(1), later))] {
+        let saved = SavedAnswer { pin, ..move_to_checkpoint(&saved, &network) };
+        assert_eq!(compare_verifiers(&saved, "overdue").unwrap().statements, expected.statements);
+    }
+}
+
+#[test]
 fn author_cannot_report_an_outage_or_substitute_a_state() {
     let (mut network, saved) = create_pinned_answer();
     submit_action(&mut network, Action::CreatePin { name: "other".into(), lifetime_ms: 1 << 30 });

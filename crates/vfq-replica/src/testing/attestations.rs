@@ -106,6 +106,7 @@ impl TestRound {
             min_cell_count: None,
             proofs: self.registry.prove_test_attestations(&log, attestations, sizes),
             groups: vec![group],
+            row_proofs: Default::default(),
         }
     }
 }

@@ -14,7 +14,7 @@ use vfq_plan::{BoundPlan, Evaluation, EvaluationError};
 use super::partial_proofs::PartialClaim;
 use super::proof_rule::{PROVE_ALL, PROVE_NONE, ProofRule};
 use super::scan_summary::ScanSummary;
-use super::{AnswerError, MissingProofs, RoundContributions, Statement};
+use super::{AnswerError, MissingProofs, RoundContributions, Statement, list_overdue_owners};
 use crate::VerifiedState;
 use crate::fraud::LoggedCells;
 use crate::row_proof::{AppendedRows, VerifiedRowProof};
@@ -133,9 +133,12 @@ impl AcceptedStatement {
             |&owner: &OwnerId| self.state.get_owner(owner).map_or(0, OwnerRecord::row_count);
         let row_counts = Vec::from_iter(included.iter().map(count_rows));
         let max_row_count = max_unproved_share * row_counts.iter().sum::<u64>() as f64;
+        let overdue_owners = list_overdue_owners(&self.state);
         let mut required: BTreeSet<_> = (included.iter().zip(row_counts))
-            .filter(|&(_, row_count)| {
-                max_unproved_share == PROVE_ALL || row_count as f64 > max_row_count
+            .filter(|&(owner, row_count)| {
+                max_unproved_share == PROVE_ALL
+                    || row_count as f64 > max_row_count
+                    || overdue_owners.contains(owner)
             })
             .map(|(&owner, _)| owner)
             .collect();

@@ -28,7 +28,7 @@ pub use committed::{CommittedAnswer, MissingProofs};
 pub use coverage::{Coverage, CoveragePolicy, CoverageReport, CoverageScope, OwnerTotals};
 pub use exclusion::{Exclusion, ExclusionReason, ReportedReason};
 pub use participants::{Participant, Participants};
-pub use pinned::list_pin_events;
+pub use pinned::{list_overdue_owners, list_pin_events};
 pub use proof_rule::{MAX_UNPROVED_RECORDS, PROVE_ALL, PROVE_NONE};
 pub use saved::RowProofVerifier;
 pub use scan_results::{GroupBudget, RoundContributions, ScanResults};

@@ -5,6 +5,7 @@ use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::state::{OwnerRecord, OwnerStatus, RootState};
 use vfq_plan::BoundPlan;
 
+use super::pinned::keeps_overdue_owners;
 use super::{Coverage, CoverageReport, CoverageScope, Exclusion, ExclusionReason};
 use crate::{OwnerSummary, VerifiedState};
 
@@ -107,7 +108,13 @@ pub(super) fn assess_status(
     owner: OwnerId,
     state: &VerifiedState,
 ) -> Option<Participant> {
-    let exclusion = match summary.status {
+    let status = match summary.status {
+        OwnerStatus::CertificateOverdue if keeps_overdue_owners(state) => {
+            state.get_owner(owner)?.get_pinned_status()
+        }
+        status => status,
+    };
+    let exclusion = match status {
         OwnerStatus::Active if summary.is_compaction_pending => {
             Some(ExclusionReason::CompactionPending)
         }
@@ -121,7 +128,7 @@ pub(super) fn assess_status(
     };
     // The rows of a reset owner still exist, and the answer lacks them.
     let row_count = match summary.row_count {
-        _ if summary.status != OwnerStatus::Active
+        _ if status != OwnerStatus::Active
             && let RootState::Restoring { row_count, .. } = state.get_owner(owner)?.root_state =>
         {
             row_count

@@ -1,10 +1,14 @@
 //! The rules for answers at a pin: results of several rounds add up, and only a logged event or the
 //! analyst's own choice excludes an owner.
 
+use std::collections::BTreeSet;
+
+use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
+use vfq_core::state::OwnerStatus;
 
 use super::participants::assess_status;
-use super::{AnswerVerifier, CommittedAnswer, ExclusionReason, ReportedReason};
+use super::{AnswerVerifier, CommittedAnswer, ExclusionReason, PROVE_NONE, ReportedReason};
 use crate::VerifiedState;
 
 /// Returns the owners that an event between the pin of `state` and its checkpoint excludes.
@@ -20,14 +24,34 @@ pub fn list_pin_events(state: &VerifiedState) -> Vec<(OwnerId, ExclusionReason)>
             None => Revoked,
             _ if record.reset_count != pinned.reset_count => Reset,
             _ if pin.dropped_owners.contains(&owner) => PinDropped,
-            // These concern only the current root.
-            Some(participant) => participant
-                .exclusion
-                .filter(|reason| !matches!(reason, NoRoot | NoRowCommitment | CompactionPending))?,
+            Some(participant) => participant.exclusion.filter(|reason| match reason {
+                // These concern only the current root.
+                NoRoot | NoRowCommitment | CompactionPending => false,
+                CertificateOverdue => !keeps_overdue_owners(state),
+                _ => true,
+            })?,
         };
         Some((owner, reason))
     });
     events.collect()
+}
+
+/// Returns the owners that are overdue at the checkpoint of `state`, if that has a pin. Their row
+/// proofs replace their attestations.
+pub fn list_overdue_owners(state: &VerifiedState) -> BTreeSet<OwnerId> {
+    if state.get_pin().is_none() {
+        return BTreeSet::new();
+    }
+    let current = state.to_current();
+    let owners = current.owner_summaries().iter().zip(0..u32::MAX);
+    let overdue = owners.filter(|(summary, _)| summary.status == OwnerStatus::CertificateOverdue);
+    overdue.map(|(_, id)| OwnerId(id)).collect()
+}
+
+/// Returns whether `state` has a pin that includes overdue owners. Answers at a checkpoint of
+/// format 4 exclude them.
+pub(super) fn keeps_overdue_owners(state: &VerifiedState) -> bool {
+    state.get_pin().is_some() && state.current_catalog().format_version() > FormatVersion::V4
 }
 
 impl ReportedReason {
@@ -84,10 +108,12 @@ impl CommittedAnswer {
     }
 
     /// Moves an answer at a pin to the checkpoint of `state`. Returns `false`, and changes nothing,
-    /// if that has another pin or other events.
+    /// if that has another pin, other events, or a further owner that must prove because it is overdue.
     pub fn advance_checkpoint(&mut self, state: &VerifiedState) -> bool {
         let is_same = self.state.has_same_roots(state)
-            && list_pin_events(&self.state) == list_pin_events(state);
+            && list_pin_events(&self.state) == list_pin_events(state)
+            && (self.max_unproved_share == PROVE_NONE
+                || list_overdue_owners(state).is_subset(&list_overdue_owners(&self.state)));
         if is_same {
             self.state = state.clone();
         }

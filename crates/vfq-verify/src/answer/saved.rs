@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use vfq_core::ids::OwnerId;
 
 use super::{
-    AcceptedStatement, AnswerError, AnswerVerifier, ContributionError, ExclusionReason,
-    GroupBudget, PROVE_ALL, ReportedReason, VerifiedAnswer,
+    AcceptedStatement, AnswerError, AnswerVerifier, CommittedAnswer, ContributionError,
+    ExclusionReason, GroupBudget, PROVE_ALL, ReportedReason, VerifiedAnswer,
 };
 use crate::VerifiedState;
 use crate::row_proof::{RowProof, RowProofError, RowProofInput, VerifiedRowProof};
@@ -38,26 +38,13 @@ impl AnswerVerifier {
         for (&owner, &reason) in exclusions {
             self.participants.exclude_owner(owner, ExclusionReason::Reported(reason));
         }
-        let mut remaining_scans = &mut self.round_scans[..];
         for ((_, plan), proofs) in self.statements.iter().zip(row_proofs) {
-            let scans = remaining_scans.split_off_mut(..plan.row_scans.len());
-            let scans = scans.expect("each scan of a plan has its results");
             let included = self.participants.build_report(&plan.selected_owners).included;
             if let Some(&owner) = included.iter().find(|owner| !proofs.contains_key(owner)) {
                 return Err(AnswerError::MissingRowProof(owner));
             }
-            for (&owner, proof) in proofs {
-                let error = ContributionError::Unexpected;
-                included
-                    .binary_search(&owner)
-                    .map_err(|_| AnswerError::Contribution { owner, error })?;
-                let targets = scans.iter_mut().filter(|scan| scan.slots.is_missing(owner));
-                // The verification of the proof rejects a wrong number of cells.
-                for (scan, cells) in targets.zip(&proof.cells) {
-                    scan.add_saved_cells(owner, cells.clone(), &mut budget)?;
-                }
-            }
         }
+        self.add_proved_cells(row_proofs, &mut budget)?;
         if let Some(owner) = self.list_slots().find_map(|slots| slots.find_dropped_owner()) {
             return Err(AnswerError::Contribution {
                 owner,
@@ -68,8 +55,46 @@ impl AnswerVerifier {
         let participants = self.participants.clone();
         let mut answer = self.into_committed().require_proofs(PROVE_ALL)?;
         answer.participants = participants;
+        answer.add_saved_proofs(row_proofs, verify_row_proofs)?;
+        answer.finish()
+    }
+
+    /// Adds the cells of each statement's `row_proofs`, which must be of included owners.
+    pub(super) fn add_proved_cells(
+        &mut self,
+        row_proofs: &[BTreeMap<OwnerId, RowProof>],
+        budget: &mut GroupBudget,
+    ) -> Result<(), AnswerError> {
+        let mut remaining_scans = &mut self.round_scans[..];
+        for ((_, plan), proofs) in self.statements.iter().zip(row_proofs) {
+            let scans = remaining_scans.split_off_mut(..plan.row_scans.len());
+            let scans = scans.expect("each scan of a plan has its results");
+            let included = self.participants.build_report(&plan.selected_owners).included;
+            for (&owner, proof) in proofs {
+                let error = ContributionError::Unexpected;
+                included
+                    .binary_search(&owner)
+                    .map_err(|_| AnswerError::Contribution { owner, error })?;
+                let targets = scans.iter_mut().filter(|scan| scan.slots.is_missing(owner));
+                // The verification of the proof rejects a wrong number of cells.
+                for (scan, cells) in targets.zip(&proof.cells) {
+                    scan.add_saved_cells(owner, cells.clone(), budget)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl CommittedAnswer {
+    /// Verifies and adds each statement's `row_proofs`, whose cells the answer has.
+    pub(super) fn add_saved_proofs(
+        &mut self,
+        row_proofs: &[BTreeMap<OwnerId, RowProof>],
+        verify_row_proofs: RowProofVerifier,
+    ) -> Result<(), AnswerError> {
         let mut inputs = Vec::new();
-        for (statement, proofs) in answer.statements.iter().zip(row_proofs) {
+        for (statement, proofs) in self.statements.iter().zip(row_proofs) {
             for (scans, owners) in statement.group_owners(proofs.keys().copied()) {
                 inputs.extend(owners.into_iter().map(|owner| RowProofInput {
                     owner,
@@ -78,11 +103,11 @@ impl AnswerVerifier {
                 }));
             }
         }
-        let results = verify_row_proofs(&answer.state, &inputs);
+        let results = verify_row_proofs(&self.state, &inputs);
         for (&RowProofInput { owner, .. }, result) in inputs.iter().zip(results) {
-            answer.add_row_proof(&result.map_err(|error| AnswerError::RowProof { owner, error })?);
+            self.add_row_proof(&result.map_err(|error| AnswerError::RowProof { owner, error })?);
         }
-        answer.finish()
+        Ok(())
     }
 }
 

@@ -107,7 +107,7 @@ pub struct StatementSummary {
     pub claimed_counts: BTreeMap<OwnerId, u64>,
     /// Has a value if the result is that of a pending or Certified file.
     pub finality: Option<Finality>,
-    /// Whether the exclusion of uncertified owners has changed the pending result.
+    /// Whether the exclusion or the row proofs of uncertified owners have changed the pending result.
     pub has_changed: bool,
 }
 

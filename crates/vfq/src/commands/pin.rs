@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use vfq_client::{PinError, QueryError};
 use vfq_core::entry::Action;
 use vfq_core::state::MAX_PIN_DAYS;
+use vfq_core::state::OwnerStatus;
 use vfq_replica::Rejection;
 use vfq_report::list_pins;
 
@@ -61,7 +62,8 @@ impl PinArguments {
             error => error.into(),
         })?;
         let state = steward.session.get_pinned_state(&name).await?;
-        let roots = Vec::from_iter(state.owners().filter_map(|owner| owner.active_summary()));
+        let owners = state.owners().filter(|it| it.get_pinned_status() == OwnerStatus::Active);
+        let roots = Vec::from_iter(owners.filter_map(|owner| owner.current_summary()));
         let row_count: u64 = roots.iter().map(|root| root.row_count).sum();
         let (size, owner_count) = (state.tree_size(), roots.len());
         Ok(writeln!(

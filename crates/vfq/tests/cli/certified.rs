@@ -1,8 +1,8 @@
 //! Pending and Certified files, studies and summaries, on running clusters.
 
+mod pins;
+
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 use vfq_client::{ClientConfig, LOGGED_ANSWER_FORMAT};
@@ -227,36 +227,6 @@ fn study_resumes_repeats_its_tables_and_has_a_summary() {
         assert_eq!(first, second, "{name}");
     }
     check_summary(&cluster, &reports);
-}
-
-#[test]
-fn study_waits_for_an_owner_that_an_outage_has_made_overdue() {
-    let cluster =
-        TestCluster::start("--owners 3 --registry-nodes 1 --certifiers 3 --period 2 --no-audit");
-    let sql = "SELECT COUNT(*) FROM records";
-    cluster.run_cluster_command("add-owner clinic").assert_success();
-    fs::write(cluster.get_path("rows.csv"), "age\n40\n").unwrap();
-    fs::write(cluster.get_path("study.sql"), sql).unwrap();
-    cluster.run_command("owner ingest --config DIR/clinic.toml DIR/rows.csv").assert_success();
-    cluster.run_command("pin create --config DIR/steward.toml paper").assert_success();
-    let expected = cluster.run_query(&["--pin=paper"], sql).assert_success().parse_json();
-    cluster.open_directory().kill_processes(&["clinic"]).unwrap();
-    wait_until("the clinic is overdue", || {
-        cluster.run_command("owners --config DIR/analyst.toml").stdout.contains("overdue")
-    });
-
-    let arguments =
-        "study --config analyst.toml --pin paper --min-coverage 0.5 --output . study.sql";
-    let mut study = Command::new(env!("CARGO_BIN_EXE_vfq"));
-    study.args(arguments.split(' ')).current_dir(cluster.get_path("")).stderr(Stdio::piped());
-    let mut study = study.spawn().unwrap();
-    let mut lines = BufReader::new(study.stderr.take().unwrap()).lines();
-    lines.find(|line| line.as_ref().unwrap().contains("not overdue"));
-    cluster.run_cluster_command("start clinic").assert_success();
-    let diagnostics = Vec::from_iter(lines);
-    assert!(study.wait().unwrap().success(), "{diagnostics:?}");
-    let report = cluster.verify_file("study.vfq").assert_success().parse_json();
-    assert_eq!((&report["rows"], &report["excluded"]), (&expected["rows"], &json!([])));
 }
 
 fn check_summary(cluster: &TestCluster, reports: &Value) {

@@ -232,7 +232,8 @@ impl RoundQueue {
         self.round_start = Some(now);
         let RoundBuilder { round: content, loads, .. } = builder;
         let root_state = state.select_root_state(content.pin).unwrap_or(state);
-        let active = root_state.owners().filter(|record| record.active_root().is_some());
+        let is_pinned = content.pin.is_some();
+        let active = root_state.owners().filter(|it| it.select_active_root(is_pinned).is_some());
         let active_owners = Vec::from_iter(active.map(|record| record.id()));
         let asked_owners = content.lanes.each_ref().map(|scans| {
             let asked = scans.iter().fold(OwnerSet::default(), |all, scan| all.union(&scan.owners));

@@ -13,10 +13,11 @@ use super::log::VerifiedLog;
 use super::{LoggedError, Parser};
 use crate::VerifiedState;
 use crate::answer::{
-    AnswerVerifier, CoveragePolicy, ExclusionReason, GroupBudget, ReportedReason, Statement,
-    VerifiedAnswer,
+    AnswerVerifier, CommittedAnswer, CoveragePolicy, ExclusionReason, GroupBudget, ReportedReason,
+    Statement, VerifiedAnswer,
 };
 use crate::results::LoggedEntry;
+use crate::row_proof::RowProof;
 
 /// Statements that share their excluded owners.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -157,16 +158,30 @@ impl LoggedGroup {
         Ok(())
     }
 
-    /// Computes the results from the verified blocks, without the owners that the state excludes and
-    /// those whose reason satisfies `is_excluded`.
-    pub(super) fn compute_results(
+    /// Returns the results of a group that [`LoggedAnswer::verify`](super::LoggedAnswer::verify) has
+    /// accepted, with their contributions.
+    pub fn restore_answer(
         &self,
         state: &VerifiedState,
         policy: CoveragePolicy,
         parse_query: Parser,
+    ) -> Result<VerifiedAnswer, LoggedError> {
+        let mut budget = GroupBudget::UNLIMITED;
+        let (answer, _) =
+            self.collect_cells((state, policy), parse_query, &[], &mut budget, |_| true)?;
+        Ok(answer.finish()?)
+    }
+
+    /// Collects the cells of each statement's `row_proofs` and else of the verified blocks, without
+    /// the owners that the state excludes and those whose reason satisfies `is_excluded`.
+    pub(super) fn collect_cells(
+        &self,
+        (state, policy): (&VerifiedState, CoveragePolicy),
+        parse_query: Parser,
+        row_proofs: &[BTreeMap<OwnerId, RowProof>],
         budget: &mut GroupBudget,
         is_excluded: impl Fn(ReportedReason) -> bool,
-    ) -> Result<(VerifiedAnswer, Vec<CountedEntry>), LoggedError> {
+    ) -> Result<(CommittedAnswer, Vec<CountedEntry>), LoggedError> {
         let statements = self.statements.iter().map(|statement| {
             let query = parse_query(&statement.sql, state.catalog().attributes());
             Ok((statement.clone(), query.map_err(LoggedError::Sql)?))
@@ -177,6 +192,7 @@ impl LoggedGroup {
         {
             verifier.participants.exclude_owner(owner, ExclusionReason::Reported(reason));
         }
+        verifier.add_proved_cells(row_proofs, budget)?;
         let mut counted = Vec::new();
         for (manifest, entries) in &self.rounds {
             for entry in entries {
@@ -193,7 +209,7 @@ impl LoggedGroup {
         // Nothing is missing but the excluded owners, whose reasons must stay as they are.
         let mut answer = verifier.into_committed();
         answer.participants = participants;
-        Ok((answer.finish()?, counted))
+        Ok((answer, counted))
     }
 }
 

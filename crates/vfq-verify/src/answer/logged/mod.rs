@@ -8,6 +8,8 @@ mod attestations;
 mod group;
 mod log;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use vfq_certificate::{MAX_CONJUNCTION_COUNT, is_covered};
 use vfq_core::attestation::{AttestationProofs, REQUIRED_ATTESTATION_COUNT};
@@ -24,8 +26,9 @@ pub use self::group::{CountedEntry, LoggedGroup, SavedBlock, SavedEntry};
 use self::log::VerifiedLog;
 use super::{
     AnswerError, AnswerVerifier, Basis, CoveragePolicy, Finality, GroupBudget, PROVE_ALL,
-    PROVE_NONE, ReportedReason, VerifiedAnswer,
+    PROVE_NONE, ReportedReason, RowProofVerifier, VerifiedAnswer,
 };
+use crate::row_proof::RowProof;
 use crate::{SyncError, Trust, VerifiedState};
 
 /// The most statements in one file.
@@ -37,7 +40,7 @@ pub type Parser<'a> = &'a dyn Fn(&str, &[Attribute]) -> Result<Query, String>;
 /// The inputs of a pending or Certified answer. The analyst signs them, because they stay valid
 /// when an owner is excluded.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct LoggedAnswer {
+pub struct LoggedAnswer<Proofs = BTreeMap<(u32, OwnerId), RowProof>> {
     /// The key of the analyst who accepted the answer.
     pub author: PublicKey,
     /// The checkpoint and the registry state that it seals.
@@ -52,10 +55,34 @@ pub struct LoggedAnswer {
     pub groups: Vec<LoggedGroup>,
     /// A later checkpoint, with a prefix for `state` and for each entry, by ascending size.
     pub proofs: AttestationProofs,
+    /// The row proofs that replace logged cells and their attestations, by the index of the
+    /// statement among those of all groups, and by owner. File version 1 has none.
+    pub row_proofs: Proofs,
 }
 
 impl Signable for LoggedAnswer {
+    const DOMAIN: &'static str = "vfq/logged-answer/v2";
+}
+
+impl Signable for LoggedAnswer<()> {
     const DOMAIN: &'static str = "vfq/logged-answer/v1";
+}
+
+impl From<LoggedAnswer<()>> for LoggedAnswer {
+    fn from(earlier: LoggedAnswer<()>) -> Self {
+        let LoggedAnswer { author, state, pin, policy, min_cell_count, groups, proofs, .. } =
+            earlier;
+        Self {
+            author,
+            state,
+            pin,
+            policy,
+            min_cell_count,
+            groups,
+            proofs,
+            row_proofs: BTreeMap::new(),
+        }
+    }
 }
 
 /// The reason that a [`LoggedAnswer`] is not accepted.
@@ -72,6 +99,8 @@ pub enum LoggedError {
     Sql(String),
     #[error("there are {0} statements, expected 1 to {MAX_FILE_STATEMENTS}")]
     StatementCount(usize),
+    #[error("a row proof is of statement {index}, but there are {statement_count} statements")]
+    SurplusRowProof { index: u32, statement_count: usize },
     #[error("the prefix of size {size} is out of order, or belongs to another history")]
     InvalidPrefix { size: u64 },
     #[error("the log does not include the entry at index {index}")]
@@ -136,6 +165,7 @@ impl LoggedAnswer {
         trust: &Trust,
         state: &VerifiedState,
         parse_query: Parser,
+        verify_row_proofs: RowProofVerifier,
         mut budget: GroupBudget,
     ) -> Result<(VerifiedAnswer, Vec<CountedEntry>), LoggedError> {
         let statement_count = self.groups.iter().map(|group| group.statements.len()).sum();
@@ -147,11 +177,29 @@ impl LoggedAnswer {
         attestations.iter().try_for_each(|it| verify_attestation(catalog, &log.checkpoint, it))?;
         let mut answer = None::<VerifiedAnswer>;
         let (mut certified_entries, mut pending_entries) = (Vec::new(), Vec::new());
+        let mut row_proofs = vec![BTreeMap::new(); statement_count];
+        for (&(index, owner), proof) in &self.row_proofs {
+            let proofs = row_proofs.get_mut(index as usize);
+            let proofs = proofs.ok_or(LoggedError::SurplusRowProof { index, statement_count })?;
+            proofs.insert(owner, proof.clone());
+        }
+        let mut row_proofs = &row_proofs[..];
         for group in &self.groups {
+            let proofs = row_proofs.split_off(..group.statements.len()).expect("each has a list");
+            let has_proofs = proofs.iter().any(|proofs| !proofs.is_empty());
             group.verify_blocks(state, &log)?;
             let earlier_budget = budget;
-            let (mut results, entries) =
-                group.compute_results(state, self.policy, parse_query, &mut budget, |_| true)?;
+            let (mut committed, entries) = group.collect_cells(
+                (state, self.policy),
+                parse_query,
+                proofs,
+                &mut budget,
+                |_| true,
+            )?;
+            if has_proofs {
+                committed.add_saved_proofs(proofs, verify_row_proofs)?;
+            }
+            let mut results = committed.finish()?;
             if !(PROVE_ALL..=PROVE_NONE).contains(&group.max_unproved_share) {
                 return Err(AnswerError::InvalidShare(group.max_unproved_share).into());
             }
@@ -167,7 +215,7 @@ impl LoggedAnswer {
                 (Err(reason), true) => return Err(reason.into()),
                 (Err(reason), false) => Finality::Uncertifiable(reason),
             };
-            label_results(&mut results, finality, group, parse_query, earlier_budget);
+            label_results(&mut results, finality, (group, has_proofs), parse_query, earlier_budget);
             match &mut answer {
                 Some(answer) => answer.append_results(results),
                 None => answer = Some(results),
@@ -187,23 +235,25 @@ impl LoggedAnswer {
 fn label_results(
     VerifiedAnswer { summary, tables, .. }: &mut VerifiedAnswer,
     finality: Finality,
-    group: &LoggedGroup,
+    (group, has_row_proofs): (&LoggedGroup, bool),
     parse_query: Parser,
     mut budget: GroupBudget,
 ) {
     let is_earlier = |reason| reason != ReportedReason::Uncertified;
-    let pending = (!group.exclusions.values().copied().all(is_earlier)).then(|| {
-        group
-            .compute_results(&summary.state, summary.policy, parse_query, &mut budget, is_earlier)
-            .ok()
+    let may_differ = has_row_proofs || !group.exclusions.values().copied().all(is_earlier);
+    let pending = may_differ.then(|| {
+        let inputs = (&summary.state, summary.policy);
+        let (committed, _) =
+            group.collect_cells(inputs, parse_query, &[], &mut budget, is_earlier).ok()?;
+        committed.finish().ok()
     });
-    // The file has no row proof, so only attestations bound a contribution.
+    // The file lacks the query's row proofs, so only attestations bound a contribution.
     let share = if finality == Finality::Certified { group.max_unproved_share } else { PROVE_NONE };
     summary.max_unproved_share = share;
     for (index, statement) in summary.statements.iter_mut().enumerate() {
         statement.finality = Some(finality);
         statement.has_changed = pending.as_ref().is_some_and(|pending| {
-            pending.as_ref().is_none_or(|(pending, _)| {
+            pending.as_ref().is_none_or(|pending| {
                 let [before, after] = [&pending.tables[index], &tables[index]]
                     .map(|table| table.rows.iter().map(|row| &row.cells));
                 before.ne(after)
