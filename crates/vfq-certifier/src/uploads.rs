@@ -6,8 +6,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use metrics::{counter, histogram};
+use vfq_certificate::VerifyError;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
+use vfq_panic::catch_panic;
 use vfq_protocol::RequestError;
 use vfq_protocol::certification::{MAX_UPLOAD_BYTES, UploadPart};
 
@@ -163,8 +165,10 @@ pub fn verify_upload(context: &Context, period: &ClosedPeriod, key @ (owner, _):
         context.needs_certificate(&latest.state, period.number(), owner)
             && !period.uploads.lock().verified.contains(&owner)
     });
-    let result = (latest.zip(fs::read(&path).ok()))
-        .map(|(latest, upload)| period.verify_upload(owner, &upload, latest.state.catalog()));
+    let result = (latest.zip(fs::read(&path).ok())).map(|(latest, upload)| {
+        let verify = || period.verify_upload(owner, &upload, latest.state.catalog());
+        catch_panic("a certificate", verify).unwrap_or(Ok(Err(VerifyError::Malformed.into())))
+    });
     let mut uploads = period.uploads.lock();
     uploads.remove_upload(&period.directory, key);
     let outcome = match result {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vfq_files::FileError;
+use vfq_panic::Panic;
 use vfq_replica::Rejection;
 use vfq_store::{Refusal, RowLoss, StoreError};
 
@@ -80,6 +81,15 @@ pub enum OwnerError {
     RootTooLarge,
     #[error(transparent)]
     Refused(Refusal),
+    /// A job has panicked.
+    #[error("{0}")]
+    Internal(String),
+}
+
+impl From<Panic> for OwnerError {
+    fn from(panic: Panic) -> Self {
+        Self::Internal(panic.to_string())
+    }
 }
 
 impl From<StoreError> for OwnerError {

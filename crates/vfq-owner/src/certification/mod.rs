@@ -23,6 +23,7 @@ use vfq_core::encoding::encode;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::PublicKey;
 use vfq_net::Link;
+use vfq_panic::catch_panic;
 use vfq_protocol::certification::MAX_URGENT_PERIOD_MS;
 use vfq_verify::VerifiedOwnerState;
 
@@ -333,7 +334,8 @@ async fn prove_listing(
     let cancellation = context.cancellation.child_token();
     let _cancel_on_drop = cancellation.clone().drop_guard();
     let proof = context.run_job(queue, move |context| {
-        Ok(prover::prove_spans(context, &state, &listing, &replies, &cancellation))
+        let prove = || prover::prove_spans(context, &state, &listing, &replies, &cancellation);
+        Ok(catch_panic("a certificate", prove)?)
     });
     let certificates = proof.await??;
     if let Some(round) = last_round.filter(|_| quorum == Quorum::Majority) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 use vfq_core::ids::PinId;
 use vfq_core::state::Catalog;
+use vfq_panic::catch_panic;
 use vfq_store::CommittedRows;
 
 use super::{HeldPin, LoadedPin, PinnedRoot};
@@ -77,8 +78,9 @@ async fn load_pins(context: &Arc<Context>) {
             continue;
         };
         let catalog = context.coordinators.wait_for_state(|_| true).await.catalog().clone();
-        let job = context
-            .run_job(Queue::BulkProof, move |context| load_version(context, &catalog, &root));
+        let job = context.run_job(Queue::BulkProof, move |context| {
+            catch_panic("a pinned version", || load_version(context, &catalog, &root))?
+        });
         let (result, now) = (job.await, Instant::now());
         if let Some(pin) = pins.held.lock().get_mut(&id) {
             pin.failure = result.as_ref().err().map(|error| (error.to_string(), now));

@@ -17,6 +17,7 @@ use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::state::Principal;
 use vfq_core::sync::PrefixProof;
 use vfq_net::{Connection, Listener, Refusal, Responder, serve_requests};
+use vfq_panic::catch_panic;
 use vfq_protocol::certification::AttestationRequest;
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_replica::verify_detached_evidence;
@@ -215,9 +216,12 @@ async fn submit_with_evidence(
     let submission = tokio::spawn(async move {
         let _guard = guard;
         let verification = tokio::task::spawn_blocking(move || {
-            verify_detached_evidence(&state, &write, &evidence).map(|()| write)
+            let verify = || verify_detached_evidence(&state, &write, &evidence);
+            let result = catch_panic("a fraud proof", verify);
+            let result = result.map_err(|panic| RequestError::Unavailable(panic.to_string()))?;
+            result.map(|()| write).map_err(RequestError::Rejected)
         });
-        let write = verification.await.map_err(convert_error)?.map_err(RequestError::Rejected)?;
+        let write = verification.await.map_err(convert_error)??;
         submit_write(Ok(log), &authenticator, write).await
     });
     submission.await.map_err(convert_error)?
