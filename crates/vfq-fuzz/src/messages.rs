@@ -77,6 +77,7 @@ fn build_client_messages() -> Vec<Vec<u8>> {
             request: Hash::ZERO,
             lane: LANE,
             owners: owners.clone(),
+            includes_deferred: true,
         }),
         Request::GetOpenings(OpeningsRequest { lane: LANE, position: 1, owners }),
     ];

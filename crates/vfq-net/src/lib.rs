@@ -23,7 +23,9 @@ mod tls;
 
 pub use connection::{ConnectError, Connection, Endpoint, Refusal, connect, connect_with_timeout};
 pub use dual_instant::DualInstant;
-pub use link::{LaneService, Link, LinkError, LinkOptions, LinkStatus, ResponseStream};
+pub use link::{
+    LaneService, LargeReplies, Link, LinkError, LinkOptions, LinkStatus, ResponseStream,
+};
 pub use listener::Listener;
 pub use registry_client::RegistryClient;
 pub use request_parts::RequestAssembler;

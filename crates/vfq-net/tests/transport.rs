@@ -357,6 +357,33 @@ async fn slow_evaluation_in_the_fast_lane_blocks_no_other_request() {
     assert_eq!(outcome, encode(&Outcome::Proof(&[])));
 }
 
+/// Reports the time until each deadline, and evaluates for `request.version` milliseconds.
+struct DeadlineService(mpsc::UnboundedSender<Duration>);
+
+impl LaneService for DeadlineService {
+    fn evaluate_lane(
+        &self,
+        request: &LaneRequest<'_>,
+        deadline: std::time::Instant,
+        _: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
+        self.0.send(deadline.saturating_duration_since(std::time::Instant::now())).unwrap();
+        std::thread::sleep(Duration::from_millis(request.version));
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn lane_that_starts_shortly_before_its_timeout_has_time_to_finish() {
+    let (sender, mut times) = mpsc::unbounded_channel();
+    let (_link, _reader, mut writer) = connect_service(Arc::new(DeadlineService(sender))).await;
+    writer.queue_message(&build_lane_request(Lane::Slow, 4_000));
+    writer.write_message(&build_lane_request(Lane::Slow, 0)).await.unwrap();
+    times.recv().await;
+    let time = times.recv().await.unwrap();
+    assert!(time > Duration::from_millis(1_200), "{time:?}");
+}
+
 /// Reports each wait before a reply, and ends it once the report is dropped.
 struct WaitingService(mpsc::UnboundedSender<oneshot::Sender<()>>);
 

@@ -113,6 +113,7 @@ impl Context {
             authorized_coordinator: Default::default(),
             pair_keys: Default::default(),
             recent_lanes: Default::default(),
+            large_replies: Default::default(),
             journal: ReplyJournal::new(workers.journal_memory.clone()),
             workers: workers.clone(),
         });

@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tracing::trace;
 use vfq_core::keys::PublicKey;
-use vfq_net::LaneService;
+use vfq_net::{LaneService, LargeReplies};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{LaneRequest, is_timed_lane};
 use vfq_verify::VerifiedOwnerState;
@@ -60,6 +60,7 @@ pub struct LinkService {
     pub authorized_coordinator: Mutex<Option<(PublicKey, u64)>>,
     pub pair_keys: PairKeys,
     pub recent_lanes: RecentLanes,
+    pub large_replies: LargeReplies,
     pub journal: ReplyJournal,
     pub workers: Arc<WorkerPool>,
 }
@@ -124,6 +125,10 @@ impl LaneService for CoordinatorService {
 
     fn wait_before_reply(&self) -> BoxFuture<'_, ()> {
         Box::pin(self.shared.handler.wait_for_query_log())
+    }
+
+    fn get_large_replies(&self) -> Option<&LargeReplies> {
+        Some(&self.shared.large_replies)
     }
 
     fn get_slow_lane_runtime(&self) -> Handle {

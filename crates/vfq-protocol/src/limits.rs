@@ -4,6 +4,12 @@ use std::time::Duration;
 
 /// The largest reply of an owner to one lane.
 pub const MAX_PROOF_BYTES: usize = 4 << 20;
+/// A larger reply to a lane is sent in parts of this size.
+pub const REPLY_PART_BYTES: usize = 32 << 10;
+/// An owner sends a reply of this size through one coordinator, unless the other asks twice.
+pub const LARGE_REPLY_BYTES: usize = 128 << 10;
+/// The time after its arrival from which an owner may abandon a lane.
+pub const LANE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The largest detached evidence of a write.
 pub const MAX_EVIDENCE_BYTES: usize = 68 << 20;
 /// The time that a party allows for uploading one byte of it: 1 Mbit/s.

@@ -43,6 +43,9 @@ pub enum MissingReason {
     InvalidResult,
     /// The coordinator has no result, and the cause may be its own. A later round may succeed.
     NotInRound,
+    /// The owner sends its large reply to a lane through its other coordinator. It answers a further
+    /// request.
+    SentElsewhere,
 }
 
 impl From<Refusal> for MissingReason {

@@ -161,14 +161,14 @@ pub enum OwnerDelay {
         /// The time in milliseconds.
         overdue_ms: u32,
     },
-    /// The owner reports progress.
+    /// The owner is late, and its result is still expected.
     Evaluating {
-        /// Whether the estimated cost of this lane, or of one before it in the owner's queue,
-        /// explains the delay.
+        /// Whether the work in the owner's queue explains the delay: its estimated cost, or the bytes
+        /// that are arriving. Otherwise the owner makes progress, and its delay budget pays.
         is_costly: bool,
     },
-    /// The owner reports progress on cheap lanes, but has delayed too many to be awaited.
-    Slow,
+    /// The owner has abandoned the lane after a delay that the work in its queue explains.
+    Backlogged,
 }
 
 /// Names the results of some owners for one request.
@@ -180,6 +180,9 @@ pub struct RetryRequest {
     pub lane: LaneId,
     /// The owners.
     pub owners: OwnerSet,
+    /// Whether to ask also those that are listed as [`MissingReason::SentElsewhere`]. A retry that
+    /// crosses that status must not cause a second upload.
+    pub includes_deferred: bool,
 }
 
 /// Names the openings of one scan.

@@ -83,7 +83,6 @@ impl Session {
         let poll_coordinator = async |index: usize| {
             let key = round.routes().get_coordinators()[index].public_key;
             let link = table.find_link(&key)?;
-            let mut request = request;
             loop {
                 let owners = OwnerSet::from_iter(owners.iter().copied().filter(|&owner| {
                     round.routes().get_route(owner).is_some_and(|route| route.contains(&index))
@@ -93,8 +92,14 @@ impl Session {
                     return Some(());
                 }
                 let is_late = start.elapsed() >= RETRY_DELAY;
-                if let Some(request) = request.take_if(|_| is_late) {
-                    let retry = RetryRequest { request, lane, owners: owners.clone() };
+                // The retry is repeated, because an owner can defer the first request for a large reply.
+                if let Some(request) = request.filter(|_| is_late) {
+                    let retry = RetryRequest {
+                        request,
+                        lane,
+                        owners: owners.clone(),
+                        includes_deferred: true,
+                    };
                     link.call(Request::RetryOwners(retry)).await.ok();
                 }
                 let asked = OpeningsRequest { lane, position, owners: owners.clone() };

@@ -189,8 +189,8 @@ impl Driver {
             OwnerEvent::Outcome(connection, lane, outcome) => {
                 self.machine.handle_outcome(now, connection, lane, outcome)
             }
-            OwnerEvent::Progress { connection, lane, is_evaluating } => {
-                self.machine.handle_progress(now, connection, lane, is_evaluating);
+            OwnerEvent::Progress { connection, lane, received_bytes } => {
+                self.machine.handle_progress(now, connection, lane, received_bytes);
             }
             OwnerEvent::Serving(connection, is_serving) => {
                 self.update_connections(connection.owner, |machine| {

@@ -16,7 +16,8 @@ use vfq_protocol::lane::OwnerReply;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneUpdate;
 
-use super::links::{ConnectionId, DelayBudgets, OwnerLinks};
+use super::delays::DelayBudgets;
+use super::links::{ConnectionId, OwnerLinks};
 use super::timing::{LANE_WEIGHT, MAX_LATE_SHARE, PRIMARY_TIMEOUT};
 use super::verification::{Signer, VerificationJob};
 

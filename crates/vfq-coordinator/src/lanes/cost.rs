@@ -5,15 +5,18 @@ use std::time::Duration;
 
 use vfq_catalog::scan_cost::estimate_scan_cost;
 use vfq_core::encoding::decode;
+use vfq_core::round::ResultTag;
 use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_core::state::RegistryState;
 use vfq_protocol::lane::LanePlan;
 use vfq_protocol::limits::MAX_PROOF_BYTES;
 
-use super::timing::{ASSUMED_UPLINK_BYTES_PER_MS, MIN_COSTLY_LANE_TIME};
+use super::timing::ASSUMED_UPLINK_BYTES_PER_MS;
 
 /// The bytes that a result may have beyond the bound on its cells. Clients reject such cells.
 const RESULT_SLACK_BYTES: u64 = 1_024;
+/// The encoded size of one asker's optional tag.
+const MAX_TAG_BYTES: usize = 1 + size_of::<ResultTag>();
 
 /// The costs at the owner with the most rows.
 pub struct LaneCost {
@@ -22,6 +25,8 @@ pub struct LaneCost {
     transfer_time: Duration,
     /// By position, the size that the cells of no honest owner exceed.
     pub max_result_bytes: Arc<[usize]>,
+    /// The size that the reply of no honest owner exceeds.
+    pub max_reply_bytes: usize,
 }
 
 impl LaneCost {
@@ -40,8 +45,12 @@ impl LaneCost {
         };
         // An owner with a later catalog can evaluate a scan that is invalid at `state`.
         let bounds = plan.scans().iter().map(|scan| bound_result(&scan.scan).unwrap_or(usize::MAX));
+        let max_result_bytes: Arc<[usize]> = bounds.collect();
+        let tag_bytes = plan.scans().iter().map(|scan| scan.askers.len() * MAX_TAG_BYTES);
+        let reply_bytes = max_result_bytes.iter().copied().chain(tag_bytes);
         Self {
-            max_result_bytes: bounds.collect(),
+            max_reply_bytes: reply_bytes.fold(0, usize::saturating_add).min(MAX_PROOF_BYTES),
+            max_result_bytes,
             max_row_count,
             evaluation_time: Duration::from_micros(evaluation_us),
             transfer_time: Duration::from_micros(
@@ -55,10 +64,10 @@ impl LaneCost {
         self.evaluation_time + self.transfer_time
     }
 
-    /// Returns that time for an owner with `row_count` rows, and whether the lane is costly for it.
-    pub fn get_owner_time(&self, row_count: u64) -> (Duration, bool) {
+    /// Returns that time for an owner with `row_count` rows, and the part of it that is evaluation.
+    pub fn get_owner_time(&self, row_count: u64) -> (Duration, Duration) {
         let share = (row_count as f64 / self.max_row_count.max(1) as f64).min(1.0);
         let evaluation_time = self.evaluation_time.mul_f64(share);
-        (evaluation_time + self.transfer_time, evaluation_time >= MIN_COSTLY_LANE_TIME)
+        (evaluation_time + self.transfer_time, evaluation_time)
     }
 }

@@ -13,13 +13,14 @@ use vfq_core::round::{Asker, ResultBlocks};
 use vfq_protocol::lane::{LanePlan, OwnerReply};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{
-    EntryInclusion, LaneEvent, LaneStatus, LaneUpdate, OwnerDelay, is_timed_lane,
+    EntryInclusion, LaneEvent, LaneStatus, LaneUpdate, OwnerDelay, RetryRequest, is_timed_lane,
 };
 
 use super::context::{Action, Context, RoundBasis};
+use super::delays::Delay;
 use super::entries::{LaneEntries, estimate_reply_memory};
 use super::links::SentRequest;
-use super::requests::{Delay, LaneRequests, Stage};
+use super::requests::{LaneRequests, Stage};
 use super::timing::{
     HEARTBEAT_INTERVAL, MAJORITY_MARGIN_DIVISOR, MAX_NARROW_OWNERS, MAX_PROMPT_STATUS_OWNERS,
     MAX_STATUS_DELAY, MIN_STATUS_INTERVAL, STATUS_INTERVAL_DIVISOR, TAKEOVER_DELAY,
@@ -39,6 +40,8 @@ pub struct LaneRun {
     /// Whether each coordinator has logged an entry of the lane.
     has_logged: Vec<bool>,
     status: Option<SentStatus>,
+    /// When the status next changes without an event.
+    status_change_time: Option<Duration>,
 }
 
 struct SentStatus {
@@ -76,7 +79,17 @@ impl LaneRun {
         context.memory_bytes += size_bytes;
         let (entries, takeover) = (LaneEntries::default(), Takeover::Finished);
         let (retried_owners, status) = (vec![OwnerSet::default(); askers.len()], None);
-        Self { requests, entries, size_bytes, askers, retried_owners, takeover, has_logged, status }
+        Self {
+            requests,
+            entries,
+            size_bytes,
+            askers,
+            retried_owners,
+            takeover,
+            has_logged,
+            status,
+            status_change_time: None,
+        }
     }
 
     /// Asks the primary owners, and those of late primaries, unless they are asked or in an entry.
@@ -119,7 +132,7 @@ impl LaneRun {
         &mut self,
         context: &mut Context,
         request: &SentRequest,
-        outcome: Result<Bytes, MissingReason>,
+        outcome: Result<Bytes, Delay>,
         now: Duration,
     ) {
         if !self.requests.finish_request(request, outcome.is_ok(), now) {
@@ -133,8 +146,12 @@ impl LaneRun {
                 self.add_memory(context, estimate_reply_memory(&reply));
                 is_urgent |= self.entries.add_reply(request.slot_index as usize, reply, now);
             }
-            Err(reason) => {
-                self.requests.fail_owner(context, request.slot_index as usize, reason);
+            Err(delay) => {
+                let slot_index = request.slot_index as usize;
+                match delay {
+                    Delay::Missing(reason) => self.requests.fail_owner(context, slot_index, reason),
+                    _ => self.requests.set_failure(slot_index, delay),
+                }
                 is_urgent = true;
             }
         }
@@ -169,6 +186,7 @@ impl LaneRun {
         };
         for slot_index in owners.filter(is_shared).filter_map(|&owner| basis.find_slot(owner)) {
             self.requests.slots[slot_index].is_logged = true;
+            context.delay_budgets.record_result(basis.get_owners()[slot_index], entry.lane.lane);
         }
         if let Some(own) = self.entries.entries.last_mut()
             && own.inclusion.is_none()
@@ -205,15 +223,19 @@ impl LaneRun {
             .copied()
     }
 
-    /// Asks those of `owners` that a scan of `asker` names, and sends it their repeated results.
+    /// Asks those of the owners in `retry` that a scan of `asker` names, and sends it their repeated results.
     pub fn retry_owners(
         &mut self,
         context: &mut Context,
         asker: &Asker,
-        owners: &OwnerSet,
+        retry: &RetryRequest,
         now: Duration,
     ) {
-        let indexes = self.requests.find_slots(asker, owners);
+        let mut indexes = self.requests.find_slots(asker, &retry.owners);
+        let deferred = Stage::Failed(Delay::Missing(MissingReason::SentElsewhere));
+        indexes.retain(|&index| {
+            retry.includes_deferred || self.requests.slots[index].stage != deferred
+        });
         indexes.iter().for_each(|&index| self.requests.slots[index].is_retried = true);
         self.requests.ask_owners(context, indexes.clone(), false, now);
         self.advance_lane(context, now);
@@ -333,6 +355,9 @@ impl LaneRun {
                 self.status = None;
                 self.send_changed_status(context, now);
             }
+            if let Some(time) = self.status_change_time {
+                timers.check_deadline(Timer::Status, time, now);
+            }
             timers.check_deadline(
                 Timer::Status,
                 get_send_time(self).unwrap_or(now) + HEARTBEAT_INTERVAL,
@@ -345,8 +370,9 @@ impl LaneRun {
         if !std::mem::take(&mut self.requests.has_status_change) && self.status.is_some() {
             return;
         }
-        let (delays, is_isolated) =
-            (self.requests.list_delays(context, now), context.reachability.is_isolated);
+        let (delays, change_time) = self.requests.list_delays(context, now);
+        let is_isolated = context.reachability.is_isolated;
+        self.status_change_time = change_time;
         if self
             .status
             .as_ref()
@@ -361,7 +387,7 @@ impl LaneRun {
     }
 
     fn replay_status(&self, context: &mut Context, asker: &Asker, now: Duration) {
-        let delays = self.requests.list_delays(context, now);
+        let (delays, _) = self.requests.list_delays(context, now);
         self.send_event(
             context,
             asker,
@@ -413,7 +439,7 @@ fn build_status(delays: &[(OwnerId, Delay)], is_isolated: bool, now: Duration) -
             OwnerDelay::Overdue { overdue_ms: (now - time).as_millis() as u32 }
         }
         Delay::Evaluating { is_costly } => OwnerDelay::Evaluating { is_costly },
-        Delay::Slow => OwnerDelay::Slow,
+        Delay::Backlogged => OwnerDelay::Backlogged,
     };
     let unavailable_owners =
         delays.iter().map(|&(owner, delay)| (owner, convert_delay(delay))).collect();

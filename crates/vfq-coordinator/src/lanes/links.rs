@@ -1,16 +1,17 @@
 //! Owners' connections, and the requests that each has not answered.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use vfq_core::ids::OwnerId;
 use vfq_core::round::{Lane, RoundId};
+use vfq_protocol::limits::REPLY_PART_BYTES;
 use vfq_protocol::proofs::MissingReason;
 
 use super::timing::{
-    DELAY_BUDGET_DIVISOR, EVALUATION_TIMEOUT, HEARTBEAT_INTERVAL, MAX_DELAY_BURST,
-    MAX_REPLY_TIME_SAMPLE, MAX_UNANSWERED_BYTES, MAX_UNANSWERED_REQUESTS, STALL_TIMEOUT,
+    COST_TOLERANCE, EVALUATION_TIMEOUT, MAX_REPLY_TIME_SAMPLE, MAX_UNANSWERED_BYTES,
+    MAX_UNANSWERED_REQUESTS, PRIMARY_MARGIN, REPLY_BYTE_TIME, STALL_TIMEOUT,
 };
 
 /// Names one connection of an owner.
@@ -40,10 +41,15 @@ pub struct RequestQueue {
     size_bytes: usize,
     /// Since when an unanswered request is overdue.
     pub overdue_time: Option<Duration>,
-    /// When a progress report or a part of a large message last arrived.
+    /// When the owner last made progress on the unanswered requests: a report, a part of a large
+    /// message, or a reply while the next one was due.
     pub progress_time: Option<Duration>,
-    /// Whether the owner has reported progress since its last reply.
-    pub is_evaluating: bool,
+    /// Until when the answered requests explain a delay.
+    work_end: WorkEnd,
+    /// Until when the parts of a large reply do.
+    pub transfer_end: Duration,
+    /// The bytes of the next reply that have arrived in whole parts.
+    pub received_bytes: usize,
     /// The smoothed reply time, apart from the lanes' estimated costs.
     pub mean_reply_time: Option<Duration>,
 }
@@ -56,10 +62,30 @@ pub struct SentRequest {
     /// Distinguishes the request from others with this round and owner.
     pub dispatch_number: u32,
     pub size_bytes: u32,
-    /// Whether the estimated cost explains a long evaluation.
-    pub is_costly: bool,
+    /// The size that no honest reply exceeds.
+    pub max_reply_bytes: usize,
+    pub send_time: Duration,
+    /// The estimated time to evaluate the lane.
+    pub evaluation_time: Duration,
     /// When the request was sent, plus its estimated cost.
     pub base_time: Duration,
+}
+
+/// When an owner finishes some requests in order, if their evaluation takes the estimated time, and
+/// if it takes [`COST_TOLERANCE`] times as long.
+#[derive(Clone, Copy, Default)]
+pub struct WorkEnd {
+    pub estimated: Duration,
+    pub tolerated: Duration,
+}
+
+impl WorkEnd {
+    fn add_request(self, &SentRequest { send_time, evaluation_time, .. }: &SentRequest) -> Self {
+        Self {
+            estimated: self.estimated.max(send_time) + evaluation_time,
+            tolerated: self.tolerated.max(send_time) + evaluation_time * COST_TOLERANCE,
+        }
+    }
 }
 
 impl OwnerLinks {
@@ -128,11 +154,20 @@ impl RequestQueue {
         self.requests.push_back(request);
     }
 
-    /// Removes the request that a reply at `now` answers.
-    pub fn pop_request(&mut self, now: Duration) -> Option<SentRequest> {
+    /// Removes the request that a reply of `size_bytes` at `now` answers.
+    pub fn pop_request(&mut self, size_bytes: usize, now: Duration) -> Option<SentRequest> {
         let request = self.requests.pop_front()?;
         self.size_bytes -= request.size_bytes as usize;
-        (self.overdue_time, self.is_evaluating) = (None, false);
+        let WorkEnd { estimated, tolerated } = self.work_end.add_request(&request);
+        let transfer_time = REPLY_BYTE_TIME * size_bytes.min(request.max_reply_bytes) as u32;
+        let [estimated, tolerated] = [estimated, tolerated].map(|end| now.min(end + transfer_time));
+        self.work_end = WorkEnd { estimated, tolerated };
+        (self.overdue_time, self.received_bytes) = (None, 0);
+        // A punctual owner that is then paused must cost clients only the grace period.
+        let reply_time = self.mean_reply_time.unwrap_or_default() + PRIMARY_MARGIN;
+        let is_next_due =
+            self.requests.front().is_some_and(|next| now >= next.send_time + reply_time);
+        self.progress_time = is_next_due.then_some(now);
         let sample = now.saturating_sub(request.base_time).min(MAX_REPLY_TIME_SAMPLE);
         let mean = self.mean_reply_time.map_or(sample, |mean| (mean * 7 + sample) / 8);
         self.mean_reply_time = Some(mean);
@@ -144,37 +179,44 @@ impl RequestQueue {
         self.requests.iter()
     }
 
-    /// Returns when the owner is stalled unless it replies or reports progress, if it is overdue.
+    /// Records that `total_bytes` of the next reply have arrived, and returns how many of them are
+    /// new, and in whole parts within the size of an honest reply. Fewer would explain less time than
+    /// a status lasts.
+    pub fn count_new_bytes(&mut self, total_bytes: usize) -> usize {
+        let max_bytes = self.requests.front().map_or(0, |request| request.max_reply_bytes);
+        let part_count = total_bytes.min(max_bytes) / REPLY_PART_BYTES;
+        let new_bytes = (part_count * REPLY_PART_BYTES).saturating_sub(self.received_bytes);
+        self.received_bytes += new_bytes;
+        new_bytes
+    }
+
+    /// Lets `size_bytes` explain the time that they take at the minimum rate. A fast transfer saves
+    /// at most [`STALL_TIMEOUT`] for later.
+    pub fn credit_bytes(&mut self, size_bytes: usize, now: Duration) {
+        let end = self.transfer_end.max(now) + REPLY_BYTE_TIME * size_bytes as u32;
+        self.transfer_end = end.min(now + STALL_TIMEOUT);
+    }
+
+    /// Returns until when the owner's queued work explains the delay of the oldest request.
+    pub fn get_first_end(&self) -> WorkEnd {
+        self.add_requests(1)
+    }
+
+    /// The same for its request in `round`, or for a further request if there is none.
+    pub fn compute_work_end(&self, round: RoundId) -> WorkEnd {
+        let index = self.requests.iter().position(|request| request.round == round);
+        self.add_requests(index.map_or(usize::MAX, |index| index + 1))
+    }
+
+    /// Returns when the owner is stalled unless it replies or makes progress, if it is overdue.
     pub fn get_stall_time(&self) -> Option<Duration> {
         let overdue_time = self.overdue_time?;
         let activity_time = overdue_time.max(self.progress_time.unwrap_or_default());
-        Some((activity_time + STALL_TIMEOUT).min(overdue_time + EVALUATION_TIMEOUT))
+        let limit = (overdue_time + EVALUATION_TIMEOUT).max(self.transfer_end);
+        Some((activity_time + STALL_TIMEOUT).min(limit))
     }
-}
 
-/// A token bucket for each owner, of the time for which clients await it beyond the estimated cost.
-/// It outlives the owner's connections.
-#[derive(Default)]
-pub struct DelayBudgets(BTreeMap<OwnerId, DelayBudget>);
-
-#[derive(Default)]
-struct DelayBudget {
-    /// The end of the charged time. Concurrent lanes are charged once.
-    charged_until: Duration,
-    /// When the bucket is full again.
-    full_time: Duration,
-}
-
-impl DelayBudgets {
-    /// Charges `owner` for the time until the next status, and returns whether it can pay.
-    pub fn charge_delay(&mut self, owner: OwnerId, now: Duration) -> bool {
-        let budget = self.0.entry(owner).or_default();
-        let charged_until = now + HEARTBEAT_INTERVAL;
-        let delay = charged_until.saturating_sub(budget.charged_until.max(now));
-        let full_time = budget.full_time.max(now) + delay * DELAY_BUDGET_DIVISOR;
-        if full_time <= now + MAX_DELAY_BURST * DELAY_BUDGET_DIVISOR {
-            *budget = DelayBudget { charged_until, full_time };
-        }
-        now < budget.charged_until
+    fn add_requests(&self, request_count: usize) -> WorkEnd {
+        self.requests.iter().take(request_count).fold(self.work_end, WorkEnd::add_request)
     }
 }

@@ -13,6 +13,7 @@
 mod authentication;
 mod context;
 mod cost;
+mod delays;
 mod entries;
 mod lane;
 mod links;
@@ -42,6 +43,7 @@ use vfq_replica::SealedReplica;
 pub use self::authentication::RoundAuthenticator;
 pub use self::context::{Action, NewEntry, Reachability};
 use self::context::{Context, RoundBasis};
+use self::delays::Delay;
 use self::entries::estimate_reply_memory;
 pub use self::links::ConnectionId;
 pub use self::openings::OpeningsJob;
@@ -207,7 +209,8 @@ impl LaneMachine {
     pub fn handle_disconnection(&mut self, now: Duration, connection: ConnectionId) {
         for (lane, request) in self.context.links.remove_connection(connection) {
             if let Some(lane) = self.rounds.get_open_lane(LaneId { round: request.round, lane }) {
-                lane.handle_outcome(&mut self.context, &request, Err(MissingReason::Offline), now);
+                let outcome = Err(Delay::Missing(MissingReason::Offline));
+                lane.handle_outcome(&mut self.context, &request, outcome, now);
                 if self.context.links.find_serving_connection(connection.owner).is_some() {
                     let slot_index = lane.requests.basis.find_slot(connection.owner);
                     lane.requests.ask_owners(&mut self.context, slot_index, false, now);
@@ -216,18 +219,24 @@ impl LaneMachine {
         }
     }
 
-    /// Records that the owner is working on `lane`. With `is_evaluating` it has said so. Otherwise
-    /// a large message is arriving, behind which its reply may wait.
+    /// Records that the owner has reported progress on `lane`, or that a large message is arriving.
+    /// `received_bytes` of its next reply in `lane` have arrived so far.
     pub fn handle_progress(
         &mut self,
         now: Duration,
         connection: ConnectionId,
         lane: Lane,
-        is_evaluating: bool,
+        received_bytes: usize,
     ) {
-        let Some(queue) = self.context.links.get_queue(connection, lane) else { return };
-        queue.progress_time = Some(now);
-        if is_evaluating && !std::mem::replace(&mut queue.is_evaluating, true) {
+        let Context { links, delay_budgets, .. } = &mut self.context;
+        let Some(queue) = links.get_queue(connection, lane) else { return };
+        let mut has_changed = queue.progress_time.replace(now).is_none();
+        let new_bytes = queue.count_new_bytes(received_bytes);
+        if new_bytes > 0 && delay_budgets.charge_bytes(connection.owner, lane, new_bytes) {
+            has_changed |= queue.transfer_end <= now;
+            queue.credit_bytes(new_bytes, now);
+        }
+        if has_changed {
             self.wake_overdue_lanes(connection, lane);
         }
     }
@@ -241,15 +250,26 @@ impl LaneMachine {
         outcome: Result<Bytes, MissingReason>,
     ) {
         self.wake_overdue_lanes(connection, lane);
-        let queue = self.context.links.get_queue(connection, lane);
-        let Some(request) = queue.and_then(|queue| queue.pop_request(now)) else { return };
+        let Context { links, delay_budgets, .. } = &mut self.context;
+        let Some(queue) = links.get_queue(connection, lane) else { return };
+        if queue.overdue_time.is_some() {
+            delay_budgets.refund_time(connection.owner, now);
+        }
+        let is_backlogged = outcome == Err(MissingReason::Stalled)
+            && delay_budgets.is_backlogged(connection.owner, queue, lane, now);
+        let size_bytes = outcome.as_ref().map_or(0, Bytes::len);
+        let new_bytes = size_bytes.saturating_sub(queue.received_bytes);
+        let is_credited = delay_budgets.charge_bytes(connection.owner, lane, new_bytes);
+        let credited_bytes = if is_credited { size_bytes } else { 0 };
+        let Some(request) = queue.pop_request(credited_bytes, now) else { return };
         let outcome = match outcome {
+            Err(_) if is_backlogged => Err(Delay::Backlogged),
             // Clients exclude no owner for this reason, so an owner could block answers with it.
-            Err(MissingReason::NotInRound) => Err(MissingReason::InvalidResult),
+            Err(MissingReason::NotInRound) => Err(Delay::Missing(MissingReason::InvalidResult)),
             Ok(reply) if !self.reserve_memory(estimate_reply_memory(&reply), now) => {
-                Err(MissingReason::NotInRound)
+                Err(Delay::Missing(MissingReason::NotInRound))
             }
-            outcome => outcome,
+            outcome => outcome.map_err(Delay::Missing),
         };
         if let Some(lane) = self.rounds.get_open_lane(LaneId { round: request.round, lane }) {
             lane.handle_outcome(&mut self.context, &request, outcome, now);
@@ -293,7 +313,7 @@ impl LaneMachine {
             self.rounds.get_open_lane(retry.lane).filter(|lane| lane.requests.basis.is_committed());
         let lane = lane.ok_or_else(|| build_unknown_round_error(retry.lane.round))?;
         let asker = lane.find_asker(analyst, &retry.request).ok_or(RequestError::Forbidden)?;
-        lane.retry_owners(&mut self.context, &asker, &retry.owners, now);
+        lane.retry_owners(&mut self.context, &asker, retry, now);
         Ok(())
     }
 

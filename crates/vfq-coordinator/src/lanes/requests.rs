@@ -8,10 +8,12 @@ use vfq_core::ids::OwnerId;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Asker, LaneId};
 use vfq_protocol::lane::{LanePlan, OwnerScans};
+use vfq_protocol::limits::LARGE_REPLY_BYTES;
 use vfq_protocol::proofs::MissingReason;
 
 use super::context::{Action, Context, RoundBasis};
 use super::cost::LaneCost;
+use super::delays::Delay;
 use super::links::{ConnectionId, RequestQueue, SentRequest};
 use super::timing::{
     DEFAULT_REPLY_TIMEOUT, MAX_ATTEMPTS, MAX_PEER_REPLY_TIME, PRIMARY_MARGIN, RETRY_MARGIN, Timer,
@@ -56,6 +58,8 @@ pub struct Slot {
     pub is_logged: bool,
     /// Whether an asker's retry has named the owner.
     pub is_retried: bool,
+    /// Whether the owner has answered [`MissingReason::SentElsewhere`], which it may do once.
+    was_deferred: bool,
     assignment_index: u32,
     attempt_count: u8,
     /// That of the latest request.
@@ -73,16 +77,8 @@ pub enum Stage {
         is_awaited: bool,
     },
     Replied,
-    Failed(MissingReason),
-}
-
-/// An [`OwnerDelay`](vfq_protocol::rounds::OwnerDelay) that does not depend on the time.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Delay {
-    Missing(MissingReason),
-    OverdueSince(Duration),
-    Evaluating { is_costly: bool },
-    Slow,
+    /// The delay is [`Delay::Missing`] or [`Delay::Backlogged`].
+    Failed(Delay),
 }
 
 struct PendingRequest {
@@ -118,6 +114,7 @@ impl LaneRequests {
                 stage,
                 is_logged: false,
                 is_retried: false,
+                was_deferred: false,
                 assignment_index,
                 attempt_count: 0,
                 dispatch_number: 0,
@@ -163,7 +160,7 @@ impl LaneRequests {
             if slot.attempt_count > 0
                 && get_version(&self.basis, owner) != get_version(&basis, owner)
             {
-                (slot.stage, slot.attempt_count) = (Stage::Unasked, 0);
+                (slot.stage, slot.attempt_count, slot.was_deferred) = (Stage::Unasked, 0, false);
             }
         }
         (self.cost, self.basis) = (LaneCost::estimate(&self.plan, &basis.root_state), basis);
@@ -207,7 +204,7 @@ impl LaneRequests {
                 (self.plan.encode_task(self.get_scans(index), get_key), Vec::new())
             });
             targets.push((connection, version));
-            let (estimated_time, is_costly) = self.cost.get_owner_time(row_count);
+            let (estimated_time, evaluation_time) = self.cost.get_owner_time(row_count);
             let (slot_index, size_bytes, base_time) =
                 (index as u32, task.len() as u32, now + estimated_time);
             queue.push_request(SentRequest {
@@ -215,7 +212,9 @@ impl LaneRequests {
                 slot_index,
                 dispatch_number,
                 size_bytes,
-                is_costly,
+                max_reply_bytes: self.cost.max_reply_bytes,
+                send_time: now,
+                evaluation_time,
                 base_time,
             });
             self.pending.push(PendingRequest {
@@ -259,8 +258,20 @@ impl LaneRequests {
     }
 
     pub fn fail_owner(&mut self, context: &Context, slot_index: usize, reason: MissingReason) {
-        let reason = context.attribute_failure(self.basis.get_owners()[slot_index], reason);
-        (self.slots[slot_index].stage, self.has_status_change) = (Stage::Failed(reason), true);
+        let reason = match reason {
+            MissingReason::SentElsewhere
+                if std::mem::replace(&mut self.slots[slot_index].was_deferred, true)
+                    || self.cost.max_reply_bytes < LARGE_REPLY_BYTES =>
+            {
+                MissingReason::InvalidResult
+            }
+            _ => context.attribute_failure(self.basis.get_owners()[slot_index], reason),
+        };
+        self.set_failure(slot_index, Delay::Missing(reason));
+    }
+
+    pub fn set_failure(&mut self, slot_index: usize, delay: Delay) {
+        (self.slots[slot_index].stage, self.has_status_change) = (Stage::Failed(delay), true);
     }
 
     /// Returns whether so many requests are awaited that none is overdue before the default timeout.
@@ -368,44 +379,49 @@ impl LaneRequests {
         self.pending = pending;
     }
 
-    /// Returns the relevant owners of which no timely result is expected, asked or not.
-    pub fn list_delays(&self, context: &mut Context, now: Duration) -> Vec<(OwnerId, Delay)> {
+    /// Returns the relevant owners of which no timely result is expected, asked or not, and the first
+    /// time at which the explanation of one's delay ends.
+    pub fn list_delays(
+        &self,
+        context: &mut Context,
+        now: Duration,
+    ) -> (Vec<(OwnerId, Delay)>, Option<Duration>) {
         let (id, owners) = (self.plan.id(), self.basis.get_owners());
+        let overdue_count = self.pending.len().saturating_sub(self.awaited_count);
+        let is_congested = is_congestion(overdue_count, self.basis.count_primary_owners());
         let mut delays = Vec::new();
         for (slot, &owner) in self.slots.iter().zip(owners) {
             let delay = match slot.stage {
-                Stage::Failed(reason) => Some(Delay::Missing(reason)),
+                Stage::Failed(delay) => Some((delay, None)),
                 Stage::Unasked => match context.links.select_connection(owner, id.lane, now) {
-                    Ok((_, queue)) => describe_queue(queue, id),
-                    Err(reason) => Some(Delay::Missing(context.attribute_failure(owner, reason))),
+                    Ok((_, queue)) => {
+                        context.delay_budgets.assess_delay(owner, queue, id, is_congested, now)
+                    }
+                    Err(reason) => {
+                        Some((Delay::Missing(context.attribute_failure(owner, reason)), None))
+                    }
                 },
                 _ => None,
             };
             delays.extend(delay.map(|delay| (owner, delay)));
         }
-        for request in &self.pending {
-            if let Stage::Asked { is_awaited: false, .. } =
-                self.slots[request.slot_index as usize].stage
+        for &PendingRequest { connection, slot_index, .. } in &self.pending {
+            if let Stage::Asked { is_awaited: false, .. } = self.slots[slot_index as usize].stage
+                && let Some(queue) = context.links.get_queue(connection, id.lane)
             {
-                let queue = context.links.get_queue(request.connection, id.lane);
-                let delay = queue.and_then(|queue| describe_queue(queue, id));
-                delays.extend(delay.map(|delay| (request.connection.owner, delay)));
+                let owner = connection.owner;
+                let delay = context.delay_budgets.assess_delay(owner, queue, id, is_congested, now);
+                delays.extend(delay.map(|delay| (owner, delay)));
             }
         }
         let redialing_owners = &context.reachability.redialing_owners;
-        delays.retain(|&(owner, delay)| {
+        delays.retain(|&(owner, (delay, _))| {
             !matches!(delay, Delay::OverdueSince(_)) || !redialing_owners.contains(owner)
         });
         delays.sort_by_key(|(owner, _)| *owner);
         delays.dedup_by_key(|(owner, _)| *owner);
-        for (owner, delay) in &mut delays {
-            if *delay == (Delay::Evaluating { is_costly: false })
-                && !context.delay_budgets.charge_delay(*owner, now)
-            {
-                *delay = Delay::Slow;
-            }
-        }
-        delays
+        let change_time = delays.iter().filter_map(|(_, (_, end))| *end).min();
+        (delays.into_iter().map(|(owner, (delay, _))| (owner, delay)).collect(), change_time)
     }
 
     /// Returns the age at which `request` is overdue. While the replies of other owners are
@@ -425,16 +441,6 @@ impl LaneRequests {
         });
         by_owner.max(by_peers.unwrap_or_default())
     }
-}
-
-/// Returns the delay of a request for `lane` in `queue`. A costly request also delays later ones.
-fn describe_queue(queue: &RequestQueue, lane: LaneId) -> Option<Delay> {
-    let overdue_time = queue.overdue_time?;
-    let mut earlier = queue.list_requests().filter(|request| request.round <= lane.round);
-    Some(match queue.is_evaluating {
-        true => Delay::Evaluating { is_costly: earlier.any(|request| request.is_costly) },
-        false => Delay::OverdueSince(overdue_time),
-    })
 }
 
 /// Partitions `owners` by the scans that ask them. Returns the class of each, and one owner of each

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vfq_core::round::ROUND_LIFETIME_MS;
+use vfq_protocol::limits::{EVIDENCE_BYTE_TIME, MAX_PROOF_BYTES};
 
 /// The time beyond its expected reply time for which a primary owner delays the lane's first entry.
 pub const PRIMARY_MARGIN: Duration = Duration::from_millis(30);
@@ -20,16 +21,20 @@ pub const MAX_PEER_REPLY_TIME: Duration = Duration::from_secs(2);
 /// An owner is stalled once it has been overdue and without progress for this time. Owners report
 /// progress every 500 ms.
 pub const STALL_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// An owner that reports progress is stalled after this time, since the round is about to close.
+/// An owner that makes progress is stalled after this time, unless its work explains it.
 pub const EVALUATION_TIMEOUT: Duration = Duration::from_secs(9);
-/// From this estimated evaluation time of a lane, an honest owner may reach its timeout of 5 s.
-/// With a lower value, a dishonest owner could make more queries fail.
-pub const MIN_COSTLY_LANE_TIME: Duration = Duration::from_millis(250);
-/// The time for which an owner that reports progress can delay cheaper lanes in one burst.
+/// While an owner makes progress, its work explains this multiple of the estimated evaluation time.
+/// Estimates know neither its rows nor its processor.
+pub const COST_TOLERANCE: u32 = 20;
+/// The time that each byte of a reply explains: 0.5 Mbit/s, since two connections share an uplink.
+pub const REPLY_BYTE_TIME: Duration = EVIDENCE_BYTE_TIME.saturating_mul(2);
+/// Further bytes of an owner in a lane explain no time, until one of its results is logged.
+pub const MAX_UNLOGGED_BYTES: usize = 4 * MAX_PROOF_BYTES;
+/// The unexplained time for which an owner that makes progress is awaited in one burst.
 pub const MAX_DELAY_BURST: Duration = Duration::from_secs(20);
-/// In the long run, it can delay them for the elapsed time divided by this. Otherwise one owner
-/// could delay every query by pretending to work.
-pub const DELAY_BUDGET_DIVISOR: u32 = 100;
+/// In the long run, that is the elapsed time divided by this. Each of its two coordinators grants
+/// it, so an owner that pretends to work delays 0.5% of the queries, which is below the p99.
+pub const DELAY_BUDGET_DIVISOR: u32 = 400;
 /// A reply gets further time to send its expected size at this rate, which is 10 Mbit/s.
 pub const ASSUMED_UPLINK_BYTES_PER_MS: u64 = 1_250;
 

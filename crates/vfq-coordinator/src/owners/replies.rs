@@ -23,7 +23,7 @@ const PROGRESS_EVENT_INTERVAL: Duration = Duration::from_millis(100);
 pub enum OwnerEvent {
     Serving(ConnectionId, bool),
     Disconnection(ConnectionId),
-    Progress { connection: ConnectionId, lane: Lane, is_evaluating: bool },
+    Progress { connection: ConnectionId, lane: Lane, received_bytes: usize },
     Outcome(ConnectionId, Lane, Result<Bytes, MissingReason>),
 }
 
@@ -46,8 +46,8 @@ struct LaneReader {
     unanswered_count: usize,
     /// The leading parts of the next batch of outcomes.
     partial_outcomes: Vec<u8>,
-    /// When progress was last reported without and with `is_evaluating`.
-    progress_times: [Option<Instant>; 2],
+    /// When progress was last reported.
+    progress_time: Option<Instant>,
 }
 
 impl EventBatch {
@@ -74,7 +74,7 @@ impl ReplyReader {
 
     /// Records that part of a large message has arrived, behind which replies may wait.
     pub fn record_transfer(&mut self, batch: &mut EventBatch) {
-        Lane::ALL.into_iter().for_each(|lane| self.report_progress(lane, false, batch));
+        Lane::ALL.into_iter().for_each(|lane| self.report_progress(lane, batch));
     }
 
     /// After an error, the connection must be closed.
@@ -89,7 +89,7 @@ impl ReplyReader {
                     batch.events.push(OwnerEvent::Serving(self.id, is_serving));
                 }
             }
-            OwnerMessage::LaneProgress(lane) => self.report_progress(lane, true, batch),
+            OwnerMessage::LaneProgress(lane) => self.report_progress(lane, batch),
             OwnerMessage::LaneOutcomesPart(lane, part) => {
                 let partial_outcomes = &mut self.lanes[lane.index()].partial_outcomes;
                 let size_bytes = partial_outcomes.len() + part.len();
@@ -100,7 +100,7 @@ impl ReplyReader {
                     });
                 }
                 partial_outcomes.extend_from_slice(&part);
-                self.report_progress(lane, false, batch);
+                self.record_transfer(batch);
             }
             OwnerMessage::LaneOutcomes(lane, outcomes) => {
                 self.handle_outcomes(lane, &outcomes, batch)?
@@ -126,7 +126,7 @@ impl ReplyReader {
             assembled.extend_from_slice(outcomes);
             &assembled
         };
-        reader.progress_times = [None; 2];
+        reader.progress_time = None;
         for outcome in decode_items(outcomes) {
             let outcome = match outcome? {
                 Outcome::Proof(reply) if reply.len() > MAX_PROOF_BYTES => {
@@ -142,14 +142,14 @@ impl ReplyReader {
         Ok(())
     }
 
-    fn report_progress(&mut self, lane: Lane, is_evaluating: bool, batch: &mut EventBatch) {
-        let LaneReader { unanswered_count, progress_times, .. } = &mut self.lanes[lane.index()];
-        let last_time = &mut progress_times[usize::from(is_evaluating)];
-        if *unanswered_count > 0
-            && last_time.is_none_or(|time| time.elapsed() >= PROGRESS_EVENT_INTERVAL)
+    fn report_progress(&mut self, lane: Lane, batch: &mut EventBatch) {
+        let reader = &mut self.lanes[lane.index()];
+        if reader.unanswered_count > 0
+            && reader.progress_time.is_none_or(|time| time.elapsed() >= PROGRESS_EVENT_INTERVAL)
         {
-            *last_time = Some(Instant::now());
-            batch.events.push(OwnerEvent::Progress { connection: self.id, lane, is_evaluating });
+            reader.progress_time = Some(Instant::now());
+            let received_bytes = reader.partial_outcomes.len();
+            batch.events.push(OwnerEvent::Progress { connection: self.id, lane, received_bytes });
         }
     }
 }

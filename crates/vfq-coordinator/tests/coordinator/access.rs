@@ -37,8 +37,12 @@ async fn forbids_requests_outside_the_role() {
     let lane = LaneId { round: RoundId(0), lane: Lane::Fast };
     let subscription =
         Request::Subscribe { id: SubscriptionId::default(), replayed_requests: Vec::new() };
-    let retry =
-        Request::RetryOwners(RetryRequest { request: Hash::ZERO, lane, owners: OwnerSet::all() });
+    let retry = Request::RetryOwners(RetryRequest {
+        request: Hash::ZERO,
+        lane,
+        owners: OwnerSet::all(),
+        includes_deferred: true,
+    });
     let openings =
         Request::GetOpenings(OpeningsRequest { lane, position: 0, owners: OwnerSet::all() });
     for (role, request) in [

@@ -161,7 +161,12 @@ impl Network {
             (LaneId { round, lane: Lane::Fast }, Routes::default().update(log.state()));
         Query {
             subscription,
-            retry: RetryRequest { request: requests[0], lane, owners: OwnerSet::all() },
+            retry: RetryRequest {
+                request: requests[0],
+                lane,
+                owners: OwnerSet::all(),
+                includes_deferred: true,
+            },
             requests,
             routes,
         }

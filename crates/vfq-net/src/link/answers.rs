@@ -13,7 +13,7 @@ use vfq_core::round::Lane;
 
 use super::LaneService;
 use crate::frame::{FrameError, FrameWriter};
-use vfq_protocol::limits::MAX_PROOF_BYTES;
+use vfq_protocol::limits::{LANE_TIMEOUT, LARGE_REPLY_BYTES, MAX_PROOF_BYTES, REPLY_PART_BYTES};
 use vfq_protocol::proofs::{MissingReason, Outcome, append_item};
 use vfq_protocol::{ClientMessage, OwnerMessage};
 
@@ -26,11 +26,9 @@ const MAX_QUEUE_BYTES: usize = 64 << 20;
 /// Most replies fit in this without a reallocation.
 const INITIAL_REPLY_BYTES: usize = 2 << 10;
 
-/// A larger reply to a lane is sent in parts of this size.
-const REPLY_PART_BYTES: usize = 32 << 10;
-
-/// The time after its arrival at which the evaluation of a lane is cancelled.
-const LANE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The least time for an evaluation that starts before [`LANE_TIMEOUT`]. Without it, a backlogged
+/// owner would start each lane just before its deadline, and finish none.
+const MIN_EVALUATION_TIME: Duration = Duration::from_millis(2_500);
 
 /// The age of an evaluation at its first progress report, which must precede the coordinator's
 /// notice that the owner is late.
@@ -39,10 +37,11 @@ const FIRST_PROGRESS_DELAY: Duration = Duration::from_millis(50);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The time after which an evaluation of the fast lane leaves the link's task, and restarts on a
-/// blocking thread. Only an estimate of its cost puts a scan into that lane.
-const INLINE_TIMEOUT: Duration = Duration::from_millis(200);
+/// blocking thread. Only an estimate of its cost puts a scan into that lane. The link sends nothing
+/// meanwhile, so this must be less than the silence after which clients exclude an owner.
+const INLINE_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// Evaluates the requests of one lane in order, each until [`LANE_TIMEOUT`] after its arrival.
+/// Evaluates the requests of one lane in order, and abandons those that wait for [`LANE_TIMEOUT`].
 pub struct LaneQueue {
     lane: Lane,
     /// Each batch with its deadline.
@@ -108,6 +107,10 @@ impl LaneQueue {
             self.batches.pop_front_if(|(batch, _)| batch.is_empty());
             self.reply_wait =
                 Some(async move { service.wait_before_reply().await }.boxed().shared());
+            // On a slow link, the first part alone takes longer than the grace period.
+            if self.unsent_outcome.len() > REPLY_PART_BYTES {
+                return Ok(ClientMessage::Owner(OwnerMessage::LaneProgress(self.lane)));
+            }
         }
         if let Some(reply_wait) = &mut self.reply_wait {
             reply_wait.await;
@@ -132,6 +135,10 @@ impl LaneQueue {
             service.wait_before_request().await;
         }
         let ((batch, deadline), start_time) = (self.batches[0].clone(), Instant::now());
+        let deadline = match start_time < deadline {
+            true => deadline.max(start_time + MIN_EVALUATION_TIME),
+            false => deadline,
+        };
         if self.lane == Lane::Fast && self.evaluation.is_none() {
             let inline_deadline = deadline.min(start_time + INLINE_TIMEOUT);
             let answer = answer_first_request(&**service, &batch, inline_deadline)?;
@@ -160,8 +167,21 @@ fn answer_first_request(
 ) -> Result<LaneAnswer, FrameError> {
     let (request, remainder) =
         postcard::take_from_bytes(batch).map_err(|error| FrameError::Malformed(error.into()))?;
+    let check_repetition = |is_large| {
+        let encoded_request = &batch[..batch.len() - remainder.len()];
+        match service.get_large_replies() {
+            Some(replies) if replies.defer_request(encoded_request, is_large, Instant::now()) => {
+                Err(MissingReason::SentElsewhere)
+            }
+            _ => Ok(()),
+        }
+    };
     let mut reply = Vec::with_capacity(INITIAL_REPLY_BYTES);
-    let result = service.evaluate_lane(&request, deadline, &mut reply);
+    let mut result = check_repetition(false)
+        .and_then(|()| service.evaluate_lane(&request, deadline, &mut reply));
+    if result.is_ok() && (LARGE_REPLY_BYTES..=MAX_PROOF_BYTES).contains(&reply.len()) {
+        result = check_repetition(true);
+    }
     let mut outcome = Vec::with_capacity(count_encoded_bytes(&build_outcome(result, &reply)));
     append_item(&mut outcome, &build_outcome(result, &reply));
     Ok(LaneAnswer {

@@ -5,6 +5,7 @@
 
 mod answers;
 mod driver;
+mod large_replies;
 mod stream;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::sync::{Receipt, StateUpdate};
 
 use self::driver::Driver;
+pub use self::large_replies::LargeReplies;
 use self::stream::Command;
 pub use self::stream::ResponseStream;
 use crate::connection::{Endpoint, Refusal};
@@ -59,6 +61,11 @@ pub trait LaneService: Send + Sync {
     /// Returns once the link may send the replies that the service has written so far.
     fn wait_before_reply(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {})
+    }
+
+    /// Returns the list that the owner's links share, unless it has only one.
+    fn get_large_replies(&self) -> Option<&LargeReplies> {
+        None
     }
 
     /// Returns the runtime whose blocking threads evaluate the slow lane.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use tokio::sync::Notify;
 use vfq_client::{Answer, ErrorKind, QueryError, QueryOptions, Session};
 use vfq_core::aggregate::Aggregate;
-use vfq_core::base_schema::{DISPENSE_AMOUNT, build_base_schema};
-use vfq_core::ids::OwnerId;
+use vfq_core::base_schema::{DAYS_SUPPLY, DISPENSE_AMOUNT, build_base_schema};
+use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::root::OwnerRoot;
@@ -71,10 +72,10 @@ pub async fn query_until_timely(
     session.query(sql, &options).await
 }
 
-fn build_amount_codec() -> CellCodec {
+fn build_amount_codec(measures: Vec<AttributeId>) -> CellCodec {
     let groups =
         vec![RowGrouping { attribute: DISPENSE_AMOUNT, partition: Partition::Level(Level::Exact) }];
-    let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new(), patients: None };
+    let scan = RowScan { filter: Predicate::TRUE, groups, measures, patients: None };
     CellCodec::new(&scan, &build_base_schema()).unwrap()
 }
 
@@ -139,7 +140,7 @@ async fn owner_that_is_evaluating_a_costly_lane_is_not_excluded() {
 /// of each scan is empty.
 async fn query_with_one_slow_owner(row_count: u64) -> Result<Vec<String>, QueryError> {
     let settings = ClusterSettings { owner_count: 3, ..build_settings(row_count) };
-    let empty_cells = build_amount_codec().encode_cells(&Default::default());
+    let empty_cells = build_amount_codec(Vec::new()).encode_cells(&Default::default());
     let (_cluster, session) = start_network(settings, move |owner, cells| {
         cells.clone_from(&empty_cells);
         if owner == OwnerId(0) {
@@ -191,7 +192,7 @@ async fn the_group_limit_drops_the_owner_with_the_most_cells_not_bytes() {
     let mut settings = ClusterSettings::for_tests(2);
     let row_count = vfq_verify::MAX_SCAN_GROUPS as u64;
     (settings.dataset.min_rows, settings.dataset.max_rows) = (row_count, row_count);
-    let codec = build_amount_codec();
+    let codec = build_amount_codec(Vec::new());
     let encode_cells = |cell_count: u64, max_step: u64| {
         let cells = (0..cell_count).map(|index| {
             let offset = index * index % 101 % max_step;
@@ -228,7 +229,7 @@ async fn a_result_far_above_its_estimate_is_included() {
         let amount = index * 32 + index * index % 31;
         (vec![amount.into()], Aggregate { count: 1, ..Aggregate::zero(0) })
     });
-    let encoded = build_amount_codec().encode_cells(&cells.collect());
+    let encoded = build_amount_codec(Vec::new()).encode_cells(&cells.collect());
     assert!(encoded.len() > 256 << 10);
     let (_cluster, session) =
         start_network(build_settings(ROW_COUNT), move |_, cells| cells.clone_from(&encoded)).await;
@@ -283,27 +284,58 @@ async fn a_scan_adds_one_byte_for_each_owner_that_it_does_not_ask() {
     assert!(mean_bytes < 2_000, "{mean_bytes} bytes for 15 of 240 scans");
 }
 
-/// Gives an owner a result of 3.5 MB, and an uplink on which that takes 7 s.
-struct SlowUplink;
+/// Gives owner 0 `cells` for the scans with a sum, and an uplink on which they take 6 s.
+#[derive(Clone)]
+struct SlowUplink {
+    cells: Arc<Vec<u8>>,
+    evaluation: Arc<Notify>,
+}
 
-impl Hooks for SlowUplink {
-    fn configure_owner(&self, owner: OwnerId, options: &mut OwnerOptions) {
-        GroupedScanHook(Arc::new(|_, cells| cells.resize(3_500_000, 0)))
-            .configure_owner(owner, options);
-        options.link_shape = Some(LinkShape::new(Duration::ZERO, Some(4_000_000), None));
+impl Interceptor for SlowUplink {
+    fn alter_cells(&self, scan: &RowScan, _: &[Attribute], _: &OwnerRoot, cells: &mut Vec<u8>) {
+        if scan.measures == [DAYS_SUPPLY] {
+            cells.clone_from(&self.cells);
+            self.evaluation.notify_one();
+        }
     }
 }
 
+impl Hooks for SlowUplink {
+    fn configure_owner(&self, owner: OwnerId, options: &mut OwnerOptions) {
+        if owner == OwnerId(0) {
+            let bits_per_second = 8 * self.cells.len() as u64 / 6;
+            options.link_shape = Some(LinkShape::new(Duration::ZERO, Some(bits_per_second), None));
+            options.interceptor = Some(Arc::new(self.clone()));
+        }
+    }
+}
+
+/// Two copies of the result would take longer than a round lasts.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[should_panic(expected = "known issue: a late result is uploaded twice")]
-async fn known_issue_second_coordinator_divides_the_uplink_of_an_owner_with_a_large_result() {
-    let settings = ClusterSettings::for_tests(1);
+async fn large_result_is_uploaded_once_and_excludes_its_owner_from_no_answer() {
+    const ROW_COUNT: u64 = 250_000;
+    let cells = (0..ROW_COUNT as i64).map(|index| {
+        let mut aggregate = Aggregate { count: 1, ..Aggregate::zero(1) };
+        aggregate.measures[0].non_null_count = 1;
+        aggregate.measures[0].sum = (index * index % 9_973).into();
+        (vec![(index * 256 + index * index % 251).into()], aggregate)
+    });
+    let cells = build_amount_codec(vec![DAYS_SUPPLY]).encode_cells(&cells.collect());
+    assert!(cells.len() > 600_000, "{} bytes are below the minimum rate", cells.len());
+    let hooks = SlowUplink { cells: cells.into(), evaluation: Arc::default() };
+    let settings = ClusterSettings { owner_count: 2, ..build_settings(ROW_COUNT) };
     let cluster =
-        InProcessCluster::start_with(settings, LoadSettings::default(), Arc::new(SlowUplink));
+        InProcessCluster::start_with(settings, LoadSettings::default(), Arc::new(hooks.clone()));
     let cluster = cluster.await.unwrap();
-    let options = QueryOptions { grace_period: Duration::from_secs(9), ..skip_row_proofs(0.0) };
-    let result = cluster.connect_analyst(0).await.unwrap().query(AMOUNT_SQL, &options).await;
-    // A coordinator reports the size only of a result that has arrived.
-    let has_arrived = result.is_ok_and(|answer| list_exclusions(&answer) == ["0 proof_too_large"]);
-    assert!(has_arrived, "known issue: a late result is uploaded twice");
+    let run_query = async |analyst, sql: &str| {
+        let session = cluster.connect_analyst(analyst).await.unwrap();
+        let result = session.query(sql, &skip_row_proofs(0.0)).await;
+        result.as_ref().map(list_exclusions).map_err(QueryError::to_string)
+    };
+    let large_sql = AMOUNT_SQL.replace("COUNT(*)", "SUM(days_supply)");
+    let results = tokio::join!(run_query(0, &large_sql), async {
+        hooks.evaluation.notified().await;
+        run_query(1, AMOUNT_SQL).await
+    });
+    assert_eq!(results, (Ok(Vec::new()), Ok(Vec::new())));
 }

@@ -254,7 +254,7 @@ impl Coordinator {
             Message::LaneOutcome(lane, outcome) => {
                 self.machine.handle_outcome(time, id, lane, outcome)
             }
-            Message::LaneProgress(lane) => self.machine.handle_progress(time, id, lane, true),
+            Message::LaneProgress(lane) => self.machine.handle_progress(time, id, lane, 0),
             Message::ProofOutcome(request_id, outcome) => {
                 let Some((client, _)) = self.proof_tasks.remove(&(owner, request_id)) else {
                     return;

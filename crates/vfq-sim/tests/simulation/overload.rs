@@ -7,6 +7,7 @@ use crate::faults::Fault;
 use crate::fixture::{CLIENT_COUNT, Fixture};
 use crate::map_seeds;
 use crate::network::{Event, Party};
+use crate::owner::FakeProgress;
 use crate::scenario::{START_TIME, start_world};
 use crate::world::World;
 
@@ -37,6 +38,11 @@ fn create_world(owner_count: u32, coordinator_count: u32) -> World {
 
 /// Offers `rate` statements a second for `seconds`, and counts those after the first `skipped_time`.
 fn run_load(mut world: World, rate: u32, seconds: u32, skipped_time: Duration) -> Totals {
+    offer_load(&mut world, rate, seconds);
+    summarize_load(&world, skipped_time)
+}
+
+fn offer_load(world: &mut World, rate: u32, seconds: u32) {
     for index in 0..(rate * seconds) as usize {
         let time = START_TIME + Duration::from_secs(index as u64) / rate;
         let query = Event::Query(index % CLIENT_COUNT, index % world.checker.statements.len());
@@ -47,6 +53,9 @@ fn run_load(mut world: World, rate: u32, seconds: u32, skipped_time: Duration) -
         use Rule::*;
         assert!(matches!(violation.rule, Availability | Latency | Repetition), "{violation:?}");
     }
+}
+
+fn summarize_load(world: &World, skipped_time: Duration) -> Totals {
     let queries = world.checker.queries.iter();
     let queries = queries.filter(|query| query.start_time >= START_TIME + skipped_time);
     let summarize_queries = |is_match: fn(&&QueryRecord) -> bool| {
@@ -137,7 +146,44 @@ fn results_of_slow_owners_do_not_prolong_the_wait_for_a_stalled_one() {
     let totals = run_load(world, 10, 3, Duration::from_secs(2));
     println!("{totals:?}");
     assert_eq!((totals.answer_count, totals.excluded_healthy_count), (10, 0));
-    assert!(totals.answer_ms[0] <= 600);
+    // Two statements are the first of their lane since the stall, so their grace period starts anew.
+    assert!(totals.answer_ms[0] <= 600 && totals.answer_ms[1] <= 1_100);
+}
+
+/// The first run has no such owner. The others are judged once the first burst of the budget is spent.
+#[test]
+fn owner_that_fakes_progress_fails_no_query_and_leaves_the_p99_intact() {
+    use FakeProgress::*;
+    let cases = [None, Some(NeverReply), Some(Abandon), Some(ReplyLate)];
+    let runs = map_seeds(0..cases.len() as u64, |index| {
+        let mut world = create_world(32, 4);
+        // An owner without an overdue request in a lane gets the grace period, so all use one lane.
+        world.checker.statements = vec!["SELECT COUNT(*) FROM records".into()];
+        world.owners[0].fake_progress = cases[index as usize];
+        // The checker permits the exclusion of an owner with any fault.
+        let fault = Fault::Delay(Party::Owner(0), Duration::ZERO);
+        world.network.schedule_event(START_TIME, Event::Fault(fault, Duration::from_secs(200)));
+        offer_load(&mut world, 5, 130);
+        [0, 30].map(|seconds| summarize_load(&world, Duration::from_secs(seconds)))
+    });
+    println!("{runs:?}");
+    for (case, [all, later]) in cases.iter().zip(&runs) {
+        assert_eq!((all.answer_count, all.excluded_healthy_count), (650, 0), "{case:?}");
+        assert!(later.answer_ms[1] <= runs[0][1].answer_ms[1] + 20, "{case:?}: {later:?}");
+    }
+}
+
+/// One call keeps an owner busy for 2 s, and it then works off the lanes that have waited.
+#[test]
+fn owner_that_works_off_a_backlog_is_not_excluded() {
+    let mut world = create_world(128, 4);
+    world.owners[0].scan_time = Duration::from_millis(70);
+    for index in 0..28 {
+        let query = Event::Query(index % CLIENT_COUNT, 80 + index);
+        world.network.schedule_event(START_TIME + Duration::from_secs(1), query);
+    }
+    let totals = run_load(world, 5, 5, Duration::ZERO);
+    assert_eq!((totals.answer_count, totals.excluded_healthy_count), (53, 0), "{totals:?}");
 }
 
 #[test]
@@ -190,6 +236,34 @@ fn measure_latency_with_slow_machines() {
             }
         }
         format!("{name}: {:?}", run_load(world, 60, 6, Duration::from_secs(2)))
+    });
+    println!("{}", lines.join("\n"));
+}
+
+/// As at peak load, an owner stalls every 3 s. Every tenth owner is also paused for up to 80 ms at a
+/// time, about once a second.
+#[test]
+#[ignore = "prints figures"]
+fn measure_latency_with_stalling_owners() {
+    const OWNER_COUNT: usize = 1_000;
+    const SECONDS: u32 = 30;
+    let lines = map_seeds(0..2, |index| {
+        let mut world = create_world(OWNER_COUNT as u32, 8);
+        for (number, second) in (1..SECONDS).step_by(3).enumerate() {
+            let time = START_TIME + Duration::from_secs(second.into());
+            let fault = Fault::Pause(Party::Owner(10 * number));
+            world.network.schedule_event(time, Event::Fault(fault, Duration::from_secs(60)));
+        }
+        for owner in (100..OWNER_COUNT).step_by(10).filter(|_| index == 1) {
+            let mut time = START_TIME + world.network.draw_duration(0, 1_000);
+            while time < START_TIME + Duration::from_secs(SECONDS.into()) {
+                let duration = world.network.draw_duration(1, 80);
+                let event = Event::Fault(Fault::Pause(Party::Owner(owner)), duration);
+                world.network.schedule_event(time, event);
+                time += duration + world.network.draw_duration(500, 1_500);
+            }
+        }
+        format!("pauses {}: {:?}", index == 1, run_load(world, 20, SECONDS, Duration::ZERO))
     });
     println!("{}", lines.join("\n"));
 }

@@ -39,8 +39,19 @@ pub enum OwnerBehavior {
     WithholdRowProofs,
 }
 
+/// How an owner that reports progress on each lane, without a cause, ends the lane.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FakeProgress {
+    NeverReply,
+    /// Abandons it after 5 s.
+    Abandon,
+    /// Sends its result after 4 s.
+    ReplyLate,
+}
+
 #[derive(Default)]
 pub struct Owner {
+    pub fake_progress: Option<FakeProgress>,
     /// The time that each scan takes on the owner's one processor.
     pub scan_time: Duration,
     busy_until: Duration,
@@ -111,6 +122,14 @@ impl Owner {
                         (_, Lane::Fast) => context.network.draw_duration(0, 1),
                         (_, Lane::Slow) => context.network.draw_duration(1, 20),
                     };
+                let (outcome, end_time) = match self.fake_progress {
+                    None => (outcome, end_time),
+                    Some(FakeProgress::NeverReply) => (outcome, Duration::MAX),
+                    Some(FakeProgress::Abandon) => {
+                        (Err(MissingReason::Stalled), now + Duration::from_secs(5))
+                    }
+                    Some(FakeProgress::ReplyLate) => (outcome, now + Duration::from_secs(4)),
+                };
                 let evaluation =
                     Evaluation { outcome, end_time, progress_time: now + FIRST_PROGRESS_DELAY };
                 self.queues.entry((index, lane)).or_default().push_back(evaluation);

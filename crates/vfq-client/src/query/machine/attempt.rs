@@ -168,6 +168,7 @@ impl Attempt {
                 request: RetryRequest {
                     request: self.request,
                     lane: lane.id(),
+                    includes_deferred: lane.reports.has_deferral(index, &owners),
                     owners: owners.into_iter().collect(),
                 },
             }));

@@ -45,7 +45,10 @@ pub(super) const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// report excludes it. Coordinators excuse an owner for at most this long.
 pub(super) const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time without a result or a retry after which a lane ends. Owners abandon it by then.
-pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const PROGRESS_TIMEOUT: Duration = vfq_protocol::limits::LANE_TIMEOUT;
+/// The age until which a lane awaits an owner whose work explains its delay. That leaves the rest of
+/// [`MAX_CHECKPOINT_AGE`] for the join.
+pub(super) const MAX_BACKLOG_WAIT: Duration = Duration::from_secs(9);
 /// A coordinator is not retried for this long after bytes that precede the lane's have arrived.
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Those bytes are not verified, so they count only until this age of the lane. A retry then still

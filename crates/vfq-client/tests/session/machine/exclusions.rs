@@ -95,9 +95,7 @@ fn owner_that_abandons_a_costly_lane_is_named_after_one_repeat() {
         harness.deliver_all_except(&[owner]);
         harness.advance_time(4_900);
         assert!(!harness.is_finished() && harness.joins.is_empty());
-        (0..2).for_each(|index| {
-            harness.send_status(index, &[(owner, OwnerDelay::Missing(MissingReason::Stalled))])
-        });
+        (0..2).for_each(|index| harness.send_status(index, &[(owner, OwnerDelay::Backlogged)]));
         harness.wait_for_decision();
         if !is_last {
             harness.open_round(|_| ());
@@ -107,14 +105,66 @@ fn owner_that_abandons_a_costly_lane_is_named_after_one_repeat() {
 }
 
 #[test]
-fn owner_that_evaluates_a_cheap_lane_is_awaited_for_5_s_unless_both_coordinators_call_it_slow() {
-    let (cheap, slow) = (OwnerDelay::Evaluating { is_costly: false }, OwnerDelay::Slow);
+fn owner_that_evaluates_a_cheap_lane_is_awaited_for_5_s_unless_both_coordinators_call_it_overdue() {
+    let (cheap, slow) = (OwnerDelay::Evaluating { is_costly: false }, build_overdue(0));
     for (delays, expected_ms) in [([cheap; 2], 5_000), ([slow, cheap], 5_000), ([slow; 2], 300)] {
         let (mut harness, owner) = Harness::join(0.5);
         (0..2).for_each(|index| harness.send_status(index, &[(owner, delays[index])]));
         harness.deliver_all_except(&[owner]);
         assert_eq!(harness.wait_for_decision(), expected_ms, "{delays:?}");
         assert_eq!(harness.take_exclusions(), Ok(vec![(owner, "stalled".into())]));
+    }
+}
+
+#[test]
+fn owner_whose_work_explains_its_delay_is_awaited_for_9_s_and_never_excluded() {
+    let cheap = OwnerDelay::Evaluating { is_costly: false };
+    for delays in [[COSTLY; 2], [COSTLY, cheap], [cheap, OwnerDelay::Backlogged]] {
+        let (mut harness, owner) = Harness::join(0.5);
+        (0..2).for_each(|index| harness.send_status(index, &[(owner, delays[index])]));
+        harness.deliver_all_except(&[owner]);
+        harness.advance_time(7_900);
+        assert!(!harness.is_finished() && harness.joins.is_empty(), "{delays:?}");
+        harness.advance_time(1_200);
+        assert!(!harness.is_finished() && !harness.joins.is_empty(), "{delays:?}");
+    }
+}
+
+#[test]
+fn owner_that_abandons_a_lane_sooner_than_its_work_explains_fails_no_query() {
+    let (mut harness, owner) = Harness::join(0.5);
+    harness.deliver_all_except(&[owner]);
+    for delay in [COSTLY, OwnerDelay::Missing(MissingReason::Stalled)] {
+        (0..2).for_each(|coordinator| harness.send_status(coordinator, &[(owner, delay)]));
+    }
+    assert_eq!(harness.take_exclusions(), Ok(vec![(owner, "stalled".into())]));
+}
+
+#[test]
+fn deferring_coordinator_is_retried_once_when_the_other_fails_is_silent_or_has_taken_7_s() {
+    let deferral = OwnerDelay::Missing(MissingReason::SentElsewhere);
+    for (delay, heartbeat_count, expected_ms) in
+        [(OFFLINE, 0, 0), (deferral, 0, 0), (COSTLY, 0, 1_000), (COSTLY, 16, 7_000)]
+    {
+        let (mut harness, owner) = Harness::join(0.5);
+        harness.send_status(0, &[(owner, delay)]);
+        harness.send_status(1, &[(owner, deferral)]);
+        harness.deliver_all_except(&[owner]);
+        for _ in 0..heartbeat_count {
+            harness.advance_time(400);
+            harness.send_status(0, &[(owner, delay)]);
+        }
+        let count_retries =
+            |harness: &Harness| harness.retries.iter().filter(|it| it.0 == 1).count();
+        while count_retries(&harness) == 0 {
+            harness.fire_timer();
+        }
+        assert_eq!(harness.get_elapsed_ms(), expected_ms, "{delay:?}");
+        assert!(harness.retries.iter().all(|(_, retry)| retry.includes_deferred));
+        harness.send_status(1, &[(owner, deferral)]);
+        assert_eq!(count_retries(&harness), 1);
+        harness.deliver_owners(1, &[owner]);
+        assert_eq!(harness.take_exclusions(), Ok(vec![]));
     }
 }
 

@@ -239,6 +239,7 @@ impl Simulation {
             request: query.digests[0],
             lane: query.get_lane(),
             owners: owners.iter().copied().collect(),
+            includes_deferred: true,
         }
     }
 

@@ -6,12 +6,15 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, SubscriptionId};
 use vfq_protocol::RequestError;
-use vfq_protocol::proofs::MissingReason::{NotInRound, Offline, Stalled};
-use vfq_protocol::rounds::OwnerDelay::{Evaluating, Missing, Overdue, Slow};
-use vfq_protocol::rounds::{LaneEvent, MAX_ENTRY_BYTES, OpeningsRequest};
+use vfq_protocol::proofs::MissingReason::{
+    InvalidResult, NotInRound, Offline, SentElsewhere, Stalled,
+};
+use vfq_protocol::rounds::OwnerDelay::{Backlogged, Evaluating, Missing, Overdue};
+use vfq_protocol::rounds::{LaneEvent, MAX_ENTRY_BYTES, OpeningsRequest, OwnerDelay};
 
 use super::simulation::{
-    COMMIT_MS, MAX_MEMORY_BYTES, OwnerFault, ROUND_TRIP_MS, Simulation, get_connection,
+    COMMIT_MS, MAX_MEMORY_BYTES, OwnerFault, Query, ROUND_TRIP_MS, Simulation, encode_count_scan,
+    get_connection,
 };
 
 const LOGGED_MS: u64 = ROUND_TRIP_MS + COMMIT_MS;
@@ -132,29 +135,19 @@ fn stalled_owner_is_awaited_once_listed_by_both_and_used_again_when_it_resumes()
 
 #[test]
 fn owner_that_reports_progress_is_stalled_only_when_that_ends_or_after_9_s() {
-    for (is_evaluating, report_count, stall_ms) in
-        [(true, 4, 3_000), (true, 20, 9_070), (false, 20, 9_070)]
-    {
+    for (report_count, stall_ms) in [(4, 3_000), (20, 9_070)] {
         let (mut simulation, owner) = start_network();
         simulation.owners[owner.index()].fault = Some(OwnerFault::Stall);
         let (query, start_ms) = (simulation.start_query(), simulation.now_ms);
         for elapsed_ms in (0..stall_ms).step_by(10) {
             if elapsed_ms % 500 == 0 && elapsed_ms < report_count * 500 {
                 let now = simulation.now();
-                simulation.machines[0].handle_progress(
-                    now,
-                    get_connection(owner),
-                    Lane::Fast,
-                    is_evaluating,
-                );
+                simulation.machines[0].handle_progress(now, get_connection(owner), Lane::Fast, 0);
             }
             simulation.run_for(if elapsed_ms + 10 == stall_ms { 9 } else { 10 });
         }
         let delay = simulation.verify_delivery(&query, 0, 0).delays[&owner];
-        assert_eq!(
-            (delay == Evaluating { is_costly: false }, matches!(delay, Overdue { .. })),
-            (is_evaluating, !is_evaluating)
-        );
+        assert_eq!(delay, Evaluating { is_costly: false });
         simulation.run_for(11);
         let delivery = simulation.verify_delivery(&query, 0, 0);
         assert_eq!(delivery.delays[&owner], Missing(Stalled));
@@ -164,18 +157,18 @@ fn owner_that_reports_progress_is_stalled_only_when_that_ends_or_after_9_s() {
 }
 
 #[test]
-fn owner_that_always_reports_progress_is_awaited_for_20_s_and_then_a_hundredth_of_the_time() {
+fn owner_that_always_reports_progress_is_awaited_for_20_s_and_then_a_small_share_of_the_time() {
     let (mut simulation, owner) = start_network();
     let mut awaited_seconds = Vec::new();
-    for second in 0..200 {
+    for second in 0..500 {
         simulation.owners[owner.index()].fault = Some(OwnerFault::Stall);
         let query = simulation.run_query(50);
         let now = simulation.now();
-        simulation.machines[0].handle_progress(now, get_connection(owner), Lane::Fast, true);
+        simulation.machines[0].handle_progress(now, get_connection(owner), Lane::Fast, 0);
         simulation.run_for(350);
         let delay = simulation.verify_delivery(&query, 0, 0).delays[&owner];
-        assert!(matches!(delay, Slow | Evaluating { is_costly: false }), "{delay:?}");
-        awaited_seconds.extend((delay != Slow).then_some(second));
+        assert!(matches!(delay, Overdue { .. } | Evaluating { is_costly: false }), "{delay:?}");
+        awaited_seconds.extend(matches!(delay, Evaluating { .. }).then_some(second));
         simulation.run_for(599);
         simulation.resume_owner(owner);
         simulation.run_for(1);
@@ -183,6 +176,100 @@ fn owner_that_always_reports_progress_is_awaited_for_20_s_and_then_a_hundredth_o
     assert_eq!(awaited_seconds[..18], Vec::from_iter(0..18));
     assert!(awaited_seconds.len() < 30, "{awaited_seconds:?}");
     assert!(awaited_seconds.last() > Some(&100), "{awaited_seconds:?}");
+}
+
+/// Returns the delays that coordinator 0 lists for `owner` in `query` while it sends a part of
+/// `part_bytes` every 500 ms, for `part_count` parts.
+fn upload_parts(
+    simulation: &mut Simulation,
+    (owner, query): (OwnerId, &Query),
+    part_bytes: usize,
+    part_count: usize,
+) -> Vec<OwnerDelay> {
+    let upload_part = |count| {
+        let now = simulation.now();
+        let machine = &mut simulation.machines[0];
+        machine.handle_progress(now, get_connection(owner), Lane::Fast, count * part_bytes);
+        simulation.run_for(500);
+        simulation.verify_delivery(query, 0, 0).delays[&owner]
+    };
+    (1..=part_count).map(upload_part).collect()
+}
+
+#[test]
+fn bytes_explain_a_delay_at_the_minimum_rate_and_up_to_the_size_of_an_honest_reply() {
+    let unbounded_scan = Bytes::from_static(b"scan");
+    for (scan, part_bytes, expected) in [
+        (&unbounded_scan, 32 << 10, Evaluating { is_costly: true }),
+        (&unbounded_scan, 4 << 10, Missing(Stalled)),
+        (&encode_count_scan(), 32 << 10, Missing(Stalled)),
+    ] {
+        let (mut simulation, owner) = start_network();
+        simulation.owners[owner.index()].fault = Some(OwnerFault::Stall);
+        let mut query = simulation.build_query(&[(scan.clone(), OwnerSet::all())]);
+        simulation.commit_query(&mut query);
+        let later_query = simulation.run_query(100);
+        let delays = upload_parts(&mut simulation, (owner, &later_query), part_bytes, 19);
+        assert_eq!(delays.last(), Some(&expected), "{part_bytes}: {delays:?}");
+        assert!(!delays.iter().any(|delay| matches!(delay, Overdue { .. })), "{delays:?}");
+    }
+}
+
+#[test]
+fn lane_that_is_abandoned_behind_an_upload_is_backlogged_only_after_the_owners_timeout() {
+    for (part_count, expected) in [(4, Missing(Stalled)), (12, Backlogged)] {
+        let (mut simulation, owner) = start_network();
+        simulation.owners[owner.index()].fault = Some(OwnerFault::Stall);
+        let queries = [(); 2].map(|()| simulation.run_query(100));
+        upload_parts(&mut simulation, (owner, &queries[1]), 32 << 10, part_count);
+        for _ in &queries {
+            let now = simulation.now();
+            let machine = &mut simulation.machines[0];
+            machine.handle_outcome(now, get_connection(owner), Lane::Fast, Err(Stalled));
+        }
+        simulation.run_for(100);
+        assert_eq!(simulation.verify_delivery(&queries[1], 0, 0).delays[&owner], expected);
+    }
+}
+
+#[test]
+fn reply_is_progress_on_the_overdue_requests_behind_it() {
+    let (mut simulation, owner) = start_network();
+    simulation.owners[owner.index()].reply_ms = 1_200;
+    let queries = [(); 2].map(|()| simulation.run_query(500));
+    simulation.run_for(600);
+    let delay = simulation.verify_delivery(&queries[1], 0, 0).delays[&owner];
+    assert_eq!(delay, Evaluating { is_costly: false });
+}
+
+#[test]
+fn owner_can_defer_a_reply_once_and_only_if_it_can_be_large() {
+    for (scan, first_reason) in
+        [(Bytes::from_static(b"scan"), SentElsewhere), (encode_count_scan(), InvalidResult)]
+    {
+        let (mut simulation, owner) = start_network();
+        simulation.owners[owner.index()].fault = Some(OwnerFault::Report(SentElsewhere));
+        let mut query = simulation.build_query(&[(scan, OwnerSet::all())]);
+        simulation.commit_query(&mut query);
+        for expected in [first_reason, InvalidResult] {
+            simulation.run_for(500);
+            assert_eq!(simulation.verify_delivery(&query, 0, 0).delays[&owner], Missing(expected));
+            let (now, retry) = (simulation.now(), Simulation::build_retry(&query, &[owner]));
+            simulation.machines[0].handle_retry(now, MemberId(0), &retry).unwrap();
+        }
+    }
+}
+
+#[test]
+fn retry_that_crosses_a_deferral_causes_no_second_upload() {
+    let (mut simulation, owner) = start_network();
+    simulation.owners[owner.index()].fault = Some(OwnerFault::Report(SentElsewhere));
+    let query = simulation.run_query(500);
+    let (now, mut retry) = (simulation.now(), Simulation::build_retry(&query, &[owner]));
+    retry.includes_deferred = false;
+    simulation.machines[0].handle_retry(now, MemberId(0), &retry).unwrap();
+    simulation.run_for(500);
+    assert_eq!(simulation.count_requests(0, owner), 1);
 }
 
 /// The coordinator's own overload looks like this.

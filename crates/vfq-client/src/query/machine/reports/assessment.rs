@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use vfq_core::ids::OwnerId;
 use vfq_verify::answer::ReportedReason;
 
-use super::{Coordinator, LaneReports, REDIALING, Report, Target, list_ranks};
+use super::{Activity, Coordinator, LaneReports, REDIALING, Report, Target, list_ranks};
 use crate::query::machine::timers::*;
 
 /// The reason that a round ends without the result of an owner.
@@ -20,7 +20,7 @@ pub(in crate::query::machine) enum Failure {
     Owner(ReportedReason),
     /// The coordinators or the leader have failed, so the owner must not be excluded for it.
     Lost,
-    /// The owner has not finished a lane whose cost explains that.
+    /// The owner has not finished the lane, and its work explains that.
     Evaluating,
     /// Only an exclusive request can count another result of the owner.
     Shared,
@@ -48,24 +48,21 @@ impl LaneReports {
         }
         let mut assessment =
             Assessment { retries: self.take_retries(now, timer), ..Default::default() };
-        let (mut late_count, mut evaluating_count) = (0, 0);
-        for (_, target) in self.list_targets() {
-            let is_late = |report: &_| matches!(report, Report::Late { .. });
-            let is_evaluating =
-                |report: &_| matches!(report, Report::Late { is_evaluating: true, .. });
-            late_count += usize::from(target.reports.iter().any(is_late));
-            evaluating_count += usize::from(target.reports.iter().any(is_evaluating));
-        }
-        if 2 * evaluating_count > self.target_count {
-            self.mark_evaluations_as_costly();
+        let has_late_owner = self.list_targets().any(|(_, target)| {
+            target.reports.iter().any(|report| matches!(report, Report::Late { .. }))
+        });
+        let is_underestimated = self.is_underestimated();
+        for owner in &self.missing_owners {
+            let target = self.targets[owner.index()].as_mut().expect("the list has been pruned");
+            target.was_backlogged |= target.is_backlogged(is_underestimated);
         }
         for (owner, target) in self.list_targets() {
-            match self.assess_owner(now, owner, target, timer) {
+            match self.assess_owner(now, owner, target, is_underestimated, timer) {
                 Some(failure) => assessment.failures.push((owner, failure)),
                 None => assessment.is_waiting = true,
             }
         }
-        assessment.uncovered_deadline = (late_count > 0).then(|| self.get_progress_deadline());
+        assessment.uncovered_deadline = has_late_owner.then(|| self.get_progress_deadline());
         assessment
     }
 
@@ -107,13 +104,12 @@ impl LaneReports {
         time.clamp(self.start + MAX_RETRY_DELAY, self.start + CONGESTED_RETRY_DELAY)
     }
 
-    /// When most owners are still evaluating, the lane is costlier than its estimate.
-    fn mark_evaluations_as_costly(&mut self) {
-        for target in self.targets.iter_mut().flatten() {
-            for (report, is_costly) in target.reports.iter().zip(&mut target.is_costly) {
-                *is_costly |= matches!(report, Report::Late { is_evaluating: true, .. });
-            }
-        }
+    /// Returns whether most owners are still working, so that the lane is costlier than its estimate.
+    fn is_underestimated(&self) -> bool {
+        let is_working = |(_, target): &(_, &Target)| {
+            target.activities.iter().any(|&activity| activity != Activity::None)
+        };
+        2 * self.list_targets().filter(is_working).count() > self.target_count
     }
 
     fn take_retries(
@@ -139,12 +135,20 @@ impl LaneReports {
                 if target.reports[rank] != Report::None || self.coordinators[index].is_down {
                     continue;
                 }
+                let is_deferred = target.is_deferred[rank];
                 let compute_time = |(other_rank, other): (usize, usize)| {
                     let other = &self.coordinators[other];
                     let time = match target.reports[other_rank] {
                         _ if other.is_down => return now,
                         Report::Unusable(_) => return now,
                         Report::Delivered { since } => since + LOG_PROOF_TIMEOUT,
+                        Report::None | Report::Late { is_evaluating: true, .. }
+                            if is_deferred && !target.is_deferred[other_rank] =>
+                        {
+                            let end = other.last_contact.unwrap_or(self.start) + SILENCE_TIMEOUT;
+                            end.min(self.start + MAX_TRANSFER_TIME)
+                        }
+                        _ if is_deferred => return now,
                         // A coordinator that runs sends its first status before any blocks.
                         Report::Late { .. } | Report::Missing(_)
                             if !self.coordinators[index].has_sent_update =>
@@ -177,6 +181,7 @@ impl LaneReports {
         now: Instant,
         owner: OwnerId,
         target: &Target,
+        is_underestimated: bool,
         timer: &mut NextTimer,
     ) -> Option<Failure> {
         let ranks = list_ranks(&self.routes, owner)
@@ -195,18 +200,27 @@ impl LaneReports {
             return (!timer.wait_until(now, end, Timer::FirstEntry)).then_some(Failure::Shared);
         }
         let is_reported = target.reports.iter().any(|report| report.find_reason().is_some());
-        let is_costly = target.is_costly.contains(&true);
-        let deadline = self.get_progress_deadline();
+        // One coordinator must not fail a query by claiming that an absent owner is working.
+        let is_active = ranks.clone().all(|(rank, report, coordinator)| {
+            target.activities[rank] != Activity::None
+                || report.find_reason().is_none()
+                || coordinator.is_down
+        });
+        let is_extended =
+            is_active && (target.was_backlogged || target.is_deferred.contains(&true));
+        let progress_end =
+            self.start + if is_extended { MAX_BACKLOG_WAIT } else { PROGRESS_TIMEOUT };
+        let deadline = self.get_progress_deadline().max(progress_end);
         let mut is_awaited = false;
         for (rank, report, coordinator) in ranks.clone().filter(|(.., other)| !other.is_down) {
             let (time, name) = match report {
                 Report::None if is_reported && target.is_retried[rank] => {
                     (self.compute_silence_end(coordinator).unwrap_or(now), Timer::Silence)
                 }
-                Report::Late { since, is_awaited, .. } if !is_costly && !target.is_authentic => {
+                Report::Late { since, is_evaluating } if !target.is_authentic => {
                     // Other results do not extend this wait, so it cannot make the round expire.
-                    let progress_end = self.start + PROGRESS_TIMEOUT * u32::from(is_awaited);
-                    (self.compute_grace_end(since).max(progress_end), Timer::Grace)
+                    let end = if is_evaluating { progress_end } else { self.start };
+                    (self.compute_grace_end(since).max(end), Timer::Grace)
                 }
                 Report::None | Report::Late { .. } | Report::Delivered { .. } => {
                     (deadline, Timer::Progress)
@@ -227,9 +241,11 @@ impl LaneReports {
             .filter(|_| !target.is_authentic);
         let mut reporters = ranks.clone().filter(|(_, report, _)| report.find_reason().is_some());
         let is_confirmed = reasons.clone().all(|reason| reason.is_some())
-            || reporters.clone().any(|(.., coordinator)| !coordinator.is_isolated);
+            || reporters.any(|(.., coordinator)| !coordinator.is_isolated);
         Some(match reason.filter(|_| is_confirmed) {
-            Some(ReportedReason::Stalled) if reporters.all(|(rank, ..)| target.is_costly[rank]) => {
+            Some(ReportedReason::Stalled)
+                if is_active && target.is_backlogged(is_underestimated) =>
+            {
                 Failure::Evaluating
             }
             Some(reason) => Failure::Owner(reason),
@@ -292,6 +308,14 @@ impl LaneReports {
     fn list_targets(&self) -> impl Iterator<Item = (OwnerId, &Target)> {
         let find_target = |&owner: &OwnerId| Some((owner, self.targets[owner.index()].as_ref()?));
         self.missing_owners.iter().filter_map(find_target)
+    }
+}
+
+impl Target {
+    /// Returns whether the owner's work explains its delay, according to any coordinator.
+    fn is_backlogged(&self, is_underestimated: bool) -> bool {
+        self.activities.contains(&Activity::Backlogged)
+            || (is_underestimated && self.activities.contains(&Activity::Working))
     }
 }
 

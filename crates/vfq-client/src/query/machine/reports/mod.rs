@@ -19,9 +19,9 @@ use super::timers::{ERROR_DELAY, MAX_TRANSFER_TIME, TRANSFER_TIMEOUT};
 pub(super) enum Report {
     #[default]
     None,
-    /// The status lists the owner as overdue or evaluating since this time. Unless it `is_awaited`,
-    /// it has only the grace period.
-    Late { since: Instant, is_evaluating: bool, is_awaited: bool },
+    /// The status lists the owner as overdue or evaluating since this time. Unless it
+    /// `is_evaluating`, it has only the grace period.
+    Late { since: Instant, is_evaluating: bool },
     /// The status lists the owner as missing.
     Missing(ReportedReason),
     /// Blocks that arrived at this time await their log proof.
@@ -57,7 +57,7 @@ pub(super) struct LaneReports {
     recovered_since: Option<Instant>,
     /// The number of owners that have been listed as late.
     late_count: usize,
-    /// Whether an entry has had an unusable or repeated result.
+    /// Whether an entry has had an unusable or repeated result, or an owner has deferred one.
     has_bad_result: bool,
 }
 
@@ -66,12 +66,27 @@ struct Target {
     /// By rank in the owner's route.
     reports: [Report; COORDINATORS_PER_OWNER],
     is_retried: [bool; COORDINATORS_PER_OWNER],
-    /// Whether the coordinator has reported progress on a costly lane.
-    is_costly: [bool; COORDINATORS_PER_OWNER],
+    activities: [Activity; COORDINATORS_PER_OWNER],
+    /// Whether the coordinator has reported [`MissingReason::SentElsewhere`]. Until it is retried
+    /// after that, the result is expected of the other one.
+    is_deferred: [bool; COORDINATORS_PER_OWNER],
+    /// Whether the owner's work has explained its delay at any time.
+    was_backlogged: bool,
     /// The earliest time since which any status has listed the owner as late.
     late_since: Option<Instant>,
     /// Whether a result with a valid tag has arrived, so that the owner has done its part.
     is_authentic: bool,
+}
+
+/// What a coordinator has last reported about the work of an owner.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Activity {
+    #[default]
+    None,
+    /// The owner makes progress, or did until it abandoned the lane.
+    Working,
+    /// Its work also explains the delay.
+    Backlogged,
 }
 
 #[derive(Clone, Default)]
@@ -138,6 +153,14 @@ impl LaneReports {
         })
     }
 
+    /// Returns whether `coordinator` has listed any of `owners` as [`MissingReason::SentElsewhere`].
+    pub fn has_deferral(&mut self, coordinator: usize, owners: &[OwnerId]) -> bool {
+        owners.iter().any(|&owner| {
+            self.find_target(coordinator, owner)
+                .is_some_and(|(target, rank)| target.is_deferred[rank])
+        })
+    }
+
     /// Records that the result of `owner` is final. An entry of `coordinator` has it.
     pub fn record_result(&mut self, now: Instant, coordinator: usize, owner: OwnerId) {
         let Some(target) = self.targets.get_mut(owner.index()).and_then(Option::take) else {
@@ -188,22 +211,35 @@ impl LaneReports {
             if target.reports[rank] != Report::None {
                 continue;
             }
+            target.activities[rank] = match delay {
+                OwnerDelay::Evaluating { is_costly: true } | OwnerDelay::Backlogged => {
+                    Activity::Backlogged
+                }
+                OwnerDelay::Evaluating { .. } => Activity::Working,
+                OwnerDelay::Missing(MissingReason::Stalled)
+                    if target.activities[rank] != Activity::None =>
+                {
+                    Activity::Working
+                }
+                OwnerDelay::Missing(_) | OwnerDelay::Overdue { .. } => Activity::None,
+            };
             target.reports[rank] = match (delay, earlier_reports.get(&owner)) {
+                (OwnerDelay::Missing(MissingReason::SentElsewhere), _) => {
+                    target.is_retried[rank] &=
+                        std::mem::replace(&mut target.is_deferred[rank], true);
+                    Report::None
+                }
                 (OwnerDelay::Missing(reason), _) => Report::Missing(convert_reason(reason)),
+                (OwnerDelay::Backlogged, _) => Report::Missing(ReportedReason::Stalled),
                 (OwnerDelay::Overdue { overdue_ms }, _) => {
                     let overdue_time = Duration::from_millis(overdue_ms.into());
                     let since = now.checked_sub(overdue_time).unwrap_or(now);
-                    Report::Late { since, is_evaluating: false, is_awaited: false }
+                    Report::Late { since, is_evaluating: false }
                 }
-                (OwnerDelay::Evaluating { .. } | OwnerDelay::Slow, earlier) => {
-                    target.is_costly[rank] |= delay == OwnerDelay::Evaluating { is_costly: true };
+                (OwnerDelay::Evaluating { .. }, earlier) => {
                     let since =
                         if let Some(&Report::Late { since, .. }) = earlier { since } else { now };
-                    Report::Late {
-                        since,
-                        is_evaluating: true,
-                        is_awaited: delay != OwnerDelay::Slow,
-                    }
+                    Report::Late { since, is_evaluating: true }
                 }
             };
             let was_late = target.late_since.is_some();
@@ -212,6 +248,7 @@ impl LaneReports {
             }
             let is_redialing = target.reports[rank] == REDIALING;
             self.late_count += usize::from(!was_late && target.late_since.is_some());
+            self.has_bad_result |= delay == OwnerDelay::Missing(MissingReason::SentElsewhere);
             let Coordinator { listed_owners, error_end, .. } = &mut self.coordinators[coordinator];
             listed_owners.push(owner);
             *error_end = error_end.or(is_redialing.then_some(now + ERROR_DELAY));
@@ -268,8 +305,9 @@ pub(super) fn convert_reason(reason: MissingReason) -> ReportedReason {
         MissingReason::NotInRound => ReportedReason::Unreachable,
         MissingReason::DataLost => ReportedReason::DataLost,
         MissingReason::TooLarge => ReportedReason::ProofTooLarge,
-        MissingReason::UnknownVersion | MissingReason::MissingView | MissingReason::InvalidScan => {
-            ReportedReason::OwnerError
-        }
+        MissingReason::UnknownVersion
+        | MissingReason::MissingView
+        | MissingReason::InvalidScan
+        | MissingReason::SentElsewhere => ReportedReason::OwnerError,
     }
 }

@@ -1,0 +1,79 @@
+//! Keeps an owner from uploading one large reply to both of its coordinators.
+//!
+//! The second coordinator gets [`MissingReason::SentElsewhere`](vfq_protocol::proofs::MissingReason)
+//! once. It asks again only if a client does not get the result from the first.
+
+use std::hash::{BuildHasher, RandomState};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use vfq_core::round::ROUND_LIFETIME_MS;
+use vfq_protocol::limits::LANE_TIMEOUT;
+
+/// The time for which no request is deferred after a deferral has cost a client [`LANE_TIMEOUT`].
+/// A coordinator that reads slowly, or drops the reply, then cannot fail the repeated query too.
+const SUSPENSION_TIME: Duration = Duration::from_secs(60);
+
+/// The requests for which any link of an owner has recently started to send a large reply.
+#[derive(Default)]
+pub struct LargeReplies(Mutex<ReplyList>);
+
+#[derive(Default)]
+struct ReplyList {
+    replies: Vec<LargeReply>,
+    /// Its key is secret, so a coordinator cannot make another's request collide with its own.
+    hasher: RandomState,
+    suspension_end: Option<Instant>,
+}
+
+struct LargeReply {
+    request_hash: u64,
+    start_time: Instant,
+    is_deferred: bool,
+}
+
+impl LargeReplies {
+    /// Returns whether the encoded `request` is the first repetition of one with a large reply.
+    /// Otherwise, `is_large` records that its own reply is large and about to be sent.
+    pub(super) fn defer_request(&self, request: &[u8], is_large: bool, now: Instant) -> bool {
+        let ReplyList { replies, hasher, suspension_end } = &mut *self.0.lock();
+        replies.retain(|reply| now < reply.start_time + Duration::from_millis(ROUND_LIFETIME_MS));
+        if (replies.is_empty() && !is_large) || suspension_end.is_some_and(|end| now < end) {
+            return false;
+        }
+        let request_hash = hasher.hash_one(request);
+        let Some(reply) = replies.iter_mut().find(|reply| reply.request_hash == request_hash)
+        else {
+            let reply = LargeReply { request_hash, start_time: now, is_deferred: false };
+            replies.extend(is_large.then_some(reply));
+            return false;
+        };
+        if reply.is_deferred && now >= reply.start_time + LANE_TIMEOUT {
+            *suspension_end = Some(now + SUSPENSION_TIME);
+        }
+        !std::mem::replace(&mut reply.is_deferred, true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_first_repetition_of_a_request_with_a_large_reply_is_deferred() {
+        let (replies, now) = (LargeReplies::default(), Instant::now());
+        let requests = [(b"a", false), (b"a", true), (b"b", true), (b"a", false), (b"a", true)];
+        let actual = requests.map(|(request, large)| replies.defer_request(request, large, now));
+        assert_eq!(actual, [false, false, false, true, false]);
+    }
+
+    #[test]
+    fn late_second_repetition_suspends_deferrals_for_a_minute() {
+        let (replies, start_time) = (LargeReplies::default(), Instant::now());
+        let requests = [(0, 0), (0, 1), (0, 7), (1, 10), (1, 11), (2, 70), (2, 71)];
+        let actual = requests.map(|(request, second)| {
+            replies.defer_request(&[request], true, start_time + Duration::from_secs(second))
+        });
+        assert_eq!(actual, [false, true, false, false, false, false, true]);
+    }
+}
