@@ -282,3 +282,36 @@ fn read_reply(
         decode(bytes).ok().filter(|it: &StoredReply| it.digest == *digest)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::ids::MemberId;
+    use vfq_replica::testing::{TestRegistry, build_genesis};
+
+    use super::*;
+
+    #[test]
+    fn damage_costs_only_the_files_of_one_owner_also_after_a_restart() {
+        let (registry, directory) =
+            (TestRegistry::from_genesis(build_genesis(2)), tempfile::tempdir().unwrap());
+        let (path, owners) = (directory.path(), [0, 1].map(OwnerId));
+        let listings = owners.map(|owner| {
+            let listing = Listing { owner, period: 0, spans: Vec::new(), samples: Vec::new() };
+            let stored = StoredListing { listing, details: Vec::new(), samples: Vec::new() };
+            (owner, Some(stored.write(path).unwrap()))
+        });
+        let manifest = Manifest {
+            epoch: (registry.state().network(), 0),
+            scope: TestRegistry::build_test_attestation(registry.log(), MemberId(0)),
+            listings: listings.into(),
+        };
+        ClosedPeriod::complete_directory(path, manifest, &[]).unwrap();
+        fs::write(get_owner_path(path, owners[0], "listing"), "damaged").unwrap();
+        let period = ClosedPeriod::open(path).unwrap();
+        period.handle_damage(owners[0], &period.read_listing(owners[0]).err().unwrap());
+        for period in [period, ClosedPeriod::open(path).unwrap()] {
+            assert_eq!(owners.map(|owner| period.can_attest(owner)), [false, true]);
+            assert_eq!(period.read_listing(owners[1]).unwrap().listing.owner, owners[1]);
+        }
+    }
+}

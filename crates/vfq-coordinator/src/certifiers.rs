@@ -24,7 +24,7 @@ use crate::mirror::Mirror;
 /// The most bytes that wait for one certifier. All certifiers share the entries' memory.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 /// The size at which a request takes no further entry.
-const BATCH_BYTES: usize = 4 << 20;
+const BATCH_BYTES: usize = 3 << 20;
 /// No larger entry is sent. With a batch, it fits the memory in which a server assembles a request.
 const MAX_ENTRY_BYTES: usize = 64 << 20;
 const PART_BYTES: usize = 4 << 20;
@@ -33,6 +33,8 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// The delay after a request that has left an entry unsettled. It doubles with each further one.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The most bandwidth for repeating a single entry.
+const RETRY_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 /// A backlog is sent this many times as fast as it has arisen, or at [`MIN_BYTES_PER_SECOND`] if
 /// that is faster. Rounds share the network.
 const CATCH_UP_FACTOR: u32 = 2;
@@ -185,7 +187,9 @@ async fn send_feed<F: Future<Output = Vec<bool>>>(
         if receipt.len() < entry_count {
             // A full certifier gets one entry at a time, so repetitions take little bandwidth.
             max_entry_count = 1;
-            sleep(retry_delay).await;
+            let repeated_bytes = pending[0].permit.num_permits() as f64;
+            let min_delay = Duration::from_secs_f64(repeated_bytes / RETRY_BYTES_PER_SECOND);
+            sleep(retry_delay.max(min_delay)).await;
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
             continue;
         }

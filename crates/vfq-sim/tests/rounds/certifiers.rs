@@ -1,9 +1,11 @@
 //! Certifiers that fail or lie, and their samples of the results that certificates do not cover.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use vfq_client::{Answer, ExclusionReason, QueryError, Session};
+use vfq_core::assignment::select_coordinators;
 use vfq_core::attestation::Attestation;
 use vfq_core::entry::{MemberEnrollment, Role, Write};
 use vfq_core::ids::OwnerId;
@@ -12,7 +14,7 @@ use vfq_core::owner_set::OwnerSet;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
-use vfq_core::state::OwnerStatus;
+use vfq_core::state::{Catalog, OwnerStatus};
 use vfq_files::{read_secret_key, write_secret_key};
 use vfq_owner::{Interceptor, OwnerOptions};
 use vfq_replica::testing::derive_key;
@@ -117,7 +119,38 @@ async fn three_dead_certifiers_of_eight_make_no_owner_overdue() {
     let affected = (0..9).map(|owner| catalog.select_certifiers(OwnerId(owner)));
     let affected_count = affected.filter(|own| dead.iter().all(|id| own.contains(id))).count();
     assert!((1..=3).contains(&affected_count), "{affected_count} owners lack three certifiers");
-    // The deadline is 30 s after the period.
+    assert_nobody_is_overdue(&session, catalog).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn owner_whose_two_coordinators_are_dead_is_not_overdue() {
+    let mut settings = ClusterSettings { coordinator_count: 4, ..build_settings(12, 3) };
+    settings.limits.period_ms = 10_000;
+    let mut cluster = InProcessCluster::start(settings).await.unwrap();
+    let session = cluster.connect_analyst(0).await.unwrap();
+    let answer = session.query(SQL, &skip_row_proofs(1.0)).await.unwrap();
+    let catalog = answer.summary().state.catalog();
+    let keys = Vec::from_iter(catalog.coordinators().map(|coordinator| coordinator.public_key));
+    let mut routes = BTreeMap::<_, u32>::new();
+    for owner in (0..12).map(OwnerId) {
+        let mut route = select_coordinators(owner, &keys).unwrap();
+        route.sort_unstable();
+        *routes.entry(route).or_default() += 1;
+    }
+    let ([first, second], _) = routes.into_iter().min_by_key(|&(_, count)| count).unwrap();
+    // The certifiers get the entries, and the first period is still open.
+    wait_until(async || {
+        session.sync().await.unwrap().catalog().clock_ms() > catalog.clock_ms() + 1_000
+    })
+    .await;
+    for index in [second, first] {
+        cluster.coordinators.remove(index).shutdown().await;
+    }
+    assert_nobody_is_overdue(&session, catalog).await;
+}
+
+/// Watches the owners until 5 s after the deadline of the period of `catalog`, which takes 30 s.
+async fn assert_nobody_is_overdue(session: &Session, catalog: &Catalog) {
     let end_ms = catalog.clock_ms() + catalog.limits().period_ms + 35_000;
     wait_until(async || {
         let state = session.sync().await.unwrap();
