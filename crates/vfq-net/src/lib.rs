@@ -16,7 +16,7 @@ mod server;
 #[cfg(feature = "simulation")]
 mod shape;
 mod socket;
-#[cfg(all(feature = "simulation", panic = "unwind"))]
+#[cfg(feature = "simulation")]
 mod task_panics;
 mod tcp_read;
 mod tls;

@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tracing::trace;
 use vfq_core::keys::PublicKey;
 use vfq_net::{LaneService, LargeReplies};
+use vfq_panic::catch_panic;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{LaneRequest, is_timed_lane};
 use vfq_verify::VerifiedOwnerState;
@@ -102,7 +103,8 @@ impl LaneService for CoordinatorService {
         let answer_lane = |request: &LaneRequest<'_>, reply: &mut Vec<u8>| {
             let (lane, owner) = (request.task.lane, self.shared.identity.owner_id);
             let start = is_timed_lane(lane).then(Instant::now);
-            let result = crate::rounds::answer_lane(self, request, deadline, reply);
+            let answer = || crate::rounds::answer_lane(self, request, deadline, reply);
+            let result = catch_panic("a lane", answer).unwrap_or(Err(MissingReason::InvalidScan));
             if let Some(elapsed_us) = start.map(|start| start.elapsed().as_micros() as u64) {
                 trace!(target: "timing", ?lane, %owner, elapsed_us, "evaluated");
             }

@@ -75,6 +75,7 @@ pub struct RoundBasis {
     pub state: RegistryState,
     /// The state that fixes the owners' roots: that of the round's pin, or else `state`.
     pub root_state: RegistryState,
+    pub is_pinned: bool,
     /// The versions that, according to the leader, replace those of `state`.
     pub proposed_versions: Option<BTreeMap<OwnerId, u64>>,
     pub routes: Routes,
@@ -156,7 +157,9 @@ impl RoundBasis {
     pub fn get_root(&self, owner: OwnerId) -> Option<(u64, u64)> {
         let record = self.root_state.get_owner(owner)?;
         let proposed = self.proposed_versions.as_ref().and_then(|versions| versions.get(&owner));
-        let version = proposed.copied().or_else(|| Some(record.active_root()?.version))?;
+        let version = proposed
+            .copied()
+            .or_else(|| Some(record.select_active_root(self.is_pinned)?.version))?;
         Some((version, record.row_count()))
     }
 

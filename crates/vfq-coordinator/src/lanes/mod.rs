@@ -364,7 +364,15 @@ impl LaneMachine {
         let own_index =
             routes.get_coordinators().iter().position(|other| other.public_key == own_key)?;
         let root_state = state.select_root_state(content.pin)?.clone();
-        Some(Arc::new(RoundBasis { state, root_state, proposed_versions, routes, own_index }))
+        let is_pinned = content.pin.is_some();
+        Some(Arc::new(RoundBasis {
+            state,
+            root_state,
+            is_pinned,
+            proposed_versions,
+            routes,
+            own_index,
+        }))
     }
 
     /// Wakes the lanes that list the owner of `connection`, because its state is about to change.
