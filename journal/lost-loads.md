@@ -27,6 +27,10 @@ omits confirmed loads, to those.
 The first plan was to delete `close_gaps`. The registry's row log has no holes, so a reset must renumber. What could go were its
 special cases: the extra load for erased rows, the rows without a source, and the rule that some identities survive and others do not.
 
+The extended model test found what the first version missed. A lost load and its lost undo leave the digest of the source unchanged, so a
+load that names a lost row is now marked too. A repeated keyed append with a range was taken for a load of an earlier release. An assignment
+that a reload had made unnecessary could not be repeated.
+
 ## What a reset accepts
 
 The steward's reset is the acceptance of lost *appended* rows, which `status` has named. Lost deletions also need `accept-backup`.

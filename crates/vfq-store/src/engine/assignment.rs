@@ -10,7 +10,8 @@ use crate::format::{LoadHeader, LoadKind, Source};
 use crate::load::{LoadId, StoredLoad};
 use crate::refusal::Refusal;
 
-/// Moves the loads with `numbers` to `source`. If all are there, returns the last load instead.
+/// Moves the loads with `numbers` to `source`, unless this assignment has already done so. It also
+/// names those that are there, because a recovery may have loaded them with that source.
 pub fn assign_loads(
     host: &impl StoreHost,
     numbers: &[u64],
@@ -22,6 +23,7 @@ pub fn assign_loads(
     for &number in BTreeSet::from_iter(numbers) {
         let index = number.wrapping_sub(1) as usize;
         let load = chain.get(index).ok_or(Refusal::UnknownLoad(number))?;
+        indexes.push(index);
         if load.header.source == target {
             continue;
         } else if !load.is_keyless_append() {
@@ -43,11 +45,6 @@ pub fn assign_loads(
                 return Err(refusal.into());
             }
         }
-        indexes.push(index);
-    }
-    if indexes.is_empty() {
-        let index = chain.len().checked_sub(1).ok_or(Refusal::UnknownLoad(1))?;
-        return Ok(history.describe_load(index).stored);
     }
     let references = history.stored.loads.list_references();
     let loads = Vec::from_iter(indexes.iter().map(|&index| references[index]));
@@ -57,6 +54,11 @@ pub fn assign_loads(
         load_count => format!("{load_count} loads"),
     };
     let id = LoadId::derive(&(&loads, source));
+    if let Some(index) = chain.iter().rposition(|load| load.header.id == id)
+        && indexes.iter().all(|&index| chain[index].header.source == target)
+    {
+        return Ok(history.describe_load(index).stored);
+    }
     let writer = LoadWriter::new(host, 0, Vec::new(), true)?;
     writer.check_gap()?;
     Ok(writer.commit(LoadHeader::new(id, name, target, LoadKind::Assignment { loads }))?.stored)

@@ -4,13 +4,14 @@ use super::StoreHost;
 use super::bitmap::Bitmap;
 use super::history::{History, extend_chain_digest};
 use super::input::Input;
+use super::rules::check_key_columns;
 use super::scan::{SelectableRows, index_hashes, join_values};
 use super::source_state::SourceState;
 use super::spill::Spill;
 use super::writing::{LoadWriter, write_added_records};
 use crate::declaration::{CommitRequest, LoadMode};
 use crate::error::StoreError;
-use crate::format::{DeclaredLoad, LoadHeader, LoadKind, Source};
+use crate::format::{DeclaredLoad, KeyStorage, LoadHeader, LoadKind, Source};
 use crate::load::LoadId;
 use crate::load_list::LoadEntry;
 use crate::outcome::{LoadOutcome, Plan};
@@ -51,6 +52,10 @@ pub fn adopt_identity(
         }
         (load.as_of_us, load.entry_digest) = (original.as_of_us, original.entry_digest);
         header.source = missing.original_source.clone();
+        // The keys that it was planned against are in a later load, which supersedes its own.
+        if missing.header.key_storage == KeyStorage::Merged {
+            load.base_digest = original.base_digest;
+        }
     }
     Ok(())
 }
@@ -75,7 +80,7 @@ pub fn repeat_legacy_load(
         Some(load) if load.header.id == id && is_legacy(load) => {
             (load.get_stored_header(), Some(load.get_rows().count() as u64))
         }
-        None if is_missing_load_legacy(history, input, id) => {
+        None if is_missing_load_legacy(history, input, id)? => {
             let input_count = input.digest.row_count;
             let kind = LoadKind::Legacy { input_count, has_current_spelling: true };
             let source = Source::Named(declaration.source.clone());
@@ -108,9 +113,16 @@ fn is_legacy(load: &LoadEntry) -> bool {
 
 /// Returns whether the other loads show that an earlier release has stored `input` as the first
 /// missing load. Its loads precede all declared ones.
-fn is_missing_load_legacy(history: &History, input: &Input, id: LoadId) -> bool {
+fn is_missing_load_legacy(
+    history: &History,
+    input: &Input,
+    id: LoadId,
+) -> Result<bool, StoreError> {
     let (loads, source) = (&history.stored.loads, Some(input.declaration.source.as_str()));
     let (chain, later_loads) = loads.split_at(loads.get_chain().len());
+    if chain.iter().any(|load| load.get_declaration().is_some() || !load.has_input()) {
+        return Ok(false);
+    }
     let source_loads = history.list_source_loads(source);
     let digest = extend_chain_digest(history.build_key_chain(&source_loads).digest, id, 0, true);
     let refers_to_input = |load: &LoadEntry| match &load.header.kind {
@@ -120,13 +132,11 @@ fn is_missing_load_legacy(history: &History, input: &Input, id: LoadId) -> bool 
         }
         _ => is_legacy(load),
     };
-    // This release refuses a key in a source whose rows have none.
-    let is_refused = input.declaration.has_key()
-        && source_loads.iter().any(|&index| history.get_load(index).changes_rows());
-    chain.iter().all(|load| load.get_declaration().is_none())
-        && (is_refused
-            || later_loads.iter().any(|load| refers_to_input(load))
-            || loads.legacy_assignments.keys().any(|(other_id, _)| *other_id == id))
+    // This release would have refused a key for rows that have none.
+    let source = SourceState::read(history, &input.declaration.source, source_loads)?;
+    Ok(check_key_columns(&source, &input.declaration).is_err()
+        || later_loads.iter().any(|load| refers_to_input(load))
+        || loads.legacy_assignments.keys().any(|(other_id, _)| *other_id == id))
 }
 
 /// Returns the records that an earlier release has added, of which there were `row_count`. Its

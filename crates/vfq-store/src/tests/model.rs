@@ -31,7 +31,7 @@ pub fn run_operation(site: &Site, operation: &Operation, batch_size: usize) -> O
         }),
     };
     match result {
-        Err(StoreError::Refused(_)) => Some(Effect::Refused),
+        Err(StoreError::Refused(_) | StoreError::ReloadTooLong { .. }) => Some(Effect::Refused),
         Err(StoreError::File(_) | StoreError::LoadOutcomeUnknown(_)) => None,
         result => Some(result.unwrap()),
     }

@@ -270,6 +270,34 @@ fn backup_that_lacks_only_an_assignment_is_detected() {
 }
 
 #[test]
+fn assignment_of_a_load_of_an_earlier_release_is_repeated_in_an_empty_directory() {
+    let mut site = open_release(RELEASES[0]);
+    let (loads, rows) = (list_loads(&site), site.list_rows());
+    site.assign_loads(&[1, 2], "labs").unwrap();
+    site.restore_file(&[]).unwrap();
+    for (_, rows) in &loads {
+        site.load(&declare_labs(Append), &build_keyless(rows)).unwrap();
+    }
+    for _ in 0..2 {
+        site.assign_loads(&[1, 2], "labs").unwrap();
+    }
+    assert_eq!((site.logged.position.rowless_count, site.list_rows()), (1, rows));
+}
+
+#[test]
+fn keyed_append_with_a_range_is_not_taken_for_a_load_of_an_earlier_release() {
+    let mut site = open_release(RELEASES[3]);
+    let (backup, rows) = (site.read_file(), build_rows(0..6, 40));
+    let range = DateRange { from: None, to: Some(FIRST_DATE + 9) };
+    let declaration = Declaration { range, ..declare(Append, true, 1) };
+    site.store_batch(&declaration, &build_keyed(&rows, 0));
+    site.restore_file(&backup).unwrap();
+    site.store_batch(&declaration, &build_keyed(&rows, 0));
+    let deletion = Declaration { range, ..declare(Delete, true, 2) };
+    assert_eq!(site.store_batch(&deletion, &build_keyed(&rows[..1], 0)).retracted_count, 1);
+}
+
+#[test]
 fn confirmed_load_that_the_log_has_lost_is_not_given_up_without_a_reset() {
     let (mut site, rows) = (Site::new(), build_rows(0..6, 40));
     for rows in rows.chunks(3) {

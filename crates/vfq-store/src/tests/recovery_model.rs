@@ -2,6 +2,7 @@
 //! and on top of the files of earlier releases, compared with the model.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -10,6 +11,9 @@ use rayon::prelude::*;
 use super::harness::{Site, build_keyless};
 use super::migration::{RELEASES, list_loads, open_release};
 use super::model::run_operation;
+use crate::format::KeyStorage;
+use crate::load_index::LoadIndex;
+use crate::load_list::LoadEntry;
 use crate::testing::{Effect, Model, Operation, Row, erase_retractions};
 use crate::*;
 
@@ -36,6 +40,7 @@ enum Command {
 enum Event {
     Repair,
     LegacyRepair,
+    ErasedRepair,
     Restore,
     Reset,
     AcceptedReset,
@@ -103,11 +108,7 @@ impl Case {
         self.site.publish();
         match self.random.random_range(0..30) {
             0 | 1 => self.backup = self.site.read_file(),
-            2 => {
-                erase_retractions(&self.site, u64::MAX).unwrap();
-                self.model.erase_retractions();
-                (self.backup, self.rewritten_count) = (self.site.read_file(), self.commands.len());
-            }
+            2 => self.erase_retractions(),
             3 => {
                 assert_eq!(self.site.reset_log(), None, "{}", self.context);
                 self.backup = self.site.read_file();
@@ -123,6 +124,12 @@ impl Case {
         }
         self.site.publish();
         assert_eq!(self.site.list_rows(), self.model.list_rows(), "{}", self.context);
+    }
+
+    fn erase_retractions(&mut self) {
+        erase_retractions(&self.site, u64::MAX).unwrap();
+        self.model.erase_retractions();
+        (self.backup, self.rewritten_count) = (self.site.read_file(), self.commands.len());
     }
 
     fn count_event(&mut self, event: Event) {
@@ -148,13 +155,12 @@ impl Case {
     }
 
     fn run_command(&self, index: usize) -> Option<Effect> {
-        let (site, result);
-        site = &self.site;
-        match &self.commands[index] {
+        let site = &self.site;
+        let result = match &self.commands[index] {
             Command::Operation(operation) => return run_operation(site, operation, 7),
             Command::Unavailable => return None,
             Command::Assign { number, source } => {
-                result = site.run_load(|| assign_loads(site, &[*number], source)).map(drop);
+                site.run_load(|| assign_loads(site, &[*number], source)).map(drop)
             }
             Command::Legacy { id, source, rows } => {
                 let (source, mode) = (source.clone(), Some(LoadMode::Append));
@@ -163,12 +169,12 @@ impl Case {
                     let request = CommitRequest { confirm_code, ..CommitRequest::new(*id) };
                     site.commit(&declaration, &[build_keyless(rows)], &request)
                 };
-                result = match commit(None) {
+                match commit(None) {
                     Ok(LoadOutcome::Refused(plan)) => commit(Some(plan.confirm_code)).map(drop),
                     result => result.map(drop),
-                };
+                }
             }
-        }
+        };
         result.ok().map(|()| Effect::Stored)
     }
 
@@ -187,13 +193,25 @@ impl Case {
     /// The later steps check the keys and the identities.
     fn repair_damage(&mut self) {
         let (original, logged) = (self.site.read_file(), self.site.logged);
+        let before = self.site.get_snapshot().loads;
         let has_loss = self.damage_file();
         let (loads, index) = (self.site.get_snapshot().loads, self.count_listed_loads());
         let is_legacy = matches!(self.commands.get(index), Some(Command::Legacy { .. }));
+        let is_lost =
+            |load: &&Arc<LoadEntry>| loads.iter().all(|other| other.extent != load.extent);
+        let missing_loads = Vec::from_iter(before.iter().filter(is_lost));
         // No root covers an empty load, and only its record has the identity of a legacy one.
         let is_repairable = has_loss
-            && index >= self.rewritten_count
-            && (!is_legacy || loads.len() + 1 == self.commands.len());
+            && missing_loads.iter().all(|load| !load.is_empty())
+            && (!is_legacy || missing_loads.len() == 1);
+        // A load before an erasure can need erased rows. Otherwise its record restores its keys.
+        let may_fail = index < self.rewritten_count;
+        let is_repairable = is_repairable
+            && (!may_fail
+                || missing_loads.len() == 1
+                    && loads.find_missing_load().is_some_and(|load| {
+                        !load.header.is_erased || load.header.key_storage == KeyStorage::Merged
+                    }));
         if !is_repairable {
             assert!(
                 has_loss || self.site.list_rows() == self.model.list_rows(),
@@ -203,8 +221,16 @@ impl Case {
             assert_eq!(self.site.restore_file(&original), None, "{}", self.context);
             return;
         }
-        assert!(self.repeat_missing_loads(), "{}: load index {index}", self.context);
+        if !self.repeat_missing_loads() {
+            assert!(may_fail, "{}: load index {index}", self.context);
+            assert_eq!(self.site.restore_file(&original), None, "{}", self.context);
+            return;
+        }
         self.site.publish();
+        if may_fail {
+            self.erase_retractions();
+            self.count_event(Event::ErasedRepair);
+        }
         assert_eq!((self.site.logged, self.site.restart()), (logged, None), "{}", self.context);
         self.count_event(if is_legacy { Event::LegacyRepair } else { Event::Repair });
     }
@@ -216,8 +242,12 @@ impl Case {
             assert_eq!(self.site.restore_file(&original), None, "{}", self.context);
             return;
         }
-        let after = self.site.get_snapshot().loads;
-        let is_lost = |index: usize| after.iter().all(|load| load.extent != before[index].extent);
+        // A repair counts as lost if the damage has destroyed its confirmation.
+        let after = LoadIndex::read(&self.site.get_path()).unwrap();
+        let is_lost = |index: usize| {
+            after.unverified_replacements.contains(&before[index].get_change_index())
+                || after.loads.iter().all(|load| load.extent != before[index].extent)
+        };
         let lost_indexes = Vec::from_iter((0..before.len()).filter(|&index| is_lost(index)));
         let mut lost_sources = BTreeSet::new();
         for &index in &lost_indexes {
@@ -316,9 +346,16 @@ fn random_recoveries_match_the_model() {
     };
     let cases: Vec<_> = (0..seed_count).into_par_iter().map(run_case).collect();
     use Event::*;
-    for event in
-        [Repair, LegacyRepair, Restore, Reset, AcceptedReset, IntactSource, CompletedReplace]
-    {
+    for event in [
+        Repair,
+        LegacyRepair,
+        ErasedRepair,
+        Restore,
+        Reset,
+        AcceptedReset,
+        IntactSource,
+        CompletedReplace,
+    ] {
         let count: usize = cases.iter().filter_map(|events| events.get(&event)).sum();
         assert!(count as u64 > seed_count / 32, "only {count} of {event:?}");
     }
