@@ -377,11 +377,11 @@ impl LaneService for DeadlineService {
 async fn lane_that_starts_shortly_before_its_timeout_has_time_to_finish() {
     let (sender, mut times) = mpsc::unbounded_channel();
     let (_link, _reader, mut writer) = connect_service(Arc::new(DeadlineService(sender))).await;
-    writer.queue_message(&build_lane_request(Lane::Slow, 4_000));
+    writer.queue_message(&build_lane_request(Lane::Slow, 3_500));
     writer.write_message(&build_lane_request(Lane::Slow, 0)).await.unwrap();
     times.recv().await;
     let time = times.recv().await.unwrap();
-    assert!(time > Duration::from_millis(1_200), "{time:?}");
+    assert!(time > Duration::from_millis(1_500), "{time:?}");
 }
 
 /// Reports each wait before a reply, and ends it once the report is dropped.

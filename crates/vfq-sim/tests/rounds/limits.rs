@@ -284,7 +284,7 @@ async fn a_scan_adds_one_byte_for_each_owner_that_it_does_not_ask() {
     assert!(mean_bytes < 2_000, "{mean_bytes} bytes for 15 of 240 scans");
 }
 
-/// Gives owner 0 `cells` for the scans with a sum, and an uplink on which they take 6 s.
+/// Gives owner 0 `cells` for the scans with a sum, and an uplink on which they take 5.5 s.
 #[derive(Clone)]
 struct SlowUplink {
     cells: Arc<Vec<u8>>,
@@ -303,7 +303,7 @@ impl Interceptor for SlowUplink {
 impl Hooks for SlowUplink {
     fn configure_owner(&self, owner: OwnerId, options: &mut OwnerOptions) {
         if owner == OwnerId(0) {
-            let bits_per_second = 8 * self.cells.len() as u64 / 6;
+            let bits_per_second = 8 * self.cells.len() as u64 * 2 / 11;
             options.link_shape = Some(LinkShape::new(Duration::ZERO, Some(bits_per_second), None));
             options.interceptor = Some(Arc::new(self.clone()));
         }
