@@ -218,7 +218,7 @@ impl Attempt {
             // The caller asks the missing owners again.
         } else if let Some(owner) = find_owner(Failure::Evaluating) {
             let message = format!(
-                "owner {owner} did not evaluate the scans of the round in time; retry, use fewer \
+                "owner {owner} did not evaluate or send its results in time; retry, use fewer \
                  groups or FILTER clauses, or add the condition owner_id <> {owner}"
             );
             return Outcome::repeat(message, 1);
