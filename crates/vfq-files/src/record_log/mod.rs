@@ -36,7 +36,8 @@ pub struct Extent {
 impl Extent {
     /// Returns the offsets of the record's bytes, header included.
     pub fn byte_range(self) -> Range<u64> {
-        self.offset..self.offset + HEADER_BYTES as u64 + u64::from(self.payload_length)
+        let length = HEADER_BYTES as u64 + u64::from(self.payload_length);
+        self.offset..self.offset.saturating_add(length)
     }
 }
 

@@ -11,7 +11,8 @@ use vfq_files::disk::LocalDisk;
 
 use super::{Model, Operation};
 use crate::{
-    LoadInput, Position, RowHasher, RowStore, StoreError, StoreHost, commit_load, undo_load,
+    LoadInput, Position, RowHasher, RowStore, StoreError, StoreHost, assign_loads, commit_load,
+    undo_load,
 };
 
 struct UnlimitedHost(Mutex<RowStore>);
@@ -65,6 +66,11 @@ pub fn run_sample_operations(
         if !matches!(result, Err(StoreError::Refused(_))) {
             result?;
         }
+    }
+    let last_load = host.0.lock().list_last_loads().pop();
+    if let Some(load) = last_load {
+        host.0.lock().begin_load(false)?;
+        assign_loads(&host, &[load.number], &load.source.unwrap_or_default())?;
     }
     Ok(())
 }
