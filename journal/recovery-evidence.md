@@ -33,6 +33,17 @@ coordinator beside a working registry, that costs nothing.
 Asking the servers whether it was logged fails exactly in a disaster: a node that is down may have it, and would later announce a key
 set that supersedes the new epoch's. Adding a rotation is always possible, so commands without the registry complete it.
 
+## Accepting a loss
+
+Complete copies hold every confirmed write, so any majority of nodes suffices. Without them, one node can be the only holder. The
+command then waits for every voter, and names those that it lacks. Refusing instead would make one dead node end the network.
+
+A longer signed log without the tile for a proof is either the same history or a fork. Falling back to the copy loses everything
+since in the first case. The log is taken unless a node proves a fork, or it lacks one of the copy's enrollments.
+
+Lost enrollments were only listed. Reserving their identifiers would have needed gaps in the log's tables, and still served a revoked
+party until the steward acted. They are now signed again into the epoch's first batch.
+
 ## Wrong guesses
 
 - Counting an empty copy as silent everywhere would have delayed each new network by the 3 s timeout. An empty report still ends that
@@ -40,3 +51,5 @@ set that supersedes the new epoch's. Adding a rotation is always possible, so co
 - The first test of interruptions erased all nodes about once a second. A coordinator fetches the blocks that a new epoch's snapshot
   skips up to a second later, so one block was on no disk, and the monitor could not replay the log. That is the documented limit on
   entries that no holder has. The test now keeps one disk, and separate tests erase all.
+- The same test met coordinators that had missed a completed rotation, and refused both keys. The errors now say that such a server must
+  join and restart, which the test then does.

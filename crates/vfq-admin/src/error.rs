@@ -125,7 +125,8 @@ pub enum AdminError {
     #[error(
         "nothing was changed, because coordinators {0:?} have sent no copy of the log, or a damaged \
          or restored one, and may have confirmed later writes; start them with their original \
-         log_copy_directory, or pass --accept-loss if that is lost. If they have been revoked, \
+         log_copy_directory, or, if that is lost, start every node that has its data and pass \
+         --accept-loss. If they have been revoked, \
          replace network.vfq with the latest one. If they have missed a rotation of the steward's \
          key, have them join and restart"
     )]

@@ -7,7 +7,7 @@ use vfq_core::keys::PublicKey;
 use vfq_core::state::{Principal, RegistryState};
 use vfq_replica::Replica;
 
-use super::{Enrollment, Membership, Table};
+use super::{Enrollment, Membership, Table, UNKNOWN_NODE_NAME};
 use crate::PartyRole;
 
 impl Membership {
@@ -35,9 +35,10 @@ impl Membership {
                 }
                 Principal::Owner(id) => (Table::Owners, id.0),
             };
-            if let Some(known) = self.enrollments.get(&id) {
-                self.retired_keys.entry(key).or_insert_with(|| known.party.name.clone());
-            }
+            // The log has every member and owner, but only the current nodes.
+            let name =
+                self.enrollments.get(&id).map_or(UNKNOWN_NODE_NAME, |known| &known.party.name);
+            self.retired_keys.entry(key).or_insert_with(|| name.to_owned());
         }
         // The log may have lost a rotation.
         let parties = self.iter().filter(|known| !known.is_registry_node());

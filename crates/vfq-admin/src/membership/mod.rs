@@ -16,6 +16,9 @@ use vfq_net::Endpoint;
 
 use crate::{DEFAULT_MAX_ROWS, Party, PartyRole};
 
+/// The holder of a retired key whose node was added and removed after the network file's backup.
+const UNKNOWN_NODE_NAME: &str = "a removed registry node";
+
 /// Every party that the steward has enrolled.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
@@ -73,7 +76,7 @@ enum Table {
 
 impl Membership {
     /// Iterates over registry nodes, members and owners, each by identifier.
-    pub fn iter(&self) -> impl Iterator<Item = &Enrollment> {
+    pub fn iter(&self) -> impl Iterator<Item = &Enrollment> + Clone {
         self.enrollments.values()
     }
 
@@ -91,12 +94,13 @@ impl Membership {
 
     /// Returns every key that a registry node has had.
     pub(crate) fn list_registry_keys(&self) -> impl Iterator<Item = PublicKey> {
-        self.iter().filter(|known| known.is_registry_node()).flat_map(
-            |Enrollment { party, .. }| {
-                let retired = self.retired_keys.iter().filter(|(_, name)| **name == party.name);
-                retired.map(|(key, _)| *key).chain([party.public_key])
-            },
-        )
+        let nodes = self.iter().filter(|known| known.is_registry_node());
+        let mut names = BTreeSet::from_iter(nodes.clone().map(|node| &*node.party.name));
+        if self.iter().all(|known| known.party.name != UNKNOWN_NODE_NAME) {
+            names.insert(UNKNOWN_NODE_NAME);
+        }
+        let retired = self.retired_keys.iter().filter(move |(_, name)| names.contains(&***name));
+        retired.map(|(key, _)| *key).chain(nodes.map(|node| node.party.public_key))
     }
 
     /// Returns where each coordinator that is not revoked listens.

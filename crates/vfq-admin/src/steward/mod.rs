@@ -1,5 +1,6 @@
 //! Applies the steward's changes to the log and to the network file.
 
+mod history_selection;
 mod log_copies;
 mod losses;
 mod recovery;

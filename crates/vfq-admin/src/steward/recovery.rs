@@ -18,12 +18,14 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
 use vfq_core::checkpoint::{Checkpoint, Epoch, RegistryKeySet};
+use vfq_core::entry::Write;
 use vfq_core::keys::Signed;
 use vfq_files::FileError;
 use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::{Link, LinkError, RegistryClient};
-use vfq_registry::log_copy::{CopyRequest, CopyResponse, History, call_server};
-use vfq_verify::VerifiedCheckpoint;
+use vfq_registry::log_copy::History;
+use vfq_registry::log_copy::{CopyRequest, CopyResponse, call_server};
+use vfq_replica::Rejection;
 
 use super::Steward;
 use super::log_copies::Copies;
@@ -31,7 +33,7 @@ use super::losses::Losses;
 use crate::AdminError;
 use crate::registry_session::RegistrySession;
 
-/// The wait for a majority of the nodes, and then for the others.
+/// The wait for a majority of the nodes, and then for the others unless a copy may be missing.
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(10);
 const MINORITY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The timeout of one request to a node, without the time in which its response is arriving.
@@ -61,13 +63,13 @@ impl Steward {
         let client = RegistryClient::new(&self.network.membership.list_registry_nodes(), &self.key);
         let announcement = self.announce_rotation();
         let (links, epoch_number) = tokio::select! {
-            result = self.find_nodes(&client) => result?,
+            result = self.find_nodes(&client, accepts_loss) => result?,
             never = announcement => match never {},
         };
         let links = Vec::from_iter(&links);
         // A network file from a backup can list only coordinators that have been replaced since.
         if !copies.silent_names.is_empty()
-            && let Ok((_, log)) = self.select_history(links.clone(), Copies::default()).await
+            && let Ok(log) = self.read_latest_node_log(links.clone()).await
             && log.get_state().tree_size() > self.network.checkpoint_size
         {
             self.network.membership.adopt_enrollments(log.get_state());
@@ -84,7 +86,7 @@ impl Steward {
         self.check_node_addresses(&[])?;
         if copies.longest.is_none() {
             // Without a valid log, the nodes would stay stopped.
-            self.select_history(links.clone(), Copies::default()).await?;
+            self.read_latest_node_log(links.clone()).await?;
         }
         let links = self.call_majority(links, &[CopyRequest::Stop(epoch_number)]).await?;
         let links = Vec::from_iter(links.into_iter().map(|(link, _)| link));
@@ -94,9 +96,8 @@ impl Steward {
         if let Some((holder, copy)) = self.collect_copies().await.longest {
             copies.add_copy(holder, copy);
         }
-        let (source, history) = self.select_history(links.clone(), copies).await?;
+        let (source, history) = self.select_history(links.clone(), copies, &mut losses).await?;
         let (state, size) = (history.get_state(), history.get_state().tree_size());
-        self.record_lost_changes(state, &mut losses)?;
 
         self.network.adopt_state(state);
         if *self.network.get_steward_key() != self.key.public_key() {
@@ -122,8 +123,12 @@ impl Steward {
         end_indexes.truncate(state.catalog().key_set().body.sequence as usize);
         end_indexes.resize(next.sequence as usize, size);
         self.network.key_set = Signed::sign(next, self.network.id(), &self.key);
-        let requests = history.build_requests(&self.network.key_set);
-        let requests = requests.map_err(|error| AdminError::Rejected(error.into()))?;
+        let (mut next_state, key_set) = (state.clone(), &self.network.key_set);
+        let convert_error = |error: Rejection| AdminError::Rejected(error.into());
+        next_state.apply_write(&Write::InstallKeySet(key_set.clone())).map_err(convert_error)?;
+        let writes = self.repeat_lost_changes(state, &mut next_state, &mut losses)?;
+        let requests = history.build_requests(key_set, &writes).map_err(convert_error)?;
+        self.network.membership.adopt_enrollments(&next_state);
         report_losses(&self.store_losses(losses)?)
             .map_err(FileError::with_path("standard output".as_ref()))?;
         self.call_majority(links, &requests).await?;
@@ -172,10 +177,12 @@ impl Steward {
         }
     }
 
-    /// Returns the voters that answer, which are a majority, and the number of the next epoch.
+    /// Returns the voters that answer, which are a majority, and the number of the next epoch. With
+    /// `accepts_loss`, any one node may be the only holder of a write.
     async fn find_nodes(
         &mut self,
         client: &RegistryClient,
+        accepts_loss: bool,
     ) -> Result<(Vec<Link>, u32), AdminError> {
         let probe_node = async |link: Link| loop {
             if let Ok(CopyResponse::Report(report)) = call_server(&link, &CopyRequest::PROBE).await
@@ -204,8 +211,11 @@ impl Steward {
             links.insert(report.node_index, link);
             links.retain(|index, _| voters.contains(index));
             epoch_number = epoch_number.max(report.epoch_number);
-            if links.len() == self.network.key_set.body.quorum_size() {
-                deadline = Instant::now() + MINORITY_TIMEOUT;
+            if links.len() == voters.len() {
+                deadline = deadline.min(Instant::now() + MINORITY_TIMEOUT);
+            } else if links.len() == self.network.key_set.body.quorum_size() {
+                let timeout = if accepts_loss { MAJORITY_TIMEOUT } else { MINORITY_TIMEOUT };
+                deadline = Instant::now() + timeout;
             }
         }
         self.require_majority(links.len(), "the others do not answer".to_owned())?;
@@ -242,44 +252,9 @@ impl Steward {
         Ok(())
     }
 
-    /// Returns the history to continue, and a description of its source.
-    async fn select_history(
-        &self,
-        links: Vec<&Link>,
-        Copies { longest, .. }: Copies,
-    ) -> Result<(String, History), AdminError> {
-        let checkpoint = longest.as_ref().map(|(_, copy)| copy.get_checkpoint());
-        let request = CopyRequest::ReadLog(checkpoint.map_or(0, |checkpoint| checkpoint.body.size));
-        let (mut node_logs, trust) = (Vec::new(), self.build_copy_trust());
-        let is_valid = |checkpoint: &_| VerifiedCheckpoint::verify(&trust, checkpoint).is_ok();
-        for (link, response) in self.call_majority(links, &[request]).await? {
-            let CopyResponse::Log(log) = response else { continue };
-            match History::from_node_log(&self.network.genesis, *log) {
-                Ok(log)
-                    if log.get_checkpoint().is_none_or(is_valid)
-                        && self.network.can_continue_from(log.get_signed_state()) =>
-                {
-                    node_logs.push(log)
-                }
-                Err(error) if longest.is_none() => {
-                    let address = link.endpoint().address.clone();
-                    return Err(AdminError::InvalidNodeLog { address, error: error.into() });
-                }
-                _ => {}
-            }
-        }
-        match (History::select_node_log(node_logs, checkpoint), longest) {
-            (Some(history), _) => Ok(("the log of the nodes".to_owned(), history)),
-            (None, Some((holder, copy))) => {
-                Ok((format!("the copy of {holder}"), History::from_copy(copy)))
-            }
-            (None, None) => Err(AdminError::Unavailable("no node has sent a valid log".into())),
-        }
-    }
-
     /// Sends `requests` to each node in order, and returns the last response of those that complete
     /// them. Fails unless they are a majority.
-    async fn call_majority<'a>(
+    pub(super) async fn call_majority<'a>(
         &self,
         links: Vec<&'a Link>,
         requests: &[CopyRequest],

@@ -1,5 +1,6 @@
 //! Selects the history from which a new epoch continues, and hands it to the nodes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -30,6 +31,8 @@ pub struct History {
     state: Replica,
     /// The tree sizes and roots that the history is proved to include.
     prefixes: Vec<(u64, vfq_core::hash::Hash)>,
+    /// Whether `start` is a snapshot without a checkpoint, as releases 0.1.0 and `d04b6dd` stored.
+    is_unsigned: bool,
     /// The last Raft entry of a node's log.
     last_id: LogId,
 }
@@ -42,7 +45,8 @@ impl History {
         Self::from_content(SnapshotContent { last_id: LogId::default(), state, head, checkpoint })
     }
 
-    /// Verifies the snapshot and each write of `log`.
+    /// Verifies each write of `log`, and its snapshot unless that is unsigned. The caller must check
+    /// [`Self::is_authentic`].
     pub fn from_node_log(
         genesis: &Signed<Genesis>,
         NodeLog { image, prefix_proof }: NodeLog,
@@ -52,10 +56,16 @@ impl History {
         let machine = StateMachine::from_genesis(genesis, blocks.clone());
         let mut start = machine.expect("the genesis is valid").get_snapshot_content();
         let content = SnapshotContent::decode(&image.snapshot)?;
-        if content.state.tree_size() == start.state.tree_size() {
+        let is_genesis = content.state.tree_size() == start.state.tree_size();
+        let is_unsigned = !is_genesis && content.checkpoint.is_none();
+        if is_genesis {
             start.last_id = content.last_id;
+        } else if is_unsigned && content.head.frontier.size() != content.state.tree_size() {
+            return Err(VerificationError::LogMismatch);
         } else {
-            verify_snapshot(&start.state, &image.snapshot)?;
+            if !is_unsigned {
+                verify_snapshot(&start.state, &image.snapshot)?;
+            }
             start = content;
         }
         verify_entries(start.state.clone(), &[], &image.entries)?;
@@ -80,7 +90,22 @@ impl History {
                 history.batches.push(entry.data);
             }
         }
-        Ok(Self { state: machine.state, last_id: log.get_last_id(), ..history })
+        Ok(Self { state: machine.state, is_unsigned, last_id: log.get_last_id(), ..history })
+    }
+
+    /// Returns whether the snapshot is signed, or else whether `quorum_size` of `node_logs`, which
+    /// include this one, have one of its later seals. A seal covers the state and the earlier log.
+    pub fn is_authentic(&self, node_logs: &[Self], quorum_size: usize) -> bool {
+        if !self.is_unsigned {
+            return true;
+        }
+        let mut holder_counts = BTreeMap::<_, usize>::new();
+        for prefix in node_logs.iter().flat_map(|log| BTreeSet::from_iter(&log.prefixes)) {
+            *holder_counts.entry(prefix).or_default() += 1;
+        }
+        let mut seals =
+            self.prefixes.iter().filter(|(size, _)| *size > self.start.state.tree_size());
+        seals.any(|seal| holder_counts.get(seal).is_some_and(|&count| count >= quorum_size))
     }
 
     /// Returns the most up-to-date of `node_logs` that includes `checkpoint`, the end of the longest
@@ -123,12 +148,13 @@ impl History {
     }
 
     /// Returns the requests that make a node, which is stopped for the epoch of `key_set`, continue
-    /// this history with that key set.
+    /// this history with that key set and then `writes`.
     pub fn build_requests(
         &self,
         key_set: &Signed<RegistryKeySet>,
+        writes: &[Write],
     ) -> Result<Vec<CopyRequest>, Rejection> {
-        let bytes = Bytes::from(encode(&self.build_image(key_set)?));
+        let bytes = Bytes::from(encode(&self.build_image(key_set, writes)?));
         let build_request = |offset: usize| {
             let end = bytes.len().min(offset + PART_SIZE_BYTES);
             let is_last = end == bytes.len();
@@ -140,11 +166,13 @@ impl History {
     pub(crate) fn build_image(
         &self,
         key_set: &Signed<RegistryKeySet>,
+        writes: &[Write],
     ) -> Result<LogImage, Rejection> {
         let write = Write::InstallKeySet(key_set.clone());
         self.state.clone().apply_write(&write)?;
         let timestamp_ms = self.state.catalog().clone().counters_mut().timestamp_ms;
-        let batch = Batch { writes: vec![encode(&write).into()], timestamp_ms, ..Batch::default() };
+        let writes = [&write].into_iter().chain(writes).map(|write| encode(write).into()).collect();
+        let batch = Batch { writes, timestamp_ms, ..Batch::default() };
         let term = get_first_term(key_set.body.epoch.number);
         let batches = self.batches.iter().cloned().chain([batch.encode().into()]);
         let entries = Vec::from_iter(
@@ -161,6 +189,7 @@ impl History {
             batches: Vec::new(),
             state: start.state.clone(),
             prefixes: vec![(start.head.frontier.size(), start.head.frontier.root())],
+            is_unsigned: false,
             last_id: start.last_id,
             start,
         }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use vfq_core::hash::Hash;
+use vfq_files::fixtures::get_fixture_path;
 use vfq_replica::testing::{build_genesis, derive_key};
 use vfq_verify::Trust;
 
-use super::{CopyResponse, CopyStore, SignedSnapshot};
+use super::{CopyResponse, CopyStore, History, NodeLog, SignedSnapshot};
 use crate::archive::block_id::{BLOCKS_PER_FILE, BlockId, Stream};
 use crate::archive::blocks::BlockStore;
 use crate::archive::{Archive, split_bundle};
@@ -16,8 +17,9 @@ use crate::state_machine::{Batch, StateMachine};
 use crate::storage::directory::Directory;
 use crate::storage::fault::FaultyDisk;
 use crate::storage::memory_disk::MemoryDisk;
-use crate::storage::raft_log::{LogId, RaftEntry};
-use crate::{FaultHook, WriteFault};
+use crate::storage::raft_log::{HardState, LogId, LogImage, RaftEntry};
+use crate::storage::wal::load_wal;
+use crate::{FaultHook, WriteFault, read_genesis_file};
 
 /// A signed log, with the leaves that precede each of its checkpoints.
 struct Log {
@@ -216,4 +218,24 @@ fn copy_is_incomplete_after_damage_to_its_last_record_but_not_after_a_torn_write
     assert!(matches!(truncate_copy(), CopyResponse::Snapshot(Some(_))));
     copy.sync().unwrap();
     assert!(matches!(truncate_copy(), CopyResponse::PartialSnapshot(_)));
+}
+
+#[test]
+fn unsigned_snapshot_of_a_release_is_authentic_only_if_a_majority_has_a_later_seal() {
+    let genesis = read_genesis_file(&get_fixture_path("registry-genesis.bin")).unwrap();
+    let contents = load_wal(&Directory::new(get_fixture_path("registry"))).unwrap();
+    let build_history = |entry_count: usize| {
+        let snapshot = contents.snapshot.clone().unwrap();
+        let hard_state =
+            HardState { commit_index: snapshot.last_id.index, ..contents.log.hard_state };
+        let entries = contents.log.iter_after(snapshot.last_id.index).take(entry_count);
+        let image = LogImage { hard_state, entries: entries.cloned().collect(), snapshot };
+        History::from_node_log(&genesis, NodeLog { image, prefix_proof: None }).unwrap()
+    };
+    // Without a later seal, the second node shows nothing about the snapshot's state.
+    for (entry_count, expected) in [(usize::MAX, true), (0, false)] {
+        let logs = [usize::MAX, entry_count].map(build_history);
+        assert!(logs[0].get_checkpoint().is_none());
+        assert_eq!(logs.each_ref().map(|log| log.is_authentic(&logs, 2)), [expected; 2]);
+    }
 }

@@ -209,7 +209,7 @@ impl Cluster {
             (key_set.sequence + 1, history.get_state().tree_size());
         key_set.epoch = Epoch { number: epoch_number, is_closed: false, has_own_origin: true };
         let key_set = Signed::sign(key_set, self.genesis.body.network(), &key);
-        let (image, mut restored_count) = (history.build_image(&key_set).unwrap(), 0);
+        let (image, mut restored_count) = (history.build_image(&key_set, &[]).unwrap(), 0);
         for index in indexes {
             // The steward's later key sets follow this one.
             self.hosts[index].key_set = key_set.clone();

@@ -1,7 +1,10 @@
 //! Servers and stewards whose files are restored, damaged or missing lose no write silently.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
 
 use serde_json::json;
 use vfq_core::format_version::FormatVersion;
@@ -9,10 +12,10 @@ use vfq_files::fixtures::copy_directory;
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
 use crate::disaster::{
-    back_up_nodes, cut_power, erase_nodes, get_copy_directory, list_values, restore_nodes,
-    wait_until_recovery_is_required,
+    back_up_nodes, cut_power, erase_nodes, extend_log, get_copy_directory, list_values,
+    restore_nodes, start_fork, wait_until_recovery_is_required,
 };
-use crate::harness::wait_until;
+use crate::harness::{Output, wait_until};
 
 fn remove_usage_marker(deployment: &Deployment, directory: &str) {
     let entries = fs::read_dir(deployment.get_path(directory)).unwrap();
@@ -152,4 +155,98 @@ fn recovery_refuses_if_no_copy_has_the_latest_epoch() {
     COORDINATORS.iter().for_each(|name| deployment.start_server(name));
     let output = deployment.run_until_available(&format!("steward recover {STEWARD}"));
     output.assert_failure(4, "the steward has seen size");
+}
+
+/// Restarts all servers after a power loss that only the data of r0 survives, changed by `damage`.
+fn lose_all_but_one_disk(deployment: &mut Deployment, damage: impl FnOnce(&Deployment)) {
+    deployment.wait_until_all_nodes_are_current();
+    cut_power(deployment, &NODES);
+    for name in &NODES[1..] {
+        fs::remove_dir_all(deployment.get_path(&format!("{name}/data"))).unwrap();
+    }
+    for name in COORDINATORS {
+        deployment.kill_server(name);
+        fs::remove_dir_all(get_copy_directory(deployment, name)).unwrap();
+    }
+    damage(deployment);
+    NODES[1..].iter().chain(&COORDINATORS).for_each(|name| deployment.start_server(name));
+}
+
+#[test]
+fn accepted_loss_waits_for_the_only_node_with_data() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.ingest_text("clinic", "age\n1\n");
+    deployment.kill_server("clinic");
+    lose_all_but_one_disk(&mut deployment, |_| {});
+    wait_until_recovery_is_required(&deployment, "r1");
+    let mut command = deployment.build_command(&format!("steward recover {STEWARD} --accept-loss"));
+    let recovery = command.stdout(Stdio::piped()).spawn().unwrap();
+    // The delay is the fault: the other nodes, which are a majority, answer at once.
+    std::thread::sleep(Duration::from_secs(3));
+    deployment.start_server("r0");
+    let output = Output::from(recovery.wait_with_output().unwrap());
+    assert!(output.assert_success().stdout.contains("from the log of the nodes"), "{output:?}");
+    deployment.join_network("alice").assert_success();
+    assert_eq!(list_values(&deployment, "owners", "row_count"), [json!(1)]);
+}
+
+#[test]
+fn accepted_loss_keeps_a_longer_log_that_lacks_the_tile_of_the_copy() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    let steward_files = ["network.vfq", "log-copy.vfq"].map(|name| {
+        let path = deployment.get_path("steward").join(name);
+        (fs::read(&path).unwrap(), path)
+    });
+    extend_log(&deployment);
+    steward_files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    deployment.ingest_text("clinic", "age\n1\n");
+    deployment.kill_server("clinic");
+    // A restart compacts raft.wal, from which the blocks would be rebuilt.
+    deployment.wait_until_all_nodes_are_current();
+    deployment.kill_server("r0");
+    deployment.start_server("r0");
+    deployment.wait_until_ready("r0");
+    lose_all_but_one_disk(&mut deployment, |deployment| {
+        for stream in ["entries", "tiles-0"] {
+            let path = deployment.get_path(&format!("r0/data/{stream}-000000.blocks"));
+            fs::File::options().write(true).open(path).unwrap().write_all(&[0; 512]).unwrap();
+        }
+    });
+    deployment.start_server("r0");
+    let report = deployment.repeat_command(&format!("steward recover {STEWARD} --accept-loss"));
+    assert!(report.contains("lacks the tiles") && report.contains("log of the nodes"), "{report}");
+    assert_eq!(deployment.read_network().membership.iter().count(), 1_007);
+}
+
+#[test]
+fn accepted_loss_repeats_enrollments_under_their_identifiers_and_names_an_absent_node() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    let path = deployment.get_path("steward/log-copy.vfq");
+    let old = fs::read(&path).unwrap();
+    ["west", "east"].iter().for_each(|name| deployment.enroll_party("owner", name));
+    deployment.repeat_command(&format!("steward revoke {STEWARD} clinic"));
+    let expected = deployment.read_network().membership;
+    lose_all_but_one_disk(&mut deployment, |_| fs::write(&path, old).unwrap());
+    let report = deployment.repeat_command(&format!("steward recover {STEWARD} --accept-loss"));
+    assert_eq!(report.matches("The new epoch repeats it").count(), 3, "{report}");
+    assert!(report.contains("only node \"r0\" held"), "{report}");
+    deployment.repeat_command(&format!("steward enroll {STEWARD} east.csv west.csv"));
+    assert_eq!(deployment.read_network().membership, expected);
+}
+
+#[test]
+fn accepted_loss_repeats_a_revocation_that_a_longer_fork_lacks() {
+    let mut deployment = start_with_uncopied_revocation();
+    let published = fs::read(deployment.get_path("steward/network.vfq")).unwrap();
+    start_fork(&mut deployment);
+    // Another steward's directory lengthens the fork.
+    fs::remove_file(deployment.get_path("steward/log-copy.vfq")).unwrap();
+    let [old, path] =
+        ["alice", "steward"].map(|name| deployment.get_path(name).join("network.vfq"));
+    fs::copy(old, &path).unwrap();
+    extend_log(&deployment);
+    fs::remove_file(deployment.get_path("steward/log-copy.vfq")).unwrap();
+    fs::write(path, published).unwrap();
+    let report = deployment.repeat_command(&format!("steward recover {STEWARD} --accept-loss"));
+    assert!(report.contains("revocation of owner \"clinic\". The new epoch repeats"), "{report}");
 }

@@ -312,3 +312,15 @@ fn repeated_retirement_keeps_an_attribute_that_was_announced_again() {
     announce_attribute("integer", "--min 0 --max 99");
     assert!(deployment.repeat_command(&build_command(&selector)).contains("Retired 0"));
 }
+
+#[test]
+fn rotation_trusts_the_key_of_a_node_that_the_backup_has_never_seen() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    let restore_backup = back_up_steward(&deployment);
+    deployment.enroll_party("registry", "r3");
+    let key = deployment.read_network().key_set().body.get_node(3).unwrap().key.public_key;
+    deployment.repeat_command(&format!("steward revoke {STEWARD} r3"));
+    restore_backup();
+    deployment.repeat_command(&format!("steward rotate-key {STEWARD}"));
+    assert!(deployment.read_network().build_trust().registry_keys.contains(&key));
+}
