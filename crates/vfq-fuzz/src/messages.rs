@@ -2,7 +2,9 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use vfq_core::attestation::OverdueReport;
 use vfq_core::encoding::{decode, encode};
+use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::{PublicKey, Signed};
@@ -13,7 +15,7 @@ use vfq_core::round::{
 use vfq_core::sync::{Nonce, SealedState, SyncScope};
 use vfq_owner::fuzzing::{build_control_requests, check_control_request};
 use vfq_protocol::certification::{
-    AttestationRequest, CertifierRequest, FedEntry, OwnerOperation, OwnerRequest,
+    AttestationRequest, CertifierRequest, FedEntry, OwnerOperation, OwnerRequest, UploadPart,
 };
 use vfq_protocol::lane::LanePlan;
 use vfq_protocol::proofs::{MissingReason, Outcome, decode_items};
@@ -81,12 +83,19 @@ fn build_client_messages() -> Vec<Vec<u8>> {
         }),
         Request::GetOpenings(OpeningsRequest { lane: LANE, position: 1, owners }),
     ];
-    let operation = OwnerOperation::GetReplies(3, vec![Hash::ZERO]);
-    let relayed = Signed::sign(
-        OwnerRequest { owner: OWNER, operation },
-        FIXTURE.registry.state().network(),
-        &derive_key("owner", 0),
-    );
+    let (network, key) = (FIXTURE.registry.state().network(), derive_key("owner", 0));
+    let relay_operation = |operation| {
+        let request = Signed::sign(OwnerRequest { owner: OWNER, operation }, network, &key);
+        Request::RelayToCertifier((MemberId(4), request).into())
+    };
+    let part =
+        UploadPart { upload_id: Nonce([1; 32]), offset: 2, total_bytes: 9, bytes: "part".into() };
+    let report = OverdueReport {
+        certifier: MemberId(4),
+        public_key: key.public_key(),
+        clock_ms: 40_000,
+        periods: vec![(3, OwnerSet::from_iter([OWNER]))],
+    };
     let entry = ResultBlocks {
         lane: LANE,
         manifest: Hash::ZERO,
@@ -98,7 +107,9 @@ fn build_client_messages() -> Vec<Vec<u8>> {
         FedEntry::new(entry, &Round::default(), &(Hash::ZERO, vec![(OWNER, &"reply".into())]));
     let lane_requests = lane_requests.into_iter().chain([
         Request::Certifier(CertifierRequest::Feed(vec![fed])),
-        Request::RelayToCertifier((MemberId(4), relayed).into()),
+        relay_operation(OwnerOperation::GetReplies(3, vec![Hash::ZERO])),
+        relay_operation(OwnerOperation::Upload { period: 3, listing: Hash::ZERO, part }),
+        Request::Submit(Write::ReportOverdue(Signed::sign(report, network, &key).into()).into()),
         Request::GetAttestations(AttestationRequest {
             rounds: vec![LANE.round],
             known_sizes: vec![9],
