@@ -1,7 +1,7 @@
 //! Arithmetic on cells, with DuckDB's rounding. Each function returns `None` on overflow.
 
 use crate::cell::{Cell, CellType};
-use crate::query::Operator;
+use crate::query::{Operator, Rank};
 
 /// Returns `left operator right`, which has `cell_type`.
 pub(super) fn apply_operator(
@@ -35,14 +35,27 @@ pub(super) fn apply_operator(
     Some(cell_type.build_cell(stored))
 }
 
-/// Returns the number at `fraction` of the way from `low` to `high`, which have one type. A decimal
-/// result is rounded down to its scale.
-pub(super) fn interpolate_cells(low: &Cell, high: &Cell, fraction: f64) -> Option<Cell> {
+/// Returns the quantile of `parts` among `value_count` values, which lies between its neighbors `low`
+/// and `high` of one type. A decimal result is exact before it is rounded to its scale: toward zero
+/// if it `is_truncated`, and otherwise down.
+pub(super) fn interpolate_cells(
+    [low, high]: [&Cell; 2],
+    (parts, value_count): (u64, u64),
+    is_truncated: bool,
+) -> Option<Cell> {
+    let position = Rank::locate_quantile(parts, value_count);
+    let fraction = position.fract();
     Some(match *low {
         Cell::Null => Cell::Null,
         Cell::Decimal { unscaled, scale } => {
+            let divisor = i128::from(Rank::PARTS);
+            let exact_position = i128::from(value_count.saturating_sub(1)) * i128::from(parts);
+            let numerator = (exact_position - position as i128 * divisor).clamp(0, divisor);
             let width = high.to_decimal()?.0.checked_sub(unscaled)?;
-            Cell::Decimal { unscaled: unscaled + (width as f64 * fraction) as i128, scale }
+            let remainder = width % divisor * numerator;
+            let floor = unscaled + width / divisor * numerator + remainder / divisor;
+            let rounds_up = is_truncated && floor < 0 && remainder % divisor != 0;
+            Cell::Decimal { unscaled: floor + i128::from(rounds_up), scale }
         }
         _ if fraction == 0.0 => Cell::Float(low.to_float()?),
         _ => Cell::Float(low.to_float()? * (1.0 - fraction) + high.to_float()? * fraction),

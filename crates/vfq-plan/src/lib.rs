@@ -5,6 +5,7 @@
 
 mod arithmetic;
 mod cell;
+mod corrections;
 mod differences;
 mod evaluation;
 mod grouping;
@@ -30,6 +31,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::corrections::{Correction, check_negated_owners, list_corrections};
 pub use self::evaluation::{Evaluation, EvaluationError};
 use self::key_mapping::KeyMapping;
 use self::masking_scans::{MaskingScans, find_masking_key};
@@ -69,8 +71,9 @@ pub struct BoundPlan {
     pub row_scans: Vec<BoundRowScan>,
     /// The quantities that the result takes from each of `row_scans`.
     sources: Vec<Vec<Source>>,
-    /// Those of `sources` that are subtracted, each with its scan's index.
-    subtracted_sources: Vec<(usize, Source)>,
+    /// The two indexes into `sources` of each one that is subtracted. A scan can have one source
+    /// twice, added and subtracted.
+    subtracted_sources: Vec<(usize, usize)>,
     /// The quantities outside result groups, each with its scan's index and whether it is subtracted.
     checks: Vec<(usize, Quantity, bool)>,
     query: Arc<Query>,
@@ -136,6 +139,13 @@ pub enum PlanError {
          they have no patient_id: add `patient_id IS NOT NULL`"
     )]
     StatisticOfUnkeyedRows,
+    /// The statement does not ask an owner whose rows without a key would decide `NOT IN`.
+    #[error(
+        "NOT IN is not supported on the records of owners that the statement does not select, \
+         because one without patient_id would make it unknown: add `patient_id IS NOT NULL` to its \
+         subquery, or use NOT EXISTS"
+    )]
+    UnselectedOwnerInNegation,
     /// A scan has one condition on rows and one on patients.
     #[error(
         "OR between a condition on a record and one on its patient's other records is not \
@@ -259,8 +269,9 @@ impl BoundPlan {
             if subquery.quantity.is_check() {
                 checks.push((index, subquery.quantity, subquery.is_subtracted));
             } else {
+                let source_index = sources[index].len();
                 sources[index].push(source);
-                subtracted_sources.extend(subquery.is_subtracted.then_some((index, source)));
+                subtracted_sources.extend(subquery.is_subtracted.then_some((index, source_index)));
             }
         }
         let mut selected_owners: Vec<_> =

@@ -70,8 +70,8 @@ impl BoundPlan {
             let last_key = self.partitions[key.partition as usize].last();
             let owner_id =
                 last_key.filter(|_| self.aggregates_owner_id).and_then(Value::as_integer);
-            for &source in &self.sources[index] {
-                if self.subtracted_sources.contains(&(index, source)) {
+            for (source_index, &source) in self.sources[index].iter().enumerate() {
+                if self.subtracted_sources.contains(&(index, source_index)) {
                     totals.get_measure_mut(source).subtracted_count += group.total.count;
                 } else if !self.is_null_in_histogram(source, key) {
                     let get_absolute_sum = |measure_index| get_absolute_sum(group, measure_index);

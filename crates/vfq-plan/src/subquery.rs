@@ -131,8 +131,11 @@ impl Decomposition {
             }
             let Some(planner) = planner else { continue };
             subqueries.extend(planner.list_checks(owner_class)?);
+            // A window remains if no row can define the index date.
+            let days = DerivedColumn::DaysSinceIndex.to_id();
             if planner.patients.aggregates.is_empty()
                 && planner.patients.index_filter.is_false()
+                && !patient_filters.iter().any(|filter| filter.columns().contains(&days))
                 && !query.is_per_patient()
             {
                 // One scan of each kind usually counts these rows already.

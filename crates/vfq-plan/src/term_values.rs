@@ -9,7 +9,7 @@ use crate::arithmetic::{
     apply_operator, cast_cell, interpolate_cells, round_as_decimal, round_cell,
 };
 use crate::cell::Cell;
-use crate::query::{Formula, HavingColumn, Operation, Rank, Term};
+use crate::query::{Formula, HavingColumn, Operation, Term};
 
 /// The reason that a term has no value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -88,8 +88,8 @@ pub(super) trait TermValues {
             Operation::Interpolation { neighbors: [low, high], count, parts } => {
                 let count =
                     self.evaluate_term(count)?.to_decimal().map_or(0, |count| count.0 as u64);
-                let fraction = Rank::locate_quantile(parts, count).fract();
-                interpolate_cells(&self.evaluate_term(low)?, &self.evaluate_term(high)?, fraction)
+                let (low, high) = (self.evaluate_term(low)?, self.evaluate_term(high)?);
+                interpolate_cells([&low, &high], (parts, count), true)
             }
             Operation::Apply(function, operand) => (self.evaluate_term(operand)?.to_value())
                 .map(|value| cell_type.convert_value(&function.evaluate(&value))),

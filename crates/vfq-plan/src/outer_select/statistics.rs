@@ -71,6 +71,6 @@ fn sum_values(values: &[TracedCell]) -> Option<Cell> {
 fn interpolate(values: &[TracedCell], parts: u64) -> Option<TracedCell> {
     let position = Rank::locate_quantile(parts, values.len() as u64);
     let [low, high] = [position.floor(), position.ceil()].map(|index| &values[index as usize]);
-    let cell = interpolate_cells(&low.cell, &high.cell, position.fract())?;
+    let cell = interpolate_cells([&low.cell, &high.cell], (parts, values.len() as u64), false)?;
     Some(TracedCell { cell, counts: select_least_counts(low.counts, high.counts) })
 }

@@ -58,6 +58,8 @@ pub struct Query {
     pub outer_selects: Vec<OuterSelect>,
     /// Present if the statement reads the patient key.
     pub patients: Option<Patients>,
+    /// Whether normalization has changed a literal that is compared with a formula on a text column.
+    pub has_normalized_formula_test: bool,
 }
 
 /// A column of the `records` table.
@@ -332,6 +334,7 @@ impl Default for Query {
             limit: None,
             outer_selects: Vec::new(),
             patients: None,
+            has_normalized_formula_test: false,
         }
     }
 }

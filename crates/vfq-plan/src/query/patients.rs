@@ -9,7 +9,7 @@ use vfq_core::row_scan::{MAX_WINDOW_DAYS, PatientAggregate};
 use vfq_core::schema::{Attribute, MAX_MAGNITUDE, MAX_ROW_COUNT, ValueType};
 use vfq_core::value_set::ValueSet;
 
-use super::{GroupExpression, QueryColumn};
+use super::{GroupExpression, OwnerColumn, QueryColumn};
 
 /// The identifier of a derived column has its kind from this bit on, which no attribute reaches.
 const KIND_SHIFT: u32 = 29;
@@ -33,6 +33,8 @@ pub struct Patients {
     pub keyed_filter: Predicate<QueryColumn>,
     /// and if no row matches this. Otherwise scans would omit patients without an index date.
     pub undated_filter: Predicate<QueryColumn>,
+    /// The owners at which a row without a key would make a `NOT IN` unknown for all owners.
+    pub negated_owners: Predicate<OwnerColumn>,
     /// Whether histograms count patients instead of records.
     pub is_per_patient: bool,
     /// A patient counts once for each value of these, as in `SELECT DISTINCT patient_id, sex`.
@@ -107,6 +109,7 @@ impl Patients {
             index_filter: Predicate::FALSE,
             keyed_filter: Predicate::FALSE,
             undated_filter: Predicate::FALSE,
+            negated_owners: Predicate::FALSE,
             is_per_patient: false,
             distinct_keys: Vec::new(),
         }

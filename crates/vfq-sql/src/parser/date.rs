@@ -52,7 +52,7 @@ impl Interval {
             }) => (&**value, leading_field.as_ref().map(ToString::to_string).unwrap_or_default()),
             other => (other, "day".to_owned()),
         };
-        let interval = match Literal::parse(value)? {
+        let interval = match Literal::parse_operand(value)? {
             Some(Literal::Number(count)) => Self::parse_text(&format!("{count} {unit}")),
             Some(Literal::Text(text)) => Self::parse_text(&format!("{text} {unit}")),
             _ => None,

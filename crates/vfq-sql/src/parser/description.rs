@@ -26,7 +26,7 @@ pub struct StatementTypes {
     /// The type of each placeholder whose context determines it, by its name without `$`.
     pub parameter_types: BTreeMap<String, ParameterType>,
     /// Whether the bound values can change the scale of a decimal column, through a cast to
-    /// `NUMERIC` without a precision.
+    /// `NUMERIC` without a precision, or as the digits of `ROUND`.
     pub has_variable_scale: bool,
     /// The placeholders whose type comes, at least once, from a context other than a cast.
     pub uncast_names: BTreeSet<String>,
@@ -73,8 +73,8 @@ pub(super) struct ParameterTypes {
     types: RefCell<BTreeMap<String, ParameterType>>,
     /// The assumed number of fractional digits of a placeholder that is an operand of a formula.
     operand_scale: u8,
-    /// Whether the statement has a cast to `NUMERIC` without a precision.
-    pub has_unconstrained_numeric: Cell<bool>,
+    /// Whether the statement has a cast to `NUMERIC` without a precision, or `ROUND(number, $1)`.
+    pub has_variable_scale: Cell<bool>,
     pub uncast_names: RefCell<BTreeSet<String>>,
     pub comparisons: RefCell<Vec<PlaceholderComparison>>,
     pub text_comparisons: RefCell<Vec<TextComparison>>,

@@ -140,7 +140,7 @@ impl GroupScope<'_> {
     }
 
     fn resolve_round(&self, number: &Expr, digits: Option<&Expr>) -> Translation<Term> {
-        let parse_digits = |syntax| match Literal::parse(syntax)? {
+        let parse_digits = |syntax| match self.names.parse_argument(syntax, CellType::Integer)? {
             Some(Literal::Number(digits))
                 if digits.scale() == 0 && digits.abs() <= MAX_PRECISION.into() =>
             {
@@ -151,7 +151,11 @@ impl GroupScope<'_> {
                 &format!("a whole number within ±{MAX_PRECISION}"),
             )),
         };
+        let has_placeholder = digits.and_then(find_placeholder).is_some();
         let (operand, digits) = (self.resolve_number(number)?, digits.map_or(Ok(0), parse_digits)?);
+        if let (Some(types), true) = (self.names.parameter_types, has_placeholder) {
+            types.has_variable_scale.set(true);
+        }
         let cell_type = match self.get_cell_type(operand) {
             CellType::Decimal { scale } => {
                 CellType::Decimal { scale: scale.min(digits.max(0) as u8) }
@@ -270,7 +274,7 @@ impl GroupScope<'_> {
         };
         if is_unconstrained {
             if let Some(types) = self.names.parameter_types {
-                types.has_unconstrained_numeric.set(true);
+                types.has_variable_scale.set(true);
             }
             if self.get_cell_type(operand).exact_scale() > cell_type.exact_scale() {
                 return Ok(operand);

@@ -28,6 +28,7 @@ mod value_test;
 
 use sqlparser::ast::Statement;
 use sqlparser::dialect::DuckDbDialect;
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 use vfq_core::schema::Attribute;
@@ -113,11 +114,11 @@ pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes,
             ..Scope::new(schema)
         };
         let columns = translate_sql(sql, names)?.list_columns(schema);
-        let has_cast = types.has_unconstrained_numeric.get();
+        let has_scaling = types.has_variable_scale.get();
         let (uncast_names, comparisons) = (types.uncast_names.take(), types.comparisons.take());
         let text_comparisons = types.text_comparisons.take();
         let parameter_types = types.into_map();
-        let has_variable_scale = has_cast && !parameter_types.is_empty();
+        let has_variable_scale = has_scaling && !parameter_types.is_empty();
         Ok(StatementTypes {
             columns,
             parameter_types,
@@ -159,7 +160,17 @@ fn translate_sql(sql: &str, names: Scope) -> Result<Query, SqlError> {
     result.map_err(|diagnostic| diagnostic.into_error(sql))
 }
 
-fn translate_tokens(tokens: Vec<TokenWithSpan>, names: Scope) -> Translation<Query> {
+fn translate_tokens(mut tokens: Vec<TokenWithSpan>, names: Scope) -> Translation<Query> {
+    // `sqlparser` reads `f(name = value)` as a named argument, and `==` always as a comparison.
+    for index in 2..tokens.len() {
+        let is_argument_start = match &tokens[index - 2].token {
+            Token::Word(word) => word.keyword == Keyword::DISTINCT,
+            other => matches!(other, Token::LParen | Token::Comma),
+        };
+        if is_argument_start && tokens[index].token == Token::Eq {
+            tokens[index].token = Token::DoubleEq;
+        }
+    }
     let mut parser = Parser::new(&DuckDbDialect {})
         .with_recursion_limit(MAX_NESTING_DEPTH)
         .with_tokens_with_locations(tokens);

@@ -5,6 +5,7 @@
 //! no value can merge with its neighbors or change the statement's structure.
 
 use std::fmt::{self, Write};
+use std::mem;
 use std::ops::Range;
 
 use chrono::NaiveDate;
@@ -72,33 +73,43 @@ impl fmt::Display for Parameter {
 impl Template {
     /// Finds the placeholders of `sql`.
     pub fn parse(sql: &str) -> Result<Self, SqlError> {
-        let (mut placeholders, mut depth, mut is_key_start) = (Vec::new(), 0, false);
-        let (tokens, mut is_nested_key_start) = (locate_tokens(sql)?, false);
-        for (index, (token, span)) in tokens.iter().cloned().enumerate() {
+        use Keyword::{BY, SELECT};
+        let (tokens, mut placeholders) = (locate_tokens(sql)?, Vec::new());
+        // For each open bracket, whether a list of keys preceded it.
+        let (mut enclosing_lists, mut is_key_list) = (Vec::new(), false);
+        // If only signs and parentheses follow the start of a key, the number of those parentheses.
+        let mut key_depth = None;
+        for (index, (token, span)) in tokens.iter().enumerate() {
             let reject =
                 |message: &str| SqlError { message: message.to_owned(), span: Some(span.clone()) };
-            match &token {
-                Token::LParen | Token::LBracket => depth += 1,
-                Token::RParen | Token::RBracket => depth -= 1,
+            match token {
+                Token::LParen | Token::LBracket => {
+                    enclosing_lists.push(mem::take(&mut is_key_list))
+                }
+                Token::RParen | Token::RBracket => {
+                    is_key_list = enclosing_lists.pop() == Some(true)
+                }
+                Token::Word(word) if matches!(word.keyword, BY | SELECT) => {
+                    is_key_list = word.keyword == BY
+                }
                 Token::Placeholder(text) if !text.starts_with('$') => {
                     return Err(reject("write a placeholder as $1, $2 and so on"));
                 }
                 // In GROUP BY and ORDER BY, a number would select a column instead of being a value.
                 Token::Placeholder(_)
-                    if is_key_start || is_nested_key_start && is_key_end(&tokens[index + 1..]) =>
+                    if key_depth.is_some_and(|depth| is_key_end(&tokens[index + 1..], depth)) =>
                 {
-                    return Err(reject(
-                        "a parameter cannot be an output, a group key or a sort key",
-                    ));
+                    return Err(reject("a parameter cannot be a group key or a sort key"));
                 }
-                Token::Placeholder(_) => placeholders.push(span),
+                Token::Placeholder(_) => placeholders.push(span.clone()),
                 _ => {}
             }
-            is_nested_key_start = matches!(token, Token::LParen | Token::Plus | Token::Minus)
-                && (is_key_start || is_nested_key_start);
-            is_key_start = match token {
-                Token::Word(word) => word.keyword == Keyword::BY,
-                other => other == Token::Comma && depth == 0,
+            key_depth = match token {
+                Token::Word(word) if word.keyword == BY => Some(0),
+                Token::Comma if is_key_list => Some(0),
+                Token::LParen => key_depth.map(|depth| depth + 1),
+                Token::Plus | Token::Minus => key_depth,
+                _ => None,
             };
         }
         Ok(Self { sql: sql.to_owned(), placeholders })
@@ -143,14 +154,15 @@ impl Template {
     }
 }
 
-/// Returns whether only closing parentheses in `tokens` precede the end of a group or sort key.
-fn is_key_end(tokens: &[(Token, Range<usize>)]) -> bool {
-    use Keyword::{ASC, DESC, FETCH, HAVING, LIMIT, NULLS, OFFSET, ORDER};
-    match tokens.iter().map(|(token, _)| token).find(|token| **token != Token::RParen) {
+/// Returns whether a group or sort key ends at `tokens`, after its `depth` closing parentheses.
+fn is_key_end(tokens: &[(Token, Range<usize>)], depth: usize) -> bool {
+    use Keyword::{AND, BETWEEN, IN, IS, LIKE, NOT, OR};
+    let closed_count = tokens.iter().take(depth).take_while(|item| item.0 == Token::RParen).count();
+    match tokens.get(closed_count).map(|item| &item.0) {
         Some(Token::Word(word)) => {
-            matches!(word.keyword, ASC | DESC | FETCH | HAVING | LIMIT | NULLS | OFFSET | ORDER)
+            !matches!(word.keyword, AND | BETWEEN | IN | IS | LIKE | NOT | OR)
         }
-        other => matches!(other, None | Some(Token::Comma | Token::SemiColon)),
+        other => matches!(other, None | Some(Token::Comma | Token::SemiColon | Token::RParen)),
     }
 }
 

@@ -129,6 +129,9 @@ impl<'a> Scope<'a> {
             }
             _ if let Some((function, operand)) = self.split_scalar(syntax)? => {
                 let column = match function {
+                    _ if let Some(column) = self.find_truncated_column(operand, function)? => {
+                        Ok(column)
+                    }
                     ScalarFunction::Truncate(Level::Prefix(_)) => self.resolve_column(
                         operand,
                         "a code or category column",

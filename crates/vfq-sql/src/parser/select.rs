@@ -39,7 +39,7 @@ pub(super) fn translate_query(
 ) -> Translation<Query> {
     let mut names = Scope { table_name, ..names };
     let items = list_items(select, tokens, &mut names)?;
-    names.inspect_selection(select.selection.as_ref());
+    names.inspect_selection(select.selection.as_ref())?;
     let scope = GroupScope::new(&names, translate_groups(&select.group_by, &items, &names)?);
     for (index, Item { syntax, alias, expression, .. }) in items.into_iter().enumerate() {
         let key = expression.and_then(|expression| scope.find_key(&expression));
@@ -138,7 +138,7 @@ fn list_items<'a>(
     for (output_index, item) in select.projection.iter().enumerate() {
         let (syntax, alias) = parse_item(item, tokens, names)?;
         let previous_reference_count = names.column_reference_count.get();
-        let expression = match names.resolve_group_expression(syntax) {
+        let expression = match names.try_translation(|| names.resolve_group_expression(syntax)) {
             Err(error) if !error.is_outside_rows && !error.has_window => return Err(error),
             result => result.ok(),
         };

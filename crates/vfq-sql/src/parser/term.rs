@@ -131,7 +131,7 @@ impl<'a> GroupScope<'a> {
         } else if let Some(outer) = &self.outer {
             return outer.resolve_term(self, syntax);
         }
-        match self.names.resolve_group_expression(syntax) {
+        match self.names.try_translation(|| self.names.resolve_group_expression(syntax)) {
             Ok(expression) if let Some(key) = self.find_key(&expression) => Ok(key),
             Ok(expression)
                 if expression.as_scalar().is_some() || matches!(syntax, Expr::Identifier(_)) =>
@@ -200,11 +200,81 @@ impl<'a> GroupScope<'a> {
             }
         }
         let scalar: Scalar = scalar?;
-        let subject = Subject::new(syntax, scalar, self.names.schema);
-        let texts = subject.describe_texts(self.names);
+        matches!(scalar.column.get_type(self.names.schema), ValueType::Code { .. })
+            .then(|| (scalar, self.select_labels(syntax, scalar, constants)))
+    }
+
+    /// Like [`Self::find_code_results`], for a formula that returns one scalar of a text column,
+    /// through `LEFT`, `COALESCE`, `NULLIF` or `CASE`, or else constants.
+    fn find_formula_results(&self, syntax: &Expr, term: Term) -> Option<(Scalar, ValueSet)> {
+        if self.names.is_legacy
+            || !matches!(term, Term::Formula(_))
+            || self.find_scalar(term).is_some()
+        {
+            return None;
+        }
+        let (mut scalars, mut constants) = (Vec::new(), Vec::new());
+        let (mut pending, mut visited) = (vec![(self, term, u8::MAX)], BTreeSet::new());
+        while let Some((scope, term, length)) = pending.pop() {
+            let (scope, term) = scope.find_origin(term);
+            let query = scope.query.borrow();
+            let mut expressions = Vec::new();
+            match term {
+                _ if !visited.insert((std::ptr::from_ref(scope), term, length)) => {}
+                Term::Key(index) => expressions.push(query.groups[index].clone()),
+                _ if let Some(scalar) = scope.find_scalar(term) => {
+                    expressions.push(GroupExpression::Scalar(scalar))
+                }
+                Term::Formula(index) => match &query.formulas[index].operation {
+                    &Operation::Apply(ScalarFunction::Truncate(Level::Prefix(other)), operand) => {
+                        pending.push((scope, operand, length.min(other)))
+                    }
+                    Operation::Case(branches) => {
+                        pending.extend(branches.iter().map(|branch| (scope, branch.1, length)))
+                    }
+                    Operation::Literal(value) => {
+                        expressions.push(GroupExpression::Constant(value.clone(), CellType::Text))
+                    }
+                    _ => return None,
+                },
+                _ => return None,
+            }
+            let prefix = ScalarFunction::Truncate(Level::Prefix(length));
+            while let Some(expression) = expressions.pop() {
+                match expression {
+                    GroupExpression::Scalar(scalar) => {
+                        let is_shorter = length == u8::MAX
+                            || matches!(scalar.function, ScalarFunction::Truncate(Level::Prefix(other)) if other <= length);
+                        let function = if is_shorter { scalar.function } else { prefix };
+                        intern_item(&mut scalars, Scalar { function, ..scalar });
+                    }
+                    GroupExpression::Constant(value, _) => constants.push(prefix.evaluate(&value)),
+                    GroupExpression::Case(branches, _) => {
+                        expressions.extend(branches.iter().map(|branch| branch.1.clone()))
+                    }
+                }
+            }
+        }
+        // Of several prefixes of one column, the longest has the spellings of all.
+        let get_length = |scalar: &Scalar| match scalar.function {
+            ScalarFunction::Truncate(Level::Prefix(length)) => length,
+            _ => u8::MAX,
+        };
+        let scalar = scalars.iter().copied().max_by_key(get_length)?;
+        (scalars.iter().all(|other| other.column == scalar.column))
+            .then(|| (scalar, self.select_labels(syntax, scalar, constants)))
+    }
+
+    /// Returns those of `constants` that are no possible results of `scalar`.
+    fn select_labels(&self, syntax: &Expr, scalar: Scalar, constants: Vec<Value>) -> ValueSet {
+        let texts = Subject::new(syntax, scalar, self.names.schema).describe_texts(self.names);
         let is_code = |text: &str| texts.normalize_value(text).is_ok_and(|code| code == text);
-        let labels = constants.into_iter().filter(|value| !value.as_text().is_some_and(is_code));
-        matches!(subject.argument_type, ValueType::Code { .. }).then(|| (scalar, labels.collect()))
+        constants.into_iter().filter(|value| !value.as_text().is_some_and(is_code)).collect()
+    }
+
+    /// Returns the scope of the `SELECT` on `records`.
+    fn get_innermost(&self) -> &Self {
+        self.outer.as_ref().map_or(self, |outer| outer.inner.get_innermost())
     }
 
     /// Returns a column type that has the values of `term`, unless they are numbers.
@@ -296,7 +366,12 @@ impl ConditionScope for GroupScope<'_> {
             (None, None) => return self.compare_terms(syntax, test, truth),
         };
         let mut results = subject.select_results(test, truth, self.names)?;
-        if let Some((scalar, constants)) = scope.find_code_results(syntax, origin) {
+        let is_text = self.get_cell_type(term) == CellType::Text;
+        let formula_results = is_text.then(|| scope.find_formula_results(syntax, origin)).flatten();
+        let is_formula = formula_results.is_some();
+        if let Some((scalar, constants)) =
+            formula_results.or_else(|| scope.find_code_results(syntax, origin))
+        {
             // A literal stands for a code unless it matches one of the key's constants.
             let equality = match test {
                 Test::Compare(_, other) => Test::Compare(&[Ordering::Equal], other),
@@ -309,9 +384,12 @@ impl ConditionScope for GroupScope<'_> {
             {
                 let codes = Subject::new(syntax, scalar, self.names.schema)
                     .select_results(test, truth, self.names)?;
-                results = results
+                let normalized = results
                     .intersection(&constants)
                     .union(&codes.intersection(&constants.complement()));
+                self.get_innermost().query.borrow_mut().has_normalized_formula_test |=
+                    is_formula && normalized != results;
+                results = normalized;
             }
         }
         Ok(Predicate::in_set(HavingColumn::Value(term), results))

@@ -5,7 +5,7 @@ mod cost;
 use vfq_catalog::disclosure::{DisclosureError, check_scan};
 use vfq_core::state::RegistryState;
 use vfq_plan::query::Query;
-use vfq_plan::{BoundPlan, Decomposition, Plan, PlanError, bind_plan};
+use vfq_plan::{BoundPlan, Decomposition, Plan, PlanError, bind_plan, check_negated_owners};
 
 pub use self::cost::estimate_result_bytes;
 
@@ -54,6 +54,7 @@ pub fn check_plan(
     let catalog = state.catalog();
     // Disclosure is judged on the first plan, so that a search does not fail in a later step.
     let decomposition = Decomposition::new(query, state)?;
+    check_negated_owners(query, state)?;
     for subquery in &decomposition.subqueries {
         check_scan(catalog.limits().disclosure, &subquery.build_row_scan(), catalog.attributes())?;
     }
@@ -61,6 +62,10 @@ pub fn check_plan(
         Plan::OnDemand => BoundPlan::from_decomposition(query, decomposition),
         _ => bind_plan(query, &plan, state)?,
     };
+    // A finer histogram can isolate a single day, and the registry would reject its scan.
+    for scan in bound.list_value_scans().filter(|_| plan.get_resolutions().is_some()) {
+        check_scan(catalog.limits().disclosure, scan, catalog.attributes())?;
+    }
     let scans = bound.row_scans.into_iter();
     let sizes = scans.map(|bound| (estimate_result_bytes(&bound.scan, state), bound.targets.len()));
     check_size(PlannedQuery::new(plan, sizes))

@@ -118,3 +118,40 @@ fn no_resolution_changes_a_dispersion() {
     let (evaluation, _) = owner.search_result("SELECT VAR_POP(dispense_amount) FROM records", plan);
     assert_eq!(format_rows(&evaluation), ["2"]);
 }
+
+#[test]
+fn normalizes_a_literal_that_is_compared_with_a_formula_on_a_code() {
+    let parse_condition = |condition: &str| {
+        let inner = "SELECT diagnosis_code AS code, sex FROM records GROUP BY 1, 2";
+        let sql = format!("SELECT COUNT(*) FROM ({inner}) t WHERE {condition}");
+        parse_query(&sql, Network::new(1).schema())
+    };
+    for (formula, literal, stored) in [
+        ("LEFT(code, 3)", "e11", "E11"),
+        ("LEFT(LEFT(code, 7), 5)", "E119", "E11.9"),
+        ("COALESCE(code, 'none')", "e119", "E11.9"),
+        ("NULLIF(code, 'I10')", "e119", "E11.9"),
+        ("COALESCE(sex, 'none')", "f", "F"),
+    ] {
+        let [actual, expected] = [literal, stored]
+            .map(|text| parse_condition(&format!("{formula} = '{text}'")).unwrap());
+        assert_eq!(actual.outer_selects, expected.outer_selects, "{formula}");
+        assert!(actual.has_normalized_formula_test && !expected.has_normalized_formula_test);
+    }
+    parse_condition("LEFT(code, 3) = 'E11.9'").unwrap_err();
+    assert!(
+        !parse_condition("COALESCE(code, 'none') = 'none'").unwrap().has_normalized_formula_test
+    );
+}
+
+#[test]
+fn interpolates_decimals_exactly() {
+    let owner = Owner::new([(1, 1_000), (2, 1_000), (3, 3_000)]);
+    let inner = "SELECT SUM(dispense_amount) AS amount FROM records GROUP BY age";
+    for sql in [
+        "SELECT QUANTILE_CONT(dispense_amount, 0.95) FROM records".to_owned(),
+        format!("SELECT QUANTILE_CONT(amount, 0.95) FROM ({inner}) t"),
+    ] {
+        assert_eq!(format_rows(&owner.evaluate(&sql)), ["28.00"], "{sql}");
+    }
+}

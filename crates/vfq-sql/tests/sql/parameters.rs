@@ -2,6 +2,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_core::base_schema::build_base_schema;
 use vfq_core::predicate::Predicate;
+use vfq_core::schema::{Attribute, ValueType};
 use vfq_plan::table::CellType;
 use vfq_sql::{Parameter, SqlError, Template, describe_query, parse_query, split_statements};
 
@@ -49,8 +50,22 @@ fn rejects_missing_values_and_oversized_results() {
 
 #[test]
 fn a_value_cannot_become_a_column_position() {
-    for sql in ["ORDER BY $1", "GROUP BY LEFT(sex, $1), $1"] {
-        assert_eq!(Template::parse(sql).unwrap_err().span, Some(sql.len() - 2..sql.len()));
+    for sql in [
+        "ORDER BY $1",
+        "GROUP BY LEFT(sex, $1), $1",
+        "FROM (SELECT a, b FROM t ORDER BY a, $1 DESC LIMIT 1)",
+        "WITH t AS (SELECT a FROM u GROUP BY (SELECT 1), (+($1))) SELECT",
+        "IN (SELECT a FROM t GROUP BY a, ($1) UNION SELECT b)",
+    ] {
+        let start = sql.rfind('$').unwrap();
+        assert_eq!(Template::parse(sql).unwrap_err().span, Some(start..start + 2), "{sql}");
+    }
+    for sql in [
+        "SELECT a, $1::DOUBLE PRECISION * COUNT(*)",
+        "GROUP BY a, $1 < age, ($1) * b HAVING c IN (1, $1)",
+        "GROUP BY a UNION SELECT b, $1",
+    ] {
+        Template::parse(sql).expect(sql);
     }
 }
 
@@ -132,5 +147,26 @@ fn literal_with_a_cast_makes_no_comparison_ambiguous() {
         let sql = format!("SELECT COUNT(*) FROM records WHERE $1 > {literal}");
         let description = describe_query(&sql, &build_base_schema()).unwrap();
         assert_eq!(description.text_comparisons.len(), expected_count, "{literal}");
+    }
+}
+
+#[test]
+fn describes_placeholders_in_windows_groups_by_patient_and_round() {
+    let mut schema = build_base_schema();
+    schema.push(Attribute::new("patient_id", ValueType::PatientKey));
+    let window = "SELECT COUNT(*) FROM records JOIN (SELECT patient_id, MIN(service_date) AS day \
+        FROM records GROUP BY 1) u USING (patient_id) WHERE service_date BETWEEN day + $1 AND day + $2::INTEGER";
+    let years = "SELECT COUNT(*) FROM (SELECT patient_id FROM records WHERE service_date BETWEEN $1 \
+        AND $2 GROUP BY patient_id, YEAR(service_date) HAVING COUNT(*) > 1) t";
+    let rounding = "SELECT ROUND(AVG(age), $1), ROUND(SUM(dispense_amount), $2) FROM records";
+    for (sql, expected) in
+        [(window, CellType::Integer), (years, CellType::Date), (rounding, CellType::Integer)]
+    {
+        let types = describe_query(sql, &schema).expect(sql).parameter_types;
+        assert_eq!(
+            Vec::from_iter(types.values().map(|found| found.cell_type)),
+            [expected; 2],
+            "{sql}"
+        );
     }
 }

@@ -36,6 +36,30 @@ fn names_each_unsupported_construct() {
             "SELECT COUNT(*) FROM (SELECT patient_id FROM records GROUP BY 1 HAVING AVG(age) > 1) t",
             "AVG",
         ),
+        ("SELECT COUNT(*) FROM (SELECT DISTINCT patient_id, SUM(days_supply) FROM records GROUP BY 1, sex)", "SUM"),
+        (
+            "SELECT COUNT(DISTINCT patient_id) FROM records JOIN (SELECT patient_id, SUM(days_supply) AS days
+             FROM records GROUP BY 1, sex) t USING (patient_id) WHERE days > 9 OR age > 9",
+            "two records",
+        ),
+        (
+            "SELECT COUNT(*) FROM (SELECT patient_id FROM records GROUP BY 1, FLOOR(age / 10) * 10 HAVING age > 45)",
+            "must be in GROUP BY",
+        ),
+        (
+            "SELECT COUNT(*) FROM (SELECT patient_id, COUNT(*) > 1 AND sex = 'F' FROM records GROUP BY 1)",
+            "must be in GROUP BY",
+        ),
+        (
+            "SELECT COUNT(*) FROM records a WHERE EXISTS (SELECT 1 FROM records b, records c
+             WHERE c.patient_id = a.patient_id AND b.sex = 'F')",
+            "JOIN",
+        ),
+        (
+            "SELECT COUNT(*) FROM (SELECT patient_id, COUNT(*) AS n FROM records GROUP BY 1) a
+             WHERE EXISTS (SELECT age AS n FROM records b WHERE b.patient_id = a.patient_id AND n > 3)",
+            "column",
+        ),
     ] {
         let error = parse_query(&sql.replace('$', DIABETICS), &schema).expect_err(sql);
         assert!(error.message.contains(expected), "{sql}: {error}");
@@ -188,4 +212,58 @@ fn cohort_of_one_patient_has_no_weekly_history() {
         check_groups(&format!("{period}, sex")).unwrap();
     }
     check_groups("EXTRACT(year FROM service_date), LEFT(drug_code, 5)").unwrap();
+}
+
+#[test]
+fn refuses_a_second_index_date_in_every_clause() {
+    let mut schema = build_base_schema();
+    schema.push(Attribute::new("patient_id", ValueType::PatientKey));
+    let rows = "FROM records r WHERE r.patient_id = c.patient_id AND r.service_date > c.second";
+    for clauses in [
+        format!("FROM cases c WHERE EXISTS (SELECT 1 {rows})"),
+        format!("FROM cases c WHERE (SELECT COUNT(*) {rows}) > 1"),
+        format!("FROM cases c WHERE (SELECT COUNT(*) {rows}) + 1 > 2"),
+        format!("FILTER (WHERE (SELECT SUM(age) {rows}) = 30) FROM cases c"),
+        "FROM cases c JOIN records r USING (patient_id) WHERE service_date > second".to_owned(),
+        "FROM cases c GROUP BY YEAR(second)".to_owned(),
+    ] {
+        let sql = format!(
+            "WITH dates AS (SELECT patient_id, MIN(service_date) FILTER (WHERE sex = 'F') AS first,
+            MIN(service_date) AS second FROM records GROUP BY 1), cases AS (SELECT * FROM dates d WHERE
+            EXISTS (SELECT 1 FROM records r WHERE r.patient_id = d.patient_id AND service_date > first))
+            SELECT COUNT(*) {clauses}"
+        );
+        let error = parse_query(&sql, &schema).expect_err(&clauses);
+        assert!(error.message.contains("second index date"), "{clauses}: {error}");
+    }
+}
+
+#[test]
+fn refuses_not_in_on_the_unkeyed_rows_of_unselected_owners() {
+    let mut network = Network::new(2);
+    for owner in [0, 1].map(OwnerId) {
+        let key = Attribute::new("patient_id", ValueType::PatientKey);
+        network.registry.announce_attribute(owner, key).unwrap();
+        network.registry.publish_root(owner, 1_000_001).unwrap();
+    }
+    let plan_query = |owners: &str, rows: &str| {
+        network.plan_query(&format!(
+            "SELECT COUNT(*) FROM records WHERE {owners}
+            AND patient_id NOT IN (SELECT patient_id FROM records WHERE age > 50 AND {rows})"
+        ))
+    };
+    let error = plan_query("owner_id = 0", "TRUE").unwrap_err();
+    assert!(error.to_string().contains("NOT IN"), "{error}");
+    plan_query("TRUE", "TRUE").unwrap();
+    plan_query("owner_id = 0", "owner_id = 0").unwrap();
+    plan_query("owner_id = 0", "patient_id IS NOT NULL").unwrap();
+}
+
+#[test]
+fn intersection_of_two_owners_checks_their_unkeyed_rows() {
+    let mut schema = build_base_schema();
+    schema.push(Attribute::new("patient_id", ValueType::PatientKey));
+    let sql = "SELECT COUNT(*) FROM (SELECT patient_id FROM records WHERE owner_id = 0
+        INTERSECT SELECT patient_id FROM records WHERE owner_id = 1)";
+    assert!(!parse_query(sql, &schema).unwrap().patients.unwrap().keyed_filter.is_false());
 }

@@ -20,6 +20,7 @@ use crate::parser::clauses::{check_query, check_select};
 use crate::parser::condition::Test;
 use crate::parser::error::{Diagnostic, Translation};
 use crate::parser::literal::Literal;
+use crate::parser::owner_filter::remove_attribute_tests;
 use crate::parser::scalar::{Scope, strip_parentheses};
 use crate::parser::select::parse_item;
 use crate::parser::value_test::Subject;
@@ -51,13 +52,18 @@ impl<'a> Scope<'a> {
                         "the subquery of IN must select only patient_id",
                     ));
                 } else if !truth {
-                    context.forbid_unkeyed_rows(&relation.filter);
-                    context.needs_keys.set(true);
                     if has_key != context.require_key() {
                         return Err(Diagnostic::unsupported(
                             expr,
                             "the patient_id of the left table before NOT IN",
                         ));
+                    }
+                    let rows = context.forbid_unkeyed_rows(&relation.filter);
+                    context.needs_keys.set(true);
+                    // A tuple with `owner_id` differs from those of every other owner.
+                    if key_flags.len() == 1 {
+                        let owners = &mut context.patients.borrow_mut().negated_owners;
+                        *owners = Predicate::or([owners.clone(), remove_attribute_tests(&rows)]);
                     }
                 }
                 (Predicate::and([has_key, relation.filter]), truth)
@@ -138,15 +144,14 @@ impl<'a> Scope<'a> {
         };
         let SetExpr::Select(select) = &**body else { return Err(reject()) };
         check_select(select, tokens, true)?;
+        let scope = scope.shadow_outer_columns(select);
         let Source::Relation(relation) = scope.translate_from(select)?.0 else {
             return Err(reject());
         };
         let scope = scope.read_relation(relation);
-        let is_outer = |number| {
-            scope.get_patients().outer_columns.iter().any(|column| column.table_number == number)
-        };
+        let is_outer = |number| scope.is_outer_table(number);
         let conditions = select.selection.iter().flat_map(list_conjuncts);
-        if scope.links_patients(conditions, &is_outer) {
+        if scope.links_patients(conditions, &is_outer, &|number| !is_outer(number)) {
             Ok((scope, select))
         } else {
             Err(reject())
@@ -242,7 +247,7 @@ impl<'a> Scope<'a> {
             }
             _ if self.record_placeholder_test(syntax, test, find_type)? => Predicate::TRUE,
             (Column::Value(value), _) => self.translate_value_test(syntax, value, test, truth)?,
-            (Column::Sum { attribute, branches }, _) => {
+            (Column::Sum { attribute, branches, .. }, _) => {
                 let cell_type = CellType::from(&self.schema[attribute.index()].value_type);
                 let sums = self.select_results(syntax, cell_type, test, truth)?;
                 let has_value = Predicate::or(branches.iter().map(|branch| branch.0.clone()));

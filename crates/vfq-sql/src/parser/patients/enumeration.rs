@@ -112,7 +112,7 @@ impl Scope<'_> {
             let apply = |left, right| Some(operation(left, right)?.min(cap.unwrap_or(i64::MAX)));
             return combine_values(&self.enumerate_operand(left, cap)?, &right, apply);
         }
-        let value = self.resolve_argument(syntax).ok()?;
+        let value = self.try_translation(|| self.resolve_argument(syntax)).ok()?;
         let is_null = matches!(Literal::parse(syntax), Ok(Some(Literal::Null)));
         if value.get_cell_type(self.schema) != CellType::Integer || is_null {
             return None;

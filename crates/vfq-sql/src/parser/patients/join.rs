@@ -81,19 +81,26 @@ impl<'a> Scope<'a> {
             let scope = self.read_relation(joined.clone());
             let candidates =
                 own_conditions.iter().chain(conditions.iter().filter(|_| kind == JoinKind::Inner));
-            if index > 0
-                && shared_key.is_none()
-                && !scope.links_patients(candidates.copied(), &|other| other == number)
-            {
+            let is_outer = |other| scope.is_outer_table(other);
+            let is_earlier = |other| other != number && !is_outer(other);
+            let links_table = |is_other: &dyn Fn(usize) -> bool| {
+                scope.links_patients(candidates.clone().copied(), &|it| it == number, is_other)
+            };
+            // The enclosing patient links two tables only if both are equated with it.
+            let is_linked = index == 0
+                || shared_key.is_some()
+                || links_table(&is_earlier)
+                || links_table(&is_outer)
+                    && scope.links_patients(conditions.iter().copied(), &is_earlier, &is_outer);
+            if !is_linked {
                 return Err(Diagnostic::at(
                     table,
                     format!("this JOIN is not supported: expected {JOIN_FORMS}"),
                 ));
             }
-            let is_linked = (index > 0).then(|| context.require_key());
-            right.filter = Predicate::and(
-                [right.filter.clone()].into_iter().chain(shared_key).chain(is_linked),
-            );
+            let has_key = (index > 0).then(|| context.require_key());
+            right.filter =
+                Predicate::and([right.filter.clone()].into_iter().chain(shared_key).chain(has_key));
             if kind != JoinKind::Inner {
                 let scope = scope.select_record(Some(number));
                 let rows =
@@ -136,7 +143,7 @@ impl<'a> Scope<'a> {
         let scope = all.select_record(row_tables.first().map(|table| table.0));
         let others = row_tables.get_mut(1..).unwrap_or_default();
         for condition in conditions {
-            let error = match scope.translate_filter(condition) {
+            let error = match scope.try_translation(|| scope.translate_filter(condition)) {
                 Ok(filter) => {
                     filters.push(filter);
                     continue;
@@ -144,7 +151,8 @@ impl<'a> Scope<'a> {
                 Err(error) => error,
             };
             let mut translations = others.iter_mut().filter_map(|(number, rows)| {
-                Some((rows, all.select_record(Some(*number)).translate_filter(condition).ok()?))
+                let scope = all.select_record(Some(*number));
+                Some((rows, scope.try_translation(|| scope.translate_filter(condition)).ok()?))
             });
             let (rows, filter) = translations.next().ok_or(error)?;
             *rows = Predicate::and([rows.clone(), filter]);
@@ -158,22 +166,34 @@ impl<'a> Scope<'a> {
     }
 
     /// Returns whether one of `conditions` equates the patient key of a table whose number
-    /// `is_selected` with that of another.
+    /// `is_first` with that of one whose number `is_second`.
     pub(super) fn links_patients<'b>(
         &self,
         mut conditions: impl Iterator<Item = &'b Expr>,
-        is_selected: &dyn Fn(usize) -> bool,
+        is_first: &dyn Fn(usize) -> bool,
+        is_second: &dyn Fn(usize) -> bool,
     ) -> bool {
-        let find_side = |syntax| match self.find_column(syntax).ok()?? {
-            &NamedColumn { column: Column::Key(_), table_number, .. } => {
-                Some(is_selected(table_number))
-            }
-            _ => None,
-        };
+        let is_link = |left, right| is_first(left) && is_second(right);
         conditions.any(|condition| {
             matches!(condition, Expr::BinaryOp { left, op: BinaryOperator::Eq, right }
-                if find_side(left).zip(find_side(right)).is_some_and(|sides| sides.0 != sides.1))
+                if self.find_key_table(left).zip(self.find_key_table(right))
+                    .is_some_and(|(left, right)| is_link(left, right) || is_link(right, left)))
         })
+    }
+
+    /// Returns the number of the table whose patient key `syntax` names without ambiguity.
+    pub(super) fn find_key_table(&self, syntax: &Expr) -> Option<usize> {
+        match self.find_column(syntax) {
+            Ok(Some(&NamedColumn { column: Column::Key(_), table_number, .. })) => {
+                Some(table_number)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns whether the table with `table_number` belongs to an enclosing `SELECT`.
+    pub(super) fn is_outer_table(&self, table_number: usize) -> bool {
+        self.get_patients().outer_columns.iter().any(|column| column.table_number == table_number)
     }
 
     /// Returns this scope, in which only the table with `table_number` has columns of records.

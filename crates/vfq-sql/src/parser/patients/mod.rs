@@ -7,6 +7,7 @@
 
 mod condition;
 mod enumeration;
+mod grouping;
 mod join;
 mod patient_aggregate;
 mod relation;
@@ -26,8 +27,8 @@ use vfq_core::schema::{PATIENT_KEY_NAME, find_patient_key};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_plan::query::{
-    ColumnUse, DerivedColumn, GroupExpression, Patients, QueryColumn, Scalar, decide_tests,
-    find_required_rows, separate_conditions,
+    ColumnUse, DerivedColumn, GroupExpression, Patients, QueryColumn, Scalar, ScalarFunction,
+    decide_tests, find_required_rows, separate_conditions,
 };
 
 use self::relation::Source;
@@ -87,6 +88,8 @@ struct PatientGroup {
     /// The other group keys. A group has only the rows with the scanned record's values of these.
     keys: Vec<GroupExpression>,
     can_be_empty: bool,
+    /// In `HAVING`, the outputs whose aliases take precedence over the relation's columns.
+    aliases: Vec<NamedColumn>,
 }
 
 /// A table that the rows of `records` determine.
@@ -108,7 +111,7 @@ struct NamedColumn {
     table_number: usize,
     table_name: String,
     name: String,
-    /// Whether `USING` has given the unqualified name to another table.
+    /// Whether `USING` has given the unqualified name to another table, or a subquery to an alias.
     needs_table_name: bool,
     column: Column,
 }
@@ -122,6 +125,8 @@ enum Column {
     Sum {
         attribute: AttributeId,
         branches: Vec<(Filter, Option<QueryColumn>)>,
+        /// The group keys beside the patient key. A patient has one sum for each of their values.
+        keys: Vec<GroupExpression>,
     },
     /// A value of a record other than the one that is scanned.
     OtherRecord,
@@ -251,7 +256,8 @@ impl<'a> Context<'a> {
     }
 
     /// Makes the statement fail if rows without a key could satisfy `filter`, alone or as one group.
-    fn forbid_unkeyed_rows(&self, filter: &Filter) {
+    /// Returns the condition that it puts on those rows.
+    fn forbid_unkeyed_rows(&self, filter: &Filter) -> Filter {
         let select_unkeyed = |filter: &Filter| {
             let is_window = |column: QueryColumn| column == DerivedColumn::DaysSinceIndex.into();
             decide_tests(&self.decide_key(filter, false), |column, _| {
@@ -271,7 +277,8 @@ impl<'a> Context<'a> {
         } else {
             required
         };
-        patients.keyed_filter = Predicate::or([patients.keyed_filter.clone(), rows]);
+        patients.keyed_filter = Predicate::or([patients.keyed_filter.clone(), rows.clone()]);
+        rows
     }
 }
 
@@ -309,7 +316,12 @@ impl NamedColumn {
 
     /// Returns the column as a condition on another record of the same patient sees it.
     fn hide_record(mut self, context: &Context) -> Self {
-        if matches!(&self.column, Column::Value(value) if context.is_row_expression(value)) {
+        let depends_on_record = match &self.column {
+            Column::Value(value) => context.is_row_expression(value),
+            Column::Sum { keys, .. } => !keys.is_empty(),
+            Column::Key(_) | Column::OtherRecord => false,
+        };
+        if depends_on_record {
             self.column = Column::OtherRecord;
         }
         self
@@ -329,6 +341,27 @@ impl<'a> Scope<'a> {
 
     fn get_context(&self) -> &'a Context<'a> {
         self.get_patients().context
+    }
+
+    /// Tries one reading of an expression that has several. If `translate` fails, the index date
+    /// and the checks of the statement are as before. An interned aggregate stays, because no scan
+    /// has one that no condition reads.
+    pub(super) fn try_translation<T>(
+        &self,
+        translate: impl FnOnce() -> Translation<T>,
+    ) -> Translation<T> {
+        let Some(PatientScope { context, .. }) = self.patients else { return translate() };
+        let flags = [&context.has_key_tuple, &context.needs_keys].map(|flag| (flag, flag.get()));
+        let index_date = context.index_date.get();
+        let get_checks =
+            |patients: &Patients| (patients.keyed_filter.clone(), patients.negated_owners.clone());
+        let checks = get_checks(&context.patients.borrow());
+        translate().inspect_err(|_| {
+            flags.into_iter().for_each(|(flag, value)| flag.set(value));
+            context.index_date.set(index_date);
+            let patients = &mut *context.patients.borrow_mut();
+            (patients.keyed_filter, patients.negated_owners) = checks;
+        })
     }
 
     /// Returns this scope with the columns of `relation`.
@@ -365,7 +398,7 @@ impl<'a> Scope<'a> {
     fn resolve_patient_column(&self, syntax: &Expr) -> Translation<Option<Column>> {
         let Some(patients) = &self.patients else { return Ok(None) };
         let column = match strip_parentheses(syntax) {
-            Expr::Function(function) if let Some(sum) = self.resolve_coalesced_sum(function) => {
+            Expr::Function(function) if let Some(sum) = self.resolve_coalesced_sum(function)? => {
                 return Ok(Some(sum));
             }
             Expr::Function(function) if let Some(group) = &patients.group => {
@@ -405,7 +438,11 @@ impl<'a> Scope<'a> {
                     is_table_name(table, &column.table_name)
                 }
         };
-        let PatientScope { relation, outer_columns, .. } = self.get_patients();
+        let PatientScope { relation, outer_columns, group, .. } = self.get_patients();
+        let mut aliases = group.iter().flat_map(|group| &group.aliases);
+        if let Some(alias) = aliases.rfind(is_named) {
+            return Ok(Some(alias));
+        }
         let mut matches = relation.columns.iter().filter(is_named);
         match (matches.next(), matches.next()) {
             (_, Some(_)) => Err(Diagnostic::at(
@@ -414,6 +451,28 @@ impl<'a> Scope<'a> {
             )),
             (column, None) => Ok(column.or_else(|| outer_columns.iter().find(is_named))),
         }
+    }
+
+    /// Returns the column of which `syntax` names the result of `function`, if applying `function`
+    /// again changes nothing, as in `LEFT(code, 3) AS code ... HAVING LEFT(code, 3) = 'E11'`.
+    pub(super) fn find_truncated_column(
+        &self,
+        syntax: &Expr,
+        function: ScalarFunction,
+    ) -> Translation<Option<QueryColumn>> {
+        if self.patients.is_none()
+            || matches!(function, ScalarFunction::Extract(_) | ScalarFunction::IDENTITY)
+        {
+            return Ok(None);
+        }
+        let Some(NamedColumn { column: Column::Value(value), .. }) = self.find_column(syntax)?
+        else {
+            return Ok(None);
+        };
+        if value.as_scalar().is_none_or(|scalar| scalar.function != function) {
+            return Ok(None);
+        }
+        Ok(Some(self.resolve_scalar(syntax)?.column))
     }
 
     /// Reports that the relation lacks the column `name`.

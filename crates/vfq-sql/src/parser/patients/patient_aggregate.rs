@@ -13,11 +13,13 @@ use vfq_plan::table::CellType;
 
 use super::condition::{MAX_RESULT_COUNT, list_results};
 use super::enumeration::count_conditions;
+use super::grouping::AGGREGATE_NAMES;
 use super::relation::is_owner_id;
 use super::{Column, Filter, PatientGroup, check_index};
 use crate::parser::call::Call;
 use crate::parser::condition::ConditionScope;
 use crate::parser::date::find_date_part;
+use crate::parser::description::find_placeholder;
 use crate::parser::error::{Diagnostic, Translation};
 use crate::parser::formula::parse_number_type;
 use crate::parser::literal::Literal;
@@ -185,8 +187,7 @@ impl Scope<'_> {
         group: &PatientGroup,
     ) -> Translation<Option<Column>> {
         match &*Call::parse_aggregate(function)?.0.name {
-            "count" | "count_if" | "sum" | "min" | "max" | "bool_or" | "bool_and"
-                if function.over.is_none() => {}
+            name if AGGREGATE_NAMES.contains(&name) && function.over.is_none() => {}
             "coalesce" | "least" | "greatest" | "left" | "date_trunc" | "date_part"
             | "date_diff" | "datediff" => {
                 return Ok(None);
@@ -194,7 +195,8 @@ impl Scope<'_> {
             name if find_date_part(name).is_some() => return Ok(None),
             _ => return Err(Diagnostic::unsupported(function, AGGREGATE_FORMS)),
         }
-        if group.keys.is_empty() {
+        // A placeholder can limit the values of the keys, on which no type depends.
+        if group.keys.is_empty() || self.parameter_types.is_some() {
             return self.aggregate_rows(function, group).map(Some);
         }
         let mut classes = vec![Predicate::TRUE];
@@ -216,11 +218,12 @@ impl Scope<'_> {
         let (mut values, mut sums, mut summed_attribute) = (Vec::new(), Vec::new(), None);
         for class in classes {
             let rows = Predicate::and([group.rows.clone(), class.clone()]);
-            match self
-                .aggregate_rows(function, &PatientGroup { rows, keys: Vec::new(), ..*group })?
-            {
+            match self.aggregate_rows(
+                function,
+                &PatientGroup { rows, keys: Vec::new(), aliases: Vec::new(), ..*group },
+            )? {
                 Column::Value(value) => values.push((class, value)),
-                Column::Sum { attribute, branches } => {
+                Column::Sum { attribute, branches, .. } => {
                     summed_attribute = Some(attribute);
                     sums.extend(branches.into_iter().map(|(has_value, column)| {
                         (Predicate::and([class.clone(), has_value]), column)
@@ -232,34 +235,37 @@ impl Scope<'_> {
         let cell_type =
             values.first().map_or(CellType::Integer, |branch| branch.1.get_cell_type(self.schema));
         Ok(Some(match summed_attribute {
-            Some(attribute) => Column::Sum { attribute, branches: sums },
+            Some(attribute) => Column::Sum { attribute, branches: sums, keys: group.keys.clone() },
             None => Column::Value(GroupExpression::Case(values.into(), cell_type)),
         }))
     }
 
     /// Resolves `function` if it is `COALESCE` of a patient's sum and 0.
-    pub(super) fn resolve_coalesced_sum(&self, function: &Function) -> Option<Column> {
-        let Call { name, arguments, filter } = Call::parse(function).ok()?;
-        let ("coalesce", &[Some(sum), Some(default)], None) = (&*name, &arguments[..], filter)
-        else {
-            return None;
-        };
-        let is_zero = Literal::parse(default).ok()??.to_value()?.0 == 0.into();
+    pub(super) fn resolve_coalesced_sum(&self, function: &Function) -> Translation<Option<Column>> {
         let is_coalesce =
-            |function| Call::parse(function).is_ok_and(|call| call.name == "coalesce");
+            |function: &Function| function.name.to_string().eq_ignore_ascii_case("coalesce");
+        if !is_coalesce(function) {
+            return Ok(None);
+        }
+        let Call { arguments, filter, .. } = Call::parse(function)?;
+        let (&[Some(sum), Some(default)], None) = (&arguments[..], filter) else { return Ok(None) };
+        let is_zero = find_placeholder(default).is_none()
+            && (Literal::parse(default)?.and_then(|literal| literal.to_value()))
+                .is_some_and(|value| value.0 == 0.into());
         if !is_zero || matches!(strip_parentheses(sum), Expr::Function(inner) if is_coalesce(inner))
         {
-            return None;
+            return Ok(None);
         }
-        let Column::Sum { attribute, mut branches } = self.resolve_patient_column(sum).ok()??
+        let Some(Column::Sum { attribute, mut branches, keys }) =
+            self.resolve_patient_column(sum)?
         else {
-            return None;
+            return Ok(None);
         };
         branches.push((
             Predicate::or(branches.iter().map(|branch| branch.0.clone())).complement(),
             None,
         ));
-        Some(Column::Sum { attribute, branches })
+        Ok(Some(Column::Sum { attribute, branches, keys }))
     }
 
     /// Resolves an aggregate over a `group` that has no other keys.
@@ -379,7 +385,8 @@ impl Scope<'_> {
                 let has_value = Predicate::In(attribute.into(), ValueSet::non_null());
                 let rows = select_rows(&Predicate::and([condition, has_value]))?;
                 let column = context.add_aggregate(rows, PatientAggregate::Sum(attribute))?;
-                Column::Sum { attribute, branches: vec![(require_value()?, Some(column))] }
+                let branches = vec![(require_value()?, Some(column))];
+                Column::Sum { attribute, branches, keys: Vec::new() }
             }
             ("min" | "max", Some((attribute, condition))) if has_only(&[]) => {
                 let extreme = (select_rows(&condition)?, name == "max");

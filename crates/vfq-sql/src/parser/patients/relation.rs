@@ -8,7 +8,7 @@ use vfq_core::predicate::Predicate;
 use vfq_core::schema::OWNER_COLUMN_NAMES;
 use vfq_plan::query::{GroupExpression, OwnerColumn, QueryColumn, Scalar, ScalarFunction};
 
-use super::{Column, NamedColumn, PatientGroup, PatientScope, Relation, is_aggregate_column};
+use super::{Column, Filter, NamedColumn, PatientGroup, PatientScope, Relation};
 use crate::parser::clauses::{
     MAX_SELECT_COUNT, SelectSyntax, TableSource, check_query, check_select, find_table,
     report_clause,
@@ -22,7 +22,7 @@ use crate::parser::term::intern_item;
 /// The most tables and subqueries of a statement. One that `WITH` defines counts at each use.
 const MAX_TABLE_COUNT: usize = 256;
 /// The stack that one level of subqueries may need.
-const STACK_BYTES: usize = 1 << 20;
+pub(super) const STACK_BYTES: usize = 1 << 20;
 
 /// The meaning of a query.
 pub(super) enum Source<'a> {
@@ -95,6 +95,7 @@ impl<'a> Scope<'a> {
                     |operand| self.translate_patient_list(self.translate_body(operand, None)?);
                 let ((left, left_keys), (right, right_keys)) =
                     (translate(left)?, translate(right)?);
+                let unkeyed_rows = self.select_unkeyed_rows(op, &left.filter, &right.filter);
                 let (filter, is_repeated) = match (op, set_quantifier) {
                     _ if left_keys != right_keys => {
                         return Err(Diagnostic::new(format!(
@@ -120,6 +121,7 @@ impl<'a> Scope<'a> {
                         )));
                     }
                 };
+                let filter = Predicate::or([filter, unkeyed_rows]);
                 let repeated_filter = if is_repeated { Predicate::TRUE } else { Predicate::FALSE };
                 let relation =
                     Relation::new(left.columns, self.normalize_filter(&filter)?, Some(Vec::new()));
@@ -129,6 +131,27 @@ impl<'a> Scope<'a> {
         })
     }
 
+    /// Returns further rows without a key that can put NULL in the result of `operator`. SQL treats
+    /// those of all owners as one patient, so the operands' conditions on owners do not combine.
+    fn select_unkeyed_rows(&self, operator: &SetOperator, left: &Filter, right: &Filter) -> Filter {
+        let context = self.get_context();
+        let tests_owner = |filter: &Filter| {
+            let columns = context.decide_key(filter, false).columns();
+            columns.iter().any(|column| column.attribute().is_none())
+        };
+        let operand = match (operator, tests_owner(left), tests_owner(right)) {
+            (SetOperator::Except, true, true) => left,
+            (SetOperator::Intersect, true, _) if !context.decide_key(right, false).is_false() => {
+                left
+            }
+            (SetOperator::Intersect, _, true) if !context.decide_key(left, false).is_false() => {
+                right
+            }
+            _ => return Predicate::FALSE,
+        };
+        Predicate::and([context.require_key().complement(), operand.clone()])
+    }
+
     fn translate_select(
         &self,
         select: &'a ast::Select,
@@ -136,11 +159,12 @@ impl<'a> Scope<'a> {
     ) -> Translation<Source<'a>> {
         let tokens = self.get_context().tokens;
         check_select(select, tokens, true)?;
-        let (source, table_name) = self.translate_from(select)?;
+        let names = self.shadow_outer_columns(select);
+        let (source, table_name) = names.translate_from(select)?;
         let (scope, mut selects) = match source {
             Source::Aggregate(scope, selects) => (scope, selects),
             Source::Relation(relation) => {
-                let scope = self.read_relation(relation);
+                let scope = names.read_relation(relation);
                 if scope.keeps_patients_apart(select)? {
                     return scope.translate_patient_select(select).map(Source::Relation);
                 }
@@ -162,6 +186,17 @@ impl<'a> Scope<'a> {
             table_name,
         });
         Ok(Source::Aggregate(scope, selects))
+    }
+
+    /// Returns this scope, in which no enclosing column has the unqualified name of an alias of `select`.
+    pub(super) fn shadow_outer_columns(&self, select: &ast::Select) -> Self {
+        let mut patients = self.get_patients().clone();
+        for column in &mut patients.outer_columns {
+            column.needs_table_name |= select.projection.iter().any(|item| {
+                matches!(item, SelectItem::ExprWithAlias { alias, .. } if alias.value.eq_ignore_ascii_case(&column.name))
+            });
+        }
+        self.create_patient_scope(patients)
     }
 
     /// Returns the meaning and the name of one table in `FROM`.
@@ -222,9 +257,7 @@ impl<'a> Scope<'a> {
 
     /// Returns whether each row of `select` belongs to one patient.
     pub(super) fn keeps_patients_apart(&self, select: &ast::Select) -> Translation<bool> {
-        let is_key = |syntax: &Expr| {
-            matches!(self.find_column(syntax), Ok(Some(NamedColumn { column: Column::Key(_), .. })))
-        };
+        let is_key = |syntax: &Expr| self.find_key_table(syntax).is_some();
         let keys = self.list_group_keys(select)?;
         let has_key = select.projection.iter().any(|item| match item {
             SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => is_key(expr),
@@ -257,7 +290,10 @@ impl<'a> Scope<'a> {
             GroupByExpr::All(modifiers) if modifiers.is_empty() => {
                 let outputs =
                     items().collect::<Translation<Vec<_>>>()?.into_iter().map(|item| item.0);
-                Ok(outputs.filter(|output| self.resolve_output(output).is_ok()).collect())
+                // Any other output must be an aggregate, and `list_outputs` reports its error.
+                let is_key =
+                    |output: &&Expr| self.try_translation(|| self.resolve_output(output)).is_ok();
+                Ok(outputs.filter(is_key).collect())
             }
             GroupByExpr::Expressions(keys, modifiers) if modifiers.is_empty() => {
                 keys.iter().map(resolve_key).collect()
@@ -280,7 +316,7 @@ impl<'a> Scope<'a> {
         let patients = self.get_patients().clone();
         let rows = self.get_context().split_filter(&patients.relation.filter).0;
         self.create_patient_scope(PatientScope {
-            group: Some(PatientGroup { rows, keys, can_be_empty }),
+            group: Some(PatientGroup { rows, keys, can_be_empty, aliases: Vec::new() }),
             ..patients
         })
     }
@@ -289,58 +325,46 @@ impl<'a> Scope<'a> {
     pub(super) fn translate_patient_select(&self, select: &ast::Select) -> Translation<Relation> {
         let (context, rows) = (self.get_context(), self.apply_selection(select)?);
         let input = rows.get_patients().relation.clone();
-        let group_keys =
-            self.list_group_keys(select)?.into_iter().map(|key| rows.resolve_output(key));
-        let group_keys = group_keys.collect::<Translation<Vec<_>>>()?;
-        let mut keys = rows.list_row_keys(group_keys.iter())?;
+        let mut group_keys = Vec::new();
+        for syntax in self.list_group_keys(select)? {
+            group_keys.push((syntax, rows.resolve_output(syntax)?));
+        }
+        let mut keys = rows.list_row_keys(group_keys.iter().map(|key| &key.1))?;
         let is_grouped = !group_keys.is_empty();
         let scope = if is_grouped { rows.group_by_patient(keys.clone(), false) } else { rows };
         let explain_error = |error| Diagnostic { is_outside_rows: false, ..error };
         let columns = scope.list_outputs(select).map_err(explain_error)?;
-        let outputs = scope.list_row_keys(columns.iter().map(|named| &named.column));
         let mut relation = Relation { columns, has_selection: false, ..input };
         let mut having = Predicate::TRUE;
         if let Some(condition) = &select.having {
-            let mut patients = scope.get_patients().clone();
-            patients.outer_columns.splice(..0, relation.columns.iter().cloned());
-            having = scope
-                .create_patient_scope(patients)
-                .translate_filter(condition)
-                .map_err(explain_error)?;
-            let uses = Vec::from_iter(keys.iter().flat_map(GroupExpression::list_column_uses));
-            let is_ungrouped = |column| {
-                context.is_row_column(column) && uses.iter().all(|usage| usage.column() != column)
-            };
-            if !is_grouped || having.columns().into_iter().any(is_ungrouped) {
+            if !is_grouped {
                 return Err(Diagnostic::unsupported(
                     condition,
                     "a condition on aggregates, after GROUP BY patient_id",
                 ));
             }
+            let scope = scope.add_aliases(&relation.columns, &group_keys);
+            having = scope.translate_filter(condition).map_err(explain_error)?;
+            scope.check_grouping(condition, &group_keys)?;
         }
-        let is_grouped_output = |output: &GroupExpression| {
-            keys.contains(output)
-                || output.list_column_uses().iter().any(|usage| is_aggregate_column(usage.column()))
-        };
-        if is_grouped && !outputs.iter().flatten().all(is_grouped_output) {
-            return Err(Diagnostic::new(
-                "a column of records must be in GROUP BY or inside an aggregate",
-            ));
+        if is_grouped {
+            scope.check_outputs(select, &relation.columns, &group_keys)?;
         }
         if select.distinct == Some(Distinct::Distinct) {
             if !relation.columns.iter().any(|named| matches!(named.column, Column::Key(_))) {
                 return Err(report_clause(context.tokens, "DISTINCT"));
             }
-            keys = outputs?;
+            keys = scope.list_row_keys(relation.columns.iter().map(|named| &named.column))?;
         } else if !is_grouped {
             return Ok(relation);
         }
-        let filter = if keys.is_empty() {
-            context.require_member(&relation.filter)?
-        } else {
-            relation.filter
+        let filter = match (keys.is_empty(), context.reads_rows(&having)) {
+            (false, _) => Predicate::and([relation.filter, having]),
+            (true, false) => Predicate::and([context.require_member(&relation.filter)?, having]),
+            // `DISTINCT` has dropped a key that `HAVING` reads.
+            (true, true) => context.require_member(&Predicate::and([relation.filter, having]))?,
         };
-        relation = Relation::new(relation.columns, Predicate::and([filter, having]), Some(keys));
+        relation = Relation::new(relation.columns, filter, Some(keys));
         Ok(relation)
     }
 
@@ -363,7 +387,7 @@ impl<'a> Scope<'a> {
                 "grouping by the patient_id of the right table of a LEFT JOIN is not supported: use that of the left table",
             ));
         }
-        for column in columns {
+        for column in columns.clone() {
             match column {
                 Column::Value(value) if context.is_row_expression(value) => {
                     _ = intern_item(&mut keys, value.clone())
@@ -373,8 +397,14 @@ impl<'a> Scope<'a> {
                         "grouping by columns of two joined records is not supported",
                     ));
                 }
-                _ => {}
+                Column::Key(_) | Column::Value(_) | Column::Sum { .. } => {}
             }
+        }
+        let is_undetermined = |column: &Column| matches!(column, Column::Sum { keys: sum_keys, .. } if !sum_keys.iter().all(|key| keys.contains(key)));
+        if columns.into_iter().any(is_undetermined) {
+            return Err(Diagnostic::new(
+                "DISTINCT or GROUP BY on a patient's SUM is supported only together with all group keys of that sum",
+            ));
         }
         Ok(keys)
     }

@@ -173,16 +173,16 @@ impl Scope<'_> {
     }
 
     /// Records whether the relation, or the `WHERE` condition `selection`, depends on patients.
-    pub(in crate::parser) fn inspect_selection(&self, selection: Option<&Expr>) {
-        let Some(PatientScope { context, relation, .. }) = &self.patients else { return };
+    pub(in crate::parser) fn inspect_selection(&self, selection: Option<&Expr>) -> Translation<()> {
+        let Some(PatientScope { context, relation, .. }) = &self.patients else { return Ok(()) };
         let counts = [&context.table_count, &context.operator_count, &self.recurring_field_tests]
             .map(|count| (count, count.get()));
-        let filter = self
-            .find_own_selection(selection)
-            .and_then(|syntax| self.translate_filter(syntax).ok());
+        let selection = self.find_own_selection(selection);
+        let filter = selection.map(|syntax| self.translate_filter(syntax)).transpose()?;
         let mut columns = filter.iter().chain([&relation.filter]).flat_map(Predicate::columns);
         context.selects_patients.set(columns.any(|column| context.is_patient_column(column)));
         counts.into_iter().for_each(|(count, value)| count.set(value));
+        Ok(())
     }
 
     /// Adds the relation to `query`, which has the other clauses of the `SELECT` that reads it.
@@ -243,6 +243,9 @@ impl Scope<'_> {
         }
         query.filter = self.normalize_filter(&Predicate::and([filter, index_rows]))?;
         let mut patients = context.patients.borrow().clone();
+        if let Some(index) = context.index_date.get() {
+            patients.index_filter = context.extremes.borrow()[index].0.clone();
+        }
         let aggregated =
             patients.aggregates.iter().filter_map(|(_, aggregate)| aggregate.attribute());
         self.announced_attributes.borrow_mut().extend(aggregated);

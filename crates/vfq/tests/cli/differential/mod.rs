@@ -3,6 +3,8 @@
 //! `VFQ_TEST_PYTHON` names an interpreter that has the `duckdb` package; `scripts/test` sets it.
 //! `VFQ_TEST_SEED` and `VFQ_TEST_STATEMENT_COUNT` select another or a longer run.
 
+mod cohort_generator;
+mod cohorts;
 mod columns;
 mod generator;
 mod outer;
@@ -182,25 +184,36 @@ async fn run_statements(
     cluster: &TestCluster,
     cases: &[Case],
 ) -> Vec<Result<Observation, QueryError>> {
+    run_with_options(cluster, cases, QueryOptions::default()).await
+}
+
+async fn run_with_options(
+    cluster: &TestCluster,
+    cases: &[Case],
+    options: QueryOptions,
+) -> Vec<Result<Observation, QueryError>> {
     let (directory, mut sessions) = (cluster.open_directory(), Vec::new());
     for index in 0..SESSION_COUNT {
         let config = directory.get_analyst_config(index);
         let options = SessionOptions { request_timeout: TIMEOUT, ..SessionOptions::default() };
         sessions.push(Session::connect_with(&config, options).await.unwrap());
     }
-    let tasks = cases
-        .iter()
-        .zip(sessions.iter().cloned().cycle())
-        .map(|(case, session)| tokio::spawn(run_statement(session, case.sql.clone())));
+    let tasks = cases.iter().zip(sessions.iter().cloned().cycle()).map(|(case, session)| {
+        tokio::spawn(run_statement(session, case.sql.clone(), options.clone()))
+    });
     stream::iter(tasks).buffered(CONCURRENT_STATEMENT_COUNT).map(Result::unwrap).collect().await
 }
 
-async fn run_statement(session: Session, sql: String) -> Result<Observation, QueryError> {
+async fn run_statement(
+    session: Session,
+    sql: String,
+    options: QueryOptions,
+) -> Result<Observation, QueryError> {
     let options = QueryOptions {
         min_coverage: 1.0,
         coverage_scope: CoverageScope::Holders,
         timeout: TIMEOUT,
-        ..QueryOptions::default()
+        ..options
     };
     let answer = match query_until_admitted(&session, &sql, &options).await {
         // None of the selected owners holds the attributes. The empty result is still compared.

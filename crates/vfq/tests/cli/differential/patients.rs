@@ -243,8 +243,8 @@ fn fill_template(template: &str, rng: &mut ChaCha8Rng) -> String {
         .replace("{r}", "(SELECT * FROM records WHERE patient_id IS NOT NULL AND service_date IS NOT NULL) AS keyed")
 }
 
-fn run_reference(cluster: &TestCluster, cases: &[Case]) -> Vec<Value> {
+pub fn run_reference(cluster: &TestCluster, cases: &[Case]) -> Vec<Value> {
     let view = "CREATE VIEW records AS FROM exported".to_owned();
-    run_duckdb(cluster, [view].into_iter().chain(cases.iter().map(|case| case.sql.clone())))
+    run_duckdb(cluster, [view].into_iter().chain(cases.iter().map(|case| case.duckdb_sql.clone())))
         .split_off(1)
 }
